@@ -8,6 +8,7 @@
 //! the epoch of the connection that numbered it, and takes only an outcome with that mark.
 
 use crate::catalog::{Catalog, Target};
+use crate::client::ServerClock;
 use crate::expiry::Expiry;
 use crate::kept::{Kept, KeptOutcomes};
 use crate::prediction::Prediction;
@@ -15,16 +16,15 @@ use crate::queries::Questions;
 use crate::token::is_same_player;
 use crate::{Finished, Intent, Reason, Saved, SavedCall, SavedRequest, Ticket};
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_protocol::{
-    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, Found, HistoryMark, Origin, Request, Resume,
-    Welcome,
+    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, Found, Gap, HistoryMark, Origin, Request,
+    Resume, Welcome,
 };
-use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
+use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
-    CallId, Codec, Identity, Moment, Offset, Outcome, Refusal, RequestId, StreamId, Timestamp,
-    WorldId,
+    CallId, Codec, Identity, Moment, Offset, Outcome, Refusal, RequestId, StreamId, WorldId,
 };
 
 /// No module has this call, so the world refuses it, and that refusal is the request's fence.
@@ -36,8 +36,6 @@ const EVICTIONS_MAX: u8 = 2;
 /// A client without presence cannot take a stream from one that is online. So many attempts outlast
 /// a holder whose socket has closed. After them its calls can only be looked up, from another stream.
 const SHUT_OUTS_MAX: u8 = 16;
-/// The outcomes' bytes past which forgettable ones are acknowledged.
-const KEPT_BYTES_MAX: usize = KEPT_OUTCOME_BYTES_MAX / 2;
 /// The results that surely get no call refused. The world counts a little more for each.
 const ROOM_FOR_RESULTS: usize = KEPT_OUTCOME_BYTES_MAX - 2 * RESULT_BYTES_MAX;
 /// A stream is kept for an hour after its last use. So if it has expired this soon after a save, no
@@ -78,7 +76,7 @@ struct Pending {
     /// Set if its stream was left to another client.
     lookup: Option<Box<Lookup>>,
     intent: Intent,
-    expiry: Option<Expiry>,
+    expiry: Expiry,
     prediction: Option<Prediction>,
     work: Work,
 }
@@ -133,6 +131,8 @@ pub(crate) struct Calls {
     manual_acknowledge: bool,
     /// The outcome that this connection brings next.
     expected: u64,
+    /// Those among the outcomes that it has yet to bring.
+    gaps: VecDeque<Gap>,
     /// Whether the calls that are reported now stay in `unseen`.
     withholds: bool,
     /// Finished calls, in order, whose outcomes the program has yet to be handed. Saves keep them,
@@ -173,6 +173,10 @@ impl Calls {
 
     pub fn acknowledge(&mut self) {
         self.acknowledged = self.acknowledged.max(self.seen());
+        if self.acknowledged < self.settled {
+            let unseen = BTreeSet::from_iter(self.unseen.iter().flat_map(|call| call.sequence));
+            self.kept.want_only(|sequence| unseen.contains(&sequence));
+        }
     }
 
     /// How long after the last request or acknowledgement an acknowledgement is due.
@@ -241,7 +245,7 @@ impl Calls {
             id_taken: false,
             lookup: None,
             intent: Intent::Run,
-            expiry: None,
+            expiry: Expiry::default(),
             prediction: None,
             work,
         });
@@ -390,12 +394,7 @@ impl Calls {
     }
 
     pub fn expire(&mut self, ticket: Ticket, expiry: Expiry) {
-        self.change(ticket, |call| call.expiry = Some(expiry));
-    }
-
-    pub fn fix_expiries(&mut self, now: Moment, time: Timestamp) {
-        let expiries = self.pending.iter_mut().flat_map(|call| &mut call.expiry);
-        expiries.for_each(|expiry| expiry.fix(now, time));
+        self.change(ticket, |call| call.expiry = expiry);
     }
 
     pub fn predict(&mut self, ticket: Ticket, prediction: Prediction) -> bool {
@@ -417,7 +416,7 @@ impl Calls {
     }
 
     /// `now` may be earlier than the true time, which only makes a call doubtful sooner.
-    pub fn save(&self, now: Moment, history: Option<HistoryMark>) -> Saved {
+    pub fn save(&self, now: Moment, clock: &ServerClock, history: Option<HistoryMark>) -> Saved {
         for call in &self.pending {
             call.is_wanted.update(|was| was || !call.may_have_run);
             match call.sequence {
@@ -426,7 +425,7 @@ impl Calls {
             }
         }
         let calls = self.unseen.iter().chain(&self.pending);
-        let mut requests = Vec::from_iter(calls.map(Pending::save));
+        let mut requests = Vec::from_iter(calls.map(|call| call.save(now, clock)));
         requests.sort_by_key(|call| call.sequence == 0);
         // The next number of a stream that is being left may be that of a call which ended as unknown.
         let is_needed = !self.is_leaving() || requests.iter().any(|call| call.sequence != 0);
@@ -492,7 +491,11 @@ impl Calls {
     pub fn welcomed(&mut self, welcome: &Welcome) -> Result<(), Reason> {
         let stream = (welcome.world, welcome.stream);
         let settled = self.settled.max(welcome.acknowledged);
-        if *self.stream.get_or_insert(stream) != stream || welcome.next_sequence <= settled {
+        let is_sound = |gap: &Gap| (gap.first..welcome.next_sequence).contains(&gap.last);
+        if *self.stream.get_or_insert(stream) != stream
+            || welcome.next_sequence <= settled
+            || !welcome.gaps.iter().all(is_sound)
+        {
             let problem = "the Welcome is for another stream, or has forgotten outcomes";
             return Err(Reason::Protocol(problem.into()));
         }
@@ -506,6 +509,7 @@ impl Calls {
         self.acknowledged = self.acknowledged.max(welcome.acknowledged);
         self.told = welcome.acknowledged;
         self.expected = welcome.acknowledged + 1;
+        (self.gaps, self.kept.owes_discard) = (welcome.gaps.clone().into(), true);
 
         let highest = self.pending.iter().rev().find_map(|call| call.sequence);
         let mut next = welcome.next_sequence.max(highest.unwrap_or(0) + 1);
@@ -522,14 +526,12 @@ impl Calls {
                 Some(sequence) => {
                     // A client with the same save may have sent it.
                     call.may_have_run |= sequence < welcome.next_sequence;
-                    let kept = welcome
-                        .marks
-                        .get(sequence.wrapping_sub(self.expected) as usize);
-                    call.id_taken = kept.is_some_and(|&mark| match call.mark {
-                        // Any twin's connection came after the stream's first.
-                        0 => mark != 1 && self.epoch > 2,
-                        own => mark != own,
-                    });
+                    call.id_taken =
+                        mark_of_outcome(welcome, sequence).is_some_and(|mark| match call.mark {
+                            // Any twin's connection came after the stream's first.
+                            0 => mark != 1 && self.epoch > 2,
+                            own => mark != own,
+                        });
                 }
                 None if may_number => {
                     (call.sequence, call.mark) = (Some(take_number(&mut next)), self.epoch);
@@ -544,8 +546,8 @@ impl Calls {
         Ok(())
     }
 
-    /// After a Welcome: the next request whose outcome was acknowledged since its save. They are
-    /// taken one by one, so that a save that is made on hearing of one still holds the others.
+    /// After a Welcome or an outcome: the next request whose outcome was let go since its save. They
+    /// are taken one by one, so that a save that is made on hearing of one still holds the others.
     pub fn next_forgotten(&mut self) -> Option<Finished> {
         let is_forgotten = |call: &mut Pending| call.sequence.is_some_and(|at| at <= self.settled);
         let call = self.pending.pop_front_if(is_forgotten)?;
@@ -566,25 +568,27 @@ impl Calls {
         Some(self.pending.get(self.sent)?.ticket)
     }
 
-    /// The next request that the window has room for.
-    pub fn next_request(&mut self, catalog: Option<&Catalog>) -> Option<ClientMessage> {
+    /// The next request that the window has room for, or the `Discard` that makes the room.
+    pub fn next_request(
+        &mut self,
+        now: Moment,
+        clock: &ServerClock,
+        catalog: Option<&Catalog>,
+    ) -> Option<ClientMessage> {
         let call = self.pending.get(self.sent)?;
-        let sequence = call.sequence.filter(|_| !call.awaits_lookup())?;
-        self.acknowledge_unwanted(sequence);
-        if sequence > self.acknowledged + REQUESTS_IN_FLIGHT_MAX {
-            if sequence > self.forgettable + REQUESTS_IN_FLIGHT_MAX {
-                return None;
-            }
-            self.acknowledged = self.forgettable;
-        }
-        if !self.make_room_for_results(sequence) {
+        let waits = call.awaits_lookup() || call.expiry.awaits_clock(now, clock);
+        let sequence = call.sequence.filter(|_| !waits)?;
+        if !self.make_room_for(sequence) {
             return None;
+        }
+        if let Some(discard) = self.kept.take_discard(self.acknowledged) {
+            return Some(ClientMessage::Discard(discard));
         }
         let call = &mut self.pending[self.sent];
         self.sent += 1;
         call.adapt(catalog);
         call.may_have_run = true;
-        let expires = call.expiry.and_then(Expiry::time);
+        let expires = call.expiry.time(now, clock);
         let action = match (call.intent_in_effect(), &mut call.work) {
             (Intent::Run, Work::Call { target, arguments }) => {
                 let (call, arguments) = (catalog.and_then(|it| it.address(target, arguments)))
@@ -610,33 +614,21 @@ impl Calls {
         }))
     }
 
-    /// Acknowledges the outcomes that would hold this request up or get it refused, up to one that
-    /// the program wants. Those that it has not taken by then leave its saves too.
-    fn acknowledge_unwanted(&mut self, sequence: u64) {
-        let before = self.acknowledged;
-        self.kept.release(&mut self.acknowledged, |it, bytes| {
-            !it.is_wanted
-                && (bytes > KEPT_BYTES_MAX || sequence >= it.sequence + REQUESTS_IN_FLIGHT_MAX)
-        });
-        let released = Some(before + 1)..=Some(self.acknowledged);
-        while (self.unseen.front()).is_some_and(|call| released.contains(&call.sequence)) {
-            self.unseen.pop_front();
+    fn make_room_for(&mut self, sequence: u64) -> bool {
+        let requests = sequence.saturating_sub(self.settled);
+        if self.kept.make_room_for(requests, &mut self.acknowledged) {
+            // Those that the program has not taken by now leave its saves too.
+            (self.unseen).retain(|call| {
+                call.sequence.is_none_or(|it| self.kept.contains(it)) || call.is_wanted.get()
+            });
         }
-    }
-
-    /// What is forgettable must get no call refused. So the oldest of it is acknowledged, and for
-    /// the rest a request waits until the results before it would fit at their largest.
-    fn make_room_for_results(&mut self, sequence: u64) -> bool {
-        // Those beyond `sent` are of calls that this process does not know.
-        let to_come = (sequence - 1).saturating_sub(self.settled) as usize;
-        let has_forgettable = |it: &Self| it.forgettable > it.acknowledged || to_come > it.sent;
-        if !has_forgettable(self) {
-            return true;
-        }
-        self.kept.release(&mut self.acknowledged, |it, bytes| {
-            bytes > KEPT_BYTES_MAX && it.sequence <= self.forgettable
-        });
-        !has_forgettable(self) || self.kept.bytes() + to_come * RESULT_BYTES_MAX <= ROOM_FOR_RESULTS
+        // Outcomes of calls that this process does not know must get no call refused. So while there
+        // are any, a request waits until the results before it would fit at their largest.
+        let to_come = requests.saturating_sub(1) as usize;
+        let has_forgettable = self.forgettable > self.acknowledged || to_come > self.sent;
+        self.kept.has_room_for(requests)
+            && (!has_forgettable
+                || self.kept.bytes() + to_come * RESULT_BYTES_MAX <= ROOM_FOR_RESULTS)
     }
 
     pub fn expected(&self) -> u64 {
@@ -651,9 +643,9 @@ impl Calls {
                 "outcome {sequence} is out of turn"
             )));
         }
-        self.expected += 1;
-        let is_repeat = sequence <= self.settled;
-        self.settled = self.settled.max(sequence);
+        let gap = self.gaps.pop_front_if(|gap| gap.first == sequence + 1);
+        let (through, is_repeat) = (gap.map_or(sequence, |it| it.last), sequence <= self.settled);
+        (self.expected, self.settled) = (through + 1, self.settled.max(through));
         let call = (self.pending).pop_front_if(|call| call.sequence == Some(sequence));
         if !self.manual_acknowledge {
             self.acknowledge();
@@ -666,7 +658,7 @@ impl Calls {
         }
         let Some(call) = call else {
             if !is_repeat && sequence == self.forgettable.max(self.acknowledged) + 1 {
-                self.forgettable = sequence;
+                self.forgettable = through;
             }
             return Ok(None);
         };
@@ -745,6 +737,16 @@ impl Calls {
     }
 }
 
+/// `None` unless the outcome is about to be sent again.
+fn mark_of_outcome(welcome: &Welcome, sequence: u64) -> Option<u64> {
+    let mut position = sequence.checked_sub(welcome.acknowledged + 1)?;
+    for gap in welcome.gaps.iter().take_while(|gap| gap.first <= sequence) {
+        position =
+            (position.checked_sub(gap.last - gap.first + 1)).filter(|_| gap.last < sequence)?;
+    }
+    welcome.marks.get(usize::try_from(position).ok()?).copied()
+}
+
 fn take_number(next: &mut u64) -> u64 {
     std::mem::replace(next, *next + 1)
 }
@@ -800,7 +802,7 @@ impl Pending {
         }
     }
 
-    fn save(&self) -> SavedRequest {
+    fn save(&self, now: Moment, clock: &ServerClock) -> SavedRequest {
         self.saved.set(self.sequence.is_some());
         let call = match &self.work {
             Work::Call { target, arguments } => Some(SavedCall {
@@ -808,7 +810,7 @@ impl Pending {
                 signature: target.own_signature().into(),
                 arguments: arguments.clone(),
                 version: target.saved_version(),
-                expires: self.expiry.and_then(Expiry::time),
+                expires: self.expiry.time(now, clock),
             }),
             Work::Publish(_) => None,
         };
@@ -845,7 +847,7 @@ impl Pending {
                 (None, Intent::Run) => Intent::ReportUnknown,
                 (_, intent) => intent,
             },
-            expiry: expires.map(Expiry::At),
+            expiry: expires.map(Expiry::at).unwrap_or_default(),
             prediction: None,
             work,
         }

@@ -1,28 +1,34 @@
 //! When a call is no longer worth running.
 
-use std::time::Duration;
+use crate::client::ServerClock;
 use worldkeep_schema::{Moment, Timestamp};
 
-#[derive(Clone, Copy)]
-pub(crate) enum Expiry {
-    /// By the nodes' clock.
-    At(Timestamp),
-    /// The call was made before any node had told its time.
-    After(Moment, Duration),
+/// By default it never comes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Expiry {
+    /// In the world's time. It holds even if this machine's clock stops in a sleep.
+    pub at_latest: Option<Timestamp>,
+    /// On this machine's clock. It is converted for each sending, by all that is known by then.
+    pub deadline: Option<Moment>,
 }
 
 impl Expiry {
-    /// The nodes' clock shows `time` at `now`.
-    pub fn fix(&mut self, now: Moment, time: Timestamp) {
-        if let Expiry::After(made, patience) = *self {
-            *self = Expiry::At(time - now.since(made) + patience);
+    pub fn at(time: Timestamp) -> Self {
+        Expiry {
+            at_latest: Some(time),
+            deadline: None,
         }
     }
 
-    pub fn time(self) -> Option<Timestamp> {
-        match self {
-            Expiry::At(time) => Some(time),
-            Expiry::After(..) => None,
-        }
+    pub fn time(self, now: Moment, clock: &ServerClock) -> Option<Timestamp> {
+        let converted = self
+            .deadline
+            .and_then(|deadline| clock.expiry(now, deadline));
+        converted.into_iter().chain(self.at_latest).min()
+    }
+
+    /// Whether the call should wait for another `Pong`, since it might be refused far too early.
+    pub fn awaits_clock(self, now: Moment, clock: &ServerClock) -> bool {
+        clock.is_vague() && self.deadline > Some(now)
     }
 }

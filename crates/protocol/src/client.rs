@@ -1,7 +1,7 @@
 //! Messages from a client.
 
 use crate::framing::{read_sized, write_sized};
-use crate::{Edit, Features, HistoryMark, Query, QueryChange, QueryId, VERSION};
+use crate::{Discard, Edit, Features, HistoryMark, Query, QueryChange, QueryId, VERSION};
 use std::convert::identity;
 use worldkeep_schema::{
     CallId, Codec, DecodeError, Offset, Reader, Refusal, RequestId, StreamId, Timestamp, WorldId,
@@ -30,6 +30,8 @@ pub enum ClientMessage {
     Ping,
     /// May come before the Hello. Answered by `MoveAccepted` or `Close`.
     MoveRequest(MoveRequest),
+    /// Takes effect with the next request.
+    Discard(Discard),
     /// The number of a later version's message, which a node passes over.
     Unknown(u64),
 }
@@ -44,6 +46,7 @@ const LOOKUP: u64 = 5;
 const GOODBYE: u64 = 6;
 const PING: u64 = 7;
 const MOVE_REQUEST: u64 = 8;
+const DISCARD: u64 = 9;
 
 impl Codec for ClientMessage {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -60,6 +63,7 @@ impl Codec for ClientMessage {
             Self::Goodbye => GOODBYE.encode(out),
             Self::Ping => PING.encode(out),
             Self::MoveRequest(request) => write_variant(out, MOVE_REQUEST, request),
+            Self::Discard(discard) => write_variant(out, DISCARD, discard),
             Self::Unknown(number) => number.encode(out),
         };
         match self {
@@ -86,6 +90,7 @@ impl Codec for ClientMessage {
                 GOODBYE => Self::Goodbye,
                 PING => Self::Ping,
                 MOVE_REQUEST => Self::MoveRequest(Codec::decode(reader)?),
+                DISCARD => Self::Discard(Codec::decode(reader)?),
                 number => Self::Unknown(number),
             })
         })
@@ -173,8 +178,8 @@ pub struct Resume {
 #[derive(Clone, Debug, Codec, PartialEq)]
 pub struct Request {
     pub sequence: u64,
-    /// As in [`ClientMessage::Acknowledge`]. `sequence` may be at most
-    /// `limits::REQUESTS_IN_FLIGHT_MAX` above it.
+    /// As in [`ClientMessage::Acknowledge`]. At most `limits::REQUESTS_IN_FLIGHT_MAX` requests may
+    /// follow it, not counting those whose outcomes were discarded.
     pub acknowledged: u64,
     /// That of the connection which numbered it, unless it is this one.
     pub mark: Option<u64>,

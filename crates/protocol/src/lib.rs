@@ -6,6 +6,7 @@
 
 mod client;
 pub mod consent;
+mod discard;
 mod edit;
 mod features;
 mod framing;
@@ -22,6 +23,7 @@ pub mod splice;
 pub use client::{
     Action, ClientMessage, Hello, MoveRequest, Publish, Request, Resume, TimerCommand,
 };
+pub use discard::{Discard, Gap};
 pub use edit::{Edit, EditEffect, EditError, RowEdit};
 pub use features::Features;
 pub use history::HistoryMark;

@@ -1,6 +1,6 @@
 //! Messages from a node, other than rows and outcomes.
 
-use crate::{Features, Millis, QueryError, QueryId, Rows, TableShape};
+use crate::{Features, Gap, Millis, QueryError, QueryId, Rows, TableShape};
 use worldkeep_schema::{
     CallId, Codec, Identity, Offset, OtherReason, Outcome, RequestId, Schema, StreamId, Timestamp,
     WorldId,
@@ -43,7 +43,7 @@ pub enum ServerMessage {
     /// While this many of the client's requests have no outcome, it should refuse new ones itself,
     /// before they get a number. If it does not, they wait at the node. `None` lifts the limit.
     CallLimit(Option<u32>),
-    /// The node's clock, in answer to a `Ping`.
+    /// The world's time, in answer to a `Ping`.
     Pong(Timestamp),
     /// Asks the client to try one other node, while it plays on here.
     Move(Move),
@@ -82,11 +82,13 @@ pub struct Welcome {
     pub marks: Vec<u64>,
     /// The latest term so far. See [`HistoryMark`](crate::HistoryMark).
     pub term: u64,
-    /// The node's clock.
+    /// The world's time.
     pub time: Timestamp,
     /// Stands for the node's program. Another build may give a query other rows, so once this
     /// changes, the client must name no offset until it has had a snapshot.
     pub build: u64,
+    /// Those among the outcomes that are about to be sent again, in order. Each follows an outcome.
+    pub gaps: Vec<Gap>,
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]

@@ -33,7 +33,7 @@ pub const RESULT_BYTES_MAX: usize = 16 << 10;
 pub const PLAN_BYTES_MAX: usize = 128 << 10;
 pub const TAG_BYTES_MAX: usize = 15;
 pub const MODULE_BYTES_MAX: usize = 32 << 20;
-/// Requests of one stream whose outcome the client has not acknowledged.
+/// Requests of one stream whose outcome the client has neither acknowledged nor discarded.
 pub const REQUESTS_IN_FLIGHT_MAX: u64 = 256;
 /// A request of this size crosses the links between nodes in parts, and others may overtake it.
 pub const LARGE_REQUEST_BYTES_MIN: usize = 2 * ARGUMENT_BYTES_MAX;

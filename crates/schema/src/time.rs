@@ -19,6 +19,19 @@ pub struct Clock {
     pub wall: Timestamp,
 }
 
+impl Clock {
+    /// While it is ahead of two clocks, world time loses one part in this many. That must outweigh the
+    /// tenth by which Linux lets a time daemon speed up the monotonic clock.
+    pub const WORLD_SLEW: u32 = 8;
+
+    /// What they show at a later moment, unless the wall clock jumps.
+    #[must_use]
+    pub fn at(self, now: Moment) -> Clock {
+        let wall = self.wall + now.since(self.now);
+        Clock { now, wall }
+    }
+}
+
 /// A timer's ticks fall on its first due time plus whole periods, so they never drift.
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
 pub struct Repeat {

@@ -121,6 +121,8 @@ pub enum ToCommitted {
 pub enum ToShard {
     Release(Arc<Release>),
     UplinkFull,
+    /// The time on which the voters' clocks agree.
+    AgreedTime(worldkeep_schema::Clock),
     Directions(Directions),
     RouteChanged,
 }

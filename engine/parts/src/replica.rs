@@ -8,6 +8,9 @@ use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_state::Input;
 
+/// A smaller change of the agreed time is not worth waking the shards.
+const TIME_STEP_MICROS_MIN: u64 = 1000;
+
 pub struct ReplicaPart {
     replica: Replica,
     shards: u16,
@@ -15,6 +18,8 @@ pub struct ReplicaPart {
     spread: Spread,
     writer_reached: Option<Mark>,
     committed_reached: Option<Mark>,
+    /// The agreed time that the shards were last told.
+    told_time: Option<Clock>,
 }
 
 impl ReplicaPart {
@@ -26,6 +31,7 @@ impl ReplicaPart {
             copies: Copies::default(),
             writer_reached: None,
             committed_reached: None,
+            told_time: None,
         }
     }
 
@@ -62,6 +68,22 @@ impl ReplicaPart {
         match self.has_writer() {
             true => self.committed_reached.min(self.writer_reached),
             false => self.committed_reached,
+        }
+    }
+
+    fn tell_agreed_time(&mut self, post: &mut Post) {
+        let Some(TimeBounds {
+            at: now,
+            earliest: wall,
+            ..
+        }) = self.agreed_time()
+        else {
+            return;
+        };
+        let has_moved = |told: Clock| told.at(now).wall.0.abs_diff(wall.0) >= TIME_STEP_MICROS_MIN;
+        if self.told_time.is_none_or(has_moved) {
+            let time = *self.told_time.insert(Clock { now, wall });
+            post.extend((0..self.shards).map(|it| Mail::Shard(it, ToShard::AgreedTime(time))));
         }
     }
 
@@ -172,6 +194,7 @@ impl Part for ReplicaPart {
         self.replica.set_wall_clock(clock);
         let wake = self.replica.advance(clock.now);
         self.spread.advance(clock.now, &mut self.replica, post);
+        self.tell_agreed_time(post);
         while let Some(effect) = self.replica.poll_effect() {
             self.address(clock.now, effect, post);
         }

@@ -48,6 +48,7 @@ impl Part for ShardPart {
         match message {
             ToShard::Release(release) => self.sessions.release(clock.now, &release),
             ToShard::UplinkFull => self.sessions.uplink_full(clock.now),
+            ToShard::AgreedTime(time) => self.sessions.set_agreed_time(time),
             ToShard::Directions(directions) => self.sessions.follow(directions),
             ToShard::RouteChanged => self.sessions.route_changed(clock.now),
         }

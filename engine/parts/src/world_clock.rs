@@ -6,11 +6,8 @@
 
 use std::time::Duration;
 use worldkeep_cluster::TimeBounds;
-use worldkeep_schema::{Moment, Timestamp};
+use worldkeep_schema::{Clock, Moment, Timestamp};
 
-/// While it is ahead of two clocks, world time loses one part in this many. That must outweigh the
-/// tenth by which Linux lets a time daemon speed up the monotonic clock.
-const SLEW: u32 = 8;
 /// A longer step of the monotonic clock may be a pause or a fault, which only other clocks can tell.
 const STEP_MAX: Duration = Duration::from_secs(1);
 /// World time has caught up once two clocks allow no more than this beyond it.
@@ -56,7 +53,7 @@ impl WorldClock {
             return steady;
         };
         (*earliest, *latest) = (*earliest + step, *latest + step);
-        let slowed = steady - self.elapsed / SLEW;
+        let slowed = steady - self.elapsed / Clock::WORLD_SLEW;
         steady.min(*latest).max(slowed).max(*earliest)
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 use worldkeep_protocol::{Block, CloseReason, Hello, Millis, Query, QueryChange, Welcome};
-use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId, WorldId};
+use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId, Timestamp, WorldId};
 use worldkeep_state::MemoryLimit;
 use worldkeep_views::{Deltas, Steps, Viewer};
 
@@ -66,6 +66,8 @@ pub struct Release {
     pub(crate) owned_bytes: usize,
     /// Committed state's offset at the end of this stretch.
     pub(crate) offset: Offset,
+    /// And its time.
+    pub(crate) time: Timestamp,
     pub(crate) memory_limit: Option<MemoryLimit>,
 }
 

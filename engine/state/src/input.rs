@@ -5,7 +5,7 @@
 
 use crate::{Stream, World};
 use std::time::Duration;
-use worldkeep_protocol::{Action, CloseReason};
+use worldkeep_protocol::{Action, CloseReason, Discard};
 use worldkeep_schema::{
     CallId, Codec, DecodeError, Identity, Outcome, Reader, RequestId, StreamId, Timestamp,
     write_bytes,
@@ -125,6 +125,12 @@ pub enum Input {
     SkipStreams,
     /// Those of an open connection's token, which the writer has asked for. It is not logged.
     Claims(Attachment, Vec<(String, String)>),
+    /// As [`Input::Acknowledge`], for outcomes behind one that is still wanted.
+    Discard {
+        stream: StreamId,
+        epoch: u64,
+        discard: Discard,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]

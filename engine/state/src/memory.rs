@@ -111,8 +111,10 @@ impl Ration {
             return 0;
         }
         let count_max = HELD_OUTCOMES_MAX / u64::from(world.streams_held(stream.owner())).max(1);
-        let by_count = (stream.next_sequence() - 1).saturating_sub(count_max);
-        let by_size = self.bytes_max.map(|it| stream.acknowledged_to_keep(it));
+        let by_count = stream.acknowledged_to_keep_count(count_max);
+        let by_size = self
+            .bytes_max
+            .map(|it| stream.acknowledged_to_keep_bytes(it));
         by_count.max(by_size.unwrap_or(0))
     }
 }

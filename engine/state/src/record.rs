@@ -2,7 +2,7 @@
 
 use crate::terms::Terms;
 use crate::{Attachment, Session};
-use worldkeep_protocol::CloseReason;
+use worldkeep_protocol::{CloseReason, Discard};
 use worldkeep_schema::{
     CallId, Codec, DecodeError, IndexDef, Reader, RequestId, StreamId, TableDef, TableId,
     Timestamp, write_bytes, write_varint,
@@ -43,6 +43,7 @@ pub enum Cause<'a> {
     Session(Session),
     OpenRefused(Attachment, CloseReason),
     Acknowledge(StreamId, u64),
+    Discard(StreamId, Discard),
     /// Drops an expired stream.
     Forget(StreamId),
     /// A part of a module or of a migration, which may be too large for one batch.
@@ -89,6 +90,7 @@ const TERM: u8 = 16;
 const UNBROKEN_TERM: u8 = 17;
 const DRAFT: u8 = 20;
 const INDEX: u8 = 21;
+const DISCARD: u8 = 22;
 /// Plus the number of terms since the request's stream was issued.
 const SHORT_REQUEST: u8 = 0x40;
 const TAKES_OFFSET: u8 = 0x80;
@@ -122,6 +124,10 @@ impl<'a> Cause<'a> {
                 reason.encode(out);
             }
             Cause::Acknowledge(stream, sequence) => (ACKNOWLEDGE, *stream, *sequence).encode(out),
+            Cause::Discard(stream, discard) => {
+                (DISCARD, *stream).encode(out);
+                discard.encode(out);
+            }
             Cause::Forget(stream) => (FORGET, *stream).encode(out),
             Cause::Piece(bytes) => {
                 out.push(PIECE);
@@ -208,6 +214,7 @@ impl<'a> Cause<'a> {
             SESSION => Cause::Session(Codec::decode(reader)?),
             OPEN_REFUSED => Cause::OpenRefused(Codec::decode(reader)?, Codec::decode(reader)?),
             ACKNOWLEDGE => Cause::Acknowledge(Codec::decode(reader)?, reader.varint()?),
+            DISCARD => Cause::Discard(Codec::decode(reader)?, Codec::decode(reader)?),
             FORGET => Cause::Forget(Codec::decode(reader)?),
             PIECE => Cause::Piece(reader.bytes()?),
             TERM => Cause::Term(reader.varint()?),

@@ -2,7 +2,7 @@
 
 use crate::Attachment;
 use crate::kept::read_kept;
-use worldkeep_protocol::Origin;
+use worldkeep_protocol::{Discard, Gap, Origin};
 use worldkeep_schema::{
     Codec, DecodeError, Identity, Outcome, Reader, StreamId, Timestamp, write_bytes,
 };
@@ -15,6 +15,8 @@ pub(crate) const IDLE_BYTES: usize = 192;
 pub(crate) const KEPT_ROOM_FACTOR: usize = 2;
 /// The most that an outcome's length takes.
 const LENGTH_BYTES_MAX: usize = 4;
+/// Stands where an outcome has its length, which is never 0.
+const GAP: u8 = 0;
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
 pub struct Session {
@@ -51,6 +53,7 @@ pub struct Stream {
     next_sequence: u64,
     acknowledged: u64,
     /// From `start` on, the encoded outcomes after `acknowledged`, each preceded by its length.
+    /// A gap is the length 0 and a count. It always follows an outcome.
     kept: Vec<u8>,
     start: usize,
     /// The sum of the kept outcomes' hashes.
@@ -115,38 +118,70 @@ impl Stream {
         if acknowledged + 1 >= self.next_sequence {
             return 0;
         }
-        let mut reader = Reader::new(&self.kept[self.start..]);
-        for _ in self.acknowledged..acknowledged {
-            reader.bytes().expect("a kept outcome");
+        let mut entries = self.entries();
+        while entries.passed < acknowledged {
+            entries.next().expect("a kept outcome");
         }
-        reader.rest().len()
+        entries.bytes_left()
     }
 
     /// How far its owner must acknowledge for it to keep at most this many bytes.
-    pub(crate) fn acknowledged_to_keep(&self, bytes_max: usize) -> u64 {
-        let (mut reader, mut through) = (Reader::new(&self.kept[self.start..]), self.acknowledged);
-        while reader.rest().len() > bytes_max {
-            reader.bytes().expect("a kept outcome");
-            through += 1;
+    pub(crate) fn acknowledged_to_keep_bytes(&self, bytes_max: usize) -> u64 {
+        let (mut entries, mut through) = (self.entries(), self.acknowledged);
+        while entries.bytes_left() > bytes_max {
+            (through, _) = entries.next().expect("a kept outcome");
         }
         through
     }
 
+    /// The same for a number of outcomes.
+    #[inline]
+    pub fn acknowledged_to_keep_count(&self, count_max: u64) -> u64 {
+        match self.next_sequence - 1 - self.acknowledged <= count_max {
+            true => self.acknowledged,
+            false => self.last_beyond(count_max).unwrap_or(self.acknowledged),
+        }
+    }
+
+    /// The newest outcome that is not among the last `count`.
+    #[cold]
+    fn last_beyond(&self, count: u64) -> Option<u64> {
+        let position = self.entries().count().checked_sub(count as usize + 1)?;
+        Some(self.entries().nth(position)?.0)
+    }
+
+    /// In order.
+    pub fn gaps(&self) -> impl Iterator<Item = Gap> {
+        let mut entries = self.entries();
+        let after_each = std::iter::from_fn(move || {
+            let first = entries.next()?.0 + 1;
+            Some(Gap {
+                first,
+                last: entries.passed,
+            })
+        });
+        after_each.filter(|gap| gap.first <= gap.last)
+    }
+
     /// The kept outcomes with their sequence numbers, in order.
     pub fn outcomes(&self) -> impl Iterator<Item = (u64, Outcome)> {
-        self.encoded_outcomes()
+        self.entries()
             .map(|(sequence, bytes)| (sequence, decode_kept(bytes).0))
+    }
+
+    pub fn outcomes_with_origins(&self) -> impl Iterator<Item = (u64, (Outcome, Origin))> {
+        (self.entries()).map(|(sequence, bytes)| (sequence, decode_kept(bytes)))
     }
 
     /// The marks of the kept outcomes after this sequence number, in order.
     pub fn marks_after(&self, sequence: u64) -> Vec<u64> {
-        let later = self.encoded_outcomes().filter(|(each, _)| *each > sequence);
+        let later = self.entries().filter(|(each, _)| *each > sequence);
         later.map(|(_, bytes)| decode_kept(bytes).1.mark).collect()
     }
 
     /// If so it gets no further session, so nothing can run on it or acknowledge the mark.
     pub fn has_ended(&self) -> bool {
-        (self.encoded_outcomes().last())
+        (self.entries().last())
             .is_some_and(|(_, bytes)| decode_kept(bytes).1.mark == Self::END_MARK)
     }
 
@@ -155,7 +190,7 @@ impl Stream {
     }
 
     pub fn outcome_with_origin(&self, sequence: u64) -> Option<(Outcome, Origin)> {
-        let found = self.encoded_outcomes().find(|(each, _)| *each == sequence);
+        let found = self.entries().find(|(each, _)| *each == sequence);
         found.map(|(_, bytes)| decode_kept(bytes))
     }
 
@@ -164,8 +199,9 @@ impl Stream {
         CacheLine::of(&self.kept[self.start..])
     }
 
-    fn encoded_outcomes(&self) -> impl Iterator<Item = (u64, &[u8])> {
-        split_outcomes(&self.kept[self.start..], self.acknowledged)
+    #[inline]
+    fn entries(&self) -> Entries<'_> {
+        Entries::new(&self.kept[self.start..], self.acknowledged)
     }
 
     /// Covers what requests change. The session is hashed apart, since it changes far less often.
@@ -191,7 +227,7 @@ impl Stream {
     }
 
     pub(crate) fn pop_outcome(&mut self) {
-        let (sequence, outcome) = self.encoded_outcomes().last().expect("an outcome to undo");
+        let (sequence, outcome) = self.entries().last().expect("an outcome to undo");
         let mut framed = Vec::new();
         write_bytes(&mut framed, outcome);
         self.kept_sum = self.kept_sum.wrapping_sub(outcome_hash(sequence, outcome));
@@ -216,7 +252,7 @@ impl Stream {
         self.kept.reserve_exact(room - self.kept.len());
     }
 
-    /// Drops the outcomes up to `sequence`, first showing them to `keep` for undo.
+    /// Drops the outcomes up to `sequence` and any gap after them, first showing them to `keep` for undo.
     #[inline(always)]
     pub(crate) fn acknowledge(&mut self, sequence: u64, keep: impl FnOnce(&[u8])) {
         let mut left = 0;
@@ -241,22 +277,65 @@ impl Stream {
 
     /// Returns the bytes of those after `sequence`.
     fn pass_outcomes(&mut self, sequence: u64) -> usize {
-        let mut reader = Reader::new(&self.kept[self.start..]);
-        while self.acknowledged < sequence {
-            self.acknowledged += 1;
-            let hash = outcome_hash(self.acknowledged, reader.bytes().expect("a kept outcome"));
-            self.kept_sum = self.kept_sum.wrapping_sub(hash);
+        let mut entries = Entries::new(&self.kept[self.start..], self.acknowledged);
+        while entries.passed < sequence {
+            let (sequence, outcome) = entries.next().expect("a kept outcome");
+            self.kept_sum = self.kept_sum.wrapping_sub(outcome_hash(sequence, outcome));
         }
-        reader.rest().len()
+        self.acknowledged = entries.passed;
+        entries.bytes_left()
     }
 
     pub(crate) fn unacknowledge(&mut self, dropped: &[u8]) {
-        self.acknowledged -= split_outcomes(dropped, 0).count() as u64;
-        for (sequence, outcome) in split_outcomes(dropped, self.acknowledged) {
+        let mut entries = Entries::new(dropped, 0);
+        entries.by_ref().for_each(drop);
+        self.acknowledged -= entries.passed;
+        for (sequence, outcome) in Entries::new(dropped, self.acknowledged) {
             self.kept_sum = self.kept_sum.wrapping_add(outcome_hash(sequence, outcome));
         }
         self.kept.splice(..self.start, dropped.iter().copied());
         self.start = 0;
+        self.give_back_room();
+    }
+
+    pub fn would_discard_any(&self, discard: &Discard) -> bool {
+        self.entries().any(|(sequence, _)| discard.covers(sequence))
+    }
+
+    /// Returns what [`Stream::undiscard`] takes.
+    pub(crate) fn discard(&mut self, discard: &Discard) -> Vec<u8> {
+        let (kept, mut dropped) = (std::mem::take(&mut self.kept), Vec::new());
+        let mut left = Vec::from_iter(Entries::new(&kept[self.start..], self.acknowledged));
+        for (sequence, outcome) in left.extract_if(.., |it| discard.covers(it.0)) {
+            self.kept_sum = self.kept_sum.wrapping_sub(outcome_hash(sequence, outcome));
+            sequence.encode(&mut dropped);
+            write_bytes(&mut dropped, outcome);
+        }
+        self.write_entries(&left);
+        dropped
+    }
+
+    pub(crate) fn undiscard(&mut self, dropped: &[u8]) {
+        let (kept, mut dropped) = (std::mem::take(&mut self.kept), Reader::new(dropped));
+        let mut all = Vec::from_iter(Entries::new(&kept[self.start..], self.acknowledged));
+        while let (Ok(sequence), Ok(outcome)) = (dropped.varint(), dropped.bytes()) {
+            self.kept_sum = self.kept_sum.wrapping_add(outcome_hash(sequence, outcome));
+            all.push((sequence, outcome));
+        }
+        all.sort_by_key(|&(sequence, _)| sequence);
+        self.write_entries(&all);
+    }
+
+    /// Fills an empty buffer with these outcomes, and with gaps for the numbers that they lack.
+    fn write_entries(&mut self, outcomes: &[(u64, &[u8])]) {
+        let mut starts = outcomes.iter().map(|it| it.0).chain([self.next_sequence]);
+        (self.acknowledged, self.start) = (starts.next().expect("it has the last") - 1, 0);
+        for (&(sequence, outcome), next) in outcomes.iter().zip(starts) {
+            write_bytes(&mut self.kept, outcome);
+            if next > sequence + 1 {
+                (GAP, next - sequence - 1).encode(&mut self.kept);
+            }
+        }
         self.give_back_room();
     }
 
@@ -272,6 +351,14 @@ impl Stream {
             let outcome = kept.bytes()?;
             read_kept(outcome)?;
             stream.push_outcome(outcome);
+            let gap = read_gap(&mut kept)?;
+            if gap.max(stream.next_sequence) > u64::MAX / 4 {
+                return Err(DecodeError::BadInteger);
+            }
+            if gap > 0 {
+                (GAP, gap).encode(&mut stream.kept);
+                stream.next_sequence += gap;
+            }
         }
         Ok(stream)
     }
@@ -284,9 +371,44 @@ impl Captured for Stream {
     }
 }
 
-fn split_outcomes(bytes: &[u8], before_first: u64) -> impl Iterator<Item = (u64, &[u8])> {
-    let mut reader = Reader::new(bytes);
-    (before_first + 1..).map_while(move |sequence| Some((sequence, reader.bytes().ok()?)))
+/// Reads encoded outcomes, with their sequence numbers.
+struct Entries<'a> {
+    reader: Reader<'a>,
+    /// The number before the next outcome's.
+    passed: u64,
+}
+
+impl<'a> Entries<'a> {
+    #[inline]
+    fn new(bytes: &'a [u8], passed: u64) -> Self {
+        let reader = Reader::new(bytes);
+        Entries { reader, passed }
+    }
+
+    #[inline]
+    fn bytes_left(&self) -> usize {
+        self.reader.rest().len()
+    }
+}
+
+impl<'a> Iterator for Entries<'a> {
+    type Item = (u64, &'a [u8]);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        let (sequence, outcome) = (self.passed + 1, self.reader.bytes().ok()?);
+        self.passed = sequence + read_gap(&mut self.reader).ok()?;
+        Some((sequence, outcome))
+    }
+}
+
+/// 0 unless a gap comes next.
+#[inline]
+fn read_gap(reader: &mut Reader<'_>) -> Result<u64, DecodeError> {
+    match reader.rest().first() {
+        Some(&GAP) => reader.byte().and_then(|_| reader.varint()),
+        _ => Ok(0),
+    }
 }
 
 fn decode_kept(bytes: &[u8]) -> (Outcome, Origin) {

@@ -29,6 +29,8 @@ pub(crate) enum Step {
     Ended(StreamId),
     /// These outcomes were dropped.
     Acknowledged(StreamId, Range<usize>),
+    /// The same out of order, so each has its sequence number.
+    Discarded(StreamId, Range<usize>),
     Rare,
 }
 
@@ -107,6 +109,9 @@ impl World {
                 Step::Ended(stream) => self.undo_requests(stream, Stream::pop_outcome),
                 Step::Acknowledged(stream, dropped) => {
                     self.undo_requests(stream, |stream| stream.unacknowledge(&undo.bytes[dropped]));
+                }
+                Step::Discarded(stream, dropped) => {
+                    self.undo_requests(stream, |stream| stream.undiscard(&undo.bytes[dropped]));
                 }
                 Step::Rare => self.undo_rare(undo.rare_steps.pop().expect("it was pushed too")),
             }

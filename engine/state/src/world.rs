@@ -11,6 +11,7 @@ use crate::touched::Pending;
 use crate::undo::{RareStep, Step};
 use crate::{Attachment, Cause, Module, RecordError, Stream, Undo, system};
 use std::sync::Arc;
+use worldkeep_protocol::Discard;
 use worldkeep_schema::{
     CallDef, CallId, Codec, DecodeError, Field, Identity, Offset, Reader, Refusal, RequestId,
     Schema, StreamId, TableId, Timestamp, write_varint,
@@ -294,6 +295,7 @@ impl World {
                 return (self.streams)
                     .change_requests(slot, |stream| acknowledge(stream, sequence, undo));
             }
+            Cause::Discard(stream, ref discard) => return self.discard(stream, discard, undo),
             Cause::Time(time) => {
                 self.position.time = time;
                 self.store.fill_some_rows();
@@ -365,6 +367,22 @@ impl World {
             }
             Ok(())
         })
+    }
+
+    #[cold]
+    fn discard(
+        &mut self,
+        id: StreamId,
+        discard: &Discard,
+        undo: Option<&mut Undo>,
+    ) -> Result<(), RecordError> {
+        let slot = self.stream_slot(id)?;
+        let dropped = (self.streams).change_requests(slot, |stream| stream.discard(discard));
+        if let Some(undo) = undo {
+            let dropped = undo.keep(&dropped);
+            undo.steps.push(Step::Discarded(id, dropped));
+        }
+        Ok(())
     }
 
     #[inline(always)]

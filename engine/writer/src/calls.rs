@@ -80,8 +80,9 @@ impl Writer {
         let in_turn = session.epoch == ticket.epoch
             && session.status == Status::Attached
             && stream.next_sequence() == ticket.request.sequence
-            && ticket.request.sequence - ticket.acknowledged.max(stream.acknowledged())
-                <= REQUESTS_IN_FLIGHT_MAX
+            && (ticket.request.sequence - ticket.acknowledged <= REQUESTS_IN_FLIGHT_MAX
+                || ticket.acknowledged.max(stream.acknowledged())
+                    >= stream.acknowledged_to_keep_count(REQUESTS_IN_FLIGHT_MAX - 1))
             && (self.memory).has_room_for_outcome(self.world(), stream, ticket);
         in_turn.then(|| Sender {
             principal: owner_of(session),

@@ -74,9 +74,7 @@ fn last_failed_publish(stream: &Stream) -> Option<(StreamId, u64)> {
     if !stream.session().admin {
         return None;
     }
-    let kept = stream.acknowledged() + 1..stream.next_sequence();
-    let (sequence, ..) = kept
-        .filter_map(|sequence| Some((sequence, stream.outcome_with_origin(sequence)?)))
+    let (sequence, ..) = (stream.outcomes_with_origins())
         .take_while(|(_, (_, origin))| origin.call.is_none() || origin.mark >> 63 == 1)
         .filter(|(_, (outcome, _))| matches!(outcome, Outcome::Refused(Refusal::BadModule(_))))
         .last()?;
@@ -101,10 +99,8 @@ fn report_kept(world: &World) -> Vec<String> {
         }
     };
     for stream in streams(world) {
-        for sequence in stream.acknowledged() + 1..stream.next_sequence() {
-            if let Some((outcome, origin)) = stream.outcome_with_origin(sequence)
-                && may_quote_row(&outcome, origin.call)
-            {
+        for (sequence, (outcome, origin)) in stream.outcomes_with_origins() {
+            if may_quote_row(&outcome, origin.call) {
                 let stream = stream.session().stream;
                 add(
                     Holder::Outcome,

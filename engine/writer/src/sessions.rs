@@ -228,6 +228,16 @@ impl Writer {
                         .record(&Cause::Acknowledge(stream, acknowledged));
                 }
             }
+            Input::Discard {
+                stream,
+                epoch,
+                ref discard,
+            } => {
+                let current = self.world().stream(stream).filter(|it| it.epoch() == epoch);
+                if current.is_some_and(|it| it.would_discard_any(discard)) {
+                    self.ledger.record(&Cause::Discard(stream, discard.clone()));
+                }
+            }
             Input::Claims(attachment, ref claims) => {
                 self.ledger.world.hear_claims(attachment, claims)
             }

@@ -233,8 +233,8 @@ namespace Worldkeep
             var request = new Request { Body = encoded, Label = label, Prediction = predict };
             if (expires is TimeSpan patience)
             {
-                request.ExpiresHere = Clock.Now + patience.TotalMilliseconds;
-                request.FixExpiry(session.ServerClock.TimeForExpiry(Clock.Now));
+                request.Deadline = Clock.Now + patience.TotalMilliseconds;
+                request.ExpiresAtLatest = session.ServerClock.Latest(Clock.Now, request.Deadline.Value);
             }
             return Submit(call, request);
         }

@@ -317,7 +317,7 @@ namespace Worldkeep.Tests
             }
         }
 
-        public static void OnlyAnUnreadOutcomeWithALabelHoldsLaterCallsUp()
+        public static void OnlyAnUnreadOutcomeWithALabelOutlasts256LaterCalls()
         {
             foreach (ulong label in new ulong[] { 0, 1 })
             {
@@ -333,11 +333,13 @@ namespace Worldkeep.Tests
                     Transfer(node, 0);
                 }
                 node.Poll();
-                Check.Equal(label == 0 ? "257:5(000000)" : "", node.TakeRequests());
+                // With the label, a `Discard` of all but the first up to 66 comes before a request that acknowledges nothing.
+                Check.Equal(true, Hex.Format(node.Link.Sent.Last()).StartsWith(label == 0 ? "0b01810201" : "04094201010b01810200"));
                 first.GetResult();
                 node.Client.Acknowledge();
+                Transfer(node, 0);
                 node.Poll();
-                Check.Equal(label == 0 ? "" : "257:5(000000)", node.TakeRequests());
+                Check.Equal(true, Hex.Format(node.Link.Sent.Last()).StartsWith("0c0182028002"));
             }
         }
 

@@ -18,28 +18,57 @@ namespace Worldkeep.Tests
             Check.Equal((1L, true), (node.Client.ServerTime.Value.Micros >> 50, node.Client.RoundTrip != null));
         }
 
-        public static void TheQuickestExchangeSetsTheClockUntilALaterOneRulesItOut()
+        public static void TheQuickestWaysSetTheClockUntilALaterExchangeRulesThemOut()
         {
             var (clock, now) = (new ServerClock(), 10L);
+            clock.Greeted(0);
             clock.Welcomed(now, 9_000_000, answersPings: true);
             Check.Equal(9_000_000, clock.Time(now).Value.Micros);
-            Check.Equal(9_010_000, clock.TimeForExpiry(now).Value.Micros);
+            Check.Equal(9_010_000, clock.Expiry(now, now).Value.Micros);
             var exchanges = new[]
             {
-                (9000, 10, 90, -40, 10), (9000, 10, 10, 0, 10), (9000, 200, 10, 0, 10), (9000, 900, 10, 0, 10), (5000, 50, 10, 20, 50),
+                (9000, 10, 90, -5, 0), (9000, 10, 10, -5, 0), (9000, 200, 10, -5, 0), (9000, 900, 10, 0, 0), (5000, 50, 10, 20, 50),
             };
             foreach (var (origin, up, down, error, lateness) in exchanges)
             {
                 // The slowest is the first of a new connection.
-                if (up == 900) clock.Welcomed(now, 0, answersPings: true);
+                if (up == 900)
+                {
+                    clock.Greeted(now);
+                    clock.Welcomed(now, 1000 * (origin + now), answersPings: true);
+                }
                 Check.Equal(true, clock.Asks(now, hasCompany: true));
                 clock.Answered(now + up + down, 1000 * (origin + now + up));
                 now += up + down + 1000;
-                Check.Equal(1000 * (origin + now + error), clock.Time(now).Value.Micros);
-                Check.Equal(1000 * (origin + now + lateness), clock.TimeForExpiry(now).Value.Micros);
+                Check.Equal(origin + now + error, Millis(clock.Time(now)));
+                Check.Equal(origin + now + lateness, Millis(clock.Expiry(now, now)));
                 Check.Equal(TimeSpan.FromMilliseconds(up + down), clock.RoundTrip.Value);
                 Check.Equal(false, clock.Asks(now, hasCompany: false));
             }
         }
+
+        public static void AnExpiryIsNeverLateAndEarlyOnlyIfEveryAnswerWasSlow()
+        {
+            var random = new Random(1);
+            int Delay() => random.Next(new[] { 20, 20, 120, 3000 }[random.Next(4)]);
+            for (int round = 0; round < 1000; round++)
+            {
+                var (clock, now, quickestAnswer, lateness) = (new ServerClock(), 0L, int.MaxValue, 0L);
+                clock.Greeted(now);
+                for (int pings = 0; pings == 0 || clock.IsVague; pings++)
+                {
+                    Check.Equal(true, pings == 0 || pings <= 3 && clock.Asks(now, hasCompany: false));
+                    var (up, down) = (Delay(), Delay());
+                    if (pings == 0) clock.Welcomed(now + up + down, 1000 * (9000 + now + up), answersPings: true);
+                    else clock.Answered(now + up + down, 1000 * (9000 + now + up));
+                    (now, quickestAnswer) = (now + up + down, Math.Min(quickestAnswer, down));
+                    lateness = Millis(clock.Expiry(now, now)) - 9000 - now;
+                    Check.Equal(true, lateness <= 100);
+                }
+                Check.Equal(true, -lateness <= Math.Max(155, quickestAnswer - 95));
+            }
+        }
+
+        private static long Millis(Timestamp? time) => (long)Math.Round(time.Value.Micros / 1000.0);
     }
 }

@@ -11,10 +11,12 @@
 
 import { DecodeError } from "./binary.js";
 import { Catalog, type ResultReaders, Target } from "./catalog.js";
+import type { ServerClock } from "./clock.js";
 import * as c from "./codec.js";
 import { Deferred } from "./deferred.js";
 import { CallDef } from "./definitions.js";
 import { broken, CallError, type ConnectionError, type Outcome } from "./errors.js";
+import { KeptOutcomes } from "./kept.js";
 import type { Prediction } from "./predicted.js";
 import type * as wire from "./protocol.js";
 import { CLIENT_HEARTBEAT_MS, REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
@@ -39,8 +41,6 @@ const SHUT_OUTS_MAX = 16;
  * client with that save has run a call on it.
  */
 const SAVE_AGE_MAX_MS = 30 * 60_000;
-/** Half of the outcomes' bytes at which the world refuses a stream's calls. */
-const KEPT_BYTES_MAX = 256 << 10;
 /** The results that surely get no call refused. The world counts a little more for each. */
 const ROOM_FOR_RESULTS = 480 << 10;
 const RESULT_BYTES_MAX = 16 << 10;
@@ -107,8 +107,10 @@ class Pending implements PendingCall {
   awaited = false;
   /** `null` if the world has no version that it fits. */
   target: Target | null = null;
-  /** By the nodes' clock, in microseconds. It is a `performance.now()` until one has told its time. */
-  expires: bigint | number | null = null;
+  /** In the world's time, in microseconds. It holds even if `performance.now()` stops in a sleep. */
+  expiresAtLatest: bigint | null = null;
+  /** By `performance.now()`. It is converted for each sending, by all that is known by then. */
+  deadline: number | null = null;
   prediction: Prediction | undefined;
   /** A stop has rejected its promise, which therefore never gives its outcome. */
   wasStopped = false;
@@ -149,10 +151,15 @@ class Pending implements PendingCall {
     return this.mayHaveRun || this.savedOn !== null;
   }
 
-  fixExpiry(serverTimeMs: number | null): void {
-    if (typeof this.expires !== "number" || serverTimeMs === null) return;
-    const micros = Math.round((serverTimeMs + this.expires - performance.now()) * 1000);
-    this.expires = BigInt(Math.min(micros, Number.MAX_SAFE_INTEGER));
+  expires(clock: ServerClock): bigint | null {
+    const latest = this.expiresAtLatest;
+    const time = this.deadline === null ? null : toMicros(clock.expiry(this.deadline));
+    return time === null || (latest !== null && latest < time) ? latest : time;
+  }
+
+  /** Whether it should wait for another `Pong`, since it might be refused far too early. */
+  awaitsClock(clock: ServerClock): boolean {
+    return this.deadline !== null && clock.isVague && this.deadline > performance.now();
   }
 
   get wasSaved(): boolean {
@@ -214,12 +221,6 @@ class Pending implements PendingCall {
   }
 }
 
-interface Kept {
-  readonly sequence: number;
-  readonly bytes: number;
-  readonly isWanted: boolean;
-}
-
 interface Stream {
   readonly world: string;
   readonly stream: bigint;
@@ -275,8 +276,9 @@ export class Calls {
    */
   private forgettable = 0;
   /** The unacknowledged outcomes, in order, if the program acknowledges by hand. */
-  private kept: Kept[] = [];
-  private bytesKept = 0;
+  private kept = new KeptOutcomes();
+  /** Those among the outcomes that this connection has yet to bring. */
+  private gaps: wire.Welcome["gaps"][number][] = [];
   /** The calls behind the promises that `resultOf` has made, if the program acknowledges by hand. */
   private readonly results = new WeakMap<Promise<unknown>, Pending>();
   /** The `acknowledged` that the node has been told. */
@@ -290,7 +292,7 @@ export class Calls {
   constructor(
     saved: Saved | null,
     private readonly manualAcknowledge: boolean,
-    private readonly clock: { readonly timeForExpiry: number | null },
+    private readonly clock: ServerClock,
   ) {
     if (saved) this.restore(saved);
   }
@@ -391,6 +393,9 @@ export class Calls {
     const isKept = (call: Pending) => (call.sequence ?? 0) > this.acknowledged;
     this.acknowledged = Math.max(this.acknowledged, this.lastBeforeUnseen(isKept));
     this.forgettable = this.lastBeforeUnseen((call) => call.mustBeTaken);
+    if (this.acknowledged === this.settled) return;
+    const untaken = [...this.unseen.values()].filter((call) => call.mustBeTaken);
+    this.kept.wantOnly(new Set(untaken.map((call) => call.sequence)));
   }
 
   /** How long after the last request or acknowledgement an acknowledgement is due. */
@@ -474,8 +479,8 @@ export class Calls {
     const call = new Pending(definition, work, options.label ?? 0);
     call.prediction = options.predict;
     if (options.expiresMs !== undefined) {
-      call.expires = performance.now() + options.expiresMs;
-      call.fixExpiry(this.clock.timeForExpiry);
+      call.deadline = performance.now() + options.expiresMs;
+      call.expiresAtLatest = toMicros(this.clock.latest(call.deadline));
     }
     call.changesBefore = changesBefore;
     if (this.manualAcknowledge) call.finished = this.watchOutcome(call);
@@ -538,12 +543,10 @@ export class Calls {
     const calls = [...this.unseen.values(), ...this.pending];
     calls.sort((left, right) => Number(!left.sequence) - Number(!right.sequence));
     const requests = calls.map(
-      ({ sequence, label, work, definition, mark, intent: tag, formerId, target, expires }) => {
+      (pending) => {
+ const { sequence, label, work, definition, mark, intent: tag, formerId, target } = pending;
         const { name, signature } = definition;
-        const later = {
-          version: target?.version ?? null,
-          expires: typeof expires === "bigint" ? expires : null,
-        };
+const later = { version: target?.version ?? null, expires: pending.expires(this.clock) };
         const call = work && "arguments" in work ? { name, signature, ...work, later } : null;
         const intent = formerId ? ({ tag: "ReportUnknownAs", value: formerId } as const) : { tag };
         return { sequence: sequence ?? 0, label, call, mark, intent };
@@ -565,7 +568,7 @@ export class Calls {
         const parameters = typeof takes === "object" && "struct" in takes ? takes.struct : [];
         const definition = new CallDef(call.name, parameters, value, error);
         pending = new Pending(definition, { arguments: call.arguments }, label);
-        pending.expires = call.later?.expires ?? null;
+        pending.expiresAtLatest = call.later?.expires ?? null;
         if (call.later?.version) pending.target = new Target(definition, call.later.version);
       }
       if (sequence) pending.assign(stream, sequence, mark);
@@ -615,10 +618,11 @@ export class Calls {
   }
 
   welcomed(welcome: wire.Welcome): void {
-    const { world, stream, nextSequence, acknowledged, identity, mark: epoch, marks } = welcome;
+    const { world, stream, nextSequence, acknowledged, identity, mark: epoch, gaps } = welcome;
     this.stream ??= { world, stream };
     const settled = Math.max(this.settled, acknowledged);
-    if (this.stream.world !== world || this.stream.stream !== stream || nextSequence <= settled) {
+    const isSound = settled < nextSequence && gaps.every(({ first, last }) => first <= last && last < nextSequence);
+    if (this.stream.world !== world || this.stream.stream !== stream || !isSound) {
       throw broken("the Welcome is for another stream, or has forgotten outcomes");
     }
     if (this.fencing && this.unfenced.delete(this.fencing)) this.evictions = EVICTIONS_MAX;
@@ -628,19 +632,20 @@ export class Calls {
     this.acknowledged = Math.max(this.acknowledged, acknowledged);
     this.told = acknowledged;
     this.expected = acknowledged + 1;
+    this.gaps = [...gaps];
+    this.kept.owesDiscard = true;
 
     const highest = this.pending.findLast((call) => call.sequence)?.sequence ?? 0;
     let next = Math.max(nextSequence, highest + 1);
     this.epoch = epoch;
     this.identity = this.hasSwitched ? null : identity;
     for (const call of this.pending) {
-      call.fixExpiry(this.clock.timeForExpiry);
       call.owner ??= this.identity;
       if (this.identity !== null && call.owner !== identity) call.cancel();
       if (call.sequence) {
         // A client with the same save may have sent it.
         call.mayHaveRun ||= call.sequence < nextSequence;
-        const kept = marks[call.sequence - this.expected];
+        const kept = markOfOutcome(welcome, call.sequence);
         // Any twin's connection came after the stream's first.
         const isOwn = call.mark ? kept === call.mark : kept === 1n || epoch <= 2n;
         call.idTaken = kept !== undefined && !isOwn;
@@ -653,8 +658,8 @@ export class Calls {
   }
 
   /**
-   * After a Welcome: the requests whose outcomes were acknowledged since their save. They are taken
-   * one by one, so that a save that is made on hearing of one still holds the others.
+   * After a Welcome or an outcome: the requests whose outcomes were let go since their save. They are
+   * taken one by one, so that a save that is made on hearing of one still holds the others.
    */
   *forgotten(): Generator<Finished> {
     while ((this.pending[0]?.sequence ?? Number.POSITIVE_INFINITY) <= this.settled) {
@@ -663,13 +668,15 @@ export class Calls {
     }
   }
 
-  /** The next request that the window has room for. */
+  /** The next request that the window has room for, or the `Discard` that makes the room. */
   next(subscriptions: Subscriptions): wire.ClientMessage | undefined {
     const call = this.pending[this.sent];
-    if (!call?.sequence || call.lookup) return undefined;
+    if (!call?.sequence || call.lookup || call.awaitsClock(this.clock)) return undefined;
     if (subscriptions.holdsUp(call.changesBefore, this.catalog.schema)) return undefined;
     if (!this.makeRoomFor(call.sequence)) return undefined;
     const { acknowledged } = this;
+    const discard = this.kept.takeDiscard(acknowledged);
+    if (discard) return discard;
     this.told = acknowledged;
     this.sent++;
     this.adapt(call);
@@ -680,43 +687,26 @@ export class Calls {
   }
 
   private makeRoomFor(sequence: number): boolean {
-    const least = sequence - REQUESTS_IN_FLIGHT_MAX;
-    this.release((it) => !it.isWanted && (it.sequence <= least || this.bytesKept > KEPT_BYTES_MAX));
-    if (least > Math.max(this.acknowledged, this.forgettable)) return false;
-    this.acknowledged = Math.max(this.acknowledged, least);
-    if (!this.makeRoomForResults(sequence)) return false;
+    const { kept } = this;
+    const toCome = sequence - 1 - this.settled;
+    this.acknowledged = kept.makeRoomFor(toCome + 1, this.acknowledged);
+    if (!kept.hasRoomFor(toCome + 1)) return false;
+    // What is forgettable must get no call refused, and that includes the calls that this process does
+    // not know. So meanwhile a request waits until the results before it would fit at their largest.
+    const hasForgettable = this.forgettable > this.acknowledged || toCome > this.sent;
+    if (hasForgettable && kept.bytes + toCome * RESULT_BYTES_MAX > ROOM_FOR_RESULTS) return false;
     // Until now saves have kept them, so that a restart could at least report them as unknown.
-    if (least <= this.lastBeforeUnseen()) return true;
+    const tooOld = sequence - REQUESTS_IN_FLIGHT_MAX;
+    if (tooOld <= this.lastBeforeUnseen()) return true;
     for (const [finished, call] of this.unseen) {
-      if (!call.mustBeTaken && (call.sequence ?? 0) <= least) this.handOver(finished);
+      const at = call.sequence ?? 0;
+      if (!call.mustBeTaken && at <= tooOld && !kept.has(at)) this.handOver(finished);
     }
     return true;
   }
 
-  /** Drops the kept outcomes that are acknowledged, and acknowledges more while the oldest may go. */
-  private release(mayGo: (oldest: Kept) => boolean): void {
-    for (let oldest = this.kept[0]; oldest; oldest = this.kept[0]) {
-      if (oldest.sequence > this.acknowledged && !mayGo(oldest)) return;
-      this.kept.shift();
-      this.bytesKept -= oldest.bytes;
-      this.acknowledged = Math.max(this.acknowledged, oldest.sequence);
-    }
-  }
-
-  /**
-   * What is forgettable must get no call refused. So the oldest of it is acknowledged, and for the
-   * rest a request waits until the results before it would fit at their largest.
-   */
-  private makeRoomForResults(request: number): boolean {
-    this.release((it) => this.bytesKept > KEPT_BYTES_MAX && it.sequence <= this.forgettable);
-    // Those beyond `sent` are of calls that this process does not know.
-    const toCome = request - 1 - this.settled;
-    const hasForgettable = this.forgettable > this.acknowledged || toCome > this.sent;
-    return !hasForgettable || this.bytesKept + toCome * RESULT_BYTES_MAX <= ROOM_FOR_RESULTS;
-  }
-
   private action(call: Pending): wire.Action {
-    const { work, definition, intent, expires } = call;
+    const { work, definition, intent } = call;
     if (!work || intent !== "Run") return { tag: "Refuse", value: { tag: "Cancelled" } };
     if ("module" in work) return { tag: "Publish", value: work };
     // Found for each attempt, since a publish may come between two.
@@ -725,7 +715,8 @@ export class Calls {
     const converted = target?.convert(work.arguments);
     const id = target && converted ? target.version.id : NO_SUCH_CALL;
     const value = { call: id, arguments: converted ?? work.arguments };
-    return typeof expires === "bigint"
+    const expires = call.expires(this.clock);
+    return expires !== null
       ? { tag: "ExpiringCall", value: { ...value, expires } }
       : { tag: "Call", value };
   }
@@ -744,19 +735,16 @@ export class Calls {
     if (sequence !== this.expected || sequence >= firstUnsent) {
       throw broken(`outcome ${sequence} is out of turn`);
     }
-    this.expected++;
+    const through = (this.gaps[0]?.first === sequence + 1 && this.gaps.shift()?.last) || sequence;
+    this.expected = through + 1;
     const isRepeat = sequence <= this.settled;
-    this.settled = Math.max(this.settled, sequence);
+    this.settled = Math.max(this.settled, through);
     const call = this.pending[0]?.sequence === sequence ? this.pending[0] : undefined;
     if (!this.manualAcknowledge) this.acknowledged = this.settled;
-    else if (!isRepeat) {
-      const bytes = keptBytes(outcome);
-      this.kept.push({ sequence, bytes, isWanted: call?.isWanted ?? false });
-      this.bytesKept += bytes;
-    }
+    else if (!isRepeat) this.kept.push(sequence, outcome, call?.isWanted ?? false);
     if (!call) {
       const isNext = sequence === Math.max(this.forgettable, this.acknowledged) + 1;
-      if (isNext && !isRepeat) this.forgettable = sequence;
+      if (isNext && !isRepeat) this.forgettable = through;
       return null;
     }
     this.sent--;
@@ -782,8 +770,7 @@ export class Calls {
     }
     this.stream = this.nextSequence = null;
     this.sent = this.settled = this.acknowledged = this.forgettable = this.evictions = 0;
-    this.kept = [];
-    this.bytesKept = 0;
+    this.kept = new KeptOutcomes();
   }
 
   private finishOldest(outcome: Outcome): Finished {
@@ -817,10 +804,19 @@ function ownOutcome(answer: Answer, mark: bigint): wire.WireOutcome | null {
   return answer.value.mark === (mark || 1n) ? answer.value.found.value : null;
 }
 
-/** A full world has room for far less, so its refusal counts as more than may be kept. */
-function keptBytes(outcome: wire.WireOutcome): number {
-  if (outcome.tag === "Refused") return outcome.value.tag === "MemoryFull" ? KEPT_BYTES_MAX + 1 : 0;
-  return (outcome.tag === "Committed" ? outcome.value.value : outcome.value).length;
+/** `undefined` unless the outcome is about to be sent again. */
+function markOfOutcome(welcome: wire.Welcome, sequence: number): bigint | undefined {
+  let position = sequence - welcome.acknowledged - 1;
+  for (const { first, last } of welcome.gaps) {
+    if (last < sequence) position -= last - first + 1;
+    else if (first <= sequence) return undefined;
+  }
+  return welcome.marks[position];
+}
+
+function toMicros(timeMs: number): bigint | null {
+  if (timeMs === Infinity) return null;
+  return BigInt(Math.min(Math.round(timeMs * 1000), Number.MAX_SAFE_INTEGER));
 }
 
 export function decodeOutcome<V, E>(

@@ -170,15 +170,20 @@ export class FrameReader {
     cache.offset = this.announced = offset;
     update.call = call && "offset" in call.outcome ? call : null;
     events.emit("update", update);
-    if (call) report(this.state, call);
+    if (value) this.report(call);
   }
 
   private outcome(sequence: number, outcome: wire.WireOutcome): void {
     if (outcome.tag === "Committed" && outcome.value.offset > this.state.cache.offset) {
       throw broken("a call's result came before its changes");
     }
-    const call = this.state.calls.settle(sequence, outcome);
+    this.report(this.state.calls.settle(sequence, outcome));
+  }
+
+  /** Also reports the calls after it whose outcomes are gone. */
+  private report(call: Finished | null): void {
     if (call) report(this.state, call);
+    for (const forgotten of this.state.calls.forgotten()) report(this.state, forgotten);
   }
 
   private message(message: wire.ServerMessage): void {
@@ -245,7 +250,7 @@ export class FrameReader {
     if (state.token === this.tokenSent) state.token = welcome.token ?? state.token;
     this.phase = "syncing";
     if (!this.hasMoved) state.events.emit("connected", { node: this.node });
-    for (const call of state.calls.forgotten()) report(state, call);
+    this.report(null);
   }
 
   private resume(shapes: readonly wire.Shape[]): void {

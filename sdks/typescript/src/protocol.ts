@@ -169,6 +169,7 @@ const clientVariants = c.variants({
     offset: c.counter,
     isUrgent: c.bool,
   }),
+  Discard: c.struct({ through: c.counter, except: c.list(c.counter) }),
 });
 const sizedClientMessage = sized(clientVariants);
 
@@ -272,6 +273,7 @@ const welcome = c.struct({
   term: c.u64,
   time: c.i64,
   build: c.u64,
+  gaps: c.list(c.struct({ first: c.counter, last: c.counter })),
 });
 const block = c.struct({
   offset: c.counter,

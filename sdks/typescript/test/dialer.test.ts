@@ -4,7 +4,6 @@ import { once } from "node:events";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { WebSocketServer } from "ws";
-import { ServerClock } from "../dist/clock.js";
 import { Dialer } from "../dist/dialer.js";
 import { Client } from "../dist/node.js";
 
@@ -66,19 +65,3 @@ test("nodes that cannot be reached cost one delay a round, and others one each",
   assert.equal(longDelays(() => dialer.opened()).length, 30);
 });
 
-test("a delayed Welcome shortens no call's life", async () => {
-  const clock = new ServerClock();
-  clock.greeted();
-  await new Promise((resolve) => setTimeout(resolve, 50));
-  clock.welcomed({ time: 0n, features: 0n } as never);
-  assert(Number(clock.timeForExpiry) >= 45);
-});
-
-test("a delayed Pong shortens no call's life", async () => {
-  const clock = new ServerClock();
-  clock.welcomed({ time: 0n, features: 2n } as never);
-  assert(clock.asks(false));
-  await new Promise((resolve) => setTimeout(resolve, 50));
-  clock.answered(0n);
-  assert(Number(clock.timeForExpiry) >= 45);
-});

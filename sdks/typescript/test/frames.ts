@@ -91,6 +91,7 @@ export class Frame {
       term: 7n,
       time: 0n,
       build: 0n,
+      gaps: [],
     };
     return this.message({ tag: "Welcome", value: { ...value, ...fields } });
   }

@@ -42,6 +42,15 @@ async function actions(socket: FakeSocket): Promise<string[]> {
     .flatMap((sent) => (sent.tag === "Request" ? sent.value.action.tag : []));
 }
 
+/** What each request that has been sent acknowledges, and each `Discard` among them. */
+async function released(socket: FakeSocket): Promise<unknown[]> {
+  await new Promise(setImmediate);
+  return socket.sent.splice(0).flatMap((sent): unknown => {
+    if (sent.tag === "Request") return sent.value.acknowledged;
+    return sent.tag === "Discard" ? sent.value : [];
+  });
+}
+
 test("a save of the first release still settles its call", async (context) => {
   const { node, results } = start(context, FIRST_RELEASE_SAVE);
   await connect(node, 2n, [1n]);
@@ -492,7 +501,7 @@ for (const saver of ["a helper", "other code"]) {
 }
 
 for (const label of [0, 1]) {
-  test(`only an unread outcome with a label holds later calls up: ${label}`, async (context) => {
+  test(`only an unread outcome with a label outlasts 256 later calls: ${label}`, async (context) => {
     const { client, socket, commit } = await awaiting(context);
     const { finished } = client.send(pay, { amount: 1 }, label);
     client.save();
@@ -501,12 +510,25 @@ for (const label of [0, 1]) {
       client.acknowledge();
       client.send(pay, { amount: 1 });
     }
-    assert.deepEqual(await actions(socket), label ? [] : ["Call"]);
-    await finished;
+    assert.deepEqual(await released(socket), label ? [{ through: 66, except: [1] }, 0] : [1]);
+    assert.equal((await finished).outcome.kind, "committed");
     client.acknowledge();
-    assert.deepEqual(await actions(socket), label ? ["Call"] : []);
+    client.send(pay, { amount: 1 });
+    assert.deepEqual(await released(socket), [256]);
   });
 }
+
+test("an unread outcome does not keep the later ones that were read and acknowledged", async (context) => {
+  const { client, socket, commit, saved } = await awaiting(context);
+  for (let label = 1; label <= 256; label++) {
+    const { finished } = client.send(pay, { amount: 1 }, label);
+    await commit(label);
+    if (label > 1) assert.equal((await finished).outcome.kind, "committed");
+    client.acknowledge();
+  }
+  client.send(pay, { amount: 1 });
+  assert.deepEqual([await released(socket), saved()], [[{ through: 66, except: [1] }, 0], 2]);
+});
 
 test("unread outcomes without a label need no acknowledgement", async (context) => {
   const { client, socket, commit } = await awaiting(context);
@@ -519,7 +541,7 @@ test("unread outcomes without a label need no acknowledgement", async (context) 
 });
 
 for (const kind of ["labelled", "saved"]) {
-  test(`expected to fail: the unacknowledged outcome of a ${kind} call holds no later call up`, async (context) => {
+  test(`the unacknowledged outcome of a ${kind} call holds no later call up`, async (context) => {
     const { client, socket, commit } = await awaiting(context);
     client.on("finished", () => {});
     client.send(pay, { amount: 1 }, kind === "labelled" ? 7 : 0);
@@ -528,11 +550,7 @@ for (const kind of ["labelled", "saved"]) {
       await commit(sequence);
       client.send(pay, { amount: 1 });
     }
-    const sent = await actions(socket);
-    // An open bug: see journal/bugs/manuals-purchase-freezes-later-moves.md.
-    assert.throws(() => assert.deepEqual(sent, ["Call"]), { actual: [] });
-    client.acknowledge();
-    assert.deepEqual(await actions(socket), ["Call"]);
+    assert.deepEqual(await released(socket), [{ through: 66, except: [1] }, 0]);
   });
 }
 

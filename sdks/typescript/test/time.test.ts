@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { CallDef } from "worldkeep";
 import { Feature } from "../dist/protocol.js";
 import { Frame, Scripted } from "./frames.js";
 
@@ -18,7 +19,7 @@ test("times add up on each connection", async (context) => {
   assert.deepEqual(times, [5, 16, 32, 5, 16, 32]);
 });
 
-test("the quickest exchange sets the clock until a later one rules it out", async (context) => {
+test("the quickest ways set the clock until a later exchange rules them out", async (context) => {
   let now = 0;
   context.mock.method(performance, "now", () => now);
   const node = new Scripted();
@@ -31,9 +32,9 @@ test("the quickest exchange sets the clock until a later one rules it out", asyn
   socket.receive(greeting.snapshot(10, []));
   assert.equal(client.serverTimeMs, 2e12 + now - 10);
   for (const [origin, up, down, error] of [
-    [2e12, 10, 90, -40],
-    [2e12, 10, 10, 0],
-    [2e12, 200, 10, 0],
+    [2e12, 10, 90, -5],
+    [2e12, 10, 10, -5],
+    [2e12, 200, 10, -5],
     [2e12, 900, 10, 0],
     [1e12, 50, 10, 20],
   ] as const) {
@@ -41,7 +42,7 @@ test("the quickest exchange sets the clock until a later one rules it out", asyn
     if (up === 900) {
       client.reconnect();
       socket = await node.accept();
-      socket.receive(new Frame(10).welcome(1n, { features: Feature.Clock }).snapshot(10, []));
+      socket.receive(new Frame(10).welcome(1n, { features: Feature.Clock, time: nodeTime(origin) }).snapshot(10, []));
     }
     await new Promise(setImmediate);
     assert.deepEqual(socket.sent.splice(0).pop(), { tag: "Ping" });
@@ -49,10 +50,48 @@ test("the quickest exchange sets the clock until a later one rules it out", asyn
     const pong = new Frame(10).message({ tag: "Pong", value: nodeTime(origin) });
     now += down;
     socket.receive(pong);
-    assert.deepEqual([client.serverTimeMs, client.roundTripMs], [origin + now + error, up + down]);
+    assert.deepEqual([Math.round(client.serverTimeMs ?? 0), client.roundTripMs], [origin + now + error, up + down]);
     now += 1000;
     await new Promise(setImmediate);
     assert.deepEqual(socket.sent, [], "a later Ping waits for company");
     client.lookup("1-1").catch(() => {});
+  }
+});
+
+test("an expiry is never late, and early only if every answer was slow", async (context) => {
+  let [now, random] = [0, 1];
+  context.mock.method(performance, "now", () => now);
+  const below = (limit: number) => {
+    random = (random * 48271) % 0x7fff_ffff;
+    return random % limit;
+  };
+  const delay = () => below([20, 20, 120, 1000][below(4)] ?? 0);
+  const step = new CallDef("step", [], { struct: [] }, "string");
+  for (let round = 0; round < 300; round++) {
+    const node = new Scripted({ silenceMaxMs: 60_000 });
+    context.after(() => node.stop());
+    const socket = await node.accept();
+    const action = () => socket.sent.find((sent) => sent.tag === "Request")?.value.action;
+    let [deadline, quickestAnswer] = [0, Infinity];
+    for (let pings = 0; !action(); pings++) {
+      assert(pings <= 3 && socket.sent.filter(({ tag }) => tag === "Ping").length === pings);
+      const [up, down] = [delay(), delay()];
+      const time = BigInt(1000 * (2e12 + now + up));
+      now += up + down;
+      quickestAnswer = Math.min(quickestAnswer, down);
+      if (pings > 0) socket.receive(new Frame(10).message({ tag: "Pong", value: time }));
+      else {
+        socket.receive(new Frame(0).welcome(1n, { features: Feature.Clock, time }).snapshot(10, []));
+        deadline = now + 20 + below(5000);
+        node.client.send(step, {}, { expiresMs: deadline - now });
+      }
+      await new Promise(setImmediate);
+    }
+    const sent = action();
+    assert(sent?.tag === "ExpiringCall");
+    const lateness = Number(sent.value.expires) / 1000 - 2e12 - deadline;
+    const earlinessMax = now < deadline ? Math.max(155, quickestAnswer - 95) : Infinity;
+    assert(-earlinessMax <= lateness && lateness <= 100, `round ${round}: ${lateness} ms`);
+    node.stop();
   }
 });

@@ -536,7 +536,7 @@ impl Client {
                 if catalog.is_some_and(|catalog| rest.queries.holds_up(call, catalog)) {
                     return None;
                 }
-                let request = rest.calls.next_request(catalog);
+                let request = rest.calls.next_request(now, &rest.clock, catalog);
                 request.inspect(|_| {
                     rest.link_patience.called(now);
                     self.session.acknowledged_at = now;

@@ -281,6 +281,7 @@ impl Client {
         if let Some(call) = &call {
             self.report(call, handler);
         }
+        self.report_forgotten(handler);
         Ok(())
     }
 
@@ -296,6 +297,7 @@ impl Client {
         if let Some(call) = self.settle(sequence, outcome)? {
             self.report(&call, handler);
         }
+        self.report_forgotten(handler);
         Ok(())
     }
 
@@ -304,6 +306,12 @@ impl Client {
             self.rest.calls.reporting(call.ticket);
         }
         self.tell(handler, Event::Finished(call));
+    }
+
+    pub(super) fn report_forgotten(&mut self, handler: &mut impl Handler) {
+        while let Some(call) = self.rest.calls.next_forgotten() {
+            self.report(&call, handler);
+        }
     }
 
     fn settle(&mut self, sequence: u64, outcome: Outcome) -> Result<Option<Finished>, Reason> {

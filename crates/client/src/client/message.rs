@@ -93,7 +93,10 @@ impl Client {
                 );
             }
             (ServerMessage::CallLimit(limit), _) => self.rest.calls.set_limit(limit),
-            (ServerMessage::Pong(time), _) => self.rest.clock.answered(now, time),
+            (ServerMessage::Pong(time), _) => {
+                let now = self.exact_time(now);
+                self.rest.clock.answered(now, time);
+            }
             (ServerMessage::Move(ask), _) => self.asked_to_move(ask),
             (ServerMessage::MoveAccepted, _) => return Err(broken("an answer to no question")),
             (ServerMessage::Term(term), _) => self.enter_term(term),
@@ -131,10 +134,8 @@ impl Client {
         self.enter_term(welcome.term);
         self.rest.resumable &= welcome.build == self.rest.node_build;
         self.rest.node_build = welcome.build;
-        self.rest.clock.welcomed(now, &welcome);
-        if let Some(time) = self.rest.clock.time_for_expiry(now) {
-            self.rest.calls.fix_expiries(now, time);
-        }
+        let arrived_by = self.exact_time(now);
+        self.rest.clock.welcomed(arrived_by, &welcome);
         self.rest.identity = Some(welcome.identity);
         self.rest.renewal.start_afresh();
         if let Some(token) = welcome.token.filter(|_| !self.rest.token_is_new) {
@@ -144,9 +145,7 @@ impl Client {
         if !self.session.is_arriving {
             self.tell(handler, Event::Connected { node: self.node() });
         }
-        while let Some(call) = self.rest.calls.next_forgotten() {
-            self.report(&call, handler);
-        }
+        self.report_forgotten(handler);
         Ok(())
     }
 

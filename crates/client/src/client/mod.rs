@@ -16,6 +16,7 @@ mod server_clock;
 mod uploads;
 
 pub use drive::Effect;
+pub(crate) use server_clock::ServerClock;
 
 use crate::cache::{RowTypes, Staging};
 use crate::calls::{Calls, Work};
@@ -69,7 +70,7 @@ struct Rest {
     turn: u32,
     /// A block that is being applied over several polls.
     unfinished_block: Option<Box<(Block, Staging)>>,
-    clock: server_clock::ServerClock,
+    clock: ServerClock,
     /// Whether the cache holds exactly the results of the standing queries.
     resumable: bool,
     /// That of the last Welcome.
@@ -226,7 +227,7 @@ impl Client {
         Some(self.rest.calls.stream()?.1)
     }
 
-    /// What the nodes' clock shows at `now`, once one has welcomed the client.
+    /// The world's time at `now`, once one has welcomed the client.
     pub fn server_time(&self, now: Moment) -> Option<Timestamp> {
         self.rest.clock.time(now)
     }
@@ -381,15 +382,11 @@ impl Client {
     }
 
     fn expire_within(&mut self, ticket: Ticket, patience: Duration) {
-        let mut now = self.now();
-        // In a handler, the time that the driver told is as old as the poll.
-        if let Some((moment, instant)) = self.rest.system_clock {
-            now = now.max(moment + instant.elapsed());
-        }
-        let mut expiry = Expiry::After(now, patience);
-        if let Some(time) = self.rest.clock.time_for_expiry(now) {
-            expiry.fix(now, time);
-        }
+        let now = self.exact_time(self.now());
+        let expiry = Expiry {
+            at_latest: self.rest.clock.latest(now, now + patience),
+            deadline: Some(now + patience),
+        };
         self.rest.calls.expire(ticket, expiry);
     }
 
@@ -400,7 +397,7 @@ impl Client {
         expires: Timestamp,
     ) -> Result<Ticket, Error> {
         let ticket = self.call(call)?;
-        self.rest.calls.expire(ticket, Expiry::At(expires));
+        self.rest.calls.expire(ticket, Expiry::at(expires));
         Ok(ticket)
     }
 
@@ -524,12 +521,21 @@ impl Client {
     /// What [`Config::saved`] needs to settle the pending calls in another process. It is never
     /// `None`. A call that has no [`Client::request_id`] yet finishes there as unknown.
     pub fn save(&self) -> Option<Saved> {
-        Some(self.rest.calls.save(self.now(), self.history_mark()))
+        Some(
+            self.rest
+                .calls
+                .save(self.now(), &self.rest.clock, self.history_mark()),
+        )
     }
 
     /// The latest time that the driver has told.
     fn now(&self) -> Moment {
         self.rest.used_at.max(self.session.heard_at)
+    }
+
+    /// The time that a driver tells is as old as its poll, which handlers may have made long.
+    fn exact_time(&self, told: Moment) -> Moment {
+        (self.rest.system_clock).map_or(told, |(moment, at)| told.max(moment + at.elapsed()))
     }
 
     #[cfg(feature = "net")]

@@ -1,79 +1,103 @@
-//! Follows the nodes' clock, by timing a `Ping` now and then.
+//! Follows the world's time, by timing each Hello, and a `Ping` now and then.
+//!
+//! A node read its clock after the question left, and before the answer came. So each exchange gives
+//! two bounds that hold however long either took, and the clock keeps the narrowest of all.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_protocol::{Features, Welcome};
 use worldkeep_schema::{Moment, Timestamp};
 
-const SAMPLES_KEPT: usize = 8;
+/// How long after its deadline a call may run. On a quicker link, none is refused early.
+const LATENESS_MAX: Duration = Duration::from_millis(100);
+/// Wider bounds are worth another exchange at once, and expiring calls wait for it.
+const VAGUE_WIDTH: Duration = Duration::from_millis(250);
+/// If so many `Pong`s have not narrowed them, the link is just that long.
+const PONGS_AWAITED_MAX: usize = 3;
+/// Two clocks part by less than one part in this many.
+const DRIFT: u32 = 5000;
+/// An exchange that misses the bounds by more shows that a clock has jumped.
+const JUMP_MIN: Duration = Duration::from_millis(20);
 /// The first exchanges may be slow, while the game is loading, so a few follow each other soon.
-const EARLY_SAMPLES: usize = 4;
+const EARLY_PONGS: usize = 4;
 const EARLY_PERIOD: Duration = Duration::from_secs(1);
 const PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct ServerClock {
-    /// What the node's clock showed at `Moment(0)`.
-    origin: Option<Timestamp>,
-    /// The most that it can have shown, by the Welcome and the time of its Hello.
-    latest_origin: Option<Timestamp>,
-    greeted_at: Moment,
-    /// Oldest first. They outlast a connection, since the next one's first may wait behind its backlog.
-    samples: VecDeque<Sample>,
+pub(crate) struct ServerClock {
+    /// They outlast a connection, since all nodes tell the same time.
+    bounds: Option<Bounds>,
+    can_ping: bool,
     /// On this connection.
-    answers: usize,
-    /// `None` while a `Ping` is on its way, or if the node would not answer one.
-    due: Option<Moment>,
+    pongs: usize,
+    round_trip: Option<Duration>,
+    /// When the Hello or the `Ping` that is on its way was sent.
     asked_at: Option<Moment>,
+    due: Moment,
 }
 
-struct Sample {
-    /// Right to within half of the round trip.
-    origin: Timestamp,
-    round_trip: Duration,
+/// What the world's time was at `Moment(0)`.
+#[derive(Clone, Copy)]
+struct Bounds {
+    earliest: Timestamp,
+    latest: Timestamp,
+    measured_at: Moment,
+    pongs: usize,
+}
+
+impl Bounds {
+    fn aged(mut self, now: Moment) -> Self {
+        let drift = now.since(self.measured_at) / DRIFT;
+        (self.earliest, self.latest) = (self.earliest - drift, self.latest + drift);
+        self
+    }
+
+    fn width(self) -> Duration {
+        self.latest.since(self.earliest)
+    }
 }
 
 impl ServerClock {
+    /// The best guess. A Hello waits for its login, so the Welcome's way was the short one.
     pub fn time(&self, now: Moment) -> Option<Timestamp> {
-        Some(self.origin? + now.since(Moment(0)))
+        let bounds = self.bounds?;
+        let way_back = bounds.width() / 2 * u32::from(bounds.pongs > 0);
+        Some(bounds.earliest + way_back + now.since(Moment(0)))
     }
 
-    /// It errs on the late side, so a delayed Welcome or `Pong` shortens no call's life.
-    pub fn time_for_expiry(&self, now: Moment) -> Option<Timestamp> {
-        let latest_origin = match self.quickest() {
-            Some(sample) => sample.origin + sample.round_trip / 2,
-            None => self.latest_origin?,
-        };
-        Some(latest_origin + now.since(Moment(0)))
+    /// The most that the world's time can be at `deadline`.
+    pub fn latest(&self, now: Moment, deadline: Moment) -> Option<Timestamp> {
+        Some(self.bounds?.aged(now).latest + deadline.since(Moment(0)))
     }
 
-    fn quickest(&self) -> Option<&Sample> {
-        self.samples.iter().min_by_key(|sample| sample.round_trip)
+    /// As near to that as [`LATENESS_MAX`] allows.
+    pub fn expiry(&self, now: Moment, deadline: Moment) -> Option<Timestamp> {
+        let bounds = self.bounds?.aged(now);
+        Some(bounds.earliest + bounds.width().min(LATENESS_MAX) + deadline.since(Moment(0)))
     }
 
-    pub fn greeted(&mut self, now: Moment) {
-        self.greeted_at = now;
+    pub fn is_vague(&self) -> bool {
+        let is_vague = |it: Bounds| it.width() > VAGUE_WIDTH && it.pongs < PONGS_AWAITED_MAX;
+        self.can_ping && self.bounds.is_some_and(is_vague)
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
-        (self.answers > 0).then_some(self.samples.back()?.round_trip)
+        self.round_trip
+    }
+
+    pub fn greeted(&mut self, now: Moment) {
+        self.asked_at = Some(now);
     }
 
     pub fn welcomed(&mut self, now: Moment, welcome: &Welcome) {
-        *self = ServerClock {
-            // The Welcome took a while to come, so it is at least that late.
-            origin: self.origin.max(Some(welcome.time - now.since(Moment(0)))),
-            latest_origin: Some(welcome.time - self.greeted_at.since(Moment(0))),
-            due: welcome.features.has(Features::CLOCK).then_some(now),
-            samples: std::mem::take(&mut self.samples),
-            ..ServerClock::default()
-        };
+        self.narrow(now, welcome.time, 0);
+        self.can_ping = welcome.features.has(Features::CLOCK);
+        (self.pongs, self.round_trip) = (0, None);
     }
 
-    /// Whether to send a `Ping` now. Only a connection's first is worth a packet of its own.
+    /// Whether to send a `Ping` now. Only the first few are worth a packet of their own.
     pub fn asks(&mut self, now: Moment, has_company: bool) -> bool {
-        let may_ask = has_company || self.answers == 0;
-        let asks = self.due.take_if(|due| may_ask && *due <= now).is_some();
+        let is_due = self.pongs == 0 || self.is_vague() || has_company && self.due <= now;
+        let asks = is_due && self.can_ping && self.asked_at.is_none();
         if asks {
             self.asked_at = Some(now);
         }
@@ -81,45 +105,27 @@ impl ServerClock {
     }
 
     pub fn answered(&mut self, now: Moment, time: Timestamp) {
-        let Some(asked_at) = self.asked_at.take() else {
-            return;
-        };
-        let round_trip = now.since(asked_at);
-        self.answers += 1;
-        let origin = time + round_trip / 2 - now.since(Moment(0));
-        // If two cannot both be right, one of the clocks has jumped or drifted since the older.
-        self.samples.retain(|old| {
-            let apart = Duration::from_micros(old.origin.0.abs_diff(origin.0));
-            apart <= (old.round_trip + round_trip) / 2
-        });
-        if self.samples.len() == SAMPLES_KEPT {
-            self.samples.pop_front();
+        if let Some(round_trip) = self.narrow(now, time, 1) {
+            (self.pongs, self.round_trip) = (self.pongs + 1, Some(round_trip));
+            let is_early = self.pongs < EARLY_PONGS;
+            self.due = now + if is_early { EARLY_PERIOD } else { PERIOD };
         }
-        self.samples.push_back(Sample { origin, round_trip });
-        self.origin = self.quickest().map(|sample| sample.origin);
-        self.due = Some(
-            now + if self.answers < EARLY_SAMPLES {
-                EARLY_PERIOD
-            } else {
-                PERIOD
-            },
-        );
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_delayed_pong_shortens_no_calls_life() {
-        let mut clock = ServerClock {
-            asked_at: Some(Moment(0)),
-            ..ServerClock::default()
-        };
-        let now = Moment(0) + Duration::from_millis(800);
-        clock.answered(now, Timestamp(0));
-        assert_eq!(clock.time(now), Some(Timestamp(400_000)));
-        assert_eq!(clock.time_for_expiry(now), Some(Timestamp(800_000)));
+    /// Returns the exchange's round trip. `now` must not be earlier than the answer's arrival.
+    fn narrow(&mut self, now: Moment, time: Timestamp, pongs: usize) -> Option<Duration> {
+        let round_trip = now.since(self.asked_at.take()?);
+        let earliest = time - now.since(Moment(0));
+        let latest = earliest + round_trip;
+        let agrees =
+            |old: &Bounds| old.earliest <= latest + JUMP_MIN && earliest <= old.latest + JUMP_MIN;
+        let old = self.bounds.map(|it| it.aged(now)).filter(agrees);
+        self.bounds = Some(Bounds {
+            earliest: old.map_or(earliest, |it| it.earliest.clamp(earliest, latest)),
+            latest: old.map_or(latest, |it| it.latest.clamp(earliest, latest)),
+            measured_at: now,
+            pongs: old.map_or(0, |it| it.pongs) + pongs,
+        });
+        Some(round_trip)
     }
 }

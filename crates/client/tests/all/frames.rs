@@ -32,6 +32,7 @@ pub fn welcome(stream: u64, next_sequence: u64, acknowledged: u64) -> ServerMess
         token: None,
         mark: 0,
         marks: Vec::new(),
+        gaps: Vec::new(),
         term: 0,
         time: Timestamp(0),
     })

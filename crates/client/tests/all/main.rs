@@ -4,6 +4,7 @@
 mod cache;
 mod calls;
 mod connection;
+mod expiry;
 mod frames;
 mod harness;
 mod later_nodes;

@@ -78,19 +78,6 @@ fn a_saved_call_keeps_its_expiry() {
 }
 
 #[test]
-fn a_delayed_welcome_shortens_no_calls_life() {
-    let mut harness = Harness::new(config());
-    harness.greet();
-    (harness.client.call_within(&Pay { amount: 1 }, 250 * MS)).unwrap();
-    harness.now = harness.now + 350 * MS;
-    harness.receive(Frame::from(0).message(welcome(1, 1, 0)));
-    (harness.client.call_within(&Pay { amount: 1 }, 250 * MS)).unwrap();
-    let calls = harness.client.save().unwrap().requests.into_iter();
-    let expiries = Vec::from_iter(calls.filter_map(|it| it.call?.expires));
-    assert_eq!(expiries, [250_000, 600_000].map(Timestamp));
-}
-
-#[test]
 fn patience_counts_from_the_call_however_long_ago_the_pool_told_the_time() {
     let (mut pool, client) = (Pool::new().unwrap(), Harness::live(config()).client);
     let id = pool.add(client, SocketOptions::default()).unwrap();

@@ -37,7 +37,7 @@ fn times_add_up_on_each_connection() {
 }
 
 #[test]
-fn the_quickest_exchange_sets_the_clock_until_a_later_one_rules_it_out() {
+fn the_quickest_ways_set_the_clock_until_a_later_exchange_rules_them_out() {
     let mut config = config();
     config.silence_max = Duration::from_secs(60);
     let mut harness = Harness::new(config);
@@ -58,9 +58,9 @@ fn the_quickest_exchange_sets_the_clock_until_a_later_one_rules_it_out() {
     assert_eq!(error_ms(&harness, 1 << 50), -10);
 
     for (origin, up_ms, down_ms, expected_ms) in [
-        (1 << 50, 10, 90, -40),
-        (1 << 50, 10, 10, 0),
-        (1 << 50, 200, 10, 0),
+        (1 << 50, 10, 90, -5),
+        (1 << 50, 10, 10, -4),
+        (1 << 50, 200, 10, -4),
         (1 << 50, 900, 10, 0),
         (1 << 49, 50, 10, 20),
     ] {
@@ -68,6 +68,9 @@ fn the_quickest_exchange_sets_the_clock_until_a_later_one_rules_it_out() {
         if up_ms == 900 {
             harness.cut();
             harness.greet();
+            if let ServerMessage::Welcome(welcome) = &mut message {
+                welcome.time = node_time(&harness, origin);
+            }
             let greeting = Frame::from(10).message(message.clone());
             harness.receive(greeting.block(10, true, &[], Frame::default()));
         }

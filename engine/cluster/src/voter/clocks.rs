@@ -152,6 +152,11 @@ impl Clocks {
             Timekeepers::ThisNode => 0,
             Timekeepers::SoleVoter => 1,
             Timekeepers::AnyTwo => {
+                // A node that reads three voters is none of them, so the world does not go by its clock.
+                if self.readings.len() >= 3 {
+                    reached.remove(0);
+                    ceilings.remove(0);
+                }
                 reached.sort_unstable_by(|a, b| b.cmp(a));
                 ceilings.sort_unstable();
                 1

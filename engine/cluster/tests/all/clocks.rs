@@ -128,3 +128,16 @@ fn the_agreed_time_goes_back_when_the_voters_clocks_do() {
         }
     }
 }
+
+#[test]
+fn an_edge_goes_by_the_middle_voter_although_its_own_clock_sides_with_another() {
+    for skew in [YEAR, -YEAR] {
+        let mut cluster = Cluster::new(6, tiny(), 1);
+        let edge = cluster.edges()[0];
+        [1, edge]
+            .into_iter()
+            .for_each(|node| cluster.machine(node).wall_skew_micros = skew);
+        cluster.run(ms(5_000));
+        assert_eq!(agreed_errors(&mut cluster, edge), [0, 0]);
+    }
+}

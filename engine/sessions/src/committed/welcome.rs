@@ -96,7 +96,11 @@ impl Committed {
         if acknowledged >= stream.next_sequence() {
             return Err(CloseReason::StreamGone);
         }
-        let acknowledged = acknowledged.max(stream.acknowledged());
+        // A gap counts as acknowledged with the outcome before it.
+        let (passed, gaps): (Vec<_>, _) =
+            stream.gaps().partition(|it| it.first <= acknowledged + 1);
+        let acknowledged =
+            acknowledged.max(passed.last().map_or(stream.acknowledged(), |it| it.last));
         let (marks, term) = (stream.marks_after(acknowledged), world.history_mark().term);
         let welcome = Welcome {
             features: Features::OFFERED,
@@ -112,6 +116,7 @@ impl Committed {
             // The shard, which has the clock, puts that here.
             time: world.time(),
             build: self.config.build,
+            gaps,
         };
         let schema = match principal.admin {
             true => &schemas.admins,

@@ -194,13 +194,14 @@ impl Shard {
             ClientMessage::Acknowledge(through) => {
                 session.requests.acknowledge(through, &mut self.uplink)?
             }
+            ClientMessage::Discard(discard) => session.requests.discard(discard)?,
             ClientMessage::Goodbye => {
                 connection.said_goodbye = true;
                 Worth::Nothing
             }
             ClientMessage::Ping => {
                 let frame = &mut self.frames[slot as usize];
-                frame.message(&ServerMessage::Pong(self.clock.wall));
+                frame.message(&ServerMessage::Pong(self.world_time.read(self.clock)));
                 self.pacer.hurry(slot, frame);
                 Worth::Nothing
             }

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod call_limit;
+mod discards;
 mod held;
 mod inbound;
 mod lag;
@@ -18,6 +19,7 @@ mod shared;
 mod sweep;
 mod trace;
 mod usual_rate;
+mod world_time;
 mod write;
 
 pub use moves::{DIRECTIONS_PERIOD, Destination, Directions, Occupancy};
@@ -44,6 +46,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use sweep::Sweep;
 use trace::Traces;
+use world_time::WorldTime;
 use worldkeep_protocol::{
     ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX, ServerMessage, ops,
 };
@@ -157,6 +160,7 @@ pub struct Shard {
     offset: Offset,
     /// As of the last message from a client.
     clock: Clock,
+    world_time: WorldTime,
     memory_limit: Option<MemoryLimit>,
     moves: Moves,
     status: ShardStatus,
@@ -245,6 +249,7 @@ impl Shard {
             asks: Vec::new(),
             offset: Offset(0),
             clock: Clock::default(),
+            world_time: WorldTime::default(),
             memory_limit: None,
             moves: Moves::default(),
             status: ShardStatus::default(),

@@ -10,7 +10,7 @@ use crate::event_tables::EventTables;
 use crate::messages::{News, Notice, Release};
 use bytes::Bytes;
 use worldkeep_protocol::{ServerMessage, Welcome, ops};
-use worldkeep_schema::{Moment, Offset, Outcome, Refusal, Timestamp};
+use worldkeep_schema::{Clock, Moment, Offset, Outcome, Refusal};
 use worldkeep_store::CacheLine;
 use worldkeep_views::Steps;
 
@@ -29,6 +29,8 @@ impl Shard {
     pub(super) fn read_release(&mut self, now: Moment, release: &Release, from: usize) -> usize {
         if from == 0 {
             self.prefetch_frames(release);
+            let wall = release.time;
+            self.world_time.note_logged(Clock { now, wall });
         }
         let mut transaction = TransactionHead::default();
         for (number, notice) in (from..).zip(&release.notices[from..]) {
@@ -79,10 +81,6 @@ impl Shard {
         self.offset = release.offset;
         self.memory_limit = release.memory_limit;
         release.notices.len()
-    }
-
-    fn wall_time(&self, now: Moment) -> Timestamp {
-        self.clock.wall + now.since(self.clock.now)
     }
 
     fn announce_schema(&mut self, now: Moment, schemas: &[(Bytes, EventTables); 2]) {
@@ -238,7 +236,6 @@ impl Shard {
     }
 
     fn write_news(&mut self, now: Moment, slot: u32, news: &News) -> bool {
-        let time = self.wall_time(now);
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
         match (news, &mut connection.phase) {
@@ -255,6 +252,7 @@ impl Shard {
                 },
                 Phase::Admitted,
             ) => {
+                let time = self.world_time.read(self.clock.at(now));
                 // Its client had to be silent until now.
                 connection.heard_at = now;
                 connection.phase = Phase::Live(Session {

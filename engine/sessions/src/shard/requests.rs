@@ -4,6 +4,7 @@
 //! again until its outcome commits. Refusals are passed on too, and become final the same way.
 
 use super::call_limit::CallLimit;
+use super::discards::Discards;
 use super::overdue::{self, Overdue};
 use super::usual_rate::UsualRate;
 use crate::messages::CallWindow;
@@ -12,7 +13,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use worldkeep_protocol::{Action, CloseReason, Edit, Replacement, Request, Welcome};
+use worldkeep_protocol::{Action, CloseReason, Discard, Edit, Replacement, Request, Welcome};
 use worldkeep_schema::limits::{
     ARGUMENT_BYTES_MAX, LARGE_REQUEST_BYTES_MIN, MODULE_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX,
 };
@@ -62,6 +63,7 @@ pub(super) struct Requests {
     acknowledged: u64,
     /// Whether that is in no input yet, or only in a [probe](Requests::probe).
     owes_acknowledgement: bool,
+    discards: Discards,
     /// The encoded inputs of the requests after `settled`, back to back, and their sizes.
     pending: VecDeque<u8>,
     sizes: VecDeque<u32>,
@@ -147,6 +149,7 @@ impl Requests {
             settled: welcome.next_sequence - 1,
             acknowledged: 0,
             owes_acknowledgement: false,
+            discards: Discards::new(welcome),
             pending: VecDeque::new(),
             sizes: VecDeque::new(),
             sent: 0,
@@ -235,7 +238,8 @@ impl Requests {
             return Err(CloseReason::Malformed(problem));
         }
         self.note_acknowledged(acknowledged)?;
-        if sequence - self.acknowledged > REQUESTS_IN_FLIGHT_MAX {
+        // The writer counts the outcomes that discards have spared.
+        if sequence - self.acknowledged.max(self.discards.through) > REQUESTS_IN_FLIGHT_MAX {
             let problem = format!("more than {REQUESTS_IN_FLIGHT_MAX} requests are unacknowledged");
             return Err(CloseReason::Malformed(problem));
         }
@@ -243,6 +247,9 @@ impl Requests {
             self.waiting_since = now;
         }
         self.owes_acknowledgement = false;
+        if self.discards.is_unsent {
+            self.pass_on_discard(uplink);
+        }
         let (stream, epoch, acknowledged) = (self.stream, self.epoch, self.acknowledged);
         let inputs = uplink.inputs();
         let start = inputs.len();
@@ -304,6 +311,22 @@ impl Requests {
             acknowledged: self.acknowledged,
         }
         .encode(uplink.inputs());
+    }
+
+    pub fn discard(&mut self, discard: Discard) -> Result<Worth, CloseReason> {
+        self.discards.accept(discard, self.settled)
+    }
+
+    fn pass_on_discard(&mut self, uplink: &mut Uplink) {
+        if let Some(discard) = self.discards.take_for_sending(self.acknowledged) {
+            let (stream, epoch) = (self.stream, self.epoch);
+            Input::Discard {
+                stream,
+                epoch,
+                discard,
+            }
+            .encode(uplink.inputs());
+        }
     }
 
     fn note_acknowledged(&mut self, through: u64) -> Result<(), CloseReason> {
@@ -478,6 +501,7 @@ impl Requests {
             self.waits_max = self.waits_max.saturating_mul(2);
             (self.waiting_since, self.is_probing) = (now, true);
             self.doublings = DOUBLINGS_MAX.min(self.doublings + u8::from(is_full));
+            self.pass_on_discard(uplink);
             self.probe(uplink);
         }
         self.throttled = false;
@@ -493,6 +517,7 @@ impl Requests {
     pub fn resend(&mut self, now: Moment, uplink: &mut Uplink) {
         self.waiting_since = now;
         (self.throttled, self.is_probing) = (false, false);
+        self.pass_on_discard(uplink);
         self.repeat(self.sent, uplink);
         self.send_held(uplink);
     }

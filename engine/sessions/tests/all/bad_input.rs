@@ -61,6 +61,7 @@ fn a_protocol_violation_ends_that_connection_with_its_cause() {
         })
         .to_bytes()
     };
+    let discard = |through, except| ClientMessage::Discard(Discard { through, except }).to_bytes();
     let cases = [
         (vec![], "ends in the middle"),
         (vec![6, 1, 1, 0, 0, 200, 1], "no variant number 200"),
@@ -71,6 +72,9 @@ fn a_protocol_violation_ends_that_connection_with_its_cause() {
         ),
         (request(2, 0), "where 1 was due"),
         (request(1, 1), "before it had an outcome"),
+        (discard(1, vec![]), "discarded before it had an outcome"),
+        (discard(0, vec![2, 1]), "ascending"),
+        (discard(0, vec![1; 257]), "256 outcomes at most"),
         (
             (1..=REQUESTS_IN_FLIGHT_MAX + 1)
                 .flat_map(|n| request(n, 0))

@@ -425,3 +425,58 @@ fn a_request_that_is_sent_again_brings_the_latest_acknowledgement() {
         .unwrap();
     assert_eq!((stream.next_sequence(), stream.acknowledged()), (3, 1));
 }
+
+/// Runs 256 calls, and discards the outcomes up to the 200th, but for the 3rd and the 100th.
+fn fill_window_and_discard(rig: &mut Rig) -> Peer {
+    let peer = rig.join(hello(1, &[NOTES]));
+    (0..256).for_each(|id| rig.request(peer, rig.writing(id, vec![1])));
+    rig.run_ms(100);
+    let (through, except) = (200, vec![3, 100]);
+    rig.send(peer, &ClientMessage::Discard(Discard { through, except }));
+    peer
+}
+
+#[test]
+fn a_discard_makes_room_for_exactly_as_many_requests_even_if_it_is_lost_once() {
+    for is_lost in [false, true] {
+        let mut rig = Rig::new(Config::default());
+        let peer = fill_window_and_discard(&mut rig);
+        rig.has_primary = !is_lost;
+        (0..200).for_each(|id| rig.request(peer, rig.writing(id, vec![2])));
+        rig.run_ms(10);
+        rig.has_primary = true;
+        rig.run_ms(3_000);
+        assert_eq!(rig.heard(peer).outcomes.len(), 256 + 198);
+    }
+}
+
+#[test]
+fn a_welcome_names_the_gaps_among_the_outcomes_that_it_repeats() {
+    let gaps = [(4, 99), (101, 200)].map(|(first, last)| Gap { first, last });
+    for (acknowledged, counted_as, gaps) in
+        [(0, 2, &gaps[..]), (3, 99, &gaps[1..]), (150, 200, &[])]
+    {
+        let mut rig = Rig::new(Config::default());
+        let first = fill_window_and_discard(&mut rig);
+        rig.request(first, rig.writing(0, vec![2]));
+        rig.run_ms(10);
+        let mut hello = coming_back(&rig, first, 1);
+        hello.resume.as_mut().unwrap().acknowledged = acknowledged;
+        let second = rig.join(hello);
+        rig.run_ms(100);
+        let (old, new) = (rig.heard(first), rig.heard(second));
+        assert_eq!(
+            (new.welcome().acknowledged, &new.welcome().gaps[..]),
+            (counted_as, gaps)
+        );
+        let kept = [3, 100]
+            .into_iter()
+            .chain(201..=257)
+            .filter(|&it| it > counted_as);
+        assert!(
+            kept.map(|it| &old.outcomes[it as usize - 1])
+                .eq(&new.outcomes)
+        );
+        assert_eq!(new.welcome().marks.len(), new.outcomes.len());
+    }
+}

@@ -1,8 +1,9 @@
 //! Each transaction's time, and the node's clock.
 
 use crate::rig::{NOTES, Rig, WORLD, hello};
+use std::time::Duration;
 use worldkeep_protocol::*;
-use worldkeep_schema::Timestamp;
+use worldkeep_schema::{Clock, Timestamp};
 use worldkeep_sessions::Config;
 
 #[test]
@@ -51,4 +52,37 @@ fn a_node_tells_its_clock_even_without_a_primary() {
         rig.heard(peer).messages.pop(),
         Some(ServerMessage::Pong(rig.clock.wall))
     );
+}
+
+#[test]
+fn a_node_tells_the_worlds_time_whatever_its_own_clock_shows() {
+    const HOUR: i64 = 3_600_000_000;
+    // When the voters' clocks are set back, the world's time runs on, an eighth slow.
+    for (own, agreed, told) in [
+        (HOUR, 0, 0),
+        (-HOUR, 0, 0),
+        (0, HOUR, HOUR),
+        (0, -HOUR, -100_000),
+    ] {
+        let mut rig = Rig::new(Config::default());
+        rig.clock.wall = Timestamp(1 << 50);
+        let peer = rig.join(hello(1, &[]));
+        rig.run_ms(800);
+        let Clock { now, wall } = rig.clock;
+        rig.shard.set_agreed_time(Clock {
+            now,
+            wall: Timestamp(wall.0 + agreed),
+        });
+        rig.clock.wall.0 += own;
+        rig.send(peer, &ClientMessage::Ping);
+        rig.turn();
+        let Some(ServerMessage::Pong(time)) = rig.heard(peer).messages.pop() else {
+            panic!("no Pong");
+        };
+        let error = Duration::from_micros(time.0.abs_diff(wall.0 + told));
+        assert!(
+            error < Duration::from_millis(5),
+            "{own} {agreed}: {error:?}"
+        );
+    }
 }

@@ -43,6 +43,11 @@ fn causes_are_written_as_documented() {
     check(Cause::Timer(CALL), &[3, 0]);
     check(Cause::OpenRefused(attachment, too_large), &[5, 8, 9, 2, 4]);
     check(Cause::Acknowledge(stream, 2), &[6, 1, 2]);
+    let discard = worldkeep_protocol::Discard {
+        through: 9,
+        except: vec![3],
+    };
+    check(Cause::Discard(stream, discard), &[22, 1, 9, 1, 3]);
     check(Cause::Forget(stream), &[7, 1]);
     check(Cause::Piece(b"w"), &[8, 1, b'w']);
     check(Cause::Stage, &[9]);

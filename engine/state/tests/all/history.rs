@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 use std::collections::BTreeMap;
+use worldkeep_protocol::Discard;
 use worldkeep_schema::{
     Access, CallDef, CallId, Codec, Field, Identity, IndexDef, IndexKind, Outcome, RequestId,
     Schema, StreamId, TableDef, TableId, TableKind, Timestamp, Type, Visibility,
@@ -165,6 +166,11 @@ impl Primary {
             6 => self.record(&Cause::Piece(b"abandoned")),
             7 => self.publish(request, acknowledged),
             8 | 9 => self.prepare(),
+            10 | 11 => {
+                let through = self.rng.u64(..request.sequence);
+                let except = (1..through).filter(|_| self.rng.u8(..4) > 0).collect();
+                self.record(&Cause::Discard(stream, Discard { through, except }));
+            }
             _ => self.call(request, acknowledged),
         }
     }

@@ -32,10 +32,10 @@ namespace Worldkeep
         public Signature Signature;
         /// <summary>Null if the world has no version that it fits.</summary>
         public Target Target;
-        /// <summary>By the nodes' clock, in microseconds.</summary>
-        public long? Expires;
-        /// <summary>The same by <see cref="Clock.Now"/>, for a call that is made before any node has told its time.</summary>
-        public double? ExpiresHere;
+        /// <summary>In the world's time. It holds even if <see cref="Clock.Now"/> stops in a sleep.</summary>
+        public Timestamp? ExpiresAtLatest;
+        /// <summary>By <see cref="Clock.Now"/>. It is converted for each sending, by all that is known by then.</summary>
+        public double? Deadline;
         public Action<Predicted> Prediction;
         /// <summary>A call's arguments or an encoded publish. A save does not hold the latter, so it is null after one.</summary>
         public byte[] Body;
@@ -90,7 +90,13 @@ namespace Worldkeep
         /// <summary>Whether the game has shown that it will ask for the outcome, however late.</summary>
         public bool MustBeTaken => Label != 0 && Settle != null && Intent == Intent.Run;
 
-        public void FixExpiry(Timestamp? serverTime) => Expires ??= serverTime?.Micros + (long?)((ExpiresHere - Clock.Now) * 1000);
+        /// <summary>In microseconds.</summary>
+        public long? Expires(ServerClock clock) => Deadline is double deadline && clock.Expiry(Clock.Now, deadline) is Timestamp time
+            ? Math.Min(time.Micros, ExpiresAtLatest?.Micros ?? long.MaxValue)
+            : ExpiresAtLatest?.Micros;
+
+        /// <summary>Whether it should wait for another `Pong`, since it might be refused far too early.</summary>
+        public bool AwaitsClock(ServerClock clock) => clock.IsVague && Deadline > Clock.Now;
 
         public void Cancel()
         {
@@ -133,20 +139,21 @@ namespace Worldkeep
         }
 
         /// <summary>Each call has this at the end of the save, unless an earlier release wrote it.</summary>
-        public void SaveLaterPart(Writer writer)
+        public void SaveLaterPart(Writer writer, ServerClock clock)
         {
             writer.Bool(Target != null);
             Target?.Types.Value.Write(writer.Varint(Target.Id));
             Target?.Types.Error.Write(writer);
-            writer.Bool(Expires != null);
-            if (Expires is long time) writer.Zigzag(time);
+            long? expires = Expires(clock);
+            writer.Bool(expires != null);
+            if (expires is long time) writer.Zigzag(time);
         }
 
         public void RestoreLaterPart(Reader reader)
         {
             if (reader.Bool())
                 Target = new Target(Signature, reader.U32(), new Signature("", null, WireType.Read(reader), WireType.Read(reader)));
-            if (reader.Bool()) Expires = reader.Zigzag(ulong.MaxValue);
+            if (reader.Bool()) ExpiresAtLatest = new Timestamp(reader.Zigzag(ulong.MaxValue));
         }
 
         public static Request Restore(Reader reader, ulong stream)

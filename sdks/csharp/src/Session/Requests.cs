@@ -22,8 +22,6 @@ namespace Worldkeep
         /// socket has closed. After them its calls can only be looked up, from another stream.
         /// </summary>
         private const int ShutOutsMax = 16;
-        /// <summary>Half of the outcomes' bytes at which the world refuses a stream's calls.</summary>
-        private const int KeptBytesMax = 256 << 10;
         /// <summary>The results that surely get no call refused. The world counts a little more for each.</summary>
         private const int RoomForResults = 480 << 10;
         private const int ResultBytesMax = 16 << 10;
@@ -36,6 +34,7 @@ namespace Worldkeep
         /// <summary>The evictions since the last Welcome.</summary>
         private int shutOuts;
         private readonly bool manualAcknowledge;
+        private readonly ServerClock clock;
         /// <summary>Those that have a number come first.</summary>
         private readonly List<Request> pending = new List<Request>();
         /// <summary>
@@ -50,8 +49,9 @@ namespace Worldkeep
         /// </summary>
         private ulong forgettable;
         /// <summary>The unacknowledged outcomes, if the game acknowledges by hand.</summary>
-        private readonly Queue<(ulong Sequence, int Bytes, bool IsWanted)> kept = new();
-        private long bytesKept;
+        private KeptOutcomes kept = new();
+        /// <summary>Those among the outcomes that this connection has yet to bring.</summary>
+        private Queue<(ulong First, ulong Last)> gaps = new();
         /// <summary>The `Acknowledged` that the node has been told.</summary>
         private ulong told;
         private Identity world;
@@ -80,7 +80,7 @@ namespace Worldkeep
         /// <summary>How many of `pending` need no sending on this connection.</summary>
         private int sent;
 
-        public Requests(bool manualAcknowledge) => this.manualAcknowledge = manualAcknowledge;
+        public Requests(bool manualAcknowledge, ServerClock clock) => (this.manualAcknowledge, this.clock) = (manualAcknowledge, clock);
 
         public Catalog Catalog { get; private set; }
 
@@ -171,6 +171,7 @@ namespace Worldkeep
             DropTaken();
             Acknowledged = Math.Max(Acknowledged, LastBeforeUnseen(request => request.Id.Sequence > Acknowledged));
             forgettable = LastBeforeUnseen(request => request.MustBeTaken);
+            if (Acknowledged < Settled) kept.WantOnly(unseen.Where(request => request.MustBeTaken).Select(request => request.Id.Sequence));
         }
 
         /// <summary>How many milliseconds after the last request or acknowledgement an acknowledgement is due.</summary>
@@ -265,7 +266,7 @@ namespace Worldkeep
             if (IsLeaving && !requests.Any(request => request.HasNumber)) default(Identity).Write(writer).Varint(0).Varint(0);
             else world.Write(writer).Varint(stream).Varint(LastBeforeUnseen(_ => true));
             HistoryMark.Write(writer, history).List(requests, request => request.Save(writer));
-            foreach (var call in requests.Where(request => !request.IsPublish)) call.SaveLaterPart(writer);
+            foreach (var call in requests.Where(request => !request.IsPublish)) call.SaveLaterPart(writer, clock);
             return writer.ToArray();
         }
 
@@ -320,17 +321,17 @@ namespace Worldkeep
             LoseStream();
         }
 
-        public void Welcomed(Welcome welcome, Timestamp? time)
+        public void Welcomed(Welcome welcome)
         {
             if (stream == 0) (world, stream) = (welcome.World, welcome.Stream);
             ulong settled = Math.Max(Settled, welcome.Acknowledged);
-            if (world != welcome.World || stream != welcome.Stream || welcome.NextSequence <= settled)
+            bool hasSoundGaps = welcome.Gaps.All(gap => gap.First <= gap.Last && gap.Last < welcome.NextSequence);
+            if (world != welcome.World || stream != welcome.Stream || welcome.NextSequence <= settled || !hasSoundGaps)
                 throw Ending.Broken("the Welcome is for another stream, or has forgotten outcomes");
             if (EndFencing()) evictions = EvictionsMax;
             (tokenWelcomed, shutOuts) = (welcome.Token ?? tokenSent, 0);
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
-            told = welcome.Acknowledged;
-            foreach (var call in pending) call.FixExpiry(time);
+            (told, gaps, kept.OwesDiscard) = (welcome.Acknowledged, new(welcome.Gaps), true);
             (epoch, identity) = (welcome.Mark, hasSwitched ? null : welcome.Identity);
             nextSequence = Math.Max(welcome.NextSequence, (pending.FindLast(request => request.HasNumber)?.Id.Sequence ?? 0) + 1);
             foreach (var request in pending)
@@ -340,18 +341,17 @@ namespace Worldkeep
                 if (!request.HasNumber) continue;
                 // A client with the same save may have sent it.
                 request.MayHaveRun |= request.Id.Sequence < welcome.NextSequence;
-                ulong at = unchecked(request.Id.Sequence - Expected);
                 // Any twin's connection came after the stream's first.
-                request.IsIdTaken = at < (ulong)welcome.Marks.Length
-                    && (request.Mark == 0 ? welcome.Marks[at] != 1 && epoch > 2 : welcome.Marks[at] != request.Mark);
+                request.IsIdTaken = welcome.MarkOfOutcome(request.Id.Sequence) is ulong mark
+                    && (request.Mark == 0 ? mark != 1 && epoch > 2 : mark != request.Mark);
             }
             sent = pending.Count(request => request.HasNumber && request.Id.Sequence < welcome.NextSequence);
             NumberHeld();
         }
 
         /// <summary>
-        /// After a Welcome: the next request whose outcome was acknowledged since its save. They are taken one by one, so that a
-        /// save that is made on hearing of one still holds the others.
+        /// After a Welcome or an outcome: the next request whose outcome was let go since its save. They are taken one by one, so
+        /// that a save that is made on hearing of one still holds the others.
         /// </summary>
         public Outcome NextForgotten()
         {
@@ -365,8 +365,9 @@ namespace Worldkeep
         {
             var request = FirstUnsent;
             sequence = request == null ? 0 : request.Id.Sequence;
-            if (request?.HasNumber != true || request.MarkToLookUp != null) return false;
+            if (request?.HasNumber != true || request.MarkToLookUp != null || request.AwaitsClock(clock)) return false;
             if (subscriptions.HoldsUp(request, catalog) || !MakeRoomFor(sequence)) return false;
+            kept.WriteDiscard(writer, Acknowledged);
             sent++;
             Adapt(request, catalog);
             request.MayHaveRun = true;
@@ -382,67 +383,38 @@ namespace Worldkeep
         }
 
         /// <summary>The version is found for each attempt, since a publish may come between two.</summary>
-        private static void WriteCall(Writer writer, Request request, Catalog catalog)
+        private void WriteCall(Writer writer, Request request, Catalog catalog)
         {
             var own = request.Signature;
             var target = catalog?.WithId(own, request.Target?.Id) ?? catalog?.AnsweringIn(own, request.Target?.Types ?? own);
             request.Target = target ?? request.Target;
             byte[] arguments = target?.Convert(request.Body);
-            writer.Count((int)(request.Expires == null ? RequestAction.Call : RequestAction.ExpiringCall));
+            long? expires = request.Expires(clock);
+            writer.Count((int)(expires == null ? RequestAction.Call : RequestAction.ExpiringCall));
             writer.Varint(arguments == null ? Catalog.NoSuchCall : target.Id).Bytes(arguments ?? request.Body);
-            if (request.Expires is long time) writer.Zigzag(time);
+            if (expires is long time) writer.Zigzag(time);
         }
 
         private bool MakeRoomFor(ulong sequence)
         {
-            ulong least = sequence - Math.Min(sequence, Wire.RequestsInFlightMax);
-            AcknowledgeUnwanted(least);
-            if (least > Math.Max(Acknowledged, forgettable)) return false;
-            Acknowledged = Math.Max(Acknowledged, least);
-            if (!MakeRoomForResults(sequence)) return false;
+            long toCome = (long)(sequence - 1 - Settled);
+            Acknowledged = kept.MakeRoomFor(toCome + 1, Acknowledged);
+            if (!kept.HasRoomFor(toCome + 1)) return false;
+            // What is forgettable must get no call refused, and that includes the calls that this process does not know. So
+            // meanwhile a request waits until the results before it would fit at their largest.
+            bool hasForgettable = forgettable > Acknowledged || toCome > sent;
+            if (hasForgettable && kept.Bytes + toCome * ResultBytesMax > RoomForResults) return false;
             // Until now saves have kept them, so that a restart could at least report them as unknown.
-            if (unseen.Count > 0 && least > LastBeforeUnseen(_ => true)) DropUnseen(least);
+            ulong tooOld = sequence - Math.Min(sequence, Wire.RequestsInFlightMax);
+            if (unseen.Count > 0 && tooOld > LastBeforeUnseen(_ => true)) DropUnseen(tooOld);
             return true;
-        }
-
-        /// <summary>
-        /// Acknowledges the outcomes up to `least`, and those that would get a call refused, but stops at one that the game wants.
-        /// </summary>
-        private void AcknowledgeUnwanted(ulong least)
-        {
-            while (kept.Count > 0 && kept.Peek().Sequence <= Acknowledged) ReleaseOldest();
-            while (kept.Count > 0 && !kept.Peek().IsWanted && (kept.Peek().Sequence <= least || bytesKept > KeptBytesMax))
-                ReleaseOldest();
-        }
-
-        private void ReleaseOldest()
-        {
-            var oldest = kept.Dequeue();
-            (Acknowledged, bytesKept) = (Math.Max(Acknowledged, oldest.Sequence), bytesKept - oldest.Bytes);
         }
 
         /// <summary>Only a request that comes from a save has nobody to settle.</summary>
         private static bool WasSaved(Request request) => request.SavedOn != null || request.Settle == null;
 
-        private void DropUnseen(ulong last) => unseen.RemoveAll(request => !request.MustBeTaken && request.Id.Sequence <= last);
-
-        /// <summary>
-        /// What is forgettable must get no call refused. So the oldest of it is acknowledged, and for the rest a request waits
-        /// until the results before it would fit at their largest.
-        /// </summary>
-        private bool MakeRoomForResults(ulong sequence)
-        {
-            // Those beyond `sent` are of calls that this process does not know.
-            long toCome = (long)(sequence - 1 - Settled);
-            bool HasForgettable() => forgettable > Acknowledged || toCome > sent;
-            if (!HasForgettable()) return true;
-            while (bytesKept > KeptBytesMax && kept.Peek().Sequence <= forgettable) ReleaseOldest();
-            return !HasForgettable() || bytesKept + toCome * ResultBytesMax <= RoomForResults;
-        }
-
-        /// <summary>A full world has room for far less, so its refusal counts as more than may be kept.</summary>
-        private static int KeptBytes(WireOutcome outcome) =>
-            outcome.Refusal == Refusal.MemoryFull ? KeptBytesMax + 1 : outcome.Result?.Length ?? outcome.Message.Length;
+        private void DropUnseen(ulong last) =>
+            unseen.RemoveAll(request => !request.MustBeTaken && request.Id.Sequence <= last && !kept.Contains(request.Id.Sequence));
 
         /// <summary>A call that may have an outcome in the version that it has asked for only learns how that has grown.</summary>
         private static void Adapt(Request request, Catalog catalog) => request.Target = request.MayHaveRun || request.SavedOn != null
@@ -461,17 +433,14 @@ namespace Worldkeep
         {
             CheckTurn(sequence);
             bool isRepeat = sequence <= Settled;
-            (Expected, Settled) = (sequence + 1, Math.Max(Settled, sequence));
+            ulong through = gaps.Count > 0 && gaps.Peek().First == sequence + 1 ? gaps.Dequeue().Last : sequence;
+            (Expected, Settled) = (through + 1, Math.Max(Settled, through));
             bool isOwn = Oldest?.Id.Sequence == sequence;
             if (!manualAcknowledge) Acknowledged = Settled;
-            else if (!isRepeat)
-            {
-                kept.Enqueue((sequence, KeptBytes(outcome), isOwn && Oldest.IsWanted));
-                bytesKept += KeptBytes(outcome);
-            }
+            else if (!isRepeat) kept.Add(sequence, outcome, isOwn && Oldest.IsWanted);
             if (!isOwn)
             {
-                if (!isRepeat && sequence == Math.Max(forgettable, Acknowledged) + 1) forgettable = sequence;
+                if (!isRepeat && sequence == Math.Max(forgettable, Acknowledged) + 1) forgettable = through;
                 return null;
             }
             sent--;
@@ -491,8 +460,7 @@ namespace Worldkeep
                 request.ReportUnknown();
                 request.Id = default;
             }
-            kept.Clear();
-            bytesKept = 0;
+            kept = new KeptOutcomes();
             (world, stream, nextSequence, sent, Settled, Acknowledged, forgettable, evictions) = (default, 0, 0, 0, 0, 0, 0, 0);
         }
 

@@ -1,74 +1,95 @@
 using System;
-using System.Collections.Generic;
-using System.Linq;
 
 namespace Worldkeep
 {
-    /// <summary>Follows the nodes' clock, by timing a `Ping` now and then. Times are in milliseconds.</summary>
+    /// <summary>Follows the world's time, by timing each Hello, and a `Ping` now and then. Times are in milliseconds.</summary>
+    /// <remarks>
+    /// A node read its clock after the question left, and before the answer came. So each exchange gives two bounds that hold
+    /// however long either took, and the clock keeps the narrowest of all.
+    /// </remarks>
     internal sealed class ServerClock
     {
-        private const int SamplesKept = 8;
+        /// <summary>How long after its deadline a call may run. On a quicker link, none is refused early.</summary>
+        private const double LatenessMax = 100;
+        /// <summary>Wider bounds are worth another exchange at once, and expiring calls wait for it.</summary>
+        private const double VagueWidth = 250;
+        /// <summary>If so many `Pong`s have not narrowed them, the link is just that long.</summary>
+        private const int PongsAwaitedMax = 3;
+        /// <summary>Two clocks part by less than one part in this many.</summary>
+        private const double Drift = 5000;
+        /// <summary>An exchange that misses the bounds by more shows that a clock has jumped.</summary>
+        private const double JumpMin = 20;
         /// <summary>The first exchanges may be slow, while the game is loading, so a few follow each other soon.</summary>
-        private const int EarlySamples = 4;
+        private const int EarlyPongs = 4;
         private const double EarlyPeriod = 1000, Period = 10_000;
 
         /// <summary>
-        /// Newest first. Each origin is right to within half of its round trip.
-        /// They outlast a connection, since the next one's first may wait behind its backlog.
+        /// What the world's time was when <see cref="Clock.Now"/> was 0. They outlast a connection, since all nodes tell the
+        /// same time.
         /// </summary>
-        private readonly List<(double Origin, double RoundTrip)> samples = new();
-        /// <summary>What the node's clock showed when <see cref="Clock.Now"/> was 0.</summary>
-        private double? origin;
-        /// <summary>The most that it can have shown, by the Welcome and the time of its Hello.</summary>
-        private double? latestOrigin;
-        private double greetedAt;
-        private double? due, askedAt;
+        private (double Earliest, double Latest, int Pongs)? bounds;
+        private double measuredAt, due;
+        private bool canPing;
         /// <summary>On this connection.</summary>
-        private int answers;
+        private int pongs;
+        /// <summary>When the Hello or the `Ping` that is on its way was sent.</summary>
+        private double? askedAt;
 
-        public TimeSpan? RoundTrip =>
-            answers == 0 ? null : TimeSpan.FromTicks((long)(samples[0].RoundTrip * TimeSpan.TicksPerMillisecond));
+        public TimeSpan? RoundTrip { get; private set; }
 
-        public Timestamp? Time(double now) => At(origin + now);
+        public bool IsVague => canPing && bounds?.Latest - bounds?.Earliest > VagueWidth && bounds?.Pongs < PongsAwaitedMax;
 
-        /// <summary>It errs on the late side, so a delayed Welcome or `Pong` shortens no call's life.</summary>
-        public Timestamp? TimeForExpiry(double now) =>
-            At((samples.Count == 0 ? latestOrigin : Quickest.Origin + Quickest.RoundTrip / 2) + now);
+        /// <summary>The best guess. A Hello waits for its login, so the Welcome's way was the short one.</summary>
+        public Timestamp? Time(double now) =>
+            At((bounds?.Pongs > 0 ? (bounds?.Earliest + bounds?.Latest) / 2 : bounds?.Earliest) + now);
 
-        private (double Origin, double RoundTrip) Quickest =>
-            samples.Aggregate((best, next) => next.RoundTrip < best.RoundTrip ? next : best);
+        /// <summary>The most that the world's time can be at `deadline`.</summary>
+        public Timestamp? Latest(double now, double deadline) => At(bounds?.Latest + DriftBy(now) + deadline);
 
-        private static Timestamp? At(double? time) => time is double known ? new Timestamp((long)(known * 1000)) : null;
+        /// <summary>As near to that as <see cref="LatenessMax"/> allows.</summary>
+        public Timestamp? Expiry(double now, double deadline) => bounds is var (earliest, latest, _)
+            ? At(Math.Min(latest + DriftBy(now), earliest - DriftBy(now) + LatenessMax) + deadline)
+            : null;
 
-        public void Greeted(double now) => greetedAt = now;
+        public void Greeted(double now) => askedAt = now;
 
         public void Welcomed(double now, long micros, bool answersPings)
         {
-            // The Welcome took a while to come, so it is at least that late.
-            origin = Math.Max(origin ?? double.MinValue, micros / 1000.0 - now);
-            latestOrigin = micros / 1000.0 - greetedAt;
-            (due, askedAt) = (answersPings ? now : null, null);
-            answers = 0;
+            Narrow(now, micros, 0);
+            (canPing, pongs, RoundTrip) = (answersPings, 0, null);
         }
 
-        /// <summary>Whether to send a `Ping` now. Only a connection's first is worth a packet of its own.</summary>
+        /// <summary>Whether to send a `Ping` now. Only the first few are worth a packet of their own.</summary>
         public bool Asks(double now, bool hasCompany)
         {
-            bool asks = now >= due && (hasCompany || answers == 0);
-            if (asks) (due, askedAt) = (null, now);
+            bool asks = canPing && askedAt == null && (pongs == 0 || IsVague || hasCompany && due <= now);
+            if (asks) askedAt = now;
             return asks;
         }
 
         public void Answered(double now, long micros)
         {
             if (askedAt is not double asked) return;
-            double roundTrip = now - asked, measured = micros / 1000.0 + roundTrip / 2 - now;
-            // If two cannot both be right, one of the clocks has jumped or drifted since the older.
-            samples.RemoveAll(old => Math.Abs(old.Origin - measured) > (old.RoundTrip + roundTrip) / 2);
-            samples.Insert(0, (measured, roundTrip));
-            if (samples.Count > SamplesKept) samples.RemoveAt(SamplesKept);
-            origin = Quickest.Origin;
-            (due, askedAt) = (now + (++answers < EarlySamples ? EarlyPeriod : Period), null);
+            RoundTrip = TimeSpan.FromTicks((long)((now - asked) * TimeSpan.TicksPerMillisecond));
+            Narrow(now, micros, 1);
+            due = now + (++pongs < EarlyPongs ? EarlyPeriod : Period);
+        }
+
+        private double DriftBy(double now) => (now - measuredAt) / Drift;
+
+        private static Timestamp? At(double? time) =>
+            time is double known ? new Timestamp((long)Math.Min(Math.Round(known * 1000), long.MaxValue / 2)) : null;
+
+        private void Narrow(double now, long micros, int newPongs)
+        {
+            if (askedAt is not double asked) return;
+            double earliest = micros / 1000.0 - now, latest = micros / 1000.0 - asked;
+            double? oldEarliest = bounds?.Earliest - DriftBy(now), oldLatest = bounds?.Latest + DriftBy(now);
+            double Clamp(double time) => Math.Min(Math.Max(time, earliest), latest);
+            bounds = oldEarliest <= latest + JumpMin && earliest <= oldLatest + JumpMin
+                ? (Clamp(oldEarliest.Value), Clamp(oldLatest.Value), bounds.Value.Pongs + newPongs)
+                : (earliest, latest, newPongs);
+            (measuredAt, askedAt) = (now, null);
         }
     }
 }

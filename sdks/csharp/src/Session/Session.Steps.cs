@@ -51,6 +51,7 @@ namespace Worldkeep
                     var outcome = (WireOutcome)step.Subject;
                     if (outcome.Offset > Cache.Offset) throw Ending.Broken("a call's result came before its changes");
                     Report(Settle(step.Number, outcome));
+                    ReportForgotten();
                     break;
                 case StepKind.Progress: Cache.Offset = Math.Max(Cache.Offset, step.Number); break;
                 case StepKind.Block: staging = ApplyBlock((Block)step.Subject); break;
@@ -66,6 +67,7 @@ namespace Worldkeep
             client.RaiseUpdated(new Update(UpdateCause.Transaction, offset, millis, tag, call?.Offset == null ? null : call));
             Cache.Reset();
             Report(call);
+            if (own != null) ReportForgotten();
         }
 
         private IEnumerator ApplyBlock(Block block)
@@ -109,10 +111,15 @@ namespace Worldkeep
             return true;
         }
 
+        private void ReportForgotten()
+        {
+            while (Report(Requests.NextForgotten())) { }
+        }
+
         public void Welcomed(Welcome welcome)
         {
             ServerClock.Welcomed(Clock.Now, welcome.Time, (welcome.Features & Wire.ClockFeature) != 0);
-            Requests.Welcomed(welcome, ServerClock.TimeForExpiry(Clock.Now));
+            Requests.Welcomed(welcome);
             Requests.LookUpLeft(Questions);
             EnterTerm(welcome.Term);
             isResumable &= welcome.Build == nodeBuild;
@@ -121,7 +128,7 @@ namespace Worldkeep
             if (token == tokenSent) token = welcome.Token ?? token;
             if (phase != Phase.Closing) Enter(Phase.Syncing);
             if (!isArriving) client.RaiseConnected();
-            while (Report(Requests.NextForgotten())) { }
+            ReportForgotten();
         }
 
         public void Resumed(Shape[] shapes)

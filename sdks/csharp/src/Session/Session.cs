@@ -71,7 +71,7 @@ namespace Worldkeep
             (this.client, this.options, token) = (client, options, options.Token ?? "");
             Cache = new Cache(options.Tables);
             Dialer = new Dialer(options.Nodes, options.PreferredNode, options.RetryDelayMax.TotalMilliseconds);
-            Requests = new Requests(options.ManualAcknowledge);
+            Requests = new Requests(options.ManualAcknowledge, ServerClock);
             try
             {
                 if (options.Saved != null) history = Requests.Restore(options.Saved);

@@ -5,7 +5,7 @@ namespace Worldkeep
     // The enums are in the order of their numbers on the wire.
     internal enum ItemKind : byte { Transaction, Insert, Update, Delete, Event, Committed, Outcome, Message }
 
-    internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, Ping, MoveRequest }
+    internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, Ping, MoveRequest, Discard }
 
     internal enum RequestAction { Call, Refuse, Publish, ExpiringCall = 7 }
 
@@ -52,10 +52,11 @@ namespace Worldkeep
         /// <summary>A world's ID has the form of an identity.</summary>
         public readonly Identity World, Identity;
         public readonly ulong Features, Stream, NextSequence, Acknowledged, Mark, Term, Build;
-        /// <summary>The node's clock, in microseconds.</summary>
+        /// <summary>The world's time, in microseconds.</summary>
         public readonly long Time;
         public readonly string Token;
         public readonly ulong[] Marks;
+        public readonly (ulong First, ulong Last)[] Gaps;
 
         public Welcome(Reader reader)
         {
@@ -64,6 +65,19 @@ namespace Worldkeep
             Token = reader.Bool() ? reader.String() : null;
             (Mark, Marks, Term) = (reader.Varint(), reader.List(r => r.Varint()), reader.Varint());
             (Time, Build) = (reader.Zigzag(ulong.MaxValue), reader.Varint());
+            Gaps = reader.List(r => (r.Varint(), r.Varint()));
+        }
+
+        /// <summary>Null unless the outcome is about to be sent again.</summary>
+        public ulong? MarkOfOutcome(ulong sequence)
+        {
+            ulong position = unchecked(sequence - Acknowledged - 1);
+            foreach (var (first, last) in Gaps)
+            {
+                if (last < sequence) position = unchecked(position - (last - first + 1));
+                else if (first <= sequence) return null;
+            }
+            return position < (ulong)Marks.Length ? Marks[position] : null;
         }
     }
 

@@ -10,7 +10,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use worldkeep_parts::{CommittedPart, ShardPart};
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{
-    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Found, Hello, Origin, Parts,
+    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Found, Gap, Hello, Origin, Parts,
     Query, Request, Resume, Rows, ServerMessage,
 };
 use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
@@ -55,6 +55,10 @@ pub(super) struct Session {
     kept: VecDeque<Kept>,
     /// The marks of the outcomes from earlier connections that have yet to arrive.
     earlier_marks: VecDeque<u64>,
+    /// And the gaps among those.
+    gaps: VecDeque<Gap>,
+    /// Every outcome up to this one has arrived, or is gone.
+    settled: u64,
     /// The one with which it was opened.
     pub token: String,
     pub schema: Arc<Schema>,
@@ -78,6 +82,8 @@ pub(super) enum Wait {
 }
 
 struct Kept {
+    /// Its sequence number, or the last of the gap after it.
+    through: u64,
     bytes: usize,
     /// An SDK made the request, so only that SDK knows when the game has had the outcome.
     is_an_sdks: bool,
@@ -111,6 +117,8 @@ impl Session {
             acknowledged: 0,
             kept: VecDeque::new(),
             earlier_marks: VecDeque::new(),
+            gaps: VecDeque::new(),
+            settled: 0,
             token: String::new(),
             schema,
             stream: StreamId(0),
@@ -210,8 +218,8 @@ impl Session {
 
     /// Takes the outcomes so far out of the world, up to any that is an SDK's.
     pub async fn acknowledge_all(&mut self) -> Result<(), HttpError> {
-        while self.kept.pop_front_if(|kept| !kept.is_an_sdks).is_some() {
-            self.acknowledged += 1;
+        while let Some(oldest) = self.kept.pop_front_if(|kept| !kept.is_an_sdks) {
+            self.acknowledged = oldest.through;
         }
         // Only a request tells when its acknowledgement has been committed.
         let cancel = Action::Refuse(Refusal::Cancelled);
@@ -229,7 +237,7 @@ impl Session {
             && let Some(oldest) = self.kept.pop_front_if(|kept| !kept.is_an_sdks)
         {
             bytes -= oldest.bytes;
-            self.acknowledged += 1;
+            self.acknowledged = oldest.through;
         }
     }
 
@@ -250,15 +258,15 @@ impl Session {
         let (least, before) = (least.ok().flatten(), self.acknowledged);
         self.may_be_rationed = least.is_some();
         while Some(self.acknowledged) < least
-            && self.kept.pop_front_if(|kept| !kept.is_an_sdks).is_some()
+            && let Some(oldest) = self.kept.pop_front_if(|kept| !kept.is_an_sdks)
         {
-            self.acknowledged += 1;
+            self.acknowledged = oldest.through;
         }
         self.acknowledged > before
     }
 
     pub fn awaits_outcome(&self) -> bool {
-        self.acknowledged + (self.kept.len() as u64) + 1 < self.next_sequence
+        self.settled + 1 < self.next_sequence
     }
 
     /// After an error the request may or may not have run.
@@ -439,7 +447,10 @@ impl Session {
         // The upper half of an SDK's mark is 0. So is that of a cancellation over HTTP.
         let mark = self.earlier_marks.pop_front().unwrap_or(0);
         let has_sdks_mark = (1..1 << 32).contains(&mark);
+        let gap = self.gaps.pop_front_if(|gap| gap.first == self.settled + 2);
+        self.settled = gap.map_or(self.settled + 1, |gap| gap.last);
         self.kept.push_back(Kept {
+            through: self.settled,
             bytes: outcome.to_bytes().len(),
             is_an_sdks: has_sdks_mark && outcome != Outcome::Refused(Refusal::Cancelled),
             is_a_workers: mark >> 63 == 1,
@@ -456,7 +467,8 @@ impl Session {
             ServerMessage::Welcome(welcome) => {
                 self.earlier_marks = welcome.marks.into();
                 (self.stream, self.next_sequence) = (welcome.stream, welcome.next_sequence);
-                self.acknowledged = welcome.acknowledged;
+                (self.acknowledged, self.settled) = (welcome.acknowledged, welcome.acknowledged);
+                self.gaps = welcome.gaps.into();
             }
             ServerMessage::Schema { schema, .. } => self.schema = Arc::new(schema),
             ServerMessage::Progress(progress) => *offset = progress,

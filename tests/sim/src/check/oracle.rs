@@ -182,9 +182,9 @@ impl Oracle {
 
     /// Whether the world has let go of this request's outcome.
     pub fn has_forgotten(&self, request: RequestId) -> bool {
-        self.replica
-            .stream(request.stream)
-            .is_none_or(|stream| stream.acknowledged() >= request.sequence)
+        self.replica.stream(request.stream).is_none_or(|stream| {
+            request.sequence < stream.next_sequence() && stream.outcome(request.sequence).is_none()
+        })
     }
 
     pub fn elected(&mut self, term: u64, boot: u64) -> Verdict {

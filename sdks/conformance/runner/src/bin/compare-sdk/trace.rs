@@ -9,6 +9,8 @@ use worldkeep_conformance_module::{MODULE, Open, Relocate, Transfer};
 use worldkeep_testkit::{BareConnection, TestWorld};
 
 const STEPS: usize = 150;
+/// Every tenth trace goes on for so many steps, as a game that moves much and never acknowledges.
+const MOVING_STEPS: usize = 3000;
 const ACCOUNTS: u32 = 5;
 const TOKENS: [&str; 2] = ["player ann", "player bob"];
 const QUERIES: [&str; 7] = [
@@ -68,6 +70,16 @@ pub fn play(pair: &mut Pair, seed: u64) -> Result<()> {
         ..24 => trace.use_client(),
         24..28 => trace.other_player(),
         _ => trace.carry(),
+    })?;
+    (0..MOVING_STEPS * usize::from(seed.is_multiple_of(10))).try_for_each(|step| {
+        match trace.rng.u16(..1500) {
+            _ if trace.is_closed => trace.reconnect(),
+            _ if step % 1000 == 999 && !trace.saves.is_empty() => trace.restart(),
+            _ if step % 1000 < 60 && step % 20 == 0 => trace.call(7, false, true),
+            0 => trace.trouble(),
+            ..500 => trace.call(0, false, false),
+            _ => trace.carry().and_then(|()| trace.carry()),
+        }
     })
 }
 
@@ -127,15 +139,21 @@ impl Trace<'_> {
                 json!({"do": "lookup", "name": "transfer", "request": self.rng.choice(&self.requests)})
             }
             _ => {
-                let Transfer { from, to, amount } = self.transfer();
-                json!({
-                    "do": "call", "name": "transfer", "arguments": {"from": from, "to": to, "amount": amount},
-                    "label": self.rng.u8(..3), "cancel": self.rng.u8(..8) == 0, "save": self.rng.u8(..4) == 0,
-                })
+                let (label, cancel) = (self.rng.u8(..3), self.rng.u8(..8) == 0);
+                let save = self.rng.u8(..4) == 0;
+                return self.call(label, cancel, save);
             }
         };
         self.unanswered += usize::from(["change", "lookup"].iter().any(|it| command["do"] == *it));
         self.command(command)
+    }
+
+    fn call(&mut self, label: u8, cancel: bool, save: bool) -> Result<()> {
+        let Transfer { from, to, amount } = self.transfer();
+        self.command(json!({
+            "do": "call", "name": "transfer", "arguments": {"from": from, "to": to, "amount": amount},
+            "label": label, "cancel": cancel, "save": save,
+        }))
     }
 
     fn transfer(&mut self) -> Transfer {
