@@ -542,16 +542,14 @@ export class Calls {
     }
     const calls = [...this.unseen.values(), ...this.pending];
     calls.sort((left, right) => Number(!left.sequence) - Number(!right.sequence));
-    const requests = calls.map(
-      (pending) => {
- const { sequence, label, work, definition, mark, intent: tag, formerId, target } = pending;
-        const { name, signature } = definition;
-const later = { version: target?.version ?? null, expires: pending.expires(this.clock) };
-        const call = work && "arguments" in work ? { name, signature, ...work, later } : null;
-        const intent = formerId ? ({ tag: "ReportUnknownAs", value: formerId } as const) : { tag };
-        return { sequence: sequence ?? 0, label, call, mark, intent };
-      },
-    );
+    const requests = calls.map((pending) => {
+      const { sequence, label, work, definition, mark, intent: tag, formerId, target } = pending;
+      const { name, signature } = definition;
+      const later = { version: target?.version ?? null, expires: pending.expires(this.clock) };
+      const call = work && "arguments" in work ? { name, signature, ...work, later } : null;
+      const intent = formerId ? ({ tag: "ReportUnknownAs", value: formerId } as const) : { tag };
+      return { sequence: sequence ?? 0, label, call, mark, intent };
+    });
     // The next number of a stream that is being left may be that of a call which ended as unknown.
     const stream = this.isLeaving && !calls[0]?.sequence ? null : this.stream;
     const settled = stream ? this.lastBeforeUnseen() : 0;
@@ -621,7 +619,9 @@ const later = { version: target?.version ?? null, expires: pending.expires(this.
     const { world, stream, nextSequence, acknowledged, identity, mark: epoch, gaps } = welcome;
     this.stream ??= { world, stream };
     const settled = Math.max(this.settled, acknowledged);
-    const isSound = settled < nextSequence && gaps.every(({ first, last }) => first <= last && last < nextSequence);
+    const isSound =
+      settled < nextSequence &&
+      gaps.every(({ first, last }) => first <= last && last < nextSequence);
     if (this.stream.world !== world || this.stream.stream !== stream || !isSound) {
       throw broken("the Welcome is for another stream, or has forgotten outcomes");
     }

@@ -64,4 +64,3 @@ test("nodes that cannot be reached cost one delay a round, and others one each",
   assert.equal(longDelays(() => {}).length, 10);
   assert.equal(longDelays(() => dialer.opened()).length, 30);
 });
-

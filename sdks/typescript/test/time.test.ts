@@ -42,7 +42,11 @@ test("the quickest ways set the clock until a later exchange rules them out", as
     if (up === 900) {
       client.reconnect();
       socket = await node.accept();
-      socket.receive(new Frame(10).welcome(1n, { features: Feature.Clock, time: nodeTime(origin) }).snapshot(10, []));
+      socket.receive(
+        new Frame(10)
+          .welcome(1n, { features: Feature.Clock, time: nodeTime(origin) })
+          .snapshot(10, []),
+      );
     }
     await new Promise(setImmediate);
     assert.deepEqual(socket.sent.splice(0).pop(), { tag: "Ping" });
@@ -50,7 +54,10 @@ test("the quickest ways set the clock until a later exchange rules them out", as
     const pong = new Frame(10).message({ tag: "Pong", value: nodeTime(origin) });
     now += down;
     socket.receive(pong);
-    assert.deepEqual([Math.round(client.serverTimeMs ?? 0), client.roundTripMs], [origin + now + error, up + down]);
+    assert.deepEqual(
+      [Math.round(client.serverTimeMs ?? 0), client.roundTripMs],
+      [origin + now + error, up + down],
+    );
     now += 1000;
     await new Promise(setImmediate);
     assert.deepEqual(socket.sent, [], "a later Ping waits for company");
@@ -81,7 +88,9 @@ test("an expiry is never late, and early only if every answer was slow", async (
       quickestAnswer = Math.min(quickestAnswer, down);
       if (pings > 0) socket.receive(new Frame(10).message({ tag: "Pong", value: time }));
       else {
-        socket.receive(new Frame(0).welcome(1n, { features: Feature.Clock, time }).snapshot(10, []));
+        socket.receive(
+          new Frame(0).welcome(1n, { features: Feature.Clock, time }).snapshot(10, []),
+        );
         deadline = now + 20 + below(5000);
         node.client.send(step, {}, { expiresMs: deadline - now });
       }
