@@ -11,7 +11,7 @@ use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_state::Input;
 
-/// A smaller change of the agreed time is not worth waking the shards.
+/// A smaller change of the agreed time is not worth waking the connection groups.
 const TIME_STEP_MICROS_MIN: u64 = 1000;
 
 pub struct ReplicaPart {
@@ -21,7 +21,7 @@ pub struct ReplicaPart {
     spread: Spread,
     writer_reached: Option<Watermark>,
     committed_reached: Option<Watermark>,
-    /// The agreed time that the shards were last told.
+    /// The agreed time that the connection groups were last told.
     told_time: Option<Clock>,
 }
 

@@ -380,7 +380,7 @@ impl World {
         let dropped = (self.streams).change_requests(slot, |stream| stream.discard(discard));
         if let Some(undo) = undo {
             let dropped = undo.keep(&dropped);
-            undo.steps.push(Step::Discarded(id, dropped));
+            undo.steps.push(UndoOp::Discarded(id, dropped));
         }
         Ok(())
     }

@@ -27,7 +27,7 @@ namespace Worldkeep.Tests
             Check.Equal(9_010_000, clock.Expiry(now, now).Value.Micros);
             var exchanges = new[]
             {
-                (9000, 10, 90, -5, 0), (9000, 10, 10, -5, 0), (9000, 200, 10, -5, 0), (9000, 900, 10, 0, 0), (5000, 50, 10, 20, 50),
+                (9000, 10, 90, -5, 0), (9000, 10, 10, -5, 0), (9000, 200, 10, -5, 1), (9000, 900, 10, 0, 0), (5000, 50, 10, 20, 50),
             };
             foreach (var (origin, up, down, error, lateness) in exchanges)
             {

@@ -1,6 +1,6 @@
 //! Predictions, interpolation, expiry, and blocks that keep to a frame's budget.
 
-use crate::frames::{Frame, welcome};
+use crate::frames::Frame;
 use crate::harness::{Harness, Hero, Pay, config, hero, heroes};
 use std::time::Duration;
 use worldkeep_client::schema::{Codec, Outcome, Timestamp};

@@ -197,7 +197,7 @@ impl ConnectionGroup {
             ClientMessage::Acknowledge(through) => {
                 live.requests.acknowledge(through, &mut self.uplink)?
             }
-            ClientMessage::Discard(discard) => session.requests.discard(discard)?,
+            ClientMessage::Discard(discard) => live.requests.discard(discard)?,
             ClientMessage::Goodbye => {
                 connection.said_goodbye = true;
                 Worth::Nothing

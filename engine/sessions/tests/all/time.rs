@@ -69,7 +69,7 @@ fn a_node_tells_the_worlds_time_whatever_its_own_clock_shows() {
         let peer = rig.join(hello(1, &[]));
         rig.run_ms(800);
         let Clock { now, wall } = rig.clock;
-        rig.shard.set_agreed_time(Clock {
+        rig.group.set_agreed_time(Clock {
             now,
             wall: Timestamp(wall.0 + agreed),
         });
