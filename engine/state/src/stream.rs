@@ -56,7 +56,7 @@ pub struct Stream {
     /// A gap is the length 0 and a count. It always follows an outcome.
     kept: Vec<u8>,
     start: usize,
-    /// The sum of the kept outcomes' hashes.
+    /// The sum of the kept outcomes' hashes, and of the gaps' counts.
     kept_sum: u64,
 }
 
@@ -283,6 +283,7 @@ impl Stream {
             self.kept_sum = self.kept_sum.wrapping_sub(outcome_hash(sequence, outcome));
         }
         self.acknowledged = entries.passed;
+        self.kept_sum = self.kept_sum.wrapping_sub(entries.in_gaps);
         entries.bytes_left()
     }
 
@@ -290,6 +291,7 @@ impl Stream {
         let mut entries = Entries::new(dropped, 0);
         entries.by_ref().for_each(drop);
         self.acknowledged -= entries.passed;
+        self.kept_sum = self.kept_sum.wrapping_add(entries.in_gaps);
         for (sequence, outcome) in Entries::new(dropped, self.acknowledged) {
             self.kept_sum = self.kept_sum.wrapping_add(outcome_hash(sequence, outcome));
         }
@@ -305,7 +307,7 @@ impl Stream {
     /// Returns what [`Stream::undiscard`] takes.
     pub(crate) fn discard(&mut self, discard: &Discard) -> Vec<u8> {
         let (kept, mut dropped) = (std::mem::take(&mut self.kept), Vec::new());
-        let mut left = Vec::from_iter(Entries::new(&kept[self.start..], self.acknowledged));
+        let mut left = self.remove_gaps(&kept);
         for (sequence, outcome) in left.extract_if(.., |it| discard.covers(it.0)) {
             self.kept_sum = self.kept_sum.wrapping_sub(outcome_hash(sequence, outcome));
             sequence.encode(&mut dropped);
@@ -317,13 +319,21 @@ impl Stream {
 
     pub(crate) fn undiscard(&mut self, dropped: &[u8]) {
         let (kept, mut dropped) = (std::mem::take(&mut self.kept), Reader::new(dropped));
-        let mut all = Vec::from_iter(Entries::new(&kept[self.start..], self.acknowledged));
+        let mut all = self.remove_gaps(&kept);
         while let (Ok(sequence), Ok(outcome)) = (dropped.varint(), dropped.bytes()) {
             self.kept_sum = self.kept_sum.wrapping_add(outcome_hash(sequence, outcome));
             all.push((sequence, outcome));
         }
         all.sort_by_key(|&(sequence, _)| sequence);
         self.write_entries(&all);
+    }
+
+    /// Returns the outcomes of a buffer that has been taken out, for [`Stream::write_entries`].
+    fn remove_gaps<'a>(&mut self, kept: &'a [u8]) -> Vec<(u64, &'a [u8])> {
+        let mut entries = Entries::new(&kept[self.start..], self.acknowledged);
+        let outcomes = entries.by_ref().collect();
+        self.kept_sum = self.kept_sum.wrapping_sub(entries.in_gaps);
+        outcomes
     }
 
     /// Fills an empty buffer with these outcomes, and with gaps for the numbers that they lack.
@@ -334,6 +344,7 @@ impl Stream {
             write_bytes(&mut self.kept, outcome);
             if next > sequence + 1 {
                 (GAP, next - sequence - 1).encode(&mut self.kept);
+                self.kept_sum = self.kept_sum.wrapping_add(next - sequence - 1);
             }
         }
         self.give_back_room();
@@ -358,6 +369,7 @@ impl Stream {
             if gap > 0 {
                 (GAP, gap).encode(&mut stream.kept);
                 stream.next_sequence += gap;
+                stream.kept_sum = stream.kept_sum.wrapping_add(gap);
             }
         }
         Ok(stream)
@@ -376,13 +388,19 @@ struct Entries<'a> {
     reader: Reader<'a>,
     /// The number before the next outcome's.
     passed: u64,
+    /// How many of the numbers that it has passed were in gaps.
+    in_gaps: u64,
 }
 
 impl<'a> Entries<'a> {
     #[inline]
     fn new(bytes: &'a [u8], passed: u64) -> Self {
         let reader = Reader::new(bytes);
-        Entries { reader, passed }
+        Entries {
+            reader,
+            passed,
+            in_gaps: 0,
+        }
     }
 
     #[inline]
@@ -397,7 +415,8 @@ impl<'a> Iterator for Entries<'a> {
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         let (sequence, outcome) = (self.passed + 1, self.reader.bytes().ok()?);
-        self.passed = sequence + read_gap(&mut self.reader).ok()?;
+        let gap = read_gap(&mut self.reader).ok()?;
+        (self.passed, self.in_gaps) = (sequence + gap, self.in_gaps + gap);
         Some((sequence, outcome))
     }
 }

@@ -77,7 +77,7 @@ pub fn play(pair: &mut Pair, seed: u64) -> Result<()> {
             _ if step % 1000 == 999 && !trace.saves.is_empty() => trace.restart(),
             _ if step % 1000 < 60 && step % 20 == 0 => trace.call(7, false, true),
             0 => trace.trouble(),
-            ..500 => trace.call(0, false, false),
+            1..500 => trace.call(0, false, false),
             _ => trace.carry().and_then(|()| trace.carry()),
         }
     })
