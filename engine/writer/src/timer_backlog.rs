@@ -1,0 +1,223 @@
+//! Fires the timers that fell due while none could, before any call gets to run. Otherwise a
+//! player could act on a world in which something that is past has not yet happened.
+//!
+//! Administrators can still publish and cancel meanwhile, since that is the only remedy for a
+//! backlog that would take hours.
+
+use crate::calls::Ticket;
+use crate::intake::Waiting;
+use crate::timers::{Round, SLEEP_MAX, SLICE_TIMERS_MAX};
+use crate::turns::Turn;
+use crate::{SLICE, Writer};
+use std::time::Duration;
+use worldkeep_protocol::Action;
+use worldkeep_schema::{Codec, Reader, Timestamp};
+use worldkeep_state::Input;
+
+/// While there are timers, the writer looks at them more often than this. A longer gap is an outage
+/// without a takeover: a pause, a wait for the log, a migration, or a jump of world time.
+const OUTAGE_MIN: Duration = SLEEP_MAX.saturating_mul(2);
+
+#[derive(Default)]
+pub(crate) enum TimerBacklog {
+    /// Timers could not fire until now.
+    #[default]
+    Uncounted,
+    /// The current round is the backlog.
+    Firing(Firing),
+    Cleared,
+}
+
+#[derive(Default)]
+pub(crate) struct Firing {
+    /// The inputs that wait for it.
+    held: Vec<u8>,
+    held_since: Timestamp,
+    has_dropped_inputs: bool,
+    /// The worst outage since the round began.
+    outage: Option<Outage>,
+    /// Set once the backlog has begun anew.
+    progress: Option<Progress>,
+}
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum Outage {
+    WaitForLog,
+    Other,
+}
+
+/// On slow disks the backlog's own records make it wait again and again. It would never end if
+/// each such wait brought back the timers that it has fired or set.
+struct Progress {
+    fired: Vec<u64>,
+    last_timer_id: u64,
+}
+
+impl Writer {
+    /// Works on the backlog for a slice. Returns whether all else must still wait.
+    #[inline]
+    pub(crate) fn fire_backlog(&mut self) -> bool {
+        if !self.can_fire_timers() {
+            // Callers should hear that nothing runs. Hooks ask `timers_wait` for themselves.
+            self.end_backlog(TimerBacklog::Uncounted);
+            return false;
+        }
+        let checked_at = std::mem::replace(&mut self.lead.timers_checked_at, self.ledger.time);
+        let gap = self.ledger.time.since(checked_at);
+        let waited = std::mem::take(&mut self.lead.waited_for_log);
+        let outage = (gap > OUTAGE_MIN).then(|| match gap.saturating_sub(waited) > OUTAGE_MIN {
+            true => Outage::Other,
+            false => Outage::WaitForLog,
+        });
+        match &mut self.lead.backlog {
+            TimerBacklog::Cleared if outage.is_none() => return false,
+            TimerBacklog::Cleared | TimerBacklog::Uncounted => {
+                self.lead.round = Round::at(&self.ledger.world, &self.lead.rests, self.ledger.time);
+                if outage == Some(Outage::WaitForLog) {
+                    self.leave_large_ticks_out_of_round();
+                }
+            }
+            // Beginning anew at once would get nowhere if counting took as long as an outage.
+            TimerBacklog::Firing(firing) => {
+                firing.outage = firing.outage.max(outage);
+                // All calls wait for these records anyway, so holding them back spares nobody.
+                self.lead.window.is_widened |= outage == Some(Outage::WaitForLog);
+            }
+        }
+        for _ in 0..SLICE_TIMERS_MAX {
+            let Some(timer) = self.lead.round.next(&self.ledger.world) else {
+                break;
+            };
+            let (call, id) = (timer.call, timer.id);
+            if let TimerBacklog::Firing(firing) = &mut self.lead.backlog
+                && let Some(progress) = &mut firing.progress
+            {
+                progress.fired.push(timer.id);
+            }
+            self.fire(timer);
+            // Not on the load clock, so that this wait gets no call refused.
+            let took = self.stopwatch.lap();
+            self.costs.add(call, took);
+            self.end_tick(id, took);
+            if self.stopwatch.elapsed() >= SLICE {
+                break;
+            }
+        }
+        if self.lead.round.is_over() {
+            self.add_timers_of_later_outage();
+        }
+        match self.lead.round.is_over() {
+            true => self.end_backlog(TimerBacklog::Cleared),
+            false => self.hold_inputs(),
+        }
+        self.end_turn();
+        self.is_firing_backlog()
+    }
+
+    fn add_timers_of_later_outage(&mut self) {
+        let TimerBacklog::Firing(firing) = &mut self.lead.backlog else {
+            return;
+        };
+        let Some(outage) = firing.outage.take() else {
+            return;
+        };
+        let world = &self.ledger.world;
+        self.lead.round = Round::at(world, &self.lead.rests, self.ledger.time);
+        match (outage, &mut firing.progress) {
+            (Outage::WaitForLog, Some(progress)) => {
+                progress.fired.sort_unstable();
+                self.lead.round.retain(|id| {
+                    *id <= progress.last_timer_id && progress.fired.binary_search(id).is_err()
+                });
+            }
+            (_, progress) => {
+                *progress = Some(Progress {
+                    fired: Vec::new(),
+                    last_timer_id: world.last_timer_id(),
+                });
+            }
+        }
+    }
+
+    /// The window stays wide for the inputs that the backlog held, or they would meet the next one.
+    pub(crate) fn narrow_window_after_backlog(&mut self) {
+        if self.lead.window.is_widened && !self.is_firing_backlog() {
+            self.lead.window.is_widened = !self.lead.stalled && self.inputs_wait();
+        }
+    }
+
+    /// Whether a timer is due that has not had its chance to fire.
+    pub(crate) fn timers_wait(&self) -> bool {
+        !matches!(self.lead.backlog, TimerBacklog::Cleared)
+            && (self.world().next_timer_due()).is_some_and(|due| due <= self.ledger.time)
+    }
+
+    pub(crate) fn is_firing_backlog(&self) -> bool {
+        matches!(self.lead.backlog, TimerBacklog::Firing(_))
+    }
+
+    fn end_backlog(&mut self, next: TimerBacklog) {
+        if let TimerBacklog::Firing(firing) = std::mem::replace(&mut self.lead.backlog, next) {
+            self.allow_for_backlog(firing.held_since);
+            // One of them may have been a client's return, with little of its grace period left.
+            if firing.has_dropped_inputs {
+                self.lead.sessions.give_grace_from(self.ledger.now);
+            }
+            self.lead.intake.push_front(Waiting {
+                inputs: firing.held.into(),
+                since: self.lead.load.clock(),
+            });
+            self.excuse_pile();
+            // Inputs that overtook the backlog were charged for its records. On slow disks, that debt
+            // would keep the held calls waiting until the next backlog.
+            self.lead.turns.forgive_kinds();
+        }
+    }
+
+    fn hold_inputs(&mut self) {
+        let mut firing = match std::mem::take(&mut self.lead.backlog) {
+            TimerBacklog::Firing(firing) => firing,
+            _ => Firing {
+                held_since: self.ledger.time,
+                ..Firing::default()
+            },
+        };
+        while let Some(Waiting { inputs, .. }) = self.lead.intake.pop() {
+            let mut reader = Reader::new(&inputs);
+            while !reader.is_empty() {
+                let start = reader.rest();
+                let Ok(input) = Input::decode(&mut reader) else {
+                    self.stats.inputs_dropped += 1;
+                    break;
+                };
+                let encoded = reader.read_since(start);
+                if self.may_overtake_backlog(&input) {
+                    self.run_other(input, encoded, Turn::Come);
+                } else if firing.held.len() < self.config.queue_bytes_max {
+                    firing.held.extend_from_slice(encoded);
+                } else {
+                    self.stats.inputs_dropped += 1;
+                    firing.has_dropped_inputs = true;
+                    break;
+                }
+            }
+        }
+        self.lead.backlog = TimerBacklog::Firing(firing);
+    }
+
+    fn may_overtake_backlog(&self, input: &Input) -> bool {
+        match *input {
+            Input::Open {
+                admin, presence, ..
+            } => admin && !presence,
+            // This is how a publish is cancelled.
+            Input::Detach { stream, .. } => self.is_publisher(stream),
+            Input::Request {
+                action: Action::Call { .. } | Action::ExpiringCall { .. },
+                ..
+            } => false,
+            _ => (Ticket::of(input).and_then(|ticket| self.sender_in_turn(ticket)))
+                .is_some_and(|sender| sender.principal.admin),
+        }
+    }
+}
