@@ -6,6 +6,7 @@
 use super::{
     DRAFT, END, FILLS, FORMAT_VERSION, HEADER, MODULE, PIECE, ROWS, STAGED_MODULE, STREAMS, TERMS,
 };
+use crate::drafts::drafted_table;
 use crate::streams::whole_checksum;
 use crate::system::is_system;
 use crate::terms::Terms;
@@ -81,7 +82,11 @@ impl Gathered {
         let Gathered { tables, bytes } = std::mem::take(self);
         let chunks = (tables.iter())
             .flat_map(|(&id, chunks)| chunks.iter().map(move |it| (world.known_table(id), it)));
-        for sum in parallel::map(chunks, bytes, |(table, rows)| table.checksum_of(rows)) {
+        // The checksum leaves a draft's definition out, so only its rows show damage to that.
+        let is_draft = |table: &Table| drafted_table(table.def().id).is_some();
+        for sum in parallel::map(chunks, bytes, |(table, rows)| {
+            table.checksum_of(rows, is_draft(table))
+        }) {
             *checksum = checksum.wrapping_add(sum?);
         }
         Ok(())

@@ -152,7 +152,11 @@ fn a_damaged_image_is_refused_or_gives_the_same_world() {
             let checked = chunks.iter().try_for_each(|chunk| checker.push(chunk));
             let loaded = ImageLoader::load(chunks);
             let error = loaded.as_ref().err();
-            assert_eq!(checked.and(checker.finish()).is_ok(), error.is_none(), "{error:?}");
+            assert_eq!(
+                checked.and(checker.finish()).is_ok(),
+                error.is_none(),
+                "{error:?}"
+            );
             if let Ok(loaded) = loaded {
                 assert_same(&loaded, &world);
             }
