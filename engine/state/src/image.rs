@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use worldkeep_schema::{Codec, TableId};
 use worldkeep_store::{CaptureId, Store, Table};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Covers the records too. Each version only adds to the one before, so all are read alike.
 const FORMAT_VERSION: u32 = 3;
@@ -134,7 +135,12 @@ impl World {
         let mut ready = VecDeque::from([(HEADER, header.into())]);
         ready.extend(self.terms.to_bytes().map(|terms| (TERMS, terms.into())));
         let drafts = self.draft_definitions();
-        ready.extend(drafts.iter().map(|def| (DRAFT, def.to_bytes().into())));
+        // The world's checksum leaves these out, so each is followed by a hash of its own.
+        ready.extend(drafts.iter().map(|def| {
+            let mut bytes = def.to_bytes();
+            xxh3_64(&bytes).encode(&mut bytes);
+            (DRAFT, bytes.into())
+        }));
         let fills = self.store.tables().map(|it| (it.def().id, it.fills()));
         let fills = fills.filter(|(_, fills)| !fills.is_empty());
         ready.extend(fills.map(|fills| (FILLS, fills.to_bytes().into())));

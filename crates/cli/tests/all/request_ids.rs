@@ -228,3 +228,35 @@ fn two_worlds_give_calls_without_an_id_different_ones() {
     });
     assert!(first.abs_diff(second) > 100, "{first} and {second}");
 }
+
+#[test]
+fn a_stream_with_discarded_outcomes_can_be_used_over_http() {
+    let world = World::start(options());
+    let mut config =
+        Config::new([&world.cluster.urls()[0]]).token(world.cluster.player_token("ann"));
+    config.manual_acknowledge = true;
+    let mut game = Connection::connect_with(config, world.socket_options(), PATIENCE).unwrap();
+    let stall = || vec!["stall".into()];
+    game.client_mut().call_dynamic("buy", stall()).unwrap();
+    game.client_mut().save().unwrap();
+    let later = (0..400).map(|_| game.call_dynamic("buy", stall()).unwrap());
+    let stream = later.last().unwrap().request.stream;
+    game.close().unwrap();
+
+    let ann = world.player(0, "ann");
+    let id = format!("{stream}-402");
+    eventually("the stream", || {
+        ann.call_as(Some(&id), "buy", json!(["stall"])).ok()
+    });
+    for (sequence, outcome) in [
+        (1, "committed"),
+        (2, "gone"),
+        (401, "committed"),
+        (402, "committed"),
+    ] {
+        let found: Value = ann
+            .get(&format!("/v1/requests/{stream}-{sequence}"))
+            .unwrap();
+        assert_eq!(found["outcome"], outcome);
+    }
+}

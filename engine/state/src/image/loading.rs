@@ -6,7 +6,6 @@
 use super::{
     DRAFT, END, FILLS, FORMAT_VERSION, HEADER, MODULE, PIECE, ROWS, STAGED_MODULE, STREAMS, TERMS,
 };
-use crate::drafts::drafted_table;
 use crate::streams::whole_checksum;
 use crate::system::is_system;
 use crate::terms::Terms;
@@ -17,6 +16,7 @@ use std::ops::RangeInclusive;
 use worldkeep_schema::limits::ROW_BYTES_MAX;
 use worldkeep_schema::{Codec, DecodeError, Reader, Schema, TableId, TableKind};
 use worldkeep_store::{LoadError, Table, parallel};
+use xxhash_rust::xxh3::xxh3_64;
 
 const VERSIONS_READ: RangeInclusive<u32> = 1..=FORMAT_VERSION;
 /// A few milliseconds of work, for which starting a thread pays.
@@ -82,11 +82,7 @@ impl Gathered {
         let Gathered { tables, bytes } = std::mem::take(self);
         let chunks = (tables.iter())
             .flat_map(|(&id, chunks)| chunks.iter().map(move |it| (world.known_table(id), it)));
-        // The checksum leaves a draft's definition out, so only its rows show damage to that.
-        let is_draft = |table: &Table| drafted_table(table.def().id).is_some();
-        for sum in parallel::map(chunks, bytes, |(table, rows)| {
-            table.checksum_of(rows, is_draft(table))
-        }) {
+        for sum in parallel::map(chunks, bytes, |(table, rows)| table.checksum_of(rows)) {
             *checksum = checksum.wrapping_add(sum?);
         }
         Ok(())
@@ -158,9 +154,7 @@ impl ImageLoader {
                 world.staged.module = Some(Module::new(world.staged.take_pieces()));
             }
             (TERMS, Some(world)) => world.terms = Terms::new(Codec::decode(&mut reader)?),
-            (DRAFT, Some(world)) => {
-                (world.add_draft(&Codec::decode(&mut reader)?)).map_err(inconsistent)?
-            }
+            (DRAFT, Some(world)) => load_draft(world, &mut reader)?,
             (FILLS, Some(world)) => {
                 let (id, fills) = Codec::decode(&mut reader)?;
                 let table = world.store.table_mut(id).filter(|_| !is_system(id));
@@ -315,6 +309,17 @@ fn load_header(reader: &mut Reader<'_>) -> Result<World, ImageError> {
     let mut world = World::with_schema(schema);
     world.position = position;
     Ok(world)
+}
+
+fn load_draft(world: &mut World, reader: &mut Reader<'_>) -> Result<(), ImageError> {
+    let start = reader.rest();
+    let definition = Codec::decode(reader)?;
+    let hash = xxh3_64(reader.read_since(start));
+    // Earlier releases wrote no hash.
+    if !reader.is_empty() && reader.varint()? != hash {
+        return Err(ImageError::Checksum);
+    }
+    world.add_draft(&definition).map_err(inconsistent)
 }
 
 fn load_streams(world: &mut World, reader: &mut Reader<'_>) -> Result<(), ImageError> {

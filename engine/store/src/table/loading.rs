@@ -63,13 +63,12 @@ impl Table {
     }
 
     /// What the rows of such a chunk would add to the checksum. They may be any bytes.
-    /// With `must_fit`, they are also held against the columns.
-    pub fn checksum_of(&self, chunk: &[u8], must_fit: bool) -> Result<u64, DecodeError> {
+    pub fn checksum_of(&self, chunk: &[u8]) -> Result<u64, DecodeError> {
         let (mut reader, mut row_sum) = (Reader::new(chunk), 0u64);
         while !reader.is_empty() {
             let row = reader.bytes()?;
-            // With fills, the hash looks at the columns.
-            if must_fit || !self.fills.is_empty() {
+            // Only then does the hash look at the columns.
+            if !self.fills.is_empty() {
                 self.layout.check(row)?;
             }
             row_sum = row_sum.wrapping_add(self.fills.hash(&self.layout, row));
