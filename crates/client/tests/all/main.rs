@@ -7,6 +7,7 @@ mod connection;
 mod expiry;
 mod frames;
 mod harness;
+mod known_issues;
 mod later_nodes;
 mod movement;
 mod moves;
