@@ -7,7 +7,7 @@ use super::other_history::would_erase_commits;
 use super::recovery::successors;
 use super::store::{Ban, Lineage};
 use super::supply::CopyRequest;
-use super::{AbsenceReport, Phase, Voter};
+use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::wire::{self, Answer, Message, Raft, Received, WirePosition};
@@ -331,10 +331,7 @@ impl Voter {
                     lost_through: WirePosition(self.store.lost_through()),
                     committed: WirePosition(self.store.committed()),
                     outline: self.store.outline_for(commits),
-                    absence_report: AbsenceReport {
-                        participations: self.store.participations(),
-                        is_checked: self.phase.consensus().is_some(),
-                    },
+                    absence_report: self.absence_report(cx),
                     word: self.reported_commit.to_tell(&self.store),
                 }),
             );
