@@ -50,6 +50,7 @@ impl Part for ConnectionGroupPart {
                 self.sessions.add_delta_batch(clock.now, &delta_batch)
             }
             ToConnectionGroup::UplinkFull => self.sessions.uplink_full(clock.now),
+            ToConnectionGroup::AgreedTime(time) => self.sessions.set_agreed_time(time),
             ToConnectionGroup::Directions(directions) => self.sessions.follow(directions),
             ToConnectionGroup::RouteChanged => self.sessions.route_changed(clock.now),
         }

@@ -10,7 +10,7 @@ use crate::event_tables::EventTables;
 use crate::messages::{BatchEntry, DeltaBatch, ToConnection};
 use bytes::Bytes;
 use worldkeep_protocol::{ServerMessage, Welcome, ops};
-use worldkeep_schema::{Moment, Offset, Outcome, Refusal, Timestamp};
+use worldkeep_schema::{Clock, Moment, Offset, Outcome, Refusal};
 use worldkeep_store::CacheLine;
 use worldkeep_views::DeltaSteps;
 
@@ -34,6 +34,8 @@ impl ConnectionGroup {
     ) -> usize {
         if from == 0 {
             self.prefetch_frames(delta_batch);
+            let wall = delta_batch.time;
+            self.world_time.note_logged(Clock { now, wall });
         }
         let mut transaction = TransactionHead::default();
         for (number, entry) in (from..).zip(&delta_batch.entries[from..]) {
@@ -86,10 +88,6 @@ impl ConnectionGroup {
         self.offset = delta_batch.offset;
         self.memory_limit = delta_batch.memory_limit;
         delta_batch.entries.len()
-    }
-
-    fn wall_time(&self, now: Moment) -> Timestamp {
-        self.clock.wall + now.since(self.clock.now)
     }
 
     fn announce_schema(&mut self, now: Moment, schemas: &[(Bytes, EventTables); 2]) {
@@ -251,7 +249,6 @@ impl ConnectionGroup {
     }
 
     fn write_message(&mut self, now: Moment, slot: u32, message: &ToConnection) -> bool {
-        let time = self.wall_time(now);
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
         match (message, &mut connection.phase) {
@@ -268,6 +265,7 @@ impl ConnectionGroup {
                 },
                 Phase::Admitted,
             ) => {
+                let time = self.world_time.read(self.clock.at(now));
                 // Its client had to be silent until now.
                 connection.heard_at = now;
                 connection.phase = Phase::Live(LiveState {
