@@ -4,8 +4,10 @@
 mod cache;
 mod calls;
 mod connection;
+mod expiry;
 mod frames;
 mod harness;
+mod known_issues;
 mod later_nodes;
 mod movement;
 mod moves;

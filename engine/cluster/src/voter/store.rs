@@ -1,16 +1,15 @@
 //! What a voter keeps on its disk's log lane, and how much of that is synced.
 //!
 //! Every change takes effect in memory at once. Whatever must not be seen before it is on disk
-//! takes a [`Ticket`], and waits until that is synced.
+//! takes a [`SyncTicket`], and waits until that is synced.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use worldkeep_log::{Entry, Job, Position, Recovered};
-use worldkeep_schema::{Codec, Moment, Reader, WorldId};
+use worldkeep_schema::{Codec, Moment};
 
-use super::absence::{Participation, Participations};
-use super::checkpoints::FOUNDING;
+use super::metadata::{Ban, CheckpointLabel, Lineage, Metadata, VOTE_SPENT, to_stored};
 use super::remembered_commits::{RememberedCommits, are_at_odds, committed_in};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
@@ -18,122 +17,30 @@ use crate::batch::ROSTER;
 use crate::context::Context;
 use crate::incarnation::Incarnations;
 use crate::log::ReplicaLog;
+use crate::participation::{Participation, Participations};
 use crate::roster::{Roster, Seat, Tenure};
-use crate::term::FOUNDED_TERM;
-use crate::wire::WirePosition;
+use crate::term::{FOUNDED_TERM, FOUNDING};
+use crate::wire_position::WirePosition;
 use crate::{ConfigError, VoterId};
 
-const FORMAT: u8 = 2;
 /// A sync tells of the disk's speed for this long after it has ended.
 const SYNC_AGE_MAX: Duration = Duration::from_millis(250);
 /// A chunk is answered at the end of the background lane's next turn, so it waits for two turns.
 const SYNCS_BEFORE_CHUNK_MAX: u32 = 8;
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 
-/// A vote for nobody, which cannot be given again.
-pub(super) const VOTE_SPENT: u64 = u64::MAX;
-
-#[derive(Clone, Debug, Codec)]
-struct Metadata {
-    id: VoterId,
-    lineage: Option<Lineage>,
-    term: u64,
-    /// Raft's number for the seat voted for in `term`, zero, or [`VOTE_SPENT`].
-    vote: u64,
-    incarnations: Incarnations,
-    ban: Option<Ban>,
-    /// The recent ones, as this run last wrote them.
-    remembered_commits: RememberedCommits,
-    participations: Participations,
-    /// The last roster that was appended before it was in force.
-    logged_roster: Option<(WirePosition, Roster)>,
-}
-
-/// Why no process may run on a disk again.
-#[derive(Clone, Copy, Debug, Codec)]
-pub(super) enum Ban {
-    /// Another process with the same number kept the seat.
-    Twin,
-    /// Its checkpoint may hold a state that the other voters never had.
-    Diverged,
-    /// Its log is from a history that the other two voters have left.
-    OtherHistory,
-}
-
-impl Metadata {
-    fn new(id: VoterId) -> Self {
-        Self {
-            id,
-            lineage: None,
-            term: 0,
-            vote: 0,
-            incarnations: Incarnations::default(),
-            ban: None,
-            remembered_commits: RememberedCommits::default(),
-            participations: Participations::default(),
-            logged_roster: None,
-        }
-    }
-
-    fn check_owner(&self, expected: VoterId) -> Result<(), ConfigError> {
-        let found = self.id;
-        (found == expected)
-            .then_some(())
-            .ok_or(ConfigError::ForeignDisk { expected, found })
-    }
-
-    fn read(stored: &[u8]) -> Result<Self, ConfigError> {
-        if stored.first() != Some(&1) {
-            return from_stored(stored);
-        }
-        let (id, lineage, term, vote) = from_stored(stored)?;
-        Ok(Self {
-            lineage,
-            term,
-            vote,
-            ..Self::new(id)
-        })
-    }
-}
-
-/// Kept in every checkpoint too, so that one is enough to start from.
-#[derive(Clone, Debug, Codec, Eq, PartialEq)]
-pub(super) struct Lineage {
-    pub world: WorldId,
-    pub roster: Roster,
-}
-
-/// What a checkpoint says of itself.
-#[derive(Codec)]
-pub(super) struct CheckpointLabel {
-    pub lineage: Lineage,
-    pub remembered_commits: RememberedCommits,
-}
-
-impl CheckpointLabel {
-    pub fn read(stored: &[u8]) -> Result<Self, ConfigError> {
-        if stored.first() != Some(&1) {
-            return from_stored(stored);
-        }
-        Ok(Self {
-            lineage: from_stored(stored)?,
-            remembered_commits: RememberedCommits::default(),
-        })
-    }
-}
-
 /// Stands for all changes made up to some point.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
-pub(super) struct Ticket(u64);
+pub(super) struct SyncTicket(u64);
 
 struct Sync {
-    ticket: Ticket,
+    ticket: SyncTicket,
     /// The log up to here is on disk when it ends.
     index: u64,
     started: Moment,
 }
 
-pub(super) struct Store {
+pub(super) struct VoterStore {
     pub log: ReplicaLog,
     pub disk_low: bool,
     /// The disk is damaged, and the checkpoint that would have repaired it has failed.
@@ -152,12 +59,12 @@ pub(super) struct Store {
     lost_commits: Vec<Position>,
     lost_through: Position,
     stranded: Stranded,
-    latest: Ticket,
-    requested: Ticket,
-    synced: Ticket,
-    vote_ticket: Ticket,
-    lineage_ticket: Ticket,
-    incarnations_ticket: Ticket,
+    latest: SyncTicket,
+    requested: SyncTicket,
+    synced: SyncTicket,
+    vote_ticket: SyncTicket,
+    lineage_ticket: SyncTicket,
+    incarnations_ticket: SyncTicket,
     syncs: VecDeque<Sync>,
     synced_index: u64,
     last_sync_took: Duration,
@@ -166,47 +73,7 @@ pub(super) struct Store {
     next_sync: Moment,
 }
 
-pub(super) fn to_stored(value: &impl Codec) -> bytes::Bytes {
-    let mut stored = vec![FORMAT];
-    value.encode(&mut stored);
-    stored.into()
-}
-
-fn from_stored<T: Codec>(stored: &[u8]) -> Result<T, ConfigError> {
-    let mut reader = Reader::new(stored);
-    match reader.byte() {
-        Ok(1..=FORMAT) => {
-            T::from_bytes(reader.rest()).map_err(|e| ConfigError::UnreadableDisk(e.to_string()))
-        }
-        _ => Err(ConfigError::UnreadableDisk(format!(
-            "its format is not between 1 and {FORMAT}"
-        ))),
-    }
-}
-
-/// For [`Checks`](worldkeep_log::Checks).
-pub fn world_of_log(metadata: &[u8]) -> Option<String> {
-    let lineage = Metadata::read(metadata).ok()?.lineage?;
-    Some(lineage.world.to_string())
-}
-
-/// For [`Checks`](worldkeep_log::Checks).
-pub fn world_of_checkpoint(metadata: &[u8]) -> Option<String> {
-    Some(
-        CheckpointLabel::read(metadata)
-            .ok()?
-            .lineage
-            .world
-            .to_string(),
-    )
-}
-
-/// Refuses a log's metadata that the voter `id` could not start from.
-pub fn check_owner(metadata: &[u8], id: VoterId) -> Result<(), ConfigError> {
-    Metadata::read(metadata)?.check_owner(id)
-}
-
-impl Store {
+impl VoterStore {
     pub fn open(cx: &mut Context, id: VoterId, disk: &Recovered) -> Result<Self, ConfigError> {
         let mut metadata = match &disk.metadata {
             Some(stored) => Metadata::read(stored)?,
@@ -232,12 +99,12 @@ impl Store {
             was_checked: false,
             goes_on_without: None,
             metadata,
-            latest: Ticket::default(),
-            requested: Ticket::default(),
-            synced: Ticket::default(),
-            vote_ticket: Ticket::default(),
-            lineage_ticket: Ticket::default(),
-            incarnations_ticket: Ticket::default(),
+            latest: SyncTicket::default(),
+            requested: SyncTicket::default(),
+            synced: SyncTicket::default(),
+            vote_ticket: SyncTicket::default(),
+            lineage_ticket: SyncTicket::default(),
+            incarnations_ticket: SyncTicket::default(),
             syncs: VecDeque::new(),
             synced_index: disk.last().index,
             last_sync_took: Duration::ZERO,
@@ -309,13 +176,13 @@ impl Store {
         self.metadata.ban
     }
 
-    fn change(&mut self, cx: &mut Context, job: Job) -> Ticket {
+    fn change(&mut self, cx: &mut Context, job: Job) -> SyncTicket {
         cx.disk(job);
         self.latest.0 += 1;
         self.latest
     }
 
-    fn write_metadata(&mut self, cx: &mut Context) -> Ticket {
+    fn write_metadata(&mut self, cx: &mut Context) -> SyncTicket {
         self.remembering_due = None;
         self.metadata.remembered_commits = self.remembered_commits.recent();
         self.change(cx, Job::Metadata(to_stored(&self.metadata)))
@@ -613,11 +480,11 @@ impl Store {
         self.log.evict(self.synced_index, cx.tuning.tail_bytes);
     }
 
-    pub fn ticket(&self) -> Ticket {
+    pub fn ticket(&self) -> SyncTicket {
         self.latest
     }
 
-    pub fn is_synced(&self, ticket: Ticket) -> bool {
+    pub fn is_synced(&self, ticket: SyncTicket) -> bool {
         ticket <= self.synced
     }
 

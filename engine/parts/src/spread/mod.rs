@@ -5,6 +5,7 @@
 //! while it has fewer. It judges that by its own count, so late advice cannot make it overshoot.
 
 mod directory;
+mod lateness;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -32,9 +33,17 @@ struct Report {
     players: u32,
     /// Of players from other nodes, since its start.
     arrivals: u64,
-    /// As in [`ToReplica::Fullness`](crate::ToReplica::Fullness).
-    fullness: f32,
+    load: NodeLoad,
+    slack: Duration,
     round_trips: Vec<(VoterId, Duration)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Codec)]
+pub struct NodeLoad {
+    /// How much of the node's room for clients is in use, from 0 to 1.
+    pub fullness: f32,
+    /// The mean time from hearing of a commit until its frames have left.
+    pub delay: Duration,
 }
 
 #[derive(Clone, Debug, Default, Codec)]
@@ -46,7 +55,9 @@ struct Advice {
 }
 
 pub(crate) struct Spread {
-    pub fullness: f32,
+    pub load: NodeLoad,
+    pub slack: Duration,
+    pub players_slack: Duration,
     names: Vec<String>,
     /// One for each connection group.
     occupancy: Vec<Occupancy>,
@@ -58,7 +69,9 @@ pub(crate) struct Spread {
 impl Spread {
     pub fn new(config: &Config) -> Self {
         Spread {
-            fullness: 0.0,
+            load: NodeLoad::default(),
+            slack: Duration::ZERO,
+            players_slack: Duration::ZERO,
             names: config.client_names.clone(),
             occupancy: vec![Occupancy::default(); config.connection_groups.into()],
             report_due: Moment(0),
@@ -104,16 +117,19 @@ impl Spread {
             threads: self.occupancy.len() as u32,
             players: self.players(),
             arrivals: self.occupancy.iter().map(|it| it.arrivals).sum(),
-            fullness: self.fullness,
+            load: self.load,
+            slack: self.slack,
             round_trips: round_trips.filter_map(to_voter).collect(),
         };
         if status.role == Role::Primary {
             self.directory.lead(now, status.id);
             self.directory.note(now, status.id, report);
             let advice = self.directory.advise_for_period(now);
+            self.players_slack = self.directory.players_slack();
             return self.hand_out(advice, replica, mail_out);
         }
         self.directory.clear();
+        self.players_slack = Duration::ZERO;
         if let Some(primary) = status.primary.map(Peer::from).filter(|it| *it != status.id) {
             replica.send_note(primary, Note::Report(report).to_bytes().into());
         }
