@@ -100,7 +100,7 @@ impl Cache {
                 burst.add_whole(&*entry.store);
             } else {
                 entry.heat -= 1;
-                if all_rows || worldkeep_schema::knobs::knob('c') != 2 { entry.store.prefetch_rows(all_rows || worldkeep_schema::knobs::knob('c') == 1, burst); }
+                if all_rows { entry.store.prefetch_rows(true, burst); }
             }
         }
     }

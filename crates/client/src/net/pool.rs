@@ -390,9 +390,7 @@ impl Pool {
     fn serve_queue(&mut self, handler: &mut impl FnMut(ClientId, &mut Client, Event<'_>)) {
         let (round, mut burst) = (self.queue.len(), Burst::default());
         let ahead = Client::PREFETCH_STEPS + 1;
-        if worldkeep_schema::knobs::knob('o') == 0 {
         (0..ahead).for_each(|furthest| self.prefetch_up_to(furthest, &mut burst));
-        }
         for position in 0..round {
             self.prefetch_up_to(position + ahead, &mut burst);
             let at = self.queue[position];

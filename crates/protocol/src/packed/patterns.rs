@@ -8,7 +8,7 @@ pub const PATTERN_BYTES_MAX: usize = 64;
 /// All patterns together.
 pub const WORDS_MAX: usize = 4096;
 /// The commonest patterns are mostly among the first to be made.
-const PREFETCHED_WORDS: usize = 40;
+const PREFETCHED_WORDS: usize = 80;
 
 /// Eight bytes of a pattern.
 #[derive(Clone, Copy, Debug, Default)]
@@ -170,7 +170,7 @@ impl Patterns {
 
     #[inline]
     pub fn prefetch(&self, burst: &mut Burst) {
-        burst.add_whole(&self.0[..self.0.len().min(PREFETCHED_WORDS + worldkeep_schema::knobs::knob('x') as usize)]);
+        burst.add_whole(&self.0[..self.0.len().min(PREFETCHED_WORDS)]);
     }
 }
 

@@ -87,29 +87,17 @@ impl ConnectionGroup {
             return;
         }
         let burst = &mut Burst::default();
-        let (batch, gap) = (worldkeep_schema::knobs::knob('b') as usize, 1 + worldkeep_schema::knobs::knob('g') as usize);
-        if batch == 0 {
         for step in 0..PREFETCH_STEPS {
-            for others in 0..(PREFETCH_STEPS - step) * gap {
+            for others in 0..PREFETCH_STEPS - step {
                 self.prefetch_upcoming(step, others, sockets, burst);
             }
             burst.fetch();
         }
-        }
-        for at in 0..FRAMES_PER_FLUSH + worldkeep_schema::knobs::knob('f') as usize {
-            if batch == 0 && at % gap == 0 {
-                for step in 0..PREFETCH_STEPS {
-                    for more in 0..gap {
-                    self.prefetch_upcoming(step, (PREFETCH_STEPS - step) * gap + more, sockets, burst);
-                    }
-                }
-                burst.fetch();
-            } else if batch > 0 && at % batch == 0 {
-                for step in 0..PREFETCH_STEPS {
-                    (0..batch + 2).for_each(|others| self.prefetch_upcoming(step, others, sockets, burst));
-                    burst.fetch();
-                }
+        for _ in 0..FRAMES_PER_FLUSH {
+            for step in 0..PREFETCH_STEPS {
+                self.prefetch_upcoming(step, PREFETCH_STEPS - step, sockets, burst);
             }
+            burst.fetch();
             let Some(slot) = self.pacer.next(now, &mut self.frames) else {
                 break;
             };

@@ -79,7 +79,7 @@ pub(crate) fn spawn<P: Part + 'static>(
 /// The writer's turns decide how many batches there are, so it is the one to use the node's slack.
 pub(crate) fn spawn_writer(writer: WriterPart, router: &Arc<Router>) -> io::Result<()> {
     let (address, shared) = (&router.voter.writer, Arc::clone(router));
-    let slack = move || shared.slack.common();
+    let slack = move || shared.slack.for_writer();
     spawn_with_helper("writer", writer, address, router, slack)
 }
 

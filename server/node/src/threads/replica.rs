@@ -4,7 +4,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use worldkeep_auth::TokenClock;
@@ -31,8 +31,11 @@ pub(crate) fn spawn(
     process::spawn("replica", Priority::Urgent, move || {
         let (mut envelopes, mut mail_out, mut ready) =
             (Vec::new(), MailOut::new(), Events::with_capacity(256));
-        let mut agreed = None;
+        let (mut agreed, mut usual_slack) = (None, Duration::ZERO);
         loop {
+            usual_slack = (7 * usual_slack + router.slack.common()) / 8;
+            part.set_slack(usual_slack);
+            router.slack.set_for_players(part.players_slack());
             let wake = part.poll(clock::read(), &mut mail_out);
             if let Some(time) = part.agreed_time().filter(|&time| agreed != Some(time)) {
                 agreed = Some(time);

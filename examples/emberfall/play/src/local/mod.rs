@@ -113,7 +113,7 @@ fn divide_cpus(layout: &Layout, players: usize) -> Result<Option<(Cpus, Cpus)>> 
         return Ok(None);
     };
     // The disk's interrupts tend to go to the first or the last, and are the servers' to pay for.
-    let bots = all.part(1, cores * 7 / 16 - std::env::var("FEWER").map_or(0, |it| it.len()));
+    let bots = all.part(1, cores * 7 / 16);
     Ok(Some((bots.others()?, bots)))
 }
 
@@ -240,6 +240,10 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         Some(veth) => veth.among_bots(start_workers)?,
         None => start_workers()?,
     };
+    // A thread of bots cannot leave its CPU, so the coordinator and its recorder keep off those.
+    if let Some(cpus) = servers.cpus.as_ref().filter(|_| layout.server_cpus.is_none()) {
+        cpus.confine(None)?;
+    }
 
     Ok(Local {
         servers,
