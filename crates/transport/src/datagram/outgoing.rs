@@ -154,7 +154,7 @@ impl Outgoing {
             .map_or(position, |flight| flight.start.min(position));
         if let Some(count @ 1..) = from.checked_sub(self.kept_from) {
             self.kept.drain(..count as usize);
-            self.kept.shrink_to(IDLE_BYTES_MAX.max(4 * count as usize));
+            self.kept.shrink_to(IDLE_BYTES_MAX.max(32 * count as usize));
             self.kept_from = from;
         }
     }
