@@ -147,7 +147,6 @@ fn main() -> ExitCode {
     unsafe {
         libc::signal(libc::SIGCHLD, libc::SIG_DFL)
     };
-    worldkeep_schema::knobs::follow();
     worldkeep_node::allow_parallel_loading();
     let result = match Cli::parse().command {
         Command::CompileForNode {

@@ -51,8 +51,6 @@ impl CacheLine {
 }
 
 const BURST_LINES: usize = 64;
-const BURST_TAILS: usize = 8;
-const SHORT_BYTES_MAX: usize = 3 * LINE_BYTES;
 
 /// Lines to be asked for back to back.
 ///
@@ -62,9 +60,6 @@ const SHORT_BYTES_MAX: usize = 3 * LINE_BYTES;
 pub struct Burst {
     lines: [CacheLine; BURST_LINES],
     count: usize,
-    /// The further lines of long items. They go last, so that the first lines share their wait.
-    tails: [(CacheLine, usize); BURST_TAILS],
-    tail_count: usize,
 }
 
 impl Default for Burst {
@@ -72,8 +67,6 @@ impl Default for Burst {
         Burst {
             lines: [CacheLine::default(); BURST_LINES],
             count: 0,
-            tails: Default::default(),
-            tail_count: 0,
         }
     }
 }
@@ -96,15 +89,7 @@ impl Burst {
 
     #[inline]
     pub fn add_span(&mut self, CacheLine(start): CacheLine, bytes: usize) {
-        if bytes > SHORT_BYTES_MAX && crate::knobs::knob('l') > 0 {
-            if self.tail_count >= BURST_TAILS {
-                self.fetch();
-            }
-            self.add(CacheLine(start));
-            let further = (start + bytes - 1) / LINE_BYTES - start / LINE_BYTES;
-            self.tails[self.tail_count % BURST_TAILS] = (CacheLine(start), further);
-            self.tail_count += 1;
-        } else if bytes > 0 {
+        if bytes > 0 {
             let lines = start / LINE_BYTES..(start + bytes).div_ceil(LINE_BYTES);
             lines.for_each(|line| self.add(CacheLine(line * LINE_BYTES)));
         }
@@ -114,11 +99,5 @@ impl Burst {
     pub fn fetch(&mut self) {
         let count = std::mem::take(&mut self.count);
         self.lines[..count].iter().for_each(|line| line.prefetch());
-        for &(mut line, further) in &self.tails[..std::mem::take(&mut self.tail_count)] {
-            for _ in 0..further {
-                line = line.next();
-                line.prefetch();
-            }
-        }
     }
 }

@@ -16,7 +16,6 @@ mod ids;
 #[cfg(feature = "json")]
 mod json;
 mod layout;
-pub mod knobs;
 pub mod limits;
 mod ordered;
 mod outcome;

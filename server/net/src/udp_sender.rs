@@ -132,17 +132,20 @@ impl UdpSender {
         let oldest = Moment(now.0.saturating_sub(hold.as_micros() as u64));
         let (all, own) = (&self.offers.0, &self.offers.0[self.thread]);
         own.oldest.store(oldest.0, Relaxed);
-        self.is_offering = worldkeep_schema::knobs::knob('s') == 0 && has_work && all.iter().any(|it| oldest + EVEN_WITHIN < it.oldest());
+        self.is_offering = has_work && all.iter().any(|it| oldest + EVEN_WITHIN < it.oldest());
         if !self.is_offering && own.has_batch.load(Relaxed) {
             own.replace(None).inspect(|it| it.send(&self.socket));
         }
-        let is_behind = |it: &&Offer| it.has_batch.load(Relaxed) && it.oldest() + EVEN_WITHIN < oldest;
+        let is_behind =
+            |it: &&Offer| it.has_batch.load(Relaxed) && it.oldest() + EVEN_WITHIN < oldest;
         let furthest = all.iter().filter(is_behind).min_by_key(|it| it.oldest());
         let taken = furthest.and_then(|it| it.replace(None));
         let has_helped = taken.inspect(|it| it.send(&self.socket)).is_some();
 
         self.offered.retain_mut(|it| Arc::get_mut(it).is_none());
-        let Batch { bytes, datagrams, .. } = std::mem::take(&mut self.put_off);
+        let Batch {
+            bytes, datagrams, ..
+        } = std::mem::take(&mut self.put_off);
         (datagrams.into_iter()).for_each(|(range, to)| self.send(&bytes[range], to));
         self.flush();
         let recheck = (!self.put_off.datagrams.is_empty()).then(|| now + RECHECK);
@@ -210,18 +213,5 @@ impl Batch {
     }
 }
 
-#[test]
-fn a_datagram_that_the_kernel_refuses_takes_no_other_with_it() {
-    let player = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    let (to, no_port) = (player.local_addr().unwrap(), ([127, 0, 0, 1], 0).into());
-    let mut sender = UdpSender::open(no_port, Offers::new(1), 0).unwrap();
-    let is_refused = |number: &u8| number % 7 < 2;
-    for number in 0..100 {
-        sender.send(&[number], if is_refused(&number) { no_port } else { to });
-    }
-    sender.flush();
-    for number in (0..100).filter(|number| !is_refused(number)) {
-        let mut text = [0; 2];
-        assert_eq!((player.recv(&mut text).unwrap(), text[0]), (1, number));
-    }
-}
+#[cfg(test)]
+mod tests;

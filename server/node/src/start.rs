@@ -12,7 +12,7 @@ use worldkeep_cluster::{Member, VoterId};
 use worldkeep_config::{NodeConfig, NodeKind, Peers};
 use worldkeep_log::RealDisk;
 use worldkeep_metrics::Metrics;
-use worldkeep_net::{FileUse, LinkSettings, Mailbox, XdpDevice, XdpSender};
+use worldkeep_net::{FileUse, LinkSettings, Mailbox, Offers, XdpDevice, XdpSender};
 use worldkeep_parts::{Authenticator, Parts, VoterParts};
 
 use crate::admission::Admission;
@@ -376,7 +376,7 @@ fn spawn_parts(
     threads::spawn_committed(parts.committed, &router)?;
     let tunnels = Tunnels::spawn(udp.split_off(udp.len() / 2), &router)?;
     let mut xdp = xdp.into_iter();
-    let offers = worldkeep_net::Offers::new(udp.len());
+    let offers = Offers::new(udp.len());
     let mut ports = udp.into_iter().zip(tunnels).map(|(socket, tunnels)| Ports {
         socket,
         tunnels,

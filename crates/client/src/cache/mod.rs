@@ -87,11 +87,10 @@ impl Cache {
         self.tables.iter().map(|entry| entry.store.len()).sum()
     }
 
-    /// Step 0 names the list of tables, 1 the tables that change often, and 2 where their rows are
-    /// looked up. A packed frame tells which rows it needs, so only a plain one calls for `all_rows`.
+    /// Step 0 names the list of tables, 1 the tables that change often, and 2 their rows.
     #[cfg(feature = "net")]
     #[inline]
-    pub(crate) fn prefetch(&mut self, step: usize, all_rows: bool, burst: &mut worldkeep_schema::Burst) {
+    pub(crate) fn prefetch(&mut self, step: usize, burst: &mut worldkeep_schema::Burst) {
         if step == 0 {
             return burst.add_whole(&self.tables[..]);
         }
@@ -100,7 +99,7 @@ impl Cache {
                 burst.add_whole(&*entry.store);
             } else {
                 entry.heat -= 1;
-                if all_rows { entry.store.prefetch_rows(true, burst); }
+                entry.store.prefetch_rows(burst);
             }
         }
     }

@@ -67,7 +67,7 @@ pub(super) trait AnyStore: Any + Send {
     fn len(&self) -> usize;
     fn encoded_shape(&self) -> &[u8];
     #[cfg_attr(not(feature = "net"), expect(dead_code))]
-    fn prefetch_rows(&self, all_rows: bool, burst: &mut Burst);
+    fn prefetch_rows(&self, burst: &mut Burst);
     /// Asks for the memory of the row whose key these bytes may start with.
     fn prefetch_row(&self, bytes: &[u8]);
     /// On an error the rows are as they were.
@@ -274,7 +274,7 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
         &self.encoded_shape
     }
 
-    fn prefetch_rows(&self, all_rows: bool, burst: &mut Burst) {
+    fn prefetch_rows(&self, burst: &mut Burst) {
         let if_few = |bytes| {
             if bytes <= PREFETCHED_BYTES_MAX {
                 bytes
@@ -283,7 +283,7 @@ impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
             }
         };
         let buckets = self.rows.num_buckets();
-        let row_bytes = if_few(buckets * size_of::<B::Row>()) * usize::from(all_rows);
+        let row_bytes = if_few(buckets * size_of::<B::Row>());
         let start = CacheLine::at(self.middle.saturating_sub(row_bytes));
         burst.add_span(start, row_bytes + if_few(buckets));
     }

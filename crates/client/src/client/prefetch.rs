@@ -16,6 +16,9 @@ impl Client {
         } else if step == 1 && self.session.last_was_packed {
             self.rest.unpacker.prefetch(burst);
         }
-        self.cache.prefetch(step, !self.session.last_was_packed, burst);
+        // A packed frame will tell which few rows it needs.
+        if step < 2 || !self.session.last_was_packed {
+            self.cache.prefetch(step, burst);
+        }
     }
 }

@@ -159,8 +159,6 @@ impl Pacer {
         }
     }
 
-    pub fn network_hold(&self) -> Duration { self.congestion.hold() }
-
     /// How many frames wait. It may count some that have left.
     pub fn queued(&self) -> usize {
         self.held.len() + self.urgent.len()
@@ -179,11 +177,6 @@ impl Pacer {
     /// False while frames wait for the thread, the network or the operator's limit.
     pub fn has_room(&self, now: Moment) -> bool {
         self.hold(now) <= UNSEEN + 2 * TICK && self.congestion.hold() < HOLD_MIN
-    }
-
-    /// Whether frames wait for the thread for longer than a player can fail to see.
-    pub fn is_thread_behind(&self, now: Moment) -> bool {
-        self.processor_hold(now) > UNSEEN && self.held_due().is_some_and(|due| due <= now)
     }
 
     pub fn is_network_full(&self, now: Moment) -> bool {

@@ -16,18 +16,11 @@ const SHORT_BYTES_MAX: usize = 512;
 /// Packing this much keeps the last of a queue waiting for a quarter of a millisecond.
 const QUEUE_BYTES_MAX: usize = 64 << 10;
 const AVERAGED_FRAMES: usize = 64;
-/// A connection is quiet once its frames average fewer bytes than the first of these, and until they
-/// pass the second. Packing saves a seventh of such a packet, and its time goes on fetching the patterns.
-const QUIET_BYTES: [usize; 2] = [40, 56];
-const OWN_AVERAGED_FRAMES: usize = 16;
 
 /// One connection's part.
 #[derive(Default)]
 pub(super) struct Packing {
     pub is_wanted: bool,
-    /// The length of its last [`OWN_AVERAGED_FRAMES`] frames, roughly.
-    recent_bytes: usize,
-    is_quiet: bool,
     packer: Packer,
     /// Those of the last shapes that went into its outbox. Nothing is packed without them.
     layouts: Option<Arc<Layouts>>,
@@ -40,8 +33,7 @@ pub(super) struct KnownLayouts(HashMap<u64, Weak<Layouts>>);
 /// A group's part.
 ///
 /// A row is encoded once for all its subscribers, but packed once for each. Where a crowd watches much,
-/// packing would take several times as long as sending, so those frames go plain. While the thread
-/// is behind, so do those of quiet connections, where packing saves least for its time.
+/// packing would take several times as long as sending, so those frames go plain.
 #[derive(Default)]
 pub(super) struct PackingTime {
     room: Room,
@@ -49,13 +41,11 @@ pub(super) struct PackingTime {
     recent_bytes: usize,
     /// How many frames each one delays.
     queued: usize,
-    is_behind: bool,
 }
 
 impl PackingTime {
     /// While the network is full, frames wait for bytes and not for the thread.
-    pub fn begin_turn(&mut self, queued: usize, is_behind: bool, is_network_full: bool) {
-        self.is_behind = is_behind && !is_network_full;
+    pub fn begin_turn(&mut self, queued: usize, is_network_full: bool) {
         self.queued = if is_network_full { 0 } else { queued };
     }
 
@@ -96,25 +86,15 @@ impl Packing {
     pub fn pack<'a>(&mut self, frame: &'a [u8], time: &'a mut PackingTime) -> &'a [u8] {
         match &self.layouts {
             Some(layouts) if frame.len() <= PLAIN_BYTES_MAX && time.allows(frame.len()) => {
-                let is_passed_over = self.is_quiet && time.is_behind;
-                self.recent_bytes -= self.recent_bytes / OWN_AVERAGED_FRAMES;
-                self.recent_bytes += frame.len();
-                let quiet_bytes = QUIET_BYTES[usize::from(self.is_quiet)] * worldkeep_schema::knobs::knob('q') as usize / 40;
-                self.is_quiet = self.recent_bytes / OWN_AVERAGED_FRAMES < quiet_bytes;
-                match is_passed_over {
-                    true => frame,
-                    false => self.packer.pack(frame, layouts, &mut time.room),
-                }
+                self.packer.pack(frame, layouts, &mut time.room)
             }
             _ => frame,
         }
     }
 
     #[inline]
-    pub fn prefetch(&self, time: &PackingTime, burst: &mut Burst) {
-        if !(self.is_quiet && time.is_behind) {
-            self.packer.prefetch(burst);
-        }
+    pub fn prefetch(&self, burst: &mut Burst) {
+        self.packer.prefetch(burst);
     }
 }
 

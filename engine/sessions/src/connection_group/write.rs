@@ -27,8 +27,7 @@ impl ConnectionGroup {
         self.tend_backlog(now);
         self.pacer.begin_turn(now);
         let queued = self.pacer.queued() + self.long_writes.len();
-        let (is_behind, is_full) = (self.pacer.is_thread_behind(now), self.is_network_full(now));
-        self.packing_time.begin_turn(queued, is_behind, is_full);
+        (self.packing_time).begin_turn(queued, self.pacer.is_network_full(now));
         self.write_short_frames(now, sockets);
         self.write_long_frames(now, sockets);
         self.close_some_thinned();
@@ -39,8 +38,6 @@ impl ConnectionGroup {
             self.forget_socket(slot);
         }
     }
-
-    pub fn network_hold(&self) -> Duration { self.pacer.network_hold() }
 
     /// Whether there is room for packets that are not needed, such as copies.
     pub fn has_room(&self, now: Moment) -> bool {
@@ -107,16 +104,25 @@ impl ConnectionGroup {
 
     /// For the frame that leaves after so many others.
     #[inline(always)]
-    fn prefetch_upcoming(&self, step: usize, others: usize, sockets: &impl Sockets, burst: &mut Burst) {
+    fn prefetch_upcoming(
+        &self,
+        step: usize,
+        others: usize,
+        sockets: &impl Sockets,
+        burst: &mut Burst,
+    ) {
         let Some(slot) = self.pacer.upcoming(others) else {
             return;
         };
-        let (frame, connection) = (&self.frames[slot as usize], &self.connections[slot as usize]);
+        let (frame, connection) = (
+            &self.frames[slot as usize],
+            &self.connections[slot as usize],
+        );
         if step == 0 {
             burst.add_whole(frame);
             burst.add_whole(connection);
         } else if step == 2 {
-            connection.packing.prefetch(&self.packing_time, burst);
+            connection.packing.prefetch(burst);
             let bytes = frame.bytes();
             burst.add_whole(&bytes[..bytes.len().min(PREFETCHED_BYTES_MAX)]);
         }

@@ -171,7 +171,6 @@ struct Coordinate {
 }
 
 fn main() -> ExitCode {
-    worldkeep_schema::knobs::follow();
     let outcome = match Arguments::parse().command {
         Command::Run(arguments) => run(&arguments),
         Command::Coordinate(arguments) => coordinate(&arguments),

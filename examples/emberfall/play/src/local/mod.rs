@@ -241,7 +241,11 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         None => start_workers()?,
     };
     // A thread of bots cannot leave its CPU, so the coordinator and its recorder keep off those.
-    if let Some(cpus) = servers.cpus.as_ref().filter(|_| layout.server_cpus.is_none()) {
+    if let Some(cpus) = servers
+        .cpus
+        .as_ref()
+        .filter(|_| layout.server_cpus.is_none())
+    {
         cpus.confine(None)?;
     }
 

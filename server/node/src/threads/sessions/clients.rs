@@ -269,7 +269,9 @@ impl Clients {
             2 => client().into_iter().for_each(|it| burst.add_whole(it)),
             _ => {
                 let lines = client().map_or([0; _], |it| it.path.memory_apart());
-                lines.into_iter().for_each(|it| burst.add(CacheLine::at(it)));
+                lines
+                    .into_iter()
+                    .for_each(|it| burst.add(CacheLine::at(it)));
                 (self.datagrams.iter()).for_each(|it| it.timers.prefetch(key, burst));
             }
         }

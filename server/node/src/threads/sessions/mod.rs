@@ -90,8 +90,6 @@ pub(crate) fn spawn(
         let (mut envelopes, mut mail_out) = (Vec::new(), MailOut::new());
         let (mut first_envelopes, mut read_at) = (Vec::new(), clock::now());
         let mut ready = Events::with_capacity(EVENTS_PER_TURN);
-        let probe = std::env::var("KNOBS").ok().map(|folder| std::fs::File::create(format!("{folder}/probe-{}-{number}", std::process::id())).unwrap());
-        let (mut probe, mut probed_at) = (probe.map(|it| io::BufWriter::with_capacity(2048, it)), 0);
         loop {
             let clock = clock::read();
             let paths = clients.tend_paths(clock.now, &mut part.sessions);
@@ -104,12 +102,6 @@ pub(crate) fn spawn(
             let unread = clients.have_unread().then_some(clock.now);
             let wake = wakes.into_iter().chain([unread]).flatten().min();
             let hold = part.sessions.processor_hold(clock.now);
-            if let Some(probe) = &mut probe && clock.wall.0 / 10_000 != probed_at {
-                use std::io::Write;
-                probed_at = clock.wall.0 / 10_000;
-                let status = part.sessions.status(clock.now);
-                _ = writeln!(probe, "{probed_at} {} {} {} {}", status.hold.as_micros(), part.sessions.network_hold().as_micros(), status.frame_bytes, status.frames);
-            }
             let has_work = wake.is_some_and(|wake| wake <= clock.now);
             let sharing = clients.share_sending(clock.now, hold, has_work);
             let wake = wake.into_iter().chain(sharing).min();
