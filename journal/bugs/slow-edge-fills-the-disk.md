@@ -18,3 +18,26 @@ grown to 120 MiB instead of 32. A plain limit of two intervals failed `a_slow_ba
 begins at the older checkpoint needs, by estimate, a link of about one and a half times the log's rate.
 
 **Test.** `an_edge_that_is_slower_than_the_log_does_not_stop_its_pruning`, which failed first with four checkpoints on the disk.
+
+## The log outran the background lane
+
+A model that ran the script again on 0.2.0 got 862 MiB, on a very busy machine. The release before had 629 MiB in one run there.
+
+**Cause.** It was not the edge. Seven segments held about 740 MiB, where each should have 32. The background lane synced after every 256 KiB, while the log's groups had
+up to 720 KB. Where syncs are slow, both lanes make about as many. So the log grew three times as fast as the next segment was filled, or a checkpoint written. The first fix had seen this, and only left room for it.
+
+**Fix.** A step of the background lane is now four of the log's recent groups, from 256 KiB to 4 MiB (`engine/log/src/pace.rs`). Nothing changes while groups are under 128 KiB.
+
+| With 20 ms added to each sync, one run each | Full segments | The directory at most |
+| --- | --- | --- |
+| afed090d | 59 to 117 MiB | 654 MiB |
+| Before the fix | 59 to 100 MiB | 679 MiB |
+| After it | 32 MiB | 549 MiB |
+
+Handing the log a segment that is only partly filled was reasoned about. It does nothing for checkpoints, and each short segment would make the next one shorter.
+
+**Cost.** A sync of the log can wait behind a larger write, of up to four times its own size. That was not timed.
+
+**Left.** On a disk that seems rationed the steps stay small, and the lane has a low priority, so segments can still outgrow their size. The script then had 650 MiB in nine segments, on a busier machine.
+
+**Test.** `segments_and_checkpoints_keep_up_with_large_groups`, which failed first with a segment of 26 MiB instead of 8.

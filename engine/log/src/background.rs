@@ -12,6 +12,7 @@ use bytes::Bytes;
 use crate::checkpoint::{self, Saved, Unfinished, Unverified};
 use crate::disk::{BULK_SYNC_BYTES, Directory};
 use crate::job::{BackgroundChore, Chore, LogChore, SegmentExtent};
+use crate::pace::Pace;
 use crate::scrub::{Extents, Files, Scrub, Target};
 use crate::segment::Unprepared;
 use crate::{Checks, Config, Disk, Done, Error, Job, Output, Position, Upkeep, segment};
@@ -25,6 +26,7 @@ pub struct Background<D: Disk> {
     config: Config,
     checks: Checks,
     extents: Extents,
+    pace: Pace,
     scrub: Scrub,
     /// How much the last [`Job::Inspect`] asks to be scrubbed, and how much has been.
     scrubbing: Option<(u64, u64)>,
@@ -55,6 +57,7 @@ impl<D: Disk> Background<D> {
         config: Config,
         checks: Checks,
         extents: Extents,
+        pace: Pace,
         saved: Vec<Saved>,
     ) -> Self {
         Background {
@@ -62,6 +65,7 @@ impl<D: Disk> Background<D> {
             config,
             checks,
             extents,
+            pace,
             scrub: Scrub::default(),
             scrubbing: None,
             saved,
@@ -102,7 +106,7 @@ impl<D: Disk> Background<D> {
             }
         }
         self.turn_bytes = 0;
-        while self.turn_bytes < BULK_SYNC_BYTES
+        while self.turn_bytes < self.step_bytes()
             && let Some(job) = self.backlog.pop_front()
         {
             self.perform_one(job, output)?;
@@ -112,7 +116,7 @@ impl<D: Disk> Background<D> {
             if self.unprepared.is_some() {
                 self.catch_up(output)?;
             }
-            self.verify_checkpoint(READ_STEP_BYTES, output)?;
+            self.verify_checkpoint(READ_STEP_BYTES.max(self.step_bytes()), output)?;
             self.is_hurried = self.has_long_work();
         }
         // Answers leave when the turn ends, and a chunk must not wait for the scrub.
@@ -125,6 +129,13 @@ impl<D: Disk> Background<D> {
             output.jobs.push(Job::Upkeep(Upkeep(Chore::GoOn)));
         }
         Ok(())
+    }
+
+    fn step_bytes(&self) -> u64 {
+        match self.is_stepping {
+            true => BULK_SYNC_BYTES,
+            false => self.pace.step_bytes(),
+        }
     }
 
     fn has_long_work(&self) -> bool {
@@ -253,11 +264,12 @@ impl<D: Disk> Background<D> {
     }
 
     fn write_chunk(&mut self, data: &[u8], output: &mut Output) -> Result<(), Error> {
+        let step_bytes = self.step_bytes();
         let Some((position, ref mut unfinished)) = self.unfinished else {
             return Ok(());
         };
         self.turn_bytes += data.len() as u64;
-        match unfinished.add(data) {
+        match unfinished.add(data, step_bytes) {
             Ok(()) => output.done.push(Done::ChunkWritten { position }),
             Err(error) => self.give_up(position, error, output)?,
         }
@@ -374,8 +386,9 @@ impl<D: Disk> Background<D> {
             None if self.directory.free_bytes()? < bytes => return Ok(()),
             None => Unprepared::begin(&self.directory, number, bytes),
         };
-        self.turn_bytes += bytes.min(BULK_SYNC_BYTES);
-        let fill = |segment: &mut Unprepared<D>| segment.fill(&self.directory, BULK_SYNC_BYTES);
+        let step_bytes = self.step_bytes();
+        self.turn_bytes += bytes.min(step_bytes);
+        let fill = |segment: &mut Unprepared<D>| segment.fill(&self.directory, step_bytes);
         match begun.and_then(|mut segment| Ok((fill(&mut segment)?, segment))) {
             Ok((true, _)) => {
                 self.wanted_segment = None;

@@ -5,14 +5,13 @@
 
 use bytes::Bytes;
 
-use crate::disk::{BULK_SYNC_BYTES, Directory, File, numbered_name};
+use crate::disk::{Directory, FULL_SPEED_SYNC_BYTES, File, numbered_name};
 use crate::record::{CHUNK_DATA_OFFSET, HEADER_BYTES, Record};
 use crate::{Checkpoint, Checks, Disk, Error, ImageCheck, Position};
 
 pub(crate) const PREFIX: &str = "checkpoint-";
 pub(crate) const UNFINISHED: &str = "checkpoint.unfinished";
-/// A disk reaches its full speed at about these sizes.
-const RUSHED_SYNC_BYTES: u64 = 4 << 20;
+/// A disk reaches its full speed at about this size.
 const RUSHED_READ_BYTES: u64 = 1 << 20;
 
 pub(crate) fn name(index: u64) -> String {
@@ -48,15 +47,15 @@ impl<D: Disk> Unfinished<D> {
         Ok(unfinished)
     }
 
-    pub fn add(&mut self, data: &[u8]) -> Result<(), Error> {
+    pub fn add(&mut self, data: &[u8], step_bytes: u64) -> Result<(), Error> {
         self.write(Record::Chunk {
             number: self.chunk_count,
             data,
         })?;
         self.chunk_count += 1;
         let sync_bytes = match self.is_rushed {
-            true => RUSHED_SYNC_BYTES,
-            false => BULK_SYNC_BYTES,
+            true => FULL_SPEED_SYNC_BYTES,
+            false => step_bytes,
         };
         if self.written_bytes - self.synced_bytes >= sync_bytes {
             self.file.sync()?;

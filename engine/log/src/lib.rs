@@ -18,6 +18,7 @@ mod error;
 mod index;
 mod job;
 mod log;
+mod pace;
 mod peek;
 mod record;
 mod recovery;

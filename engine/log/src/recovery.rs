@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::checkpoint::{self, Saved};
 use crate::checks::Worlds;
-use crate::disk::Directory;
+use crate::disk::{BULK_SYNC_BYTES, Directory};
 use crate::index::EntryIndex;
 use crate::job::SegmentExtent;
 use crate::log::{Active, Content};
@@ -127,7 +127,14 @@ pub(crate) fn recover<D: Disk>(
     }
     let saved = Vec::from_iter(older.into_iter().chain(saved));
     Ok(Storage {
-        background: Background::new(directory, config, checks, log.extents.clone(), saved),
+        background: Background::new(
+            directory,
+            config,
+            checks,
+            log.extents.clone(),
+            log.pace.clone(),
+            saved,
+        ),
         log,
         recovered,
     })
@@ -183,7 +190,10 @@ fn active_segment<D: Disk>(
             scan.tail.used_bytes,
         );
         // What is left of a torn group must not mix with the next one.
-        file.fill_with_zeros(used_bytes..used_bytes + scan.tail.torn_bytes)?;
+        file.fill_with_zeros(
+            used_bytes..used_bytes + scan.tail.torn_bytes,
+            BULK_SYNC_BYTES,
+        )?;
         return Ok(Active {
             number,
             used_bytes,

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::disk::{Directory, File, numbered_name};
+use crate::disk::{BULK_SYNC_BYTES, Directory, File, numbered_name};
 use crate::job::SegmentExtent;
 use crate::record::Record;
 use crate::{Disk, Error};
@@ -27,7 +27,7 @@ pub(crate) fn prepare<D: Disk>(
     bytes: u64,
 ) -> Result<File<D>, Error> {
     let mut segment = Unprepared::begin(directory, number, bytes)?;
-    segment.fill(directory, bytes)?;
+    while !segment.fill(directory, BULK_SYNC_BYTES)? {}
     Ok(segment.file)
 }
 
@@ -45,11 +45,12 @@ impl<D: Disk> Unprepared<D> {
         })
     }
 
-    /// Returns whether the segment is ready.
+    /// Takes one sync of the file. Returns whether the segment is ready.
     pub fn fill(&mut self, directory: &Directory<D>, bytes_max: u64) -> Result<bool, Error> {
         let Range { start, end } = self.unfilled;
         self.unfilled.start = end.min(start.saturating_add(bytes_max));
-        self.file.fill_with_zeros(start..self.unfilled.start)?;
+        self.file
+            .fill_with_zeros(start..self.unfilled.start, bytes_max)?;
         if self.unfilled.is_empty() {
             directory.sync()?;
         }

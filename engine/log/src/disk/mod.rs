@@ -125,6 +125,8 @@ fn number_in_name(prefix: &str, name: &str) -> Option<u64> {
 /// Large files are synced after every this many bytes. Otherwise the kernel writes them back in
 /// one burst, and the log's next sync waits behind it.
 pub(crate) const BULK_SYNC_BYTES: u64 = 256 << 10;
+/// A disk reaches its full speed at about this size.
+pub(crate) const FULL_SPEED_SYNC_BYTES: u64 = 4 << 20;
 
 /// A [`DiskFile`] whose errors name the action and the path.
 pub(crate) struct File<D: Disk> {
@@ -192,14 +194,18 @@ impl<D: Disk> File<D> {
     }
 
     /// Writes zeros, and syncs them.
-    pub fn fill_with_zeros(&self, range: std::ops::Range<u64>) -> Result<(), Error> {
+    pub fn fill_with_zeros(
+        &self,
+        range: std::ops::Range<u64>,
+        sync_bytes: u64,
+    ) -> Result<(), Error> {
         const ZEROS: &[u8] = &[0; 16 << 10];
         let mut unsynced = 0;
         for offset in range.clone().step_by(ZEROS.len()) {
             let bytes = (range.end - offset).min(ZEROS.len() as u64);
             self.write(offset, &ZEROS[..bytes as usize])?;
             unsynced += bytes;
-            if unsynced >= BULK_SYNC_BYTES {
+            if unsynced >= sync_bytes {
                 self.sync()?;
                 unsynced = 0;
             }

@@ -11,6 +11,7 @@ use std::collections::{VecDeque, vec_deque};
 use crate::disk::{Directory, File};
 use crate::index::EntryIndex;
 use crate::job::{BackgroundChore, Chore, LogChore, SegmentExtent};
+use crate::pace::Pace;
 use crate::record::Record;
 use crate::scrub::Extents;
 use crate::segment::{self, GROUP_HEADER_BYTES, Located};
@@ -26,6 +27,7 @@ pub struct Log<D: Disk> {
     config: Config,
     content: Content,
     pub(crate) extents: Extents,
+    pub(crate) pace: Pace,
     active: Active<D>,
     synced_end: SyncedEnd<D>,
     next: NextSegment,
@@ -102,6 +104,7 @@ impl<D: Disk> Log<D> {
             config,
             content,
             extents: Extents::default(),
+            pace: Pace::default(),
             active,
             synced_end: SyncedEnd::none(),
             next: NextSegment::NotAsked,
@@ -400,6 +403,7 @@ impl<D: Disk> Log<D> {
     fn sync_group(&mut self) -> Result<(), Error> {
         self.active.file.sync()?;
         self.active.used_bytes += self.group.len() as u64;
+        self.pace.note_group(self.group.len() as u64);
         self.group.clear();
         self.group.shrink_to(GROUP_BYTES_KEPT);
         self.note_synced_end()

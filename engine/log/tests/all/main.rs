@@ -2,6 +2,7 @@
 
 mod damage;
 mod harness;
+mod pace;
 mod power;
 mod real;
 mod scrub;
