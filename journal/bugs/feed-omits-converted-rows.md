@@ -24,3 +24,6 @@ changes of those keys, since the log does not tell which row became which.
 a consumer must be able to read it. The command's speed was not worked on: a world at its peak can still outrun one feed of all tables, which then fails.
 
 **Tests.** `a_copy_that_is_kept_from_the_feed_is_true_after_a_migration` and `a_row_is_followed_to_a_new_form_of_its_key_or_the_feed_says_where_to_go_on`, in `crates/cli/tests/all/changes.rs`.
+
+**Later.** Once a former name could be read in JSON, a key that was given with one still matched after the rename. So the command no longer said that the key had a new form,
+though its lines had the new name. A model that ran `row-history-stops-at-rename` again found that. The notice now also goes by the names, and the second test asks for it.

@@ -259,6 +259,9 @@ fn a_row_is_followed_to_a_new_form_of_its_key_or_the_feed_says_where_to_go_on() 
     };
     let slot = items(&["slot", r#"{"bag": 1, "pos": 2}"#]);
     assert_eq!(slot, json!(["sword", "sword", null]));
+    let renamed = following(&world, &["changes", "slot", r#"{"bag": 1, "pos": 2}"#]).output();
+    let notes = String::from_utf8(renamed.unwrap().stderr).unwrap();
+    assert!(notes.contains(r#"key is {"bag":1,"place":2}"#), "{notes}");
     assert_eq!(items(&["cell", "[1, 2]"]), json!(["sword", "blunt"]));
     assert_eq!(items(&["cell", "[2, 1]", "--after", "8"]), json!(["blunt"]));
     let mut lost = following(&world, &["changes", "badge", "1"]);

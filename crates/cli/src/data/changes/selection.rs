@@ -116,7 +116,11 @@ impl<'a> Selection<'a> {
             (Ok(None), _) => Ok(None),
             (Ok(read), _) if !has_begun || same.is_none() => Ok(read),
             (read, Some(carried)) => {
-                if has_begun && read.ok().flatten().as_ref() != Some(&carried) {
+                // A former name is still read, but the feed's lines have the new one.
+                let names = |it| Vec::from_iter(key_columns(it).into_iter().map(|it| it.name));
+                let is_renamed =
+                    table.key.len() > 1 && same.is_some_and(|old| names(&old.def) != names(table));
+                if has_begun && (is_renamed || read.ok().flatten().as_ref() != Some(&carried)) {
                     let text = printable_line(&key_type(table)?.json_of(&carried).to_string());
                     progress(&format!("from offset {offset} on, the row's key is {text}"));
                 }
