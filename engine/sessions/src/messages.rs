@@ -42,6 +42,8 @@ pub(crate) struct Greeting {
     pub came_after: Duration,
     /// Its client has just left another node, and may have missed that one's last words.
     pub is_moving: bool,
+    /// Set by committed state, if the Hello was slow and its player has logged in meanwhile.
+    pub needs_player_online: bool,
 }
 
 #[derive(Debug)]

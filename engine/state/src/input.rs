@@ -28,6 +28,13 @@ pub struct Seen {
     epoch: u64,
     /// The client comes straight from another node, so it takes its session to be running.
     pub is_move: bool,
+    /// Its client may have given up, logged in elsewhere and left, so it must not bring its player online.
+    pub needs_player_online: bool,
+}
+
+/// For a Hello whose client has probably given it up.
+pub fn overtaken_hello() -> CloseReason {
+    CloseReason::Unavailable("the Hello was held up, and a later login came first".into())
 }
 
 /// Far less than a stream is kept for, so the stream that an earlier copy opened is still there.
@@ -40,12 +47,8 @@ impl Seen {
             next_stream: world.next_stream(),
             epoch: (stream.and_then(|id| world.stream(id))).map_or(0, Stream::epoch),
             is_move: false,
+            needs_player_online: false,
         }
-    }
-
-    #[must_use]
-    pub fn in_move(self, is_move: bool) -> Self {
-        Seen { is_move, ..self }
     }
 
     /// A world's time stands still while nothing is logged. Without this, logins after a quiet

@@ -17,7 +17,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Principal, Refusal, StreamId, Timestamp};
-use worldkeep_state::{Attachment, Cause, Input, Seen, Session, Status, Stream, is_early_stream};
+use worldkeep_state::{
+    Attachment, Cause, Input, Seen, Session, Status, Stream, is_early_stream, overtaken_hello,
+};
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
 /// A sweep takes at least a microsecond for each stream, which keeps its cost near 1%.
@@ -308,6 +310,9 @@ impl Writer {
         let stream = stream.map(owned).transpose()?;
         if seen.is_outdated(world, principal.identity, stream) {
             return Err(CloseReason::Superseded);
+        }
+        if seen.needs_player_online && world.presences(principal.identity) == 0 {
+            return Err(overtaken_hello());
         }
         let (stream, epoch) = match stream.map(Stream::session) {
             Some(before) => {

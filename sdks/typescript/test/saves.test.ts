@@ -478,6 +478,24 @@ test("expected to fail: a reload does not report a call that a bare `await` has 
   assert.throws(() => assert.deepEqual(results(), []), { actual: [[0, "committed"]] });
 });
 
+// The SDK sees the very same as in the test above, where the reload should report nothing.
+test("a reload reports a value that a helper has awaited, while its caller waits for more", async (context) => {
+  const { client, commit } = await awaiting(context);
+  const value = client.call(pay, { amount: 1 });
+  client.save();
+  await commit(1);
+  const helper = async () => {
+    const result = await value;
+    client.acknowledge();
+    return result;
+  };
+  void Promise.all([helper(), new Promise(() => {})]);
+  await new Promise(setImmediate);
+  const { node, results } = start(context, client.save());
+  await connect(node, 2n, [1n]);
+  assert.deepEqual(results(), [[0, "committed"]]);
+});
+
 for (const saver of ["a helper", "other code"]) {
   test(`a reload reports a value that waits in \`Promise.all\`, though ${saver} has saved`, async (context) => {
     const { client, commit } = await awaiting(context);

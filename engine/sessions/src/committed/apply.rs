@@ -1,9 +1,9 @@
 //! Applies durable records one at a time, and writes what each means for clients into the delta batch.
 
+use super::CommittedState;
 use super::history::proved_offset;
 use super::logins::Stage;
 use super::players::Task;
-use super::{CommittedState, overtaken};
 use crate::messages::{BatchEntry, Greeting, ToConnection};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
@@ -173,12 +173,16 @@ impl CommittedState {
                 let world = &self.loaded.as_ref().expect("a record was applied").world;
                 if let Some((connection, greeting)) = self.logins.opener(attachment) {
                     let reason = match reason {
-                        CloseReason::Superseded if self.recent_logins.have_overtaken(greeting) => {
-                            overtaken()
-                        }
-                        CloseReason::Superseded => {
-                            return self.logins.open_again(attachment, world);
-                        }
+                        CloseReason::Superseded => match self.recent_logins.judge(greeting) {
+                            Ok(needs_player_online) => {
+                                return self.logins.open_again(
+                                    attachment,
+                                    world,
+                                    needs_player_online,
+                                );
+                            }
+                            Err(reason) => reason,
+                        },
                         CloseReason::Unavailable(_) if is_shut_out(world, greeting) => {
                             CloseReason::Superseded
                         }

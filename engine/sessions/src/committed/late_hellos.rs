@@ -1,17 +1,20 @@
 //! Tells a Hello that was held up on its way from one whose client still waits for the answer.
 //!
 //! A client has one connection at a time. So if it has logged in since this connection was accepted,
-//! it has given this one up. The login may also have been a twin's or another device's. The client
-//! then connects again, which costs it one attempt.
+//! it has given this one up. But a login on another stream may be another device's. Such a Hello then
+//! gets in if its player is still online, which only the writer knows.
 
 use crate::messages::Greeting;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, Moment, StreamId};
-use worldkeep_state::Session;
+use worldkeep_state::{Session, overtaken_hello};
 
 /// A Hello that comes sooner is never late, so that a player's clients can log in side by side.
 pub(super) const PROMPT: Duration = Duration::from_millis(250);
+/// A client with the default patience has given up a Hello that took this long.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum LoginKey {
@@ -63,17 +66,21 @@ impl RecentLogins {
         }
     }
 
-    pub fn have_overtaken(&self, greeting: &Greeting) -> bool {
+    /// Returns whether it may log in only while its player is online.
+    pub fn judge(&self, greeting: &Greeting) -> Result<bool, CloseReason> {
+        let came_first = |login| {
+            let is_since = |&at: &Moment| at >= greeting.accepted_at;
+            greeting.came_after >= PROMPT
+                && (self.latest.get(&login).is_some_and(is_since) || self.undated.contains(&login))
+        };
         let hello = &greeting.hello;
-        let of_stream = hello
-            .resume
-            .as_ref()
-            .map(|it| LoginKey::OfStream(it.stream));
-        let of_player = (hello.presence).then_some(LoginKey::OfPlayer(greeting.principal.identity));
-        let is_since = |&at: &Moment| at >= greeting.accepted_at;
-        greeting.came_after >= PROMPT
-            && of_stream.iter().chain(&of_player).any(|login| {
-                self.latest.get(login).is_some_and(is_since) || self.undated.contains(login)
-            })
+        let on_stream =
+            (hello.resume.as_ref()).is_some_and(|it| came_first(LoginKey::OfStream(it.stream)));
+        let of_player =
+            hello.presence && came_first(LoginKey::OfPlayer(greeting.principal.identity));
+        match on_stream || of_player && greeting.came_after >= GIVEN_UP_AFTER {
+            true => Err(overtaken_hello()),
+            false => Ok(of_player),
+        }
     }
 }

@@ -65,6 +65,9 @@ impl Opening {
             hello, principal, ..
         } = &*self.greeting;
         let stream = hello.resume.as_ref().map(|resume| resume.stream);
+        let mut seen = Seen::of(world, stream).after_idling(idle);
+        seen.is_move = self.greeting.is_moving;
+        seen.needs_player_online = self.greeting.needs_player_online;
         Input::Open {
             attachment: Attachment {
                 node_boot,
@@ -74,7 +77,7 @@ impl Opening {
             admin: principal.admin,
             presence: hello.presence,
             stream,
-            seen: (Seen::of(world, stream).after_idling(idle)).in_move(self.greeting.is_moving),
+            seen,
             claims: self.greeting.claims.clone(),
         }
     }
@@ -178,13 +181,16 @@ impl Logins {
     }
 
     /// The writer took this `Open` for a late copy. If its connection still waits, it was none.
-    pub fn open_again(&mut self, attachment: Attachment, world: &World) {
-        if self.opener(attachment).is_some() {
+    pub fn open_again(&mut self, attachment: Attachment, world: &World, needs_player_online: bool) {
+        if let Some(opening) = self.opening.get_mut(&attachment.connection)
+            && attachment.node_boot == self.node_boot
+        {
+            opening.greeting.needs_player_online = needs_player_online;
             let Attachment {
                 node_boot,
                 connection: serial,
             } = attachment;
-            let input = self.opening[&serial].input(node_boot, serial, world, Duration::ZERO);
+            let input = opening.input(node_boot, serial, world, Duration::ZERO);
             input.encode(&mut self.inputs);
         }
     }

@@ -192,8 +192,9 @@ impl CommittedState {
         self.now = now;
         match intent {
             Intent::Move(world, offset) => self.movers.add(connection, world, offset),
-            Intent::Open(greeting) => match self.admit(&greeting) {
-                Ok(()) => {
+            Intent::Open(mut greeting) => match self.admit(&greeting) {
+                Ok(needs_player_online) => {
+                    greeting.needs_player_online = needs_player_online;
                     let loaded = self.loaded.as_ref().expect("only a world admits");
                     let idle = self.idle_for(&loaded.world);
                     self.logins
@@ -311,7 +312,8 @@ impl CommittedState {
         }
     }
 
-    fn admit(&mut self, greeting: &Greeting) -> Result<(), CloseReason> {
+    /// Returns whether it may log in only while its player is online.
+    fn admit(&mut self, greeting: &Greeting) -> Result<bool, CloseReason> {
         let loaded = (self.loaded.as_ref().filter(|_| self.serving)).ok_or_else(not_serving)?;
         if (greeting.hello.resume.as_ref()).is_some_and(|resume| resume.world != loaded.id) {
             return Err(CloseReason::OtherWorld);
@@ -320,16 +322,14 @@ impl CommittedState {
             let queries = greeting.hello.queries.iter().map(|(_, query)| query);
             grant.check(queries, loaded.world.schema())?;
         }
-        if self.recent_logins.have_overtaken(greeting) {
-            return Err(overtaken());
-        }
+        let needs_player_online = self.recent_logins.judge(greeting)?;
         if !self.players.admit(self.now, greeting) {
             return Err(CloseReason::OverLimit(format!(
                 "a player may connect to a node {LOGINS_AT_ONCE} times at once, \
                  then {LOGINS_PER_SECOND} times a second"
             )));
         }
-        Ok(())
+        Ok(needs_player_online)
     }
 
     fn close(&mut self, connection: ConnectionId, reason: CloseReason) {
@@ -355,10 +355,6 @@ impl CommittedState {
                 .extend((!steps.is_empty()).then_some(BatchEntry::Watching(steps)));
         }
     }
-}
-
-fn overtaken() -> CloseReason {
-    CloseReason::Unavailable("the Hello was held up, and a later login came first".into())
 }
 
 fn not_serving() -> CloseReason {

@@ -20,6 +20,10 @@ fn on_stream_of(rig: &Rig, peer: Peer) -> Hello {
 /// Returns whether it was turned away without a Welcome.
 fn deliver(rig: &mut Rig, peer: Peer, hello: Hello) -> bool {
     rig.send(peer, &ClientMessage::Hello(hello));
+    is_turned_away(rig, peer)
+}
+
+fn is_turned_away(rig: &mut Rig, peer: Peer) -> bool {
     rig.run_ms(3);
     let messages = rig.heard(peer).messages;
     matches!(
@@ -72,9 +76,7 @@ fn a_late_hello_with_a_stream_does_not_log_in_a_player_who_has_left_on_another()
     assert!(deliver(&mut rig, late, again));
 }
 
-/// An open bug: see journal/bugs/one-players-far-clients-turn-each-other-away.md.
 #[test]
-#[should_panic(expected = "a far client is turned away")]
 fn a_players_far_clients_come_back_side_by_side() {
     let mut rig = Rig::new(Config::default());
     let hellos = [(); 2].map(|()| {
@@ -95,8 +97,8 @@ fn a_players_far_clients_come_back_side_by_side() {
 
 /// The logout may be confirmed already, and have yet to reach this node.
 #[test]
-fn a_slow_hello_is_turned_away_while_the_later_login_still_shows() {
-    for (held_ms, has_left) in [(300, false), (300, true), (3000, false)] {
+fn a_slow_hello_is_turned_away_after_a_later_logout_even_if_only_the_login_shows() {
+    for (held_ms, has_left, lags) in [(300, true, true), (300, true, false), (3000, false, false)] {
         for has_stream in [false, true] {
             let mut rig = Rig::new(Config::default());
             let mut again = hello(1, &[]);
@@ -109,11 +111,17 @@ fn a_slow_hello_is_turned_away_while_the_later_login_still_shows() {
             let slow = rig.connect();
             rig.run_ms(held_ms);
             let other = rig.join(hello(1, &[]));
+            rig.unapplied = lags.then(Vec::new);
             if has_left {
                 rig.send(other, &ClientMessage::Goodbye);
             }
             rig.run_ms(100);
-            assert!(deliver(&mut rig, slow, again));
+            deliver(&mut rig, slow, again);
+            if let Some(records) = rig.unapplied.take() {
+                rig.committed.apply(&records).unwrap();
+            }
+            assert!(is_turned_away(&mut rig, slow));
+            assert_eq!(rig.rows("online"), usize::from(!has_left));
         }
     }
 }
