@@ -5,11 +5,12 @@ use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
 use super::checkpoints::Checkpoints;
-use super::store::Store;
+use super::store::VoterStore;
 use crate::VoterId;
 use crate::context::Context;
 use crate::log::{LogRead, weight};
-use crate::wire::{Copied, Message, Payload, Supply, Wanted, WirePosition};
+use crate::wire::{Copied, Message, Payload, Supply, Wanted};
+use crate::wire_position::WirePosition;
 
 /// One request, which is answered with up to a window of entries, in several messages.
 pub(super) struct CopyRequest {
@@ -42,7 +43,7 @@ impl CopyRequest {
     pub fn answer(
         &mut self,
         cx: &mut Context,
-        store: &Store,
+        store: &VoterStore,
         checkpoints: &Checkpoints,
         commit: Option<Position>,
         to: VoterId,
