@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 use worldkeep_protocol::{Block, CloseReason, Hello, Millis, Query, QueryChange, Welcome};
-use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId, WorldId};
+use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId, Timestamp, WorldId};
 use worldkeep_state::MemoryLimit;
 use worldkeep_views::{ConnectionId, DeltaSteps, Deltas};
 
@@ -42,6 +42,8 @@ pub(crate) struct Greeting {
     pub came_after: Duration,
     /// Its client has just left another node, and may have missed that one's last words.
     pub is_moving: bool,
+    /// Set by committed state, if the Hello was slow and its player has logged in meanwhile.
+    pub needs_player_online: bool,
 }
 
 #[derive(Debug)]
@@ -66,6 +68,8 @@ pub struct DeltaBatch {
     pub(crate) owned_bytes: usize,
     /// Committed state's offset at the end of this stretch.
     pub(crate) offset: Offset,
+    /// And its time.
+    pub(crate) time: Timestamp,
     pub(crate) memory_limit: Option<MemoryLimit>,
 }
 

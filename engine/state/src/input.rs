@@ -5,7 +5,7 @@
 
 use crate::{Stream, World};
 use std::time::Duration;
-use worldkeep_protocol::{Action, CloseReason};
+use worldkeep_protocol::{Action, CloseReason, Discard};
 use worldkeep_schema::{
     CallId, Codec, DecodeError, Identity, Outcome, Reader, RequestId, StreamId, Timestamp,
     write_bytes,
@@ -28,6 +28,13 @@ pub struct Seen {
     epoch: u64,
     /// The client comes straight from another node, so it takes its session to be running.
     pub is_move: bool,
+    /// Its client may have given up, logged in elsewhere and left, so it must not bring its player online.
+    pub needs_player_online: bool,
+}
+
+/// For a Hello whose client has probably given it up.
+pub fn overtaken_hello() -> CloseReason {
+    CloseReason::Unavailable("the Hello was held up, and a later login came first".into())
 }
 
 /// Far less than a stream is kept for, so the stream that an earlier copy opened is still there.
@@ -40,12 +47,8 @@ impl Seen {
             next_stream: world.next_stream(),
             epoch: (stream.and_then(|id| world.stream(id))).map_or(0, Stream::epoch),
             is_move: false,
+            needs_player_online: false,
         }
-    }
-
-    #[must_use]
-    pub fn in_move(self, is_move: bool) -> Self {
-        Seen { is_move, ..self }
     }
 
     /// A world's time stands still while nothing is logged. Without this, logins after a quiet
@@ -125,6 +128,12 @@ pub enum Input {
     SkipStreams,
     /// Those of an open connection's token, which the writer has asked for. It is not logged.
     Claims(Attachment, Vec<(String, String)>),
+    /// As [`Input::Acknowledge`], for outcomes behind one that is still wanted.
+    Discard {
+        stream: StreamId,
+        epoch: u64,
+        discard: Discard,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -17,7 +17,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Principal, Refusal, StreamId, Timestamp};
-use worldkeep_state::{Attachment, Cause, Input, Seen, Session, Status, Stream, is_early_stream};
+use worldkeep_state::{
+    Attachment, Cause, Input, Seen, Session, Status, Stream, is_early_stream, overtaken_hello,
+};
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
 /// A sweep takes at least a microsecond for each stream, which keeps its cost near 1%.
@@ -228,6 +230,16 @@ impl Writer {
                         .record(&Cause::Acknowledge(stream, acknowledged));
                 }
             }
+            Input::Discard {
+                stream,
+                epoch,
+                ref discard,
+            } => {
+                let current = self.world().stream(stream).filter(|it| it.epoch() == epoch);
+                if current.is_some_and(|it| it.would_discard_any(discard)) {
+                    self.ledger.record(&Cause::Discard(stream, discard.clone()));
+                }
+            }
             Input::Claims(attachment, ref claims) => {
                 self.ledger.world.hear_claims(attachment, claims)
             }
@@ -298,6 +310,9 @@ impl Writer {
         let stream = stream.map(owned).transpose()?;
         if seen.is_outdated(world, principal.identity, stream) {
             return Err(CloseReason::Superseded);
+        }
+        if seen.needs_player_online && world.presences(principal.identity) == 0 {
+            return Err(overtaken_hello());
         }
         let (stream, epoch) = match stream.map(Stream::session) {
             Some(before) => {

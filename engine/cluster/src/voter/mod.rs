@@ -3,6 +3,7 @@
 mod absence;
 mod advice;
 mod behind;
+mod calls;
 mod checkpoints;
 mod chunks;
 mod claim;
@@ -13,6 +14,7 @@ mod commit_times;
 mod consensus;
 mod consent;
 mod copier;
+mod copy_requests;
 mod disk;
 mod early_commit;
 mod edges;
@@ -22,12 +24,14 @@ mod founding;
 mod joining;
 mod loss;
 mod messages;
+mod metadata;
 mod other_history;
 mod outbox;
 mod placement;
 mod primary;
 mod purge;
 mod raft_core;
+mod raft_messages;
 mod recovery;
 mod remembered_commits;
 mod repair;
@@ -35,11 +39,10 @@ mod reported_commit;
 mod resends;
 mod seat_change;
 mod spare;
+mod stand_in;
 mod store;
 mod stranded;
-mod supply;
 mod sync_gap;
-mod translate;
 
 use std::collections::BTreeMap;
 
@@ -47,42 +50,43 @@ use worldkeep_log::{Position, Recovered};
 use worldkeep_schema::Moment;
 
 use crate::apply_gate::ApplyGate;
-use crate::apply_progress::{Reporter, Tally};
+use crate::apply_progress::{ProgressReporter, ProgressTally};
+use crate::contacts::Contacts;
 use crate::context::Context;
 use crate::feed::Feed;
 use crate::inputs::Inputs;
-use crate::roster::{Contacts, Roster, Seat};
+pub(crate) use crate::participation::Participation;
+use crate::roster::{Roster, Seat};
 use crate::uplink::Uplink;
 use crate::wire::{Health, Message};
 use crate::{
     Config, ConfigError, Event, Fatal, Member, Peer, Role, Status, VOTERS, VoterId, VoterStatus,
 };
 use absence::Absence;
-pub(crate) use absence::{AbsenceReport, Participation};
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
-use claim::Claims;
+use claim::SeatClaims;
 use clean_stop::CleanStop;
 pub use clocks::CLOCK_ERROR_MAX;
 pub(crate) use clocks::{Clocks, Timekeepers};
-use commands::Pending;
+use commands::PendingCommand;
 use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
+use copy_requests::CopyRequest;
+use metadata::Lineage;
+pub use metadata::{check_owner, world_of_checkpoint, world_of_log};
 use placement::Placement;
 use primary::Primary;
 use purge::Purges;
 use recovery::{Recovery, commits_to_compare};
 pub(crate) use remembered_commits::RememberedCommits;
 use repair::Repairs;
-pub(crate) use reported_commit::Word;
 use spare::{Spare, is_spare};
-use store::{Lineage, Store};
-pub use store::{check_owner, world_of_checkpoint, world_of_log};
-use supply::CopyRequest;
+use store::VoterStore;
 
 pub(crate) struct Voter {
-    store: Store,
-    claims: Claims,
+    store: VoterStore,
+    claims: SeatClaims,
     phase: Phase,
     /// Whether the world was founded during this run.
     has_seen_no_world: bool,
@@ -95,8 +99,8 @@ pub(crate) struct Voter {
     feed: Feed,
     inputs: Inputs,
     uplink: Uplink,
-    reporter: Reporter,
-    tally: Tally,
+    reporter: ProgressReporter,
+    tally: ProgressTally,
     /// The contact that the route for inputs was last judged by.
     route: Option<Contact>,
     /// By the machine's own clock: when it last heard a working primary, or forgot what it had heard.
@@ -114,7 +118,7 @@ pub(crate) struct Voter {
     joining: joining::Joining,
     started_at: Moment,
     heard_at: BTreeMap<VoterId, Moment>,
-    reports: BTreeMap<VoterId, advice::Report>,
+    reports: BTreeMap<VoterId, advice::DiskReport>,
     /// The changes of seats that other voters have said are on their disks.
     confirmed_roster: Option<Roster>,
     next_query: Moment,
@@ -124,7 +128,7 @@ pub(crate) struct Voter {
     /// The commits that each has named in its last query.
     askers_commits: BTreeMap<VoterId, Vec<Position>>,
     remembered_commits_asked_at: Option<Moment>,
-    pending: Option<Pending>,
+    pending: Option<PendingCommand>,
     clean_stop: Option<CleanStop>,
     /// On the primary: the spare that last said it could take a seat, under which roster, and when.
     spare_ready_at: Option<(VoterId, u64, Moment)>,
@@ -139,7 +143,7 @@ enum Phase {
 }
 
 impl Phase {
-    fn first(cx: &mut Context, store: &Store, contacts: &Contacts) -> Self {
+    fn first(cx: &mut Context, store: &VoterStore, contacts: &Contacts) -> Self {
         match is_spare(store, contacts) {
             true => Phase::Spare(Box::default()),
             false => Phase::Recovering(Box::new(Recovery::new(cx, store))),
@@ -193,7 +197,7 @@ impl Voter {
         if config.listed().all(|member| member.id != id) {
             return Err(ConfigError::NotListed(id));
         }
-        let store = Store::open(cx, id, &disk)?;
+        let store = VoterStore::open(cx, id, &disk)?;
         let listed = config.voters.len();
         if let Some(founded) = (store.roster().map(Roster::seat_count)).filter(|it| *it != listed) {
             return Err(ConfigError::OtherVoterCount { founded, listed });
@@ -207,7 +211,7 @@ impl Voter {
             .map(|manifest| Loader::begin(cx, &mut gate, manifest));
         let contacts = Contacts::of_voter(config);
         let mut voter = Self {
-            claims: Claims::new(cx, store.incarnations().of(id)),
+            claims: SeatClaims::new(cx, store.incarnations().of(id)),
             phase: Phase::first(cx, &store, &contacts),
             has_seen_no_world: false,
             store,
@@ -220,8 +224,8 @@ impl Voter {
             feed: Feed::default(),
             inputs: Inputs::default(),
             uplink: Uplink::default(),
-            reporter: Reporter::default(),
-            tally: Tally::default(),
+            reporter: ProgressReporter::default(),
+            tally: ProgressTally::default(),
             route: None,
             in_touch_at: cx.clock().now,
             disk_full: false,
@@ -378,6 +382,7 @@ impl Voter {
             return;
         }
         self.advance_command(cx);
+        self.admit_stand_in(cx);
         self.advance_claims(cx);
         if let Phase::Spare(spare) = &mut self.phase {
             let is_current = self.gate.is_serving() && !self.gate.is_lagging(cx);
@@ -407,6 +412,7 @@ impl Voter {
         if !self.is_claiming()
             && !self.listens_for_spare(cx)
             && !self.listens_for_edges()
+            && self.coming_stand_in(cx).is_none()
             && let Phase::Recovering(recovery) = &mut self.phase
             && recovery.advance(
                 cx,
@@ -558,6 +564,7 @@ impl Voter {
             serving: self.gate.is_serving(),
             waiting_for: match (self.checkpoints.download(), &self.phase) {
                 (Some(download), _) if !self.gate.is_serving() => Some(download.describe()),
+                _ if let Some(words) = self.stand_in_awaits(cx) => Some(words),
                 _ if self.listens_for_edges() => {
                     Some("word from any edge or backup that is ahead of its disk".into())
                 }

@@ -128,6 +128,7 @@ impl ConnectionGroup {
             accepted_at: connection.heard_at,
             came_after: clock.now.since(connection.heard_at),
             is_moving,
+            needs_player_online: false,
         };
         self.tell_committed(slot, Intent::Open(Box::new(greeting)));
         Ok(())
@@ -197,13 +198,14 @@ impl ConnectionGroup {
             ClientMessage::Acknowledge(through) => {
                 live.requests.acknowledge(through, &mut self.uplink)?
             }
+            ClientMessage::Discard(discard) => live.requests.discard(discard)?,
             ClientMessage::Goodbye => {
                 connection.said_goodbye = true;
                 Worth::Nothing
             }
             ClientMessage::Ping => {
                 let frame = &mut self.frames[slot as usize];
-                frame.message(&ServerMessage::Pong(self.clock.wall));
+                frame.message(&ServerMessage::Pong(self.world_time.read(self.clock)));
                 self.pacer.hurry(slot, frame);
                 Worth::Nothing
             }
