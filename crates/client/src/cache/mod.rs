@@ -113,7 +113,7 @@ impl Cache {
     }
 
     /// Applies `item` if it is a row operation, and says whether it was one.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn apply(
         &mut self,
         item: &Item<'_>,

@@ -173,7 +173,7 @@ impl<B: Binding> Store<B> {
     }
 
     /// Returns false, and does nothing, if the key is taken.
-    #[inline]
+    #[inline(always)]
     fn insert(&mut self, row: B::Row) -> bool {
         let key = B::key(&row);
         let matches = |row: &B::Row| B::key(row) == key;

@@ -240,7 +240,7 @@ impl Client {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn commit(
         &mut self,
         open: &Open<'_>,

@@ -18,7 +18,7 @@ pub(super) struct Interruption {
 
 impl Client {
     /// Every event goes through here.
-    #[inline]
+    #[inline(always)]
     pub(super) fn tell(&mut self, handler: &mut impl Handler, event: Event<'_>) {
         if self.is_interrupted() {
             return self.hold(event);
