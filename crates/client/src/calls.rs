@@ -10,7 +10,7 @@
 use crate::catalog::{Catalog, Target};
 use crate::client::ServerClock;
 use crate::expiry::Expiry;
-use crate::kept::{Kept, KeptOutcomes};
+use crate::kept_outcomes::{Kept, KeptOutcomes};
 use crate::prediction::Prediction;
 use crate::queries::Questions;
 use crate::token::is_same_player;
@@ -53,7 +53,7 @@ pub(crate) enum Work {
     Publish(Option<Box<Action>>),
 }
 
-struct Pending {
+struct PendingCall {
     ticket: Ticket,
     label: u64,
     sequence: Option<u64>,
@@ -114,7 +114,7 @@ pub(crate) struct Calls {
     /// While so many calls are pending, new ones get no number.
     limit: Option<u32>,
     /// Those that have a number come first.
-    pending: VecDeque<Pending>,
+    pending: VecDeque<PendingCall>,
     /// How many of `pending` need no sending on this connection.
     sent: usize,
     /// Every outcome up to here has been reported.
@@ -137,7 +137,7 @@ pub(crate) struct Calls {
     withholds: bool,
     /// Finished calls, in order, whose outcomes the program has yet to be handed. Saves keep them,
     /// and they are not acknowledged. It is empty unless the program acknowledges by hand.
-    unseen: VecDeque<Pending>,
+    unseen: VecDeque<PendingCall>,
 }
 
 impl Calls {
@@ -150,7 +150,7 @@ impl Calls {
             calls.stream = (saved.stream != NO_STREAM).then_some((saved.world, saved.stream));
             (calls.settled, calls.acknowledged) = (saved.settled, saved.settled);
             let requests = saved.requests.into_iter().zip(1..);
-            calls.pending = requests.map(Pending::restore).collect();
+            calls.pending = requests.map(PendingCall::restore).collect();
         }
         calls
     }
@@ -231,7 +231,7 @@ impl Calls {
                     && (self.pending.back()).is_none_or(|call| call.sequence.is_some())
             });
         let next = self.next_sequence.as_mut().filter(|_| may_number);
-        self.pending.push_back(Pending {
+        self.pending.push_back(PendingCall {
             ticket,
             label,
             sequence: next.map(take_number),
@@ -299,7 +299,7 @@ impl Calls {
         // No node has said whose these are, and none will.
         (self.pending.iter_mut())
             .filter(|call| call.owner.is_none() && call.sequence.is_none())
-            .for_each(Pending::cancel);
+            .for_each(PendingCall::cancel);
     }
 
     /// Whether a call waits for a connection that is made with the present token. Nothing more is
@@ -384,13 +384,13 @@ impl Calls {
     }
 
     /// Returns whether the call is pending.
-    fn change(&mut self, ticket: Ticket, change: impl FnOnce(&mut Pending)) -> bool {
+    fn change(&mut self, ticket: Ticket, change: impl FnOnce(&mut PendingCall)) -> bool {
         let position = self.position(ticket);
         position.map(|at| change(&mut self.pending[at])).is_some()
     }
 
     pub fn cancel(&mut self, ticket: Ticket) -> bool {
-        self.change(ticket, Pending::cancel)
+        self.change(ticket, PendingCall::cancel)
     }
 
     pub fn expire(&mut self, ticket: Ticket, expiry: Expiry) {
@@ -412,7 +412,7 @@ impl Calls {
     }
 
     pub fn cancel_all(&mut self) {
-        self.pending.iter_mut().for_each(Pending::cancel);
+        self.pending.iter_mut().for_each(PendingCall::cancel);
     }
 
     /// `now` may be earlier than the true time, which only makes a call doubtful sooner.
@@ -541,7 +541,7 @@ impl Calls {
         }
         self.next_sequence = Some(next);
         let has_outcome =
-            |call: &Pending| call.sequence.is_some_and(|at| at < welcome.next_sequence);
+            |call: &PendingCall| call.sequence.is_some_and(|at| at < welcome.next_sequence);
         self.sent = self.pending.partition_point(has_outcome);
         Ok(())
     }
@@ -549,7 +549,7 @@ impl Calls {
     /// After a Welcome or an outcome: the next request whose outcome was let go since its save. They
     /// are taken one by one, so that a save that is made on hearing of one still holds the others.
     pub fn next_forgotten(&mut self) -> Option<Finished> {
-        let is_forgotten = |call: &mut Pending| call.sequence.is_some_and(|at| at <= self.settled);
+        let is_forgotten = |call: &mut PendingCall| call.sequence.is_some_and(|at| at <= self.settled);
         let call = self.pending.pop_front_if(is_forgotten)?;
         self.sent -= 1;
         Some(self.finish(call, None))
@@ -696,7 +696,7 @@ impl Calls {
         };
     }
 
-    fn finish(&mut self, call: Pending, outcome: Option<Outcome>) -> Finished {
+    fn finish(&mut self, call: PendingCall, outcome: Option<Outcome>) -> Finished {
         let mut finished = Finished {
             ticket: call.ticket,
             label: call.label,
@@ -751,7 +751,7 @@ fn take_number(next: &mut u64) -> u64 {
     std::mem::replace(next, *next + 1)
 }
 
-impl Pending {
+impl PendingCall {
     fn cancel(&mut self) {
         if self.intent == Intent::Run {
             self.intent = Intent::Cancel;
@@ -830,7 +830,7 @@ impl Pending {
             arguments: call.arguments,
         });
         let sequence = Some(saved.sequence).filter(|&number| number > 0);
-        Pending {
+        PendingCall {
             ticket: Ticket(ticket),
             label: saved.label,
             sequence,

@@ -18,7 +18,7 @@ mod event;
 mod expiry;
 mod held_events;
 mod interpolator;
-mod kept;
+mod kept_outcomes;
 #[cfg(feature = "net")]
 mod net;
 mod prediction;

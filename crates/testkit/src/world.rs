@@ -10,7 +10,7 @@ use worldkeep_client::protocol::{EditError, Replacement, TableRows, consent};
 use worldkeep_client::{CloseReason, Publish, Reason};
 use worldkeep_logic::{Level, Module};
 use worldkeep_schema::{Codec, Outcome, Row, Timestamp};
-use worldkeep_state::{Status, World};
+use worldkeep_state::{SessionStatus, World};
 
 const ADMIN_SEAT: usize = 0;
 
@@ -236,7 +236,7 @@ impl TestWorld {
 fn has_lingering_session(world: &World) -> bool {
     let mut streams =
         (0..world.stream_positions()).filter_map(|position| world.stream_at(position));
-    streams.any(|stream| matches!(stream.session().status, Status::Lingering(_)))
+    streams.any(|stream| matches!(stream.session().status, SessionStatus::Lingering(_)))
 }
 
 #[track_caller]

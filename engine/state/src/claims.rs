@@ -3,7 +3,7 @@
 //! They may be addresses and names, so they are never logged or imaged. The primary keeps those that it
 //! has heard, and asks a session's node for any others.
 
-use crate::{Attachment, Status, Transaction, World};
+use crate::{Attachment, SessionStatus, Transaction, World};
 use hashbrown::HashMap;
 use worldkeep_schema::{Codec, Reader, StreamId};
 
@@ -11,7 +11,7 @@ use worldkeep_schema::{Codec, Reader, StreamId};
 const BYTES_MAX: usize = 64 << 20;
 
 #[derive(Debug, Default)]
-pub struct Claims {
+pub struct SessionClaims {
     /// Encoded, with the connection whose token had them.
     by_stream: HashMap<StreamId, (Attachment, Box<[u8]>)>,
     bytes: usize,
@@ -20,7 +20,7 @@ pub struct Claims {
     were_missed: bool,
 }
 
-impl Claims {
+impl SessionClaims {
     #[inline]
     pub fn forget(&mut self, stream: StreamId) {
         self.bytes -= self.by_stream.remove(&stream).map_or(0, |it| it.1.len());
@@ -34,7 +34,7 @@ impl Claims {
 
 impl World {
     #[inline]
-    pub fn claims(&mut self) -> &mut Claims {
+    pub fn claims(&mut self) -> &mut SessionClaims {
         &mut self.claims
     }
 
@@ -44,7 +44,7 @@ impl World {
             .are_used
             .then(|| self.stream_attached_as(attachment));
         let session = stream.flatten().map(|stream| *stream.session());
-        let Some(session) = session.filter(|session| session.status == Status::Attached) else {
+        let Some(session) = session.filter(|session| session.status == SessionStatus::Attached) else {
             return;
         };
         let (all, encoded) = (&mut self.claims, claims.to_bytes());

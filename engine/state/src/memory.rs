@@ -131,7 +131,7 @@ pub struct Growth<'a> {
 
 /// The tables that the open transaction has written, as they were before.
 #[derive(Debug, Default)]
-pub(crate) struct Sizes {
+pub(crate) struct TableSizes {
     pub(crate) is_watching: bool,
     pub(crate) last_timer: Option<CallId>,
     before: Vec<(TableId, usize, usize)>,
@@ -139,7 +139,7 @@ pub(crate) struct Sizes {
     pass: Option<(u64, usize)>,
 }
 
-impl Sizes {
+impl TableSizes {
     #[inline]
     pub(crate) fn before_write(&mut self, table: &Table) {
         if self.is_watching {

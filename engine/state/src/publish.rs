@@ -65,7 +65,7 @@ impl Staged {
 
 /// The schema, with its calls found by id.
 #[derive(Clone, Debug)]
-pub(crate) struct Catalog {
+pub(crate) struct CallCatalog {
     pub(crate) schema: Arc<Schema>,
     pub(crate) checksum: u64,
     /// For each id: its call's position, which of that call's versions it is, and its place in `arguments`.
@@ -74,14 +74,14 @@ pub(crate) struct Catalog {
     arguments: Vec<RowLayout>,
 }
 
-impl Catalog {
+impl CallCatalog {
     pub(crate) fn new(schema: Schema) -> Self {
         let current = (schema.calls.iter().enumerate()).map(|(at, call)| (call, at, 0));
         let former = (current.clone()).flat_map(|(call, at, _)| {
             (call.former.iter().zip(1..)).map(move |(it, version)| (it, at, version))
         });
         let all = current.chain(former);
-        Catalog {
+        CallCatalog {
             checksum: xxh3_64(&schema.to_bytes()),
             calls: (all.clone().enumerate())
                 .map(|(place, (call, at, version))| (call.id, [at, version, place]))
@@ -165,7 +165,7 @@ impl Migration {
 /// What a migration took out of the world.
 #[derive(Debug)]
 pub(crate) struct Replaced {
-    catalog: Catalog,
+    catalog: CallCatalog,
     tables: Vec<Table>,
     /// The tables whose drafts took their place.
     drafted: Vec<TableId>,
@@ -307,7 +307,7 @@ impl World {
                     .add_columns(schema.table(id).expect("it was checked"), fills)
             })
             .collect();
-        let catalog = mem::replace(&mut self.catalog, Catalog::new(schema));
+        let catalog = mem::replace(&mut self.catalog, CallCatalog::new(schema));
         drafted
             .iter()
             .for_each(|&id| self.move_table(draft_of(id), id));

@@ -4,10 +4,10 @@
 
 use crate::applied::StoredChange;
 use crate::drafts::drafted_table;
-use crate::kept::read_kept;
+use crate::kept_outcome::read_kept;
 use crate::record::{mismatch, op};
 use crate::system::{RUNS, is_system};
-use crate::{Applied, Cause, Receipt, RecordError, Status, World};
+use crate::{Applied, Cause, Receipt, RecordError, SessionStatus, World};
 use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, DecodeError, Outcome, Reader, RequestId, TableId, TableKind};
 use worldkeep_store::{SlotId, Store, Table};
@@ -97,7 +97,7 @@ impl World {
                     (session.attachment, session.stream, session.epoch);
                 let next_sequence = self.stream(stream).map_or(1, |known| known.next_sequence());
                 applied.receipt = Some(match session.status {
-                    Status::Attached => Receipt::Opened {
+                    SessionStatus::Attached => Receipt::Opened {
                         attachment,
                         stream,
                         epoch,

@@ -1,7 +1,7 @@
 //! A stream of requests, its session, and the outcomes that its owner has not acknowledged.
 
 use crate::Attachment;
-use crate::kept::read_kept;
+use crate::kept_outcome::read_kept;
 use worldkeep_protocol::{Discard, Gap, Origin};
 use worldkeep_schema::{
     Codec, DecodeError, Identity, Outcome, Reader, StreamId, Timestamp, write_bytes,
@@ -29,11 +29,11 @@ pub struct Session {
     pub epoch: u64,
     /// The latest one.
     pub attachment: Attachment,
-    pub status: Status,
+    pub status: SessionStatus,
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
-pub enum Status {
+pub enum SessionStatus {
     Attached,
     /// The connection dropped at this time, and the owner may yet come back.
     Lingering(Timestamp),
@@ -42,7 +42,7 @@ pub enum Status {
 
 impl Session {
     pub fn keeps_online(&self) -> bool {
-        self.presence && !matches!(self.status, Status::Ended(_))
+        self.presence && !matches!(self.status, SessionStatus::Ended(_))
     }
 }
 

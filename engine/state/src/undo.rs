@@ -2,7 +2,7 @@
 
 use crate::publish::{Replaced, Staged};
 use crate::terms::Terms;
-use crate::world::Position;
+use crate::world::WorldPosition;
 use crate::{Module, Session, Stream, Table, World};
 use std::ops::Range;
 use worldkeep_schema::short::append;
@@ -12,7 +12,7 @@ use worldkeep_schema::{StreamId, TableId};
 #[derive(Debug, Default)]
 pub struct Undo {
     /// Where the world stood before the first of the records.
-    pub(crate) start: Option<Position>,
+    pub(crate) start: Option<WorldPosition>,
     pub(crate) steps: Vec<UndoOp>,
     pub(crate) bytes: Vec<u8>,
     /// One for each [`UndoOp::Rare`]. So a step owns nothing, and forgetting them takes no pass.

@@ -2,12 +2,12 @@
 
 use crate::added_indexes::AddedIndexes;
 use crate::image::Images;
-use crate::publish::{Catalog, Staged};
+use crate::publish::{CallCatalog, Staged};
 use crate::record::{mismatch, op};
 use crate::streams::Streams;
 use crate::terms::{Terms, skipped_streams};
 use crate::timers::Watch;
-use crate::touched::Pending;
+use crate::touched_keys::PendingWrites;
 use crate::undo::{RareUndoOp, UndoOp};
 use crate::{Attachment, Cause, Module, RecordError, Stream, Undo, system};
 use std::sync::Arc;
@@ -22,26 +22,26 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A clone is an independent copy, without the images that were open or the indexes that rules add.
 #[derive(Debug)]
 pub struct World {
-    pub(crate) position: Position,
-    pub(crate) catalog: Catalog,
+    pub(crate) position: WorldPosition,
+    pub(crate) catalog: CallCatalog,
     pub(crate) module: Option<Module>,
     pub(crate) staged: Staged,
     pub(crate) store: Store,
     pub(crate) streams: Streams,
     pub(crate) terms: Terms,
     pub(crate) images: Images,
-    pub(crate) pending: Pending,
+    pub(crate) pending: PendingWrites,
     /// Room for a key that must be pieced together.
     pub(crate) key: Vec<u8>,
     /// The tables whose indexes may be behind, while that is allowed.
     pub(crate) postponed: Option<Vec<TableId>>,
     pub(crate) watch: Watch,
-    pub(crate) claims: crate::Claims,
+    pub(crate) claims: crate::SessionClaims,
     pub(crate) added_indexes: Option<Box<AddedIndexes>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
-pub(crate) struct Position {
+pub(crate) struct WorldPosition {
     pub(crate) offset: Offset,
     pub(crate) time: Timestamp,
     pub(crate) last_stream: StreamId,
@@ -54,15 +54,15 @@ impl Default for World {
             .into_iter()
             .for_each(|def| store.add(Table::new(def)));
         World {
-            position: Position::default(),
-            catalog: Catalog::new(Schema::default()),
+            position: WorldPosition::default(),
+            catalog: CallCatalog::new(Schema::default()),
             module: None,
             staged: Staged::default(),
             store,
             streams: Streams::default(),
             terms: Terms::default(),
             images: Images::default(),
-            pending: Pending::default(),
+            pending: PendingWrites::default(),
             key: Vec::new(),
             postponed: None,
             watch: Watch::default(),
@@ -83,7 +83,7 @@ impl Clone for World {
             streams: self.streams.clone(),
             terms: self.terms.clone(),
             images: Images::default(),
-            pending: Pending::default(),
+            pending: PendingWrites::default(),
             key: Vec::new(),
             postponed: None,
             watch: Watch::default(),
@@ -107,7 +107,7 @@ impl World {
     /// An empty world that has these tables and calls but no module, for tests and tools.
     pub fn with_schema(schema: Schema) -> Self {
         let mut world = World::new();
-        world.catalog = Catalog::new(schema);
+        world.catalog = CallCatalog::new(schema);
         world.define_tables();
         world
     }

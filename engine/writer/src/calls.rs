@@ -2,8 +2,8 @@
 //! copy of a request can run after its caller was told anything about it.
 
 use crate::Writer;
-use crate::reserve::BRIEF_CALL;
-use crate::shares::Kind;
+use crate::long_call_reserve::BRIEF_CALL;
+use crate::shares::WorkKind;
 use crate::turns::{Payer, Turn};
 use std::hash::{DefaultHasher, Hasher};
 use std::mem;
@@ -13,18 +13,18 @@ use worldkeep_schema::limits::{
     ARGUMENT_BYTES_MAX, KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX,
 };
 use worldkeep_schema::{Access, CallId, Outcome, Principal, Refusal, RequestId, StreamId};
-use worldkeep_state::{CallInput, Cause, Input, Session, Status, write_kept};
+use worldkeep_state::{CallInput, Cause, Input, Session, SessionStatus, write_kept};
 
 /// What every request says about its place in its stream.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) struct Ticket {
+pub(crate) struct RequestTicket {
     pub(crate) request: RequestId,
     pub(crate) epoch: u64,
     pub(crate) acknowledged: u64,
     pub(crate) mark: u64,
 }
 
-impl Ticket {
+impl RequestTicket {
     /// `None` for an input that is no request.
     pub(crate) fn of(input: &Input) -> Option<Self> {
         match *input {
@@ -35,14 +35,14 @@ impl Ticket {
                 acknowledged,
                 mark,
                 ..
-            } => Some(Ticket::new(stream, epoch, sequence, acknowledged, mark)),
+            } => Some(RequestTicket::new(stream, epoch, sequence, acknowledged, mark)),
             _ => None,
         }
     }
 
     #[inline]
     pub(crate) fn of_call(call: &CallInput<'_>) -> Self {
-        Ticket::new(
+        RequestTicket::new(
             call.stream,
             call.epoch,
             call.sequence,
@@ -54,7 +54,7 @@ impl Ticket {
     #[inline]
     fn new(stream: StreamId, epoch: u64, sequence: u64, acknowledged: u64, mark: u64) -> Self {
         let acknowledged = acknowledged.min(sequence.saturating_sub(1));
-        Ticket {
+        RequestTicket {
             request: RequestId { stream, sequence },
             epoch,
             acknowledged,
@@ -74,11 +74,11 @@ impl Writer {
     /// `None` for a request that is a repeat, early, late, or from a connection that was replaced,
     /// and for one that must wait for memory.
     #[inline]
-    pub(crate) fn sender_in_turn(&self, ticket: Ticket) -> Option<Sender> {
+    pub(crate) fn sender_in_turn(&self, ticket: RequestTicket) -> Option<Sender> {
         let stream = self.world().stream(ticket.request.stream)?;
         let session = stream.session();
         let in_turn = session.epoch == ticket.epoch
-            && session.status == Status::Attached
+            && session.status == SessionStatus::Attached
             && stream.next_sequence() == ticket.request.sequence
             && (ticket.request.sequence - ticket.acknowledged <= REQUESTS_IN_FLIGHT_MAX
                 || ticket.acknowledged.max(stream.acknowledged())
@@ -92,7 +92,7 @@ impl Writer {
 
     #[inline]
     pub(crate) fn request_call(&mut self, call: &CallInput<'_>, encoded: &[u8], turn: Turn) {
-        let ticket = Ticket::of_call(call);
+        let ticket = RequestTicket::of_call(call);
         let Some(sender) = self.sender_in_turn(ticket) else {
             return self.keep_if_early(ticket, encoded, turn);
         };
@@ -103,7 +103,7 @@ impl Writer {
         if let Err(refusal) = self.admit(call, sender, turn) {
             self.refuse(ticket, Some(call.call), refusal);
             match turn {
-                Turn::Missed => self.count_work(Kind::Players),
+                Turn::Missed => self.count_work(WorkKind::Players),
                 Turn::Arrived(_) | Turn::Come => self.charge(payer),
             };
             return;
@@ -123,7 +123,7 @@ impl Writer {
 
     pub(crate) fn request_other(
         &mut self,
-        ticket: Ticket,
+        ticket: RequestTicket,
         action: Action,
         encoded: &[u8],
         turn: Turn,
@@ -151,14 +151,14 @@ impl Writer {
     }
 
     /// A request that is out of turn may be so only because the one before it waits here.
-    fn keep_if_early(&mut self, ticket: Ticket, encoded: &[u8], turn: Turn) {
+    fn keep_if_early(&mut self, ticket: RequestTicket, encoded: &[u8], turn: Turn) {
         let RequestId { stream, sequence } = ticket.request;
         let early = (self.world().stream(stream)).filter(|it| sequence > it.next_sequence());
         let Some(sender) = early.map(|stream| owner_of(stream.session())) else {
             return;
         };
         let payer = payer_of(sender, stream);
-        if !self.park_behind_publish(ticket, encoded) && self.has_line(payer) {
+        if !self.park_behind_publish(ticket, encoded) && self.has_queue(payer) {
             self.set_aside(payer, encoded, turn);
         }
     }
@@ -192,7 +192,7 @@ impl Writer {
     }
 
     #[inline]
-    fn run_call(&mut self, ticket: Ticket, call: &CallInput<'_>, sender: Sender) {
+    fn run_call(&mut self, ticket: RequestTicket, call: &CallInput<'_>, sender: Sender) {
         let context = self.context(sender.principal);
         let entry = Entry::Call(call.call);
         let Some(logic) = self.modules.logic() else {
@@ -201,7 +201,7 @@ impl Writer {
         };
         let (mut transaction, batch) = self.ledger.begin();
         transaction.session = Some(call.stream);
-        transaction.hint(self.lead.foresight.hints(call));
+        transaction.hint(self.lead.call_prefetch.hints(call));
         self.memory.watch(&mut transaction);
         let ran = logic.invoke(
             entry,
@@ -217,7 +217,7 @@ impl Writer {
         }
         let outcome = match ran {
             Ok(()) => {
-                self.lead.foresight.learn(call, &transaction);
+                self.lead.call_prefetch.learn(call, &transaction);
                 let outcome = Outcome::Committed {
                     offset: transaction.offset(),
                     value: mem::take(&mut self.reply),
@@ -252,7 +252,7 @@ impl Writer {
         self.end_without_offset(ticket, Some(call.call), &outcome);
     }
 
-    pub(crate) fn refuse(&mut self, ticket: Ticket, call: Option<CallId>, refusal: Refusal) {
+    pub(crate) fn refuse(&mut self, ticket: RequestTicket, call: Option<CallId>, refusal: Refusal) {
         // A node probes the writer by cancelling a request, and no player is turned away by that.
         self.stats.refused += u64::from(refusal != Refusal::Cancelled);
         self.end_without_offset(ticket, call, &Outcome::Refused(refusal));
@@ -260,7 +260,7 @@ impl Writer {
 
     pub(crate) fn end_without_offset(
         &mut self,
-        ticket: Ticket,
+        ticket: RequestTicket,
         call: Option<CallId>,
         outcome: &Outcome,
     ) {
@@ -308,7 +308,7 @@ fn payer_of(sender: Principal, stream: StreamId) -> Payer {
 
 #[inline(always)]
 pub(crate) fn request_cause<'a>(
-    ticket: Ticket,
+    ticket: RequestTicket,
     call: Option<CallId>,
     outcome: &Outcome,
     buffer: &'a mut Vec<u8>,

@@ -2,7 +2,7 @@
 //! its writes. Anywhere else it would read rows that calls go on changing.
 
 use crate::Writer;
-use crate::calls::{Sender, Ticket, check_size, request_cause};
+use crate::calls::{Sender, RequestTicket, check_size, request_cause};
 use worldkeep_protocol::{Edit, EditEffect, EditError, Query, RowEdit, TableShape};
 use worldkeep_schema::{Codec, Outcome, Refusal, RowLayout, TableId, TableKind};
 use worldkeep_state::{Transaction, TransactionError};
@@ -10,14 +10,14 @@ use worldkeep_state::{Transaction, TransactionError};
 type Problem = Box<dyn std::error::Error>;
 
 impl Writer {
-    pub(crate) fn edit(&mut self, ticket: Ticket, sender: Sender, edit: &Edit) {
+    pub(crate) fn edit(&mut self, ticket: RequestTicket, sender: Sender, edit: &Edit) {
         let made = self.try_edit(ticket, sender, edit, edit.by.to_bytes());
         self.end_edit(ticket, made);
     }
 
     pub(crate) fn edit_by_statement(
         &mut self,
-        ticket: Ticket,
+        ticket: RequestTicket,
         sender: Sender,
         statement: &Query,
         (by, dry_run): (String, bool),
@@ -48,7 +48,7 @@ impl Writer {
             .map_err(|error| Outcome::Rejected(EditError::Statement(error).to_bytes()))
     }
 
-    pub(crate) fn end_edit(&mut self, ticket: Ticket, made: Result<(), Outcome>) {
+    pub(crate) fn end_edit(&mut self, ticket: RequestTicket, made: Result<(), Outcome>) {
         let outcome = match made {
             Ok(()) => return self.stats.committed += 1,
             Err(Outcome::Refused(refusal)) => return self.refuse(ticket, None, refusal),
@@ -61,7 +61,7 @@ impl Writer {
     /// `value` must hold no row: a stream keeps its outcomes through a purge.
     fn try_edit(
         &mut self,
-        ticket: Ticket,
+        ticket: RequestTicket,
         sender: Sender,
         edit: &Edit,
         value: Vec<u8>,

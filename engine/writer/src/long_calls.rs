@@ -5,7 +5,7 @@
 
 use crate::Writer;
 use crate::load::WORK_MAX;
-use crate::shares::Kind;
+use crate::shares::WorkKind;
 use std::time::Duration;
 use worldkeep_logic::limits;
 use worldkeep_state::{Tick, Timer};
@@ -13,7 +13,7 @@ use worldkeep_state::{Tick, Timer};
 impl Writer {
     /// Comes after the call has been charged as any other. Returns its time, if it was long.
     #[inline]
-    pub(crate) fn charge_if_long(&mut self, kind: Kind, took: Duration) -> Option<Duration> {
+    pub(crate) fn charge_if_long(&mut self, kind: WorkKind, took: Duration) -> Option<Duration> {
         let own = self.allow_for_long_call(took)?;
         self.lead.turns.charge_kind(kind, own - WORK_MAX);
         Some(own)
@@ -35,7 +35,7 @@ impl Writer {
     /// would then wait for one. So its timer rests for as long as it ran.
     #[inline]
     pub(crate) fn end_tick(&mut self, id: u64, took: Duration) {
-        let Some(own) = self.charge_if_long(Kind::Timers, took) else {
+        let Some(own) = self.charge_if_long(WorkKind::Timers, took) else {
             return;
         };
         self.lead.has_run_long_tick = true;

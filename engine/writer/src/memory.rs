@@ -6,7 +6,7 @@
 
 use crate::Writer;
 use crate::admission::FEW_STREAMS;
-use crate::calls::{Sender, Ticket};
+use crate::calls::{Sender, RequestTicket};
 use std::collections::BTreeMap;
 use worldkeep_logic::Failure;
 use worldkeep_schema::{CallId, Principal, Refusal};
@@ -151,7 +151,7 @@ impl Memory {
         &self,
         world: &World,
         stream: &Stream,
-        ticket: Ticket,
+        ticket: RequestTicket,
     ) -> bool {
         self.ration.is_none_or(|ration| {
             ticket.acknowledged.max(stream.acknowledged())

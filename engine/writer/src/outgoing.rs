@@ -4,7 +4,7 @@
 //! host has places of its own for them, and one that is dead takes nothing from the others.
 
 use crate::Writer;
-use crate::shares::Kind;
+use crate::shares::WorkKind;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_logic::outgoing::{RESPONSE_BYTES_MAX, Request, Response};
@@ -147,7 +147,7 @@ impl Writer {
         if self.next_outgoing_wake() == Some(self.ledger.now) {
             self.record_endings();
             self.look_for_due_requests();
-            self.count_work(Kind::Timers);
+            self.count_work(WorkKind::Timers);
             self.end_turn();
         }
     }

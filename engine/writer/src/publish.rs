@@ -10,8 +10,8 @@ mod cancelling;
 mod preparing;
 
 use crate::Writer;
-use crate::calls::{Ticket, check_size, shortened};
-use crate::intake::Waiting;
+use crate::calls::{RequestTicket, check_size, shortened};
+use crate::unread_inputs::Waiting;
 use crate::modules::{Compiled, Modules};
 use preparing::Preparing;
 use std::collections::BTreeSet;
@@ -39,7 +39,7 @@ pub fn with_wait_on_node(report: &str, applying: Duration) -> String {
 }
 
 pub(crate) struct Publishing {
-    ticket: Ticket,
+    ticket: RequestTicket,
     publisher: Principal,
     module: Module,
     /// The names of the losses that the publisher has agreed to.
@@ -91,7 +91,7 @@ impl Publishing {
 }
 
 impl Writer {
-    pub(crate) fn begin_publish(&mut self, ticket: Ticket, publisher: Principal, publish: Publish) {
+    pub(crate) fn begin_publish(&mut self, ticket: RequestTicket, publisher: Principal, publish: Publish) {
         match self.lead.publishing.as_ref().map(|current| current.ticket) {
             Some(current) if (current.request, current.epoch) == (ticket.request, ticket.epoch) => {
                 return;
@@ -143,7 +143,7 @@ impl Writer {
 
     /// Keeps a request that is out of turn only because it follows the publish in progress.
     /// Returns whether it belongs there.
-    pub(crate) fn park_behind_publish(&mut self, ticket: Ticket, encoded: &[u8]) -> bool {
+    pub(crate) fn park_behind_publish(&mut self, ticket: RequestTicket, encoded: &[u8]) -> bool {
         let Some(publishing) = &mut self.lead.publishing else {
             return false;
         };
@@ -231,7 +231,7 @@ impl Writer {
         }
         if let Some(Publishing { parked, .. }) = self.lead.publishing.take() {
             let since = self.lead.load.clock();
-            self.lead.intake.push_front(Waiting {
+            self.lead.unread_inputs.push_front(Waiting {
                 inputs: parked.into(),
                 since,
             });
@@ -286,7 +286,7 @@ impl Writer {
             offset,
             value: report.to_bytes(),
         };
-        let Ticket {
+        let RequestTicket {
             request,
             acknowledged,
             mark,

@@ -4,7 +4,7 @@
 //! copy of a row's values in the world must be dropped here.
 
 use crate::Writer;
-use crate::calls::{Sender, Ticket};
+use crate::calls::{Sender, RequestTicket};
 use std::collections::BTreeMap;
 use worldkeep_schema::{CallId, Outcome, Refusal, RequestId, StreamId};
 use worldkeep_state::{Cause, Run, Stream, World};
@@ -16,7 +16,7 @@ const IDS_MAX: usize = 5;
 
 impl Writer {
     /// The outcome comes last, so a voter that has applied it has applied all of this.
-    pub(crate) fn purge(&mut self, ticket: Ticket, sender: Sender) {
+    pub(crate) fn purge(&mut self, ticket: RequestTicket, sender: Sender) {
         if !sender.principal.admin {
             return self.refuse(ticket, None, Refusal::Forbidden);
         }

@@ -2,7 +2,7 @@
 //! writes, and is then made as one edit for each table.
 
 use crate::Writer;
-use crate::calls::{Sender, Ticket, request_cause};
+use crate::calls::{Sender, RequestTicket, request_cause};
 use crate::edits::apply;
 use std::collections::HashSet;
 use worldkeep_protocol::{Edit, EditError, Replacement, RowEdit, TableRows, TableShape};
@@ -13,7 +13,7 @@ use worldkeep_state::{Table, World};
 impl Writer {
     pub(crate) fn replace_tables(
         &mut self,
-        ticket: Ticket,
+        ticket: RequestTicket,
         sender: Sender,
         replacement: &Replacement,
     ) {
@@ -23,7 +23,7 @@ impl Writer {
 
     fn try_replacement(
         &mut self,
-        ticket: Ticket,
+        ticket: RequestTicket,
         sender: Sender,
         Replacement {
             tables,

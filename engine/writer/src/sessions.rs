@@ -9,7 +9,7 @@ mod hooks;
 
 use crate::Writer;
 use crate::admission::{admit_stream, is_newcomer};
-use crate::shares::Kind;
+use crate::shares::WorkKind;
 use crate::turns::{Payer, Turn};
 use endings::Untold;
 use hooks::When;
@@ -18,7 +18,7 @@ use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Principal, Refusal, StreamId, Timestamp};
 use worldkeep_state::{
-    Attachment, Cause, Input, Seen, Session, Status, Stream, is_early_stream, overtaken_hello,
+    Attachment, Cause, Input, Seen, Session, SessionStatus, Stream, is_early_stream, overtaken_hello,
 };
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
@@ -134,7 +134,7 @@ impl Writer {
         match (self.try_session_input(input, may_hook), payer) {
             (Err(NotYet), Some(payer)) => self.set_aside(payer, encoded, turn),
             (Ok(()), Some(payer)) if may_hook => _ = self.charge(payer),
-            _ => _ = self.count_work(Kind::Players),
+            _ => _ = self.count_work(WorkKind::Players),
         }
     }
 
@@ -144,10 +144,10 @@ impl Writer {
             Input::Open {
                 identity, stream, ..
             } => match stream.and_then(session).map(|session| session.status) {
-                Some(Status::Attached | Status::Lingering(_)) => {
+                Some(SessionStatus::Attached | SessionStatus::Lingering(_)) => {
                     return Some(Payer::Recheck(identity));
                 }
-                Some(Status::Ended(_)) | None => identity,
+                Some(SessionStatus::Ended(_)) | None => identity,
             },
             Input::Detach { stream, .. } => session(stream)?.owner,
             _ => return None,
@@ -207,9 +207,9 @@ impl Writer {
                     untold.was_sent = true;
                 }
                 session.status = match session.status {
-                    Status::Attached if !clean => Status::Lingering(self.ledger.time),
-                    Status::Attached | Status::Lingering(_) if clean => {
-                        Status::Ended(self.ledger.time)
+                    SessionStatus::Attached if !clean => SessionStatus::Lingering(self.ledger.time),
+                    SessionStatus::Attached | SessionStatus::Lingering(_) if clean => {
+                        SessionStatus::Ended(self.ledger.time)
                     }
                     unchanged => unchanged,
                 };
@@ -290,7 +290,7 @@ impl Writer {
         }
         if presence
             && let Some(reason) = stream.and_then(|id| {
-                let has_ended = |it: &Stream| matches!(it.session().status, Status::Ended(_));
+                let has_ended = |it: &Stream| matches!(it.session().status, SessionStatus::Ended(_));
                 let has_missed_ending = seen.is_move && world.stream(id).is_some_and(has_ended);
                 let sessions = &mut self.lead.sessions;
                 sessions.take_reason(id, principal.identity, attachment, has_missed_ending)
@@ -346,18 +346,18 @@ impl Writer {
             presence,
             epoch,
             attachment,
-            status: Status::Attached,
+            status: SessionStatus::Attached,
         })
     }
 
     fn note_what_was_heard(&mut self) {
-        let (sessions, intake) = (&mut self.lead.sessions, &self.lead.intake);
+        let (sessions, unread_inputs) = (&mut self.lead.sessions, &self.lead.unread_inputs);
         let (time, (asked_at, bytes)) = (self.ledger.time, sessions.hearing);
-        if intake.has_read(bytes) {
+        if unread_inputs.has_read(bytes) {
             // After a standstill, what was sent meanwhile may not even have come yet.
-            let is_current = intake.is_empty() && time.since(asked_at) <= LEASE_STEP_MAX;
+            let is_current = unread_inputs.is_empty() && time.since(asked_at) <= LEASE_STEP_MAX;
             sessions.heard_until = if is_current { time } else { asked_at };
-            sessions.hearing = (time, intake.arrived_bytes());
+            sessions.hearing = (time, unread_inputs.arrived_bytes());
         }
     }
 
@@ -383,14 +383,14 @@ impl Writer {
                 self.has_expired(&session) && !(session.keeps_online() && self.world().is_held());
             if expired {
                 self.expire(session);
-                self.count_work(Kind::Logins);
+                self.count_work(WorkKind::Logins);
                 if self.slice_is_spent() {
                     self.lead.sessions.sweep_position = position + 1;
                     return;
                 }
             }
         }
-        self.count_work(Kind::Logins);
+        self.count_work(WorkKind::Logins);
         let finished = end == self.world().stream_positions();
         let (sessions, grace) = (&mut self.lead.sessions, self.config.grace);
         sessions.sweep_position = if finished { 0 } else { end };
@@ -413,17 +413,17 @@ impl Writer {
         let is_over =
             |away: Duration| away.min(self.ledger.now.since(sessions.grace_from)) >= grace;
         match session.status {
-            Status::Attached => is_over(sessions.silence(session.attachment.node_boot)),
-            Status::Lingering(since) => is_over(sessions.time_to_return(since)),
-            Status::Ended(since) => self.ledger.time.since(since) >= self.config.retention,
+            SessionStatus::Attached => is_over(sessions.silence(session.attachment.node_boot)),
+            SessionStatus::Lingering(since) => is_over(sessions.time_to_return(since)),
+            SessionStatus::Ended(since) => self.ledger.time.since(since) >= self.config.retention,
         }
     }
 
     fn expire(&mut self, session: Session) {
-        if let Status::Ended(_) = session.status {
+        if let SessionStatus::Ended(_) = session.status {
             return self.ledger.record(&Cause::Forget(session.stream));
         }
-        let status = Status::Ended(self.ledger.time);
+        let status = SessionStatus::Ended(self.ledger.time);
         let ended = self.change_session(Session { status, ..session }, &[], When::IfThereIsRoom);
         assert!(ended.is_ok(), "a hook may run");
     }

@@ -2,7 +2,7 @@
 //!
 //! Each has an [`Allowance`], and of those with work waiting the fullest goes next. The allowances
 //! fill only as fast as the writer gets through the work, so a share that one kind leaves goes to
-//! the others. [`Lines`](crate::lines::Lines) shares a kind's time among its senders the same way.
+//! the others. [`Lines`](crate::sender_queues::SenderQueues) shares a kind's time among its senders the same way.
 
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Moment};
@@ -19,7 +19,7 @@ pub(crate) const fn account(share: u32) -> Allowance {
 
 /// Among equals, they go in this order.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) enum Kind {
+pub(crate) enum WorkKind {
     Timers,
     /// Hooks, and the sweep that ends sessions.
     Logins,
@@ -31,13 +31,13 @@ pub(crate) enum Kind {
     Players,
 }
 
-pub(crate) const KINDS: [Kind; 6] = [
-    Kind::Timers,
-    Kind::Logins,
-    Kind::Rechecks,
-    Kind::Administrators,
-    Kind::Services,
-    Kind::Players,
+pub(crate) const KINDS: [WorkKind; 6] = [
+    WorkKind::Timers,
+    WorkKind::Logins,
+    WorkKind::Rechecks,
+    WorkKind::Administrators,
+    WorkKind::Services,
+    WorkKind::Players,
 ];
 
 pub(crate) struct Shares {
@@ -57,14 +57,14 @@ impl Default for Shares {
 
 impl Shares {
     /// The kind that has used least comes first.
-    pub(crate) fn order(&self) -> [Kind; KINDS.len()] {
+    pub(crate) fn order(&self) -> [WorkKind; KINDS.len()] {
         let mut kinds = KINDS;
         kinds.sort_by_key(|&kind| self.full_at(kind));
         kinds
     }
 
     /// The kinds before it in the order have no work, and so no claim to the time that they left.
-    pub(crate) fn begin_turn(&mut self, kind: Kind) {
+    pub(crate) fn begin_turn(&mut self, kind: WorkKind) {
         self.clock = self.full_at(kind);
     }
 
@@ -74,16 +74,16 @@ impl Shares {
     }
 
     #[inline]
-    pub(crate) fn is_prompt(&self, kind: Kind) -> bool {
+    pub(crate) fn is_prompt(&self, kind: WorkKind) -> bool {
         !self.accounts[kind as usize].is_overdrawn(self.clock)
     }
 
     #[inline]
-    pub(crate) fn charge(&mut self, kind: Kind, cost: Duration) {
+    pub(crate) fn charge(&mut self, kind: WorkKind, cost: Duration) {
         self.accounts[kind as usize].spend(self.clock, cost);
     }
 
-    fn full_at(&self, kind: Kind) -> Moment {
+    fn full_at(&self, kind: WorkKind) -> Moment {
         self.accounts[kind as usize].full_at().max(self.clock)
     }
 }

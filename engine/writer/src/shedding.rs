@@ -1,15 +1,15 @@
 //! Which of the players' calls are refused when there is no room for all.
 //!
 //! Whoever has used least goes first, so it is the heaviest callers whose turn does not come. A
-//! call is refused once it has waited too long for the others, unless the lines are clearing.
+//! call is refused once it has waited too long for the others, unless the queues are clearing.
 //!
 //! Cheap calls keep their order of arrival. The heaviest callers' are [refused where they wait](refusing) instead.
 
 mod ranks;
 mod refusing;
 
-use crate::lines::Patience;
-use crate::shares::Kind;
+use crate::sender_queues::Patience;
+use crate::shares::WorkKind;
 use crate::turns::Turn;
 use crate::{SLICE, Writer};
 use ranks::Ranks;
@@ -19,7 +19,7 @@ use worldkeep_schema::Moment;
 const CHECK_PERIOD: Duration = Duration::from_millis(25);
 /// Late calls are refused until none has been for this long.
 const OVERLOAD_LASTS: Duration = Duration::from_secs(1);
-/// Lines that will be empty this soon, as after a standstill, show that there is room.
+/// Queues that will be empty this soon, as after a standstill, show that there is room.
 const CLEARING_MAX: Duration = Duration::from_secs(2);
 
 /// A pile that is smaller after each of these shows that there is room, however long it takes to clear.
@@ -31,7 +31,7 @@ pub(crate) struct Shedding {
     checked_at: Duration,
     checked_on: Moment,
     size_bytes: usize,
-    /// Whether the last check found a wait or the lines too long, and those not clearing.
+    /// Whether the last check found a wait or the queues too long, and those not clearing.
     /// One alone may follow a mere standstill.
     was_too_long: bool,
     overloaded_until: Moment,
@@ -61,7 +61,7 @@ impl Writer {
     }
 
     fn waiting_bytes(&mut self) -> usize {
-        self.lead.turns.players().size_bytes() + self.lead.intake.size_bytes()
+        self.lead.turns.players().size_bytes() + self.lead.unread_inputs.size_bytes()
     }
 
     fn pile_is_shrinking(&mut self) -> bool {
@@ -80,9 +80,9 @@ impl Writer {
         if self.pile_is_shrinking() {
             return false;
         }
-        // Otherwise unread calls wait too, and come before those in line.
-        let only_lines_wait = self.lead.intake.is_empty() || !self.lead.turns.calls_are_cheap();
-        if only_lines_wait && self.lead.turns.players().is_empty() {
+        // Otherwise unread calls wait too, and come before those in queue.
+        let only_queues_wait = self.lead.unread_inputs.is_empty() || !self.lead.turns.calls_are_cheap();
+        if only_queues_wait && self.lead.turns.players().is_empty() {
             (
                 self.lead.shedding.was_too_long,
                 self.lead.shedding.size_bytes,
@@ -90,20 +90,20 @@ impl Writer {
             return false;
         }
         if self.lead.load.clock() - self.lead.shedding.checked_at >= CHECK_PERIOD {
-            self.check_lines();
+            self.check_queues();
         }
         // A call that waits alone delays nobody, and its refusal would keep the overload alive.
-        let is_alone = only_lines_wait && self.lead.turns.players().count() == 1;
+        let is_alone = only_queues_wait && self.lead.turns.players().count() == 1;
         if is_alone || !self.is_overloaded() {
             return false;
         }
         // A refusal can cost as much as a call, and a flood of them must not make calm calls late.
         let start = self.spent();
-        while only_lines_wait
+        while only_queues_wait
             && self.spent() < start + SLICE / 4
             && self.lead.turns.players().is_first_calm()
         {
-            self.serve_first(Kind::Players);
+            self.serve_first(WorkKind::Players);
         }
         let end = self.spent() + SLICE.max(4 * (self.spent() - start));
         // Once overload is plain, those who call more than usual learn of it sooner.
@@ -119,23 +119,23 @@ impl Writer {
         self.spent() > start && self.slice_is_spent()
     }
 
-    fn check_lines(&mut self) {
+    fn check_queues(&mut self) {
         let (load_clock, wait_max) = (self.lead.load.clock(), self.config.wait_max);
-        let unread_since = (self.lead.intake.since()).filter(|_| self.lead.turns.calls_are_cheap());
-        let (lines, shedding) = (self.lead.turns.players(), &mut self.lead.shedding);
+        let unread_since = (self.lead.unread_inputs.since()).filter(|_| self.lead.turns.calls_are_cheap());
+        let (queues, shedding) = (self.lead.turns.players(), &mut self.lead.shedding);
         let passed = load_clock - std::mem::replace(&mut shedding.checked_at, load_clock);
-        let size = lines.size_bytes() + self.lead.intake.size_bytes();
+        let size = queues.size_bytes() + self.lead.unread_inputs.size_bytes();
         let cleared = std::mem::replace(&mut shedding.size_bytes, size).saturating_sub(size);
         let is_clearing = cleared as f64 * CLEARING_MAX.div_duration_f64(passed) >= size as f64;
         let (calm, surging) = (wait_max, wait_max);
-        let is_anyone_late = (lines.next_late(Patience { calm, surging }, load_clock)).is_some()
+        let is_anyone_late = (queues.next_late(Patience { calm, surging }, load_clock)).is_some()
             || unread_since.is_some_and(|since| load_clock - since > wait_max);
-        // Long lines may only be what a standstill has left, which the load clock did not count.
+        // Long queues may only be what a standstill has left, which the load clock did not count.
         let now = self.ledger.now;
         let has_run = now.since(std::mem::replace(&mut shedding.checked_on, now)) < 2 * passed;
         let work = match has_run || self.lead.window.has_queue() {
-            true => lines.total(),
-            false => lines.round(),
+            true => queues.total(),
+            false => queues.round(),
         };
         let is_too_long = !is_clearing && (is_anyone_late || work > wait_max);
         // On a narrow way, the calls that run until the next check delay every refusal behind them.

@@ -59,7 +59,7 @@ impl Costs {
 impl Writer {
     pub fn stats(&self) -> Stats {
         Stats {
-            queued_bytes: self.lead.intake.size_bytes() + self.lead.turns.size_bytes(),
+            queued_bytes: self.lead.unread_inputs.size_bytes() + self.lead.turns.size_bytes(),
             ahead_bytes: self.ledger.ahead_bytes(),
             logic_failed: matches!(self.modules.active(), Some(Compiled::Failed(_))),
             logic_pending: matches!(self.modules.active(), Some(Compiled::Pending)),

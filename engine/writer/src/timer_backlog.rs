@@ -4,8 +4,8 @@
 //! Administrators can still publish and cancel meanwhile, since that is the only remedy for a
 //! backlog that would take hours.
 
-use crate::calls::Ticket;
-use crate::intake::Waiting;
+use crate::calls::RequestTicket;
+use crate::unread_inputs::Waiting;
 use crate::timers::{Round, SLEEP_MAX, SLICE_TIMERS_MAX};
 use crate::turns::Turn;
 use crate::{SLICE, Writer};
@@ -163,7 +163,7 @@ impl Writer {
             if firing.has_dropped_inputs {
                 self.lead.sessions.give_grace_from(self.ledger.now);
             }
-            self.lead.intake.push_front(Waiting {
+            self.lead.unread_inputs.push_front(Waiting {
                 inputs: firing.held.into(),
                 since: self.lead.load.clock(),
             });
@@ -182,7 +182,7 @@ impl Writer {
                 ..Firing::default()
             },
         };
-        while let Some(Waiting { inputs, .. }) = self.lead.intake.pop() {
+        while let Some(Waiting { inputs, .. }) = self.lead.unread_inputs.pop() {
             let mut reader = Reader::new(&inputs);
             while !reader.is_empty() {
                 let start = reader.rest();
@@ -216,7 +216,7 @@ impl Writer {
                 action: Action::Call { .. } | Action::ExpiringCall { .. },
                 ..
             } => false,
-            _ => (Ticket::of(input).and_then(|ticket| self.sender_in_turn(ticket)))
+            _ => (RequestTicket::of(input).and_then(|ticket| self.sender_in_turn(ticket)))
                 .is_some_and(|sender| sender.principal.admin),
         }
     }

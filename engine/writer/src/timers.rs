@@ -6,7 +6,7 @@
 //! job's pass.
 
 use crate::Writer;
-use crate::shares::Kind;
+use crate::shares::WorkKind;
 use crate::timer_rests::TimerRests;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -89,7 +89,7 @@ impl Writer {
             };
             let Timer { call, id, .. } = timer;
             self.fire(timer);
-            let work = self.count_work(Kind::Timers);
+            let work = self.count_work(WorkKind::Timers);
             self.costs.add(call, work.took);
             self.end_tick(id, work.took);
             // Without a stopwatch the two simply go in turn.

@@ -2,13 +2,13 @@
 //!
 //! An input runs as it is read, unless its sender or its [kind](crate::shares) is ahead of the
 //! others, or the writer is crowded with costly calls. It is then set aside in its sender's
-//! [line](crate::lines).
+//! [queue](crate::sender_queues).
 
-use crate::calls::Ticket;
-use crate::foresight::Coming;
-use crate::intake::Waiting;
-use crate::lines::Lines;
-use crate::shares::{KINDS, Kind, Shares};
+use crate::calls::RequestTicket;
+use crate::prefetch::UpcomingInputs;
+use crate::unread_inputs::Waiting;
+use crate::sender_queues::SenderQueues;
+use crate::shares::{KINDS, WorkKind, Shares};
 use crate::{SLICE, Writer};
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
@@ -16,7 +16,7 @@ use worldkeep_schema::{Codec, DecodeError, Identity, Reader, StreamId};
 use worldkeep_state::{CallInput, Input};
 
 const TURN_INPUTS_MAX: usize = 1024;
-/// So many turns in a row may go to reading while players wait in line.
+/// So many turns in a row may go to reading while players wait in queue.
 const READING_TURNS_MAX: u32 = 8;
 /// While the writer has room, a sender is charged no more than this at once. It is less than an
 /// account holds, so whoever happens to meet a pause of the writer keeps its place.
@@ -24,7 +24,7 @@ const CHARGE_WITH_ROOM_MAX: Duration = Duration::from_millis(2);
 /// While no player waits, briefer calls are charged in pieces of this size, each to whoever's call
 /// ends it. That is right on average, and spares most calls a look at their sender's account.
 const PIECE: Duration = Duration::from_micros(30);
-/// A stay in line costs a few microseconds among many senders. Calls that are on average cheaper than
+/// A stay in queue costs a few microseconds among many senders. Calls that are on average cheaper than
 /// this keep their order of arrival in a crowd, or a backlog would slow the writer and never clear.
 const WORTH_ORDERING: Duration = Duration::from_micros(30);
 /// Its node asks again each second for as long as the client waits, so the copy is of no more use.
@@ -65,13 +65,13 @@ impl Payer {
     }
 
     #[inline]
-    fn kind(self) -> Kind {
+    fn kind(self) -> WorkKind {
         match self {
-            Payer::Player(_) => Kind::Players,
-            Payer::Administrator(_) => Kind::Administrators,
-            Payer::Service(_) => Kind::Services,
-            Payer::Login(_) => Kind::Logins,
-            Payer::Recheck(_) => Kind::Rechecks,
+            Payer::Player(_) => WorkKind::Players,
+            Payer::Administrator(_) => WorkKind::Administrators,
+            Payer::Service(_) => WorkKind::Services,
+            Payer::Login(_) => WorkKind::Logins,
+            Payer::Recheck(_) => WorkKind::Rechecks,
         }
     }
 }
@@ -97,7 +97,7 @@ pub(crate) enum Reading {
 pub(crate) struct Turns {
     shares: Shares,
     /// By kind. That of timers stays empty, since they wait in the world.
-    lines: [Lines; KINDS.len()],
+    queues: [SenderQueues; KINDS.len()],
     /// What this slice has cost so far.
     spent: Duration,
     /// How many of the latest turns have gone to reading.
@@ -110,10 +110,10 @@ pub(crate) struct Turns {
 
 impl Turns {
     pub(crate) fn size_bytes(&self) -> usize {
-        self.lines.iter().map(Lines::size_bytes).sum()
+        self.queues.iter().map(SenderQueues::size_bytes).sum()
     }
 
-    pub(crate) fn charge_kind(&mut self, kind: Kind, cost: Duration) {
+    pub(crate) fn charge_kind(&mut self, kind: WorkKind, cost: Duration) {
         self.shares.charge(kind, cost);
     }
 
@@ -122,21 +122,21 @@ impl Turns {
     }
 
     pub(crate) fn fill(&mut self, passed: Duration) {
-        self.lines.iter_mut().for_each(|lines| lines.fill(passed));
+        self.queues.iter_mut().for_each(|queues| queues.fill(passed));
     }
 
     #[inline]
-    pub(crate) fn lines(&mut self, kind: Kind) -> &mut Lines {
-        &mut self.lines[kind as usize]
+    pub(crate) fn queues(&mut self, kind: WorkKind) -> &mut SenderQueues {
+        &mut self.queues[kind as usize]
     }
 
-    pub(crate) fn players(&mut self) -> &mut Lines {
-        self.lines(Kind::Players)
+    pub(crate) fn players(&mut self) -> &mut SenderQueues {
+        self.queues(WorkKind::Players)
     }
 
     #[inline]
     pub(crate) fn calls_are_cheap(&self) -> bool {
-        self.lines[Kind::Players as usize].expected_cost < WORTH_ORDERING
+        self.queues[WorkKind::Players as usize].expected_cost < WORTH_ORDERING
     }
 }
 
@@ -169,7 +169,7 @@ impl Writer {
     }
 
     pub(crate) fn inputs_wait(&self) -> bool {
-        !(self.lead.intake.is_empty() && self.lead.turns.lines.iter().all(Lines::is_empty))
+        !(self.lead.unread_inputs.is_empty() && self.lead.turns.queues.iter().all(SenderQueues::is_empty))
     }
 
     #[inline]
@@ -182,27 +182,27 @@ impl Writer {
         self.lead.turns.spent
     }
 
-    fn has_work(&mut self, kind: Kind) -> bool {
-        !self.lead.turns.lines(kind).is_empty()
+    fn has_work(&mut self, kind: WorkKind) -> bool {
+        !self.lead.turns.queues(kind).is_empty()
             || match kind {
-                Kind::Timers => self.timers_are_due(),
-                Kind::Logins => self.sweep_is_due(),
-                Kind::Players => !self.lead.intake.is_empty(),
-                Kind::Rechecks | Kind::Administrators | Kind::Services => false,
+                WorkKind::Timers => self.timers_are_due(),
+                WorkKind::Logins => self.sweep_is_due(),
+                WorkKind::Players => !self.lead.unread_inputs.is_empty(),
+                WorkKind::Rechecks | WorkKind::Administrators | WorkKind::Services => false,
             }
     }
 
-    fn take_turn(&mut self, kind: Kind) {
+    fn take_turn(&mut self, kind: WorkKind) {
         match kind {
-            Kind::Timers => self.fire_timers(),
-            Kind::Logins => {
+            WorkKind::Timers => self.fire_timers(),
+            WorkKind::Logins => {
                 if self.sweep_is_due() {
                     self.sweep();
                 }
-                self.serve_lines(kind);
+                self.serve_queues(kind);
             }
-            Kind::Rechecks | Kind::Administrators | Kind::Services => self.serve_lines(kind),
-            Kind::Players => self.take_players_turn(),
+            WorkKind::Rechecks | WorkKind::Administrators | WorkKind::Services => self.serve_queues(kind),
+            WorkKind::Players => self.take_players_turn(),
         }
     }
 
@@ -218,9 +218,9 @@ impl Writer {
             self.lead.turns.reading_turns -= 1;
         } else {
             self.read_inputs();
-            let is_read = self.lead.intake.is_empty();
+            let is_read = self.lead.unread_inputs.is_empty();
             if !is_read {
-                // Otherwise nothing would show crowding while all who send are in line already.
+                // Otherwise nothing would show crowding while all who send are in queue already.
                 self.note_first_wait();
             }
             let (took_turn, turns) = (!is_read || self.spent() >= SLICE / 2, &mut self.lead.turns);
@@ -231,23 +231,23 @@ impl Writer {
             }
         }
         if !self.shed() {
-            self.serve_lines(Kind::Players);
+            self.serve_queues(WorkKind::Players);
         }
     }
 
-    /// Only those who are ahead of the others wait in line, and they get the time that is left. But
+    /// Only those who are ahead of the others wait in queue, and they get the time that is left. But
     /// whoever joins them may have caught up, and so gives the first of them a turn.
     fn take_turn_in_order_of_arrival(&mut self) {
         let waiting = self.lead.turns.players().senders();
         self.sift_and_read();
         for _ in waiting..self.lead.turns.players().senders() {
-            self.serve_first(Kind::Players);
+            self.serve_first(WorkKind::Players);
             if self.spent() >= 2 * SLICE {
                 break;
             }
         }
-        if !self.shed() && self.lead.intake.is_empty() {
-            self.serve_lines(Kind::Players);
+        if !self.shed() && self.lead.unread_inputs.is_empty() {
+            self.serve_queues(WorkKind::Players);
         }
     }
 
@@ -271,16 +271,16 @@ impl Writer {
     ) -> usize {
         let uses_accounts = self.charges_each_call() || !self.lead.turns.players().is_empty();
         let (mut count, mut has_room) = (0, count_max > 0);
-        while has_room && let Some(Waiting { inputs, since }) = self.lead.intake.pop() {
+        while has_room && let Some(Waiting { inputs, since }) = self.lead.unread_inputs.pop() {
             let mut reader = Reader::new(&inputs);
             while has_room && !reader.is_empty() {
-                let coming = Coming {
+                let coming = UpcomingInputs {
                     rest_of_piece: reader.rest(),
-                    intake: &self.lead.intake,
-                    accounts: uses_accounts.then(|| &self.lead.turns.lines[Kind::Players as usize]),
+                    unread_inputs: &self.lead.unread_inputs,
+                    accounts: uses_accounts.then(|| &self.lead.turns.queues[WorkKind::Players as usize]),
                     will_run: matches!(reading, Reading::ToRun),
                 };
-                self.lead.foresight.before_input(coming, &self.ledger.world);
+                self.lead.call_prefetch.before_input(coming, &self.ledger.world);
                 if take(self, &mut reader, since).is_err() {
                     self.stats.inputs_dropped += 1;
                     reader = Reader::new(&[]);
@@ -289,7 +289,7 @@ impl Writer {
                 count += 1;
                 has_room = count < count_max && !self.slice_is_spent();
             }
-            self.lead.intake.push_front(Waiting {
+            self.lead.unread_inputs.push_front(Waiting {
                 inputs: inputs.slice_ref(reader.rest()),
                 since,
             });
@@ -298,7 +298,7 @@ impl Writer {
     }
 
     /// Runs at least one input, if any waits.
-    fn serve_lines(&mut self, kind: Kind) {
+    fn serve_queues(&mut self, kind: WorkKind) {
         for _ in 0..TURN_INPUTS_MAX {
             if !self.serve_first(kind) || self.slice_is_spent() {
                 return;
@@ -307,34 +307,34 @@ impl Writer {
     }
 
     /// Returns whether anyone was waiting.
-    pub(crate) fn serve_first(&mut self, kind: Kind) -> bool {
+    pub(crate) fn serve_first(&mut self, kind: WorkKind) -> bool {
         let first = match kind {
-            Kind::Players => self.note_first_wait(),
-            _ => self.lead.turns.lines(kind).first(),
+            WorkKind::Players => self.note_first_wait(),
+            _ => self.lead.turns.queues(kind).first(),
         };
         first.map(|payer| self.serve(payer, Turn::Come)).is_some()
     }
 
-    /// Returns the player who is first in line.
+    /// Returns the player who is first in queue.
     fn note_first_wait(&mut self) -> Option<Payer> {
-        let (lines, load) = (self.lead.turns.players(), &mut self.lead.load);
-        let player = lines.first()?;
-        load.note_wait(lines.wait(player, load.clock()));
+        let (queues, load) = (self.lead.turns.players(), &mut self.lead.load);
+        let player = queues.first()?;
+        load.note_wait(queues.wait(player, load.clock()));
         Some(player)
     }
 
-    /// Runs or refuses the first input in a line.
+    /// Runs or refuses the first input in a queue.
     pub(crate) fn serve(&mut self, payer: Payer, turn: Turn) {
         let (kind, spent) = (payer.kind(), self.lead.turns.spent);
-        let taken = self.lead.turns.lines(kind).take(payer);
+        let taken = self.lead.turns.queues(kind).take(payer);
         let taken = taken.expect("a line is never empty");
-        let is_login = matches!(kind, Kind::Logins | Kind::Rechecks);
+        let is_login = matches!(kind, WorkKind::Logins | WorkKind::Rechecks);
         if !is_login || self.lead.load.clock() - taken.since <= LOGIN_WAIT_MAX {
             let ran = self.run_input(&mut Reader::new(&taken.input), turn);
             ran.expect("the input was read before");
         }
         let took = self.lead.turns.spent - spent;
-        self.lead.turns.lines(kind).end_turn(payer, took);
+        self.lead.turns.queues(kind).end_turn(payer, took);
     }
 
     #[inline]
@@ -350,7 +350,7 @@ impl Writer {
     }
 
     pub(crate) fn run_other(&mut self, input: Input, encoded: &[u8], turn: Turn) {
-        if let Some(ticket) = Ticket::of(&input)
+        if let Some(ticket) = RequestTicket::of(&input)
             && let Input::Request { action, .. } = input
         {
             return self.request_other(ticket, action, encoded, turn);
@@ -376,9 +376,9 @@ impl Writer {
         let kind_may = match kind {
             // A writer that is crowded with costly calls reads all that has come before it chooses,
             // or it would never get to those who wait.
-            Kind::Players => {
+            WorkKind::Players => {
                 let has_waited = lead.load.note_wait(lead.load.clock() - since);
-                // Otherwise one line that has waited long would draw all other calls into lines.
+                // Otherwise one queue that has waited long would draw all other calls into queues.
                 if lead.turns.calls_are_cheap() {
                     return !lead.turns.players().is_overdrawn(payer);
                 }
@@ -386,11 +386,11 @@ impl Writer {
             }
             _ => lead.turns.shares.is_prompt(kind),
         };
-        kind_may && lead.turns.lines(kind).is_prompt(payer)
+        kind_may && lead.turns.queues(kind).is_prompt(payer)
     }
 
-    pub(crate) fn has_line(&mut self, payer: Payer) -> bool {
-        self.lead.turns.lines(payer.kind()).has_line(payer)
+    pub(crate) fn has_queue(&mut self, payer: Payer) -> bool {
+        self.lead.turns.queues(payer.kind()).has_queue(payer)
     }
 
     /// Each kind has its own bound, so that an import cannot crowd out the nodes' signs of life.
@@ -400,17 +400,17 @@ impl Writer {
         };
         let call = CallInput::read(&mut Reader::new(input)).ok().flatten();
         let weight = call.map_or(1, |call| call.weight.into());
-        let lines = self.lead.turns.lines(payer.kind());
-        match lines.size_bytes() < self.config.queue_bytes_max / 2 {
-            true => lines.push(payer, input, weight, since),
+        let queues = self.lead.turns.queues(payer.kind());
+        match queues.size_bytes() < self.config.queue_bytes_max / 2 {
+            true => queues.push(payer, input, weight, since),
             false => self.stats.inputs_dropped += 1,
         }
-        self.count_work(Kind::Players);
+        self.count_work(WorkKind::Players);
     }
 
     /// Charges the kind for all since the last lap.
     #[inline]
-    pub(crate) fn count_work(&mut self, kind: Kind) -> Work {
+    pub(crate) fn count_work(&mut self, kind: WorkKind) -> Work {
         let work = self.measure_work();
         self.lead.turns.shares.charge(kind, work.cost);
         work
@@ -447,7 +447,7 @@ impl Writer {
         let turns = &mut self.lead.turns;
         let cost = if is_exact {
             work.cost * weight.into()
-        } else if work.cost < PIECE && payer.kind() == Kind::Players && turns.players().is_empty() {
+        } else if work.cost < PIECE && payer.kind() == WorkKind::Players && turns.players().is_empty() {
             turns.uncharged += work.cost;
             if turns.uncharged < PIECE {
                 return work;
@@ -457,7 +457,7 @@ impl Writer {
         } else {
             work.cost.min(CHARGE_WITH_ROOM_MAX)
         };
-        turns.lines(payer.kind()).charge(payer, cost);
+        turns.queues(payer.kind()).charge(payer, cost);
         work
     }
 }

@@ -33,7 +33,7 @@ pub(crate) enum Timekeepers {
 #[derive(Default)]
 pub(crate) struct Clocks {
     timekeepers: Timekeepers,
-    readings: BTreeMap<VoterId, Reading>,
+    readings: BTreeMap<VoterId, ClockReading>,
     asked_at: BTreeMap<VoterId, Moment>,
     next_round: Moment,
     has_news: bool,
@@ -43,13 +43,13 @@ pub(crate) struct Clocks {
 }
 
 /// A peer's clock showed `wall` at some time between the two moments.
-struct Reading {
+struct ClockReading {
     wall: Timestamp,
     asked_at: Moment,
     answered_at: Moment,
 }
 
-impl Reading {
+impl ClockReading {
     fn lasts(&self, now: Moment) -> bool {
         now.since(self.asked_at) < READING_LASTS
     }
@@ -93,7 +93,7 @@ impl Clocks {
         let asked_at = Moment(asked.asked_at);
         let is_newer = (self.readings.get(&from)).is_none_or(|known| known.asked_at < asked_at);
         if asked.boot == cx.boot && is_newer {
-            let reading = Reading {
+            let reading = ClockReading {
                 wall,
                 asked_at,
                 answered_at: cx.clock().now,

@@ -7,7 +7,7 @@ use worldkeep_logic::{
     WasmCompiler, native_module,
 };
 use worldkeep_schema::{Call, CallId, Codec, Outcome, Reader, RequestId, Row, StreamId};
-use worldkeep_state::{Applied, Attachment, Cause, Run, Session, Status, Timer, Undo, World};
+use worldkeep_state::{Applied, Attachment, Cause, Run, Session, SessionStatus, Timer, Undo, World};
 
 const PUBLISHER: StreamId = StreamId(1);
 
@@ -59,7 +59,7 @@ impl Rig {
                 node_boot: 1,
                 connection: 1,
             },
-            status: Status::Attached,
+            status: SessionStatus::Attached,
         }));
         rig.publish(logic).unwrap();
         rig

@@ -2,12 +2,12 @@
 
 use super::CommittedState;
 use super::history::proved_offset;
-use super::logins::Stage;
+use super::logins::LoginStage;
 use super::players::Task;
 use crate::messages::{BatchEntry, Greeting, ToConnection};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
-use worldkeep_state::{Receipt, RecordError, Status, World};
+use worldkeep_state::{Receipt, RecordError, SessionStatus, World};
 use worldkeep_views::ConnectionId;
 
 /// A delta batch takes no further batch past this, which is a few hundred small commits. So the connection groups send
@@ -221,8 +221,8 @@ impl CommittedState {
     fn holder(&mut self, stream: StreamId) -> Option<(ConnectionId, u64)> {
         let connection = self.logins.attached_to(stream)?;
         match self.logins.get(connection)?.stage {
-            Stage::Attached { epoch, .. } => Some((connection, epoch)),
-            Stage::Opening { .. } => None,
+            LoginStage::Attached { epoch, .. } => Some((connection, epoch)),
+            LoginStage::Opening { .. } => None,
         }
     }
 }
@@ -233,6 +233,6 @@ fn is_shut_out(world: &World, greeting: &Greeting) -> bool {
     let stream = (greeting.hello.resume.as_ref()).and_then(|resume| world.stream(resume.stream));
     let is_in_use = stream
         .map(|stream| stream.session())
-        .is_some_and(|session| session.presence && session.status == Status::Attached);
+        .is_some_and(|session| session.presence && session.status == SessionStatus::Attached);
     is_in_use && !greeting.hello.presence && !world.is_held()
 }

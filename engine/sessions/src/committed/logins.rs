@@ -9,7 +9,7 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use worldkeep_schema::{Codec, Moment, Principal, StreamId};
-use worldkeep_state::{Attachment, Input, Seen, Status, World};
+use worldkeep_state::{Attachment, Input, Seen, SessionStatus, World};
 use worldkeep_views::{ConnectionId, FlatMap};
 
 const LEASE_RENEWAL: Duration = Duration::from_secs(1);
@@ -38,14 +38,14 @@ pub(super) struct Login {
     pub grant: Option<std::sync::Arc<crate::Grant>>,
     /// Encoded.
     claims: Box<[u8]>,
-    pub stage: Stage,
+    pub stage: LoginStage,
     pub has_queries: bool,
     /// A while after it last failed to catch up.
     pub doubted_until: Moment,
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Stage {
+pub(super) enum LoginStage {
     Opening { serial: u64 },
     Attached { stream: StreamId, epoch: u64 },
 }
@@ -144,7 +144,7 @@ impl Logins {
     ) {
         self.last_serial += 1;
         let serial = self.last_serial;
-        let stage = Stage::Opening { serial };
+        let stage = LoginStage::Opening { serial };
         let login = Login {
             principal: greeting.principal,
             grant: greeting.grant.clone(),
@@ -218,7 +218,7 @@ impl Logins {
         self.logins
             .get_mut(&connection)
             .expect("an opener is a member")
-            .stage = Stage::Attached { stream, epoch };
+            .stage = LoginStage::Attached { stream, epoch };
         self.by_stream.insert(stream.0, connection);
         Some((connection, greeting))
     }
@@ -226,7 +226,7 @@ impl Logins {
     pub fn remove(&mut self, connection: ConnectionId, clean: bool) -> Option<Login> {
         let login = self.logins.remove(&connection)?;
         match login.stage {
-            Stage::Opening { serial } => {
+            LoginStage::Opening { serial } => {
                 let opening = self.opening.remove(&serial);
                 if clean || opening.is_some_and(|opening| opening.may_be_given_up) {
                     self.given_up.insert(serial);
@@ -235,7 +235,7 @@ impl Logins {
                     self.given_up.pop_first();
                 }
             }
-            Stage::Attached { stream, epoch } => {
+            LoginStage::Attached { stream, epoch } => {
                 self.by_stream.remove(stream.0);
                 self.detach(stream, epoch, clean);
             }
@@ -289,7 +289,7 @@ impl Logins {
         self.detaching.retain(|&(stream, epoch), &mut clean| {
             let attached = world
                 .stream(stream)
-                .is_some_and(|s| s.epoch() == epoch && s.session().status == Status::Attached);
+                .is_some_and(|s| s.epoch() == epoch && s.session().status == SessionStatus::Attached);
             if attached {
                 Input::Detach {
                     stream,

@@ -2,7 +2,7 @@
 
 use super::behind::Behind;
 use super::history::proved_offset;
-use super::logins::Stage;
+use super::logins::LoginStage;
 use super::{CommittedState, Loaded};
 use crate::marks::mark_of;
 use crate::messages::{Greeting, ToConnection};
@@ -88,7 +88,7 @@ impl CommittedState {
             .logins
             .get(connection)
             .expect("work ends with its member");
-        let Stage::Attached {
+        let LoginStage::Attached {
             stream: stream_id,
             epoch,
         } = login.stage

@@ -9,7 +9,7 @@ use super::{
 use crate::streams::whole_checksum;
 use crate::system::is_system;
 use crate::terms::Terms;
-use crate::world::Position;
+use crate::world::WorldPosition;
 use crate::{Module, Stream, TransactionError, World};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -304,7 +304,7 @@ fn load_header(reader: &mut Reader<'_>) -> Result<World, ImageError> {
     if !VERSIONS_READ.contains(&version) {
         return Err(ImageError::Version(version));
     }
-    let (position, schema): (Position, Schema) = Codec::decode(reader)?;
+    let (position, schema): (WorldPosition, Schema) = Codec::decode(reader)?;
     schema.validate().map_err(inconsistent)?;
     let mut world = World::with_schema(schema);
     world.position = position;

@@ -9,7 +9,7 @@ use worldkeep_schema::{
 };
 use worldkeep_state::{
     Applied, Attachment, Cause, Fill, ImageChecker, ImageId, ImageLoader, Migration, Session,
-    Status, Transaction, Undo, World,
+    SessionStatus, Transaction, Undo, World,
 };
 
 const KEYS: u32 = 900;
@@ -127,7 +127,7 @@ impl Primary {
                 node_boot: 1,
                 connection: 1,
             },
-            status: Status::Attached,
+            status: SessionStatus::Attached,
         }));
         primary.call(&mut Rng::with_seed(seed), 2 * KEYS);
         primary.undo.clear();

@@ -3,7 +3,7 @@
 use crate::history::{ACCOUNTS, CALL, EVENTS, schema};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, RequestId, StreamId, Timestamp};
-use worldkeep_state::{Attachment, Cause, Session, Status, Transaction, Undo, World};
+use worldkeep_state::{Attachment, Cause, Session, SessionStatus, Transaction, Undo, World};
 
 #[test]
 fn causes_are_written_as_documented() {
@@ -25,7 +25,7 @@ fn causes_are_written_as_documented() {
         presence: true,
         epoch: 3,
         attachment,
-        status: Status::Lingering(Timestamp(2)),
+        status: SessionStatus::Lingering(Timestamp(2)),
     };
     let request = |sequence, call| Cause::Request {
         request: RequestId { stream, sequence },

@@ -8,7 +8,7 @@ use worldkeep_schema::{
     Schema, StreamId, TableDef, TableId, TableKind, Timestamp, Type, Visibility,
 };
 use worldkeep_state::{
-    Attachment, Cause, Migration, Session, Status, Transaction, TransactionError, Undo, World,
+    Attachment, Cause, Migration, Session, SessionStatus, Transaction, TransactionError, Undo, World,
 };
 
 pub const ACCOUNTS: TableId = TableId(0);
@@ -181,9 +181,9 @@ impl Primary {
 
     fn change_session(&mut self, stream: StreamId) {
         let statuses = [
-            Status::Attached,
-            Status::Lingering(Timestamp(1)),
-            Status::Ended(Timestamp(2)),
+            SessionStatus::Attached,
+            SessionStatus::Lingering(Timestamp(1)),
+            SessionStatus::Ended(Timestamp(2)),
         ];
         let session = Session {
             stream,

@@ -9,7 +9,7 @@ use worldkeep_schema::{
     CallId, Codec, Identity, Offset, Outcome, Principal, Reader, RequestId, Schema, Value,
 };
 use worldkeep_state::{
-    Applied, Attachment, Cause, Migration, Session, Status, Transaction, Undo, World,
+    Applied, Attachment, Cause, Migration, Session, SessionStatus, Transaction, Undo, World,
 };
 use worldkeep_views::{
     Arrival, CacheRows, ConnectionId, DeltaSteps, Deltas, Eviction, Fanout, Has, Limits, Need,
@@ -152,7 +152,7 @@ impl Stage {
                 node_boot: 1,
                 connection: stream.0,
             },
-            status: Status::Attached,
+            status: SessionStatus::Attached,
         };
         for cause in [
             Cause::Session(session),

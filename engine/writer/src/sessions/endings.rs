@@ -3,11 +3,11 @@
 use super::Sessions;
 use super::hooks::When;
 use crate::Writer;
-use crate::shares::Kind;
+use crate::shares::WorkKind;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, StreamId, Timestamp};
-use worldkeep_state::{Attachment, Cause, Session, SessionEnding, Status};
+use worldkeep_state::{Attachment, Cause, Session, SessionEnding, SessionStatus};
 
 /// Why a session was ended, for a client that was between connections, or leaving its node for another.
 /// Otherwise the client would start it anew by itself, and the game would take that for a new sign-in.
@@ -43,7 +43,7 @@ impl Sessions {
 
     fn keep_reason(&mut self, session: &Session, reason: &str, now: Timestamp) {
         // After a failover, the sessions of the node that died still count as attached.
-        let is_connected = session.status == Status::Attached
+        let is_connected = session.status == SessionStatus::Attached
             && self.leases.contains_key(&session.attachment.node_boot);
         if session.presence {
             let untold = Untold {
@@ -84,17 +84,17 @@ impl Writer {
     ) {
         let streams = self.world().streams_of(player, StreamId(0));
         let sessions = streams.map(|stream| *stream.session());
-        let open = sessions.filter(|session| !matches!(session.status, Status::Ended(_)));
+        let open = sessions.filter(|session| !matches!(session.status, SessionStatus::Ended(_)));
         let open = open.filter(|session| only.is_none_or(|only| only == session.stream));
         for session in open.collect::<Vec<_>>() {
             let denial = CloseReason::Denied(reason.clone());
             self.ledger
                 .record(&Cause::OpenRefused(session.attachment, denial));
             (self.lead.sessions).keep_reason(&session, &reason, self.ledger.time);
-            let status = Status::Ended(self.ledger.time);
+            let status = SessionStatus::Ended(self.ledger.time);
             let ended = self.change_session(Session { status, ..session }, &[], When::Now);
             assert!(ended.is_ok(), "a hook may run");
-            self.count_work(Kind::Logins);
+            self.count_work(WorkKind::Logins);
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::modules::Compiled;
 use worldkeep_logic::{Entry, Failure, Hook, Login};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Codec;
-use worldkeep_state::{Cause, Session, Status};
+use worldkeep_state::{Cause, Session, SessionStatus};
 
 const TIMERS_WAIT: &str = "timers are overdue, and wait for room on the voters' disks";
 
@@ -109,13 +109,13 @@ impl Writer {
 
     /// The hook cannot be skipped. A session that is over is ended by a later sweep.
     fn put_off_hook(&mut self, session: Session, reason: &str) {
-        if session.status == Status::Attached {
+        if session.status == SessionStatus::Attached {
             let reason = CloseReason::Unavailable(reason.into());
             self.ledger
                 .record(&Cause::OpenRefused(session.attachment, reason));
         } else if self
             .session_at(session.stream, session.epoch)
-            .is_some_and(|old| old.status == Status::Attached)
+            .is_some_and(|old| old.status == SessionStatus::Attached)
         {
             self.linger(session);
         }
@@ -123,7 +123,7 @@ impl Writer {
 
     /// Leaves the session for a sweep to end, a grace period from now.
     fn linger(&mut self, session: Session) {
-        let status = Status::Lingering(self.ledger.time);
+        let status = SessionStatus::Lingering(self.ledger.time);
         (self.ledger).record(&Cause::Session(Session { status, ..session }));
     }
 

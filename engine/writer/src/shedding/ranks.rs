@@ -4,7 +4,7 @@ use worldkeep_schema::Moment;
 
 const SAMPLE: usize = 64;
 
-/// The [ranks](crate::lines::Lines::rank) of the latest calls.
+/// The [ranks](crate::sender_queues::SenderQueues::rank) of the latest calls.
 pub(super) struct Ranks {
     /// Every x86-64 can compare several floats at once, but not integers of this width.
     latest: [f64; SAMPLE],

@@ -4,9 +4,9 @@
 //! Doing it before any of them runs means that no rows are fetched for a call that is refused.
 
 use crate::Writer;
-use crate::calls::Ticket;
-use crate::intake::Waiting;
-use crate::shares::Kind;
+use crate::calls::RequestTicket;
+use crate::unread_inputs::Waiting;
+use crate::shares::WorkKind;
 use crate::turns::{Payer, Reading};
 use worldkeep_schema::{Codec, Reader, Refusal};
 use worldkeep_state::{CallInput, Input};
@@ -22,14 +22,14 @@ impl Writer {
             return self.read_inputs();
         }
         self.lead.shedding.sifted -= self.read_inputs_up_to(self.lead.shedding.sifted);
-        if self.lead.intake.is_empty() {
+        if self.lead.unread_inputs.is_empty() {
             self.lead.shedding.sifted = 0;
         }
     }
 
     /// It begins at half of the longest wait, and refuses all at one and a half. Returns whether it did.
     fn sift(&mut self) -> bool {
-        let Some(since) = self.lead.intake.since().filter(|_| self.is_overloaded()) else {
+        let Some(since) = self.lead.unread_inputs.since().filter(|_| self.is_overloaded()) else {
             return false;
         };
         let share = (self.lead.load.clock() - since).div_duration_f32(self.config.wait_max) - 0.5;
@@ -54,15 +54,15 @@ impl Writer {
             Ok(())
         });
         let inputs = kept.into();
-        self.lead.intake.push_front(Waiting { inputs, since });
-        self.count_work(Kind::Players);
+        self.lead.unread_inputs.push_front(Waiting { inputs, since });
+        self.count_work(WorkKind::Players);
         true
     }
 
     /// Returns whether the call is a player's, and among this share of the heaviest.
     #[inline]
     fn refuse_if_heavy(&mut self, call: &CallInput<'_>, share: f32) -> bool {
-        let ticket = Ticket::of_call(call);
+        let ticket = RequestTicket::of_call(call);
         let Some(sender) = self.sender_in_turn(ticket).filter(|it| !it.principal.admin) else {
             return false;
         };

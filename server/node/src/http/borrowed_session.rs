@@ -7,11 +7,11 @@ use std::sync::Arc;
 use tokio::runtime::Handle;
 
 use super::HttpError;
-use super::session::{Session, Wait};
+use super::session::{HttpSession, Wait};
 use crate::node::Node;
 
 pub(super) struct BorrowedSession {
-    session: Option<Session>,
+    session: Option<HttpSession>,
     way_back: Option<WayBack>,
     /// It was opened for this request. That is a commit, so this node has all from before the request.
     pub is_fresh: bool,
@@ -20,11 +20,11 @@ pub(super) struct BorrowedSession {
 pub(super) struct WayBack {
     pub node: Arc<Node>,
     pub token: String,
-    pub put: Box<dyn FnOnce(Session) + Send + Sync>,
+    pub put: Box<dyn FnOnce(HttpSession) + Send + Sync>,
 }
 
 impl BorrowedSession {
-    pub fn new(session: Session, way_back: Option<WayBack>, is_fresh: bool) -> Self {
+    pub fn new(session: HttpSession, way_back: Option<WayBack>, is_fresh: bool) -> Self {
         Self {
             session: Some(session),
             way_back,
@@ -38,21 +38,21 @@ impl BorrowedSession {
         self.if_unused = None;
     }
 
-    pub fn into_session(mut self) -> Session {
+    pub fn into_session(mut self) -> HttpSession {
         self.session.take().expect("it is taken only at the end")
     }
 }
 
 impl Deref for BorrowedSession {
-    type Target = Session;
+    type Target = HttpSession;
 
-    fn deref(&self) -> &Session {
+    fn deref(&self) -> &HttpSession {
         self.session.as_ref().expect("it is taken only at the end")
     }
 }
 
 impl DerefMut for BorrowedSession {
-    fn deref_mut(&mut self) -> &mut Session {
+    fn deref_mut(&mut self) -> &mut HttpSession {
         self.session.as_mut().expect("it is taken only at the end")
     }
 }
@@ -78,14 +78,14 @@ impl Drop for BorrowedSession {
 }
 
 impl WayBack {
-    async fn finish(self, mut session: Session) -> Result<(), HttpError> {
+    async fn finish(self, mut session: HttpSession) -> Result<(), HttpError> {
         if session.awaits_outcome() {
             session.await_outcomes().await?;
         } else {
             // Only the session's end stops a read, whose answer would pass for the next one's.
             let stream = session.stream;
             drop(session);
-            session = Session::open(&self.node, &self.token, Some(stream)).await?;
+            session = HttpSession::open(&self.node, &self.token, Some(stream)).await?;
         }
         (self.put)(session);
         Ok(())

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::error::{Answer, Json};
 use super::extract::{Caller, Empty, JsonBody, Options, PathSegment};
 use super::requests::{RequestKind, as_outcome, parse_request_id, unknown};
-use super::session::{PATIENCE, Session};
+use super::session::{PATIENCE, HttpSession};
 use super::{HttpError, Shared};
 
 #[derive(Deserialize)]
@@ -153,7 +153,7 @@ impl Asked<'_> {
 }
 
 impl RequestKind for Asked<'_> {
-    async fn make(&self, session: &mut Session) -> Result<Answer, HttpError> {
+    async fn make(&self, session: &mut HttpSession) -> Result<Answer, HttpError> {
         let (id, schema) = (session.next_request(), Arc::clone(&session.schema));
         let action = match self.action(&schema) {
             Ok(action) => action,

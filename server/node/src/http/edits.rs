@@ -22,7 +22,7 @@ use super::queries::bind;
 use super::requests::{
     RequestKind, as_outcome, parse_request_id, unknown, unknown_until_cancelled,
 };
-use super::session::{PATIENCE, Session};
+use super::session::{PATIENCE, HttpSession};
 use super::{Gateway, HttpError, Shared};
 use crate::threads::visit;
 
@@ -71,7 +71,7 @@ impl Statement<'_> {
     /// statement that is wrong, too large or finds nothing. The outer error is the session's.
     async fn try_out(
         &self,
-        session: &mut Session,
+        session: &mut HttpSession,
     ) -> Result<Result<(JsonValue, Edit, bool), HttpError>, HttpError> {
         let catalog = Catalog::new(&session.schema);
         let statement = match contain_panic(|| EditStatement::parse(&catalog, &self.query)) {
@@ -120,7 +120,7 @@ impl Statement<'_> {
 }
 
 impl RequestKind for Statement<'_> {
-    async fn make(&self, session: &mut Session) -> Result<Answer, HttpError> {
+    async fn make(&self, session: &mut HttpSession) -> Result<Answer, HttpError> {
         let Gateway {
             freshness, node, ..
         } = self.gateway;
@@ -242,7 +242,7 @@ impl Batch {
 }
 
 impl RequestKind for Batch {
-    async fn make(&self, session: &mut Session) -> Result<Answer, HttpError> {
+    async fn make(&self, session: &mut HttpSession) -> Result<Answer, HttpError> {
         let id = session.next_request();
         let outcome = send(
             session,
@@ -269,7 +269,7 @@ fn mark_of(request: &[u8]) -> u64 {
 }
 
 async fn send(
-    session: &mut Session,
+    session: &mut HttpSession,
     (action, is_dry): (Action, bool),
     mark: u64,
     in_doubt: fn(RequestId, &HttpError) -> HttpError,

@@ -15,7 +15,7 @@ use worldkeep_state::{Input, is_early_stream};
 use super::HttpError;
 use super::borrowed_session::{BorrowedSession, WayBack};
 use super::extract::Caller;
-use super::session::Session;
+use super::session::HttpSession;
 use crate::node::Node;
 use crate::threads::visit;
 
@@ -63,7 +63,7 @@ impl Spares {
 #[derive(Default)]
 struct Idle {
     /// Numbered in the order in which they fell idle.
-    sessions: BTreeMap<u64, (SessionKey, Session, Instant)>,
+    sessions: BTreeMap<u64, (SessionKey, HttpSession, Instant)>,
     numbers: BTreeSet<(SessionKey, u64)>,
     last_number: u64,
 }
@@ -71,7 +71,7 @@ struct Idle {
 impl Idle {
     /// In a full pool it takes the place of the one that has been idle longest, so that a crowd of
     /// visitors cannot keep a busy caller out.
-    fn insert(&mut self, key: SessionKey, session: Session) {
+    fn insert(&mut self, key: SessionKey, session: HttpSession) {
         self.last_number += 1;
         let number = self.last_number;
         self.sessions.insert(number, (key, session, Instant::now()));
@@ -83,7 +83,7 @@ impl Idle {
         }
     }
 
-    fn remove(&mut self, number: u64) -> Option<Session> {
+    fn remove(&mut self, number: u64) -> Option<HttpSession> {
         let (key, session, _) = self.sessions.remove(&number)?;
         self.numbers.remove(&(key, number));
         Some(session)
@@ -122,7 +122,7 @@ impl SessionPool {
         &self,
         caller: &Caller,
         stream: Option<StreamId>,
-        fits: impl Fn(&Session) -> bool,
+        fits: impl Fn(&HttpSession) -> bool,
     ) -> Result<BorrowedSession, HttpError> {
         let key = key(caller, stream);
         let mut idle = std::iter::from_fn(|| self.take_idle(key))
@@ -166,7 +166,7 @@ impl SessionPool {
         let unused = spares.clone().filter(|_| is_unused);
         let way_back = self.way_back(caller, key);
         let opening = tokio::spawn(async move {
-            let opened = Session::open(&node, &token, stream).await;
+            let opened = HttpSession::open(&node, &token, stream).await;
             // The world still has the stream of a caller who was turned away.
             if let (Err(error), Some(spares), Some(stream)) = (&opened, &unused, stream)
                 && error.status != StatusCode::GONE
@@ -254,7 +254,7 @@ impl SessionPool {
         }
     }
 
-    fn take_idle(&self, key: SessionKey) -> Option<Session> {
+    fn take_idle(&self, key: SessionKey) -> Option<HttpSession> {
         let mut idle = self.idle();
         let &(_, latest) = idle.numbers.range((key, 0)..=(key, u64::MAX)).next_back()?;
         idle.remove(latest)

@@ -14,7 +14,7 @@ use worldkeep_state::{Stream, is_early_stream};
 use super::borrowed_session::BorrowedSession;
 use super::error::{Answer, Json};
 use super::extract::Caller;
-use super::session::Session;
+use super::session::HttpSession;
 use super::{Gateway, HttpError};
 use crate::node::Node;
 use crate::threads::visit;
@@ -26,7 +26,7 @@ const LOOK_UP_PATIENCE: Duration = Duration::from_secs(2);
 pub(super) trait RequestKind {
     /// Makes it under the session's next ID. After the outer error the session is of no further
     /// use. The inner one is the request's.
-    async fn make(&self, session: &mut Session) -> Result<Answer, HttpError>;
+    async fn make(&self, session: &mut HttpSession) -> Result<Answer, HttpError>;
 
     /// Whether `make` would say that the ID is still unused.
     fn leaves_id_unused(&self, _: &Schema) -> bool {
@@ -160,7 +160,7 @@ impl Gateway {
 /// The errors are as those of [`RequestKind::make`].
 async fn attempt(
     node: &Node,
-    session: &mut Session,
+    session: &mut HttpSession,
     id: RequestId,
     request: &impl RequestKind,
 ) -> Result<Answer, HttpError> {
@@ -189,7 +189,7 @@ async fn attempt(
 /// must not be told the next ID, or it would give one ID to two requests.
 async fn answer_skip(
     node: &Node,
-    session: &mut Session,
+    session: &mut HttpSession,
     id: RequestId,
     request: &impl RequestKind,
 ) -> Result<Answer, HttpError> {

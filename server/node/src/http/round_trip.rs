@@ -6,12 +6,12 @@ use worldkeep_protocol::Action;
 use worldkeep_schema::{Refusal, StreamId};
 
 use super::HttpError;
-use super::session::Session;
+use super::session::HttpSession;
 use crate::node::Node;
 
 #[derive(Default)]
 pub(super) struct RoundTrips {
-    session: Option<Session>,
+    session: Option<HttpSession>,
     /// The next session takes it over, since the world keeps each stream for an hour.
     stream: Option<StreamId>,
 }
@@ -32,11 +32,11 @@ impl RoundTrips {
         Ok(start.elapsed())
     }
 
-    async fn open(&self, node: &Node) -> Result<Session, HttpError> {
+    async fn open(&self, node: &Node) -> Result<HttpSession, HttpError> {
         let token = node.doorkeeper.probe_token();
-        match Session::open(node, &token, self.stream).await {
+        match HttpSession::open(node, &token, self.stream).await {
             Err(error) if error.body["code"] == "stream_gone" => {
-                Session::open(node, &token, None).await
+                HttpSession::open(node, &token, None).await
             }
             opened => opened,
         }

@@ -41,7 +41,7 @@ const READ_PATIENCE: Duration = Duration::from_secs(u32::MAX as u64);
 /// A request that takes longer may be waiting for its stream to keep less.
 const RATION_CHECK_PERIOD: Duration = Duration::from_millis(250);
 
-pub(super) struct Session {
+pub(super) struct HttpSession {
     thread: Address<ConnectionGroupPart, ToSessions>,
     committed: Address<CommittedPart>,
     /// Whether to look at the world's ration of outcomes before the next request.
@@ -98,7 +98,7 @@ enum Heard {
     Message(Box<ServerMessage>),
 }
 
-impl Session {
+impl HttpSession {
     fn new(
         thread: Address<ConnectionGroupPart, ToSessions>,
         committed: Address<CommittedPart>,
@@ -483,7 +483,7 @@ impl Session {
     }
 }
 
-impl Drop for Session {
+impl Drop for HttpSession {
     fn drop(&mut self) {
         self.send(ClientMessage::Goodbye);
         self.thread.send(Envelope::Local(ToSessions::Detach {
@@ -503,7 +503,7 @@ mod tests {
     #[test]
     fn an_idle_session_is_over_at_its_close_although_its_channel_is_still_open() {
         let (thread, frames) = mpsc::unbounded_channel();
-        let mut session = Session::new(Mailbox::new(), Mailbox::new(), 0, frames);
+        let mut session = HttpSession::new(Mailbox::new(), Mailbox::new(), 0, frames);
         assert!(session.catch_up());
         let mut frame = Offset(0).to_bytes();
         ops::write_message(&mut frame, &ServerMessage::Close(CloseReason::Superseded));
@@ -514,7 +514,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_login_that_has_committed_waits_for_its_turn_but_not_for_a_silent_thread() {
         let (thread, frames) = mpsc::unbounded_channel();
-        let mut session = Session::new(Mailbox::new(), Mailbox::new(), 0, frames);
+        let mut session = HttpSession::new(Mailbox::new(), Mailbox::new(), 0, frames);
         let began = tokio::time::Instant::now();
         let heartbeats = async {
             for _ in 0..60 {

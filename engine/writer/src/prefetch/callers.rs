@@ -1,7 +1,7 @@
 //! Learns how calls get from their caller to its rows: a table whose key is the caller's identity, and
 //! the columns of that row which are keys of other tables.
 //!
-//! This serves streams that have no trail yet. After a failover that is all of them, just when the
+//! This serves streams that have no list of recent places yet. After a failover that is all of them, just when the
 //! writer has a backlog.
 
 use arrayvec::ArrayVec;

@@ -6,21 +6,21 @@
 
 mod arguments;
 mod callers;
-mod trails;
+mod recent_places;
 
-use crate::intake::Intake;
-use crate::lines::Lines;
+use crate::unread_inputs::UnreadInputs;
+use crate::sender_queues::SenderQueues;
 use crate::turns::Payer;
 use arguments::KeyArguments;
 use arrayvec::ArrayVec;
 use callers::CallersRows;
-use trails::Trails;
+use recent_places::PlacesByStream;
 use worldkeep_schema::Reader;
-use worldkeep_state::{CacheLine, CallInput, PlaceHints, Prefetcher, RowPlace, Transaction, World};
+use worldkeep_state::{CacheQueue, CallInput, PlaceHints, Prefetcher, RowPlace, Transaction, World};
 
 #[derive(Default)]
-pub(crate) struct Foresight {
-    trails: Trails,
+pub(crate) struct CallPrefetch {
+    places_by_stream: PlacesByStream,
     key_arguments: KeyArguments,
     callers_rows: CallersRows,
     /// How many inputs have been scanned and not run.
@@ -31,24 +31,24 @@ pub(crate) struct Foresight {
 
 /// The inputs that have not run.
 #[derive(Clone, Copy)]
-pub(crate) struct Coming<'a> {
+pub(crate) struct UpcomingInputs<'a> {
     pub(crate) rest_of_piece: &'a [u8],
-    pub(crate) intake: &'a Intake,
-    /// The players' lines, if each call will look at its sender's account.
-    pub(crate) accounts: Option<&'a Lines>,
+    pub(crate) unread_inputs: &'a UnreadInputs,
+    /// The players' queues, if each call will look at its sender's account.
+    pub(crate) accounts: Option<&'a SenderQueues>,
     /// Calls that are only sifted read no rows.
     pub(crate) will_run: bool,
 }
 
-impl<'a> Coming<'a> {
+impl<'a> UpcomingInputs<'a> {
     fn pieces(self) -> impl Iterator<Item = &'a [u8]> {
-        std::iter::once(self.rest_of_piece).chain(self.intake.pieces())
+        std::iter::once(self.rest_of_piece).chain(self.unread_inputs.pieces())
     }
 }
 
-impl Foresight {
+impl CallPrefetch {
     #[inline]
-    pub(crate) fn before_input(&mut self, coming: Coming<'_>, world: &World) {
+    pub(crate) fn before_input(&mut self, coming: UpcomingInputs<'_>, world: &World) {
         if self.inputs_ahead == 0 || self.will_run != coming.will_run {
             self.look(coming, world);
         }
@@ -57,25 +57,25 @@ impl Foresight {
 
     #[inline]
     pub(crate) fn hints(&self, call: &CallInput<'_>) -> PlaceHints {
-        self.trails.get(call.stream).copied().unwrap_or_default()
+        self.places_by_stream.get(call.stream).copied().unwrap_or_default()
     }
 
     /// Takes a call that has just succeeded.
     #[inline]
     pub(crate) fn learn(&mut self, call: &CallInput<'_>, transaction: &Transaction<'_>) {
         self.callers_rows.learn(call.stream, transaction);
-        let habit = self.key_arguments.learn(call, transaction);
-        (self.trails).note(call.stream, transaction.found(), |table| {
-            habit.names_rows_of(table)
+        let key_use = self.key_arguments.learn(call, transaction);
+        (self.places_by_stream).note(call.stream, transaction.found(), |table| {
+            key_use.names_rows_of(table)
         });
     }
 
     /// A group ends before anything but a call.
     #[inline(never)]
-    fn look(&mut self, coming: Coming<'_>, world: &World) {
+    fn look(&mut self, coming: UpcomingInputs<'_>, world: &World) {
         (self.inputs_ahead, self.will_run) = (0, coming.will_run);
         let mut prefetcher = Prefetcher::new(world);
-        let mut trails = ArrayVec::<_, { Prefetcher::GROUP }>::new();
+        let mut places_by_stream = ArrayVec::<_, { Prefetcher::GROUP }>::new();
         'scan: for mut piece in coming.pieces().map(Reader::new) {
             while !piece.is_empty() {
                 let Ok(Some(call)) = CallInput::read(&mut piece) else {
@@ -84,9 +84,9 @@ impl Foresight {
                 self.inputs_ahead += 1;
                 prefetcher.want_stream(call.stream);
                 if coming.will_run {
-                    let trail = self.trails.get(call.stream);
-                    trail.inspect(|&trail| CacheLine::of(trail).prefetch());
-                    trails.push((call.stream, trail));
+                    let recent = self.places_by_stream.get(call.stream);
+                    recent.inspect(|&recent| CacheQueue::of(recent).prefetch());
+                    places_by_stream.push((call.stream, recent));
                     (self.key_arguments).want_rows(world, &call, &mut prefetcher);
                 }
                 if prefetcher.is_full() {
@@ -96,12 +96,12 @@ impl Foresight {
         }
         prefetcher.fetch_places();
         let mut without_trail = ArrayVec::<_, { Prefetcher::GROUP }>::new();
-        for (stream, trail) in trails {
-            let Some(trail) = trail.filter(|it| it[0] != RowPlace::default()) else {
+        for (stream, recent) in places_by_stream {
+            let Some(recent) = recent.filter(|it| it[0] != RowPlace::default()) else {
                 without_trail.push(stream);
                 continue;
             };
-            for place in trail {
+            for place in recent {
                 let Some(table) = world.store().table(place.table) else {
                     break;
                 };
@@ -110,8 +110,8 @@ impl Foresight {
         }
         prefetcher.fetch_slots(|_| {});
         prefetcher.fetch_contents(|stream| {
-            if let Some(lines) = coming.accounts {
-                lines.prefetch_account(Payer::Player(stream.owner()));
+            if let Some(queues) = coming.accounts {
+                queues.prefetch_account(Payer::Player(stream.owner()));
             }
         });
         if without_trail.len() > 1 {

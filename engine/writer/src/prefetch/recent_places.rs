@@ -4,35 +4,35 @@
 use worldkeep_schema::{StreamId, TableId};
 use worldkeep_state::{PlaceHints, RowFinder, RowPlace};
 
-const PAGE_TRAILS: usize = 1 << 11;
+const STREAMS_PER_PAGE: usize = 1 << 11;
 /// 32 MiB in all. With more streams in use than fit, some overwrite each other's.
 const PAGES: usize = 1 << 9;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]
-struct Trail(PlaceHints);
+struct RecentPlaces(PlaceHints);
 
 /// By the low bits of the stream's id. Pages are made as they are needed, so nothing is copied.
-pub(super) struct Trails(Box<[Option<Box<[Trail; PAGE_TRAILS]>>; PAGES]>);
+pub(super) struct PlacesByStream(Box<[Option<Box<[RecentPlaces; STREAMS_PER_PAGE]>>; PAGES]>);
 
-impl Default for Trails {
+impl Default for PlacesByStream {
     fn default() -> Self {
-        Trails(Box::new([const { None }; PAGES]))
+        PlacesByStream(Box::new([const { None }; PAGES]))
     }
 }
 
 #[inline]
 fn place_of(stream: StreamId) -> (usize, usize) {
     let id = stream.0 as usize;
-    (id / PAGE_TRAILS % PAGES, id % PAGE_TRAILS)
+    (id / STREAMS_PER_PAGE % PAGES, id % STREAMS_PER_PAGE)
 }
 
 #[cold]
-fn new_page() -> Box<[Trail; PAGE_TRAILS]> {
-    Box::new([Trail::default(); PAGE_TRAILS])
+fn new_page() -> Box<[RecentPlaces; STREAMS_PER_PAGE]> {
+    Box::new([RecentPlaces::default(); STREAMS_PER_PAGE])
 }
 
-impl Trails {
+impl PlacesByStream {
     #[inline]
     pub(super) fn get(&self, stream: StreamId) -> Option<&PlaceHints> {
         let (page, position) = place_of(stream);
@@ -61,7 +61,7 @@ impl Trails {
     #[inline(never)]
     fn set(&mut self, stream: StreamId, places: impl Iterator<Item = RowPlace>) {
         let (page, position) = place_of(stream);
-        let Trail(hints) = &mut self.0[page].get_or_insert_with(new_page)[position];
+        let RecentPlaces(hints) = &mut self.0[page].get_or_insert_with(new_page)[position];
         let mut count = 0;
         *hints = PlaceHints::default();
         for place in places {

@@ -1,6 +1,6 @@
 //! The keys that the open transaction has written, from which its net changes are worked out.
 
-use crate::memory::Sizes;
+use crate::memory::TableSizes;
 use crate::record::{op, write_op};
 use crate::system::is_system;
 use crate::{RowFinder, SessionEnding, TransactionError, Undo, memory_of_indexes, memory_to_write};
@@ -23,7 +23,7 @@ const SWEEPS: usize = 16;
 
 /// Lives in the world between transactions only so that its buffers are reused.
 #[derive(Debug, Default)]
-pub(crate) struct Pending {
+pub(crate) struct PendingWrites {
     touched: Vec<Touched>,
     /// Positions in `touched`, once it is too long to search. It catches up when it is needed.
     by_key: HashTable<u32>,
@@ -41,7 +41,7 @@ pub(crate) struct Pending {
     events: Vec<u8>,
     pub(crate) tag: Vec<u8>,
     pub(crate) found: RowFinder,
-    pub(crate) sizes: Sizes,
+    pub(crate) sizes: TableSizes,
     pub(crate) endings: Vec<SessionEnding>,
     /// Those of earlier transactions.
     pub(crate) committed_endings: Vec<SessionEnding>,
@@ -96,7 +96,7 @@ impl Size {
     }
 }
 
-impl Pending {
+impl PendingWrites {
     #[inline]
     pub(crate) fn renew_limits(&mut self) {
         self.size = Size::default();
@@ -105,9 +105,9 @@ impl Pending {
 
     pub(crate) fn reset(&mut self, size_bytes_max: usize) {
         if self.touched.capacity() > KEPT_KEYS_MAX {
-            *self = Pending {
+            *self = PendingWrites {
                 committed_endings: std::mem::take(&mut self.committed_endings),
-                ..Pending::default()
+                ..PendingWrites::default()
             };
         }
         self.touched.clear();
@@ -139,7 +139,7 @@ impl Pending {
         write_operation(table, key, current, new, &mut self.operations)
     }
 
-    /// Follows [`Pending::draft`], before the row at `key`, now `current`, becomes `new`.
+    /// Follows [`PendingWrites::draft`], before the row at `key`, now `current`, becomes `new`.
     #[inline]
     pub(crate) fn touch(
         &mut self,
@@ -272,7 +272,7 @@ impl Pending {
         Ok(())
     }
 
-    /// Makes a write that [`Pending::touch`] has allowed. What it does to the indexes of a
+    /// Makes a write that [`PendingWrites::touch`] has allowed. What it does to the indexes of a
     /// migration is known only afterwards, and so counts against the next write.
     #[inline]
     pub(crate) fn write(&mut self, table: &mut Table, write: impl FnOnce(&mut Table)) {

@@ -1,4 +1,4 @@
-//! Inputs that were set aside, in one line for each sender, and the accounts that say whose turn it is.
+//! Inputs that were set aside, in one queue for each sender, and the accounts that say whose turn it is.
 //!
 //! A sender's account is an allowance of the writer's time. Of those who wait, the one whose
 //! allowance is fullest goes next.
@@ -26,16 +26,16 @@ const PRESUMED_COST_MAX: Duration = Duration::from_millis(1);
 const WEIGHT_BY_CHANCE_MAX: u32 = 3;
 
 #[derive(Default)]
-pub(crate) struct Lines {
+pub(crate) struct SenderQueues {
     accounts: Accounts,
     /// From then on no account is overdrawn, and an input needs no look at its sender's.
     overdrawn_until: Moment,
     /// What the allowances fill by.
     clock: Moment,
-    lines: HashMap<Payer, Line>,
-    order: BTreeMap<LineOrder, Payer>,
+    queues: HashMap<Payer, Queue>,
+    order: BTreeMap<QueueOrder, Payer>,
     places_taken: u64,
-    /// Each line by a time on the load clock, from which it takes the shorter patience to be late.
+    /// Each queue by a time on the load clock, from which it takes the shorter patience to be late.
     watch: BTreeMap<Due, Payer>,
     count: u32,
     size_bytes: usize,
@@ -43,20 +43,20 @@ pub(crate) struct Lines {
     pub(crate) expected_cost: Duration,
 }
 
-/// When the sender's allowance is full, with its line's weight, and then the order of arrival.
-type LineOrder = (Moment, u64);
+/// When the sender's allowance is full, with its queue's weight, and then the order of arrival.
+type QueueOrder = (Moment, u64);
 
-/// A time, and then the order in which lines began.
+/// A time, and then the order in which queues began.
 type Due = (Duration, u64);
 
-struct Line {
+struct Queue {
     due: Due,
-    place: LineOrder,
+    place: QueueOrder,
     inputs: VecDeque<SetAside>,
     /// That of the latest input. What it adds to a cost counts ahead of the turn, since at the start
     /// of a surge nobody has used anything.
     weight: u32,
-    /// The time that this line's own inputs have taken.
+    /// The time that this queue's own inputs have taken.
     own_time: Duration,
 }
 
@@ -75,7 +75,7 @@ pub(crate) struct Patience {
     pub(crate) surging: Duration,
 }
 
-impl Line {
+impl Queue {
     fn is_calm(&self) -> bool {
         self.weight <= WEIGHT_BY_CHANCE_MAX
     }
@@ -88,7 +88,7 @@ impl Line {
     }
 }
 
-impl Lines {
+impl SenderQueues {
     #[inline]
     pub(crate) fn is_empty(&self) -> bool {
         self.order.is_empty()
@@ -117,8 +117,8 @@ impl Lines {
         self.size_bytes
     }
 
-    pub(crate) fn has_line(&self, sender: Payer) -> bool {
-        self.lines.contains_key(&sender)
+    pub(crate) fn has_queue(&self, sender: Payer) -> bool {
+        self.queues.contains_key(&sender)
     }
 
     /// Counts time in which the writer had room.
@@ -148,27 +148,27 @@ impl Lines {
     }
 
     pub(crate) fn push(&mut self, sender: Payer, input: &[u8], weight: u32, since: Duration) {
-        if !self.has_line(sender) {
+        if !self.has_queue(sender) {
             let place = self.take_place(sender, weight);
             self.watch.insert((since, place.1), sender);
-            let line = Line {
+            let queue = Queue {
                 due: (since, place.1),
                 place,
                 inputs: VecDeque::new(),
                 weight,
                 own_time: Duration::ZERO,
             };
-            self.lines.insert(sender, line);
+            self.queues.insert(sender, queue);
         }
-        let line = self.lines.get_mut(&sender).expect("a line was made");
+        let queue = self.queues.get_mut(&sender).expect("a line was made");
         self.count += 1;
         self.size_bytes += input.len();
-        line.inputs.push_back(SetAside {
+        queue.inputs.push_back(SetAside {
             input: input.into(),
             since,
-            own_time_before: line.own_time,
+            own_time_before: queue.own_time,
         });
-        if std::mem::replace(&mut line.weight, weight) != weight {
+        if std::mem::replace(&mut queue.weight, weight) != weight {
             self.end_turn(sender, Duration::ZERO);
         }
     }
@@ -182,14 +182,14 @@ impl Lines {
         Some(sender)
     }
 
-    /// Zero if the sender has no line.
+    /// Zero if the sender has no queue.
     pub(crate) fn wait(&self, sender: Payer, load_clock: Duration) -> Duration {
-        (self.lines.get(&sender)).map_or(Duration::ZERO, |line| line.wait(load_clock))
+        (self.queues.get(&sender)).map_or(Duration::ZERO, |queue| queue.wait(load_clock))
     }
 
-    /// Whether the sender who is first in line keeps its usual rate.
+    /// Whether the sender who is first in queue keeps its usual rate.
     pub(crate) fn is_first_calm(&self) -> bool {
-        (self.order.first_key_value()).is_some_and(|(_, sender)| self.lines[sender].is_calm())
+        (self.order.first_key_value()).is_some_and(|(_, sender)| self.queues[sender].is_calm())
     }
 
     /// A sender whose first input is late. Each comes once before any comes twice.
@@ -199,26 +199,26 @@ impl Lines {
             let sender = (self.watch.first_entry())
                 .filter(|first| first.key().0 < due_before)?
                 .remove();
-            let line = self.lines.get_mut(&sender).expect("only lines are watched");
-            let limit = match line.is_calm() {
+            let queue = self.queues.get_mut(&sender).expect("only lines are watched");
+            let limit = match queue.is_calm() {
                 true => patience.calm,
                 false => patience.surging,
             };
-            let left = limit.checked_sub(line.wait(load_clock));
+            let left = limit.checked_sub(queue.wait(load_clock));
             // Its weight may rise meanwhile, and its patience fall.
-            line.due.0 = left.map_or(due_before - Duration::from_nanos(1), |left| {
+            queue.due.0 = left.map_or(due_before - Duration::from_nanos(1), |left| {
                 due_before + left.min(patience.calm / 4)
             });
-            self.watch.insert(line.due, sender);
+            self.watch.insert(queue.due, sender);
             if left.is_none() {
                 return Some(sender);
             }
         }
     }
 
-    /// Takes a sender's first input. [`Lines::end_turn`] must follow.
+    /// Takes a sender's first input. [`SenderQueues::end_turn`] must follow.
     pub(crate) fn take(&mut self, sender: Payer) -> Option<SetAside> {
-        let taken = self.lines.get_mut(&sender)?.inputs.pop_front()?;
+        let taken = self.queues.get_mut(&sender)?.inputs.pop_front()?;
         self.count -= 1;
         self.size_bytes -= taken.input.len();
         Some(taken)
@@ -226,20 +226,20 @@ impl Lines {
 
     /// Moves the sender to the place that its account now gives it.
     pub(crate) fn end_turn(&mut self, sender: Payer, took: Duration) {
-        let line = self.lines.get_mut(&sender).expect("its turn had begun");
-        self.order.remove(&line.place);
-        if line.inputs.is_empty() {
-            self.watch.remove(&line.due);
-            self.lines.remove(&sender);
+        let queue = self.queues.get_mut(&sender).expect("its turn had begun");
+        self.order.remove(&queue.place);
+        if queue.inputs.is_empty() {
+            self.watch.remove(&queue.due);
+            self.queues.remove(&sender);
             return;
         }
-        line.own_time += took;
-        let weight = line.weight;
+        queue.own_time += took;
+        let weight = queue.weight;
         let place = self.take_place(sender, weight);
-        self.lines.get_mut(&sender).expect("it has inputs").place = place;
+        self.queues.get_mut(&sender).expect("it has inputs").place = place;
     }
 
-    fn take_place(&mut self, sender: Payer, weight: u32) -> LineOrder {
+    fn take_place(&mut self, sender: Payer, weight: u32) -> QueueOrder {
         self.places_taken += 1;
         let place = (self.rank(sender, weight), self.places_taken);
         self.order.insert(place, sender);

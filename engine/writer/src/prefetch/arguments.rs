@@ -12,10 +12,10 @@ const KEYS_MAX: usize = 8;
 
 /// By call id.
 #[derive(Default)]
-pub(super) struct KeyArguments(Vec<Habit>);
+pub(super) struct KeyArguments(Vec<KeyUse>);
 
 #[derive(Clone, Default)]
-pub(super) struct Habit {
+pub(super) struct KeyUse {
     runs_until_lesson: u8,
     keys: Vec<(Path, TableId)>,
 }
@@ -33,17 +33,17 @@ impl Path {
 
 impl KeyArguments {
     #[inline]
-    pub(super) fn learn(&mut self, call: &CallInput<'_>, transaction: &Transaction<'_>) -> &Habit {
+    pub(super) fn learn(&mut self, call: &CallInput<'_>, transaction: &Transaction<'_>) -> &KeyUse {
         let position = call.call.0 as usize;
         if position >= self.0.len() {
-            self.0.resize(position + 1, Habit::default());
+            self.0.resize(position + 1, KeyUse::default());
         }
-        let habit = &mut self.0[position];
-        if habit.runs_until_lesson == 0 {
-            habit.study(call, transaction);
+        let key_use = &mut self.0[position];
+        if key_use.runs_until_lesson == 0 {
+            key_use.study(call, transaction);
         }
-        habit.runs_until_lesson -= 1;
-        habit
+        key_use.runs_until_lesson -= 1;
+        key_use
     }
 
     #[inline]
@@ -53,8 +53,8 @@ impl KeyArguments {
         call: &CallInput<'_>,
         out: &mut Prefetcher<'w>,
     ) {
-        let habit = self.0.get(call.call.0 as usize);
-        if let Some(Habit { keys, .. }) = habit.filter(|habit| !habit.keys.is_empty()) {
+        let key_use = self.0.get(call.call.0 as usize);
+        if let Some(KeyUse { keys, .. }) = key_use.filter(|key_use| !key_use.keys.is_empty()) {
             for_each_value(world, call, |path, value| {
                 let tables = keys.iter().filter(|key| key.0 == path);
                 for table in tables.filter_map(|key| world.table(key.1)) {
@@ -65,7 +65,7 @@ impl KeyArguments {
     }
 }
 
-impl Habit {
+impl KeyUse {
     #[inline]
     pub(super) fn names_rows_of(&self, table: TableId) -> bool {
         self.keys.iter().any(|key| key.1 == table)

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 #[derive(Default)]
-pub(crate) struct Intake {
+pub(crate) struct UnreadInputs {
     pieces: VecDeque<Waiting>,
     size_bytes: usize,
     arrived_bytes: u64,
@@ -17,7 +17,7 @@ pub(crate) struct Waiting {
     pub(crate) since: Duration,
 }
 
-impl Intake {
+impl UnreadInputs {
     pub(crate) fn is_empty(&self) -> bool {
         self.pieces.is_empty()
     }
