@@ -2,6 +2,7 @@
 //! program's next poll.
 
 use crate::{Cause, Changes, Client, Event, Finished, QueryRows, Reason, Ticket, Update};
+use crate::calls::pending::Work;
 use std::collections::{BTreeSet, VecDeque};
 use worldkeep_protocol::{Found, QueryError};
 use worldkeep_schema::{Offset, Timestamp};
@@ -204,7 +205,7 @@ mod tests {
         let (mut held, mut client) = (HeldEvents::default(), Client::new(config));
         (0..=EVENTS_MAX as u64).for_each(|at| held.push(&mut client, Event::Progress(Offset(at))));
         let calls = client.calls_mut();
-        calls.push(Ticket(1), 7, crate::calls::Work::Publish(None));
+        calls.push(Ticket(1), 7, Work::Publish(None));
         let call = calls.next_refused().unwrap();
         held.push(&mut client, Event::Finished(&call));
         let mut seen = Vec::new();

@@ -7,6 +7,7 @@
 extern crate self as worldkeep_schema;
 
 mod allowance;
+mod column_mask;
 mod arrays;
 mod attributes;
 mod cache_line;
@@ -46,7 +47,7 @@ pub use glam;
 pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId, WorldId};
 #[cfg(feature = "json")]
 pub use json::JsonError;
-pub use layout::{ColumnMask, RowLayout};
+pub use layout::{RowLayout};
 pub use outcome::{OtherReason, Outcome, Refusal};
 pub use reader::{DecodeError, Reader};
 pub use recode::{Recode, RecodeError, Source};
@@ -56,4 +57,5 @@ pub use types::{Composite, Field, Type};
 pub use validate::SchemaError;
 pub use value::{TypeMismatch, Value};
 pub use versions::{Crossing, KeyRecodes, Matches, counterpart};
+pub use column_mask::ColumnMask;
 pub use worldkeep_macros::{Codec, Row, Typed};

@@ -4,7 +4,8 @@
 use crate::Writer;
 use crate::long_call_reserve::BRIEF_CALL;
 use crate::shares::WorkKind;
-use crate::turns::{Payer, Turn};
+use crate::turns::{Turn};
+use crate::payer::Payer;
 use std::hash::{DefaultHasher, Hasher};
 use std::mem;
 use worldkeep_logic::{Context, Entry, Failure};

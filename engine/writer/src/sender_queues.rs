@@ -6,8 +6,8 @@
 mod accounts;
 
 use crate::shares::SHARE_CLOCK_SCALE;
-use crate::turns::Payer;
 use accounts::Accounts;
+use crate::payer::Payer;
 use hashbrown::HashMap;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

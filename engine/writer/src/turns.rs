@@ -10,9 +10,9 @@ use crate::unread_inputs::Waiting;
 use crate::sender_queues::SenderQueues;
 use crate::shares::{KINDS, WorkKind, Shares};
 use crate::{SLICE, Writer};
-use std::hash::{Hash, Hasher};
+use crate::payer::Payer;
 use std::time::Duration;
-use worldkeep_schema::{Codec, DecodeError, Identity, Reader, StreamId};
+use worldkeep_schema::{Codec, DecodeError, Reader};
 use worldkeep_state::{CallInput, Input};
 
 const TURN_INPUTS_MAX: usize = 1024;
@@ -30,51 +30,8 @@ const WORTH_ORDERING: Duration = Duration::from_micros(30);
 /// Its node asks again each second for as long as the client waits, so the copy is of no more use.
 const LOGIN_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// Whose account pays for an input.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) enum Payer {
-    Player(Identity),
-    /// Administrators share an identity, and one's import should not hold up another's command.
-    Administrator(StreamId),
-    Service(Identity),
-    /// `None` for all new guests together, since anyone can make any number of them.
-    Login(Option<Identity>),
-    Recheck(Identity),
-}
 
-/// One number hashes much faster than a variant and a slice, and each kind has its own table.
-impl Hash for Payer {
-    #[inline]
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        hasher.write_u128(self.number());
-    }
-}
 
-impl Payer {
-    /// It tells apart the payers of one kind.
-    #[inline]
-    pub(crate) fn number(self) -> u128 {
-        match self {
-            Payer::Player(who)
-            | Payer::Service(who)
-            | Payer::Login(Some(who))
-            | Payer::Recheck(who) => u128::from_le_bytes(who.0),
-            Payer::Administrator(stream) => stream.0.into(),
-            Payer::Login(None) => 0,
-        }
-    }
-
-    #[inline]
-    fn kind(self) -> WorkKind {
-        match self {
-            Payer::Player(_) => WorkKind::Players,
-            Payer::Administrator(_) => WorkKind::Administrators,
-            Payer::Service(_) => WorkKind::Services,
-            Payer::Login(_) => WorkKind::Logins,
-            Payer::Recheck(_) => WorkKind::Rechecks,
-        }
-    }
-}
 
 /// How an input comes before the writer.
 #[derive(Clone, Copy)]

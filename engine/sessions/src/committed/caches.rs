@@ -85,7 +85,7 @@ impl CommittedState {
                 let login = self
                     .logins
                     .get(connection)
-                    .expect("work ends with its member");
+                    .expect("work ends with its login");
                 let is_doubted = self.now < login.doubted_until;
                 (self.retries).announce((self.now, is_doubted), delta_batch, connection, left_out);
                 let (block, ops) = block_of(rows);

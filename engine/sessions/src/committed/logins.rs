@@ -217,7 +217,7 @@ impl Logins {
         };
         self.logins
             .get_mut(&connection)
-            .expect("an opener is a member")
+            .expect("an opener is a login")
             .stage = LoginStage::Attached { stream, epoch };
         self.by_stream.insert(stream.0, connection);
         Some((connection, greeting))

@@ -21,7 +21,7 @@ impl CommittedState {
         let login = self
             .logins
             .get(connection)
-            .expect("work ends with its member");
+            .expect("work ends with its login");
         if !login.has_queries && !self.players.may_watch_on_another(login.principal) {
             return Err(format!(
                 "a player may have subscriptions on {WATCHING_MAX} connections to a node"
@@ -61,7 +61,7 @@ impl CommittedState {
         let login = self
             .logins
             .get(connection)
-            .expect("work ends with its member");
+            .expect("work ends with its login");
         self.players.set_has_queries(login, has_queries);
         let refusal = result.err().map(ServerMessage::ChangeRefused);
         self.end_read(connection, refusal.map(|it| ToConnection::Items(item(&it))));

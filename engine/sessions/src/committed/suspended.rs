@@ -97,7 +97,7 @@ impl CommittedState {
             let login = self
                 .logins
                 .get(connection)
-                .expect("retries end with their member");
+                .expect("retries end with their login");
             (self.players).push(self.now, login.principal, connection, Task::Restore(id));
         }
     }

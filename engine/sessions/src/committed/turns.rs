@@ -169,6 +169,6 @@ impl CommittedState {
     pub(super) fn principal_of(&self, connection: ConnectionId) -> Principal {
         self.logins
             .principal_of(connection)
-            .expect("work ends with its member")
+            .expect("work ends with its login")
     }
 }

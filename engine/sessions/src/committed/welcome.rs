@@ -87,7 +87,7 @@ impl CommittedState {
         let login = self
             .logins
             .get(connection)
-            .expect("work ends with its member");
+            .expect("work ends with its login");
         let LoginStage::Attached {
             stream: stream_id,
             epoch,

@@ -10,11 +10,11 @@ mod recent_places;
 
 use crate::unread_inputs::UnreadInputs;
 use crate::sender_queues::SenderQueues;
-use crate::turns::Payer;
 use arguments::KeyArguments;
 use arrayvec::ArrayVec;
 use callers::CallersRows;
 use recent_places::PlacesByStream;
+use crate::payer::Payer;
 use worldkeep_schema::Reader;
 use worldkeep_state::{CacheQueue, CallInput, PlaceHints, Prefetcher, RowPlace, Transaction, World};
 

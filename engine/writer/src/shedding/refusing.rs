@@ -7,7 +7,8 @@ use crate::Writer;
 use crate::calls::RequestTicket;
 use crate::unread_inputs::Waiting;
 use crate::shares::WorkKind;
-use crate::turns::{Payer, Reading};
+use crate::turns::{Reading};
+use crate::payer::Payer;
 use worldkeep_schema::{Codec, Reader, Refusal};
 use worldkeep_state::{CallInput, Input};
 
