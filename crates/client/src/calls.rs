@@ -9,7 +9,7 @@
 
 mod pending;
 
-use crate::catalog::{Catalog};
+use crate::catalog::Catalog;
 use crate::client::ServerClock;
 use crate::expiry::Expiry;
 use crate::kept_outcomes::{Kept, KeptOutcomes};
@@ -17,7 +17,8 @@ use crate::prediction::Prediction;
 use crate::queries::Questions;
 use crate::token::is_same_player;
 use crate::{Finished, Intent, Reason, Saved, Ticket};
-use pending::{Work, PendingCall};
+use pending::PendingCall;
+pub(crate) use pending::Work;
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -46,8 +47,6 @@ const ROOM_FOR_RESULTS: usize = KEPT_OUTCOME_BYTES_MAX - 2 * RESULT_BYTES_MAX;
 const SAVE_AGE_MAX: Duration = Duration::from_mins(30);
 /// A world that is short of memory holds a request until earlier outcomes are acknowledged.
 const STALL: Duration = Duration::from_secs(1);
-
-
 
 /// Tells what a call did on a stream that was left. It is asked under the call's own ticket.
 enum Lookup {
@@ -517,7 +516,8 @@ impl Calls {
     /// After a Welcome or an outcome: the next request whose outcome was let go since its save. They
     /// are taken one by one, so that a save that is made on hearing of one still holds the others.
     pub fn next_forgotten(&mut self) -> Option<Finished> {
-        let is_forgotten = |call: &mut PendingCall| call.sequence.is_some_and(|at| at <= self.settled);
+        let is_forgotten =
+            |call: &mut PendingCall| call.sequence.is_some_and(|at| at <= self.settled);
         let call = self.pending.pop_front_if(is_forgotten)?;
         self.sent -= 1;
         Some(self.finish(call, None))
@@ -718,4 +718,3 @@ fn mark_of_outcome(welcome: &Welcome, sequence: u64) -> Option<u64> {
 fn take_number(next: &mut u64) -> u64 {
     std::mem::replace(next, *next + 1)
 }
-

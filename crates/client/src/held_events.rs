@@ -2,7 +2,6 @@
 //! program's next poll.
 
 use crate::{Cause, Changes, Client, Event, Finished, QueryRows, Reason, Ticket, Update};
-use crate::calls::pending::Work;
 use std::collections::{BTreeSet, VecDeque};
 use worldkeep_protocol::{Found, QueryError};
 use worldkeep_schema::{Offset, Timestamp};

@@ -79,4 +79,3 @@ impl FromIterator<ColumnMask> for ColumnMask {
         masks.into_iter().fold(ColumnMask(0), |all, it| all | it)
     }
 }
-

@@ -4,9 +4,9 @@
 
 mod patches;
 
+use crate::column_mask::ColumnMask;
 use crate::short::{append, same};
 use crate::{DecodeError, Field, Reader, Type};
-use crate::column_mask::ColumnMask;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct RowLayout {
@@ -40,13 +40,6 @@ enum Width {
     Bool,
     Compound,
 }
-
-
-
-
-
-
-
 
 impl Column {
     fn new(ty: &Type) -> Self {
@@ -349,16 +342,4 @@ impl RowLayout {
             false => self.write_columns(row, &self.key, out),
         }
     }
-
-
-
-
-
-
-
-
-
-
-
-
 }

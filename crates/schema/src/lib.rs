@@ -7,11 +7,11 @@
 extern crate self as worldkeep_schema;
 
 mod allowance;
-mod column_mask;
 mod arrays;
 mod attributes;
 mod cache_line;
 mod codec;
+mod column_mask;
 mod definition;
 mod ids;
 #[cfg(feature = "json")]
@@ -39,6 +39,7 @@ pub use attributes::Attributes;
 #[doc(hidden)]
 pub use cache_line::{Burst, CacheLine};
 pub use codec::{Codec, write_bytes, write_varint};
+pub use column_mask::ColumnMask;
 pub use definition::{
     Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,
 };
@@ -47,7 +48,7 @@ pub use glam;
 pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId, WorldId};
 #[cfg(feature = "json")]
 pub use json::JsonError;
-pub use layout::{RowLayout};
+pub use layout::RowLayout;
 pub use outcome::{OtherReason, Outcome, Refusal};
 pub use reader::{DecodeError, Reader};
 pub use recode::{Recode, RecodeError, Source};
@@ -57,5 +58,4 @@ pub use types::{Composite, Field, Type};
 pub use validate::SchemaError;
 pub use value::{TypeMismatch, Value};
 pub use versions::{Crossing, KeyRecodes, Matches, counterpart};
-pub use column_mask::ColumnMask;
 pub use worldkeep_macros::{Codec, Row, Typed};

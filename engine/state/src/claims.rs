@@ -44,7 +44,8 @@ impl World {
             .are_used
             .then(|| self.stream_attached_as(attachment));
         let session = stream.flatten().map(|stream| *stream.session());
-        let Some(session) = session.filter(|session| session.status == SessionStatus::Attached) else {
+        let Some(session) = session.filter(|session| session.status == SessionStatus::Attached)
+        else {
             return;
         };
         let (all, encoded) = (&mut self.claims, claims.to_bytes());

@@ -3,9 +3,9 @@
 
 use crate::Writer;
 use crate::long_call_reserve::BRIEF_CALL;
-use crate::shares::WorkKind;
-use crate::turns::{Turn};
 use crate::payer::Payer;
+use crate::shares::WorkKind;
+use crate::turns::Turn;
 use std::hash::{DefaultHasher, Hasher};
 use std::mem;
 use worldkeep_logic::{Context, Entry, Failure};
@@ -36,7 +36,13 @@ impl RequestTicket {
                 acknowledged,
                 mark,
                 ..
-            } => Some(RequestTicket::new(stream, epoch, sequence, acknowledged, mark)),
+            } => Some(RequestTicket::new(
+                stream,
+                epoch,
+                sequence,
+                acknowledged,
+                mark,
+            )),
             _ => None,
         }
     }

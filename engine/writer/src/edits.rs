@@ -2,7 +2,7 @@
 //! its writes. Anywhere else it would read rows that calls go on changing.
 
 use crate::Writer;
-use crate::calls::{Sender, RequestTicket, check_size, request_cause};
+use crate::calls::{RequestTicket, Sender, check_size, request_cause};
 use worldkeep_protocol::{Edit, EditEffect, EditError, Query, RowEdit, TableShape};
 use worldkeep_schema::{Codec, Outcome, Refusal, RowLayout, TableId, TableKind};
 use worldkeep_state::{Transaction, TransactionError};

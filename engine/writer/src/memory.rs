@@ -6,7 +6,7 @@
 
 use crate::Writer;
 use crate::admission::FEW_STREAMS;
-use crate::calls::{Sender, RequestTicket};
+use crate::calls::{RequestTicket, Sender};
 use std::collections::BTreeMap;
 use worldkeep_logic::Failure;
 use worldkeep_schema::{CallId, Principal, Refusal};

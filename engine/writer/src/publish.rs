@@ -11,8 +11,8 @@ mod preparing;
 
 use crate::Writer;
 use crate::calls::{RequestTicket, check_size, shortened};
-use crate::unread_inputs::Waiting;
 use crate::modules::{Compiled, Modules};
+use crate::unread_inputs::Waiting;
 use preparing::Preparing;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -91,7 +91,12 @@ impl Publishing {
 }
 
 impl Writer {
-    pub(crate) fn begin_publish(&mut self, ticket: RequestTicket, publisher: Principal, publish: Publish) {
+    pub(crate) fn begin_publish(
+        &mut self,
+        ticket: RequestTicket,
+        publisher: Principal,
+        publish: Publish,
+    ) {
         match self.lead.publishing.as_ref().map(|current| current.ticket) {
             Some(current) if (current.request, current.epoch) == (ticket.request, ticket.epoch) => {
                 return;

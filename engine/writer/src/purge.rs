@@ -4,7 +4,7 @@
 //! copy of a row's values in the world must be dropped here.
 
 use crate::Writer;
-use crate::calls::{Sender, RequestTicket};
+use crate::calls::{RequestTicket, Sender};
 use std::collections::BTreeMap;
 use worldkeep_schema::{CallId, Outcome, Refusal, RequestId, StreamId};
 use worldkeep_state::{Cause, Run, Stream, World};

@@ -2,7 +2,7 @@
 //! writes, and is then made as one edit for each table.
 
 use crate::Writer;
-use crate::calls::{Sender, RequestTicket, request_cause};
+use crate::calls::{RequestTicket, Sender, request_cause};
 use crate::edits::apply;
 use std::collections::HashSet;
 use worldkeep_protocol::{Edit, EditError, Replacement, RowEdit, TableRows, TableShape};

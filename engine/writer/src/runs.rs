@@ -5,7 +5,7 @@
 
 mod waiters;
 
-use crate::calls::{Sender, RequestTicket, request_cause};
+use crate::calls::{RequestTicket, Sender, request_cause};
 use crate::timers::{MEMORY_PAUSE, SLEEP_MAX, SLICE_TIMERS_MAX, Undone};
 use crate::{SLICE, Writer};
 use std::time::Duration;
@@ -171,7 +171,12 @@ impl Writer {
         self.log_for_call(call, text);
     }
 
-    pub(crate) fn command_timer(&mut self, ticket: RequestTicket, sender: Sender, command: TimerCommand) {
+    pub(crate) fn command_timer(
+        &mut self,
+        ticket: RequestTicket,
+        sender: Sender,
+        command: TimerCommand,
+    ) {
         if !sender.principal.admin {
             return self.refuse(ticket, None, Refusal::Forbidden);
         }

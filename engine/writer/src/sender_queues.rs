@@ -5,9 +5,9 @@
 
 mod accounts;
 
+use crate::payer::Payer;
 use crate::shares::SHARE_CLOCK_SCALE;
 use accounts::Accounts;
-use crate::payer::Payer;
 use hashbrown::HashMap;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -160,7 +160,7 @@ impl SenderQueues {
             };
             self.queues.insert(sender, queue);
         }
-        let queue = self.queues.get_mut(&sender).expect("a line was made");
+        let queue = self.queues.get_mut(&sender).expect("a queue was made");
         self.count += 1;
         self.size_bytes += input.len();
         queue.inputs.push_back(SetAside {
@@ -187,7 +187,7 @@ impl SenderQueues {
         (self.queues.get(&sender)).map_or(Duration::ZERO, |queue| queue.wait(load_clock))
     }
 
-    /// Whether the sender who is first in queue keeps its usual rate.
+    /// Whether the sender who is first among the queues keeps its usual rate.
     pub(crate) fn is_first_calm(&self) -> bool {
         (self.order.first_key_value()).is_some_and(|(_, sender)| self.queues[sender].is_calm())
     }
@@ -199,7 +199,10 @@ impl SenderQueues {
             let sender = (self.watch.first_entry())
                 .filter(|first| first.key().0 < due_before)?
                 .remove();
-            let queue = self.queues.get_mut(&sender).expect("only lines are watched");
+            let queue = self
+                .queues
+                .get_mut(&sender)
+                .expect("only queues are watched");
             let limit = match queue.is_calm() {
                 true => patience.calm,
                 false => patience.surging,

@@ -9,17 +9,18 @@ mod hooks;
 
 use crate::Writer;
 use crate::admission::{admit_stream, is_newcomer};
+use crate::payer::Payer;
 use crate::shares::WorkKind;
-use crate::turns::{Turn};
+use crate::turns::Turn;
 use endings::Untold;
 use hooks::When;
-use crate::payer::Payer;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Principal, Refusal, StreamId, Timestamp};
 use worldkeep_state::{
-    Attachment, Cause, Input, Seen, Session, SessionStatus, Stream, is_early_stream, overtaken_hello,
+    Attachment, Cause, Input, Seen, Session, SessionStatus, Stream, is_early_stream,
+    overtaken_hello,
 };
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
@@ -291,7 +292,8 @@ impl Writer {
         }
         if presence
             && let Some(reason) = stream.and_then(|id| {
-                let has_ended = |it: &Stream| matches!(it.session().status, SessionStatus::Ended(_));
+                let has_ended =
+                    |it: &Stream| matches!(it.session().status, SessionStatus::Ended(_));
                 let has_missed_ending = seen.is_move && world.stream(id).is_some_and(has_ended);
                 let sessions = &mut self.lead.sessions;
                 sessions.take_reason(id, principal.identity, attachment, has_missed_ending)

@@ -2,7 +2,7 @@
 //!
 //! Each has an [`Allowance`], and of those with work waiting the fullest goes next. The allowances
 //! fill only as fast as the writer gets through the work, so a share that one kind leaves goes to
-//! the others. [`Lines`](crate::sender_queues::SenderQueues) shares a kind's time among its senders the same way.
+//! the others. [`SenderQueues`](crate::sender_queues::SenderQueues) shares a kind's time among its senders the same way.
 
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Moment};

@@ -80,8 +80,9 @@ impl Writer {
         if self.pile_is_shrinking() {
             return false;
         }
-        // Otherwise unread calls wait too, and come before those in queue.
-        let only_queues_wait = self.lead.unread_inputs.is_empty() || !self.lead.turns.calls_are_cheap();
+        // Otherwise unread calls wait too, and come before those in a queue.
+        let only_queues_wait =
+            self.lead.unread_inputs.is_empty() || !self.lead.turns.calls_are_cheap();
         if only_queues_wait && self.lead.turns.players().is_empty() {
             (
                 self.lead.shedding.was_too_long,
@@ -121,7 +122,8 @@ impl Writer {
 
     fn check_queues(&mut self) {
         let (load_clock, wait_max) = (self.lead.load.clock(), self.config.wait_max);
-        let unread_since = (self.lead.unread_inputs.since()).filter(|_| self.lead.turns.calls_are_cheap());
+        let unread_since =
+            (self.lead.unread_inputs.since()).filter(|_| self.lead.turns.calls_are_cheap());
         let (queues, shedding) = (self.lead.turns.players(), &mut self.lead.shedding);
         let passed = load_clock - std::mem::replace(&mut shedding.checked_at, load_clock);
         let size = queues.size_bytes() + self.lead.unread_inputs.size_bytes();

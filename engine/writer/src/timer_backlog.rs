@@ -5,9 +5,9 @@
 //! backlog that would take hours.
 
 use crate::calls::RequestTicket;
-use crate::unread_inputs::Waiting;
 use crate::timers::{Round, SLEEP_MAX, SLICE_TIMERS_MAX};
 use crate::turns::Turn;
+use crate::unread_inputs::Waiting;
 use crate::{SLICE, Writer};
 use std::time::Duration;
 use worldkeep_protocol::Action;

@@ -5,18 +5,18 @@
 //! [queue](crate::sender_queues).
 
 use crate::calls::RequestTicket;
-use crate::prefetch::UpcomingInputs;
-use crate::unread_inputs::Waiting;
-use crate::sender_queues::SenderQueues;
-use crate::shares::{KINDS, WorkKind, Shares};
-use crate::{SLICE, Writer};
 use crate::payer::Payer;
+use crate::prefetch::UpcomingInputs;
+use crate::sender_queues::SenderQueues;
+use crate::shares::{KINDS, Shares, WorkKind};
+use crate::unread_inputs::Waiting;
+use crate::{SLICE, Writer};
 use std::time::Duration;
 use worldkeep_schema::{Codec, DecodeError, Reader};
 use worldkeep_state::{CallInput, Input};
 
 const TURN_INPUTS_MAX: usize = 1024;
-/// So many turns in a row may go to reading while players wait in queue.
+/// So many turns in a row may go to reading while players wait in a queue.
 const READING_TURNS_MAX: u32 = 8;
 /// While the writer has room, a sender is charged no more than this at once. It is less than an
 /// account holds, so whoever happens to meet a pause of the writer keeps its place.
@@ -24,14 +24,11 @@ const CHARGE_WITH_ROOM_MAX: Duration = Duration::from_millis(2);
 /// While no player waits, briefer calls are charged in pieces of this size, each to whoever's call
 /// ends it. That is right on average, and spares most calls a look at their sender's account.
 const PIECE: Duration = Duration::from_micros(30);
-/// A stay in queue costs a few microseconds among many senders. Calls that are on average cheaper than
+/// A stay in a queue costs a few microseconds among many senders. Calls that are on average cheaper than
 /// this keep their order of arrival in a crowd, or a backlog would slow the writer and never clear.
 const WORTH_ORDERING: Duration = Duration::from_micros(30);
 /// Its node asks again each second for as long as the client waits, so the copy is of no more use.
 const LOGIN_WAIT_MAX: Duration = Duration::from_secs(2);
-
-
-
 
 /// How an input comes before the writer.
 #[derive(Clone, Copy)]
@@ -79,7 +76,9 @@ impl Turns {
     }
 
     pub(crate) fn fill(&mut self, passed: Duration) {
-        self.queues.iter_mut().for_each(|queues| queues.fill(passed));
+        self.queues
+            .iter_mut()
+            .for_each(|queues| queues.fill(passed));
     }
 
     #[inline]
@@ -126,7 +125,8 @@ impl Writer {
     }
 
     pub(crate) fn inputs_wait(&self) -> bool {
-        !(self.lead.unread_inputs.is_empty() && self.lead.turns.queues.iter().all(SenderQueues::is_empty))
+        !(self.lead.unread_inputs.is_empty()
+            && self.lead.turns.queues.iter().all(SenderQueues::is_empty))
     }
 
     #[inline]
@@ -158,7 +158,9 @@ impl Writer {
                 }
                 self.serve_queues(kind);
             }
-            WorkKind::Rechecks | WorkKind::Administrators | WorkKind::Services => self.serve_queues(kind),
+            WorkKind::Rechecks | WorkKind::Administrators | WorkKind::Services => {
+                self.serve_queues(kind)
+            }
             WorkKind::Players => self.take_players_turn(),
         }
     }
@@ -177,7 +179,7 @@ impl Writer {
             self.read_inputs();
             let is_read = self.lead.unread_inputs.is_empty();
             if !is_read {
-                // Otherwise nothing would show crowding while all who send are in queue already.
+                // Otherwise nothing would show crowding while all who send are in a queue already.
                 self.note_first_wait();
             }
             let (took_turn, turns) = (!is_read || self.spent() >= SLICE / 2, &mut self.lead.turns);
@@ -192,7 +194,7 @@ impl Writer {
         }
     }
 
-    /// Only those who are ahead of the others wait in queue, and they get the time that is left. But
+    /// Only those who are ahead of the others wait in a queue, and they get the time that is left. But
     /// whoever joins them may have caught up, and so gives the first of them a turn.
     fn take_turn_in_order_of_arrival(&mut self) {
         let waiting = self.lead.turns.players().senders();
@@ -234,10 +236,13 @@ impl Writer {
                 let coming = UpcomingInputs {
                     rest_of_piece: reader.rest(),
                     unread_inputs: &self.lead.unread_inputs,
-                    accounts: uses_accounts.then(|| &self.lead.turns.queues[WorkKind::Players as usize]),
+                    accounts: uses_accounts
+                        .then(|| &self.lead.turns.queues[WorkKind::Players as usize]),
                     will_run: matches!(reading, Reading::ToRun),
                 };
-                self.lead.call_prefetch.before_input(coming, &self.ledger.world);
+                self.lead
+                    .call_prefetch
+                    .before_input(coming, &self.ledger.world);
                 if take(self, &mut reader, since).is_err() {
                     self.stats.inputs_dropped += 1;
                     reader = Reader::new(&[]);
@@ -272,7 +277,7 @@ impl Writer {
         first.map(|payer| self.serve(payer, Turn::Come)).is_some()
     }
 
-    /// Returns the player who is first in queue.
+    /// Returns the player who is first among the queues.
     fn note_first_wait(&mut self) -> Option<Payer> {
         let (queues, load) = (self.lead.turns.players(), &mut self.lead.load);
         let player = queues.first()?;
@@ -284,7 +289,7 @@ impl Writer {
     pub(crate) fn serve(&mut self, payer: Payer, turn: Turn) {
         let (kind, spent) = (payer.kind(), self.lead.turns.spent);
         let taken = self.lead.turns.queues(kind).take(payer);
-        let taken = taken.expect("a line is never empty");
+        let taken = taken.expect("a queue is never empty");
         let is_login = matches!(kind, WorkKind::Logins | WorkKind::Rechecks);
         if !is_login || self.lead.load.clock() - taken.since <= LOGIN_WAIT_MAX {
             let ran = self.run_input(&mut Reader::new(&taken.input), turn);
@@ -404,7 +409,10 @@ impl Writer {
         let turns = &mut self.lead.turns;
         let cost = if is_exact {
             work.cost * weight.into()
-        } else if work.cost < PIECE && payer.kind() == WorkKind::Players && turns.players().is_empty() {
+        } else if work.cost < PIECE
+            && payer.kind() == WorkKind::Players
+            && turns.players().is_empty()
+        {
             turns.uncharged += work.cost;
             if turns.uncharged < PIECE {
                 return work;

@@ -1,11 +1,11 @@
 //! One request that has no outcome yet.
 
+use super::{Lookup, NO_STREAM, SAVE_AGE_MAX};
 use crate::catalog::{Catalog, Target};
 use crate::client::ServerClock;
 use crate::expiry::Expiry;
 use crate::prediction::Prediction;
 use crate::{Intent, SavedCall, SavedRequest, Ticket};
-use super::{NO_STREAM, SAVE_AGE_MAX, Lookup};
 use std::cell::Cell;
 use worldkeep_protocol::Action;
 use worldkeep_schema::{Identity, Moment, RequestId, StreamId};
@@ -20,57 +20,57 @@ pub(crate) enum Work {
 }
 
 pub(super) struct PendingCall {
-    ticket: Ticket,
-    label: u64,
-    sequence: Option<u64>,
-    mark: u64,
+    pub ticket: Ticket,
+    pub label: u64,
+    pub sequence: Option<u64>,
+    pub mark: u64,
     /// The only identity that it may run under, once that is known.
-    owner: Option<Identity>,
-    may_have_run: bool,
+    pub owner: Option<Identity>,
+    pub may_have_run: bool,
     /// A save has it under its number, so the types of its result must stay those of the save.
-    saved: Cell<bool>,
+    pub saved: Cell<bool>,
     /// It has a label, or was saved before it was sent, so its outcome waits for the program's
     /// acknowledgement. A later save does not count: that of a purchase holds the moves on their way.
-    is_wanted: Cell<bool>,
+    pub is_wanted: Cell<bool>,
     /// No save from before this has its number.
-    saved_since: Cell<Option<Moment>>,
+    pub saved_since: Cell<Option<Moment>>,
     /// The node's limit has refused it, or kept it from a number when it was saved. It must not run then,
     /// since a restart could not find its outcome.
-    barred_by_limit: Cell<bool>,
+    pub barred_by_limit: Cell<bool>,
     /// The outcome under its number is another request's, or may be if it has no mark.
-    id_taken: bool,
+    pub id_taken: bool,
     /// Set if its stream was left to another client.
-    lookup: Option<Box<Lookup>>,
-    intent: Intent,
-    expiry: Expiry,
-    prediction: Option<Prediction>,
-    work: Work,
+    pub lookup: Option<Box<Lookup>>,
+    pub intent: Intent,
+    pub expiry: Expiry,
+    pub prediction: Option<Prediction>,
+    pub work: Work,
 }
 
 impl PendingCall {
-    fn cancel(&mut self) {
+    pub fn cancel(&mut self) {
         if self.intent == Intent::Run {
             self.intent = Intent::Cancel;
         }
     }
 
-    fn adapt(&mut self, catalog: Option<&Catalog>) {
+    pub fn adapt(&mut self, catalog: Option<&Catalog>) {
         if let (Work::Call { target, .. }, Some(catalog)) = (&mut self.work, catalog) {
             catalog.choose_version(target, self.may_have_run || self.saved.get());
         }
     }
 
-    pub(super) fn awaits_lookup(&self) -> bool {
+    pub fn awaits_lookup(&self) -> bool {
         (self.lookup.as_deref()).is_some_and(|lookup| !matches!(lookup, Lookup::Answered(_)))
     }
 
     /// Whether it may have run on a stream that is now gone.
-    pub(super) fn is_in_doubt(&self, now: Moment) -> bool {
+    pub fn is_in_doubt(&self, now: Moment) -> bool {
         self.may_have_run || (self.saved_since.get()).is_some_and(|at| now.since(at) > SAVE_AGE_MAX)
     }
 
     /// `stream` is gone. The call keeps its ID there, in saves too, unless that is another request's.
-    pub(super) fn report_unknown(&mut self, stream: StreamId) {
+    pub fn report_unknown(&mut self, stream: StreamId) {
         if self.unknown_as().is_none() {
             let own = self.sequence.filter(|_| !self.id_taken || self.mark == 0);
             self.intent = own.map_or(Intent::ReportUnknown, |sequence| {
@@ -80,7 +80,7 @@ impl PendingCall {
     }
 
     /// The ID to report, if it is to finish as unknown whatever its outcome.
-    pub(super) fn unknown_as(&self) -> Option<RequestId> {
+    pub fn unknown_as(&self) -> Option<RequestId> {
         match self.intent {
             Intent::Run | Intent::Cancel => None,
             Intent::ReportUnknown => Some(RequestId {
@@ -91,14 +91,14 @@ impl PendingCall {
         }
     }
 
-    pub(super) fn intent_in_effect(&self) -> Intent {
+    pub fn intent_in_effect(&self) -> Intent {
         match self.intent {
             Intent::Run if self.barred_by_limit.get() => Intent::Cancel,
             intent => intent,
         }
     }
 
-    fn save(&self, now: Moment, clock: &ServerClock) -> SavedRequest {
+    pub fn save(&self, now: Moment, clock: &ServerClock) -> SavedRequest {
         self.saved.set(self.sequence.is_some());
         let call = match &self.work {
             Work::Call { target, arguments } => Some(SavedCall {
@@ -119,7 +119,7 @@ impl PendingCall {
         }
     }
 
-    pub(super) fn restore((saved, ticket): (SavedRequest, u64)) -> Self {
+    pub fn restore((saved, ticket): (SavedRequest, u64)) -> Self {
         let expires = saved.call.as_ref().and_then(|call| call.expires);
         let work = saved.call.map_or(Work::Publish(None), |call| Work::Call {
             target: Target::named(call.name, call.signature.into(), call.version),
@@ -149,4 +149,3 @@ impl PendingCall {
         }
     }
 }
-

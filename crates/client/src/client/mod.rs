@@ -19,7 +19,7 @@ pub use drive::Effect;
 pub(crate) use server_clock::ServerClock;
 
 use crate::cache::{RowTypes, Staging};
-use crate::calls::{Calls};
+use crate::calls::{Calls, Work};
 use crate::catalog::{Catalog, SharedCatalog, Target};
 use crate::dialer::Dialer;
 use crate::expiry::Expiry;
@@ -27,7 +27,6 @@ use crate::queries::{Queries, Questions, check_depth};
 use crate::token::{Renewal, is_same_player};
 use crate::{Cache, Changes, Config, Error, Event, Predicted, Publish, Reason, Saved, Ticket};
 use drive::{Phase, Session};
-use crate::calls::pending::Work;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use worldkeep_protocol::packed::Unpacker;

@@ -3,11 +3,10 @@
 //! A patch is a mask with one bit for each column (bit `n % 8` of byte `n / 8`), followed by the
 //! values of the marked columns in order.
 
-
+use super::RowLayout;
+use crate::column_mask::ColumnMask;
 use crate::short::{append, common_length, copy, differing, same};
 use crate::{DecodeError, Reader};
-use crate::column_mask::ColumnMask;
-use super::RowLayout;
 
 impl RowLayout {
     /// The columns in which two rows differ.
@@ -226,4 +225,3 @@ impl RowLayout {
         self.columns.len().div_ceil(8)
     }
 }
-

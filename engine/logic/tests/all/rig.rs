@@ -7,7 +7,9 @@ use worldkeep_logic::{
     WasmCompiler, native_module,
 };
 use worldkeep_schema::{Call, CallId, Codec, Outcome, Reader, RequestId, Row, StreamId};
-use worldkeep_state::{Applied, Attachment, Cause, Run, Session, SessionStatus, Timer, Undo, World};
+use worldkeep_state::{
+    Applied, Attachment, Cause, Run, Session, SessionStatus, Timer, Undo, World,
+};
 
 const PUBLISHER: StreamId = StreamId(1);
 

@@ -231,7 +231,9 @@ impl<'a> Binder<'a, '_, '_> {
         if let Some((_, known)) = self.partners.iter().find(|(n, _)| *n == subquery) {
             return Ok(known.clone());
         }
-        let (table, column) = self.plan.subqueries[subquery].partners.expect("a semi-join");
+        let (table, column) = self.plan.subqueries[subquery]
+            .partners
+            .expect("a semi-join");
         let (mut filters, mut all) = (Vec::new(), Selected::default());
         self.subquery(subquery, 1, &mut |binder, branch| {
             let last = branch.anchors.last().expect("the partners");

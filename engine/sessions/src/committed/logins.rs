@@ -287,9 +287,9 @@ impl Logins {
             }
         }
         self.detaching.retain(|&(stream, epoch), &mut clean| {
-            let attached = world
-                .stream(stream)
-                .is_some_and(|s| s.epoch() == epoch && s.session().status == SessionStatus::Attached);
+            let attached = world.stream(stream).is_some_and(|s| {
+                s.epoch() == epoch && s.session().status == SessionStatus::Attached
+            });
             if attached {
                 Input::Detach {
                     stream,

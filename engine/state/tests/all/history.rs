@@ -8,7 +8,8 @@ use worldkeep_schema::{
     Schema, StreamId, TableDef, TableId, TableKind, Timestamp, Type, Visibility,
 };
 use worldkeep_state::{
-    Attachment, Cause, Migration, Session, SessionStatus, Transaction, TransactionError, Undo, World,
+    Attachment, Cause, Migration, Session, SessionStatus, Transaction, TransactionError, Undo,
+    World,
 };
 
 pub const ACCOUNTS: TableId = TableId(0);

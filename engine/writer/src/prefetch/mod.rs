@@ -8,15 +8,15 @@ mod arguments;
 mod callers;
 mod recent_places;
 
-use crate::unread_inputs::UnreadInputs;
+use crate::payer::Payer;
 use crate::sender_queues::SenderQueues;
+use crate::unread_inputs::UnreadInputs;
 use arguments::KeyArguments;
 use arrayvec::ArrayVec;
 use callers::CallersRows;
 use recent_places::PlacesByStream;
-use crate::payer::Payer;
 use worldkeep_schema::Reader;
-use worldkeep_state::{CacheQueue, CallInput, PlaceHints, Prefetcher, RowPlace, Transaction, World};
+use worldkeep_state::{CacheLine, CallInput, PlaceHints, Prefetcher, RowPlace, Transaction, World};
 
 #[derive(Default)]
 pub(crate) struct CallPrefetch {
@@ -48,16 +48,19 @@ impl<'a> UpcomingInputs<'a> {
 
 impl CallPrefetch {
     #[inline]
-    pub(crate) fn before_input(&mut self, coming: UpcomingInputs<'_>, world: &World) {
-        if self.inputs_ahead == 0 || self.will_run != coming.will_run {
-            self.look(coming, world);
+    pub(crate) fn before_input(&mut self, upcoming: UpcomingInputs<'_>, world: &World) {
+        if self.inputs_ahead == 0 || self.will_run != upcoming.will_run {
+            self.look(upcoming, world);
         }
         self.inputs_ahead = self.inputs_ahead.saturating_sub(1);
     }
 
     #[inline]
     pub(crate) fn hints(&self, call: &CallInput<'_>) -> PlaceHints {
-        self.places_by_stream.get(call.stream).copied().unwrap_or_default()
+        self.places_by_stream
+            .get(call.stream)
+            .copied()
+            .unwrap_or_default()
     }
 
     /// Takes a call that has just succeeded.
@@ -72,20 +75,20 @@ impl CallPrefetch {
 
     /// A group ends before anything but a call.
     #[inline(never)]
-    fn look(&mut self, coming: UpcomingInputs<'_>, world: &World) {
-        (self.inputs_ahead, self.will_run) = (0, coming.will_run);
+    fn look(&mut self, upcoming: UpcomingInputs<'_>, world: &World) {
+        (self.inputs_ahead, self.will_run) = (0, upcoming.will_run);
         let mut prefetcher = Prefetcher::new(world);
         let mut places_by_stream = ArrayVec::<_, { Prefetcher::GROUP }>::new();
-        'scan: for mut piece in coming.pieces().map(Reader::new) {
+        'scan: for mut piece in upcoming.pieces().map(Reader::new) {
             while !piece.is_empty() {
                 let Ok(Some(call)) = CallInput::read(&mut piece) else {
                     break 'scan;
                 };
                 self.inputs_ahead += 1;
                 prefetcher.want_stream(call.stream);
-                if coming.will_run {
+                if upcoming.will_run {
                     let recent = self.places_by_stream.get(call.stream);
-                    recent.inspect(|&recent| CacheQueue::of(recent).prefetch());
+                    recent.inspect(|&recent| CacheLine::of(recent).prefetch());
                     places_by_stream.push((call.stream, recent));
                     (self.key_arguments).want_rows(world, &call, &mut prefetcher);
                 }
@@ -110,7 +113,7 @@ impl CallPrefetch {
         }
         prefetcher.fetch_slots(|_| {});
         prefetcher.fetch_contents(|stream| {
-            if let Some(queues) = coming.accounts {
+            if let Some(queues) = upcoming.accounts {
                 queues.prefetch_account(Payer::Player(stream.owner()));
             }
         });

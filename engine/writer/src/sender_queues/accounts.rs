@@ -1,6 +1,6 @@
 //! What each sender of one kind has used of the writer's time.
 //!
-//! A crowded writer looks here for every call, so an account lies in one cache queue whose place is
+//! A crowded writer looks here for every call, so an account lies in one cache line whose place is
 //! known beforehand, which a library's table does not offer. An account that is full is the same as
 //! none, and is forgotten when the table is next rebuilt.
 
@@ -9,7 +9,7 @@ use hashbrown::DefaultHashBuilder;
 use std::hash::BuildHasher;
 use std::time::Duration;
 use worldkeep_schema::{Allowance, Moment};
-use worldkeep_state::CacheQueue;
+use worldkeep_state::CacheLine;
 
 const KEPT_MIN: usize = 128;
 
@@ -69,12 +69,12 @@ impl Accounts {
         allowance
     }
 
-    /// A search seldom goes further than these two queues.
+    /// A search seldom goes further than these two lines.
     #[inline]
     pub(super) fn prefetch(&self, sender: u128) {
-        let queue = CacheQueue::of(&self.places[self.start(sender)]);
-        queue.prefetch();
-        queue.next().prefetch();
+        let line = CacheLine::of(&self.places[self.start(sender)]);
+        line.prefetch();
+        line.next().prefetch();
     }
 
     /// It rises with the hash, so a rebuild writes in order.

@@ -5,10 +5,10 @@
 
 use crate::Writer;
 use crate::calls::RequestTicket;
-use crate::unread_inputs::Waiting;
-use crate::shares::WorkKind;
-use crate::turns::{Reading};
 use crate::payer::Payer;
+use crate::shares::WorkKind;
+use crate::turns::Reading;
+use crate::unread_inputs::Waiting;
 use worldkeep_schema::{Codec, Reader, Refusal};
 use worldkeep_state::{CallInput, Input};
 
@@ -30,7 +30,12 @@ impl Writer {
 
     /// It begins at half of the longest wait, and refuses all at one and a half. Returns whether it did.
     fn sift(&mut self) -> bool {
-        let Some(since) = self.lead.unread_inputs.since().filter(|_| self.is_overloaded()) else {
+        let Some(since) = self
+            .lead
+            .unread_inputs
+            .since()
+            .filter(|_| self.is_overloaded())
+        else {
             return false;
         };
         let share = (self.lead.load.clock() - since).div_duration_f32(self.config.wait_max) - 0.5;
@@ -55,7 +60,9 @@ impl Writer {
             Ok(())
         });
         let inputs = kept.into();
-        self.lead.unread_inputs.push_front(Waiting { inputs, since });
+        self.lead
+            .unread_inputs
+            .push_front(Waiting { inputs, since });
         self.count_work(WorkKind::Players);
         true
     }

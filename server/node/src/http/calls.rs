@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::error::{Answer, Json};
 use super::extract::{Caller, Empty, JsonBody, Options, PathSegment};
 use super::requests::{RequestKind, as_outcome, parse_request_id, unknown};
-use super::session::{PATIENCE, HttpSession};
+use super::session::{HttpSession, PATIENCE};
 use super::{HttpError, Shared};
 
 #[derive(Deserialize)]

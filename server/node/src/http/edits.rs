@@ -22,7 +22,7 @@ use super::queries::bind;
 use super::requests::{
     RequestKind, as_outcome, parse_request_id, unknown, unknown_until_cancelled,
 };
-use super::session::{PATIENCE, HttpSession};
+use super::session::{HttpSession, PATIENCE};
 use super::{Gateway, HttpError, Shared};
 use crate::threads::visit;
 
