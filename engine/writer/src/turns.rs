@@ -233,7 +233,7 @@ impl Writer {
         while has_room && let Some(Waiting { inputs, since }) = self.lead.unread_inputs.pop() {
             let mut reader = Reader::new(&inputs);
             while has_room && !reader.is_empty() {
-                let coming = UpcomingInputs {
+                let upcoming = UpcomingInputs {
                     rest_of_piece: reader.rest(),
                     unread_inputs: &self.lead.unread_inputs,
                     accounts: uses_accounts
@@ -242,7 +242,7 @@ impl Writer {
                 };
                 self.lead
                     .call_prefetch
-                    .before_input(coming, &self.ledger.world);
+                    .before_input(upcoming, &self.ledger.world);
                 if take(self, &mut reader, since).is_err() {
                     self.stats.inputs_dropped += 1;
                     reader = Reader::new(&[]);
