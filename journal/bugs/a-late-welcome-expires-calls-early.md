@@ -13,4 +13,4 @@ The time that a game reads is as before.
 That mended only half of it. The next record had 11 more cases, since the first `Pong` can wait for a second behind the login's backlog, and its midpoint was trusted.
 Expiries now always take the latest that the clock can be. A call thus lives longer by the quickest `Ping`'s way to the node.
 
-**Tests.** "A delayed Welcome shortens no call's life" and its like for a `Pong` in Rust and TypeScript, and the clock's test in C#.
+That [made calls run late](a-call-runs-past-its-expiry.md). The page on it has the present design, and the tests of both.

@@ -42,6 +42,9 @@ The saves are equal, yet a reload must report the outcome only to the second. So
 | --- | --- |
 | `acknowledge()` covers every promise that has resolved | It loses the outcome of the second and third programs, which the manual promises to keep |
 | Count a `save()` in the microtask that follows the promise | It misses a game that awaits through a helper, and loses the outcome of one that saves its next call before it records this one |
+| Count an `acknowledge()` that the awaiting code itself makes | A helper that acknowledges and then returns the value to a `Promise.all` makes the very same calls, and would lose it |
+| Flag the repeat as one whose promise had resolved | The flag would be set in all three programs, so a game could not act on it |
 | Report such outcomes by another event after a restart | A game that listens only for `finished` would lose them |
 
 **Tests.** "a reload reports a value that waits in `Promise.all`" fails with that commit's mend. Two tests of a bare `await` are expected to fail.
+The second cannot pass together with the test after it, "a reload reports a value that a helper has awaited", since the SDK sees the same calls in both.

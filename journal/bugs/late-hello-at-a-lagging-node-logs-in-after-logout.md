@@ -8,6 +8,6 @@ the logout was confirmed. The connect hook ran again, 8 times of 8.
 **Cause.** A mend for [one player's far clients](one-players-far-clients-turn-each-other-away.md) let a late Hello in while its player was online. It read that
 from the node's own copy of the world, which had the login but not yet the logout.
 
-**Fix.** That mend is undone, so its bug is open again. Its journal has the options.
+**Fix.** That mend was undone. It came back later with the writer deciding whether the player is online.
 
-**Test.** `a_slow_hello_is_turned_away_while_the_later_login_still_shows`. A node cannot tell that case from one in which the logout has yet to reach it.
+**Test.** `a_slow_hello_is_turned_away_after_a_later_logout_even_if_only_the_login_shows`.

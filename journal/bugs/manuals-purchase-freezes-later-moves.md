@@ -18,14 +18,27 @@ at the last acknowledgement. The manuals did not say that moves need one too.
 | Let go all that have no label, were not saved before they were sent, and come from no save | Chosen, in all three SDKs |
 
 So a program shows that it wants an outcome by a label, or by saving the call before it is sent. Other outcomes go only when the window shuts, or when they come to 256 KiB, half of what
-gets calls refused. Until then a look-up still finds them, and nothing slows the calls. An outcome with a label still holds the 256th later call up until it is acknowledged, since
-acknowledgements are cumulative and the game has asked for it to be kept.
+gets calls refused. Until then a look-up still finds them, and nothing slows the calls.
 
-**What is left.** A move that waits unsent at a save, or is loaded from one, looks like a purchase without a label, and needs an acknowledgement too.
-No rule in a client can end either stall without a loss, since the world forgets a stream's outcomes only in order. The world would have to keep chosen
-outcomes past a later acknowledgement. That changes its records, its checkpoints and the Welcome, and was not built. Going on with a second stream would
-log the player in anew, and lose the outcome after an hour. The cheapest true mend seems to be a request whose outcome is a copy of an earlier one. It needs no new record,
-but each SDK would have to look for that copy after a restart. It was not built either.
+**The rest of it.** One wanted outcome still held the 256th later call up, since the world forgot a stream's outcomes only in order. No rule in a client could end that without a loss.
+Only the last of these options was built.
 
-**Tests.** The scenario `09-moves-need-no-acknowledgement`, and "unread outcomes without a label need no acknowledgement", which was expected to fail. Nine scenarios used the
-stall to keep a call unsent. Their 256 calls now have a label. What is left is expected to fail, in "the unacknowledged outcome of a ... call holds no later call up".
+| Option | Trouble |
+| --- | --- |
+| A window that only bytes bound | Moves fill 512 KiB in under an hour, and every reconnect would repeat them all |
+| A second stream | It logs the player in anew, and loses the outcome after an hour |
+| A request whose outcome is a copy of an earlier one | The next numbers have been given out and saved by then |
+| A flag on each request that lets its outcome lapse after 256 more | The flag is fixed when the call is sent, and large results would still get calls refused |
+| A shelf beside the stream, with a message to clear it | A second kind of outcome in the Welcome, which must not overtake its changes |
+| `Discard { through, except }` | Chosen |
+
+The window now counts the outcomes that are kept, not the distance from the oldest. A client that runs out of room discards 65 unwanted ones. Each `Discard` covers the earlier ones, so it needs no receipt:
+the node keeps the latest, and repeats it with any request that it repeats. It is passed on only with a request, so it cannot add more records than calls do.
+
+A stream stores a gap as the length 0 and a count, which no stored log or image has. The Welcome lists the gaps. A first version left the counts out of the stream's checksum, so that a damaged last one would have moved the next
+sequence number unseen.
+
+Calls now wait only when the game itself wants 256 outcomes. That is the stated limit, and nine conformance scenarios still use it to keep a call unsent.
+
+**Tests.** The scenarios `09-moves-need-no-acknowledgement` and `09-saved-call-without-a-label`; every tenth random trace of `compare-sdk`; `a_discard_makes_room_for_exactly_as_many_requests_even_if_it_is_lost_once`;
+and discards in the state's random histories.

@@ -1,4 +1,4 @@
-# Open: one player's far clients turn each other away
+# One player's far clients turned each other away
 
 Found by a model that tested the SDKs' mends, with `one-players-far-clients-turn-each-other-away`.
 
@@ -17,7 +17,9 @@ Found by a model that tested the SDKs' mends, with `one-players-far-clients-turn
 | Ping a doubtful client first | A new stage of logging in, and the pong can be held up too |
 | Let it in while its player is online, if it took under 3 s | The twenty clients came back in 1.1 s instead of 13.6 s. But a node that lags [logged in a player who had left](late-hello-at-a-lagging-node-logs-in-after-logout.md) |
 
-**Why it is open.** Only the writer knows whether a player is still online. An `Open` would have to carry that condition to it, which changes what nodes
-send each other. This bug costs time, where a slip in that change would give a wrong answer.
+**Fix.** The last option, with the decision moved to the writer, which alone knows whether the player is still online. An `Open` now carries that condition. A Hello is still turned away at once
+if its own stream has been taken meanwhile, or if it took 3 s or more.
 
-**Test.** `a_players_far_clients_come_back_side_by_side`, which is expected to fail.
+**Cost.** A Hello that its client gave up within 3 s can get a session while the player is online. That session ends with the close behind the Hello, or after the grace period like any lost connection's. No connect hook runs for it.
+
+**Tests.** `a_players_far_clients_come_back_side_by_side`, and `a_slow_hello_is_turned_away_after_a_later_logout_even_if_only_the_login_shows`, in which the node lags.

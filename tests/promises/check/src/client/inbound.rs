@@ -145,6 +145,10 @@ fn welcome(input: &mut Reader) -> Result<Welcome> {
     welcome.term = input.number()?;
     let _time = input.number()?;
     welcome.build = input.number()?;
+    ensure!(
+        input.number()? == 0,
+        "a Welcome has gaps, though no outcome was discarded"
+    );
     Ok(welcome)
 }
 
