@@ -11,6 +11,7 @@ mod arrays;
 mod attributes;
 mod cache_line;
 mod codec;
+mod column_mask;
 mod definition;
 mod ids;
 #[cfg(feature = "json")]
@@ -38,6 +39,7 @@ pub use attributes::Attributes;
 #[doc(hidden)]
 pub use cache_line::{Burst, CacheLine};
 pub use codec::{Codec, write_bytes, write_varint};
+pub use column_mask::ColumnMask;
 pub use definition::{
     Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,
 };
@@ -46,7 +48,7 @@ pub use glam;
 pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId, WorldId};
 #[cfg(feature = "json")]
 pub use json::JsonError;
-pub use layout::{ColumnMask, RowLayout};
+pub use layout::RowLayout;
 pub use outcome::{OtherReason, Outcome, Refusal};
 pub use reader::{DecodeError, Reader};
 pub use recode::{Recode, RecodeError, Source};
