@@ -11,10 +11,17 @@ down it could miss 6 s of service.
 **What was done.** The delay is there to spare nodes that answer. All three SDKs now pass over those that they cannot reach, and sleep once a round for them all.
 The tests are named "nodes that cannot be reached cost one delay a round". The recorded run was not repeated.
 
-**What is left.** A client can still sleep through service that is shorter than `retry_delay_max`. No design catches every such moment, since a node that has just
-started cannot call its clients:
+**Sleeping at the node.** In a later record, a call waited 16.9 s through three faults in a row. Its client had been turned away by a running node 0.4 s before service began, and was still asleep 0.8 s into it.
 
 | Option | Trouble |
 | --- | --- |
 | Try more often | To catch a quarter of a second, 200,000 clients must make 800,000 handshakes a second, on nodes that are trying to recover. A small game can set that |
-| A node that does not serve keeps the Hello until it does | The client misses another node that serves meanwhile, and all logins come in the first instant. It does nothing for a node that starts, serves and dies within one sleep |
+| A node that does not serve keeps every Hello until it does | The client misses another node that serves meanwhile |
+| It keeps the Hello only for the time that the client would have slept | Chosen |
+
+Once its delay is over a second, a client sets a feature bit, and counts the delay from its Hello. The node holds that Hello for 1.5 s, which is the mean of the longest delay. So attempts are no more frequent, and the first quick ones are as before.
+The cost is that the held logins all begin when service does, where they used to be spread over 2 s. That was not measured with a large crowd.
+
+**What is left.** A client that reaches no node at all still sleeps, and misses one that starts, serves and dies meanwhile. A node that has just started cannot call its clients.
+
+**Tests.** "A long delay is spent at a node that holds the Hello" in all three SDKs, and `a_node_that_does_not_serve_holds_a_hello_for_a_while_if_it_is_asked_to`.

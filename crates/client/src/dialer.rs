@@ -3,9 +3,11 @@
 //! The first retry is at once and goes to a random other node, so that a lost node's clients
 //! spread out. Later ones go round the list, with a growing, jittered delay. That spares nodes which
 //! answer, so those that cannot be reached are passed over, and cost one delay a round.
+//! A long delay is spent at the node, which holds the Hello in case it starts to serve.
 
 use crate::Config;
 use std::time::Duration;
+use worldkeep_protocol::HELLO_HOLD;
 use worldkeep_schema::Moment;
 
 const FIRST_DELAY: Duration = Duration::from_millis(40);
@@ -30,6 +32,8 @@ pub(crate) struct Dialer {
     /// Attempts in a row that reached no node, counting the one under way until it does.
     unreached: usize,
     live_since: Option<Moment>,
+    /// When the latest Hello was sent, if its node may hold it.
+    held_since: Option<Moment>,
     /// Set from when a live node falls silent until another is live.
     connect_patience: Option<Duration>,
     delay_max: Duration,
@@ -56,6 +60,7 @@ impl Dialer {
             delays: 0,
             unreached: 1,
             live_since: None,
+            held_since: None,
             connect_patience: None,
             // With no delay at all, a connection that fails at once would never let the driver go.
             delay_max: config.retry_delay_max.max(Duration::from_millis(1)),
@@ -63,8 +68,16 @@ impl Dialer {
         }
     }
 
-    pub fn opened(&mut self) {
+    /// Returns whether the node may hold the Hello.
+    pub fn opened(&mut self, now: Moment) -> bool {
         self.unreached = 0;
+        let may_hold = self.live_since.is_none() && self.delay(self.delays) > HELLO_HOLD * 2 / 3;
+        self.held_since = may_hold.then_some(now);
+        may_hold
+    }
+
+    fn delay(&self, doublings: u32) -> Duration {
+        (FIRST_DELAY * (1 << doublings)).min(self.delay_max)
     }
 
     pub fn live(&mut self, now: Moment) {
@@ -123,13 +136,13 @@ impl Dialer {
         self.failures = self.failures.saturating_add(1);
         let is_passed_over = !self.unreached.is_multiple_of(self.node_count);
         self.unreached += 1;
+        let since = self.held_since.take().unwrap_or(now);
         if self.failures == 1 {
             return now;
         }
         let doublings = if is_passed_over { 0 } else { self.delays };
         self.delays = (self.delays + u32::from(!is_passed_over)).min(16);
-        let delay = (FIRST_DELAY * (1 << doublings)).min(self.delay_max);
-        now + delay.mul_f64(0.5 + self.random.f64() / 2.0)
+        now.max(since + self.delay(doublings).mul_f64(0.5 + self.random.f64() / 2.0))
     }
 }
 

@@ -17,9 +17,16 @@ impl Features {
     pub const MOVES: Features = Features(16);
     /// The node may send [packed](crate::packed) frames.
     pub const PACKED: Features = Features(32);
+    /// A node that does not serve yet may keep the Hello for [a while](crate::HELLO_HOLD), in case it starts to.
+    pub const HOLD_HELLO: Features = Features(64);
     /// All that a node offers.
     pub const OFFERED: Features = Features(
-        Self::SHORT_PARTS.0 | Self::CLOCK.0 | Self::EXPIRY.0 | Self::MOVES.0 | Self::PACKED.0,
+        Self::SHORT_PARTS.0
+            | Self::CLOCK.0
+            | Self::EXPIRY.0
+            | Self::MOVES.0
+            | Self::PACKED.0
+            | Self::HOLD_HELLO.0,
     );
 
     pub fn has(self, feature: Features) -> bool {

@@ -62,3 +62,5 @@ pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(500);
 pub const CLIENT_HEARTBEAT_PERIOD: Duration = Duration::from_secs(15);
 /// A node drops a client that has been silent for this long.
 pub const CLIENT_SILENCE_MAX: Duration = Duration::from_secs(90);
+/// See [`Features::HOLD_HELLO`]. A client would sleep for about as long between two attempts.
+pub const HELLO_HOLD: Duration = Duration::from_millis(1500);

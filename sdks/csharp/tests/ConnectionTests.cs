@@ -117,6 +117,18 @@ namespace Worldkeep.Tests
             Check.Equal(10, delays.Skip(30).Count(delay => delay >= 500));
         }
 
+        public static void ALongDelayIsSpentAtANodeThatHoldsTheHello()
+        {
+            var (dialer, now) = (new Dialer(new[] { "a", "b", "c" }, 0, 2000), 0.0);
+            for (int attempt = 0; attempt < 20; attempt++)
+            {
+                Check.Equal(true, dialer.Lost(now, isNodeAtFault: true) <= now + 640);
+                dialer.Opened(now);
+                Check.Equal(attempt >= 5, dialer.MayHoldHello);
+                if (dialer.MayHoldHello) now += Wire.HelloHold;
+            }
+        }
+
         public static void AttemptsGoRoundANamesAddressesThoughItsServerTurnsThem()
         {
             var (dialer, tried) = (new Dialer(new[] { "a" }, 0, 0), "");

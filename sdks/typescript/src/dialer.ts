@@ -4,9 +4,10 @@
  * The first retry is at once and goes to a random other node, so that a lost node's clients spread
  * out. Later ones go round the list, with a growing, jittered delay. That spares nodes which answer,
  * so those that cannot be reached are passed over, and cost one delay a round.
+ * A long delay is spent at the node, which holds the Hello in case it starts to serve.
  */
 
-import { PATH } from "./protocol.js";
+import { HELLO_HOLD_MS, PATH } from "./protocol.js";
 
 const FIRST_DELAY_MS = 40;
 /** A shorter session counts as a failure, or a node that only drops clients would be hammered. */
@@ -28,6 +29,8 @@ export class Dialer {
   /** For a move. Unless the client is there now, that failed. */
   private lastChosen: number | null = null;
   private liveSince: number | null = null;
+  /** When the latest Hello was sent, if its node may hold it. */
+  private heldSince: number | null = null;
 
   constructor(
     nodes: readonly string[],
@@ -67,6 +70,16 @@ export class Dialer {
 
   opened(): void {
     this.unreached = 0;
+    const mayHold = this.liveSince === null && this.delayMs(this.delays) > (HELLO_HOLD_MS * 2) / 3;
+    this.heldSince = mayHold ? performance.now() : null;
+  }
+
+  get mayHoldHello(): boolean {
+    return this.heldSince !== null;
+  }
+
+  private delayMs(doublings: number): number {
+    return Math.min(FIRST_DELAY_MS * 2 ** doublings, this.delayMaxMs);
   }
 
   live(): void {
@@ -89,12 +102,11 @@ export class Dialer {
     const step = this.failures === 0 ? 1 + Math.floor(Math.random() * (count - 1)) : 1;
     this.node = (nodeAtFault ? this.node + step : (this.preferred ?? this.node)) % count;
     const isPassedOver = this.unreached++ % count !== 0;
+    const spentMs = this.heldSince === null ? 0 : performance.now() - this.heldSince;
+    this.heldSince = null;
     if (++this.failures === 1) return 0;
-    const delay = Math.min(
-      FIRST_DELAY_MS * 2 ** (isPassedOver ? 0 : this.delays++),
-      this.delayMaxMs,
-    );
-    return delay * (0.5 + Math.random() / 2);
+    const delayMs = this.delayMs(isPassedOver ? 0 : this.delays++);
+    return Math.max(0, delayMs * (0.5 + Math.random() / 2) - spentMs);
   }
 }
 

@@ -12,10 +12,18 @@ export const MESSAGE_BYTES_MAX = 256 << 10;
 export const FRAME_BYTES_MAX = 32 << 20;
 export const MODULE_BYTES_MAX = 32 << 20;
 export const ARGUMENT_BYTES_MAX = 64 << 10;
+/** For how long a node that does not serve may keep a Hello that has `HoldHello`. */
+export const HELLO_HOLD_MS = 1500;
 export const REQUESTS_IN_FLIGHT_MAX = 256;
 
 /** Bits of a Hello's and a Welcome's `features`. */
-export const Feature = { ShortParts: 1n, Clock: 2n, Moves: 16n, Packed: 32n } as const;
+export const Feature = {
+  ShortParts: 1n,
+  Clock: 2n,
+  Moves: 16n,
+  Packed: 32n,
+  HoldHello: 64n,
+} as const;
 
 /** The low three bits of an item's header. */
 export const Item = {

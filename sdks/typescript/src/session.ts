@@ -281,7 +281,11 @@ export class Session {
       version: wire.VERSION,
       // A WebSocket shows nothing of a message until all of it has come.
       features:
-        wire.Feature.ShortParts | wire.Feature.Clock | wire.Feature.Packed | wire.Feature.Moves,
+        wire.Feature.ShortParts |
+        wire.Feature.Clock |
+        wire.Feature.Packed |
+        wire.Feature.Moves |
+        (this.dialer.mayHoldHello ? wire.Feature.HoldHello : 0n),
       token,
       presence: this.options.presence,
       resume: calls.resume(offset, token),
@@ -385,7 +389,8 @@ export class Session {
     const now = performance.now();
     // Their sum could outlast the grace period.
     const addedMs = Math.max(this.linkPatienceMs, this.uploads.patienceMs(this.heardAt));
-    const left = this.heardAt + patience * silenceMaxMs + addedMs - now;
+    const holdMs = phase === "greeting" && this.dialer.mayHoldHello ? wire.HELLO_HOLD_MS : 0;
+    const left = this.heardAt + patience * silenceMaxMs + addedMs + holdMs - now;
     if (left <= 0 && secondLook) {
       this.dialer.timedOut();
       if (phase === "live") this.livePatience.fellSilent(now);

@@ -64,3 +64,15 @@ test("nodes that cannot be reached cost one delay a round, and others one each",
   assert.equal(longDelays(() => {}).length, 10);
   assert.equal(longDelays(() => dialer.opened()).length, 30);
 });
+
+test("a long delay is spent at a node that holds the Hello", (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  const dialer = new Dialer(["a:1", "b:1", "c:1"], 0, 2000);
+  for (let attempt = 0; attempt < 20; attempt++) {
+    assert(dialer.lost(true) <= 640);
+    dialer.opened();
+    assert.equal(dialer.mayHoldHello, attempt >= 5);
+    if (dialer.mayHoldHello) now += 1500;
+  }
+});

@@ -12,8 +12,8 @@ use crate::token::Answer;
 use crate::{Event, Reason};
 use std::time::Duration;
 use worldkeep_protocol::{
-    CLIENT_HEARTBEAT_PERIOD, CLIENT_SILENCE_MAX, ClientMessage, CloseReason, Features, Hello,
-    MESSAGE_BYTES_MAX, Millis,
+    CLIENT_HEARTBEAT_PERIOD, CLIENT_SILENCE_MAX, ClientMessage, CloseReason, Features, HELLO_HOLD,
+    Hello, MESSAGE_BYTES_MAX, Millis,
 };
 use worldkeep_schema::{Codec, Moment, Offset};
 
@@ -441,7 +441,7 @@ impl Client {
 
     fn hello(&mut self, now: Moment) -> Effect {
         let rest = &mut *self.rest;
-        rest.dialer.opened();
+        let may_hold = rest.dialer.opened(now);
         rest.clock.greeted(now);
         if rest.calls.must_leave_now() {
             rest.calls.lose_stream();
@@ -462,6 +462,10 @@ impl Client {
             ..Hello::new(rest.token.clone())
         };
         hello.features.0 |= Features::MOVES.0 * u64::from(rest.allows_moves);
+        if may_hold {
+            hello.features.0 |= Features::HOLD_HELLO.0;
+            self.session.patience = self.session.patience.saturating_add(HELLO_HOLD);
+        }
         self.session.phase = Phase::Greeting;
         (self.session.announced, self.session.time) = (offset.unwrap_or_default(), Millis(0));
         self.session.due = now + CLIENT_HEARTBEAT_PERIOD;

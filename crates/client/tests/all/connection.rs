@@ -265,3 +265,21 @@ fn a_reconnect_after_a_close_logs_out_first() {
     harness.greet();
     assert_eq!(harness.seen.endings, [Reason::Dropped]);
 }
+
+#[test]
+fn a_long_delay_is_spent_at_a_node_that_holds_the_hello() {
+    use worldkeep_client::protocol::{Features, HELLO_HOLD};
+    let (mut harness, mut held) = (Harness::live(config()), 0);
+    harness.cut();
+    for _ in 0..20 {
+        let lost_at = harness.now;
+        let may_hold = harness.greet().features.has(Features::HOLD_HELLO);
+        assert!(harness.now.since(lost_at) <= Duration::from_millis(640));
+        held += u32::from(may_hold);
+        harness.now = harness.now + HELLO_HOLD * u32::from(may_hold);
+        let left_for_login = harness.client.next_wake().unwrap().since(harness.now);
+        assert_eq!(left_for_login, 2 * config().silence_max);
+        harness.cut();
+    }
+    assert_eq!(held, 15);
+}

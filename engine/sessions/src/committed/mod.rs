@@ -4,6 +4,7 @@ mod apply;
 mod behind;
 mod caches;
 mod delta_batches;
+mod held_hellos;
 mod history;
 mod job_queues;
 mod late_hellos;
@@ -32,7 +33,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use suspended::Retries;
-use worldkeep_protocol::CloseReason;
+use worldkeep_protocol::{CloseReason, Features};
 use worldkeep_schema::{Moment, Offset, Timestamp, WorldId};
 use worldkeep_state::{Applied, Change, World};
 use worldkeep_views::{ConnectionId, QueryCost, Views};
@@ -52,6 +53,7 @@ pub struct CommittedState {
     logins: Logins,
     movers: movers::Movers,
     recent_logins: RecentLogins,
+    held_hellos: held_hellos::HeldHellos,
     /// With their snapshots and queries, which take turns with live traffic.
     players: Players,
     queues: JobQueues,
@@ -114,6 +116,7 @@ impl CommittedState {
         CommittedState {
             logins: Logins::new(boot, config.resend_after),
             movers: Default::default(),
+            held_hellos: Default::default(),
             recent_logins: RecentLogins::new(config.greeting_max),
             config,
             views_config,
@@ -192,19 +195,12 @@ impl CommittedState {
         self.now = now;
         match intent {
             Intent::Move(world, offset) => self.movers.add(connection, world, offset),
-            Intent::Open(mut greeting) => match self.admit(&greeting) {
-                Ok(needs_player_online) => {
-                    greeting.needs_player_online = needs_player_online;
-                    let loaded = self.loaded.as_ref().expect("only a world admits");
-                    let idle = self.idle_for(&loaded.world);
-                    self.logins
-                        .open(now, connection, greeting, &loaded.world, idle);
+            Intent::Open(greeting) => {
+                match !self.serving && greeting.hello.features.has(Features::HOLD_HELLO) {
+                    true => self.held_hellos.add(now, connection, greeting),
+                    false => self.begin_login(connection, greeting),
                 }
-                Err(reason) => self
-                    .delta_batches
-                    .open
-                    .tell(connection, ToConnection::Close(reason)),
-            },
+            }
             Intent::Read(read) => {
                 if let Some(login) = self.logins.get(connection) {
                     if let Some((grant, loaded)) = login.grant.as_ref().zip(self.loaded.as_ref())
@@ -217,6 +213,7 @@ impl CommittedState {
             }
             Intent::Leave { clean } => {
                 self.movers.remove(connection);
+                self.held_hellos.remove(connection);
                 self.remove(connection, clean);
                 self.delta_batches.open.tell(connection, ToConnection::Left);
             }
@@ -251,6 +248,7 @@ impl CommittedState {
             false => self.file_or_read(),
         }
         self.answer_movers();
+        let release_at = self.release_held_hellos();
         let check_at = self.check_those_behind();
         let resend_at = self
             .logins
@@ -263,7 +261,12 @@ impl CommittedState {
         }
         let has_work =
             self.filing_turns > 0 || self.players.waiting() > 0 || !self.queues.is_empty();
-        let work_at = [has_work.then_some(now), check_at, self.retries.next_due()];
+        let work_at = [
+            has_work.then_some(now),
+            check_at,
+            release_at,
+            self.retries.next_due(),
+        ];
         let work_at = work_at.into_iter().flatten().map(|due| due.max(now));
         resend_at.into_iter().chain(work_at).min()
     }
@@ -309,6 +312,18 @@ impl CommittedState {
         match self.world_time {
             (time, since) if time == world.time() => self.now.since(since),
             _ => Duration::ZERO,
+        }
+    }
+
+    fn begin_login(&mut self, connection: ConnectionId, mut greeting: Box<Greeting>) {
+        match self.admit(&greeting) {
+            Ok(needs_player_online) => {
+                greeting.needs_player_online = needs_player_online;
+                let loaded = self.loaded.as_ref().expect("only a world admits");
+                let idle = self.idle_for(&loaded.world);
+                (self.logins).open(self.now, connection, greeting, &loaded.world, idle);
+            }
+            Err(reason) => self.close(connection, reason),
         }
     }
 

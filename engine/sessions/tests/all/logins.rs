@@ -218,3 +218,24 @@ fn a_late_hello_that_was_given_up_ends_no_grace_period_and_starts_none() {
         assert_eq!(rig.rows("online"), usize::from(!has_left));
     }
 }
+
+#[test]
+fn a_node_that_does_not_serve_holds_a_hello_for_a_while_if_it_is_asked_to() {
+    let mut rig = Rig::new(Config::default());
+    let patient = |player| Hello {
+        features: Features::HOLD_HELLO,
+        ..hello(player, &[])
+    };
+    rig.committed.set_serving(false);
+    let (hasty, early) = (rig.join(hello(1, &[])), rig.join(patient(2)));
+    rig.run_ms(1400);
+    assert!(is_turned_away(&mut rig, hasty) && !is_turned_away(&mut rig, early));
+    let [leaver, lucky] = [3, 4].map(|player| rig.join(patient(player)));
+    rig.hang_up(leaver);
+    rig.run_ms(200);
+    assert!(is_turned_away(&mut rig, early));
+    rig.committed.set_serving(true);
+    rig.run_ms(3);
+    assert!(rig.heard(lucky).has_block());
+    assert_eq!(rig.rows("online"), 1);
+}

@@ -37,7 +37,7 @@ namespace Worldkeep
     /// <remarks>
     /// The first retry is at once and goes to a random other node, so that a lost node's clients spread out. Later ones go
     /// round the list, with a growing, jittered delay. That spares nodes which answer, so those that cannot be reached are
-    /// passed over, and cost one delay a round.
+    /// passed over, and cost one delay a round. A long delay is spent at the node, which holds the Hello in case it starts to serve.
     /// </remarks>
     internal sealed class Dialer
     {
@@ -57,6 +57,8 @@ namespace Worldkeep
         /// <summary>For a move. Unless the client is there now, that failed.</summary>
         private int lastChosen = -1;
         private double? liveSince;
+        /// <summary>When the latest Hello was sent, if its node may hold it.</summary>
+        private double? heldSince;
         /// <summary>Set from when a live node falls silent until another is live.</summary>
         private double? acceptPatience;
 
@@ -81,7 +83,15 @@ namespace Worldkeep
         /// </summary>
         public int Patience => Math.Min(1 + timeouts / dials.Length, PatienceMax);
 
-        public void Opened() => unreached = 0;
+        public bool MayHoldHello => heldSince != null;
+
+        public void Opened(double now)
+        {
+            unreached = 0;
+            heldSince = liveSince == null && Delay(delays) > Wire.HelloHold * 2 / 3 ? now : null;
+        }
+
+        private double Delay(int doublings) => Math.Min(FirstDelay * Math.Pow(2, doublings), delayMax);
 
         public void Live(double now) => (liveSince, acceptPatience) = (liveSince ?? now, null);
 
@@ -119,8 +129,10 @@ namespace Worldkeep
             int step = failures == 0 ? 1 + random.Next(dials.Length - 1) : 1;
             Node = (isNodeAtFault ? Node + step : preferred ?? Node) % dials.Length;
             bool isPassedOver = unreached++ % dials.Length != 0;
+            double since = heldSince ?? now;
+            heldSince = null;
             if (++failures == 1) return now;
-            return now + Math.Min(FirstDelay * Math.Pow(2, isPassedOver ? 0 : delays++), delayMax) * (0.5 + random.NextDouble() / 2);
+            return Math.Max(now, since + Delay(isPassedOver ? 0 : delays++) * (0.5 + random.NextDouble() / 2));
         }
 
         private static Dial DialOf(string node)

@@ -219,14 +219,15 @@ namespace Worldkeep
                 isResumable = false;
             }
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
-            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature);
+            Dialer.Opened(Clock.Now);
+            ulong features = Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature | (Dialer.MayHoldHello ? Wire.HoldHelloFeature : 0);
+            outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(features);
             outgoing.String(token).Bool(options.Presence);
             Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
             Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
             outgoing.Varint(nodeBuild);
             Questions.AskAgain();
-            Dialer.Opened();
             ServerClock.Greeted(Clock.Now);
             Send(outgoing.Length);
             acknowledgedAt = sentAt;
@@ -242,6 +243,7 @@ namespace Worldkeep
             int patience = phase >= Phase.Live ? 1 : Dialer.Patience * (phase == Phase.Greeting ? 2 : 1);
             bool isPassedOver = now >= link.DialledAt + Dialer.AcceptPatience;
             double due = heardAt + patience * options.SilenceMax.TotalMilliseconds + linkPatience;
+            if (phase == Phase.Greeting && Dialer.MayHoldHello) due += Wire.HelloHold;
             // The larger of the two counts, since their sum could outlast the grace period.
             if (now >= due && phase != Phase.Closing) due += Math.Max(uploads.Patience(heardAt) - linkPatience, 0);
             if (!isPassedOver && now < due)
