@@ -73,7 +73,7 @@ pub enum ToReplica {
     CommittedReached(Watermark),
     /// From the connection group of this number.
     Occupancy(u16, Occupancy),
-    /// From the driver, about once a second. Without it, every node is taken to have room.
+    /// From the driver, several times a second. Without it, every node is taken to have room.
     Load(crate::NodeLoad),
 }
 

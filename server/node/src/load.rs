@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use worldkeep_parts::{NodeLoad, ToReplica};
+use worldkeep_parts::{ConnectionGroupPart, NodeLoad, ToReplica};
 
 use crate::node::Node;
 use crate::threads::{Envelope, visit};
@@ -11,46 +11,59 @@ use crate::{clock, process};
 
 /// Out of step with a container's CPU quota and with a game's ticks.
 const SAMPLE_PERIOD: Duration = Duration::from_millis(137);
-const REPORT_PERIOD: Duration = Duration::from_millis(900);
+/// Each report is of the samples of about the last second.
+const SAMPLES: usize = 8;
+
+struct Sample {
+    at: Instant,
+    cpu_time: Duration,
+    delay: Duration,
+}
 
 impl Node {
     pub async fn keep_load_known(self: Arc<Self>) {
+        let threads = (self.router.connection_groups.len()).min(process::cpu_count());
+        let mut samples = vec![self.next_sample().await];
         loop {
-            let (used_before, began) = (self.sessions_cpu_time().await, Instant::now());
-            let mut delays = Vec::new();
-            while delays.is_empty() || began.elapsed() < REPORT_PERIOD {
-                delays.push(self.next_delay().await);
-            }
-            let used = self.sessions_cpu_time().await - used_before;
-            let threads = (self.router.connection_groups.len()).min(process::cpu_count());
-            let busy = used.div_duration_f32(began.elapsed()) / threads as f32;
+            samples.push(self.next_sample().await);
+            samples.drain(..samples.len().saturating_sub(SAMPLES));
+            let (first, last) = (&samples[0], &samples[samples.len() - 1]);
+            let busy = (last.cpu_time - first.cpu_time).div_duration_f32(last.at - first.at);
+            let delays = || samples.iter().map(|it| it.delay);
             let load = NodeLoad {
-                fullness: busy.max(self.admission.fullness()).min(1.0),
-                delay: delays.iter().sum::<Duration>() / delays.len() as u32,
+                fullness: ((busy / threads as f32).max(self.admission.fullness())).min(1.0),
+                delay: delays().sum::<Duration>() / SAMPLES as u32,
+                lasting_delay: (delays().min())
+                    .filter(|_| last.delay >= first.delay && samples.len() == SAMPLES)
+                    .unwrap_or_default(),
             };
             (self.router.replica).send(Envelope::Mail(ToReplica::Load(load)));
         }
     }
 
     /// A node that stands still as a whole also hears of commits late. It sees only that it overslept.
-    async fn next_delay(&self) -> Duration {
+    async fn next_sample(&self) -> Sample {
         let due = Instant::now() + SAMPLE_PERIOD;
         tokio::time::sleep_until(due.into()).await;
-        let groups = self.router.connection_groups.iter();
-        let holds = groups.map(|group| visit(group, |it| it.sessions.hold(clock::now())));
-        let (holds, lag) = (Vec::from_iter(holds), self.replica_status().await.lag);
-        let mut delay = lag;
-        for hold in holds {
-            delay = delay.max(lag + hold.await);
+        let look = |group| {
+            visit(group, |it: &mut ConnectionGroupPart| {
+                (
+                    worldkeep_system::thread_cpu_time(),
+                    it.sessions.hold(clock::now()),
+                )
+            })
+        };
+        let looks = Vec::from_iter(self.router.connection_groups.iter().map(look));
+        let status = self.replica_status().await;
+        let (mut cpu_time, mut hold) = (Duration::ZERO, Duration::ZERO);
+        for look in looks {
+            let (own_time, own_hold) = look.await;
+            (cpu_time, hold) = (cpu_time + own_time, hold.max(own_hold));
         }
-        delay.max(due.elapsed())
-    }
-
-    async fn sessions_cpu_time(&self) -> Duration {
-        let mut total = Duration::ZERO;
-        for group in &self.router.connection_groups {
-            total += visit(group, |_| worldkeep_system::thread_cpu_time()).await;
+        Sample {
+            at: Instant::now(),
+            cpu_time,
+            delay: due.elapsed().max(status.lag + hold) * u32::from(status.serving),
         }
-        total
     }
 }

@@ -115,6 +115,10 @@ impl Directory {
         self.lead.get_or_insert((primary, now));
     }
 
+    pub fn is_leading(&self) -> bool {
+        self.lead.is_some()
+    }
+
     pub fn clear(&mut self) {
         *self = Directory::new(self.imbalance_ignored);
     }
@@ -126,11 +130,13 @@ impl Directory {
         };
         let entry = self.nodes.entry(node).or_default();
         let last = std::mem::replace(&mut entry.report, report);
-        let report = &entry.report;
+        let (report, passed) = (&entry.report, now.since(entry.heard_at));
         (entry.node, entry.heard_at, entry.is_primary) = (Some(node), now, node == primary);
-        entry.recent_fullness = report.load.fullness.max(0.97 * entry.recent_fullness);
-        entry.has_new_arrivals = report.arrivals > last.arrivals;
-        if entry.has_new_arrivals || !report.is_open {
+        let fading = 0.97f32.powf(passed.div_duration_f32(PERIOD));
+        entry.recent_fullness = report.load.fullness.max(fading * entry.recent_fullness);
+        let has_new_arrivals = report.arrivals > last.arrivals;
+        entry.has_new_arrivals |= has_new_arrivals;
+        if has_new_arrivals || !report.is_open {
             (entry.offers, entry.periods_waited) = (0.0, 0);
         }
         last.is_open && !report.is_open && report.players > 0
@@ -180,6 +186,7 @@ impl Directory {
             let offers_max = OFFERS_MIN + OFFERS_PER_NODE * region.len() as f32;
             wait_for_arrivals(region, offers_max);
             send_players(region, offers_max);
+            (region.iter_mut()).for_each(|it| it.has_new_arrivals = false);
         })
     }
 

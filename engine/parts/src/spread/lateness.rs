@@ -5,17 +5,20 @@
 //! gives up a part of them in each period until it keeps up, and later gets another chance.
 
 use super::directory::Entry;
+use super::{NodeLoad, Report};
 use std::time::Duration;
 
 /// A node is late if its delay is over this, and over so many times that of the region's middle node.
-const LATE: Duration = Duration::from_millis(40);
+pub(super) const LATE: Duration = Duration::from_millis(40);
 const TIMES_THE_MIDDLE: u32 = 3;
 /// A stall shows in two periods at most. After it the delay shrinks, by this part of itself or more.
 const PERIODS_TO_CONFIRM: u32 = 3;
 const SHRINKING: f32 = 0.25;
 /// The part of its players that a late node gives up in a period, but no fewer than the second.
-const GIVEN_UP: f32 = 0.3;
+const GIVEN_UP: f32 = 0.25;
 const GIVEN_UP_MIN: u32 = 16;
+/// One that has been this late for a whole period gives up twice as many, at once.
+const VERY_LATE: Duration = Duration::from_millis(80);
 /// For so many periods a limit outlasts the lateness, and twice as long each further time.
 const LIMIT_PERIODS: u32 = 60;
 const LIMIT_DOUBLINGS_MAX: u32 = 5;
@@ -36,15 +39,29 @@ impl Lateness {
         self.periods_late >= PERIODS_TO_CONFIRM
     }
 
-    fn advance(&mut self, delay: Duration, delay_max: Duration, players: u32) {
+    fn advance(&mut self, report: &Report, delay_max: Duration) {
+        let (
+            players,
+            NodeLoad {
+                delay,
+                lasting_delay,
+                ..
+            },
+        ) = (report.players, report.load);
         let last = std::mem::replace(&mut self.last_delay, delay);
         if delay <= delay_max {
-            self.periods_late = 0;
+            // Those who have not left yet need not.
+            let staying = players * u32::from(self.is_lasting());
+            (self.limit, self.periods_late) = (self.limit.map(|it| it.max(staying)), 0);
         } else if delay != last && delay > last.mul_f32(1.0 - SHRINKING) {
             // The very same delay is an old measurement.
-            self.periods_late += 1;
+            let (periods, part) = match lasting_delay > delay_max.max(VERY_LATE) {
+                true => (PERIODS_TO_CONFIRM, 2.0 * GIVEN_UP),
+                false => (1, GIVEN_UP),
+            };
+            self.periods_late = self.periods_late.saturating_add(periods);
             if self.is_lasting() {
-                let given_up = GIVEN_UP_MIN.max((GIVEN_UP * players as f32) as u32);
+                let given_up = GIVEN_UP_MIN.max((part * players as f32) as u32);
                 let limit = self.limit.unwrap_or(players).min(players);
                 (self.limit, self.periods_on_time) = (Some(limit.saturating_sub(given_up)), 0);
                 return;
@@ -70,7 +87,7 @@ pub(super) fn judge(region: &mut [&mut Entry]) {
     for entry in region {
         let report = &entry.report;
         match report.is_open {
-            true => (entry.lateness).advance(report.load.delay, delay_max, report.players),
+            true => (entry.lateness).advance(report, delay_max),
             // It may come back on a better machine.
             false => entry.lateness = Lateness::default(),
         }

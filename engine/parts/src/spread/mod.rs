@@ -17,6 +17,9 @@ use worldkeep_cluster::{Peer, Replica, Role, VoterId};
 use worldkeep_schema::{Codec, Moment, Reader};
 use worldkeep_sessions::{DIRECTIONS_PERIOD as PERIOD, Destination, Directions, Occupancy};
 
+/// Only fresh reports tell one late node from a stall of all.
+const LATE_REPORT_PERIOD: Duration = Duration::from_millis(200);
+
 /// A later version may add fields at the end, and variants, which are passed over.
 #[derive(Codec)]
 enum Note {
@@ -38,12 +41,15 @@ struct Report {
     round_trips: Vec<(VoterId, Duration)>,
 }
 
+/// Over the last second.
 #[derive(Clone, Copy, Debug, Default, Codec)]
 pub struct NodeLoad {
     /// How much of the node's room for clients is in use, from 0 to 1.
     pub fullness: f32,
     /// The mean time from hearing of a commit until its frames have left.
     pub delay: Duration,
+    /// The shortest such time, or zero if the node is catching up.
+    pub lasting_delay: Duration,
 }
 
 #[derive(Clone, Debug, Default, Codec)]
@@ -62,6 +68,7 @@ pub(crate) struct Spread {
     /// One for each connection group.
     occupancy: Vec<Occupancy>,
     report_due: Moment,
+    reported_at: Moment,
     /// Empty, but on the primary.
     directory: Directory,
 }
@@ -75,6 +82,7 @@ impl Spread {
             names: config.client_names.clone(),
             occupancy: vec![Occupancy::default(); config.connection_groups.into()],
             report_due: Moment(0),
+            reported_at: Moment(0),
             directory: Directory::new(config.imbalance_ignored),
         }
     }
@@ -101,10 +109,16 @@ impl Spread {
         if now >= self.report_due {
             self.report_due = now + PERIOD;
             self.report(now, replica, mail_out);
+        } else if self.load.delay > lateness::LATE
+            && now.since(self.reported_at) >= LATE_REPORT_PERIOD
+            && !self.directory.is_leading()
+        {
+            self.report(now, replica, mail_out);
         }
     }
 
     fn report(&mut self, now: Moment, replica: &mut Replica, mail_out: &mut MailOut) {
+        self.reported_at = now;
         let status = replica.status();
         let to_voter = |(peer, round_trip)| match peer {
             Peer::Voter(voter) => Some((voter, round_trip)),

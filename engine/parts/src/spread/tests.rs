@@ -75,10 +75,12 @@ impl Model {
             let players = node.report.players as f32;
             let room = node.report.threads as f32 * node.players_per_thread;
             let growth = ((players + 1.0) / node.keeps_up_with - 1.0).min(1.0);
+            let lasting_delay = Duration::from_secs_f32(node.backlog * f32::from(growth >= 0.0));
             node.backlog = (node.backlog + growth).max(0.0);
             node.report.load = NodeLoad {
                 fullness: (noise * players / room).min(1.0),
                 delay: Duration::from_secs_f32(node.backlog + 0.01 * noise),
+                lasting_delay,
             };
         }
         let reports = self.nodes.iter().map(|it| it.report.clone()).collect();
@@ -219,7 +221,8 @@ fn a_node_that_stays_behind_gives_players_to_all_others_until_it_keeps_up() {
 fn a_node_that_is_behind_even_without_players_stays_empty_though_the_others_are_busy() {
     let mut model = Model::new(&[9500; 12]);
     model.nodes[11].keeps_up_with = 0.5;
-    assert_eq!(model.run(20)[11], 0);
+    assert!(model.run(3)[11] < 7000);
+    assert_eq!(model.run(10)[11], 0);
     model.assert_at_rest();
 }
 

@@ -62,6 +62,7 @@ pub(super) struct Moves {
     /// How many clients may be asked now, and how fast that grows.
     credit: f32,
     per_second: f32,
+    credited_at: Moment,
     /// Until then, a drain has time.
     leisure_until: Option<Moment>,
     /// How long it takes to ask each client once.
@@ -91,7 +92,8 @@ pub(super) enum Arrival {
 
 impl Moves {
     /// Credit that `unused_max` has not been enough to spend is lost, so no crowd is asked at once.
-    pub fn advance(&mut self, now: Moment, passed: Duration, unused_max: Duration) {
+    pub fn advance(&mut self, now: Moment, unused_max: Duration) {
+        let passed = now.since(std::mem::replace(&mut self.credited_at, now));
         if self.leisure_until.take_if(|end| *end <= now).is_some() {
             self.hurried_at = now;
         }
@@ -189,7 +191,7 @@ impl ConnectionGroup {
 
     pub fn follow(&mut self, directions: Directions) {
         if !self.moves.occupancy.is_draining {
-            // A little faster, since a busy thread sweeps late.
+            // A little faster, so that all are asked before the next directions.
             self.moves.per_second = 1.25 * directions.send as f32 / DIRECTIONS_PERIOD.as_secs_f32();
         }
         self.moves.directions = directions;

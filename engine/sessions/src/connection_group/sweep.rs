@@ -58,7 +58,7 @@ impl ConnectionGroup {
         let per_slice = DRAINED_PER_SLICE.max(self.status.connections.div_ceil(DRAIN_SLICES_MAX));
         let drain = self.sweep.drain.unwrap_or((now, per_slice));
         self.sweep.drain = self.moves.occupancy.is_draining.then_some(drain);
-        (self.moves).advance(now, SLICE_PERIOD, SLICES as u32 * SLICE_PERIOD);
+        (self.moves).advance(now, SLICES as u32 * SLICE_PERIOD);
         let mut to_drain = self.sweep.drain.map_or(0, |(_, per_slice)| per_slice);
         for slot in (slice..self.connections.len()).step_by(SLICES) {
             if let Err(reason) = self.visit(now, slot, &mut to_drain) {
@@ -117,7 +117,7 @@ impl ConnectionGroup {
         if let Some(ask) = self.moves.ask(now, &mut connection.mobility) {
             self.config.metrics.moves_asked_total.inc();
             frame.message(&ServerMessage::Move(ask));
-            self.pacer.schedule(now, slot as u32, frame);
+            self.pacer.hurry(slot as u32, frame);
         }
         connection.idle_messages = 0;
         live.requests
