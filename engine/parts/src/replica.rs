@@ -12,6 +12,9 @@ use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_state::Input;
 
+/// A smaller change of the agreed time is not worth waking the connection groups.
+const TIME_STEP_MICROS_MIN: u64 = 1000;
+
 pub struct ReplicaPart {
     replica: Replica,
     connection_groups: u16,
@@ -19,6 +22,8 @@ pub struct ReplicaPart {
     spread: Spread,
     writer_reached: Option<Watermark>,
     committed_reached: Option<Watermark>,
+    /// The agreed time that the connection groups were last told.
+    told_time: Option<Clock>,
 }
 
 impl ReplicaPart {
@@ -30,6 +35,7 @@ impl ReplicaPart {
             copies: Copies::default(),
             writer_reached: None,
             committed_reached: None,
+            told_time: None,
         }
     }
 
@@ -76,6 +82,25 @@ impl ReplicaPart {
         match self.has_writer() {
             true => self.committed_reached.min(self.writer_reached),
             false => self.committed_reached,
+        }
+    }
+
+    fn tell_agreed_time(&mut self, mail_out: &mut MailOut) {
+        let Some(TimeBounds {
+            at: now,
+            earliest: wall,
+            ..
+        }) = self.agreed_time()
+        else {
+            return;
+        };
+        let has_moved = |told: Clock| told.at(now).wall.0.abs_diff(wall.0) >= TIME_STEP_MICROS_MIN;
+        if self.told_time.is_none_or(has_moved) {
+            let time = *self.told_time.insert(Clock { now, wall });
+            mail_out.extend(
+                (0..self.connection_groups)
+                    .map(|it| Mail::ConnectionGroup(it, ToConnectionGroup::AgreedTime(time))),
+            );
         }
     }
 
@@ -197,6 +222,7 @@ impl Part for ReplicaPart {
         self.replica.set_wall_clock(clock);
         let wake = self.replica.advance(clock.now);
         self.spread.advance(clock.now, &mut self.replica, mail_out);
+        self.tell_agreed_time(mail_out);
         while let Some(effect) = self.replica.poll_effect() {
             self.address(clock.now, effect, mail_out);
         }
