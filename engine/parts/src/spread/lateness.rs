@@ -50,9 +50,11 @@ impl Lateness {
         ) = (report.players, report.load);
         let last = std::mem::replace(&mut self.last_delay, delay);
         if delay <= delay_max {
-            // Those who have not left yet need not.
-            let staying = players * u32::from(self.is_lasting());
-            (self.limit, self.periods_late) = (self.limit.map(|it| it.max(staying)), 0);
+            self.periods_late = 0;
+            // Those who have not left by now need not.
+            if self.periods_on_time < PERIODS_TO_CONFIRM {
+                self.limit = self.limit.and(Some(players));
+            }
         } else if delay != last && delay > last.mul_f32(1.0 - SHRINKING) {
             // The very same delay is an old measurement.
             let (periods, part) = match lasting_delay > delay_max.max(VERY_LATE) {
@@ -63,11 +65,11 @@ impl Lateness {
             if self.is_lasting() {
                 let given_up = GIVEN_UP_MIN.max((part * players as f32) as u32);
                 let limit = self.limit.unwrap_or(players).min(players);
-                (self.limit, self.periods_on_time) = (Some(limit.saturating_sub(given_up)), 0);
-                return;
+                self.limit = Some(limit.saturating_sub(given_up));
             }
         }
-        self.periods_on_time = self.periods_on_time.saturating_add(1);
+        self.periods_on_time =
+            self.periods_on_time.saturating_add(1) * u32::from(delay <= delay_max);
         if self.periods_on_time > LIMIT_PERIODS << self.doublings && self.limit.take().is_some() {
             self.doublings = LIMIT_DOUBLINGS_MAX.min(self.doublings + 1);
         } else if self.periods_on_time > LIMIT_PERIODS << (LIMIT_DOUBLINGS_MAX + 1) {
