@@ -19,6 +19,8 @@ const OUT_OF_MEMORY: &str = "stopping: this node has run out of memory; give it 
 /// A running node tells the check of its successor which ports it will give up. Without that, a port
 /// in use may be the node's own.
 const HELD_PORTS: &str = "WORLDKEEP_HELD_PORTS";
+/// Set for a node that has restarted itself.
+const HAS_RESTARTED: &str = "WORLDKEEP_HAS_RESTARTED";
 
 #[derive(Args)]
 pub struct Node {
@@ -95,6 +97,9 @@ impl Node {
         let ports =
             worldkeep_node::listening_addresses(&config).map(|(_, it)| it.port().to_string());
         let ports = Vec::from_iter(ports).join(",");
+        if std::env::var_os(HAS_RESTARTED).is_some() {
+            worldkeep_node::start_gently();
+        }
         let exit = worldkeep_node::run(
             config,
             crate::COMMIT,
@@ -104,7 +109,9 @@ impl Node {
             Exit::Stop => Ok(()),
             Exit::Restart => {
                 LOG_OUTPUT.flush();
-                let error = worldkeep_system::replace_process(this_command(&program));
+                let mut command = this_command(&program);
+                command.env(HAS_RESTARTED, "1");
+                let error = worldkeep_system::replace_process(command);
                 Err(error).with_context(|| format!("cannot run {} again", program.path.display()))
             }
         }

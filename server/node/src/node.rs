@@ -21,6 +21,8 @@ use crate::threads::{Router, visit};
 
 const REPORT_PERIOD: Duration = Duration::from_millis(200);
 const START_CHECK_PERIOD: Duration = Duration::from_millis(20);
+/// The world has one copy fewer meanwhile.
+const GENTLE_START_MAX: Duration = Duration::from_secs(10);
 const DRAIN_CHECK_PERIOD: Duration = Duration::from_millis(20);
 /// With a last moment for HTTP answers, a node that is told to stop does so within 20 s, whatever
 /// its peers and clients do.
@@ -231,6 +233,9 @@ impl Node {
             let status = self.status().await;
             *self.starting_turn.lock().expect("a panic ends the process") =
                 (!status.serving || status.lacks_logic).then(Instant::now);
+            if !self.is_starting() || self.started.elapsed() > GENTLE_START_MAX {
+                crate::process::end_gentle_start();
+            }
             sleep(START_CHECK_PERIOD).await;
         }
     }

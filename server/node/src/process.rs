@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::process::Child;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 #[cfg(target_os = "linux")]
@@ -32,6 +33,26 @@ pub(crate) enum Priority {
     Normal,
     /// Work that nobody's latency depends on.
     Low,
+    /// Many threads that together should take only what others leave.
+    Lowest,
+}
+
+/// During a gentle start: the threads whose priority is yet to become high.
+static AWAITING_PRIORITY: Mutex<Option<Vec<Task>>> = Mutex::new(None);
+
+/// For a node that has restarted itself. Its players are on other nodes, which may share its machine, so
+/// loading the world and compiling its module give way to those. Call it before [`run`](crate::run).
+pub fn start_gently() {
+    *awaiting_priority() = Some(Vec::new());
+}
+
+pub(crate) fn end_gentle_start() {
+    let threads = awaiting_priority().take();
+    (threads.into_iter().flatten()).for_each(|it| it.set_priority(Priority::High));
+}
+
+fn awaiting_priority() -> MutexGuard<'static, Option<Vec<Task>>> {
+    AWAITING_PRIORITY.lock().expect("a panic ends the process")
 }
 
 /// As any Rust thread has.
@@ -63,22 +84,46 @@ pub(crate) fn spawn_with_stack(
     Ok(())
 }
 
-/// Of a child, or else of this thread. Only Linux gives each thread a niceness of its own.
-#[cfg(target_os = "linux")]
+/// Of a child, or else of this thread.
 pub(crate) fn set_priority(child: Option<&Child>, priority: Priority) {
-    let step = match priority {
-        Priority::Urgent => -10,
-        Priority::High => -5,
-        Priority::Normal => 0,
-        Priority::Low => 2,
-    };
-    if let Ok(of_main_thread) = getpriority_process(Some(getpid())) {
-        _ = setpriority_process(child.map(Pid::from_child), of_main_thread + step);
+    match (&mut *awaiting_priority(), priority, child) {
+        (Some(threads), Priority::High, None) => threads.push(Task::of(None)),
+        (Some(_), Priority::High, Some(_)) => {}
+        _ => Task::of(child).set_priority(priority),
+    }
+}
+
+/// A thread or a process. Only Linux gives each thread a niceness of its own.
+struct Task(#[cfg(target_os = "linux")] Pid);
+
+#[cfg(target_os = "linux")]
+impl Task {
+    fn of(child: Option<&Child>) -> Task {
+        Task(child.map_or_else(rustix::thread::gettid, Pid::from_child))
+    }
+
+    fn set_priority(self, priority: Priority) {
+        let step = match priority {
+            Priority::Urgent => -10,
+            Priority::High => -5,
+            Priority::Normal => 0,
+            Priority::Low => 2,
+            Priority::Lowest => 10,
+        };
+        if let Ok(of_main_thread) = getpriority_process(Some(getpid())) {
+            _ = setpriority_process(Some(self.0), of_main_thread + step);
+        }
     }
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn set_priority(_: Option<&Child>, _: Priority) {}
+impl Task {
+    fn of(_: Option<&Child>) -> Task {
+        Task()
+    }
+
+    fn set_priority(self, _: Priority) {}
+}
 
 /// Lets the process load a world on many cores.
 pub fn allow_parallel_loading() {
@@ -92,6 +137,10 @@ pub fn allow_parallel_loading() {
     // A helper starts with its thread's priority, and gives up only what is above the normal one.
     // Each pass waits for its slowest helper, so less would make loading on busy cores far slower.
     worldkeep_state::parallel::allow_helpers(count as usize, || {
+        #[cfg(target_os = "linux")]
+        if awaiting_priority().is_some() {
+            return set_priority(None, Priority::Lowest);
+        }
         #[cfg(target_os = "linux")]
         if getpriority_process(None).ok() < getpriority_process(Some(getpid())).ok() {
             set_priority(None, Priority::Normal);
