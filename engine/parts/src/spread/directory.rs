@@ -170,6 +170,12 @@ impl Directory {
         let is_steady = (self.totals.iter()).all(|it| it.abs_diff(total) <= tolerance(total));
         self.advise(now, |region| {
             lateness::judge(region);
+            if region.iter().any(|it| it.lateness.is_lasting()) {
+                // Moves also fail in an overload. Those who have players are worth trying regardless.
+                for entry in region.iter_mut().filter(|it| it.report.players > 0) {
+                    (entry.offers, entry.periods_waited) = (0.0, 0);
+                }
+            }
             shares::divide(region);
             let periods = region.iter().map(|it| it.uneven_periods).max().unwrap_or(0);
             let strictness = if periods < PERIODS_TO_SETTLE { 1 } else { 4 };
@@ -235,8 +241,8 @@ fn wait_for_arrivals(region: &mut [&mut Entry], offers_max: f32) {
 /// Each node with too many sends its part of what the others can take in a period.
 fn send_players(region: &mut [&mut Entry], offers_max: f32) {
     let is_urgent = (region.iter()).any(|it| it.lateness.is_lasting() && it.excess() > 0);
-    // There is no time to find out whether a node can be reached, so its players must show that.
-    let wants = |it: &Entry| match is_urgent && it.report.players > 0 {
+    let relieves = |it: &Entry| is_urgent && it.report.players > 0;
+    let wants = |it: &Entry| match relieves(it) {
         true => it.room().min(URGENT_MOVES_PER_THREAD * it.report.threads),
         false => it.wants(offers_max),
     };
@@ -252,7 +258,10 @@ fn send_players(region: &mut [&mut Entry], offers_max: f32) {
         };
         (sent, excess) = (sent + u64::from(entry.advice.send), excess - own);
     }
-    for entry in region.iter_mut().filter(|it| !it.has_new_arrivals) {
+    for entry in region
+        .iter_mut()
+        .filter(|it| !it.has_new_arrivals && !relieves(it))
+    {
         entry.offers += wants(entry) as f32 * (sent as f32 / wanted.max(1) as f32);
     }
 }

@@ -227,6 +227,16 @@ fn a_node_that_is_behind_even_without_players_stays_empty_though_the_others_are_
 }
 
 #[test]
+fn a_late_node_is_relieved_as_soon_as_moves_succeed_again() {
+    let mut model = Model::new(&[0, 2000, 2000, 2000, 2000]);
+    model.nodes[4].keeps_up_with = 0.5;
+    for (moves_fail, players_left) in [(true, 2000), (false, 0)] {
+        (model.nodes.iter_mut()).for_each(|it| it.is_unlisted = moves_fail);
+        assert_eq!(model.run(12)[4], players_left);
+    }
+}
+
+#[test]
 fn a_late_node_keeps_those_for_whom_there_is_no_room() {
     let mut model = Model::new(&[9500; 3]);
     model.nodes[2].keeps_up_with = 1000.0;
