@@ -10,20 +10,21 @@
 //! Raft's messages have forms of their own here, so no byte from a peer reaches a protobuf parser,
 //! and no peer can name one of Raft's internal messages.
 
+mod encoding;
+
 use std::time::Duration;
 
 use bytes::Bytes;
-use worldkeep_log::{Checkpoint, Entry, Position};
-use worldkeep_schema::{Codec, DecodeError, Reader, Timestamp, WorldId, write_bytes, write_varint};
+use worldkeep_log::{Checkpoint, Entry};
+use worldkeep_schema::{Codec, Timestamp, WorldId};
 
-use crate::incarnation::{Incarnation, Stamp};
+use crate::incarnation::{Incarnation, Incarnations, Stamp};
+use crate::participation::{AbsenceReport, Participation};
 use crate::roster::Roster;
-use crate::trace::Trace;
-use crate::voter::{AbsenceReport, Participation, RememberedCommits, Word};
-use crate::{EdgeId, Lane, VoterId};
-
-/// Terms and indexes are refused from here on, so arithmetic on them cannot overflow.
-const NUMBER_LIMIT: u64 = 1 << 62;
+use crate::voter::RememberedCommits;
+use crate::wire_position::WirePosition;
+use crate::{EdgeId, Lane, Peer, VoterId};
+pub(crate) use encoding::{decode, decode_entries, encode};
 
 #[derive(Clone, Debug, Codec)]
 pub(crate) enum Message {
@@ -36,7 +37,7 @@ pub(crate) enum Message {
         /// The last commit of each voter, as far as the sender knows. The answer's outline decides these.
         commits: Vec<WirePosition>,
     },
-    Answer(Answer),
+    Answer(RestartAnswer),
     /// Step 3 of the restart rule.
     Copy(Wanted),
     /// From a working primary to the spare.
@@ -58,7 +59,7 @@ pub(crate) enum Message {
         message: Raft,
     },
     /// Payload: inputs, from a standby to the primary, in parts of these labels and lengths.
-    Inputs(Vec<(Option<Label>, u64)>),
+    Inputs(Vec<(Option<BundleLabel>, u64)>),
     /// The sender is running, and has not reached the term in the receiver's stamp.
     UnknownTerm(u64),
     AskTime(TimeQuestion),
@@ -90,10 +91,10 @@ pub(crate) enum Message {
     /// source's durable log, so an edge can tell whether that is the log which it has followed.
     Feed {
         after: WirePosition,
-        beacon: Beacon,
+        source_status: SourceStatus,
     },
     /// Payload: inputs, from the edge and those below it.
-    Report(Report),
+    Report(EdgeReport),
     /// On its way to the primary, from an edge or a standby.
     Progress(Vec<Progress>),
     /// The source feeds too many edges, and names one of them that could feed this one.
@@ -108,7 +109,7 @@ pub(crate) enum Message {
     AskExtent {
         nonce: u64,
     },
-    Extent(Extent),
+    Extent(LogExtent),
 
     /// Measures a link of any kind.
     Ping(TimeQuestion),
@@ -130,7 +131,7 @@ pub(crate) enum Message {
 
     AskConsent {
         nonce: u64,
-        change: Change,
+        change: OrderedChange,
     },
     Consent {
         nonce: u64,
@@ -138,7 +139,7 @@ pub(crate) enum Message {
     },
 
     /// Payload: some of a large piece of inputs, on its way to the primary.
-    Part(Part),
+    Part(InputPart),
     /// Answers a part that came after a gap, which begins at `offset`.
     PartsMissing {
         name: u64,
@@ -155,7 +156,7 @@ pub(crate) enum Message {
 }
 
 #[derive(Clone, Copy, Debug, Codec)]
-pub(crate) struct Part {
+pub(crate) struct InputPart {
     /// The same for all parts of one piece.
     pub name: u64,
     pub offset: u64,
@@ -164,7 +165,7 @@ pub(crate) struct Part {
 
 /// What an operator has told the sender to do.
 #[derive(Clone, Copy, Debug, Codec)]
-pub(crate) enum Change {
+pub(crate) enum OrderedChange {
     Found,
     Remove(VoterId),
 }
@@ -245,7 +246,7 @@ pub(crate) enum Raft {
         challenge: u64,
     },
     Solicit {
-        round: Round,
+        round: VoteRound,
         nonce: u64,
         end: WirePosition,
     },
@@ -258,7 +259,7 @@ pub(crate) enum Raft {
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
-pub(crate) enum Round {
+pub(crate) enum VoteRound {
     PreVote,
     Vote,
     /// A vote that the primary itself asked for, so its lease does not stand in the way.
@@ -323,7 +324,7 @@ pub(crate) struct TimeQuestion {
 }
 
 #[derive(Clone, Debug, Codec)]
-pub(crate) struct Answer {
+pub(crate) struct RestartAnswer {
     pub nonce: u64,
     pub roster: Option<Roster>,
     pub term: u64,
@@ -336,7 +337,7 @@ pub(crate) struct Answer {
     /// Of its recent terms, and of those around the commits in the query.
     pub outline: RememberedCommits,
     pub absence_report: AbsenceReport,
-    pub word: Word,
+    pub word: CommitReport,
 }
 
 /// Asks for the entries that follow `after`.
@@ -383,7 +384,7 @@ pub(crate) struct Offer {
     pub roster: Roster,
     /// The voter is in touch with a working primary, and not far behind it.
     pub current: bool,
-    pub beacon: Beacon,
+    pub source_status: SourceStatus,
     /// For how many edges it is the main source.
     pub children: u32,
     /// It can feed an edge that has the log up to here.
@@ -397,7 +398,7 @@ pub(crate) struct Offer {
 
 /// Only a voter that has passed the restart rule gives it.
 #[derive(Clone, Copy, Debug, Codec)]
-pub(crate) struct Extent {
+pub(crate) struct LogExtent {
     pub nonce: u64,
     /// The oldest that its log goes on from.
     pub oldest_checkpoint: Manifest,
@@ -407,7 +408,7 @@ pub(crate) struct Extent {
 
 /// What a source knows of the way up to the primary.
 #[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
-pub(crate) struct Beacon {
+pub(crate) struct SourceStatus {
     /// Changes whenever inputs may have been lost on the way. `None` while there is no way.
     pub route: Option<u64>,
     pub lagging: bool,
@@ -434,7 +435,7 @@ pub(crate) struct Beacon {
     pub path: Vec<EdgeId>,
 }
 
-impl Beacon {
+impl SourceStatus {
     pub fn is_sound(&self) -> bool {
         self.route.is_some() && !self.lagging
     }
@@ -446,7 +447,7 @@ impl Beacon {
 
 /// Names a bundle of inputs that an edge may have sent by two ways.
 #[derive(Clone, Copy, Debug, Codec)]
-pub(crate) struct Label {
+pub(crate) struct BundleLabel {
     pub edge: EdgeId,
     pub number: u64,
     /// It did not come by the edge's main source.
@@ -463,7 +464,7 @@ pub(crate) struct Calls {
 }
 
 #[derive(Clone, Copy, Debug, Default, Codec)]
-pub(crate) struct Report {
+pub(crate) struct EdgeReport {
     /// Whether the receiver is the edge's main source, and if not, whether it should send entries.
     pub is_main: bool,
     pub wants_copy: bool,
@@ -494,10 +495,6 @@ pub(crate) struct Progress {
     /// The sum over the links that this has crossed.
     pub round_trip_micros: u64,
 }
-
-/// A [`Position`] on the wire.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) struct WirePosition(pub Position);
 
 pub(crate) enum Payload<'a> {
     None,
@@ -552,11 +549,10 @@ impl Message {
                 message: Raft::Rejected { index, .. },
             } => *term.max(index),
             Message::Raft { term, .. }
-            | Message::Answer(Answer { term, .. })
+            | Message::Answer(RestartAnswer { term, .. })
             | Message::Copied(Copied { term, .. }) => *term,
-            Message::Follow { after: index, .. } | Message::Report(Report { end: index, .. }) => {
-                *index
-            }
+            Message::Follow { after: index, .. }
+            | Message::Report(EdgeReport { end: index, .. }) => *index,
             _ => 0,
         }
     }
@@ -577,124 +573,40 @@ impl Manifest {
     }
 }
 
-impl Codec for WirePosition {
-    fn encode(&self, out: &mut Vec<u8>) {
-        (self.0.term, self.0.index).encode(out);
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let (term, index) = (bounded(reader.varint()?)?, bounded(reader.varint()?)?);
-        // Raft takes term 0 to match any index that it does not hold.
-        if (term == 0) != (index == 0) {
-            return Err(DecodeError::BadInteger);
-        }
-        Ok(WirePosition(Position { term, index }))
-    }
+/// What a voter passes on in its answers.
+#[derive(Clone, Debug, Codec)]
+pub(crate) struct CommitReport {
+    /// They end at a commit that it has only heard of, or are empty.
+    pub commits: RememberedCommits,
+    pub disputed: WirePosition,
+    pub waiver: Option<Waiver>,
+    pub has_heard_edges: bool,
 }
 
-fn bounded(number: u64) -> Result<u64, DecodeError> {
-    if number < NUMBER_LIMIT {
-        Ok(number)
-    } else {
-        Err(DecodeError::BadInteger)
-    }
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) enum Trace {
+    Marker { name: u64 },
+    Question(Stays),
+    Answer(Stays),
 }
 
-pub(crate) fn encode(
-    world: Option<WorldId>,
-    stamp: Option<Stamp>,
-    message: &Message,
-    payload: Payload<'_>,
-) -> Bytes {
-    const HEADER_BYTES: usize = 144;
-    const ENTRY_HEADER_BYTES: usize = 16;
-    let payload_bytes = match payload {
-        Payload::None => 0,
-        Payload::Entries(all) => all.iter().map(|e| ENTRY_HEADER_BYTES + e.data.len()).sum(),
-        Payload::Joined(parts) => parts.iter().map(Bytes::len).sum(),
-    };
-    let mut out = Vec::with_capacity(HEADER_BYTES + payload_bytes);
-    write_with_length(&mut out, &(world, stamp));
-    write_with_length(&mut out, message);
-    match payload {
-        Payload::None => {}
-        Payload::Entries(entries) => {
-            for entry in entries {
-                (entry.position.term, entry.kind).encode(&mut out);
-                write_bytes(&mut out, &entry.data);
-            }
-        }
-        Payload::Joined(parts) => parts.iter().for_each(|part| out.extend_from_slice(part)),
-    }
-    out.into()
+/// How long a traced call has stayed in each stage.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Stays {
+    pub asker: Peer,
+    pub name: u64,
+    pub index: u64,
+    pub writer: Duration,
+    pub sync: Duration,
+    pub feed: Duration,
 }
 
-fn write_with_length(out: &mut Vec<u8>, fields: &impl Codec) {
-    let start = out.len();
-    fields.encode(out);
-    let length = out.len() - start;
-    write_varint(out, length as u64);
-    out[start..].rotate_left(length);
-}
-
-fn read_known_fields<T: Codec>(reader: &mut Reader<'_>) -> Result<T, DecodeError> {
-    T::decode(&mut Reader::new(reader.bytes()?))
-}
-
-pub(crate) fn decode(bytes: &Bytes) -> Result<Received, DecodeError> {
-    let mut reader = Reader::new(bytes);
-    let (world, stamp) = read_known_fields(&mut reader)?;
-    let message: Message = read_known_fields(&mut reader)?;
-    bounded(message.largest_number())?;
-    Ok(Received {
-        world,
-        stamp,
-        message,
-        payload: bytes.slice_ref(reader.rest()),
-    })
-}
-
-/// Reads the entries that follow `after`. Their terms must not fall, nor exceed `term_max`.
-pub(crate) fn decode_entries(
-    payload: &Bytes,
-    after: Position,
-    term_max: u64,
-) -> Result<Vec<Entry>, DecodeError> {
-    let mut reader = Reader::new(payload);
-    let mut entries = Vec::new();
-    let mut position = after;
-    while !reader.is_empty() {
-        let (term, kind) = <(u64, u8)>::decode(&mut reader)?;
-        if !(position.term.max(1)..=term_max).contains(&term) {
-            return Err(DecodeError::BadInteger);
-        }
-        position = Position {
-            term,
-            index: position.index + 1,
-        };
-        entries.push(Entry {
-            position,
-            kind,
-            data: payload.slice_ref(reader.bytes()?),
-        });
-    }
-    Ok(entries)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn fields_that_a_later_version_adds_are_skipped() {
-        let world = Some(WorldId([7; 16]));
-        let mut bytes = Vec::new();
-        write_with_length(&mut bytes, &(world, None::<Stamp>, 5_u64));
-        write_with_length(&mut bytes, &(Message::Receipt(9), vec![1_u8; 300]));
-        bytes.extend(b"payload");
-        let received = decode(&bytes.into()).unwrap();
-        assert_eq!(received.world, world);
-        assert!(matches!(received.message, Message::Receipt(9)));
-        assert_eq!(received.payload, "payload");
-    }
+/// An operator's consent to going on from the best log.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Waiver {
+    /// The end of that log.
+    pub kept: WirePosition,
+    /// The voters' term at the time. What a primary commits in a later one is not given up.
+    pub term: u64,
+    pub runs: Incarnations,
 }

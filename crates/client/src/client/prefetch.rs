@@ -13,9 +13,12 @@ impl Client {
             burst.add_whole(&self.rest.parts);
             burst.add_whole(&self.rest.unpacker);
             burst.add_whole(&self.rest.turn);
-        } else if step == 1 {
+        } else if step == 1 && self.session.last_was_packed {
             self.rest.unpacker.prefetch(burst);
         }
-        self.cache.prefetch(step, burst);
+        // A packed frame will tell which few rows it needs.
+        if step < 2 || !self.session.last_was_packed {
+            self.cache.prefetch(step, burst);
+        }
     }
 }

@@ -8,7 +8,7 @@ pub const PATTERN_BYTES_MAX: usize = 64;
 /// All patterns together.
 pub const WORDS_MAX: usize = 4096;
 /// The commonest patterns are mostly among the first to be made.
-const PREFETCHED_WORDS: usize = 40;
+const PREFETCHED_WORDS: usize = 80;
 
 /// Eight bytes of a pattern.
 #[derive(Clone, Copy, Debug, Default)]

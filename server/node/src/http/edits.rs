@@ -22,7 +22,7 @@ use super::queries::bind;
 use super::requests::{
     RequestKind, as_outcome, parse_request_id, unknown, unknown_until_cancelled,
 };
-use super::session::{PATIENCE, Session};
+use super::session::{HttpSession, PATIENCE};
 use super::{Gateway, HttpError, Shared};
 use crate::threads::visit;
 
@@ -71,7 +71,7 @@ impl Statement<'_> {
     /// statement that is wrong, too large or finds nothing. The outer error is the session's.
     async fn try_out(
         &self,
-        session: &mut Session,
+        session: &mut HttpSession,
     ) -> Result<Result<(JsonValue, Edit, bool), HttpError>, HttpError> {
         let catalog = Catalog::new(&session.schema);
         let statement = match contain_panic(|| EditStatement::parse(&catalog, &self.query)) {
@@ -120,7 +120,7 @@ impl Statement<'_> {
 }
 
 impl RequestKind for Statement<'_> {
-    async fn make(&self, session: &mut Session) -> Result<Answer, HttpError> {
+    async fn make(&self, session: &mut HttpSession) -> Result<Answer, HttpError> {
         let Gateway {
             freshness, node, ..
         } = self.gateway;
@@ -185,19 +185,12 @@ pub(super) async fn import(
     let id = (options.request_id.as_deref().map(parse_request_id)).transpose()?;
     let mut edit: Edit = read_encoded(body, Edit::BYTES_MAX).await?;
     edit.by = caller.subject.clone();
-    let (mark, dry_run) = (mark_of(&edit.to_bytes()), edit.dry_run);
-    let action = Action::Edit(Box::new(edit));
-    gateway
-        .settle(
-            &caller,
-            id,
-            &Batch {
-                action,
-                dry_run,
-                mark,
-            },
-        )
-        .await
+    let batch = Batch {
+        mark: mark_of(&edit.to_bytes()),
+        dry_run: edit.dry_run,
+        action: Action::Edit(Box::new(edit)),
+    };
+    gateway.settle(&caller, id, &batch).await
 }
 
 pub(super) async fn replace(
@@ -209,19 +202,12 @@ pub(super) async fn replace(
     let id = (options.request_id.as_deref().map(parse_request_id)).transpose()?;
     let mut tables: Replacement = read_encoded(body, Replacement::BYTES_MAX).await?;
     tables.by = caller.subject.clone();
-    let (mark, dry_run) = (mark_of(&tables.to_bytes()), tables.dry_run);
-    let action = Action::Replace(Box::new(tables));
-    gateway
-        .settle(
-            &caller,
-            id,
-            &Batch {
-                action,
-                dry_run,
-                mark,
-            },
-        )
-        .await
+    let batch = Batch {
+        mark: mark_of(&tables.to_bytes()),
+        dry_run: tables.dry_run,
+        action: Action::Replace(Box::new(tables)),
+    };
+    gateway.settle(&caller, id, &batch).await
 }
 
 async fn read_encoded<T: Codec>(body: Body, bytes_max: usize) -> Result<T, HttpError> {
@@ -256,7 +242,7 @@ impl Batch {
 }
 
 impl RequestKind for Batch {
-    async fn make(&self, session: &mut Session) -> Result<Answer, HttpError> {
+    async fn make(&self, session: &mut HttpSession) -> Result<Answer, HttpError> {
         let id = session.next_request();
         let outcome = send(
             session,
@@ -283,7 +269,7 @@ fn mark_of(request: &[u8]) -> u64 {
 }
 
 async fn send(
-    session: &mut Session,
+    session: &mut HttpSession,
     (action, is_dry): (Action, bool),
     mark: u64,
     in_doubt: fn(RequestId, &HttpError) -> HttpError,
