@@ -243,6 +243,8 @@ impl CommittedState {
             self.world_time = (time, now);
         }
         self.delta_batches.reclaim();
+        // Even amid a backlog, since whoever still counts as up to date is told of the latest offset.
+        self.wake_trailing();
         match std::mem::take(&mut self.is_amid_backlog) {
             true => self.bytes_since_turn += self.delta_batches.open.size(),
             false => self.file_or_read(),
@@ -273,7 +275,6 @@ impl CommittedState {
 
     fn file_or_read(&mut self) {
         self.bytes_since_turn = 0;
-        self.wake_trailing();
         let is_filing = self
             .world_mut()
             .is_some_and(|it| it.file_rows(FILINGS_PER_TURN));

@@ -164,6 +164,37 @@ fn a_follower_that_was_left_behind_is_told_which_transactions_are_its_own() {
     }
 }
 
+#[test]
+fn a_heavy_player_hears_of_no_offset_before_its_transactions_while_a_backlog_is_applied() {
+    const FOLLOWER: &str =
+        "SELECT n.* FROM note n JOIN note me ON n.text = me.text WHERE me.id = 0";
+    let mut rig = rig_with_notes(2000);
+    let author = rig.join(hello(0, &[FIRST_NOTE]));
+    let heavy = rig.join(hello(1, &[FOLLOWER]));
+    for text in 1..=100 {
+        rig.request(author, rig.writing(0, vec![text % 2]));
+    }
+    rig.run_ms(500);
+    let before = rig.heard(heavy).transactions.len();
+    // The first fills a delta batch, which then leaves before the second is applied.
+    let [first, second] = [40_000, 1].map(|bytes| {
+        rig.unapplied = Some(Vec::new());
+        rig.request(author, rig.writing(0, vec![2; bytes]));
+        rig.run_ms(3);
+        rig.unapplied.take().unwrap()
+    });
+    rig.committed.apply(&first).unwrap();
+    assert_eq!(rig.committed.apply_while_room(&second).unwrap().bytes, 0);
+    rig.clock.now = rig.clock.now + Duration::from_millis(300);
+    rig.turn();
+    assert!(rig.heard(heavy).offset < rig.world().offset());
+    rig.committed.apply(&second).unwrap();
+    rig.run_ms(500);
+    let heard = rig.heard(heavy);
+    assert_eq!(heard.transactions.len(), before + 2);
+    assert_eq!(heard.offset, rig.world().offset());
+}
+
 pub mod casino {
     use worldkeep_module::prelude::*;
 
