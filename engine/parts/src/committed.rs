@@ -4,7 +4,7 @@ use crate::restore::Restorer;
 use crate::{Config, Mail, MailOut, Part, ToCommitted, ToConnectionGroup, ToReplica, TraceNote};
 use std::collections::VecDeque;
 use std::time::Duration;
-use worldkeep_cluster::{DurableBatch, Event, ImageId, Restore, Watermark};
+use worldkeep_cluster::{DurableBatch, Effect, Event, ImageId, Restore, Watermark};
 use worldkeep_schema::{Clock, Codec, Moment, Offset};
 use worldkeep_sessions::{CommittedOutput, CommittedState, CommittedStatus};
 use worldkeep_state::{Change, Input, World};
@@ -19,8 +19,8 @@ pub struct CommittedPart {
     /// The replica's name for the image being taken, and the world's.
     image: Option<(ImageId, worldkeep_state::ImageId)>,
     image_chunk_bytes: usize,
-    /// The replica's mail. A small record can mean much for clients, so it waits for the connection groups.
-    waiting: VecDeque<ToCommitted>,
+    /// A small record can mean much for clients, so these wait for the connection groups.
+    waiting: VecDeque<Effect>,
     /// How much of the batch at its front is applied.
     applied_bytes: usize,
     /// The watermark that ends this turn, so that a node which is behind shows its progress steadily.
@@ -145,18 +145,18 @@ impl CommittedPart {
         self.applied_bytes == batch.records().len()
     }
 
-    /// Works on the oldest mail that waits, and returns it if it is done with. A poll does this
+    /// Works on the oldest effect that waits, and returns it if it is done with. A poll does this
     /// too. A driver calls it only to look at the world in between.
-    pub fn step(&mut self, now: Moment, mail_out: &mut MailOut) -> Option<ToCommitted> {
+    pub fn step(&mut self, now: Moment, mail_out: &mut MailOut) -> Option<Effect> {
         if self.turns_watermark.is_some() || self.restorer.has_failed() {
             return None;
         }
-        let message = self.waiting.pop_front()?;
-        match message {
-            ToCommitted::Restore(ref step) => self.restore(step.clone(), mail_out),
-            ToCommitted::Durable(ref batch) => {
+        let effect = self.waiting.pop_front()?;
+        match effect {
+            Effect::Restore(ref step) => self.restore(step.clone(), mail_out),
+            Effect::Durable(ref batch) => {
                 if !self.apply(now, batch, mail_out) {
-                    self.waiting.push_front(message);
+                    self.waiting.push_front(effect);
                     return None;
                 }
                 self.applied_bytes = 0;
@@ -164,33 +164,33 @@ impl CommittedPart {
                 mail_out
                     .extend(offset.map(|offset| Mail::Trace(TraceNote::Applied { index, offset })));
             }
-            ToCommitted::Watermark(watermark) => self.turns_watermark = Some(watermark),
-            ToCommitted::TakeImage(image) => {
+            Effect::Watermark(watermark) => self.turns_watermark = Some(watermark),
+            Effect::TakeImage(image) => {
                 self.drop_image();
                 self.image = self
                     .committed
                     .world_mut()
                     .map(|world| (image, world.begin_image()));
             }
-            ToCommitted::PullImage(image) => self.pull_image(image, mail_out),
-            ToCommitted::DropImage(image) => {
+            Effect::PullImage(image) => self.pull_image(image, mail_out),
+            Effect::DropImage(image) => {
                 if self.image.is_some_and(|(name, _)| name == image) {
                     self.drop_image();
                 }
             }
-            ToCommitted::TakeChecksum(position) => {
+            Effect::TakeChecksum(position) => {
                 if let Some(checksum) = self.world().map(World::checksum) {
                     mail_out.push(Event::Checksum { position, checksum }.into());
                 }
             }
-            ToCommitted::RouteChanged => self.committed.route_changed(),
-            ToCommitted::Serving(serving) => {
+            Effect::RouteChanged => self.committed.route_changed(),
+            Effect::Serving(serving) => {
                 self.is_serving = serving;
                 self.committed.set_serving(serving);
             }
-            ToCommitted::FromConnections(_) => unreachable!("asks do not wait"),
+            _ => unreachable!("{effect:?} is not for committed state"),
         }
-        Some(message)
+        Some(effect)
     }
 
     /// Returns when to look again.
@@ -221,7 +221,7 @@ impl Part for CommittedPart {
                 (messages.into_iter())
                     .for_each(|message| self.committed.handle(clock.now, message));
             }
-            _ => self.waiting.push_back(message),
+            ToCommitted::Effect(effect) => self.waiting.push_back(effect),
         }
     }
 

@@ -6,7 +6,7 @@
 use crate::{Config, Mail, MailOut, Part, ToCommitted, ToConnectionGroup, ToReplica, TraceNote};
 use std::sync::Arc;
 use std::time::Duration;
-use worldkeep_cluster::Event;
+use worldkeep_cluster::{Effect, Event};
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_sessions::{Authenticator, ConnectionGroup, GroupOutput, Occupancy, TraceStep};
 
@@ -49,10 +49,13 @@ impl Part for ConnectionGroupPart {
             ToConnectionGroup::DeltaBatch(delta_batch) => {
                 self.sessions.add_delta_batch(clock.now, &delta_batch)
             }
-            ToConnectionGroup::UplinkFull => self.sessions.uplink_full(clock.now),
+            ToConnectionGroup::Effect(effect) => match effect {
+                Effect::UplinkFull => self.sessions.uplink_full(clock.now),
+                Effect::RouteChanged => self.sessions.route_changed(clock.now),
+                _ => unreachable!("{effect:?} is not for a connection group"),
+            },
             ToConnectionGroup::AgreedTime(time) => self.sessions.set_agreed_time(time),
             ToConnectionGroup::Directions(directions) => self.sessions.follow(directions),
-            ToConnectionGroup::RouteChanged => self.sessions.route_changed(clock.now),
         }
     }
 

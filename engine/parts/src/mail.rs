@@ -3,10 +3,7 @@
 use crate::compiler::Compilation;
 use bytes::Bytes;
 use std::sync::Arc;
-use worldkeep_cluster::{
-    ApplyProgress, CommandError, DurableBatch, Event, ImageId, Lane, Peer, Restore, TimeBounds,
-    Watermark,
-};
+use worldkeep_cluster::{CommandError, Effect, Event, Lane, Peer, Watermark};
 use worldkeep_log::{Job, Position};
 use worldkeep_logic::{CompileError, LogLine, Logic};
 use worldkeep_sessions::{DeltaBatch, Directions, FromConnection, Occupancy};
@@ -78,27 +75,14 @@ pub enum ToReplica {
 }
 
 pub enum ToWriter {
-    /// From the replica: an image begins, and the world is no longer needed.
-    Unload,
-    /// From the replica: its later mail goes on from the world that committed state loads next.
-    AwaitWorld,
+    /// From the replica. Of an image the writer gets only the beginning and the end. Later effects
+    /// go on from the world that committed state loads from it.
+    Effect(Effect),
     /// From committed state: the world that it is loading, without its rows and streams.
     Outline(Box<World>),
     /// From committed state: a copy of the world that it has loaded.
     LoadedWorld(Box<World>),
-    Durable(DurableBatch),
-    Watermark(Watermark),
-    TakeChecksum(Position),
-    Lead {
-        term: u64,
-        unbroken_after: Option<u64>,
-    },
-    Follow,
-    Inputs(Bytes),
     AttemptEnded(Box<(AttemptId, AttemptResult)>),
-    DiskFull(bool),
-    Applied(ApplyProgress),
-    Time(Option<TimeBounds>),
     Compiled {
         module: Module,
         logic: Result<Box<dyn Logic>, CompileError>,
@@ -106,25 +90,18 @@ pub enum ToWriter {
 }
 
 pub enum ToCommitted {
-    Restore(Restore),
-    Durable(DurableBatch),
-    Watermark(Watermark),
-    TakeImage(ImageId),
-    PullImage(ImageId),
-    DropImage(ImageId),
-    TakeChecksum(Position),
-    RouteChanged,
-    Serving(bool),
+    /// From the replica.
+    Effect(Effect),
     FromConnections(Vec<FromConnection>),
 }
 
 pub enum ToConnectionGroup {
     DeltaBatch(Arc<DeltaBatch>),
-    UplinkFull,
+    /// From the replica.
+    Effect(Effect),
     /// The time on which the voters' clocks agree.
     AgreedTime(worldkeep_schema::Clock),
     Directions(Directions),
-    RouteChanged,
 }
 
 impl From<Event> for Mail {

@@ -104,80 +104,53 @@ impl ReplicaPart {
         }
     }
 
+    /// An effect travels as it is, to each part that has a share in it.
     fn address(&mut self, now: Moment, effect: Effect, mail_out: &mut MailOut) {
-        let mut both = |committed, writer| {
-            mail_out.push(Mail::Committed(committed));
-            mail_out.extend(self.has_writer().then_some(Mail::Writer(writer)));
-        };
+        let to_committed = |effect| Mail::Committed(ToCommitted::Effect(effect));
+        let to_writer = |effect| Mail::Writer(ToWriter::Effect(effect));
+        let to_groups = (0..self.connection_groups)
+            .map(|group| Mail::ConnectionGroup(group, ToConnectionGroup::Effect(effect.clone())));
         let mail = match effect {
-            Effect::Restore(step @ Restore::Begin { .. }) => {
-                return both(ToCommitted::Restore(step), ToWriter::Unload);
-            }
-            Effect::Restore(step @ Restore::End) => {
-                return both(ToCommitted::Restore(step), ToWriter::AwaitWorld);
-            }
-            Effect::Restore(chunk) => Mail::Committed(ToCommitted::Restore(chunk)),
-            Effect::Durable(batch) => {
-                return both(
-                    ToCommitted::Durable(batch.clone()),
-                    ToWriter::Durable(batch),
-                );
-            }
-            Effect::Watermark(watermark) => {
-                return both(
-                    ToCommitted::Watermark(watermark),
-                    ToWriter::Watermark(watermark),
-                );
-            }
-            Effect::Send { to, lane, message } => Mail::Link(LinkOp::Send { to, lane, message }),
-            Effect::Dial { peer, address } => Mail::Link(LinkOp::Dial { peer, address }),
-            Effect::HangUp(peer) => Mail::Link(LinkOp::HangUp(peer)),
-            Effect::Disk(job) => Mail::Disk(job),
-            Effect::TakeImage(image) => Mail::Committed(ToCommitted::TakeImage(image)),
-            Effect::PullImage(image) => Mail::Committed(ToCommitted::PullImage(image)),
-            Effect::DropImage(image) => Mail::Committed(ToCommitted::DropImage(image)),
-            Effect::TakeChecksum(position) => {
-                return both(
-                    ToCommitted::TakeChecksum(position),
-                    ToWriter::TakeChecksum(position),
-                );
-            }
-            Effect::Serving(serving) => Mail::Committed(ToCommitted::Serving(serving)),
-            Effect::Lead {
-                term,
-                unbroken_after,
-            } => Mail::Writer(ToWriter::Lead {
-                term,
-                unbroken_after,
-            }),
-            Effect::Follow => Mail::Writer(ToWriter::Follow),
-            Effect::Inputs(inputs) => Mail::Writer(ToWriter::Inputs(inputs)),
+            Effect::Restore(Restore::Begin { .. } | Restore::End)
+            | Effect::Durable(_)
+            | Effect::Watermark(_)
+            | Effect::TakeChecksum(_) => match self.has_writer() {
+                true => {
+                    mail_out.push(to_committed(effect.clone()));
+                    to_writer(effect)
+                }
+                false => to_committed(effect),
+            },
+            Effect::Restore(Restore::Chunk(_))
+            | Effect::TakeImage(_)
+            | Effect::PullImage(_)
+            | Effect::DropImage(_)
+            | Effect::Serving(_) => to_committed(effect),
+            Effect::Lead { .. }
+            | Effect::Follow
+            | Effect::Inputs(_)
+            | Effect::DiskFull(_)
+            | Effect::Applied(_)
+            | Effect::Time(_) => to_writer(effect),
             Effect::Heard(leases) => {
                 let mut inputs = Vec::new();
                 for node_boot in leases {
                     Input::Alive { node_boot }.encode(&mut inputs);
                 }
-                Mail::Writer(ToWriter::Inputs(inputs.into()))
+                to_writer(Effect::Inputs(inputs.into()))
             }
-            Effect::DiskFull(full) => Mail::Writer(ToWriter::DiskFull(full)),
-            Effect::Applied(apply_progress) => Mail::Writer(ToWriter::Applied(apply_progress)),
-            Effect::Time(bounds) => Mail::Writer(ToWriter::Time(bounds)),
-            Effect::UplinkFull => {
-                return mail_out.extend(
-                    (0..self.connection_groups)
-                        .map(|group| Mail::ConnectionGroup(group, ToConnectionGroup::UplinkFull)),
-                );
-            }
+            Effect::UplinkFull => return mail_out.extend(to_groups),
             Effect::RouteChanged => {
-                mail_out
-                    .extend((0..self.connection_groups).map(|group| {
-                        Mail::ConnectionGroup(group, ToConnectionGroup::RouteChanged)
-                    }));
-                Mail::Committed(ToCommitted::RouteChanged)
+                mail_out.extend(to_groups);
+                to_committed(effect)
             }
             Effect::Note(from, note) => {
                 return (self.spread).receive(now, from, &note, &mut self.replica, mail_out);
             }
+            Effect::Send { to, lane, message } => Mail::Link(LinkOp::Send { to, lane, message }),
+            Effect::Dial { peer, address } => Mail::Link(LinkOp::Dial { peer, address }),
+            Effect::HangUp(peer) => Mail::Link(LinkOp::HangUp(peer)),
+            Effect::Disk(job) => Mail::Disk(job),
             Effect::Traced(trip) => Mail::Trace(TraceNote::Trip(trip)),
             Effect::Reply { token, result } => Mail::Reply { token, result },
             Effect::Fatal(fatal) => Mail::Fatal(fatal.to_string()),

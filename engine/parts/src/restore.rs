@@ -3,7 +3,7 @@
 use crate::{Mail, MailOut, ToWriter};
 use bytes::Bytes;
 use std::collections::VecDeque;
-use worldkeep_cluster::{DurableBatch, Restore};
+use worldkeep_cluster::{DurableBatch, Effect, Restore};
 use worldkeep_schema::WorldId;
 use worldkeep_state::{ImageError, ImageLoader, RecordError, World};
 
@@ -81,7 +81,7 @@ impl Restorer {
     }
 }
 
-/// Puts each loaded world in its place among the writer's other mail, which it may come before or after.
+/// Puts each loaded world in the place of its [`Restore::End`], which it may come before or after.
 #[derive(Default)]
 pub(crate) struct WriterInbox {
     worlds: VecDeque<Box<World>>,
@@ -95,7 +95,7 @@ impl WriterInbox {
         match message {
             ToWriter::LoadedWorld(world) => self.worlds.push_back(world),
             ToWriter::Outline(_) | ToWriter::Compiled { .. } => return Some(message),
-            ToWriter::AwaitWorld => self.waiting.push_back(message),
+            ToWriter::Effect(Effect::Restore(Restore::End)) => self.waiting.push_back(message),
             _ if self.waiting.is_empty() => return Some(message),
             _ => self.waiting.push_back(message),
         }
@@ -104,7 +104,7 @@ impl WriterInbox {
 
     #[inline]
     pub fn next(&mut self) -> Option<ToWriter> {
-        if let front @ ToWriter::AwaitWorld = self.waiting.front_mut()? {
+        if let front @ ToWriter::Effect(Effect::Restore(Restore::End)) = self.waiting.front_mut()? {
             *front = ToWriter::LoadedWorld(self.worlds.pop_front()?);
         }
         self.waiting.pop_front()
@@ -130,7 +130,15 @@ mod tests {
     #[test]
     fn the_writer_gets_a_world_at_the_same_place_whenever_it_arrives() {
         for arrival in 0..=3 {
-            let mut mail = vec![ToWriter::Unload, ToWriter::AwaitWorld, ToWriter::Follow];
+            let begin = Restore::Begin {
+                world: WorldId::default(),
+            };
+            let effects = [
+                Effect::Restore(begin),
+                Effect::Restore(Restore::End),
+                Effect::Follow,
+            ];
+            let mut mail = Vec::from(effects.map(ToWriter::Effect));
             mail.insert(arrival, ToWriter::LoadedWorld(Box::default()));
             let (mut inbox, mut taken) = (WriterInbox::default(), Vec::new());
             for message in mail {
@@ -139,7 +147,11 @@ mod tests {
             }
             let is_in_order = matches!(
                 taken[..],
-                [ToWriter::Unload, ToWriter::LoadedWorld(_), ToWriter::Follow]
+                [
+                    ToWriter::Effect(Effect::Restore(Restore::Begin { .. })),
+                    ToWriter::LoadedWorld(_),
+                    ToWriter::Effect(Effect::Follow)
+                ]
             );
             assert!(is_in_order, "after {arrival}");
         }

@@ -4,11 +4,13 @@ use crate::compiler::Compilation;
 use crate::restore::{WriterInbox, failure_to_replay};
 use crate::world_clock::WorldClock;
 use crate::{Config, Mail, MailOut, Part, ToReplica, ToWriter};
-use worldkeep_cluster::Event;
+use worldkeep_cluster::{Effect, Event, Restore};
 use worldkeep_schema::{Clock, Moment, Timestamp};
 use worldkeep_state::World;
 use worldkeep_views::Views;
-use worldkeep_writer::{CallCost, Effect, Stats, TimerErrors, Writer, WriterConfig};
+use worldkeep_writer::{
+    CallCost, Effect as WriterEffect, Stats, TimerErrors, Writer, WriterConfig,
+};
 
 pub struct WriterPart {
     writer: Writer,
@@ -81,56 +83,63 @@ impl WriterPart {
         let clock = self.with_world_time(clock.now);
         match message {
             _ if self.has_failed => {}
-            // The old copy goes first, or a voter that catches up would hold one more.
-            ToWriter::Unload => {
-                (self.lacks_module, self.lacks_world) = (true, true);
-                self.writer.restore(World::new());
-            }
+            ToWriter::Effect(effect) => self.perform(clock, effect, mail_out),
             // Its module is compiled while the rows are loaded.
             ToWriter::Outline(world) if self.lacks_world => {
                 self.lacks_module = false;
                 self.writer.restore(*world);
             }
-            ToWriter::Outline(_) | ToWriter::AwaitWorld => {}
+            ToWriter::Outline(_) => {}
             ToWriter::LoadedWorld(world) => {
                 (self.lacks_module, self.lacks_world) = (false, false);
                 self.writer.restore(*world);
             }
-            ToWriter::Durable(batch) => {
+            ToWriter::AttemptEnded(ended) => self.writer.end_attempt(ended.0, ended.1),
+            ToWriter::Compiled { module, logic } => self.writer.compiled(module.digest(), logic),
+        }
+    }
+
+    fn perform(&mut self, clock: Clock, effect: Effect, mail_out: &mut MailOut) {
+        match effect {
+            // The old copy goes first, or a voter that catches up would hold one more.
+            Effect::Restore(Restore::Begin { .. }) => {
+                (self.lacks_module, self.lacks_world) = (true, true);
+                self.writer.restore(World::new());
+            }
+            Effect::Durable(batch) => {
                 if let Err(error) = self.writer.durable(batch.records(), batch.term()) {
                     self.has_failed = true;
                     mail_out.push(failure_to_replay(&batch, &error));
                 }
                 self.writer.durable_at(clock.now, batch.position().index);
             }
-            ToWriter::Watermark(watermark) => {
+            Effect::Watermark(watermark) => {
                 mail_out.push(Mail::Replica(ToReplica::WriterReached(watermark)))
             }
-            ToWriter::TakeChecksum(position) => {
+            Effect::TakeChecksum(position) => {
                 if let Some(checksum) = self.writer.durable_checksum() {
                     mail_out.push(Mail::Replica(ToReplica::WriterChecksum(position, checksum)));
                 }
             }
-            ToWriter::Lead {
+            Effect::Lead {
                 term,
                 unbroken_after,
             } => {
                 self.writer.lead(clock, term);
                 self.writer.set_unbroken_after(unbroken_after);
             }
-            ToWriter::Follow => self.writer.follow(),
-            ToWriter::Inputs(inputs) => self.writer.inputs(clock, inputs),
-            ToWriter::AttemptEnded(ended) => self.writer.end_attempt(ended.0, ended.1),
-            ToWriter::DiskFull(full) => self.writer.set_refusing(full),
-            ToWriter::Applied(apply_progress) => {
+            Effect::Follow => self.writer.follow(),
+            Effect::Inputs(inputs) => self.writer.inputs(clock, inputs),
+            Effect::DiskFull(full) => self.writer.set_refusing(full),
+            Effect::Applied(apply_progress) => {
                 (self.writer).applied_at(
                     clock.now,
                     apply_progress.index,
                     apply_progress.round_trip,
                 );
             }
-            ToWriter::Time(bounds) => self.world_clock.set_bounds(clock.now, bounds),
-            ToWriter::Compiled { module, logic } => self.writer.compiled(module.digest(), logic),
+            Effect::Time(bounds) => self.world_clock.set_bounds(clock.now, bounds),
+            _ => unreachable!("{effect:?} is not for the writer"),
         }
     }
 }
@@ -158,15 +167,15 @@ impl Part for WriterPart {
         let wake = self.writer.poll(clock);
         while let Some(effect) = self.writer.next_effect() {
             mail_out.push(match effect {
-                Effect::Propose { term, batch } => Event::Propose { term, batch }.into(),
-                Effect::Compile(module) => {
+                WriterEffect::Propose { term, batch } => Event::Propose { term, batch }.into(),
+                WriterEffect::Compile(module) => {
                     let in_force = self.writer.world().module().map(|it| it.digest());
                     Mail::Compiler(Compilation {
                         is_in_force: in_force == Some(module.digest()),
                         module,
                     })
                 }
-                Effect::Log(line) => Mail::ModuleLog(line),
+                WriterEffect::Log(line) => Mail::ModuleLog(line),
             });
         }
         let attempts = std::iter::from_fn(|| self.writer.next_attempt());
@@ -185,16 +194,16 @@ mod tests {
         let config = Config::new(worldkeep_cluster::Config::new(1, Vec::new()), 1, 1);
         let (mut part, mut mail_out) = (WriterPart::new(&config), MailOut::default());
         let (clock, durable) = (Clock::default(), World::new().checksum());
-        let lead = ToWriter::Lead {
+        let lead = ToWriter::Effect(Effect::Lead {
             term: 1,
             unbroken_after: None,
-        };
+        });
         part.handle(clock, lead, &mut mail_out);
         part.poll(clock, &mut mail_out);
         assert_ne!(part.writer.world().checksum(), durable);
         part.handle(
             clock,
-            ToWriter::TakeChecksum(Position::default()),
+            ToWriter::Effect(Effect::TakeChecksum(Position::default())),
             &mut mail_out,
         );
         let Some(Mail::Replica(ToReplica::WriterChecksum(_, given))) = mail_out.pop() else {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use worldkeep_client::Event;
+use worldkeep_cluster::Effect;
 use worldkeep_log::Job;
 use worldkeep_parts::{Config, Mail, ToCommitted};
 use worldkeep_schema::{Moment, Outcome};
@@ -108,7 +109,12 @@ impl Surge {
     /// How much of its mail a thread takes on at once, and for how long that keeps it busy, if at all.
     /// A sync takes all that waits, whereas batches are applied one by one.
     pub fn next_work(&self, mail: &[Mail]) -> Option<(usize, Duration)> {
-        let is_batch = |at: &usize| matches!(mail[*at], Mail::Committed(ToCommitted::Durable(_)));
+        let is_batch = |at: &usize| {
+            matches!(
+                mail[*at],
+                Mail::Committed(ToCommitted::Effect(Effect::Durable(_)))
+            )
+        };
         let mail = &mail[..(0..mail.len())
             .filter(is_batch)
             .nth(1)
@@ -117,7 +123,7 @@ impl Surge {
             Mail::Disk(Job::Append(entries)) => {
                 self.time_for(Narrow::Disk, entries.iter().map(|it| it.data.len()).sum())
             }
-            Mail::Committed(ToCommitted::Durable(batch)) => {
+            Mail::Committed(ToCommitted::Effect(Effect::Durable(batch))) => {
                 self.time_for(Narrow::Views, batch.records().len())
             }
             _ => Duration::ZERO,

@@ -1,6 +1,6 @@
 //! Faults that wait for a delicate moment, which faults at random times would seldom hit.
 
-use worldkeep_cluster::{Event as ReplicaEvent, Restore};
+use worldkeep_cluster::{Effect, Event as ReplicaEvent, Restore};
 use worldkeep_log::{Done, Job};
 use worldkeep_parts::{Mail, ToCommitted, ToReplica, ToWriter};
 
@@ -22,12 +22,14 @@ impl Cue {
     fn of(mail: &Mail) -> Option<Cue> {
         Some(match mail {
             Mail::Disk(Job::Metadata(_)) => Cue::Metadata,
-            Mail::Writer(ToWriter::Lead { .. }) => Cue::Lead,
-            Mail::Committed(ToCommitted::Durable(_)) => Cue::Release,
+            Mail::Writer(ToWriter::Effect(Effect::Lead { .. })) => Cue::Lead,
+            Mail::Committed(ToCommitted::Effect(Effect::Durable(_))) => Cue::Release,
             Mail::Replica(ToReplica::Event(ReplicaEvent::Disk(Done::CheckpointSaved(_)))) => {
                 Cue::CheckpointSaved
             }
-            Mail::Committed(ToCommitted::Restore(Restore::Begin { .. })) => Cue::Restore,
+            Mail::Committed(ToCommitted::Effect(Effect::Restore(Restore::Begin { .. }))) => {
+                Cue::Restore
+            }
             _ => return None,
         })
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use worldkeep_cluster::{Event as ReplicaEvent, Fatal, Peer, Restore, Role};
+use worldkeep_cluster::{Effect, Event as ReplicaEvent, Fatal, Peer, Restore, Role};
 use worldkeep_log::{Done, Job};
 use worldkeep_parts::{LinkOp, Mail, MailOut, Part, ToCommitted, ToReplica, ToWriter};
 use worldkeep_schema::{Clock, Moment, Timestamp};
@@ -153,7 +153,7 @@ impl Simulation {
         let tally = &mut self.agenda.tally;
         let true_time = Timestamp(EPOCH_MICROS + self.agenda.now.0 as i64);
         match mail {
-            Mail::Writer(ToWriter::Time(Some(bounds))) => {
+            Mail::Writer(ToWriter::Effect(Effect::Time(Some(bounds)))) => {
                 process.time_check.vouched_for(bounds.earliest, true_time)
             }
             Mail::Replica(ToReplica::Event(ReplicaEvent::Propose { .. }))
@@ -171,7 +171,9 @@ impl Simulation {
             Mail::Replica(ToReplica::Event(ReplicaEvent::Inputs(inputs))) => {
                 self.oracle.leases.sent(inputs)
             }
-            Mail::Writer(ToWriter::Inputs(inputs)) => self.oracle.leases.arrived(inputs)?,
+            Mail::Writer(ToWriter::Effect(Effect::Inputs(inputs))) => {
+                self.oracle.leases.arrived(inputs)?
+            }
             Mail::Disk(job) => {
                 if let Job::Append(entries) = job
                     && let Some(last) = entries.last()
@@ -195,13 +197,13 @@ impl Simulation {
                 Done::CheckpointFailed { .. } => tally.add("checkpoints without room"),
                 _ => {}
             },
-            Mail::Committed(ToCommitted::Restore(Restore::Begin { world })) => {
+            Mail::Committed(ToCommitted::Effect(Effect::Restore(Restore::Begin { world }))) => {
                 tally.add_many(
                     "live nodes restored from an image",
                     process.world_id.replace(*world).is_some().into(),
                 );
             }
-            Mail::Committed(ToCommitted::Durable(batch)) => {
+            Mail::Committed(ToCommitted::Effect(Effect::Durable(batch))) => {
                 let Some(world_id) = process.world_id else {
                     broken!(Ordered, "a batch came before any image")
                 };
@@ -214,7 +216,7 @@ impl Simulation {
                 peer: Peer::Edge(_),
                 ..
             }) => tally.add("edges sent down the tree"),
-            Mail::Writer(ToWriter::Lead { term, .. }) => {
+            Mail::Writer(ToWriter::Effect(Effect::Lead { term, .. })) => {
                 tally.add("primaries elected");
                 self.oracle.led(*term)?;
                 self.note_new_primary();
@@ -294,23 +296,20 @@ impl Process {
 
     /// Has committed state take its mail one by one, so that the world is checked after each.
     fn commit(&mut self, clock: Clock, mail_out: &mut MailOut, oracle: &Oracle) -> Verdict {
-        while let Some(message) = self.parts.committed.step(clock.now, mail_out) {
-            self.check_commit(message, oracle)?;
+        while let Some(effect) = self.parts.committed.step(clock.now, mail_out) {
+            self.check_commit(effect, oracle)?;
         }
         Ok(())
     }
 
-    fn check_commit(&self, message: ToCommitted, oracle: &Oracle) -> Verdict {
-        let changes_world = matches!(
-            message,
-            ToCommitted::Durable(_) | ToCommitted::Restore(Restore::End)
-        );
-        let position = if let ToCommitted::Durable(batch) = &message {
+    fn check_commit(&self, effect: Effect, oracle: &Oracle) -> Verdict {
+        let changes_world = matches!(effect, Effect::Durable(_) | Effect::Restore(Restore::End));
+        let position = if let Effect::Durable(batch) = &effect {
             Some(batch.position())
         } else {
             None
         };
-        let starts_serving = matches!(message, ToCommitted::Serving(true));
+        let starts_serving = matches!(effect, Effect::Serving(true));
         let Some(world) = self.parts.committed.world() else {
             return Ok(());
         };
@@ -363,15 +362,21 @@ fn describe(mail: &Mail) -> Option<String> {
             }
             _ => return None,
         },
-        Mail::Committed(ToCommitted::Durable(batch)) => format!("releases {:?}", batch.position()),
-        Mail::Committed(ToCommitted::Restore(step @ (Restore::Begin { .. } | Restore::End))) => {
+        Mail::Committed(ToCommitted::Effect(Effect::Durable(batch))) => {
+            format!("releases {:?}", batch.position())
+        }
+        Mail::Committed(ToCommitted::Effect(Effect::Restore(
+            step @ (Restore::Begin { .. } | Restore::End),
+        ))) => {
             format!("restore {step:?}")
         }
-        Mail::Committed(ToCommitted::Serving(serving)) => format!("serving: {serving}"),
-        Mail::Committed(ToCommitted::RouteChanged) => "has a new route".into(),
-        Mail::Writer(ToWriter::Lead { term, .. }) => format!("leads term {term}"),
-        Mail::Writer(ToWriter::Follow) => "follows".into(),
-        Mail::Writer(ToWriter::DiskFull(full)) => format!("disk full: {full}"),
+        Mail::Committed(ToCommitted::Effect(Effect::Serving(serving))) => {
+            format!("serving: {serving}")
+        }
+        Mail::Committed(ToCommitted::Effect(Effect::RouteChanged)) => "has a new route".into(),
+        Mail::Writer(ToWriter::Effect(Effect::Lead { term, .. })) => format!("leads term {term}"),
+        Mail::Writer(ToWriter::Effect(Effect::Follow)) => "follows".into(),
+        Mail::Writer(ToWriter::Effect(Effect::DiskFull(full))) => format!("disk full: {full}"),
         Mail::Reply { token, result } => format!("answers command {token}: {result:?}"),
         Mail::Link(link @ (LinkOp::Dial { .. } | LinkOp::HangUp(_))) => format!("{link:?}"),
         Mail::Fatal(message) => format!("exits: {message}"),
