@@ -18,7 +18,7 @@ These were left at first, each for a reason of cost that had not been measured.
 | Case | Mend | What it costs |
 | --- | --- | --- |
 | A resume within 5 s of losing a permission | The binding had decided whether a permission had lapsed, so a loss *during* any long read was missed too. Now each search in the past asks the reader's `Lapses`, and a reading begins again when the answer changes. Gains and hints do not count. | A read across a loss passes all the rows under that table's keys, even those that were kept. |
-| A row that is written by the commit that opens or closes its key | The topics that come or go with the key are unlisted for that commit, and each is read at the one offset at which it is held (`audience/apart.rs`). Followed rows under a rule are tried after the rule's own. | One read at the offset before. |
+| A row that is written by the commit that opens or closes its key | The topics that come or go with the key are unlisted for that commit, and each is read at the one offset at which it is held (`subscriber_set/permission_changes.rs`). Followed rows under a rule are tried after the rule's own. | One read at the offset before. |
 | That row lingers, or one that another hint stops hiding | No hidden row is ever filed. A value lingers only if all its rows are filed already. | A ban that follows a lifted one closely does not linger. |
 | A join whose watchers hold over 16 keys | It always looks under permits. Each small permit lists its rows' joined values, so 500 watchers take under 1,000 rows of work, and not a look-up each (`topics/permits.rs`). | Up to a million listed values. Under a remainder without keys, each watcher is searched until the column is revealed. |
 | Seed 1366: a kept order fetched its rows by primary key, and counted their later hidden writes | In the past it fetches them under the rule. | |

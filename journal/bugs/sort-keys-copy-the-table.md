@@ -25,4 +25,4 @@ Each now stops at the limit, or pays by bytes.
 **It came back** when a limit of 48 MiB on keys replaced the one on work: the node went from 273 to 771 MiB. Each leaf's copy of its first key now counts toward that limit.
 
 **Tests.** `bounds.rs`: `long_values_that_are_copied_and_not_returned_count_toward_the_limit` and `long_values_are_copied_in_short_slices`.
-`gathered.rs`: `every_copy_of_a_long_key_is_counted`. The charge for a join's values has no test of its own.
+`gathered_rows.rs`: `every_copy_of_a_long_key_is_counted`. The charge for a join's values has no test of its own.

@@ -8,7 +8,7 @@ second before the restarts end. A term still began without its last commit, and 
 **Cause.** The restart rule weighs the three disks in the seats, and nothing else that a voter knows. Looking for the same mistake found a case with no twin: a standby whose entries are held up hears of a commit in a heartbeat, both other
 disks go back, and it helped them to go on.
 
-**Fix.** `voter/hearsay.rs`. A voter remembers the latest commit beyond its own log that any process has told it of, in an answer or a heartbeat.
+**Fix.** `voter/reported_commit.rs`. A voter remembers the latest commit beyond its own log that any process has told it of, in an answer or a heartbeat.
 
 1. It gives no vote to a log that ends before that commit, and takes none for its own. Within the promises no such log can win, so this costs nothing.
 2. It passes the word on in its answers, since a twin never hears the process that it has displaced.

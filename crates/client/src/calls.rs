@@ -8,6 +8,7 @@
 //! the epoch of the connection that numbered it, and takes only an outcome with that mark.
 
 mod pending;
+mod saving;
 
 use crate::catalog::Catalog;
 use crate::client::ServerClock;
@@ -23,12 +24,11 @@ use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_protocol::{
-    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, Found, Gap, HistoryMark, Origin, Request,
-    Resume, Welcome,
+    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, Found, Gap, Origin, Request, Welcome,
 };
 use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
-    CallId, Codec, Identity, Moment, Offset, Outcome, Refusal, RequestId, StreamId, WorldId,
+    CallId, Codec, Identity, Moment, Outcome, Refusal, RequestId, StreamId, WorldId,
 };
 
 /// No module has this call, so the world refuses it, and that refusal is the request's fence.
@@ -380,45 +380,6 @@ impl Calls {
 
     pub fn cancel_all(&mut self) {
         self.pending.iter_mut().for_each(PendingCall::cancel);
-    }
-
-    /// `now` may be earlier than the true time, which only makes a call doubtful sooner.
-    pub fn save(&self, now: Moment, clock: &ServerClock, history: Option<HistoryMark>) -> Saved {
-        for call in &self.pending {
-            call.is_wanted.update(|was| was || !call.may_have_run);
-            match call.sequence {
-                Some(_) => call.saved_since.update(|since| since.or(Some(now))),
-                None => (call.barred_by_limit).update(|was| was || self.is_limited()),
-            }
-        }
-        let calls = self.unseen.iter().chain(&self.pending);
-        let mut requests = Vec::from_iter(calls.map(|call| call.save(now, clock)));
-        requests.sort_by_key(|call| call.sequence == 0);
-        // The next number of a stream that is being left may be that of a call which ended as unknown.
-        let is_needed = !self.is_leaving() || requests.iter().any(|call| call.sequence != 0);
-        let kept = self.stream.filter(|_| is_needed);
-        let (world, stream) = kept.unwrap_or((WorldId([0; 16]), NO_STREAM));
-        Saved {
-            world,
-            stream,
-            settled: kept.map_or(0, |_| self.seen()),
-            history,
-            requests,
-        }
-    }
-
-    /// For a new connection's Hello.
-    pub fn resume(&mut self, offset: Option<Offset>, token: &str) -> Option<Resume> {
-        (self.has_switched, self.token_sent) = (false, token.into());
-        let acknowledged = self.acknowledged;
-        let resume = |(world, stream)| Resume {
-            world,
-            stream,
-            acknowledged,
-            offset,
-        };
-        let unfenced = || Some(self.unfenced[self.unfenced_of_hello()?].1);
-        self.stream.or_else(unfenced).map(resume)
     }
 
     fn unfenced_of_hello(&self) -> Option<usize> {

@@ -1,7 +1,7 @@
 //! `#[call]` and `#[job]`. Each leaves its function as it is, and adds a struct of its arguments.
 
 use crate::derive::versions::spell;
-use crate::table::parse::{default_value, take_one};
+use crate::take_attributes::{default_value, take_one};
 use heck::ToUpperCamelCase;
 use proc_macro2::TokenStream as Tokens;
 use quote::{format_ident, quote, quote_spanned};

@@ -5,6 +5,7 @@ mod call;
 mod derive;
 mod listing;
 mod table;
+mod take_attributes;
 
 use proc_macro::TokenStream;
 use proc_macro2::TokenStream as Tokens;

@@ -1,16 +1,10 @@
 //! Compiles modules away from the writer's thread.
 
+use crate::mail::Compilation;
 use crate::{Mail, MailOut, Part, ToWriter};
 use std::sync::Arc;
 use worldkeep_logic::Compiler;
 use worldkeep_schema::{Clock, Moment};
-use worldkeep_state::Module;
-
-#[derive(Debug)]
-pub struct Compilation {
-    pub(crate) module: Module,
-    pub(crate) is_in_force: bool,
-}
 
 pub struct CompilerPart {
     compiler: Arc<dyn Compiler>,

@@ -1,6 +1,5 @@
 //! What the parts of a node send each other, and what they ask of the process around them.
 
-use crate::compiler::Compilation;
 use bytes::Bytes;
 use std::sync::Arc;
 use worldkeep_cluster::{CommandError, Effect, Event, Lane, Peer, Watermark};
@@ -108,4 +107,10 @@ impl From<Event> for Mail {
     fn from(event: Event) -> Mail {
         Mail::Replica(ToReplica::Event(event))
     }
+}
+
+#[derive(Debug)]
+pub struct Compilation {
+    pub(crate) module: Module,
+    pub(crate) is_in_force: bool,
 }

@@ -1,6 +1,6 @@
 //! The writer as a part.
 
-use crate::compiler::Compilation;
+use crate::mail::Compilation;
 use crate::restore::{WriterInbox, failure_to_replay};
 use crate::world_clock::WorldClock;
 use crate::{Config, Mail, MailOut, Part, ToReplica, ToWriter};

@@ -28,11 +28,11 @@ struct Counts {
 }
 
 /// One connection's place, which is free again when this is dropped.
-pub(crate) struct Ticket {
+pub(crate) struct AdmissionTicket {
     admission: Arc<Admission>,
     address: IpAddr,
     /// The connection of the proxy by which this client came, which counts for it in the total.
-    pub proxy: Option<Arc<Ticket>>,
+    pub proxy: Option<Arc<AdmissionTicket>>,
     /// The limit that this connection is over, if it was only let in to hear that.
     pub over_limit: Option<Box<str>>,
 }
@@ -47,7 +47,11 @@ impl Admission {
     }
 
     /// As [`Admission::admit`], for a connection that takes one of the process's open files.
-    pub fn admit_socket(self: &Arc<Self>, socket: &TcpStream, from: IpAddr) -> Option<Ticket> {
+    pub fn admit_socket(
+        self: &Arc<Self>,
+        socket: &TcpStream,
+        from: IpAddr,
+    ) -> Option<AdmissionTicket> {
         let mut ticket = self.admit(from)?;
         if ticket.over_limit.is_none() && !FileUse::Client.may_keep(socket) {
             self.counts().refused += 1;
@@ -57,15 +61,15 @@ impl Admission {
         FileUse::SpareClient.may_keep(socket).then_some(ticket)
     }
 
-    pub fn admit(self: &Arc<Self>, from: IpAddr) -> Option<Ticket> {
+    pub fn admit(self: &Arc<Self>, from: IpAddr) -> Option<AdmissionTicket> {
         self.admit_behind(None, from)
     }
 
     pub fn admit_behind(
         self: &Arc<Self>,
-        proxy: Option<Arc<Ticket>>,
+        proxy: Option<Arc<AdmissionTicket>>,
         from: IpAddr,
-    ) -> Option<Ticket> {
+    ) -> Option<AdmissionTicket> {
         let total_max = proxy.as_ref().map_or(self.total_max, |_| usize::MAX);
         let address = subscriber_of(from);
         let address_max = if from.to_canonical().is_loopback() {
@@ -89,7 +93,7 @@ impl Admission {
         }
         counts.total += usize::from(proxy.is_none());
         counts.by_address.insert(address, from_address + 1);
-        Some(Ticket {
+        Some(AdmissionTicket {
             admission: Arc::clone(self),
             address,
             over_limit: over_limit.or_else(|| proxy.as_ref()?.over_limit.clone()),
@@ -112,7 +116,7 @@ impl Admission {
     }
 }
 
-impl Drop for Ticket {
+impl Drop for AdmissionTicket {
     fn drop(&mut self) {
         let mut counts = self.admission.counts();
         counts.total -= usize::from(self.proxy.is_none());
@@ -135,13 +139,16 @@ fn subscriber_of(address: IpAddr) -> IpAddr {
 mod tests {
     use super::*;
 
-    fn admit_all(admission: &Arc<Admission>, address: impl Fn(usize) -> String) -> Vec<Ticket> {
+    fn admit_all(
+        admission: &Arc<Admission>,
+        address: impl Fn(usize) -> String,
+    ) -> Vec<AdmissionTicket> {
         (0..)
             .map_while(|number| admission.admit(address(number).parse().unwrap()))
             .collect()
     }
 
-    fn served(tickets: &[Ticket]) -> usize {
+    fn served(tickets: &[AdmissionTicket]) -> usize {
         tickets
             .iter()
             .filter(|ticket| ticket.over_limit.is_none())

@@ -15,8 +15,8 @@ use crate::admission::Admission;
 use crate::certificate::Certificate;
 use crate::history::KeptHistory;
 use crate::http;
+use crate::live_count::LiveCount;
 use crate::sign_in::Doorkeeper;
-use crate::threads::sessions::LiveCount;
 use crate::threads::{Router, visit};
 
 const REPORT_PERIOD: Duration = Duration::from_millis(200);

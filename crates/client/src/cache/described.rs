@@ -2,7 +2,7 @@
 //! releases as a Rust struct does, but a row is a [`DynamicRow`] with the described shape.
 
 use super::mapping::Mapping;
-use super::store::{Binding, Store};
+use super::store::{Binding, RowStore};
 use super::{Cache, DynamicRow, DynamicTable};
 use crate::{Config, Reason};
 use std::any::Any;
@@ -26,7 +26,7 @@ impl Config {
             Arc::new(move |worlds| {
                 let mapping = Mapping::new(worlds, &own.shape().columns, Some(&own.shape().key))?;
                 let own = own.clone();
-                Ok(Box::new(Store::new(
+                Ok(Box::new(RowStore::new(
                     DescribedTable { own, mapping },
                     worlds,
                 )))
@@ -54,12 +54,12 @@ impl Cache {
         self.described_store(table)?.get(&key.to_vec())
     }
 
-    fn described_store(&self, table: &str) -> Option<&Store<DescribedTable>> {
+    fn described_store(&self, table: &str) -> Option<&RowStore<DescribedTable>> {
         self.described_stores()
             .find(|it| it.binding.name() == table)
     }
 
-    fn described_stores(&self) -> impl Iterator<Item = &Store<DescribedTable>> {
+    fn described_stores(&self) -> impl Iterator<Item = &RowStore<DescribedTable>> {
         self.stores().filter_map(<dyn Any>::downcast_ref)
     }
 }

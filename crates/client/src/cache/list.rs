@@ -1,13 +1,13 @@
 //! One query's own rows. The cache holds them as a table without a row type.
 
-use super::store::Store;
+use super::store::RowStore;
 use super::{DynamicRow, DynamicTable, decode_rows};
 use crate::Reason;
 use worldkeep_schema::Row;
 
 /// The rows of a [`Query::list`](crate::Query::list).
 #[derive(Clone, Copy)]
-pub struct List<'a>(pub(super) &'a Store<DynamicTable>);
+pub struct List<'a>(pub(super) &'a RowStore<DynamicTable>);
 
 impl<'a> List<'a> {
     pub fn len(self) -> usize {

@@ -25,7 +25,7 @@ pub(crate) use typed::{RowTypes, decode_rows};
 use crate::Reason;
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use store::{AnyStore, Operation, Store};
+use store::{AnyStore, Operation, RowStore};
 use worldkeep_protocol::ops::Item;
 use worldkeep_protocol::{QueryId, TableShape};
 use worldkeep_schema::{Codec, Offset, Reader, Row, TableId, limits};
@@ -72,7 +72,7 @@ impl Cache {
         self.dynamic_store(&query.list_name()).map(List)
     }
 
-    fn dynamic_store(&self, name: &str) -> Option<&Store<DynamicTable>> {
+    fn dynamic_store(&self, name: &str) -> Option<&RowStore<DynamicTable>> {
         self.dynamic_stores()
             .find(|store| store.binding.shape().name == name)
     }
@@ -108,7 +108,7 @@ impl Cache {
         self.tables.iter().map(|entry| &*entry.store as &dyn Any)
     }
 
-    fn dynamic_stores(&self) -> impl Iterator<Item = &Store<DynamicTable>> {
+    fn dynamic_stores(&self) -> impl Iterator<Item = &RowStore<DynamicTable>> {
         self.stores().filter_map(<dyn Any>::downcast_ref)
     }
 

@@ -114,14 +114,14 @@ pub(super) struct Cursor {
     changes_seen: usize,
     changes_kept: usize,
     has_seen_all: bool,
-    /// Both sides' [`Store::sources`].
+    /// Both sides' [`RowStore::sources`].
     sources: Option<Box<[Sources; 2]>>,
 }
 
 /// By a row's bucket.
 type Sources = HashMap<usize, Vec<u8>, FixedState>;
 
-pub(super) struct Store<B: Binding> {
+pub(super) struct RowStore<B: Binding> {
     pub rows: HashTable<B::Row>,
     pub binding: B,
     list_hint: usize,
@@ -141,9 +141,9 @@ fn hash(key: &impl Hash) -> u64 {
     FixedState::default().hash_one(key)
 }
 
-impl<B: Binding> Store<B> {
+impl<B: Binding> RowStore<B> {
     pub fn new(binding: B, shape: &TableShape) -> Self {
-        Store {
+        RowStore {
             rows: HashTable::new(),
             encodings: (!binding.is_exact()).then(|| Box::new(Encodings::new(shape))),
             binding,
@@ -261,7 +261,7 @@ impl<B: Binding> Store<B> {
     }
 }
 
-impl<B: Binding<Row: Send> + Send> AnyStore for Store<B> {
+impl<B: Binding<Row: Send> + Send> AnyStore for RowStore<B> {
     fn name(&self) -> &str {
         self.binding.name()
     }

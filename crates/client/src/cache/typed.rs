@@ -1,7 +1,7 @@
 //! Rows as Rust structs, bound to the world's tables by name.
 
 use super::mapping::{Mapping, does_not_fit};
-use super::store::{AnyStore, Binding, Store};
+use super::store::{AnyStore, Binding, RowStore};
 use super::{DynamicRow, DynamicTable};
 use crate::Reason;
 use std::collections::BTreeMap;
@@ -11,10 +11,10 @@ use worldkeep_protocol::{TableShape, splice};
 use worldkeep_schema::{Codec, DecodeError, Reader, Row, RowLayout};
 
 /// A view of one table in the cache.
-pub struct Table<'a, R: Row>(Option<&'a Store<TypedTable<R>>>);
+pub struct Table<'a, R: Row>(Option<&'a RowStore<TypedTable<R>>>);
 
 impl<'a, R: Row> Table<'a, R> {
-    pub(super) fn new(store: Option<&'a Store<TypedTable<R>>>) -> Self {
+    pub(super) fn new(store: Option<&'a RowStore<TypedTable<R>>>) -> Self {
         Table(store)
     }
 
@@ -47,7 +47,7 @@ impl RowTypes {
         self.insert(
             R::TABLE.into(),
             Arc::new(|shape| {
-                Ok(Box::new(Store::new(
+                Ok(Box::new(RowStore::new(
                     TypedTable::<R>::new(shape, true)?,
                     shape,
                 )))
@@ -62,7 +62,7 @@ impl RowTypes {
     pub(super) fn bind(&self, shape: &TableShape) -> Result<Box<dyn AnyStore>, Reason> {
         match self.0.get(shape.name.as_str()) {
             Some(bind) => bind(shape),
-            None => Ok(Box::new(Store::new(
+            None => Ok(Box::new(RowStore::new(
                 DynamicTable::new(shape.clone())?,
                 shape,
             ))),

@@ -12,6 +12,7 @@ mod moving;
 mod panics;
 #[cfg(feature = "net")]
 mod prefetch;
+mod sending;
 mod server_clock;
 mod uploads;
 

@@ -1,7 +1,7 @@
 //! What a field or a variant says about other versions of its type: `#[worldkeep(default = 1)]`,
 //! `#[worldkeep(was = "name")]` and `#[worldkeep(unknown)]`. Bindings use `encoded_default`.
 
-use crate::table::parse::{default_value, take_one};
+use crate::take_attributes::{default_value, take_one};
 use proc_macro2::TokenStream as Tokens;
 use quote::quote;
 use syn::{Attribute, Data, DeriveInput, Error, Expr, LitStr, Type, parse_quote};

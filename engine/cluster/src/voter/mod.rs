@@ -40,6 +40,7 @@ mod resends;
 mod seat_change;
 mod spare;
 mod stand_in;
+mod status;
 mod store;
 mod stranded;
 mod sync_gap;
@@ -59,9 +60,7 @@ pub(crate) use crate::participation::Participation;
 use crate::roster::{Roster, Seat};
 use crate::uplink::Uplink;
 use crate::wire::{Health, Message};
-use crate::{
-    Config, ConfigError, Event, Fatal, Member, Peer, Role, Status, VOTERS, VoterId, VoterStatus,
-};
+use crate::{Config, ConfigError, Event, Fatal, Peer, Role, VOTERS, VoterId};
 use absence::Absence;
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
@@ -535,73 +534,6 @@ impl Voter {
                     },
                 );
             }
-        }
-    }
-
-    pub fn status(&self, cx: &Context) -> Status {
-        let consensus = self.phase.consensus();
-        let synced = |id| {
-            let seat = self.store.roster()?.seat(id)?;
-            consensus
-                .filter(|consensus| consensus.primary().is_some())
-                .map(|consensus| consensus.raft_core().matched(seat))
-        };
-        let out = (self.voter_that_is_out()).filter(|_| self.store.is_lineage_synced());
-        let describe = |member: &Member| VoterStatus {
-            member: member.clone(),
-            synced: synced(member.id),
-            is_out: out == Some(member.id),
-            heard: cx.peers.pinged_by.get(&member.id).copied(),
-            is_refused: (self.store.roster().and_then(|it| it.seat(member.id)))
-                .is_some_and(|seat| self.store.refuses(seat)),
-        };
-        Status {
-            id: self.store.id().into(),
-            role: self.phase.role(),
-            world: cx.world,
-            term: self.store.term(),
-            primary: self.primary_id(cx),
-            serving: self.gate.is_serving(),
-            waiting_for: match (self.checkpoints.download(), &self.phase) {
-                (Some(download), _) if !self.gate.is_serving() => Some(download.describe()),
-                _ if let Some(words) = self.stand_in_awaits(cx) => Some(words),
-                _ if self.listens_for_edges() => {
-                    Some("word from any edge or backup that is ahead of its disk".into())
-                }
-                (_, Phase::Recovering(recovery)) => self
-                    .joining_awaits(cx)
-                    .or_else(|| self.claim_awaits(cx))
-                    .or_else(|| Some(recovery.waiting_for(cx, self))),
-                (_, Phase::Spare(_)) if cx.world.is_none() => {
-                    Some("a voter that holds a world".into())
-                }
-                (_, Phase::Spare(spare)) => (self.gate.waiting_for(cx))
-                    .map(|reason| spare.awaits_operator(&self.store).unwrap_or(reason)),
-                _ => (self.gate.waiting_for(cx))
-                    .map(|reason| self.world_awaits(cx).unwrap_or(reason)),
-            },
-            erased: self.reported_commit.erased(),
-            log_end: self.store.log.end(),
-            durable: self.durable(),
-            released: self.gate.released().unwrap_or(0),
-            lag: self.gate.lag(cx),
-            checkpoint: self.checkpoints.position(),
-            disk_low: self.store.disk_low,
-            disks_full: consensus.is_some_and(Consensus::disks_full),
-            sync_gap: self.store.sync_gap(cx),
-            commit_time: consensus.and(self.commit_times.own()),
-            clock_error_micros: self.clocks.error_micros(cx.clock()),
-            voters: self.contacts.members().iter().map(describe).collect(),
-            spares: self.contacts.spares().map(describe).collect(),
-            has_ready_spare: self.ready_spare(cx).is_some(),
-            has_one_voter: self.store.is_sole_voter(),
-            source: None,
-            second_source: None,
-            second_copies: self.feed.second_copies(cx),
-            children: self.feed.children(),
-            descendants: self.feed.descendants().into(),
-            round_trips: cx.peers.round_trips(cx.now),
-            counters: cx.counters,
         }
     }
 }

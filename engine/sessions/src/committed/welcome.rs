@@ -4,7 +4,7 @@ use super::behind::Behind;
 use super::history::proved_offset;
 use super::logins::LoginStage;
 use super::{CommittedState, Loaded};
-use crate::marks::mark_of;
+use crate::connection_marks::mark_of;
 use crate::messages::{Greeting, ToConnection};
 use std::collections::{BTreeSet, VecDeque};
 use worldkeep_protocol::{CloseReason, Features, Welcome};

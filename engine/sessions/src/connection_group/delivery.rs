@@ -4,7 +4,7 @@ use super::backlog::DELIVERY_COST;
 use super::outbox::{OpenFrame, PORTION_BYTES, TransactionHead};
 use super::reads::Reads;
 use super::requests::Requests;
-use super::shared::Portion;
+use super::shared_bytes::Portion;
 use super::{ConnectionGroup, ConnectionSlot, LiveState, Phase};
 use crate::event_tables::EventTables;
 use crate::messages::{BatchEntry, DeltaBatch, ToConnection};

@@ -1,7 +1,8 @@
 //! What clients send.
 
 use super::moves::{Arrival, drained};
-use super::requests::{Worth, screen};
+use super::requests::Worth;
+use super::screening::screen;
 use super::{ConnectionGroup, ConnectionSlot, Phase};
 use crate::messages::{Greeting, Intent, Read};
 use worldkeep_protocol::{

@@ -4,7 +4,7 @@ mod backlog;
 mod call_limit;
 mod delivery;
 mod discards;
-mod held;
+mod held_memory;
 mod inbound;
 mod lag;
 mod moves;
@@ -14,17 +14,19 @@ mod pacer;
 mod packing;
 mod reads;
 mod requests;
+mod screening;
 mod sealed;
-mod shared;
+mod shared_bytes;
 mod sweep;
 mod trace;
+mod uplink;
 mod usual_rate;
 mod world_time;
 mod write;
 
 pub use moves::{DIRECTIONS_PERIOD, Destination, Directions, Occupancy};
 pub use pacer::LinkReport;
-pub use shared::SharedFrame;
+pub use shared_bytes::SharedFrame;
 pub use trace::{TraceStep, TracedCall};
 pub use write::PREFETCH_STEPS;
 
@@ -33,20 +35,21 @@ use crate::event_tables::EventTables;
 use crate::messages::{FromConnection, Intent};
 use backlog::Backlog;
 use bytes::Bytes;
-use held::Held;
+use held_memory::HeldMemory;
 use moves::{Mobility, Moves};
 use outbox::OpenFrame;
 use pacer::Pacer;
 use packing::{KnownLayouts, Packing, PackingTime};
 use reads::Reads;
-use requests::{Requests, Uplink};
+use requests::Requests;
 use sealed::SealedFrames;
-use shared::{Portion, Shared};
+use shared_bytes::{Portion, SharedBytes};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use sweep::Sweep;
 use trace::Traces;
+use uplink::GroupUplink;
 use world_time::WorldTime;
 use worldkeep_protocol::{
     ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX, ServerMessage, ops,
@@ -147,8 +150,8 @@ pub struct ConnectionGroup {
     /// Slots with long frames to write, which take turns apart from the short ones.
     long_writes: VecDeque<u32>,
     backlog: Backlog,
-    held: Held,
-    shared: Shared,
+    held: HeldMemory,
+    shared: SharedBytes,
     known_layouts: KnownLayouts,
     packing_time: PackingTime,
     fanout: Fanout,
@@ -156,7 +159,7 @@ pub struct ConnectionGroup {
     foreseen: Vec<u32>,
     pacer: Pacer,
     sweep: Sweep,
-    uplink: Uplink,
+    uplink: GroupUplink,
     traces: Traces,
     to_committed: Vec<FromConnection>,
     /// Every live connection has been given all that touches it up to here.
@@ -239,15 +242,15 @@ impl ConnectionGroup {
             overflowed: Vec::new(),
             long_writes: VecDeque::new(),
             backlog: Backlog::default(),
-            held: Held::default(),
-            shared: Shared::default(),
+            held: HeldMemory::default(),
+            shared: SharedBytes::default(),
             known_layouts: KnownLayouts::default(),
             packing_time: PackingTime::default(),
             fanout: Fanout::new(number),
             foreseen: Vec::new(),
             pacer: Pacer::new(&config),
             sweep: Sweep::default(),
-            uplink: Uplink::default(),
+            uplink: GroupUplink::default(),
             traces: Traces::default(),
             to_committed: Vec::new(),
             offset: Offset(0),

@@ -5,7 +5,7 @@
 //! In place of bytes that others get too, a frame may have portions of what the group holds once.
 
 use super::sealed::{SealedFrame, SealedFrames};
-use super::shared::{Portion, Shared};
+use super::shared_bytes::{Portion, SharedBytes};
 use crate::Config;
 use worldkeep_protocol::{CloseReason, Millis, ServerMessage, ops};
 use worldkeep_schema::{Codec, Moment, Offset, Reader, write_varint};
@@ -187,7 +187,7 @@ impl OpenFrame {
     pub fn answer(
         &mut self,
         sealed: &mut SealedFrames,
-        shared: &mut Shared,
+        shared: &mut SharedBytes,
         config: &Config,
         (start, body): (&[u8], &[u8]),
     ) {

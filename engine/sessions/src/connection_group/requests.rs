@@ -6,23 +6,17 @@
 use super::call_limit::CallLimit;
 use super::discards::Discards;
 use super::overdue::{self, Overdue};
+use super::uplink::{GroupUplink, PIECE_BYTES};
 use super::usual_rate::UsualRate;
 use crate::messages::CallWindow;
-use bytes::Bytes;
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use worldkeep_protocol::{Action, CloseReason, Discard, Edit, Replacement, Request, Welcome};
-use worldkeep_schema::limits::{
-    ARGUMENT_BYTES_MAX, LARGE_REQUEST_BYTES_MIN, MODULE_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX,
-};
-use worldkeep_schema::{Burst, CacheLine, Codec, Moment, Refusal, StreamId};
-use worldkeep_state::{Input, MemoryLimit};
+use worldkeep_protocol::{CloseReason, Discard, Request, Welcome};
+use worldkeep_schema::limits::{LARGE_REQUEST_BYTES_MIN, REQUESTS_IN_FLIGHT_MAX};
+use worldkeep_schema::{Burst, CacheLine, Codec, Moment, StreamId};
+use worldkeep_state::Input;
 
-/// A piece of inputs travels as one message between nodes. It passes this size by one request at
-/// most, so a narrow link can take a backlog a little at a time.
-const PIECE_BYTES: usize = 16 << 10;
 /// A connection passes on no more once this much is on its way, since other players wait behind it.
 const SENT_BYTES_MAX: usize = 512 << 10;
 /// A request is given as long again for each so many bytes before it is repeated.
@@ -33,25 +27,9 @@ const FIRST_WAITS_MAX: u32 = 15;
 /// How often the wait before a repeat may double while the uplink is full.
 const DOUBLINGS_MAX: u8 = 4;
 /// How long word of a full uplink holds, unless it is repeated.
-const FULL_FOR: Duration = Duration::from_millis(150);
+pub(super) const FULL_FOR: Duration = Duration::from_millis(150);
 /// A call that has waited this long while others are refused is likely to be in line at the writer.
 const LONG_WAIT: Duration = Duration::from_millis(50);
-
-/// The group's side of all connections' requests.
-#[derive(Default)]
-pub(super) struct Uplink {
-    /// Encoded inputs for the writer: the pieces that are full, and the one being filled.
-    pieces: Vec<Bytes>,
-    open_piece: Vec<u8>,
-    /// The size of all requests without an outcome, but for those that are parked.
-    pub pending_bytes: usize,
-    /// When a player's call was last refused for want of room, or the uplink had none.
-    refused_at: Moment,
-    full_until: Moment,
-    /// The refusals of overdue calls that are on their way, and how many stop further ones.
-    overdue_count: usize,
-    pub overdue_max: usize,
-}
 
 pub(super) struct Requests {
     stream: StreamId,
@@ -75,9 +53,9 @@ pub(super) struct Requests {
     /// Set from when a request has to wait for such a change until all have been passed on. A player
     /// can make that last, so meanwhile they count as the connection's own memory, like its queries.
     is_parked: bool,
-    /// Its part of [`Uplink::pending_bytes`].
+    /// Its part of [`GroupUplink::pending_bytes`].
     counted_bytes: usize,
-    /// And of [`Uplink::overdue_count`].
+    /// And of [`GroupUplink::overdue_count`].
     counted_overdue: usize,
     /// `None` for an administrator.
     window: Option<CallWindow>,
@@ -101,43 +79,6 @@ pub(super) struct Requests {
 pub(super) enum Worth {
     Something,
     Nothing,
-}
-
-impl Uplink {
-    /// The buffer to append whole inputs to.
-    #[inline]
-    fn inputs(&mut self) -> &mut Vec<u8> {
-        if self.open_piece.len() >= PIECE_BYTES {
-            self.close_piece();
-        }
-        &mut self.open_piece
-    }
-
-    /// Appends this range of `pending`, which is one request. Others may overtake a large piece, so a
-    /// request that would make one gets it to itself.
-    #[inline]
-    fn push_request(&mut self, pending: &VecDeque<u8>, range: Range<usize>) {
-        if range.len() >= PIECE_BYTES {
-            self.close_piece();
-        }
-        self.inputs().extend(pending.range(range));
-    }
-
-    fn close_piece(&mut self) {
-        if !self.open_piece.is_empty() {
-            self.pieces
-                .push(std::mem::take(&mut self.open_piece).into());
-        }
-    }
-
-    pub fn note_full(&mut self, now: Moment) {
-        (self.refused_at, self.full_until) = (now, now + FULL_FOR);
-    }
-
-    pub fn take_inputs(&mut self, out: &mut Vec<Bytes>) {
-        self.close_piece();
-        out.append(&mut self.pieces);
-    }
 }
 
 impl Requests {
@@ -198,7 +139,7 @@ impl Requests {
     }
 
     #[inline]
-    fn recount(&mut self, uplink: &mut Uplink) {
+    fn recount(&mut self, uplink: &mut GroupUplink) {
         self.is_parked &= self.sent < self.sizes.len();
         let bytes = self.pending.len() - self.parked_bytes();
         uplink.pending_bytes = uplink.pending_bytes + bytes - self.counted_bytes;
@@ -209,7 +150,7 @@ impl Requests {
     }
 
     /// For the oldest change that is awaited.
-    pub fn change_answered(&mut self, now: Moment, uplink: &mut Uplink) {
+    pub fn change_answered(&mut self, now: Moment, uplink: &mut GroupUplink) {
         self.after_changes.pop_front();
         if self.sent == 0 {
             self.waiting_since = now;
@@ -221,7 +162,7 @@ impl Requests {
         &mut self,
         now: Moment,
         request: Request,
-        uplink: &mut Uplink,
+        uplink: &mut GroupUplink,
     ) -> Result<Worth, CloseReason> {
         let Request {
             sequence,
@@ -289,7 +230,11 @@ impl Requests {
         Ok(Worth::Something)
     }
 
-    pub fn acknowledge(&mut self, through: u64, uplink: &mut Uplink) -> Result<Worth, CloseReason> {
+    pub fn acknowledge(
+        &mut self,
+        through: u64,
+        uplink: &mut GroupUplink,
+    ) -> Result<Worth, CloseReason> {
         if through <= self.acknowledged {
             return Ok(Worth::Nothing);
         }
@@ -301,7 +246,7 @@ impl Requests {
 
     /// Not while a request is on its way. Clients acknowledge when they have waited, so a writer that
     /// is behind would get one more input from each. If the request waits for it, a probe brings it.
-    fn pass_on_acknowledgement(&mut self, uplink: &mut Uplink) {
+    fn pass_on_acknowledgement(&mut self, uplink: &mut GroupUplink) {
         if self.sent > 0 || !std::mem::take(&mut self.owes_acknowledgement) {
             return;
         }
@@ -317,7 +262,7 @@ impl Requests {
         self.discards.accept(discard, self.settled)
     }
 
-    fn pass_on_discard(&mut self, uplink: &mut Uplink) {
+    fn pass_on_discard(&mut self, uplink: &mut GroupUplink) {
         if let Some(discard) = self.discards.take_for_sending(self.acknowledged) {
             let (stream, epoch) = (self.stream, self.epoch);
             Input::Discard {
@@ -340,7 +285,7 @@ impl Requests {
 
     /// Forgets a request whose outcome has committed. Those from before the Welcome are not here.
     #[inline]
-    pub fn settle(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
+    pub fn settle(&mut self, now: Moment, sequence: u64, uplink: &mut GroupUplink) {
         if sequence > self.settled {
             self.note_closed_time(now);
             self.limit.note_run();
@@ -349,7 +294,7 @@ impl Requests {
     }
 
     /// The same for a call that there was no room for.
-    pub fn settle_overloaded(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
+    pub fn settle_overloaded(&mut self, now: Moment, sequence: u64, uplink: &mut GroupUplink) {
         if sequence > self.settled {
             // This node's own refusal is no news of the writer, and must not prolong the limit.
             if !self.overdue.includes(sequence) {
@@ -379,7 +324,7 @@ impl Requests {
         self.limit.take_change(self.sizes.len())
     }
 
-    fn forget(&mut self, now: Moment, sequence: u64, uplink: &mut Uplink) {
+    fn forget(&mut self, now: Moment, sequence: u64, uplink: &mut GroupUplink) {
         assert_eq!(sequence, self.settled + 1, "outcomes commit in sequence");
         let size = self
             .sizes
@@ -451,7 +396,7 @@ impl Requests {
 
     /// Passes on the requests that can get a place.
     #[inline]
-    fn send_held(&mut self, uplink: &mut Uplink) {
+    fn send_held(&mut self, uplink: &mut GroupUplink) {
         let mut start = self.sent_bytes;
         while self.sent < self.sizes.len() && self.take_place() {
             uplink.push_request(&self.pending, start..self.sent_bytes);
@@ -463,7 +408,7 @@ impl Requests {
     /// Sends the oldest request again, with the latest acknowledgement. The writer may be holding it
     /// for one that was lost, or that came only inside a later request. An input of its own would
     /// double what a writer that is behind has to read.
-    fn probe(&self, uplink: &mut Uplink) {
+    fn probe(&self, uplink: &mut GroupUplink) {
         let oldest = Vec::from_iter(self.pending.range(..self.sizes[0] as usize).copied());
         let mut input = Input::from_bytes(&oldest).expect("this node encoded it");
         if let Input::Request { acknowledged, .. } = &mut input {
@@ -474,7 +419,7 @@ impl Requests {
     }
 
     /// Sends so many of the oldest requests again.
-    fn repeat(&self, count: usize, uplink: &mut Uplink) {
+    fn repeat(&self, count: usize, uplink: &mut GroupUplink) {
         let mut start = 0;
         for &size in self.sizes.range(..count) {
             uplink.push_request(&self.pending, start..start + size as usize);
@@ -487,7 +432,7 @@ impl Requests {
     }
 
     /// Sends what was held back or has waited too long, and gives back memory that is not in use.
-    pub fn retry(&mut self, now: Moment, after: Duration, uplink: &mut Uplink) {
+    pub fn retry(&mut self, now: Moment, after: Duration, uplink: &mut GroupUplink) {
         self.note_closed_time(now);
         (self.limit).advance(now, uplink.refused_at, self.sent < self.sizes.len());
         // On a full link, a request is far more likely to be waiting than lost, and repeats that
@@ -514,7 +459,7 @@ impl Requests {
         }
     }
 
-    pub fn resend(&mut self, now: Moment, uplink: &mut Uplink) {
+    pub fn resend(&mut self, now: Moment, uplink: &mut GroupUplink) {
         self.waiting_since = now;
         (self.throttled, self.is_probing) = (false, false);
         self.pass_on_discard(uplink);
@@ -522,65 +467,11 @@ impl Requests {
         self.send_held(uplink);
     }
 
-    pub fn abandon(&mut self, uplink: &mut Uplink) {
+    pub fn abandon(&mut self, uplink: &mut GroupUplink) {
         uplink.pending_bytes -= std::mem::take(&mut self.counted_bytes);
         uplink.overdue_count -= std::mem::take(&mut self.counted_overdue);
         self.free_places(self.sent.saturating_sub(1));
         self.pending.clear();
         self.sizes.clear();
     }
-}
-
-/// What to pass on for a client's action: itself, or its refusal. `has_room` is false once the
-/// group holds all the arguments that it may.
-pub(super) fn screen(
-    action: Action,
-    admin: bool,
-    has_room: bool,
-    memory: Option<MemoryLimit>,
-) -> Result<Action, CloseReason> {
-    let (bytes, limit) = match &action {
-        Action::Refuse(Refusal::Cancelled) => return Ok(action),
-        Action::Refuse(_) => {
-            let problem = "the only refusal that a client may ask for is Cancelled";
-            return Err(CloseReason::Malformed(problem.into()));
-        }
-        Action::Publish(_)
-        | Action::Timer(_)
-        | Action::Purge
-        | Action::Edit(_)
-        | Action::Replace(_)
-        | Action::Statement { .. }
-            if !admin =>
-        {
-            return Ok(Action::Refuse(Refusal::Forbidden));
-        }
-        Action::Timer(_) | Action::Purge => return Ok(action),
-        Action::Edit(_) | Action::Statement { .. } => (action.to_bytes().len(), Edit::BYTES_MAX),
-        Action::Replace(_) => (action.to_bytes().len(), Replacement::BYTES_MAX),
-        Action::Publish(publish) => {
-            // The writer knows what the world leaves, but its way there takes memory too.
-            let bytes = publish.module.len();
-            match memory
-                .filter(|_| bytes <= MODULE_BYTES_MAX)
-                .map(|it| it.check_module(bytes, 0))
-            {
-                Some(Err(problem)) => return Ok(Action::Refuse(Refusal::BadModule(problem))),
-                _ => (bytes, MODULE_BYTES_MAX),
-            }
-        }
-        Action::Call { arguments, .. } | Action::ExpiringCall { arguments, .. } => {
-            (arguments.len(), ARGUMENT_BYTES_MAX)
-        }
-    };
-    Ok(if bytes > limit {
-        Action::Refuse(Refusal::TooLarge {
-            bytes: bytes as u64,
-            limit: limit as u64,
-        })
-    } else if has_room {
-        action
-    } else {
-        Action::Refuse(Refusal::Overloaded)
-    })
 }

@@ -1,6 +1,6 @@
 //! The frames that are complete and wait for their socket, and how a long one is cut into parts.
 
-use super::shared::Portion;
+use super::shared_bytes::Portion;
 use std::collections::VecDeque;
 use worldkeep_protocol::Parts;
 use worldkeep_schema::Moment;

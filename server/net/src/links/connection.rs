@@ -12,7 +12,7 @@ use worldkeep_schema::Moment;
 use worldkeep_transport::datagram::{LINK_SIGN_OF_LIFE, LinkCarriers, LinkPath};
 
 use super::congestion::Congestion;
-use super::handshake::{Proved, Run};
+use super::handshake::{ProcessId, Proved};
 use super::udp::UdpSockets;
 use crate::{Scratch, Wire};
 
@@ -25,7 +25,7 @@ const QUEUED_BYTES_MAX: usize = 48 << 20;
 
 pub(super) struct Connection {
     pub peer: Peer,
-    pub run: Run,
+    pub run: ProcessId,
     pub lane: Lane,
     pub wire: Wire,
     pub wants_read: bool,
@@ -305,7 +305,7 @@ mod tests {
         let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let proved = Proved {
             peer: VoterId(1).into(),
-            run: Run::default(),
+            run: ProcessId::default(),
             lane,
             wire: Wire::new(socket.try_clone().unwrap(), None),
             keys: super::super::handshake::draw_keys(),

@@ -25,7 +25,7 @@ use worldkeep_config::Encryption;
 use worldkeep_schema::Codec;
 use worldkeep_transport::datagram::{Keys, PathId};
 
-use crate::{Stream, Wire};
+use crate::{SetupStream, Wire};
 
 /// Changes only if nodes of two versions can no longer work together.
 const MAGIC: &[u8; 8] = b"WKLINK03";
@@ -40,12 +40,12 @@ const TLS_HANDSHAKE_RECORD: u8 = 22;
 type Hello = [u8; HELLO_BYTES];
 
 /// Tells apart two processes that go by one name.
-pub(super) type Run = [u8; 8];
+pub(super) type ProcessId = [u8; 8];
 
 /// A connection whose other end has proved who it is.
 pub(super) struct Proved {
     pub peer: Peer,
-    pub run: Run,
+    pub run: ProcessId,
     pub lane: Lane,
     pub keys: Keys,
     pub wire: Wire,
@@ -60,7 +60,7 @@ pub(super) enum Handshake {
 /// What this node shows to others.
 pub(super) struct Credentials {
     pub me: Peer,
-    pub run: Run,
+    pub run: ProcessId,
     pub keys: WorldKeys,
     pub tls: PeerTls,
     pub encryption: Encryption,
@@ -78,14 +78,14 @@ impl Credentials {
         socket.set_nodelay(true)?;
         let mut stream = if self.must_encrypt(address) {
             let connector = TlsConnector::from(self.tls.dial.clone());
-            Stream::Tls(Box::new(
+            SetupStream::Tls(Box::new(
                 connector
                     .connect(self.tls.name.clone(), socket)
                     .await?
                     .into(),
             ))
         } else {
-            Stream::Plain(socket)
+            SetupStream::Plain(socket)
         };
         let ours = hello(self.me, self.run, lane);
         send(&mut stream, &ours).await?;
@@ -115,7 +115,7 @@ impl Credentials {
         let mut first = [0];
         socket.peek(&mut first).await?;
         let mut stream = if first == [TLS_HANDSHAKE_RECORD] {
-            Stream::Tls(Box::new(
+            SetupStream::Tls(Box::new(
                 TlsAcceptor::from(self.tls.accept.clone())
                     .accept(socket)
                     .await?
@@ -124,7 +124,7 @@ impl Credentials {
         } else if self.must_encrypt(from) {
             return Err(Error::other("it does not use TLS; check its `peers.tls`"));
         } else {
-            Stream::Plain(socket)
+            SetupStream::Plain(socket)
         };
         let greeting = read_hello(&mut stream).await;
         if (greeting.as_ref()).is_err_and(|error| error.kind() == ErrorKind::Unsupported) {
@@ -184,7 +184,7 @@ fn claim(side: &[u8], dialler: &Hello, acceptor: &Hello) -> Vec<u8> {
     [side, dialler, acceptor].concat()
 }
 
-fn hello(me: Peer, run: Run, lane: Lane) -> Hello {
+fn hello(me: Peer, run: ProcessId, lane: Lane) -> Hello {
     let (is_edge, number) = match me {
         Peer::Voter(VoterId(number)) => (false, number.into()),
         Peer::Edge(EdgeId(number)) => (true, number),
@@ -216,7 +216,9 @@ fn explain_hang_up(error: Error) -> Error {
     }
 }
 
-async fn read_hello(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(Hello, Peer, Run, Lane)> {
+async fn read_hello(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<(Hello, Peer, ProcessId, Lane)> {
     let foreign = || {
         Error::other(
             "it is not a Worldkeep node of this version, or this is not its `peers.listen`",
@@ -257,13 +259,13 @@ async fn read_hello(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(Hello,
     ))
 }
 
-async fn read_proof(stream: &mut Stream) -> io::Result<[u8; PROOF_BYTES]> {
+async fn read_proof(stream: &mut SetupStream) -> io::Result<[u8; PROOF_BYTES]> {
     let mut proof = [0; PROOF_BYTES];
     stream.read_exact(&mut proof).await?;
     Ok(proof)
 }
 
-async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+async fn send(stream: &mut SetupStream, bytes: &[u8]) -> io::Result<()> {
     stream.write_all(bytes).await?;
     stream.flush().await
 }

@@ -31,7 +31,7 @@ use crate::Scratch;
 use connection::Connection;
 use connector::Connector;
 pub use connector::Established;
-use handshake::{Credentials, Handshake, Proved, Run};
+use handshake::{Credentials, Handshake, ProcessId, Proved};
 use udp::UdpSockets;
 
 /// One connection's share of a turn.
@@ -66,7 +66,7 @@ pub struct Links {
 
 /// The connections to one process.
 struct Link {
-    run: Run,
+    run: ProcessId,
     /// By [`Lane`].
     routes: [Route; 2],
 }

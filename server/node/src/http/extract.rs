@@ -20,7 +20,7 @@ use worldkeep_schema::Principal;
 
 use super::body_room::BodyRoom;
 use super::{Gateway, HttpError};
-use crate::admission::Ticket;
+use crate::admission::AdmissionTicket;
 
 pub(super) const JSON_BYTES_MAX: usize = 512 << 10;
 const JSON_TIME_MAX: Duration = Duration::from_secs(20);
@@ -89,7 +89,7 @@ fn sign_in(
         subject,
         ..
     } = doorkeeper.holder(token)?;
-    let ticket = request.extensions.get::<Arc<Ticket>>();
+    let ticket = request.extensions.get::<Arc<AdmissionTicket>>();
     if let Some(limit) = ticket.and_then(|ticket| ticket.over_limit.as_ref())
         && !principal.admin
     {

@@ -48,11 +48,11 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
-use worldkeep_net::Stream;
+use worldkeep_net::SetupStream;
 use worldkeep_protocol::CloseReason;
 
 use crate::SuccessorCheck;
-use crate::admission::Ticket;
+use crate::admission::AdmissionTicket;
 use crate::node::Node;
 use body_room::NodeRoom;
 pub(crate) use closing::Closing;
@@ -182,13 +182,13 @@ fn routes() -> Router<Arc<Gateway>> {
 
 async fn serve_connection(
     node: Arc<Node>,
-    (mut socket, mut ticket, is_proxy): (TcpStream, Arc<Ticket>, bool),
+    (mut socket, mut ticket, is_proxy): (TcpStream, Arc<AdmissionTicket>, bool),
     routes: Router,
     room: NodeRoom,
 ) {
     let (node, closing, admission) = (&node, &node.http_closing, &node.admission);
     let proxy = node.config.clients.proxy.as_ref().filter(|_| is_proxy);
-    let ticket_for = |client, connection: &Arc<Ticket>| match client {
+    let ticket_for = |client, connection: &Arc<AdmissionTicket>| match client {
         Some(client) => {
             (admission.admit_behind(Some(Arc::clone(connection)), client)).map(Arc::new)
         }
@@ -202,9 +202,9 @@ async fn serve_connection(
         }
     }
     let (stream, routes) = match node.certificate.as_ref().map(|it| it.acceptor()) {
-        None => (Stream::Plain(socket), routes),
+        None => (SetupStream::Plain(socket), routes),
         Some(tls) => match tokio::time::timeout(TLS_HANDSHAKE_MAX, secure(socket, tls)).await {
-            Ok(Ok(stream @ Stream::Tls(_))) => (stream, routes),
+            Ok(Ok(stream @ SetupStream::Tls(_))) => (stream, routes),
             Ok(Ok(plain)) => (plain, Router::new().fallback(demand_tls)),
             Ok(Err(error)) => return tracing::debug!(%error, "a client's TLS handshake failed"),
             Err(_) => return,
@@ -260,12 +260,12 @@ async fn serve_connection(
 }
 
 /// Leaves the socket plain if its client does not begin with TLS.
-async fn secure(socket: TcpStream, tls: TlsAcceptor) -> std::io::Result<Stream> {
+async fn secure(socket: TcpStream, tls: TlsAcceptor) -> std::io::Result<SetupStream> {
     let mut first = [0];
     socket.peek(&mut first).await?;
     Ok(match first {
-        [TLS_HANDSHAKE_RECORD] => Stream::Tls(Box::new(tls.accept(socket).await?.into())),
-        _ => Stream::Plain(socket),
+        [TLS_HANDSHAKE_RECORD] => SetupStream::Tls(Box::new(tls.accept(socket).await?.into())),
+        _ => SetupStream::Plain(socket),
     })
 }
 

@@ -8,17 +8,17 @@ use axum::extract::{Extension, Request, State};
 use axum::response::Response;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
-use worldkeep_net::Stream;
+use worldkeep_net::SetupStream;
 
 use super::{HttpError, Shared};
-use crate::admission::Ticket;
+use crate::admission::AdmissionTicket;
 use crate::node::Node;
 use crate::threads::Envelope;
 use crate::threads::sessions::{Carrier, NewSocket, ToSessions};
 
 pub(super) async fn connect(
     State(gateway): Shared,
-    Extension(ticket): Extension<Arc<Ticket>>,
+    Extension(ticket): Extension<Arc<AdmissionTicket>>,
     mut request: Request,
 ) -> Result<Response, HttpError> {
     let response = tungstenite::handshake::server::create_response_with_body(&request, Body::empty)
@@ -48,14 +48,14 @@ pub(super) async fn connect(
 async fn hand_to_sessions(
     node: &Node,
     upgrade: OnUpgrade,
-    ticket: Arc<Ticket>,
+    ticket: Arc<AdmissionTicket>,
     carrier: Option<Carrier>,
 ) -> io::Result<()> {
     let parts = upgrade
         .await
         .map_err(io::Error::other)?
-        .downcast::<TokioIo<Stream>>()
-        .expect("served as a `Stream`");
+        .downcast::<TokioIo<SetupStream>>()
+        .expect("served as a `SetupStream`");
     let wire = parts.io.into_inner().into_wire()?;
     wire.limit_send_buffer(node.config.clients.send_buffer_bytes)?;
     let threads = node.seats.iter().zip(&node.router.connection_groups);

@@ -13,9 +13,10 @@ use worldkeep_net::Mailbox;
 use worldkeep_net::webtransport::{Certificates, Host, Server, TunnelId};
 use worldkeep_transport::datagram::DATAGRAM_BYTES_MAX;
 
-use super::sessions::{LiveCount, ToSessions};
+use super::sessions::ToSessions;
 use super::{Envelope, Router};
-use crate::admission::{Admission, Ticket};
+use crate::admission::{Admission, AdmissionTicket};
+use crate::live_count::LiveCount;
 use crate::process::{self, Priority};
 
 /// Tunnels of the whole node that have brought no genuine datagram yet.
@@ -190,9 +191,9 @@ impl Thread {
 }
 
 impl Host for Thread {
-    type Place = Ticket;
+    type Place = AdmissionTicket;
 
-    fn admit(&mut self, from: IpAddr) -> Option<Ticket> {
+    fn admit(&mut self, from: IpAddr) -> Option<AdmissionTicket> {
         (self.admission.admit(from)).filter(|ticket| ticket.over_limit.is_none())
     }
 

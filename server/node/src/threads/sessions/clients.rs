@@ -20,18 +20,18 @@ use worldkeep_sessions::{ConnectionGroup, PREFETCH_STEPS, SharedFrame};
 use worldkeep_store::{Burst, CacheLine};
 use worldkeep_transport::datagram::{DATAGRAM_BYTES_MAX, Path, write_address};
 
-use super::datagrams::{self, Datagrams, Output, Peer};
+use super::datagrams::{self, DatagramPeer, Datagrams, FRAME_BYTES_KEPT, Output};
+use super::link_survey::LinkSurvey;
 use super::reading::Inbound;
-use super::survey::Survey;
-use super::{LiveCount, NewSocket, ToSessions};
-use crate::admission::Ticket;
+use super::{NewSocket, ToSessions};
+use crate::admission::AdmissionTicket;
 use crate::clock;
+use crate::live_count::LiveCount;
 
 const READ_BYTES: usize = 16 << 10;
 const DATAGRAMS_PER_TURN: usize = 512;
 /// How many paths' memory is fetched side by side.
 const PATHS_AT_ONCE: usize = 32;
-pub(super) const FRAME_BYTES_KEPT: usize = 256 << 10;
 /// For a client whose socket was full when it was closed.
 const LINGER_BLOCKED: Duration = Duration::from_secs(30);
 /// For one whose last frame is in the kernel.
@@ -56,7 +56,7 @@ pub(super) struct Clients {
     lingering: HashMap<usize, Lingering>,
     lingering_bytes: usize,
     linger_check: Moment,
-    survey: Survey,
+    survey: LinkSurvey,
     /// The unfinished messages of all sockets.
     held_bytes: usize,
     scratch: Scratch,
@@ -75,7 +75,7 @@ struct Socket {
     /// `None` while the socket lingers.
     inbound: Option<Inbound>,
     queued_for_read: bool,
-    _ticket: Arc<Ticket>,
+    _ticket: Arc<AdmissionTicket>,
     /// Counts it among the node's clients, for whom a drain waits.
     seat: Option<LiveCount>,
 }
@@ -99,7 +99,7 @@ impl Clients {
             lingering: HashMap::new(),
             lingering_bytes: 0,
             linger_check: Moment(0),
-            survey: Survey::default(),
+            survey: LinkSurvey::default(),
             held_bytes: 0,
             scratch: Scratch::new(READ_BYTES),
             frame: Vec::new(),
@@ -111,7 +111,12 @@ impl Clients {
         match message {
             ToSessions::Socket(socket) => self.adopt(clock, *socket, group),
             ToSessions::Datagram(tunnel, mut queued) => {
-                self.take_datagram(clock, Peer::Tunnel(tunnel), &mut queued.datagram, group);
+                self.take_datagram(
+                    clock,
+                    DatagramPeer::Tunnel(tunnel),
+                    &mut queued.datagram,
+                    group,
+                );
             }
             ToSessions::Survey(metrics) => {
                 self.survey
@@ -281,7 +286,7 @@ impl Clients {
     fn take_datagram(
         &mut self,
         clock: Clock,
-        from: Peer,
+        from: DatagramPeer,
         datagram: &mut [u8],
         group: &mut ConnectionGroup,
     ) {
@@ -333,7 +338,7 @@ impl Clients {
         &mut self,
         now: Moment,
         key: usize,
-        act: impl FnOnce(&mut Path<Peer>, &mut Output<'_>),
+        act: impl FnOnce(&mut Path<DatagramPeer>, &mut Output<'_>),
     ) -> Option<io::Result<()>> {
         let Socket { wire, inbound, .. } = &mut self.sockets[key];
         let client = inbound.as_mut()?.path.as_deref_mut()?;

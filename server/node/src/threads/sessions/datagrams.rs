@@ -16,6 +16,8 @@ use worldkeep_transport::datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Key
 
 use crate::threads::tunnels::{KeptTunnel, Tunnel, Tunnels};
 
+pub(super) const FRAME_BYTES_KEPT: usize = 256 << 10;
+
 pub(super) const TOKEN: Token = Token(usize::MAX - 1);
 /// A datagram's first byte names its thread. Higher values are QUIC's.
 pub(crate) const THREADS_MAX: usize = 64;
@@ -31,7 +33,7 @@ pub(crate) enum Carrier {
 
 /// Where a datagram comes from, or goes to.
 #[derive(Clone, Copy, Eq, PartialEq)]
-pub(super) enum Peer {
+pub(super) enum DatagramPeer {
     Udp(SocketAddr),
     Tunnel(Tunnel),
 }
@@ -73,7 +75,7 @@ pub(super) struct Datagrams {
 
 /// One connection's path.
 pub(super) struct ClientPath {
-    pub path: Path<Peer>,
+    pub path: Path<DatagramPeer>,
     /// A client sends its first message before it knows that it has a path.
     pub awaits_plain_message: bool,
     /// Set while it is counted among the clients on datagrams.
@@ -134,13 +136,13 @@ impl Datagrams {
     pub fn receive<'a>(
         &mut self,
         buffer: &'a mut [u8; DATAGRAM_BYTES_MAX],
-    ) -> Option<(&'a mut [u8], Peer)> {
+    ) -> Option<(&'a mut [u8], DatagramPeer)> {
         let received = self.ports.socket.recv_from(buffer);
         self.is_readable = !received
             .as_ref()
             .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock);
         let (length, from) = received.ok()?;
-        Some((&mut buffer[..length], Peer::Udp(from)))
+        Some((&mut buffer[..length], DatagramPeer::Udp(from)))
     }
 
     /// The key of the socket that a datagram claims to belong to.
@@ -151,8 +153,8 @@ impl Datagrams {
 
     /// A genuine datagram has come from there.
     #[inline]
-    pub fn heard(&self, client: &mut ClientPath, from: Peer) {
-        if let Peer::Tunnel(tunnel) = from {
+    pub fn heard(&self, client: &mut ClientPath, from: DatagramPeer) {
+        if let DatagramPeer::Tunnel(tunnel) = from {
             let is_proved = client.path.route() == Some(from);
             (self.ports.tunnels).keep(&mut client.tunnel, tunnel, is_proved);
         }
@@ -171,7 +173,7 @@ impl Datagrams {
         now: Moment,
         (key, client): (usize, &mut ClientPath),
         (wire, scratch): (&mut Wire, &mut Scratch),
-        act: impl FnOnce(&mut Path<Peer>, &mut Output<'_>),
+        act: impl FnOnce(&mut Path<DatagramPeer>, &mut Output<'_>),
     ) -> io::Result<()> {
         let has_room = self.has_room && (!self.is_busy || client.path.has_lost());
         if self.is_network_full {
@@ -191,7 +193,7 @@ impl Datagrams {
             wake = client.path.next_wake(has_room);
         }
         if let Some(xdp) = &output.datagrams.ports.xdp
-            && let Some(to @ Peer::Udp(address)) = client.path.shortcut_to_try(now)
+            && let Some(to @ DatagramPeer::Udp(address)) = client.path.shortcut_to_try(now)
             && xdp.knows_way_to(address)
         {
             output.by_xdp = Some(to);
@@ -226,7 +228,7 @@ pub(super) struct Output<'a> {
     datagrams: &'a mut Datagrams,
     wire: &'a mut Wire,
     scratch: &'a mut Scratch,
-    by_xdp: Option<Peer>,
+    by_xdp: Option<DatagramPeer>,
     result: io::Result<()>,
 }
 
@@ -239,14 +241,14 @@ impl Output<'_> {
     }
 }
 
-impl Carriers<Peer> for Output<'_> {
+impl Carriers<DatagramPeer> for Output<'_> {
     #[inline]
     fn buffer(&mut self) -> &mut Vec<u8> {
         &mut self.datagrams.outgoing
     }
 
     #[inline]
-    fn send_datagram(&mut self, to: Peer) {
+    fn send_datagram(&mut self, to: DatagramPeer) {
         self.datagrams.counts.sent.fetch_add(1, Ordering::Relaxed);
         let Datagrams {
             outgoing,
@@ -255,13 +257,13 @@ impl Carriers<Peer> for Output<'_> {
             ..
         } = self.datagrams;
         match to {
-            Peer::Udp(address) => {
+            DatagramPeer::Udp(address) => {
                 let xdp = ports.xdp.as_mut().filter(|_| self.by_xdp == Some(to));
                 if !xdp.is_some_and(|xdp| xdp.send(outgoing, address)) {
                     sender.send(outgoing, address);
                 }
             }
-            Peer::Tunnel(tunnel) => ports.tunnels.send(tunnel, outgoing),
+            DatagramPeer::Tunnel(tunnel) => ports.tunnels.send(tunnel, outgoing),
         }
     }
 
@@ -269,7 +271,7 @@ impl Carriers<Peer> for Output<'_> {
         let Datagrams { message, frame, .. } = self.datagrams;
         for buffer in [&mut *message, &mut *frame] {
             buffer.clear();
-            buffer.shrink_to(super::clients::FRAME_BYTES_KEPT);
+            buffer.shrink_to(FRAME_BYTES_KEPT);
         }
         message.extend_from_slice(header);
         message.extend_from_slice(body);

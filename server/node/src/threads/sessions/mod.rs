@@ -4,8 +4,8 @@
 
 mod clients;
 mod datagrams;
+mod link_survey;
 mod reading;
-mod survey;
 
 use std::io;
 use std::sync::Arc;
@@ -18,8 +18,9 @@ use worldkeep_parts::{ConnectionGroupPart, MailOut, Part};
 
 use super::tunnels::{Queued, Tunnel};
 use super::{MailSender, Router, slack};
-use crate::admission::Ticket;
+use crate::admission::AdmissionTicket;
 use crate::clock;
+use crate::live_count::LiveCount;
 use crate::process::{self, Priority};
 use clients::Clients;
 use datagrams::Datagrams;
@@ -54,21 +55,11 @@ pub(crate) struct NewSocket {
     /// What was read together with the handshake.
     pub early_bytes: Vec<u8>,
     /// What the connection holds for as long as it lasts.
-    pub ticket: Arc<Ticket>,
+    pub ticket: Arc<AdmissionTicket>,
     pub seat: LiveCount,
     /// Set if the handshake agreed on a path for datagrams.
     pub carrier: Option<Carrier>,
     pub datagram_address: Option<std::net::SocketAddr>,
-}
-
-/// Counts things of one kind, such as a thread's sockets: each holds a clone.
-#[derive(Clone, Default)]
-pub(crate) struct LiveCount(Arc<()>);
-
-impl LiveCount {
-    pub fn taken(&self) -> usize {
-        Arc::strong_count(&self.0) - 1
-    }
 }
 
 pub(crate) fn spawn(

@@ -10,7 +10,7 @@ use worldkeep_schema::{Clock, Moment};
 use worldkeep_sessions::{ConnectionGroup, LinkReport};
 use worldkeep_transport::datagram::{PIECE_OVERHEAD_BYTES, Violation};
 
-use super::datagrams::{ClientPath, Peer};
+use super::datagrams::{ClientPath, DatagramPeer};
 
 /// Unfinished messages on one thread. Past it, a player whose own is large is dropped.
 const HELD_BYTES_MAX: usize = 64 << 20;
@@ -127,7 +127,7 @@ impl Inbound {
     pub fn take_datagram(
         &mut self,
         clock: Clock,
-        from: Peer,
+        from: DatagramPeer,
         datagram: &mut [u8],
         group: &mut ConnectionGroup,
     ) -> bool {

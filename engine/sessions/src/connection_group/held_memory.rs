@@ -15,7 +15,7 @@ const BEHIND_MIN: Duration = Duration::from_millis(500);
 const ASKED_BYTES_FREE: usize = 64 << 10;
 
 #[derive(Default)]
-pub(super) struct Held {
+pub(super) struct HeldMemory {
     /// As of the last count.
     pub bytes: usize,
     /// Added since then.
@@ -28,7 +28,7 @@ pub(super) struct Held {
     is_over: bool,
 }
 
-impl Held {
+impl HeldMemory {
     pub fn note_written(&mut self, bytes: usize) {
         self.unwritten = self.unwritten.saturating_sub(bytes);
     }
@@ -77,8 +77,8 @@ impl ConnectionGroup {
         self.config.queued_bytes_max - self.config.uncounted_bytes_max()
     }
 
-    fn measure(&self) -> Held {
-        let mut held = Held::default();
+    fn measure(&self) -> HeldMemory {
+        let mut held = HeldMemory::default();
         for (slot, connection) in self.connections.iter().enumerate() {
             held.bytes += self.own_bytes(slot);
             held.asked += connection.asked_bytes();

@@ -14,12 +14,12 @@ const STRETCHES: usize = 32;
 
 /// All that one group shares.
 #[derive(Default)]
-pub(super) struct Shared {
+pub(super) struct SharedBytes {
     bytes: Arc<AtomicUsize>,
     by_hash: HashMap<u64, Weak<Buffer>>,
 }
 
-/// Counts in its [`Shared`] for as long as it lasts.
+/// Counts in its [`SharedBytes`] for as long as it lasts.
 struct Buffer {
     bytes: Bytes,
     /// With the lists of its portions.
@@ -50,7 +50,7 @@ pub struct SharedFrame {
     remaining: usize,
 }
 
-impl Shared {
+impl SharedBytes {
     pub fn bytes(&self) -> usize {
         self.bytes.load(Relaxed)
     }

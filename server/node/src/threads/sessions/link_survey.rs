@@ -10,11 +10,11 @@ const CLIENTS_AT_ONCE: usize = 64;
 
 /// Goes round the sockets.
 #[derive(Default)]
-pub(super) struct Survey {
+pub(super) struct LinkSurvey {
     next_key: usize,
 }
 
-impl Survey {
+impl LinkSurvey {
     /// `client` looks up the keys below `keys`.
     pub fn record<'a>(
         &mut self,

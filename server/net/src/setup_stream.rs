@@ -49,12 +49,12 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 }
 
 /// TCP, with or without TLS.
-pub enum Stream {
+pub enum SetupStream {
     Plain(TcpStream),
     Tls(Box<TlsStream<TcpStream>>),
 }
 
-impl Stream {
+impl SetupStream {
     /// Takes the connection out of the asynchronous runtime, with all that TLS has buffered.
     pub fn into_wire(self) -> io::Result<Wire> {
         let (socket, tls) = match self {
@@ -77,13 +77,13 @@ impl Stream {
 macro_rules! either {
     ($stream:ident.$method:ident($($argument:expr),*)) => {
         match $stream.get_mut() {
-            Stream::Plain(inner) => Pin::new(inner).$method($($argument),*),
-            Stream::Tls(inner) => Pin::new(inner).$method($($argument),*),
+            SetupStream::Plain(inner) => Pin::new(inner).$method($($argument),*),
+            SetupStream::Tls(inner) => Pin::new(inner).$method($($argument),*),
         }
     };
 }
 
-impl AsyncRead for Stream {
+impl AsyncRead for SetupStream {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -93,7 +93,7 @@ impl AsyncRead for Stream {
     }
 }
 
-impl AsyncWrite for Stream {
+impl AsyncWrite for SetupStream {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
