@@ -15,3 +15,8 @@ So, at the peak and an MTU of 1,500, with 12 edges of 8 cores: how much of that 
 
 These machines' tunnels join the packets for one peer. With a thousand machines, an edge has dozens of peers and each gets few packets. Before that run is paid for: can an edge of 4 cores serve
 1,000 players on 24 or 48 machines of one core, and can such a machine keep time? Two edges answer that.
+
+## The fourth question
+
+An edge's network stalled at about 150,000 frames a second, and never under 90,000. So five times the peak should have 119 edges of 4 cores, not 59 of 8. Can such an edge also apply 300,000 commits a second?
+And is a standby better off feeding 12 of them than 32? Only the full size has both that rate of commits and that many edges.

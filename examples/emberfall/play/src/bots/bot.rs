@@ -118,7 +118,7 @@ impl Bot {
             .signer
             .sign(&access::subject(self.id), access::TOKEN_LIFETIME);
         let mut config = briefing.config.clone().token(token);
-        config.preferred_node = Some(self.id as usize % config.nodes.len());
+        config.preferred_node = Some(self.id as usize % briefing.first_nodes);
         let mut client = Client::new(config);
         crate::subscribe(&mut client, &briefing.plan, self.id)?;
         Ok(client)

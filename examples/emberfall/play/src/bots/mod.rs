@@ -73,6 +73,9 @@ pub struct WorkerOptions {
     /// The nodes that players may connect to, as ws:// or wss:// URLs.
     #[arg(long, value_name = "URL,...", value_delimiter = ',', required = true)]
     nodes: Vec<String>,
+    /// Players begin on the first so many of them, and may move to any. By default, on all.
+    #[arg(long, value_name = "N")]
+    begin_on: Option<NonZero<usize>>,
     /// A directory with the world's player.key and ca.pem.
     #[arg(long, value_name = "DIR")]
     keys: PathBuf,
@@ -105,6 +108,8 @@ struct Briefing {
     plan: Plan,
     clock: FollowingClock,
     config: Config,
+    /// Players begin on so many of the first nodes.
+    first_nodes: usize,
     sockets: SocketOptions,
     /// The players who have a UDP socket too.
     with_datagrams: Range<u32>,
@@ -220,6 +225,8 @@ impl<'a> Worker<'a> {
         let briefing = Arc::new(Briefing {
             clock,
             config: with_tables(Config::new(&options.nodes)),
+            first_nodes: (options.begin_on.map_or(usize::MAX, NonZero::get))
+                .min(options.nodes.len()),
             sockets: access::socket_options(&options.keys)?,
             with_datagrams: share.start..share.start + with_datagrams,
             frame_period: (options.polls_per_second)
