@@ -48,7 +48,11 @@ On real machines each level cost far more than here, so voters now feed 32 edges
 
 A layout computed by the primary was only reasoned about. It would have to be rebuilt at each failover, just when the
 edges should be left alone. Instead every source feeds whoever asks and sheds its surplus downward. Over 60 losses of a
-relay or a voter, 250 edges went from 3 levels to 4, and at times 5. Nothing pulls edges back up.
+relay or a voter, 250 edges went from 3 levels to 4, and at times 5. At first nothing pulled edges back up.
+
+Then a run on separate machines had 21 of 59 edges below relays, though the standbys could feed 64. Edges crowd onto one standby at a start or a hand-over, and it sent the surplus down for good.
+So an edge below a relay now asks the voters for room, and moves up by way of its second place. It asks half as often each time it is sent down. Otherwise a late standby, which has room because
+its edges leave, would keep drawing them back.
 
 ## What went wrong
 

@@ -387,6 +387,8 @@ pub(crate) struct Offer {
     pub source_status: SourceStatus,
     /// For how many edges it is the main source.
     pub children: u32,
+    /// It would keep one more.
+    pub has_room: bool,
     /// It can feed an edge that has the log up to here.
     pub base: u64,
     pub durable: WirePosition,

@@ -21,6 +21,8 @@ use crate::{EdgeId, Effect, Peer, VoterId};
 
 /// An edge this far down starts again from a voter.
 const DEPTH_MAX: usize = 12;
+/// An edge below a relay asks the voters for room at least once in so many reviews.
+const REVIEWS_PER_RETURN_MAX: u32 = 64;
 
 pub(super) struct Upstream {
     id: EdgeId,
@@ -39,6 +41,9 @@ pub(super) struct Upstream {
     /// How long after that an edge with a working voter asks again. It is random, since edges that
     /// asked together would all move.
     review_after: Duration,
+    /// Below a relay it waits so many times as long. That doubles whenever it is sent down, since a
+    /// voter may have room only because edges keep leaving it for being late.
+    reviews_per_return: u32,
     /// When a voter that is not the first choice first answered in this search.
     makeshift_offered_at: Option<Moment>,
     /// The last commit that each voter has named in an offer.
@@ -65,6 +70,7 @@ impl Upstream {
             searching_since: None,
             sought_at: None,
             review_after: Duration::ZERO,
+            reviews_per_return: 1,
             makeshift_offered_at: None,
             commits: BTreeMap::new(),
         }
@@ -157,11 +163,7 @@ impl Upstream {
                     .since(*self.makeshift_offered_at.get_or_insert(cx.now))
                     >= cx.tuning.heartbeat / 2;
         }
-        let Some(main) = self
-            .main
-            .as_ref()
-            .filter(|main| main.is_voter() && main.works(cx))
-        else {
+        let Some(main) = self.main.as_ref().filter(|main| main.works(cx)) else {
             return false;
         };
         let is_vacant = self
@@ -170,6 +172,7 @@ impl Upstream {
             .is_none_or(|second| second.is_troubled(cx));
         let is_nearer = offered + DISTANCE_MARGIN < main.distance(cx);
         ![self.main(), self.second()].contains(&Some(peer))
+            && (main.is_voter() || (offer.has_room && is_vacant && !is_last_resort))
             && self.invitation.is_none()
             && cx.peers.round_trip(peer).is_some()
             && (is_nearer || (is_vacant && suits_second_place(cx, main, offered, is_last_resort)))
@@ -189,23 +192,19 @@ impl Upstream {
         self.makeshift_offered_at.take_if(|_| !is_searching);
         let period = match &self.main {
             // Hundreds of edges may be waiting for a world to be founded.
-            _ if self.has_searched(cx, cx.tuning.contact_timeout) => {
-                Some(cx.tuning.election_timeout)
-            }
-            _ if is_searching => Some(cx.tuning.heartbeat),
+            _ if self.has_searched(cx, cx.tuning.contact_timeout) => cx.tuning.election_timeout,
+            _ if is_searching => cx.tuning.heartbeat,
             // It may be only its relay that is cut off, and then its clients can stay.
-            _ if alone > cx.tuning.alone_max / 2 => Some(cx.tuning.election_timeout),
+            _ if alone > cx.tuning.alone_max / 2 => cx.tuning.election_timeout,
             // An edge that misses a replacement may soon know no voter that is left.
-            _ if self.source_status.roster_version > roster_version => Some(cx.tuning.heartbeat),
-            Some(main) if main.is_voter() => Some(self.review_after),
-            _ => None,
+            _ if self.source_status.roster_version > roster_version => cx.tuning.heartbeat,
+            Some(main) if main.is_voter() => self.review_after,
+            _ => self.review_after * self.reviews_per_return,
         };
         if let Some(main) = &self.main {
             main.wake_when_overdue(cx);
         }
-        if let Some(period) = period
-            && self.sought_at.is_none_or(|at| cx.is_due(at + period))
-        {
+        if self.sought_at.is_none_or(|at| cx.is_due(at + period)) {
             self.sought_at = Some(cx.now);
             self.review_after = cx.tuning.patience() / 2 + cx.jitter(cx.tuning.patience());
             self.sources().for_each(|source| source.children = None);
@@ -232,8 +231,9 @@ impl Upstream {
             let (its, ours) = (second.distance(cx), main.distance(cx));
             let is_idler = (second.children.zip(main.children))
                 .is_some_and(|(its, ours)| its < ours.saturating_sub(1));
-            let is_better_placed =
-                its + DISTANCE_MARGIN < ours || (is_idler && its < ours + DISTANCE_MARGIN / 2);
+            let is_better_placed = !main.is_voter()
+                || its + DISTANCE_MARGIN < ours
+                || (is_idler && its < ours + DISTANCE_MARGIN / 2);
             main.is_troubled(cx) || is_late || (is_better_placed && !second.lateness.is_shunned(cx))
         };
         if second.works(cx) && self.main.as_ref().is_none_or(is_better) {
@@ -253,7 +253,9 @@ impl Upstream {
         let is_useless = |second: &mut Source| {
             let suits =
                 |main| suits_second_place(cx, main, second.distance(cx), second.is_last_resort());
-            second.is_gone(cx) || (second.works(cx) && main.is_some_and(|main| !suits(main)))
+            !second.is_voter()
+                || second.is_gone(cx)
+                || (second.works(cx) && main.is_some_and(|main| !suits(main)))
         };
         if let Some(second) = self.second.take_if(is_useless) {
             part_from(cx, second.peer);
@@ -383,6 +385,7 @@ impl Upstream {
             self.invitation = None;
             self.leave(cx);
             self.main = Some(Source::new(cx, relay));
+            self.reviews_per_return = REVIEWS_PER_RETURN_MAX.min(2 * self.reviews_per_return);
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Any edge that asks is fed at once, so losing a source costs one round trip. A source with more
 //! than its fanout then points the surplus at the edges that it keeps, and goes on feeding them
-//! until they have moved. That rule alone builds the tree and repairs it.
+//! until they have moved. That rule builds the tree and repairs it. Edges come back up to a voter that has room.
 
 mod second_copy;
 mod send_window;

@@ -77,6 +77,33 @@ fn edges_arrange_themselves_into_a_shallow_tree_and_mend_it() {
 }
 
 #[test]
+fn edges_that_were_sent_down_the_tree_return_once_a_standby_has_room() {
+    for seed in 0..4 {
+        let tuning = Tuning {
+            voter_fanout: 5,
+            ..Tuning::default()
+        };
+        let mut cluster = Cluster::new(seed, tuning, 10);
+        let below_relays = |cluster: &Cluster| {
+            let edges = cluster.edges().into_iter();
+            edges.filter(|edge| depth(cluster, *edge) > 1).count()
+        };
+        cluster.run(ms(500));
+        let standby = cluster.roles()[1];
+        cluster.cut_power(standby);
+        cluster.run(ms(4_000));
+        assert!(below_relays(&cluster) > 0, "seed {seed}");
+        cluster.start(standby);
+        for _ in 0..150 {
+            cluster.run_loaded(ms(100));
+            assert!(cluster.edges().iter().all(|edge| cluster.is_serving(*edge)));
+        }
+        assert_eq!(below_relays(&cluster), 0, "seed {seed}");
+        cluster.settle();
+    }
+}
+
+#[test]
 fn edges_keep_serving_through_the_loss_of_any_node() {
     for seed in 0..24 {
         let mut cluster = Cluster::new(
