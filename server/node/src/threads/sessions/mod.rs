@@ -6,7 +6,6 @@ mod clients;
 mod datagrams;
 mod reading;
 mod survey;
-mod timers;
 
 use std::io;
 use std::sync::Arc;
@@ -103,6 +102,9 @@ pub(crate) fn spawn(
             let unread = clients.have_unread().then_some(clock.now);
             let wake = wakes.into_iter().chain([unread]).flatten().min();
             let hold = part.sessions.processor_hold(clock.now);
+            let has_work = wake.is_some_and(|wake| wake <= clock.now);
+            let sharing = clients.share_sending(clock.now, hold, has_work);
+            let wake = wake.into_iter().chain(sharing).min();
             let slack = router.slack.report(number, hold);
             let next_read = read_at + slack::between_reads(hold);
             let timeout = wake.map(clock::until);
