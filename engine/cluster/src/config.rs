@@ -90,6 +90,8 @@ pub struct Tuning {
     /// How many feed messages a node sends in a second, to all its edges together and with
     /// second copies. The primary gets about as many messages of calls.
     pub feed_messages_per_second: u32,
+    /// A node whose links have queues feeds no more edges than this is enough for. It fits in a gigabit.
+    pub feed_bytes_per_second: u64,
     /// The longest that a node keeps word of its progress, to pass it upward with calls.
     pub report_interval: Duration,
 }
@@ -114,6 +116,7 @@ impl Default for Tuning {
             voter_fanout: 32,
             fanout: 16,
             feed_messages_per_second: 16_000,
+            feed_bytes_per_second: 80_000_000,
             report_interval: Duration::from_millis(4),
         }
     }

@@ -24,6 +24,7 @@ pub(super) struct Source {
     pub source_status: Option<SourceStatus>,
     /// How many edges have it as their main source, from its answer to the latest search.
     pub children: Option<u32>,
+    pub has_room: bool,
     pub uplink: Uplink,
     pub lateness: Lateness,
     /// `None` once its link has broken.
@@ -62,6 +63,7 @@ impl Source {
             peer,
             source_status: None,
             children: None,
+            has_room: false,
             uplink: Uplink::default(),
             lateness: Lateness::default(),
             heard_at: Some(cx.now),

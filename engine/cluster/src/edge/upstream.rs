@@ -136,7 +136,7 @@ impl Upstream {
         let is_last_resort = source_status.is_last_resort;
         let offered = distance(cx, peer, source_status.distance(), is_last_resort);
         if let Some(source) = self.source(peer) {
-            source.children = Some(offer.children);
+            (source.children, source.has_room) = (Some(offer.children), offer.has_room);
         }
         if !offer.current {
             return false;
@@ -229,8 +229,9 @@ impl Upstream {
         let is_late = (self.main.as_ref()).is_some_and(|main| main.is_later_than(cx, second));
         let is_better = |main: &Source| {
             let (its, ours) = (second.distance(cx), main.distance(cx));
-            let is_idler = (second.children.zip(main.children))
-                .is_some_and(|(its, ours)| its < ours.saturating_sub(1));
+            let is_idler = second.has_room
+                && (second.children.zip(main.children))
+                    .is_some_and(|(its, ours)| its < ours.saturating_sub(1));
             let is_better_placed = !main.is_voter()
                 || its + DISTANCE_MARGIN < ours
                 || (is_idler && its < ours + DISTANCE_MARGIN / 2);
@@ -382,10 +383,12 @@ impl Upstream {
             .as_ref()
             .map(|main| main.round_trip_to_primary(cx));
         if present.is_none_or(|present| hop + source_status.distance() <= nearly(present)) {
+            if self.main.as_ref().is_some_and(Source::is_voter) {
+                self.reviews_per_return = REVIEWS_PER_RETURN_MAX.min(2 * self.reviews_per_return);
+            }
             self.invitation = None;
             self.leave(cx);
             self.main = Some(Source::new(cx, relay));
-            self.reviews_per_return = REVIEWS_PER_RETURN_MAX.min(2 * self.reviews_per_return);
         }
     }
 

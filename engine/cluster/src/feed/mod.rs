@@ -4,6 +4,7 @@
 //! than its fanout then points the surplus at the edges that it keeps, and goes on feeding them
 //! until they have moved. That rule builds the tree and repairs it. Edges come back up to a voter that has room.
 
+mod fanout;
 mod second_copy;
 mod send_window;
 
@@ -20,6 +21,7 @@ use crate::pace::Pace;
 use crate::wire::{self, EdgeReport, Message, Payload, SourceStatus};
 use crate::wire_position::WirePosition;
 use crate::{EdgeId, Lane};
+use fanout::{Fanout, LinkUse};
 pub(crate) use second_copy::SecondCopy;
 use send_window::SendWindow;
 
@@ -29,6 +31,7 @@ const BAND: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(crate) struct Feed {
     children: BTreeMap<EdgeId, Child>,
+    fanout: Fanout,
     rounds: Pace,
     /// The time between two of them under load.
     round: Duration,
@@ -45,6 +48,7 @@ struct Child {
     /// The last index sent.
     sent: u64,
     send_window: SendWindow,
+    link_use: LinkUse,
     second_copy: SecondCopy,
     /// Its last turn was cut short by the disk or its window, so it goes on without waiting for a
     /// round: the pace is there to save small messages, and these are full.
@@ -89,6 +93,10 @@ impl Feed {
         self.own().count()
     }
 
+    pub fn has_room(&self, fanout_max: usize) -> bool {
+        self.children() < self.fanout.at_most(fanout_max)
+    }
+
     pub fn second_copies(&self, cx: &Context) -> usize {
         let fed = self
             .children
@@ -119,6 +127,7 @@ impl Feed {
         let child = self.children.entry(edge).or_insert_with(|| Child {
             sent: after,
             send_window: SendWindow::default(),
+            link_use: LinkUse::default(),
             second_copy: SecondCopy::default(),
             promoted_at: None,
             is_behind: false,
@@ -146,6 +155,7 @@ impl Feed {
             if let Some(took) = child.send_window.reported(cx, &report, round_trip) {
                 let held = Duration::from_micros(report.held_micros.into());
                 let queue = took.saturating_sub(round_trip + held);
+                child.link_use.queue = child.link_use.queue.max(queue);
                 if queue >= self.queue.0 || !cx.is_recent(Some(self.queue.1), cx.tuning.patience())
                 {
                     self.queue = (queue, cx.now);
@@ -156,7 +166,7 @@ impl Feed {
                 }
             }
             if report.is_main && !child.report.is_main {
-                child.promoted_at = Some(cx.now);
+                (child.promoted_at, child.link_use) = (Some(cx.now), LinkUse::default());
             }
             child.report = report;
         }
@@ -174,7 +184,7 @@ impl Feed {
         log: &ReplicaLog,
         durable: u64,
         source_status: &SourceStatus,
-        fanout: usize,
+        fanout_max: usize,
     ) {
         if self.children.is_empty() {
             return;
@@ -196,11 +206,13 @@ impl Feed {
                 let heard_at = Some(child.heard_at).max(cx.peers.arriving_at(*edge));
                 cx.is_recent(heard_at, cx.tuning.patience())
             });
-            self.shed(cx, fanout);
+            let own = self.children.values_mut().filter(|it| it.report.is_main);
+            (self.fanout).review(cx, fanout_max, own.map(|it| &mut it.link_use));
+            self.shed(cx, self.fanout.at_most(fanout_max));
             let queued = self
                 .own()
                 .filter(|child| child.second_copy.has_queue_stood(cx));
-            if 2 * queued.count() > self.children() {
+            if 2 * queued.count() > self.children() || self.fanout.is_used_up_by(self.children()) {
                 (self.children.values_mut()).for_each(|child| child.second_copy.put_off(cx));
             }
         }
@@ -340,6 +352,7 @@ impl Child {
             };
             cx.send_encoded(edge.into(), Lane::Bulk, next.message.clone());
             self.sent = next.last;
+            self.link_use.bytes += next.message.len() as u64;
             self.send_window.sent(cx.now, next.last, next.weight);
             self.told_at = Some(cx.now);
         }

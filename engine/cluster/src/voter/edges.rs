@@ -143,7 +143,7 @@ impl Voter {
                 && !self.is_poor_source(cx),
             source_status: self.source_status(cx),
             children: self.feed.children() as u32,
-            has_room: self.feed.children() < cx.tuning.voter_fanout,
+            has_room: self.feed.has_room(cx.tuning.voter_fanout),
             base: self.store.log.base().index,
             durable: WirePosition((self.store.log.position(self.durable())).unwrap_or_default()),
             committed: WirePosition(self.store.committed()),

@@ -103,6 +103,32 @@ fn edges_that_were_sent_down_the_tree_return_once_a_standby_has_room() {
     }
 }
 
+/// The log takes 1 MB/s, so each standby's twelve edges would take three times its budget.
+#[test]
+fn a_standby_whose_network_is_full_feeds_fewer_edges_until_the_load_ends() {
+    for (uplink, most_fed) in [(8_000_000, 4), (u32::MAX, 12)] {
+        let tuning = Tuning {
+            feed_bytes_per_second: 4_000_000,
+            ..Tuning::default()
+        };
+        let mut cluster = Cluster::new(5, tuning, 24);
+        cluster.run(ms(4_000));
+        let [primary, standbys @ ..] = cluster.roles();
+        cluster.network.uplinks = standbys.map(|it| (it, uplink)).into();
+        for _ in 0..800 {
+            cluster.submit(primary, 5_000);
+            cluster.run(ms(5));
+        }
+        let fed = standbys.map(|it| cluster.status(it).children);
+        assert_eq!(fed, [most_fed; 2]);
+        for edge in cluster.edges() {
+            assert!(cluster.round_trip(edge) < ms(30));
+        }
+        cluster.run(ms(30_000));
+        assert_tidy_tree(&cluster, 1);
+    }
+}
+
 #[test]
 fn edges_keep_serving_through_the_loss_of_any_node() {
     for seed in 0..24 {
