@@ -20,3 +20,8 @@ These machines' tunnels join the packets for one peer. With a thousand machines,
 
 An edge's network stalled at about 150,000 frames a second, and never under 90,000. So five times the peak should have 119 edges of 4 cores, not 59 of 8. Can such an edge also apply 300,000 commits a second?
 And is a standby better off feeding 12 of them than 32? Only the full size has both that rate of commits and that many edges.
+
+## The fifth question
+
+With 119 edges the tree collapsed, and a standby now feeds fewer when its network is full. Does that hold on a real network, and through the loss of the primary?
+`action.toml` with 20,000 players makes as much log as five times the peak, so 60 small edges and a third of the cores can tell.
