@@ -1,27 +1,76 @@
 # Five times the peak, and a thousand machines
 
-## The first question
+`capacity.toml` needs about 400 cores for its bots alone, so one machine cannot play it. Its last tries had refused 5 to 78% of the calls, and none had a profile.
+Each round below began with its question. All had TLS, WebAssembly logic, real syncs and clean audits, and default node files but for `connections_per_address_max` and what a row names.
 
-`capacity.toml` needs about 400 cores for its bots alone, so one machine cannot play it. Its last two tries refused 5 to 78% of the calls, and neither had a profile.
-With default files, three voters and 59 edges of 8 cores: which part gives way first? The suspects are the writer, an edge's committed thread, and a standby's link, which
-carries the whole log 30 times. The same machines then play with a smaller `peers.edges_max`, which tells the last from the others.
+The machines were virtual AMD EPYCs of family 26 on shared hosts. Their traffic goes through a tunnel that runs on their own cores. Times are in ms.
 
-## The second question
+## 1. Which part gives way first?
 
-Those runs spent 23 to 33 ms of each call on links whose least round trip is 2 ms, and such links had been given BBR. On one machine links have no delay to speak of.
-So, at the peak and an MTU of 1,500, with 12 edges of 8 cores: how much of that time is BBR's, how much the frames' queue in the edges' networks, and how much the number of messages between nodes?
+The suspects were the writer, an edge's committed thread, and a standby's link, which carries the whole log 30 times. Commit cd90ff9b played for 10 to 12 s, with voters and edges of 8 cores and an MTU of 60,000.
 
-## The third question
+| Edges | Refused | Others' changes: p50, p99 | Mean wait for the writer | On links |
+| --- | --- | --- | --- | --- |
+| 59 | 2.6%, in the first 2 s | 114, 326 | 58 | 33 |
+| 59, with `edges_max = 7` on voters and 3 session threads | none | 65, 193 | 20 | 23 |
+| 28, which is 248 server cores | 20%, with 129,000 disconnects | 4,489, never | 104 | 59 |
 
-These machines' tunnels join the packets for one peer. With a thousand machines, an edge has dozens of peers and each gets few packets. Before that run is paid for: can an edge of 4 cores serve
-1,000 players on 24 or 48 machines of one core, and can such a machine keep time? Two edges answer that.
+- **The writer is nine tenths busy**, at 2.9 µs a commit. It was slowest in the first second, when [every call was its stream's first](first-calls.md).
+- **We were wrong about the edges' committed threads.** They ran for 33 to 71% of the time, by their hosts.
+- Short links [had been given BBR](bugs/a-busy-short-link-was-taken-for-a-long-one.md), and 21 edges [sat below relays for no reason](edge-feed.md#how-the-tree-is-arranged).
+- With 7,100 players an edge's network is full even at the longest hold, so the goal of 250 cores cannot be met on these machines.
 
-## The fourth question
+## 2. Where does the time on links go?
 
-An edge's network stalled at about 150,000 frames a second, and never under 90,000. So five times the peak should have 119 edges of 4 cores, not 59 of 8. Can such an edge also apply 300,000 commits a second?
-And is a standby better off feeding 12 of them than 32? Only the full size has both that rate of commits and that many edges.
+Is it BBR's, the frames' queue in the edges' networks, or the number of messages between nodes? The peak's steady phase played for 8 s on 12 edges of 8 cores, with an MTU of 1,500.
 
-## The fifth question
+| Change | On links | Others' changes: p50, p99, p99.9 |
+| --- | --- | --- |
+| None | 8.3 | 23, 238, 514 |
+| BBR only for long or lossy links | 6.0 | 23, 77, 236 |
+| Never BBR, as in the next four rows | 11 | 25, 195, 360 |
+| At most 80,000 frames a second on an edge, where it had sent about 150,000 | 6.3 | 35, **57, 64** |
+| A quarter as many messages of feed | 8.7 | 27, 69, 222 |
+| Two session threads | 25 | 25, 877, 1,343 |
+| No direct calls or second copies | 8.0 | 27, never |
+| Half the players | 7.0 | 20, 94, 145 |
+| At most 110,000 frames | 7.5 | 32, 4,178, never |
+| Half the players, on edges of 4 cores | 6.7 | 24, 59, 155 |
 
-With 119 edges the tree collapsed, and a standby now feeds fewer when its network is full. Does that hold on a real network, and through the loss of the primary?
-`action.toml` with 20,000 players makes as much log as five times the peak, so 60 small edges and a third of the cores can tell.
+The tail is the edges' networks. Above about 150,000 frames a second they stalled now and then for 200 to 600 ms, and under 90,000 they did not. From the sixth row to the ninth, one edge's host took
+3.4 to 4.6 of its 8 cores, so those rows say nothing of their changes. That edge was seconds late and kept its players. [Players now leave such a node](moving-players.md).
+
+## 3. Can machines of one core play?
+
+The tunnel joins the packets for one peer, and among a thousand machines an edge has dozens of peers. Two edges of 4 cores served 2,000 players on 48 small machines.
+With 24 peers each the p99 was 35, and with 48 it was 50. An edge sent about 22,000 to 26,000 joined packets a second either way. So a worker's players begin on one edge, and know the others only to move there.
+
+## 4. Do twice as many edges help?
+
+That would keep each under 90,000 frames a second. Only the full size has both so many edges and so many commits. There were 119 edges of 4 cores, and the voters were the quickest three of ten machines.
+
+| | Commits a second | Refused |
+| --- | --- | --- |
+| Default files | 30,000 | 93% |
+| `edges_max = 12` on voters, and the primary's power cut after 12 s | 214,000 | 31% |
+
+**The tree collapsed.** The log takes 10.5 MB/s, so 32 edges need 340, and a standby sent 290 at most. Our reading of what followed is that its queue delayed its word from the primary, so it called itself a poor source.
+All its edges then went to the other standby, and those below relays came up as well. After ten seconds only 4 of 119 edges were below a relay, 100 hung on the primary, and 30 to 50 changed their source in each second.
+
+| Option | Result |
+| --- | --- |
+| A smaller fixed fanout | Only reasoned about. At the peak it would put three more links into most calls, for nothing |
+| A limit in bytes, whatever the network | Only reasoned about. It would deepen the tree on networks that have room |
+| A node that sends over 80 MB/s, and whose middle link has a queue, keeps as many edges as fit in that | Chosen |
+
+Edges also used to change between two full standbys for balance, and a standby sheds no edge that has only just come. So both stayed over their limit. An edge now moves for balance only to a standby with room.
+
+## 5. Does that hold on a real network?
+
+12,000 players at 25 calls a second make as much log as five times the peak, so 60 edges of 3 cores could tell. Within 2 s each standby fed 8 to 10 edges with 80 MB/s, and stayed so.
+No call was refused, even when the primary lost its power. Commits resumed after 215 ms. The p99 of each second was 55 to 194 before, 479 in that second, and then 138 and 92.
+
+## 6. The figures
+
+What does the final code give in the three runs: `capacity.toml` twice, `capacity-troubles.toml` with a power cut, and `peak.toml` with a power cut on 1,000 machines?
+And how does it compare with afed090d on 98 and 48 server cores, where the last answer was no gain?
