@@ -18,8 +18,10 @@ pub const TIME_SHARE: u32 = 20;
 const SHARE: Allowance = Allowance::new(Duration::from_millis(3), TIME_SHARE);
 /// So long that the commits which a player makes long stay out of the others' 99th percentile.
 const HEAVY_FOR: Duration = Duration::from_secs(10);
-/// Each written row counts as this much time passing, so that a player can afford to see them all.
-const MICROS_PER_WRITTEN_ROW: u64 = 16;
+/// Each written row counts as this much time passing, divided among the connections, within these bounds.
+/// So a player can always afford to see every row, and where it delays few others, to rank or join them too.
+const MICROS_PER_WRITTEN_ROW: usize = 4096;
+const MICROS_PER_WRITTEN_ROW_BOUNDS: (usize, usize) = (16, 128);
 /// Work that several players share comes out of this first, since in slices each would do it all again.
 const COMMON: Allowance = Allowance::new(Duration::from_millis(200), 2);
 /// The rest is divided among this many at most. So a crowd's topics can take most of the thread, but not all.
@@ -34,7 +36,8 @@ pub(crate) struct Loads {
     is_paced: bool,
     /// The world's, so that a node which is catching up judges as a live one does.
     time: Moment,
-    written_rows: u64,
+    /// What written rows have counted as.
+    added_micros: u64,
     shared: HashMap<WorkCause, Shared, FixedState>,
     common_full_at: Moment,
     /// When each player's [`SHARE`] is full again.
@@ -63,9 +66,11 @@ impl Loads {
     }
 
     #[inline]
-    pub fn begin_commit(&mut self, time: Timestamp, written_rows: usize) {
+    pub fn begin_commit(&mut self, time: Timestamp, written_rows: usize, connections: usize) {
         self.time = Moment(time.0.try_into().unwrap_or(0));
-        self.written_rows += written_rows as u64;
+        let (least, most) = MICROS_PER_WRITTEN_ROW_BOUNDS;
+        let part = MICROS_PER_WRITTEN_ROW.checked_div(connections);
+        self.added_micros += (written_rows * part.map_or(0, |it| it.clamp(least, most))) as u64;
     }
 
     #[inline]
@@ -115,7 +120,7 @@ impl Loads {
         if !self.is_paced || self.is_heavy(Some(player)) {
             return;
         }
-        let now = Moment(self.time.0 + self.written_rows * MICROS_PER_WRITTEN_ROW);
+        let now = Moment(self.time.0 + self.added_micros);
         if self.full_at.len() >= self.sweep_at {
             self.full_at.retain(|_, full_at| *full_at > now);
             self.heavy_until.retain(|_, until| *until > self.time);

@@ -26,6 +26,8 @@ pub(crate) struct KeptOrder {
     /// `None` lies past every row.
     horizon: Option<SortKey>,
     capacity: usize,
+    /// If so, it is only worth keeping in the past.
+    pub is_indexed: bool,
 }
 
 impl KeptOrder {
@@ -44,6 +46,7 @@ impl KeptOrder {
             keys: BTreeMap::new(),
             horizon: None,
             capacity,
+            is_indexed: reader.unindexed_inputs().next().is_none(),
         };
         let fits = rows.iter().all(|row| kept.insert((table, order), row));
         kept.horizon = (rows.get(capacity - 1)).map(|last| order.sort_key(table, last).into());

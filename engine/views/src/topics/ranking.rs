@@ -3,7 +3,8 @@
 //! A ranking holds no rows, only the place of its last one: it has whatever its inputs have up to
 //! there. When a commit changes how many that is, the boundary steps along by as many rows, so the
 //! cost depends on neither the table's size nor the limit. It steps along an index if there is one
-//! in that order, and else along an order that the ranking keeps for itself.
+//! in that order, and else along an order that the ranking keeps for itself. In the past, each use of
+//! an index passes all the later changes to its rows, so there a busy ranking keeps its order too.
 
 use super::kept_order::{KeptOrder, SPARE_ROWS_BOUNDS};
 use crate::deltas::TopicId;
@@ -13,6 +14,8 @@ use worldkeep_search::{SortPosition, Start, WorldAt};
 
 /// A step along an index takes less work than this for each row.
 const QUICK_WORK_PER_ROW: usize = 32;
+/// Reading a row and keeping it in order.
+const WORK_PER_KEPT_ROW: usize = 8;
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub(crate) struct RankingSpec {
@@ -39,6 +42,8 @@ pub(crate) struct RankingState {
     kept: Option<KeptOrder>,
     /// Whether its last step forward was short, so that there is no call to keep an order.
     is_quick: bool,
+    /// What its searches in the past have taken beyond their rows.
+    past_work: usize,
 }
 
 /// What moving a boundary did.
@@ -92,14 +97,41 @@ impl<'a> RankingReader<'a, '_, '_> {
         Boundary(last.map(|row| SortPosition::new(self.table(), &self.spec.order, row)))
     }
 
-    /// `None` if an index has the order, or if there is no room.
-    fn capacity_to_keep(&self) -> Option<usize> {
-        let (world_at, spec) = (self.world_at, self.spec);
-        let unindexed = (self.inputs.iter()).filter(|input| !world_at.can_step(input, &spec.order));
-        let candidates =
-            unindexed.map(|input| world_at.rows_to_pass(&input.filter, &input.semi_joins));
-        let capacity = KeptOrder::capacity_for(spec.limit, candidates.reduce(|a, b| a + b)?);
-        (capacity <= self.room).then_some(capacity)
+    fn is_in_the_past(&self) -> bool {
+        self.world_at.offset < self.world_at.world.offset()
+    }
+
+    /// The same as [`RankingReader::first_rows`], but adds to a [`RankingState::past_work`].
+    fn search(
+        &self,
+        (order, start): (&Order, Start),
+        count: usize,
+        past_work: &mut usize,
+    ) -> Vec<&'a [u8]> {
+        let (budget, before) = (self.world_at.budget, self.world_at.budget.spent());
+        let rows = self.first_rows(order, start, count);
+        if self.is_in_the_past() {
+            *past_work += (budget.spent() - before).saturating_sub(count * QUICK_WORK_PER_ROW);
+        }
+        rows
+    }
+
+    /// Those that no index has in its order.
+    pub(super) fn unindexed_inputs(&self) -> impl Iterator<Item = &Selection> {
+        (self.inputs.iter().copied()).filter(|it| !self.world_at.can_step(it, &self.spec.order))
+    }
+
+    /// `None` if an index serves as well, or if there is no room. For the past's sake it keeps rows only
+    /// once that has cost as much as they would, and only as many as one step can read.
+    fn capacity_to_keep(&self, past_work: usize) -> Option<usize> {
+        let (limit, (least, most)) = (self.spec.limit, SPARE_ROWS_BOUNDS);
+        let unindexed = (self.unindexed_inputs())
+            .map(|it| self.world_at.rows_to_pass(&it.filter, &it.semi_joins))
+            .reduce(|a, b| a + b)
+            .map(|candidates| KeptOrder::capacity_for(limit, candidates));
+        let paid = past_work / WORK_PER_KEPT_ROW;
+        let past = (paid >= limit + least && limit <= most).then(|| limit + paid.min(most));
+        unindexed.max(past).filter(|&it| it <= self.room)
     }
 }
 
@@ -109,16 +141,22 @@ impl RankingState {
         self.kept.as_ref().map_or(0, KeptOrder::capacity)
     }
 
-    /// One that keeps `room` rows in order at most.
+    /// One for the latest offset, which keeps `room` rows in order at most.
     pub fn copy_within(&self, room: usize) -> RankingState {
         let mut copy = self.clone();
-        copy.kept.take_if(|kept| kept.capacity() > room);
+        copy.kept
+            .take_if(|kept| kept.is_indexed || kept.capacity() > room);
+        copy.past_work = 0;
         copy
     }
 
     /// Reads a ranking afresh, and returns how many rows it has.
     pub fn open(reader: &RankingReader) -> (RankingState, usize) {
         let mut state = RankingState::default();
+        // That search was too long for a step, as the next would be. It has found the spare rows too.
+        if reader.found.is_some() && reader.is_in_the_past() {
+            state.past_work = (reader.spec.limit + RankingSpec::SPARE_ROWS_MAX) * WORK_PER_KEPT_ROW;
+        }
         let row_count = state.fill(reader, 0).crossed.len();
         // A table that is small now says nothing of later.
         state.is_quick = false;
@@ -157,6 +195,14 @@ impl RankingState {
     ) -> BoundaryMove<'a> {
         let (limit, last) = (reader.spec.limit, self.boundary.0.as_ref());
         let moved = if row_count > limit {
+            if self.kept.is_none()
+                && self.past_work > 0
+                && let Some(capacity) = reader.capacity_to_keep(self.past_work)
+                && capacity >= row_count
+            {
+                let rows = reader.first_rows(&reader.spec.order, Start::First, capacity);
+                self.kept = KeptOrder::of(reader, &rows, capacity);
+            }
             let count = row_count - limit + 1;
             let mut crossed = match &self.kept {
                 Some(kept) => {
@@ -165,7 +211,11 @@ impl RankingState {
                 }
                 None => {
                     let start = last.map_or(Start::First, |place| Start::At(&place.row));
-                    reader.first_rows(&reader.spec.order.reversed(), start, count)
+                    reader.search(
+                        (&reader.spec.order.reversed(), start),
+                        count,
+                        &mut self.past_work,
+                    )
                 }
             };
             let to = reader.boundary_at(crossed.pop());
@@ -196,17 +246,17 @@ impl RankingState {
         let kept = (self.kept.as_ref()).and_then(|k| k.after(reader, place, count));
         let crossed = kept.unwrap_or_else(|| {
             let Some(capacity) = (!self.is_quick)
-                .then(|| reader.capacity_to_keep())
+                .then(|| reader.capacity_to_keep(self.past_work))
                 .flatten()
             else {
                 self.kept = None;
                 let start = last.map_or(Start::First, |place| Start::After(&place.row));
                 let left = reader.world_at.budget.left();
-                let rows = reader.first_rows(order, start, count);
+                let rows = reader.search((order, start), count, &mut self.past_work);
                 self.is_quick = left - reader.world_at.budget.left() < count * QUICK_WORK_PER_ROW;
                 return rows;
             };
-            let rows = reader.first_rows(order, Start::First, capacity);
+            let rows = reader.search((order, Start::First), capacity, &mut self.past_work);
             self.kept = KeptOrder::of(reader, &rows, capacity);
             rows.into_iter().skip(row_count).take(count).collect()
         });

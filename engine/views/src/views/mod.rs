@@ -126,11 +126,9 @@ impl Views {
     #[inline]
     fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
         let (subscriber_set, changes) = (&mut self.subscriber_set, applied.changes_and_events());
-        let rows = changes.len();
-        let has_connections = subscriber_set.len() > 0;
-        subscriber_set
-            .loads
-            .begin_commit(world.time(), usize::from(has_connections) * rows);
+        let connections = subscriber_set.len();
+        let has_connections = connections > 0;
+        (subscriber_set.loads).begin_commit(world.time(), changes.len(), connections);
         let is_keyed = has_connections
             && subscriber_set.begin_keyed(world, &self.past.catalog, changes.clone());
         // Meanwhile the memory for its look-ups arrives.

@@ -1,11 +1,12 @@
 //! A ranking costs by the rows that it moves, whether or not an index has its order.
 
 use crate::row;
-use crate::stage::Stage;
+use crate::stage::{ADMIN, Stage};
 use crate::tables::{numbers, schema};
 use fastrand::Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
+use worldkeep_protocol::QueryId;
 
 #[test]
 fn the_latest_lines_of_a_long_chat_need_no_ordered_index() {
@@ -85,5 +86,58 @@ fn a_narrow_range_is_sorted_and_a_wide_one_is_walked_in_order() {
         let text = format!("SELECT * FROM profile WHERE name {range} ORDER BY power DESC LIMIT 20");
         let work = stage.work(|stage| assert_eq!(stage.ask(1, &*text).unwrap().len(), count));
         assert!(work < 1000, "{work} for {range}");
+    }
+}
+
+const TOP_100: &str = "SELECT * FROM hero ORDER BY score DESC LIMIT 100";
+const HEROES: u32 = 20_000;
+
+/// Each gives the hero and the score that a commit writes: heroes rise to the top, fall from it, or both in turn.
+const SCORINGS: [fn(u32) -> (u32, u32); 3] = [
+    |n| (n, 2 * HEROES + n),
+    |n| (HEROES - 1 - n, 0),
+    |n| (n / 2, (n + 1) % 2 * 2 * HEROES),
+];
+
+fn leaderboard() -> Stage {
+    let mut stage = Stage::new(schema([numbers("hero", "id score").ordered("score")]));
+    stage.fill("hero", HEROES, |n| row![n, n]);
+    stage.set(1, 0, TOP_100).unwrap();
+    stage.set(ADMIN, 0, TOP_100).unwrap();
+    stage
+}
+
+#[test]
+fn the_one_player_of_a_few_who_watches_a_busy_leaderboard_is_not_left_behind() {
+    for scoring in SCORINGS {
+        let mut stage = leaderboard();
+        (10..40).for_each(|client| drop(stage.connect(client, &[])));
+        // No time passes, as if the commits came infinitely fast.
+        for (id, score) in (0..10_000).map(scoring) {
+            stage.put("hero", row![id, score]);
+            assert_eq!(stage.evicted, []);
+            assert_eq!(stage.caches[&1].told.len(), 2);
+        }
+    }
+}
+
+#[test]
+fn a_leaderboards_missed_commits_each_cost_little_however_many_they_are() {
+    for scoring in SCORINGS {
+        for missed in [500, 8000] {
+            let mut stage = leaderboard();
+            let (mut cache, from) = (stage.disconnect(1), stage.world.offset());
+            for (id, score) in (0..missed).map(scoring) {
+                stage.put("hero", row![id, score]);
+            }
+            let work = stage.work(|stage| {
+                let resumed = stage.resume(1, &[(QueryId(0), TOP_100.into())], from);
+                let transactions = resumed.unwrap().unwrap().transactions;
+                assert_eq!(transactions.len(), missed as usize);
+                transactions.iter().for_each(|it| cache.apply(&it.ops));
+            });
+            assert_eq!(cache.rows(), stage.caches[&ADMIN].rows());
+            assert!(work < 150 * missed as usize, "{work} for {missed}");
+        }
     }
 }
