@@ -27,6 +27,8 @@ A second cause was not in the records. A node told its own wall clock, while the
 - A node tells the time on which the voters agree. After two clocks were set back, world time is ahead of that, so it tells at least the log's last time plus seven eighths of the time since.
   An edge that reads three voters now leaves its own clock out.
 
+Two new records under 20 faults, wrong clocks included, had 29,305 expiring calls that ran and 13,069 expired outcomes. The checker found none late or early.
+
 **Cost.** After a first login of over 250 ms, an expiring call and those behind it wait for one to three round trips. Reconnects keep the bounds, and do not wait.
 
 **What is left.** The bounds assume that world time keeps its pace. If two voters' clocks are moved, a client is off until its next exchange. A node whose own clock is fast may also tell a time that is ahead by one message's

@@ -22,6 +22,8 @@ The tests are named "nodes that cannot be reached cost one delay a round". The r
 Once its delay is over a second, a client sets a feature bit, and counts the delay from its Hello. The node holds that Hello for 1.5 s, which is the mean of the longest delay. So attempts are no more frequent, and the first quick ones are as before.
 The cost is that the held logins all begin when service does, where they used to be spread over 2 s. That was not measured with a large crowd.
 
+With the same seed, the slowest calls in the two power cuts then took 3.5 and 3.3 s. That is one run, and a seed does not fix the timing.
+
 **What is left.** A client that reaches no node at all still sleeps, and misses one that starts, serves and dies meanwhile. A node that has just started cannot call its clients.
 
 **Tests.** "A long delay is spent at a node that holds the Hello" in all three SDKs, and `a_node_that_does_not_serve_holds_a_hello_for_a_while_if_it_is_asked_to`.

@@ -38,6 +38,9 @@ the node keeps the latest, and repeats it with any request that it repeats. It i
 A stream stores a gap as the length 0 and a count, which no stored log or image has. The Welcome lists the gaps. A first version left the counts out of the stream's checksum, so that a damaged last one would have moved the next
 sequence number unseen.
 
+**Cost.** While an old outcome is kept, the writer counts its stream's outcomes for each request. In the writer's test rig on a busy machine, a call with a result of one byte took 5.2 and 6.6 µs, against 4.2 and 4.4.
+With 1,000 bytes it took 9.9 and 10.5, against 7.0 and 10.8. Other streams skip that count.
+
 Calls now wait only when the game itself wants 256 outcomes. That is the stated limit, and nine conformance scenarios still use it to keep a call unsent.
 
 **Tests.** The scenarios `09-moves-need-no-acknowledgement` and `09-saved-call-without-a-label`; every tenth random trace of `compare-sdk`; `a_discard_makes_room_for_exactly_as_many_requests_even_if_it_is_lost_once`;
