@@ -68,3 +68,8 @@ took more than 1 s in 4. Those runs have hops of up to 15 ms and syncs of up to 
 players had committed again within 5 s in 98.6% of all outages. Most of the slower ones that we sampled were hung disks, which
 take 2 s to notice and 3 s more to send clients away. In the four others that we traced, clients still listed replaced
 machines, and waited 1.5 s for each.
+
+## Outgoing HTTP, one voter and stand-ins
+
+One call in 24 now orders from a web service, which answers late or fails during the storm. Failing calls order too, under a number that must never arrive. Each answer that the game takes must be one in which an
+attempt really ended. One voter and stand-ins got seeds of their own, so that the others lose none of their faults.

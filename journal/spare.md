@@ -40,7 +40,7 @@ fourth for 1 s. If it has a seat they copy its log, and if it is the spare they 
   then loses commits. No rule closes that without the absent voter, and `remove-voter` has always had it. The manual now counts that disk as the one that is lost.
 
 A model that tested this ran that case 96 times in the simulated cluster. Nothing was lost while the stand-in could be heard. While it was away, the other two went on without its commits in 48 runs of 64.
-On its return it always kept its log, and either the voters reported the erased entries or its process ended and said why. The command now warns of this.
+On its return it always kept its log, and either the voters reported the erased entries or its process ended and said why. This was [mended later](bugs/a-disk-lost-after-a-stand-in.md), so a rule did exist.
 
 The spare is exempt, like an edge, from the check that a voter serves only with all that was committed before it started. Without that, 3 seeds of 150 fail, each by one record:
 the spare goes by the primary's word, and a standby can know of a commit first.

@@ -24,3 +24,6 @@ start of a whole cluster, and close only the first gap.
 What is left stays. Until a successor's dial arrives, the three old machines have the disks, files and messages of an ordinary restart, and the successors do not know that they run.
 So no node knows. The current world loses nothing, but calls that the old three confirm meanwhile go when they stop. A wait of 2.2 s at each start of a whole cluster would close
 the gap for successors that can reach them, and was judged too dear for a case that needs three old disks and three old files. This was argued, and not tried.
+
+No rule could close the second gap. Take two stories: all three machines lose power and return, or they return from disks and files of that day after two were replaced, with the successors out of reach. Each of the three reads the same
+bytes and gets the same messages in both. So it serves in both, or needs an operator after every power cut.

@@ -28,3 +28,18 @@ Three whole disks that went back still serve unasked beside a running edge. **Th
 back is how an operator rolls a world back, and existing checks require that it then serves. Two disks that go back beside a third that had been stopped look the same.
 Heeding the edge would only take dropping the condition in `heed_unproved_edge`. The voters now log the lost entries and keep them in their status, which
 `the_voters_tell_which_entries_an_edge_had_before_the_rollback` holds. They name entries, since replication knows no offsets.
+
+### Only a stopped world goes back unasked
+
+The checks that require an unasked rollback all copy the disks of a world that has stopped. Such disks have every commit of their last term, and the edge's further commits are all in later terms.
+Disks that lose synced writes in a power cut are different, and so are snapshots of running voters, and two old disks beside a voter that was stopped earlier. There the edge has a commit **of the disks' own last term** that no disk has.
+Voters now heed an edge up to that commit, and wait for `accept-loss`.
+
+With real processes they waited in 8 runs of 8, after 0 to 5 s of downtime. A cold start does not wait for edges, so one whose dial hangs past the election still only makes them report the loss. A wait of 2.2 s would more than
+double a cold start of 20 million rows, and was not built.
+
+What is left is copies of all three disks that were made after the last commit of a term, as during a stop. The edge does know of that loss, so it is a choice and no limit: putting back such a set is taken for the operator's consent.
+To end it, heed every edge in `heed_unproved_edge`, and add `accept-loss` to the steps of a rollback.
+
+`voters_whose_disks_end_before_an_edges_commit_of_their_last_term_wait_for_consent` holds the mend. The test of three disks from a time when one was out now copies them during a stop, and the simulator's operator consents
+if its rollback has cut a term short.
