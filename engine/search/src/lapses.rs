@@ -81,7 +81,8 @@ impl<'a> WorldAt<'a, '_> {
 impl Permissions {
     fn have_lapsed(&mut self, world_at: WorldAt, table: &Table, viewer: Identity) -> bool {
         while self.last_loss <= world_at.offset && !world_at.budget.is_exhausted() {
-            if !self.offsets.contains(&world_at.offset) {
+            // The history may have forgotten the commits before this offset.
+            if !self.offsets.contains(&world_at.offset) || self.known_until < world_at.offset {
                 self.read(world_at, table, viewer);
             } else if self.known_until < world_at.world.offset() {
                 self.follow_next_block(world_at, table);

@@ -1,11 +1,11 @@
 //! A long read goes in slices at one offset, whatever is committed between them.
 
 use crate::row;
-use crate::stage::{ADMIN, SLICE_WORK_MAX, Stage};
+use crate::stage::{ADMIN, SLICE_WORK_MAX, Stage, identity};
 use crate::tables::{numbers, schema, table};
 use worldkeep_protocol::Query;
 use worldkeep_schema::{Type, Value};
-use worldkeep_views::Limits;
+use worldkeep_views::{Limits, Need, Update};
 
 const ROWS: u32 = 60_000;
 
@@ -309,4 +309,57 @@ fn a_read_in_the_past_passes_a_partners_later_changes_once() {
     (1..3000).for_each(|n| stage.put("zone", row![(n + 1) % 3, n]));
     let work = stage.work(|it| drop(it.ask(1, text).unwrap()));
     assert!(work < 25 * ROWS as usize, "{work}");
+}
+
+#[test]
+fn a_client_that_stays_behind_for_longer_than_the_history_can_read_under_a_rule_again() {
+    const BAG: &str = "SELECT i.* FROM item i JOIN bag b ON i.owner = b.hero WHERE b.id = 0";
+    const AROUND: &str = "SELECT u.* FROM unit u JOIN unit me ON u.x > me.x WHERE me.id = 0";
+    let columns = [("identity", Type::Identity), ("hero", Type::U32)];
+    let rule = "owner IN (SELECT hero FROM player WHERE identity = :viewer)";
+    let tables = [
+        table("player", &columns).private(),
+        numbers("item", "id owner").hashed("owner").rule(rule),
+        numbers("unit", "id x").ordered("x"),
+        numbers("bag", "id hero"),
+        numbers("noise", "id value"),
+    ];
+    let limits = Limits {
+        brief_work: 100,
+        commit_work_max: 3,
+        history_bytes_max: 128 << 10,
+        ..Limits::default()
+    };
+    let mut stage = Stage::limited(schema(tables), limits);
+    stage.fill("unit", 2_000, |n| row![n, n]);
+    stage.put("item", row![0, 7]);
+    stage.put("player", row![identity(1), 7]);
+    stage.set(1, 0, AROUND).unwrap();
+    stage.set(1, 1, BAG).unwrap();
+    // Each move is long, and only an open bag makes the client look at its permissions.
+    let mut numbers = 0..160_u32;
+    let mut commit = |stage: &mut Stage| match numbers.next() {
+        Some(n) if n % 150 == 1 => stage.put("bag", row![0, 7]),
+        Some(n) if n % 150 == 2 => stage.commit(|writes| writes.delete("bag", 0)),
+        Some(n) => stage.commit(|writes| {
+            writes.put("unit", row![0, (n + 1) % 2 * 1_000]);
+            (0..100).for_each(|id| writes.put("noise", row![id, n]));
+        }),
+        None => {}
+    };
+    (0..5).for_each(|_| commit(&mut stage));
+    let (mut transactions, mut need) = (0, Need::CatchingUp);
+    while need != Need::Nothing && need != Need::NextCommit {
+        let updates;
+        (updates, need) = stage.slice(1);
+        for update in updates {
+            assert!(
+                matches!(update, Update::Transaction(_)),
+                "after {transactions}"
+            );
+            transactions += 1;
+            commit(&mut stage);
+        }
+    }
+    assert_eq!(transactions, 160);
 }
