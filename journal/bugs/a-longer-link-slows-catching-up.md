@@ -28,3 +28,20 @@ seemed useless when it was first tried, as 0816a7e5. The recorded run now settle
 
 **Not shown to be mended under overload.** Another model repeated the recording at f65021bf and a72b044e, at a load of 60 to 190, and both of its seeds missed the 45 s. The delay line was starved of CPU time.
 With that line at a higher priority, one seed passed at a72b044e, and the original one still failed.
+
+## The delay line was the narrow part
+
+All packets of five nodes and the players pass one thread of that line. On 12 cores that builds kept off, and at the line's ordinary priority, the same two seeds settled after 21.6 and 20.9 s at 90fabc5d.
+In the second run that thread ran for 50 to 63% of the time while it carried 13 to 39 MB/s, and waited for a core during most of the rest. So it needs over half a core, which it cannot get at a load of 60 to 190.
+
+The product adds to that. An edge that catches up keeps only two of the link's shortest round trips on their way, so that it yields to edges that serve. It cannot tell their queue from any other delay.
+In the simulated cluster, over a link with no limit on its rate, it took this long for 40 MB:
+
+| Round trip, ms | Without loss | With 0.5% |
+| --- | --- | --- |
+| 12 | 0.2 s | 0.3 s |
+| 100 | 1.3 s | 2.5 s |
+| 12 to 52, at random | 0.5 s | 1.1 s |
+| 12 to 132 | | 8.7 s |
+
+Going by the median round trip should mend the last row. But on a narrow link the edge's own queue would then widen its window, at the cost of players. That was not built.

@@ -5,6 +5,7 @@
 //! messages, but those behind them are on time again. An edge stops the second copy of its calls by
 //! the same rule.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use worldkeep_schema::Moment;
@@ -27,8 +28,8 @@ const NEEDED_ROUND_TRIPS: u32 = 100;
 
 #[derive(Default)]
 pub(crate) struct SecondCopy {
-    /// An index that the main source owes the edge, and when word of its arrival is due.
-    awaited: Option<(u64, Moment)>,
+    /// The indexes that the main source owes the edge, and when word of each one's arrival is due.
+    awaited: VecDeque<(u64, Moment)>,
     needed_until: Moment,
     /// For how much longer messages have lately been late than on time.
     late_for: Duration,
@@ -58,16 +59,16 @@ impl SecondCopy {
         round: Duration,
     ) {
         let round_trip = |cx: &Context| cx.peers.round_trip(edge).unwrap_or_default();
-        self.awaited.take_if(|(index, _)| *index <= arrived);
-        if self.awaited.is_none() && arrived < durable {
-            let allowed = cx.peers.usual_round_trip(edge).unwrap_or_default() + round + LATE_MIN;
-            self.awaited = Some((durable, cx.now + allowed));
-        }
+        while self.awaited.pop_front_if(|it| it.0 <= arrived).is_some() {}
         // An edge may keep its report for a while, so silence takes longer to count.
         let silence = cx.tuning.report_interval * 3 / 2;
-        if (self.awaited).is_some_and(|(_, due)| reported_at >= due || cx.is_due(due + silence)) {
+        let first_due = self.awaited.front().map(|(_, due)| *due);
+        if first_due.is_some_and(|due| reported_at >= due || cx.is_due(due + silence)) {
             let long_part = round_trip(cx).saturating_sub(LATE_MIN);
             self.needed_until = cx.now + QUEUE_MIN + NEEDED_ROUND_TRIPS * long_part;
+        } else if self.awaited.back().map_or(arrived, |it| it.0) < durable {
+            let allowed = cx.peers.usual_round_trip(edge).unwrap_or_default() + round + LATE_MIN;
+            self.awaited.push_back((durable, cx.now + allowed));
         }
     }
 

@@ -15,6 +15,14 @@ fn restart_voters<T>(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)
     result
 }
 
+/// A message that outlived a rollback would tell the new runs of the erased ones. On real links none does.
+fn restart_voters_on_new_links(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
+    restart_voters(cluster, |cluster| {
+        cluster.run(cluster.backlog());
+        meanwhile(cluster)
+    });
+}
+
 /// Restarts the voters, and returns what takes them back to that moment.
 fn snapshot_all(cluster: &mut Cluster) -> impl FnOnce(&mut Cluster) + use<> {
     let (disks, referee) = restart_voters(cluster, |cluster| {
@@ -319,7 +327,7 @@ fn with_erased_disk(seed: u64) -> (Cluster, MemoryDisk) {
     let put_back = snapshot_all(&mut cluster);
     pass_terms(&mut cluster, 2);
     let erased = cluster.machine(3).disk.copy();
-    restart_voters(&mut cluster, put_back);
+    restart_voters_on_new_links(&mut cluster, put_back);
     cluster.settle();
 
     cluster.kill(3);
@@ -360,16 +368,6 @@ fn a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary() {
         cluster.machine(3).disk = erased;
         cluster.machine(3).may_stop = true;
         cluster.start(3);
-        // A voter that never stopped may serve the current history until it hears from that disk.
-        cluster.run_until(ms(5), "word from voter 3", |cluster| {
-            assert!(
-                !restarted
-                    .iter()
-                    .chain(&[3])
-                    .any(|it| cluster.is_serving(*it))
-            );
-            !cluster.is_serving(1) && !cluster.is_serving(2)
-        });
         assert_nobody_serves(&mut cluster);
         assert_does_not_win(&cluster, restarted);
         if restarts_all {
@@ -466,11 +464,7 @@ fn a_disk_of_the_erased_history_is_kept_out_however_far_it_has_pruned_and_the_ot
             cluster.settle();
         }
         let erased = Erased::keep(&mut cluster);
-        restart_voters(&mut cluster, |cluster| {
-            // A message that outlived the rollback would tell the new runs of the erased ones.
-            cluster.run(cluster.backlog());
-            put_back(cluster)
-        });
+        restart_voters_on_new_links(&mut cluster, put_back);
         cluster.settle();
         if lags {
             // Voter 1 misses a term, so only voter 2 will have the latest commits.

@@ -135,10 +135,14 @@ impl Oracle {
         self.erased.is_some()
     }
 
-    /// Whether a rollback has erased a commit of the term in which the disks end.
+    /// Whether a rollback has erased a durable entry of the term in which the disks end.
     pub fn has_cut_a_term_short(&self) -> bool {
-        let kept = self.erased_end.as_ref().map(|end| end.kept.term);
-        (self.erased.iter().flatten()).any(|(batch, _)| Some(batch.term) == kept)
+        self.erased_end
+            .as_ref()
+            .is_some_and(|ErasedEnd { kept, .. }| {
+                let index = kept.index + 1;
+                (self.syncs.check_durable(Position { index, ..*kept })).is_ok()
+            })
     }
 
     fn erased_checksum(&self, batch: Position) -> Option<u64> {
