@@ -7,14 +7,18 @@
 //! Two clients that share a save can give one number to two requests. So a request also has a mark,
 //! the epoch of the connection that numbered it, and takes only an outcome with that mark.
 
-use crate::catalog::{Catalog, Target};
+mod pending;
+
+use crate::catalog::Catalog;
 use crate::client::ServerClock;
 use crate::expiry::Expiry;
-use crate::kept::{Kept, KeptOutcomes};
+use crate::kept_outcomes::{Kept, KeptOutcomes};
 use crate::prediction::Prediction;
 use crate::queries::Questions;
 use crate::token::is_same_player;
-use crate::{Finished, Intent, Reason, Saved, SavedCall, SavedRequest, Ticket};
+use crate::{Finished, Intent, Reason, Saved, Ticket};
+use pending::PendingCall;
+pub(crate) use pending::Work;
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -43,43 +47,6 @@ const ROOM_FOR_RESULTS: usize = KEPT_OUTCOME_BYTES_MAX - 2 * RESULT_BYTES_MAX;
 const SAVE_AGE_MAX: Duration = Duration::from_mins(30);
 /// A world that is short of memory holds a request until earlier outcomes are acknowledged.
 const STALL: Duration = Duration::from_secs(1);
-
-pub(crate) enum Work {
-    Call {
-        target: Target,
-        arguments: Vec<u8>,
-    },
-    /// `None` once it has been through a save, which does not hold the module.
-    Publish(Option<Box<Action>>),
-}
-
-struct Pending {
-    ticket: Ticket,
-    label: u64,
-    sequence: Option<u64>,
-    mark: u64,
-    /// The only identity that it may run under, once that is known.
-    owner: Option<Identity>,
-    may_have_run: bool,
-    /// A save has it under its number, so the types of its result must stay those of the save.
-    saved: Cell<bool>,
-    /// It has a label, or was saved before it was sent, so its outcome waits for the program's
-    /// acknowledgement. A later save does not count: that of a purchase holds the moves on their way.
-    is_wanted: Cell<bool>,
-    /// No save from before this has its number.
-    saved_since: Cell<Option<Moment>>,
-    /// The node's limit has refused it, or kept it from a number when it was saved. It must not run then,
-    /// since a restart could not find its outcome.
-    barred_by_limit: Cell<bool>,
-    /// The outcome under its number is another request's, or may be if it has no mark.
-    id_taken: bool,
-    /// Set if its stream was left to another client.
-    lookup: Option<Box<Lookup>>,
-    intent: Intent,
-    expiry: Expiry,
-    prediction: Option<Prediction>,
-    work: Work,
-}
 
 /// Tells what a call did on a stream that was left. It is asked under the call's own ticket.
 enum Lookup {
@@ -114,7 +81,7 @@ pub(crate) struct Calls {
     /// While so many calls are pending, new ones get no number.
     limit: Option<u32>,
     /// Those that have a number come first.
-    pending: VecDeque<Pending>,
+    pending: VecDeque<PendingCall>,
     /// How many of `pending` need no sending on this connection.
     sent: usize,
     /// Every outcome up to here has been reported.
@@ -137,7 +104,7 @@ pub(crate) struct Calls {
     withholds: bool,
     /// Finished calls, in order, whose outcomes the program has yet to be handed. Saves keep them,
     /// and they are not acknowledged. It is empty unless the program acknowledges by hand.
-    unseen: VecDeque<Pending>,
+    unseen: VecDeque<PendingCall>,
 }
 
 impl Calls {
@@ -150,7 +117,7 @@ impl Calls {
             calls.stream = (saved.stream != NO_STREAM).then_some((saved.world, saved.stream));
             (calls.settled, calls.acknowledged) = (saved.settled, saved.settled);
             let requests = saved.requests.into_iter().zip(1..);
-            calls.pending = requests.map(Pending::restore).collect();
+            calls.pending = requests.map(PendingCall::restore).collect();
         }
         calls
     }
@@ -231,7 +198,7 @@ impl Calls {
                     && (self.pending.back()).is_none_or(|call| call.sequence.is_some())
             });
         let next = self.next_sequence.as_mut().filter(|_| may_number);
-        self.pending.push_back(Pending {
+        self.pending.push_back(PendingCall {
             ticket,
             label,
             sequence: next.map(take_number),
@@ -299,7 +266,7 @@ impl Calls {
         // No node has said whose these are, and none will.
         (self.pending.iter_mut())
             .filter(|call| call.owner.is_none() && call.sequence.is_none())
-            .for_each(Pending::cancel);
+            .for_each(PendingCall::cancel);
     }
 
     /// Whether a call waits for a connection that is made with the present token. Nothing more is
@@ -384,13 +351,13 @@ impl Calls {
     }
 
     /// Returns whether the call is pending.
-    fn change(&mut self, ticket: Ticket, change: impl FnOnce(&mut Pending)) -> bool {
+    fn change(&mut self, ticket: Ticket, change: impl FnOnce(&mut PendingCall)) -> bool {
         let position = self.position(ticket);
         position.map(|at| change(&mut self.pending[at])).is_some()
     }
 
     pub fn cancel(&mut self, ticket: Ticket) -> bool {
-        self.change(ticket, Pending::cancel)
+        self.change(ticket, PendingCall::cancel)
     }
 
     pub fn expire(&mut self, ticket: Ticket, expiry: Expiry) {
@@ -412,7 +379,7 @@ impl Calls {
     }
 
     pub fn cancel_all(&mut self) {
-        self.pending.iter_mut().for_each(Pending::cancel);
+        self.pending.iter_mut().for_each(PendingCall::cancel);
     }
 
     /// `now` may be earlier than the true time, which only makes a call doubtful sooner.
@@ -541,7 +508,7 @@ impl Calls {
         }
         self.next_sequence = Some(next);
         let has_outcome =
-            |call: &Pending| call.sequence.is_some_and(|at| at < welcome.next_sequence);
+            |call: &PendingCall| call.sequence.is_some_and(|at| at < welcome.next_sequence);
         self.sent = self.pending.partition_point(has_outcome);
         Ok(())
     }
@@ -549,7 +516,8 @@ impl Calls {
     /// After a Welcome or an outcome: the next request whose outcome was let go since its save. They
     /// are taken one by one, so that a save that is made on hearing of one still holds the others.
     pub fn next_forgotten(&mut self) -> Option<Finished> {
-        let is_forgotten = |call: &mut Pending| call.sequence.is_some_and(|at| at <= self.settled);
+        let is_forgotten =
+            |call: &mut PendingCall| call.sequence.is_some_and(|at| at <= self.settled);
         let call = self.pending.pop_front_if(is_forgotten)?;
         self.sent -= 1;
         Some(self.finish(call, None))
@@ -696,7 +664,7 @@ impl Calls {
         };
     }
 
-    fn finish(&mut self, call: Pending, outcome: Option<Outcome>) -> Finished {
+    fn finish(&mut self, call: PendingCall, outcome: Option<Outcome>) -> Finished {
         let mut finished = Finished {
             ticket: call.ticket,
             label: call.label,
@@ -749,107 +717,4 @@ fn mark_of_outcome(welcome: &Welcome, sequence: u64) -> Option<u64> {
 
 fn take_number(next: &mut u64) -> u64 {
     std::mem::replace(next, *next + 1)
-}
-
-impl Pending {
-    fn cancel(&mut self) {
-        if self.intent == Intent::Run {
-            self.intent = Intent::Cancel;
-        }
-    }
-
-    fn adapt(&mut self, catalog: Option<&Catalog>) {
-        if let (Work::Call { target, .. }, Some(catalog)) = (&mut self.work, catalog) {
-            catalog.choose_version(target, self.may_have_run || self.saved.get());
-        }
-    }
-
-    fn awaits_lookup(&self) -> bool {
-        (self.lookup.as_deref()).is_some_and(|lookup| !matches!(lookup, Lookup::Answered(_)))
-    }
-
-    /// Whether it may have run on a stream that is now gone.
-    fn is_in_doubt(&self, now: Moment) -> bool {
-        self.may_have_run || (self.saved_since.get()).is_some_and(|at| now.since(at) > SAVE_AGE_MAX)
-    }
-
-    /// `stream` is gone. The call keeps its ID there, in saves too, unless that is another request's.
-    fn report_unknown(&mut self, stream: StreamId) {
-        if self.unknown_as().is_none() {
-            let own = self.sequence.filter(|_| !self.id_taken || self.mark == 0);
-            self.intent = own.map_or(Intent::ReportUnknown, |sequence| {
-                Intent::ReportUnknownAs(RequestId { stream, sequence })
-            });
-        }
-    }
-
-    /// The ID to report, if it is to finish as unknown whatever its outcome.
-    fn unknown_as(&self) -> Option<RequestId> {
-        match self.intent {
-            Intent::Run | Intent::Cancel => None,
-            Intent::ReportUnknown => Some(RequestId {
-                stream: NO_STREAM,
-                sequence: 0,
-            }),
-            Intent::ReportUnknownAs(request) => Some(request),
-        }
-    }
-
-    fn intent_in_effect(&self) -> Intent {
-        match self.intent {
-            Intent::Run if self.barred_by_limit.get() => Intent::Cancel,
-            intent => intent,
-        }
-    }
-
-    fn save(&self, now: Moment, clock: &ServerClock) -> SavedRequest {
-        self.saved.set(self.sequence.is_some());
-        let call = match &self.work {
-            Work::Call { target, arguments } => Some(SavedCall {
-                name: target.name().into(),
-                signature: target.own_signature().into(),
-                arguments: arguments.clone(),
-                version: target.saved_version(),
-                expires: self.expiry.time(now, clock),
-            }),
-            Work::Publish(_) => None,
-        };
-        SavedRequest {
-            sequence: self.sequence.unwrap_or(0),
-            label: self.label,
-            call,
-            mark: self.mark,
-            intent: self.intent_in_effect(),
-        }
-    }
-
-    fn restore((saved, ticket): (SavedRequest, u64)) -> Self {
-        let expires = saved.call.as_ref().and_then(|call| call.expires);
-        let work = saved.call.map_or(Work::Publish(None), |call| Work::Call {
-            target: Target::named(call.name, call.signature.into(), call.version),
-            arguments: call.arguments,
-        });
-        let sequence = Some(saved.sequence).filter(|&number| number > 0);
-        Pending {
-            ticket: Ticket(ticket),
-            label: saved.label,
-            sequence,
-            mark: saved.mark,
-            owner: None,
-            may_have_run: sequence.is_some(),
-            saved: Cell::new(true),
-            is_wanted: Cell::new(true),
-            saved_since: Cell::new(None),
-            barred_by_limit: Cell::new(false),
-            id_taken: false,
-            lookup: None,
-            intent: match (sequence, saved.intent) {
-                (None, Intent::Run) => Intent::ReportUnknown,
-                (_, intent) => intent,
-            },
-            expiry: expires.map(Expiry::at).unwrap_or_default(),
-            prediction: None,
-            work,
-        }
-    }
 }
