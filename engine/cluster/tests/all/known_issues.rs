@@ -1,8 +1,9 @@
-//! Losses of which no voter has evidence. Each test is expected to fail, as docs/known-issues.md says.
+//! Losses that the voters let pass, and a slow catch-up. Each test is expected to fail, as docs/known-issues.md says.
 
 use worldkeep_cluster::Tuning;
 
-use crate::harness::{Cluster, ms};
+use crate::harness::{Cluster, FIRST_EDGE, ms};
+use crate::links::import;
 use crate::losses::{copies, restart_from};
 use crate::restarts::with_old_disks;
 
@@ -34,4 +35,36 @@ fn replaced_machines_that_no_successor_reaches_do_not_serve() {
     (cluster.voters, cluster.referee) = (vec![1, 2, 3], old_referee);
     (1..=3).for_each(|voter| cluster.start(voter));
     assert_no_old_world_serves(cluster);
+}
+
+#[test]
+#[should_panic(expected = "an old world serves")]
+fn the_disks_of_a_stopped_world_do_not_go_back_beside_an_edge_without_consent() {
+    let mut cluster = Cluster::new(0, Tuning::default(), 1);
+    (1..=3).for_each(|voter| cluster.kill(voter));
+    let (old_disks, old_referee) = (copies(&mut cluster, [1, 2, 3]), cluster.referee.clone());
+    (1..=3).for_each(|voter| cluster.start(voter));
+    cluster.round_trip(FIRST_EDGE);
+    cluster.referee = old_referee;
+    cluster.machine(FIRST_EDGE).may_stop = true;
+    restart_from(&mut cluster, old_disks);
+    assert_no_old_world_serves(cluster);
+}
+
+/// A link whose round trip is always 100 ms needs 2.5 s.
+#[test]
+#[should_panic(expected = "the edge catches up")]
+fn an_edge_catches_up_quickly_over_a_link_whose_delay_varies() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 1);
+    cluster.isolate(FIRST_EDGE);
+    import(&mut cluster, 40);
+    cluster.network.cuts.clear();
+    cluster.network.packet_loss = 0.005;
+    cluster.run_until(ms(4_000), "the edge catches up", |cluster| {
+        if cluster.rng.u8(..30) == 0 {
+            let round_trip = ms(cluster.rng.u64(12..=132));
+            (cluster.network).separate(&[1, 2, 3], &[FIRST_EDGE], round_trip);
+        }
+        cluster.status(FIRST_EDGE).released == cluster.status(1).durable
+    });
 }

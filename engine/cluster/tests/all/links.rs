@@ -21,7 +21,7 @@ fn deep_tree() -> Tuning {
     }
 }
 
-fn import(cluster: &mut Cluster, megabytes: u32) {
+pub fn import(cluster: &mut Cluster, megabytes: u32) {
     for _ in 0..5 * megabytes {
         cluster.submit(cluster.roles()[0], 200_000);
         cluster.run(ms(5));
