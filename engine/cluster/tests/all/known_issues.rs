@@ -58,6 +58,8 @@ fn an_edge_catches_up_quickly_over_a_link_whose_delay_varies() {
     let mut cluster = Cluster::new(1, Tuning::default(), 1);
     cluster.isolate(FIRST_EDGE);
     import(&mut cluster, 40);
+    // Only an edge that has stopped serving yields to others.
+    cluster.run(ms(4_000));
     cluster.network.cuts.clear();
     cluster.network.packet_loss = 0.005;
     cluster.run_until(ms(4_000), "the edge catches up", |cluster| {
