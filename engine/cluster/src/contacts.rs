@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::{Config, Effect, Member, VoterId};
+use crate::{Config, Effect, LinkOp, Member, VoterId};
 use std::collections::BTreeMap;
 use worldkeep_schema::Moment;
 
@@ -106,16 +106,16 @@ impl Contacts {
             .map(|member| (member.id, member.address.clone()))
             .collect();
         for id in self.dialled.keys().filter(|id| !wanted.contains_key(id)) {
-            cx.emit(Effect::HangUp((*id).into()));
+            cx.emit(Effect::Link(LinkOp::HangUp((*id).into())));
         }
         for (id, address) in wanted
             .iter()
             .filter(|(id, address)| self.dialled.get(id) != Some(address))
         {
-            cx.emit(Effect::Dial {
+            cx.emit(Effect::Link(LinkOp::Dial {
                 peer: (*id).into(),
                 address: address.clone(),
-            });
+            }));
         }
         self.dialled = wanted;
     }

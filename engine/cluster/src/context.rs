@@ -12,7 +12,7 @@ use crate::incarnation::Incarnations;
 use crate::peers::Peers;
 use crate::source_failures::SourceFailures;
 use crate::wire::{self, Message, Payload};
-use crate::{Config, Counters, Effect, Fatal, Lane, Peer, Tuning};
+use crate::{Config, Counters, Effect, Fatal, Lane, LinkOp, Peer, Tuning};
 
 pub(crate) struct Context {
     /// Time during which this replica was running. A pause of the process or the machine counts
@@ -153,7 +153,7 @@ impl Context {
     pub fn send_encoded(&mut self, to: Peer, lane: Lane, message: Bytes) {
         self.counters.messages_sent += 1;
         self.counters.bytes_sent += message.len() as u64;
-        self.emit(Effect::Send { to, lane, message });
+        self.emit(Effect::Link(LinkOp::Send { to, lane, message }));
     }
 
     pub fn stop(&mut self, fatal: Fatal) {

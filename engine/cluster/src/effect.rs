@@ -3,7 +3,7 @@
 //! # Links
 //!
 //! A link is two authenticated connections between two nodes, one for each [`Lane`], carrying
-//! messages both ways. A node dials whom [`Effect::Dial`] names, and accepts any member of the
+//! messages both ways. A node dials whom [`LinkOp::Dial`] names, and accepts any member of the
 //! cluster; each end must learn the other's [`Peer`]. If several processes go by one name, each is
 //! sent every message for that name, and the replicas sort out whose it is. Messages may be lost,
 //! repeated or reordered without harm, so a message for a peer with no link, or with a full queue, is
@@ -26,10 +26,10 @@ use crate::{Command, CommandError, Peer, VoterId};
 /// Something that happened to a replica.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// A peer's [`Effect::Send`], from either lane.
+    /// A peer's [`LinkOp::Send`], from either lane.
     Message {
         from: Peer,
-        /// Whether an [`Effect::Dial`] has reached the process that sent it. Any other has only
+        /// Whether an [`LinkOp::Dial`] has reached the process that sent it. Any other has only
         /// shown that it has the keys, which a replaced machine or an earlier world's has too.
         is_dialled: bool,
         message: Bytes,
@@ -89,19 +89,7 @@ pub enum Event {
 /// Something that a replica wants done.
 #[derive(Clone, Debug)]
 pub enum Effect {
-    /// At most [`MESSAGE_BYTES_MAX`](crate::MESSAGE_BYTES_MAX) long.
-    Send {
-        to: Peer,
-        lane: Lane,
-        message: Bytes,
-    },
-    /// Keep a link to this peer, dialling again whenever it breaks, until [`Effect::HangUp`].
-    /// A second `Dial` for the same peer replaces its address.
-    Dial {
-        peer: Peer,
-        address: String,
-    },
-    HangUp(Peer),
+    Link(LinkOp),
     /// Never emitted by an edge.
     Disk(Job),
 
@@ -160,6 +148,23 @@ pub enum Effect {
     },
     /// The process must end, with this message. The replica does nothing more.
     Fatal(Fatal),
+}
+
+#[derive(Clone, Debug)]
+pub enum LinkOp {
+    /// At most [`MESSAGE_BYTES_MAX`](crate::MESSAGE_BYTES_MAX) long.
+    Send {
+        to: Peer,
+        lane: Lane,
+        message: Bytes,
+    },
+    /// Keep a link to this peer, dialling again whenever it breaks, until [`LinkOp::HangUp`].
+    /// A second `Dial` for the same peer replaces its address.
+    Dial {
+        peer: Peer,
+        address: String,
+    },
+    HangUp(Peer),
 }
 
 /// What the voters' wall clocks showed at one moment, leaving out what only one of them showed.

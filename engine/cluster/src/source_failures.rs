@@ -2,9 +2,12 @@
 
 use crate::VoterId;
 use crate::context::Context;
-use crate::transfer::STAKE_MAX;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use worldkeep_schema::Moment;
+
+/// Limits how long a source is waited for because of the work that would be lost.
+pub(crate) const STAKE_MAX: Duration = Duration::from_secs(30);
 
 /// How often each voter was given up as a source since a transfer last ended well.
 #[derive(Default)]

@@ -9,10 +9,9 @@ use worldkeep_schema::Moment;
 
 use crate::VoterId;
 use crate::context::Context;
+use crate::source_failures::STAKE_MAX;
 
 const DOUBLINGS_MAX: u32 = 5;
-/// Limits how long a source is waited for because of the work that would be lost.
-pub(crate) const STAKE_MAX: Duration = Duration::from_secs(30);
 
 pub(crate) struct Transfer {
     source: VoterId,

@@ -1,8 +1,7 @@
 //! What the parts of a node send each other, and what they ask of the process around them.
 
-use bytes::Bytes;
 use std::sync::Arc;
-use worldkeep_cluster::{CommandError, Effect, Event, Lane, Peer, Watermark};
+use worldkeep_cluster::{CommandError, Effect, Event, LinkOp, Watermark};
 use worldkeep_log::{Job, Position};
 use worldkeep_logic::{CompileError, LogLine, Logic};
 use worldkeep_sessions::{DeltaBatch, Directions, FromConnection, Occupancy};
@@ -44,21 +43,6 @@ pub enum TraceNote {
     },
     Delivered(worldkeep_sessions::TracedCall),
     Trip(worldkeep_cluster::CallTrip),
-}
-
-/// See `worldkeep_cluster::Effect` for what links must do.
-#[derive(Clone, Debug)]
-pub enum LinkOp {
-    Send {
-        to: Peer,
-        lane: Lane,
-        message: Bytes,
-    },
-    Dial {
-        peer: Peer,
-        address: String,
-    },
-    HangUp(Peer),
 }
 
 pub enum ToReplica {

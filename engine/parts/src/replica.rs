@@ -3,8 +3,7 @@
 use crate::copies::Copies;
 use crate::spread::Spread;
 use crate::{
-    Config, LinkOp, Mail, MailOut, Part, ToCommitted, ToConnectionGroup, ToReplica, ToWriter,
-    TraceNote,
+    Config, Mail, MailOut, Part, ToCommitted, ToConnectionGroup, ToReplica, ToWriter, TraceNote,
 };
 use std::time::Duration;
 use worldkeep_cluster::{Effect, Event, Peer, Replica, Restore, Status, TimeBounds, Watermark};
@@ -147,9 +146,7 @@ impl ReplicaPart {
             Effect::Note(from, note) => {
                 return (self.spread).receive(now, from, &note, &mut self.replica, mail_out);
             }
-            Effect::Send { to, lane, message } => Mail::Link(LinkOp::Send { to, lane, message }),
-            Effect::Dial { peer, address } => Mail::Link(LinkOp::Dial { peer, address }),
-            Effect::HangUp(peer) => Mail::Link(LinkOp::HangUp(peer)),
+            Effect::Link(op) => Mail::Link(op),
             Effect::Disk(job) => Mail::Disk(job),
             Effect::Traced(trip) => Mail::Trace(TraceNote::Trip(trip)),
             Effect::Reply { token, result } => Mail::Reply { token, result },

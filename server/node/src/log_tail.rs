@@ -157,9 +157,7 @@ impl LogTail {
         let wake = self.replica.advance(clock::now());
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
-                Effect::Send { to, lane, message } => self.links.send(to, lane, &message),
-                Effect::Dial { peer, address } => self.links.dial(peer, address),
-                Effect::HangUp(peer) => self.links.hang_up(peer),
+                Effect::Link(op) => self.links.perform(op),
                 Effect::RouteChanged => self.has_new_route = true,
                 effect => self.pending.push_back(effect),
             }

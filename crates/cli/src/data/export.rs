@@ -13,8 +13,8 @@ use crate::terminal::{printable_line, progress, unless_unread};
 #[derive(Args)]
 pub struct Export {
     table: String,
-    #[arg(long, value_enum, default_value_t = Format::Csv)]
-    format: Format,
+    #[arg(long, value_enum, default_value_t = ExportFormat::Csv)]
+    format: ExportFormat,
     /// The table as it was at this offset [default: the latest]
     #[arg(long)]
     offset: Option<u64>,
@@ -23,7 +23,7 @@ pub struct Export {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum Format {
+enum ExportFormat {
     /// For spreadsheets
     Csv,
     /// JSON Lines, for programs
@@ -86,7 +86,7 @@ impl Export {
             .iter()
             .enumerate()
             .map(|(done, row)| (meter.tell(done, format_args!("")), row).1);
-        if let Format::Jsonl = self.format {
+        if let ExportFormat::Jsonl = self.format {
             let ty = table.row_type();
             for row in rows {
                 writeln!(out, "{}", printable_line(&ty.json_of(row).to_string()))?;

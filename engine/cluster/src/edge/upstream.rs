@@ -17,7 +17,7 @@ use crate::contacts::Contacts;
 use crate::context::Context;
 use crate::voter::RememberedCommits;
 use crate::wire::{Message, Offer, SourceStatus};
-use crate::{EdgeId, Effect, Peer, VoterId};
+use crate::{EdgeId, Effect, LinkOp, Peer, VoterId};
 
 /// An edge this far down starts again from a voter.
 const DEPTH_MAX: usize = 12;
@@ -328,10 +328,10 @@ impl Upstream {
             && edge != self.id
             && from != edge.into()
         {
-            cx.emit(Effect::Dial {
+            cx.emit(Effect::Link(LinkOp::Dial {
                 peer: edge.into(),
                 address,
-            });
+            }));
             self.invitation = Some(Invitation {
                 edge,
                 expires: cx.now + cx.tuning.patience(),
@@ -460,6 +460,6 @@ fn suits_second_place(
 fn part_from(cx: &mut Context, peer: Peer) {
     cx.send(peer, Message::Leave);
     if let Peer::Edge(_) = peer {
-        cx.emit(Effect::HangUp(peer));
+        cx.emit(Effect::Link(LinkOp::HangUp(peer)));
     }
 }

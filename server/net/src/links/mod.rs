@@ -23,7 +23,7 @@ use slab::Slab;
 use tokio::task::JoinSet;
 use worldkeep_auth::tls::PeerTls;
 use worldkeep_auth::{WorldKeys, random_bytes};
-use worldkeep_cluster::{Event, Lane, Peer};
+use worldkeep_cluster::{Event, Lane, LinkOp, Peer};
 use worldkeep_config::Encryption;
 use worldkeep_transport::datagram::PathId;
 
@@ -277,6 +277,14 @@ impl Links {
         });
         self.remove_broken(broken);
         self.events.drain(..)
+    }
+
+    pub fn perform(&mut self, op: LinkOp) {
+        match op {
+            LinkOp::Send { to, lane, message } => self.send(to, lane, &message),
+            LinkOp::Dial { peer, address } => self.dial(peer, address),
+            LinkOp::HangUp(peer) => self.hang_up(peer),
+        }
     }
 
     /// Queues a message for the next [`Links::flush`].

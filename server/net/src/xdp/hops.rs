@@ -30,13 +30,13 @@ impl Hops {
 /// What the kernel knows of this thread's network.
 pub(super) struct Network {
     /// Those with the least metric come last.
-    routes: Vec<Route>,
+    routes: Vec<KernelRoute>,
     neighbours: Vec<(String, Ipv4Addr, Mac)>,
     own_addresses: Vec<(String, Ipv4Addr)>,
     own_macs: Vec<(String, Mac)>,
 }
 
-struct Route {
+struct KernelRoute {
     device: String,
     network: u32,
     mask: u32,
@@ -117,7 +117,7 @@ impl Network {
         };
         let ours = self.neighbours.iter().filter(|(name, ..)| name == device);
         let neighbours = BTreeMap::from_iter(ours.map(|&(_, address, mac)| (address, mac)));
-        let mut best = BTreeMap::<u32, BTreeMap<u32, &Route>>::new();
+        let mut best = BTreeMap::<u32, BTreeMap<u32, &KernelRoute>>::new();
         let mut next = BTreeMap::<u32, BTreeMap<u32, Option<Mac>>>::new();
         for route in &self.routes {
             let mac = (neighbours.get(&route.gateway)).filter(|_| route.device == device);
@@ -142,7 +142,7 @@ impl Network {
     }
 }
 
-fn parse_route(line: &str) -> Option<Route> {
+fn parse_route(line: &str) -> Option<KernelRoute> {
     let fields = Vec::from_iter(line.split_whitespace());
     let &[device, network, gateway, _, _, _, metric, mask, ..] = &fields[..] else {
         return None;
@@ -152,7 +152,7 @@ fn parse_route(line: &str) -> Option<Route> {
             u32::from_str_radix(hex, 16).ok()?.to_ne_bytes(),
         ))
     };
-    Some(Route {
+    Some(KernelRoute {
         device: device.to_owned(),
         network: address(network)?.to_bits(),
         mask: address(mask)?.to_bits(),

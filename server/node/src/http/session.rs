@@ -52,7 +52,7 @@ pub(super) struct HttpSession {
     parts: Parts,
     acknowledged: u64,
     /// The outcomes after `acknowledged`, oldest first.
-    kept: VecDeque<Kept>,
+    kept: VecDeque<KeptOutcome>,
     /// The marks of the outcomes from earlier connections that have yet to arrive.
     earlier_marks: VecDeque<u64>,
     /// And the gaps among those.
@@ -81,7 +81,7 @@ pub(super) enum Wait {
     Failed,
 }
 
-struct Kept {
+struct KeptOutcome {
     /// Its sequence number, or the last of the gap after it.
     through: u64,
     bytes: usize,
@@ -451,7 +451,7 @@ impl HttpSession {
         let has_sdks_mark = (1..1 << 32).contains(&mark);
         let gap = self.gaps.pop_front_if(|gap| gap.first == self.settled + 2);
         self.settled = gap.map_or(self.settled + 1, |gap| gap.last);
-        self.kept.push_back(Kept {
+        self.kept.push_back(KeptOutcome {
             through: self.settled,
             bytes: outcome.to_bytes().len(),
             is_an_sdks: has_sdks_mark && outcome != Outcome::Refused(Refusal::Cancelled),

@@ -23,11 +23,11 @@ const USAGE_PERIOD: Duration = Duration::from_millis(10);
 
 /// One thread's mail, which is delivered in order.
 pub(super) struct MailHelper<M, Deliver> {
-    shared: Arc<Shared<M, Deliver>>,
+    shared: Arc<SharedMail<M, Deliver>>,
     call_helper: SyncSender<()>,
 }
 
-struct Shared<M, Deliver> {
+struct SharedMail<M, Deliver> {
     tray: Mutex<Tray<M>>,
     /// With the mail that it is given. Whoever delivers holds this throughout, so none overtakes.
     deliver: Mutex<(Deliver, Vec<M>)>,
@@ -42,7 +42,7 @@ struct Tray<M> {
 impl<M: Send + 'static, Deliver: FnMut(&mut Vec<M>) + Send + 'static> MailHelper<M, Deliver> {
     /// `deliver` must take all that it is given.
     pub fn new(name: String, priority: Priority, deliver: Deliver) -> io::Result<Self> {
-        let shared = Arc::new(Shared {
+        let shared = Arc::new(SharedMail {
             tray: Mutex::new(Tray {
                 mail: Vec::new(),
                 is_watched: false,
@@ -77,7 +77,7 @@ impl<M: Send + 'static, Deliver: FnMut(&mut Vec<M>) + Send + 'static> MailHelper
     }
 }
 
-impl<M, Deliver: FnMut(&mut Vec<M>)> Shared<M, Deliver> {
+impl<M, Deliver: FnMut(&mut Vec<M>)> SharedMail<M, Deliver> {
     /// Returns whether there was any mail.
     fn deliver(&self) -> bool {
         let (deliver, mail) = &mut *lock(&self.deliver);

@@ -10,8 +10,8 @@ use worldkeep_log::{Lane, RealDisk};
 use worldkeep_metrics::Metrics;
 use worldkeep_net::{Established, Links, Mailbox};
 use worldkeep_parts::{
-    BackgroundPart, CommittedPart, CompilerPart, ConnectionGroupPart, LinkOp, LogPart, Mail,
-    MailOut, Part, ReplicaPart, ToReplica, WriterPart,
+    BackgroundPart, CommittedPart, CompilerPart, ConnectionGroupPart, LogPart, Mail, MailOut, Part,
+    ReplicaPart, ToReplica, WriterPart,
 };
 use worldkeep_schema::Codec;
 use worldkeep_state::Input;
@@ -183,10 +183,9 @@ impl MailSender {
                 Mail::ConnectionGroup(group, message) => self.connection_groups[usize::from(group)]
                     .messages
                     .push(message),
-                Mail::Link(link) => use_link(
-                    links.as_mut().expect("only the replica posts to links"),
-                    link,
-                ),
+                Mail::Link(op) => {
+                    (links.as_mut().expect("only the replica posts to links")).perform(op)
+                }
                 Mail::Reply { token, result } => self.router.reply(token, result),
                 Mail::Attempt(attempt) => crate::outgoing::send(&self.router, *attempt),
                 Mail::ModuleLog(line) => self.router.module_log.push(line),
@@ -210,13 +209,5 @@ impl MailSender {
             .for_each(PendingMail::send);
         self.background.send();
         self.compiler.send();
-    }
-}
-
-fn use_link(links: &mut Links, link: LinkOp) {
-    match link {
-        LinkOp::Send { to, lane, message } => links.send(to, lane, &message),
-        LinkOp::Dial { peer, address } => links.dial(peer, address),
-        LinkOp::HangUp(peer) => links.hang_up(peer),
     }
 }

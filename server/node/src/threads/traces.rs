@@ -19,14 +19,14 @@ const HOP_NAMES: [&str; 9] = [
 
 #[derive(Default)]
 pub(crate) struct Traces {
-    batches: VecDeque<Batch>,
+    batches: VecDeque<TracedBatch>,
     /// Calls whose trip has been asked for, and when their batch was applied.
     awaited: VecDeque<(TracedCall, Moment)>,
     /// Counts of calls and the sums of their hops, by the bucket of their whole time.
     sums: BTreeMap<usize, (u64, [Duration; HOP_NAMES.len()])>,
 }
 
-struct Batch {
+struct TracedBatch {
     index: u64,
     last_offset: Offset,
     applied_at: Moment,
@@ -63,7 +63,7 @@ impl Traces {
     pub fn note(&mut self, now: Moment, note: TraceNote, metrics: &Metrics) -> Option<Event> {
         match note {
             TraceNote::Applied { index, offset } => {
-                let batch = Batch {
+                let batch = TracedBatch {
                     index,
                     last_offset: offset,
                     applied_at: now,

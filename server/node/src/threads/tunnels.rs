@@ -55,11 +55,11 @@ enum TunnelOrder {
     Close,
 }
 
-type Address = Arc<Mailbox<(TunnelId, TunnelOrder)>>;
+type TunnelMailbox = Arc<Mailbox<(TunnelId, TunnelOrder)>>;
 
 /// How one session thread reaches the tunnel threads.
 pub(crate) struct Tunnels {
-    threads: Vec<(Address, LiveCount)>,
+    threads: Vec<(TunnelMailbox, LiveCount)>,
     certificates: Arc<Certificates>,
 }
 
@@ -68,7 +68,7 @@ pub(crate) struct KeptTunnel {
     tunnel: Tunnel,
     /// At the address that was proved last.
     proved: Option<Tunnel>,
-    thread: Address,
+    thread: TunnelMailbox,
 }
 
 impl Tunnels {
@@ -146,10 +146,10 @@ struct Thread {
 }
 
 impl Thread {
-    fn spawn(mut self, certificates: Arc<Certificates>) -> io::Result<Address> {
+    fn spawn(mut self, certificates: Arc<Certificates>) -> io::Result<TunnelMailbox> {
         let mut poll = Poll::new()?;
         (poll.registry()).register(&mut self.socket, Token(0), Interest::READABLE)?;
-        let mailbox: Address = Mailbox::for_poll(&poll)?;
+        let mailbox: TunnelMailbox = Mailbox::for_poll(&poll)?;
         let (address, name) = (Arc::clone(&mailbox), format!("tunnels-{}", self.number));
         process::spawn(name, Priority::Normal, move || {
             let mut server = Server::new(self.number as u8, certificates);

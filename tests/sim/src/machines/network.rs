@@ -7,8 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use worldkeep_cluster::{Event as ReplicaEvent, Lane, Peer};
-use worldkeep_parts::LinkOp;
+use worldkeep_cluster::{Event as ReplicaEvent, Lane, LinkOp, Peer};
 use worldkeep_schema::Moment;
 
 use super::{Death, MachineEvent};

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use worldkeep_cluster::{Effect, Event as ReplicaEvent, Fatal, Peer, Restore, Role};
+use worldkeep_cluster::{Effect, Event as ReplicaEvent, Fatal, LinkOp, Peer, Restore, Role};
 use worldkeep_log::{Done, Job};
-use worldkeep_parts::{LinkOp, Mail, MailOut, Part, ToCommitted, ToReplica, ToWriter};
+use worldkeep_parts::{Mail, MailOut, Part, ToCommitted, ToReplica, ToWriter};
 use worldkeep_schema::{Clock, Moment, Timestamp};
 
 use super::{Death, Machine, Process, Thread};

@@ -9,14 +9,14 @@ use worldkeep_schema::{Field, RowLayout, TableDef, Type};
 use worldkeep_state::{Module, Published};
 
 /// One publish of the log.
-pub struct Publish<'a> {
+pub struct LoggedPublish<'a> {
     published: &'a Published,
     /// The module that it replaced, and the new one.
     modules: [&'a Module; 2],
     compiled: Option<[Box<dyn Logic>; 2]>,
 }
 
-impl<'a> Publish<'a> {
+impl<'a> LoggedPublish<'a> {
     pub fn new(published: &'a Published, modules: [&'a Module; 2]) -> Self {
         Self {
             published,

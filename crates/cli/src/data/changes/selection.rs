@@ -8,7 +8,7 @@ use serde_json::{Value as Json, json};
 use worldkeep_schema::{Reader, RowLayout, Schema, TableDef, TableId, Type, Value};
 use worldkeep_state::{Applied, Module, Published, World};
 
-use super::key_change::{KeyChange, Publish, key_columns};
+use super::key_change::{KeyChange, LoggedPublish, key_columns};
 use crate::data::table_named;
 use crate::terminal::{printable_line, progress};
 
@@ -87,7 +87,7 @@ impl<'a> Selection<'a> {
         let has_begun = old_rows.is_some();
         let (request, schema, offset) = (self.request, world.schema(), world.offset());
         let modules = self.module.as_ref().zip(world.module());
-        let mut publish = modules.map(|modules| Publish::new(published, modules.into()));
+        let mut publish = modules.map(|modules| LoggedPublish::new(published, modules.into()));
         let mut key_change = |old: Option<&Shown>, new: &TableDef| match (old, &mut publish) {
             (Some(old), Some(publish)) if has_begun || old.key.is_some() => {
                 let rows = old_rows.into_iter().flat_map(|rows| rows.of(old));

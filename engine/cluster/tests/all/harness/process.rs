@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use worldkeep_cluster::{ApplyProgress, CallTrip, Effect, Event, Peer, Replica, Role, TimeBounds};
+use worldkeep_cluster::{
+    ApplyProgress, CallTrip, Effect, Event, LinkOp, Peer, Replica, Role, TimeBounds,
+};
 use worldkeep_log::{Background, Job, Lane, Log, MemoryDisk, Output, Position};
 use worldkeep_schema::{Clock, Codec, Moment, Timestamp};
 
@@ -141,12 +143,12 @@ impl Cluster {
             .unwrap();
         let app = &mut process.app;
         match effect {
-            Effect::Send { to, lane, message } => self.send(name, to, lane, message),
-            Effect::Dial { peer, address } => {
+            Effect::Link(LinkOp::Send { to, lane, message }) => self.send(name, to, lane, message),
+            Effect::Link(LinkOp::Dial { peer, address }) => {
                 process.dials.insert(peer, address);
                 self.hint_link(name, peer, Event::LinkUp);
             }
-            Effect::HangUp(peer) => drop(process.dials.remove(&peer)),
+            Effect::Link(LinkOp::HangUp(peer)) => drop(process.dials.remove(&peer)),
             Effect::Disk(job) => process.lanes[job.lane() as usize].0.push(job),
             Effect::Restore(step) => app.restore(step, &mut self.referee),
             Effect::Durable(batch) => {

@@ -40,7 +40,7 @@ pub(super) struct Inbound {
 
 /// What the socket's owner has to act on.
 #[derive(Default)]
-pub(super) struct Heard {
+pub(super) struct SocketInput {
     /// Only the latest ping needs an answer.
     pub ping: Option<Vec<u8>>,
     pub closed: bool,
@@ -66,9 +66,9 @@ impl Inbound {
         bytes: &mut [u8],
         all_held: &mut usize,
         group: &mut ConnectionGroup,
-    ) -> Heard {
+    ) -> SocketInput {
         let Some(decoder) = &mut self.decoder else {
-            return Heard::default();
+            return SocketInput::default();
         };
         if clock.now.since(self.counted_since) >= Duration::from_secs(1) {
             (self.other_frames, self.counted_since) = (0, clock.now);
@@ -86,7 +86,7 @@ impl Inbound {
         let has_bytes = !bytes.is_empty();
         let ending = decoder.feed(bytes, &mut delivery).err();
         let is_player = delivery.group.message_bytes_max(self.connection) <= MESSAGE_BYTES_MAX;
-        let heard = Heard {
+        let heard = SocketInput {
             ping: delivery.ping,
             closed: matches!(ending, Some(Ending::Closed(_))),
         };
