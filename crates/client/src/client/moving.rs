@@ -65,6 +65,14 @@ impl Client {
         self.session.attempt.is_some()
     }
 
+    /// For a move.
+    #[cfg(feature = "net")]
+    #[inline]
+    pub(crate) fn node_being_dialled(&self) -> Option<usize> {
+        let attempt = self.session.attempt.as_deref()?;
+        matches!(attempt.stage, Stage::Opening { .. }).then_some(attempt.node)
+    }
+
     /// The next thing for the driver to do with the second connection.
     #[inline]
     pub fn poll_move(&mut self, now: Moment) -> Option<Effect> {

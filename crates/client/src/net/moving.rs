@@ -17,6 +17,12 @@ impl Slot {
         self.client.is_trying_to_move() && self.drive_move(token, shared)
     }
 
+    /// The node to move to, as soon as its name has been looked up.
+    #[inline]
+    pub(super) fn unresolved_next_node(&self) -> Option<usize> {
+        (self.client.node_being_dialled()).filter(|_| self.next_socket.is_none())
+    }
+
     #[cold]
     fn drive_move(&mut self, token: Token, shared: &mut Shared) -> bool {
         self.try_to_move(token, shared).unwrap_or_else(|_| {
@@ -50,10 +56,12 @@ impl Slot {
         }
         while let Some(effect) = self.client.poll_move(shared.now) {
             match (effect, &mut self.next_socket) {
-                (Effect::Connect { node }, _) => self.open_next_socket(node, token, shared)?,
                 (Effect::Send(message), Some(socket)) => socket.send(&message, shared.turn()),
                 _ => self.drop_next_socket(shared),
             }
+        }
+        if let Some(node) = self.unresolved_next_node() {
+            self.open_next_socket(node, token, shared)?;
         }
         let socket = self.next_socket.as_mut();
         socket.map_or(Ok(()), |it| it.write(shared.turn()))?;
@@ -67,8 +75,9 @@ impl Slot {
         shared: &mut Shared,
     ) -> io::Result<()> {
         let resolver = &mut shared.resolvers[self.setup.resolvers[node]];
-        // A name that is still being looked up will be known at the next attempt.
-        let address = (resolver.any_address(shared.instant)?).ok_or(io::ErrorKind::WouldBlock)?;
+        let Some(address) = resolver.any_address(shared.instant)? else {
+            return Ok(());
+        };
         let (endpoint, options) = (&resolver.endpoint, &self.setup.options);
         let socket = Socket::connect(endpoint, address, options, shared.instant)?;
         (self.next_socket.insert(socket.into()))

@@ -445,11 +445,12 @@ impl Pool {
         let sockets = socket.into_iter().chain(slot.next_socket.as_deref());
         let arrival = sockets.filter_map(|it| it.next_arrival(slot.reading)).min();
         let arrival = arrival.map(|instant| Moment(1) + (instant - self.started + self.slept));
-        let own = match socket {
-            Some(socket) => socket.next_wake(),
-            None => (slot.setup.unresolved).map(|_| self.shared.now + LOOK_UP_RECHECK),
+        let (own, unresolved) = match socket {
+            Some(socket) => (socket.next_wake(), slot.unresolved_next_node()),
+            None => (None, slot.setup.unresolved),
         };
-        let wakes = [slot.client.next_wake(), arrival, own];
+        let look_up = unresolved.map(|_| self.shared.now + LOOK_UP_RECHECK);
+        let wakes = [slot.client.next_wake(), arrival, own, look_up];
         self.timers.set(at, wakes.into_iter().flatten().min());
     }
 

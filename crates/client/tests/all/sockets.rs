@@ -9,7 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Barrier, mpsc};
 use std::time::{Duration, Instant};
 use tungstenite::Message;
-use worldkeep_client::protocol::{Action, ClientMessage, Found, Origin, ServerMessage};
+use worldkeep_client::protocol::{Action, ClientMessage, Found, Move, Origin, ServerMessage};
 use worldkeep_client::schema::{CallId, Codec, Outcome, Reader, Refusal, Type};
 use worldkeep_client::{
     Client, Conditions, Config, Connection, Error, Event, Pool, SocketOptions, Status, Trust,
@@ -119,6 +119,28 @@ fn clients_that_are_stalled_or_cut_off_hold_nobody_up_and_then_catch_up() {
     poll_until(&mut pool, |pool| {
         pool.client(shaped).status() == Status::Stopped
     });
+}
+
+#[test]
+fn the_first_attempt_at_a_move_waits_for_the_next_nodes_name() {
+    let [first, next] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = |it: &TcpListener| format!("localhost:{}", it.local_addr().unwrap().port());
+    let mut config = Config::new([url(&first), url(&next)]).table::<Hero>();
+    (config.preferred_node, config.silence_max) = (Some(0), 2 * PATIENCE);
+    std::thread::spawn(move || {
+        let mut socket = tungstenite::accept(first.accept().unwrap().0).unwrap();
+        socket.read().unwrap();
+        let (nodes, is_urgent) = (Vec::new(), true);
+        let frame = (Frame::from(0).message(welcome(1, 1, 0)))
+            .block(5, true, &[heroes()], Frame::default())
+            .message(ServerMessage::Move(Move { nodes, is_urgent }));
+        socket.send(Message::Binary(frame.0.into())).unwrap();
+        while socket.read().is_ok() {}
+    });
+    let next = std::thread::spawn(move || next.accept());
+    let mut pool = Pool::new().unwrap();
+    (pool.add(Client::new(config), SocketOptions::default())).unwrap();
+    poll_until(&mut pool, |_| next.is_finished());
 }
 
 #[test]
