@@ -66,6 +66,10 @@ impl Entry {
         self.uneven_periods >= PERIODS_TO_SETTLE
     }
 
+    pub fn is_draining(&self) -> bool {
+        !self.report.is_open && self.report.players > 0
+    }
+
     fn room(&self) -> u32 {
         self.share.saturating_sub(self.report.players)
     }
@@ -78,6 +82,10 @@ impl Entry {
     /// A late node's players wait neither for logins to end nor for a drain.
     fn leavers(&self) -> u32 {
         self.excess() * u32::from(self.is_spreading() || self.lateness.is_lasting())
+    }
+
+    fn needs_relief(&self) -> bool {
+        self.lateness.is_lasting() && self.excess() > 0
     }
 
     fn pace(&self) -> u32 {
@@ -182,12 +190,12 @@ impl Directory {
             let is_off =
                 |it: &&mut Entry| strictness * (it.room() + it.excess()) > tolerance(it.share);
             // A drain has the others' room to itself.
-            let is_draining = |it: &&mut Entry| !it.report.is_open && it.report.players > 0;
-            let periods = match region.iter().any(is_off) && !region.iter().any(is_draining) {
-                true if is_steady => periods + 1,
-                true => (periods + 1).min(PERIODS_TO_SETTLE - 1),
-                false => 0,
-            };
+            let periods =
+                match region.iter().any(is_off) && !region.iter().any(|it| it.is_draining()) {
+                    true if is_steady => periods + 1,
+                    true => (periods + 1).min(PERIODS_TO_SETTLE - 1),
+                    false => 0,
+                };
             region.iter_mut().for_each(|it| it.uneven_periods = periods);
             let offers_max = OFFERS_MIN + OFFERS_PER_NODE * region.len() as f32;
             wait_for_arrivals(region, offers_max);
@@ -215,6 +223,7 @@ impl Directory {
             let near = destinations(region.iter().map(|it| &**it));
             for entry in region {
                 entry.advice.share = entry.share;
+                entry.advice.is_late = entry.needs_relief();
                 // One that comes after all shows that the node can be reached.
                 entry.advice.share += entry.report.threads * u32::from(!entry.is_reached());
                 entry.advice.destinations = others(&near, entry);
@@ -240,7 +249,7 @@ fn wait_for_arrivals(region: &mut [&mut Entry], offers_max: f32) {
 
 /// Each node with too many sends its part of what the others can take in a period.
 fn send_players(region: &mut [&mut Entry], offers_max: f32) {
-    let is_urgent = (region.iter()).any(|it| it.lateness.is_lasting() && it.excess() > 0);
+    let is_urgent = (region.iter()).any(|it| it.needs_relief());
     let relieves = |it: &Entry| is_urgent && it.report.players > 0;
     let wants = |it: &Entry| match relieves(it) {
         true => it.room().min(URGENT_MOVES_PER_THREAD * it.report.threads),

@@ -57,6 +57,7 @@ struct Advice {
     share: u32,
     /// How many players it may ask to move in this period.
     send: u32,
+    is_late: bool,
     destinations: Vec<Destination>,
 }
 
@@ -191,6 +192,7 @@ impl Spread {
             (unsent, players) = (unsent - send, players - occupancy.players);
             let directions = Directions {
                 send,
+                is_late: advice.is_late,
                 take: room.min(even_share.saturating_sub(occupancy.players)),
                 destinations: Option::clone(&destinations),
             };

@@ -46,6 +46,7 @@ fn is_left_alone(entry: &Entry) -> bool {
 
 pub(super) fn divide(region: &mut [&mut Entry]) {
     let cost = PlayerCost::on(region);
+    let has_drain = region.iter().any(|it| it.is_draining());
     let (mut players, mut limited, mut others) = (0.0, Vec::new(), Vec::new());
     for entry in region {
         if is_left_alone(entry) {
@@ -61,7 +62,7 @@ pub(super) fn divide(region: &mut [&mut Entry]) {
         }
     }
     players -= divide_among_limited(players, cost, &mut limited, &others);
-    divide_evenly(players, cost, &mut others);
+    divide_evenly(players, cost, has_drain, &mut others);
 }
 
 fn threads(entry: &Entry) -> f32 {
@@ -91,7 +92,7 @@ fn divide_among_limited(
     sum(limited, |it| it.share as f32)
 }
 
-fn divide_evenly(mut players: f32, cost: PlayerCost, hosts: &mut [&mut Entry]) {
+fn divide_evenly(mut players: f32, cost: PlayerCost, has_drain: bool, hosts: &mut [&mut Entry]) {
     let mut open_threads = sum(hosts, threads);
     let (work, recent_work) = (players * cost.now, players * cost.recent);
     let fullness_max = FULL.max(TIMES_THE_MEAN_MAX * work / open_threads);
@@ -104,7 +105,9 @@ fn divide_evenly(mut players: f32, cost: PlayerCost, hosts: &mut [&mut Entry]) {
         let others = open_threads - threads(it);
         if it.is_primary && others > 0.0 {
             let left_over = |level: f32, work: f32| players * (1.0 - level * others / work);
-            let kept = own.min(left_over(ROOMY, recent_work));
+            // A drain's players must move anyway, so the primary need not wait for a crowd elsewhere.
+            let at_hand = if has_drain { players } else { own };
+            let kept = at_hand.min(left_over(ROOMY, recent_work));
             let level = if it.is_spreading() { RELIEVED } else { CROWDED };
             most = most.min(kept.max(left_over(level, work)).max(0.0));
         }

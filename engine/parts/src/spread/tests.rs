@@ -281,6 +281,21 @@ fn nobody_moves_while_a_crowd_logs_in() {
 }
 
 #[test]
+fn the_primary_takes_its_part_of_a_drain_unless_the_others_have_much_room() {
+    for (each, primarys_share) in [(3000, 4000), (1500, 0)] {
+        let mut model = Model::new(&[each; 4]);
+        model.run(2);
+        let report = Report {
+            is_open: false,
+            ..model.last_reports[3].clone()
+        };
+        model.directory.note(model.now, peer(3), report);
+        let advice = model.directory.advise_for_drain(model.now);
+        assert_eq!(advice[0].1.share, primarys_share);
+    }
+}
+
+#[test]
 fn a_drain_makes_room_at_once_and_the_last_node_hears_that_there_is_none() {
     let mut model = Model::new(&[0, 300, 300]);
     model.run(5);

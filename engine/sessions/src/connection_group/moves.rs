@@ -1,7 +1,7 @@
 //! Asks clients to move to other nodes, and takes those that come from them.
 //!
 //! A `Move` asks for one attempt. A client that fails says nothing and plays on, so whoever is still
-//! here after a while is asked again: soon in a drain, and otherwise ever more rarely.
+//! here after a while is asked again: soon in a drain or on a late node, and otherwise ever more rarely.
 //!
 //! Attempts fail most when nodes are overloaded, and each costs a handshake. So while a drain has
 //! time, repeated attempts count towards its pace, and the clients take turns.
@@ -27,6 +27,8 @@ const CHOOSY_ASKS: u8 = 5;
 const URGENT_REST: Duration = Duration::from_millis(500);
 /// After so many, which take about 5 s, the client is closed.
 const DRAIN_ASKS_MAX: u8 = 13;
+/// A thread whose frames wait this much longer than it means them to takes only urgent moves.
+const HOLD_EXCESS_MAX: Duration = Duration::from_millis(65);
 
 /// What a group is to do until it gets the next.
 #[derive(Clone, Debug, Default)]
@@ -34,6 +36,8 @@ pub struct Directions {
     /// How many clients to ask to move, and how many to take whose move is not urgent.
     pub send: u32,
     pub take: u32,
+    /// Whether this node keeps its clients waiting, so that any other would do.
+    pub is_late: bool,
     /// `None` until the primary has named them. Empty if no other node takes clients.
     pub destinations: Option<Arc<[Destination]>>,
 }
@@ -79,6 +83,7 @@ pub(super) struct Mobility {
     pub arrival: Arrival,
     asks: u8,
     asks_in_drain: u8,
+    was_asked_while_late: bool,
     asked_at: Moment,
 }
 
@@ -122,7 +127,7 @@ impl Moves {
     #[inline]
     pub fn ask(&mut self, now: Moment, client: &mut Mobility) -> Option<Move> {
         let rest = now.since(client.asked_at);
-        if self.occupancy.is_draining {
+        let is_urgent = if self.occupancy.is_draining {
             if client.asked_at < self.hurried_at {
                 client.asks_in_drain = 0;
             }
@@ -135,19 +140,25 @@ impl Moves {
                 }
                 && (!is_paced || self.spend());
             is_due.then(|| client.asks_in_drain += 1)?;
+            client.asks_in_drain > CHOOSY_ASKS
         } else {
             client.asks_in_drain = 0;
-            let is_due = self.directions.send > 0
-                && client.can_move
-                && (client.asks.checked_sub(1)).is_none_or(|it| rest >= FIRST_REST * (1 << it))
-                && self.spend();
+            let is_late = self.directions.is_late;
+            let rest_min = match client.asks {
+                0 => Duration::ZERO,
+                _ if is_late => URGENT_REST,
+                asks => FIRST_REST * (1 << (asks - 1)),
+            };
+            let is_due =
+                self.directions.send > 0 && client.can_move && rest >= rest_min && self.spend();
             is_due.then(|| self.directions.send -= 1)?;
             client.asks = client.asks.min(REST_DOUBLINGS_MAX) + 1;
-        }
+            std::mem::replace(&mut client.was_asked_while_late, is_late) && is_late
+        };
         client.asked_at = now;
         Some(Move {
             nodes: self.choose_nodes(),
-            is_urgent: client.asks_in_drain > CHOOSY_ASKS,
+            is_urgent,
         })
     }
 
@@ -209,6 +220,12 @@ impl ConnectionGroup {
     ) -> Result<(), CloseReason> {
         if self.moves.occupancy.is_draining {
             return Err(drained());
+        }
+        let is_short_of_time =
+            self.pacer.hold(self.clock.now) > self.config.hold_max + HOLD_EXCESS_MAX;
+        if self.moves.directions.is_late || !request.is_urgent && is_short_of_time {
+            let reason = "it is not keeping up with its players";
+            return Err(CloseReason::Unavailable(reason.into()));
         }
         if !request.is_urgent && self.moves.directions.take == 0 {
             let reason = "it has its share of the players";

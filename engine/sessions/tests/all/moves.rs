@@ -61,6 +61,30 @@ fn a_node_takes_its_share_and_urgent_moves_if_their_tokens_are_good() {
 }
 
 #[test]
+fn a_thread_whose_frames_are_overdue_takes_only_urgent_moves() {
+    for (stood_still_ms, is_urgent, is_taken) in
+        [(10, false, true), (200, false, false), (200, true, true)]
+    {
+        let mut rig = Rig::new(Config {
+            frames_per_second: 1,
+            ..Config::default()
+        });
+        rig.group.follow(Directions {
+            take: 1,
+            ..Directions::default()
+        });
+        let [_watcher, author] = [mobile(1), hello(0, &[])].map(|it| rig.join(it));
+        rig.request(author, rig.writing(1, vec![1]));
+        while rig.rows("note") == 0 {
+            rig.run_ms(1);
+        }
+        rig.clock.now = rig.clock.now + std::time::Duration::from_millis(stood_still_ms);
+        let peer = request(&mut rig, "2", 0, is_urgent);
+        assert_eq!(is_accepted(&rig, peer), is_taken);
+    }
+}
+
+#[test]
 fn a_node_that_is_behind_answers_once_it_has_caught_up() {
     let mut rig = Rig::new(Config::default());
     let author = rig.join(hello(0, &[]));
@@ -108,6 +132,7 @@ fn clients_are_asked_one_by_one_and_those_who_stay_ever_more_rarely() {
     let directions = Directions {
         send: 10,
         take: 0,
+        is_late: false,
         destinations: Some(destinations.into()),
     };
     rig.group.follow(directions.clone());
@@ -126,6 +151,27 @@ fn clients_are_asked_one_by_one_and_those_who_stay_ever_more_rarely() {
             .all(|it| !it.is_urgent && it.nodes[0] == "roomy")
     );
     assert!(asks(&rig, rooted).is_empty() && rig.group.occupancy().players == 20);
+}
+
+#[test]
+fn a_late_node_asks_even_those_who_have_often_stayed_then_insists_and_takes_nobody() {
+    let mut rig = Rig::new(Config::default());
+    let peer = rig.join(mobile(1));
+    let mut urgency_after = |seconds, is_late| {
+        for _ in 0..seconds {
+            rig.group.follow(Directions {
+                send: 1,
+                is_late,
+                ..Directions::default()
+            });
+            rig.run_ms(1000);
+        }
+        Vec::from_iter(asks(&rig, peer).iter().map(|it| it.is_urgent))
+    };
+    assert_eq!(urgency_after(20, false), [false; 4]);
+    assert_eq!(urgency_after(3, true)[4..], [false, true, true]);
+    let mover = request(&mut rig, "2", 0, true);
+    assert!(rig.wire(mover).closed);
 }
 
 #[test]
