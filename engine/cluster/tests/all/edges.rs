@@ -77,6 +77,59 @@ fn edges_arrange_themselves_into_a_shallow_tree_and_mend_it() {
 }
 
 #[test]
+fn edges_that_were_sent_down_the_tree_return_once_a_standby_has_room() {
+    for seed in 0..4 {
+        let tuning = Tuning {
+            voter_fanout: 5,
+            ..Tuning::default()
+        };
+        let mut cluster = Cluster::new(seed, tuning, 10);
+        let below_relays = |cluster: &Cluster| {
+            let edges = cluster.edges().into_iter();
+            edges.filter(|edge| depth(cluster, *edge) > 1).count()
+        };
+        cluster.run(ms(500));
+        let standby = cluster.roles()[1];
+        cluster.cut_power(standby);
+        cluster.run(ms(4_000));
+        assert!(below_relays(&cluster) > 0, "seed {seed}");
+        cluster.start(standby);
+        for _ in 0..150 {
+            cluster.run_loaded(ms(100));
+            assert!(cluster.edges().iter().all(|edge| cluster.is_serving(*edge)));
+        }
+        assert_eq!(below_relays(&cluster), 0, "seed {seed}");
+        cluster.settle();
+    }
+}
+
+/// The log takes 1 MB/s, so each standby's twelve edges would take three times its budget.
+#[test]
+fn a_standby_whose_network_is_full_feeds_fewer_edges_until_the_load_ends() {
+    for (uplink, most_fed) in [(8_000_000, 4), (u32::MAX, 12)] {
+        let tuning = Tuning {
+            feed_bytes_per_second: 4_000_000,
+            ..Tuning::default()
+        };
+        let mut cluster = Cluster::new(5, tuning, 24);
+        cluster.run(ms(4_000));
+        let [primary, standbys @ ..] = cluster.roles();
+        cluster.network.uplinks = standbys.map(|it| (it, uplink)).into();
+        for _ in 0..800 {
+            cluster.submit(primary, 5_000);
+            cluster.run(ms(5));
+        }
+        let fed = standbys.map(|it| cluster.status(it).children);
+        assert_eq!(fed, [most_fed; 2]);
+        for edge in cluster.edges() {
+            assert!(cluster.round_trip(edge) < ms(30));
+        }
+        cluster.run(ms(30_000));
+        assert_tidy_tree(&cluster, 1);
+    }
+}
+
+#[test]
 fn edges_keep_serving_through_the_loss_of_any_node() {
     for seed in 0..24 {
         let mut cluster = Cluster::new(

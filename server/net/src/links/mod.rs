@@ -23,7 +23,7 @@ use slab::Slab;
 use tokio::task::JoinSet;
 use worldkeep_auth::tls::PeerTls;
 use worldkeep_auth::{WorldKeys, random_bytes};
-use worldkeep_cluster::{Event, Lane, Peer};
+use worldkeep_cluster::{Event, Lane, LinkOp, Peer};
 use worldkeep_config::Encryption;
 use worldkeep_transport::datagram::PathId;
 
@@ -31,7 +31,7 @@ use crate::Scratch;
 use connection::Connection;
 use connector::Connector;
 pub use connector::Established;
-use handshake::{Credentials, Handshake, Proved, Run};
+use handshake::{Credentials, Handshake, ProcessId, Proved};
 use udp::UdpSockets;
 
 /// One connection's share of a turn.
@@ -66,7 +66,7 @@ pub struct Links {
 
 /// The connections to one process.
 struct Link {
-    run: Run,
+    run: ProcessId,
     /// By [`Lane`].
     routes: [Route; 2],
 }
@@ -277,6 +277,14 @@ impl Links {
         });
         self.remove_broken(broken);
         self.events.drain(..)
+    }
+
+    pub fn perform(&mut self, op: LinkOp) {
+        match op {
+            LinkOp::Send { to, lane, message } => self.send(to, lane, &message),
+            LinkOp::Dial { peer, address } => self.dial(peer, address),
+            LinkOp::HangUp(peer) => self.hang_up(peer),
+        }
     }
 
     /// Queues a message for the next [`Links::flush`].
