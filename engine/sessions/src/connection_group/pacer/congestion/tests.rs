@@ -271,7 +271,7 @@ fn a_network_that_is_too_slow_for_the_longest_hold_keeps_a_short_queue() {
     assert!(queue_ms < 1000.0, "the queue takes seconds: {queue_ms}");
 }
 
-/// Expected to fail, as the README says.
+/// Expected to fail, as docs/known-issues.md says.
 #[test]
 #[should_panic(expected = "frames are held in vain")]
 fn a_sudden_heavy_loss_on_the_clients_own_links_causes_no_hold() {
