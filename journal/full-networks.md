@@ -78,16 +78,3 @@ Now three rising windows of earlier packets call for the longest hold at once, a
 | 15,000, where most players fell back to WebSockets | 1,892 | 2,540 | 2,949 |
 
 The 168 comes of the first two seconds. The answer to loss [was changed again](bugs/players-own-loss-slows-everyone.md).
-
-## Past the longest hold
-
-Edges with 7,100 players each filled their networks even at the hold of 35 ms. Queues grew to seconds, and 129,000 healthy clients were disconnected.
-In the tests' model, that hold leaves 10,400 frames a second.
-
-| Option | With room for 8,000 |
-| --- | --- |
-| Steps go on to 100 ms while the queue is long | The queue grew to a minute. Each step waits for its own packets, and the hold shrinks meanwhile. A network with room for 20,000 became worse too |
-| While a window shows a rise of 150 ms, frames wait 100 ms, apart from the steps (kept) | The queue swings between 0 and about 240 ms. With room for 7,000 it reaches 290 |
-
-The longer hold ends 300 ms after the last such window, so a passing stall leaves nothing of it. With room for 5,000 or less the queue still takes seconds.
-It has not been run on separate machines.

@@ -18,8 +18,6 @@ pub struct Config {
     pub frames_per_second: u64,
     /// No frame waits longer than this for the budget.
     pub hold_max: Duration,
-    /// The same while the network queues frames for far longer than that.
-    pub jammed_hold_max: Duration,
     /// Live traffic held for one client, except in a burst. The default leaves room for the
     /// kernel's buffer.
     pub outbox_bytes_max: usize,
@@ -58,7 +56,6 @@ impl Default for Config {
             frames_at_once_per_second: 100_000,
             frames_per_second: 100_000,
             hold_max: Duration::from_millis(35),
-            jammed_hold_max: Duration::from_millis(100),
             outbox_bytes_max: OUTBOX_BYTES_MAX - 128 * KIB,
             burst_bytes_max: 16 * MIB,
             burst_stall_max: Duration::from_secs(3),

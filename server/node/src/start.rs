@@ -284,7 +284,6 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
     });
     if let Some(hold) = config.clients.frame_hold_max_ms {
         engine.sessions.hold_max = std::time::Duration::from_millis(hold);
-        engine.sessions.jammed_hold_max = engine.sessions.hold_max;
     }
     engine
 }

@@ -3,7 +3,7 @@
 //! Frames queue from their first pending change. While they are few, they leave at once. More than
 //! that wait, and so grow, but only for a time that no player can see. Past that they leave as fast
 //! as the thread can write them, unless the operator's limit or [`congestion`] holds them longer,
-//! up to a limit. A caller's own result goes before them all.
+//! up to `hold_max`. A caller's own result goes before them all.
 
 mod congestion;
 mod unseen;
@@ -89,7 +89,7 @@ impl Pacer {
             unseen_hold: HOLD_MIN,
             at_once: Budget::new(config.frames_at_once_per_second),
             limit: Budget::new(config.frames_per_second),
-            congestion: Congestion::new(config),
+            congestion: Congestion::new(config.hold_max, config.connection_groups),
         }
     }
 
@@ -209,11 +209,10 @@ impl Pacer {
             unseen_until,
             ..
         } = self.held.front()?;
-        let due = (self.at_once.has_room_at().min(unseen_until)).max(self.limit.has_room_at());
-        Some(
-            due.min(since + self.hold_max)
-                .max(since + self.congestion.hold()),
-        )
+        let due = (self.at_once.has_room_at().min(unseen_until))
+            .max(self.limit.has_room_at())
+            .max(since + self.congestion.hold());
+        Some(due.min(since + self.hold_max))
     }
 
     /// The part of [`Pacer::hold`] that is not for the network's sake.

@@ -7,7 +7,6 @@
 //! nothing of the network.
 
 use super::TICK;
-use crate::Config;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_schema::Moment;
@@ -22,8 +21,6 @@ const USUAL_PERIOD: Duration = Duration::from_secs(15);
 const RISE_MIN: Duration = Duration::from_millis(6);
 /// No players' rhythm of polling makes such a rise, and it costs more than waiting for repairs does.
 const RISE_LONG: Duration = Duration::from_millis(25);
-/// With twice such a queue, clients would give datagrams up for WebSockets, which take more packets.
-const RISE_JAMMED: Duration = Duration::from_millis(150);
 /// A rise in the share of lost packets that shows a full queue: with a rise in delay, and without.
 const LOSS_WITH_QUEUE: f32 = 0.02;
 const LOSS_ALONE: f32 = 0.08;
@@ -61,7 +58,6 @@ const STALLS_KEPT: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Congestion {
     hold_max: Duration,
-    jammed_hold_max: Duration,
     /// This thread's share of [`FEW_FRAMES`].
     few_frames: f32,
     delays: Vec<Duration>,
@@ -80,8 +76,6 @@ pub(super) struct Congestion {
     before_step: BeforeStep,
     hold: Duration,
     full_until: Moment,
-    /// Until then frames wait for `jammed_hold_max`, whatever the steps say.
-    jammed_until: Moment,
     last_turn: Moment,
     /// When each began, and when what had piled up in it was surely dealt with. They do not overlap.
     stalls: VecDeque<(Moment, Moment)>,
@@ -182,11 +176,10 @@ pub(super) struct Load {
 }
 
 impl Congestion {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(hold_max: Duration, connection_groups: u16) -> Self {
         Congestion {
-            hold_max: config.hold_max,
-            jammed_hold_max: config.jammed_hold_max,
-            few_frames: FEW_FRAMES / f32::from(config.connection_groups),
+            hold_max,
+            few_frames: FEW_FRAMES / f32::from(connection_groups),
             ..Congestion::default()
         }
     }
@@ -194,10 +187,7 @@ impl Congestion {
     /// How long every frame waits for the network's sake.
     #[inline]
     pub fn hold(&self) -> Duration {
-        match self.last_turn < self.jammed_until {
-            true => self.jammed_hold_max,
-            false => self.hold,
-        }
+        self.hold
     }
 
     /// Whether the network has a long or overflowing queue.
@@ -244,7 +234,7 @@ impl Congestion {
             return;
         }
         if sent_at < self.step.1 {
-            return self.hear_from_before_step(now, delay);
+            return self.hear_from_before_step(delay);
         }
         if self.delays.is_empty() {
             self.window_start = (now, load.frames);
@@ -263,7 +253,7 @@ impl Congestion {
 
     /// It does not show whether the step was enough. But a queue that has grown this long and this
     /// steadily is no passing stall, and would grow on for as long as it delays the next step.
-    fn hear_from_before_step(&mut self, now: Moment, delay: Duration) {
+    fn hear_from_before_step(&mut self, delay: Duration) {
         let before = &mut self.before_step;
         before.delays.push(delay);
         if let (WINDOW, Some(usual)) = (before.delays.len(), self.usual[0]) {
@@ -274,15 +264,6 @@ impl Congestion {
             if RISE_LONG < first && first < second && second.max(2 * self.hold_max) < third {
                 self.step.0 = self.hold_max;
             }
-            self.notice_jam(now, third);
-        }
-    }
-
-    /// Only a queue that has already called for a hold counts.
-    fn notice_jam(&mut self, now: Moment, rise: Duration) {
-        if rise > RISE_JAMMED && !self.hold.is_zero() {
-            self.jammed_until = now + FULL_MIN;
-            self.full_until = self.full_until.max(self.jammed_until);
         }
     }
 
@@ -295,7 +276,6 @@ impl Congestion {
     fn judge(&mut self, now: Moment, trouble: Trouble, lossy_share: f32, rate: f32, load: &Load) {
         let usual = self.usual_with(now, trouble);
         let rise = trouble.delay - usual.delay;
-        self.notice_jam(now, rise);
         let loss = trouble.loss - LOSS_SPREAD * usual.loss;
         let last_rise = std::mem::replace(&mut self.last_rise, rise);
         let was_stepping = std::mem::take(&mut self.is_stepping);

@@ -35,7 +35,7 @@ struct Millisecond {
 impl Network {
     /// Plays a minute.
     fn play(self, own_delay_ms: impl Fn(u64) -> f64) -> Vec<Millisecond> {
-        let mut congestion = congestion(self.connection_groups);
+        let mut congestion = Congestion::new(Duration::from_millis(35), self.connection_groups);
         let (mut answers, mut log) = (VecDeque::new(), Vec::<Millisecond>::new());
         let (mut frames, mut queue_ms) = (0.0, 0.0f64);
         let [mut rng, mut loss_rng] = [16, 17].map(fastrand::Rng::with_seed);
@@ -81,13 +81,6 @@ impl Network {
         }
         log
     }
-}
-
-fn congestion(connection_groups: u16) -> Congestion {
-    Congestion::new(&Config {
-        connection_groups,
-        ..Config::default()
-    })
 }
 
 fn report(sent_at: Moment, delay: Duration, loss: f32) -> LinkReport {
@@ -142,7 +135,7 @@ fn a_delay_that_holding_does_not_cure_is_answered_only_for_a_while() {
 
 #[test]
 fn a_thread_that_loses_its_processor_now_and_then_holds_nothing() {
-    let mut congestion = congestion(1);
+    let mut congestion = Congestion::new(Duration::from_millis(35), 1);
     let mut unread = Vec::new();
     for ms in 1..10_000 {
         let now = Moment(ms * 1000);
@@ -253,30 +246,10 @@ fn a_network_that_begins_to_fill_is_answered_at_once() {
     assert!(longest < 100.0, "a long queue builds up first: {longest}");
 }
 
-#[test]
-fn a_network_that_is_too_slow_for_the_usual_limit_gets_a_longer_hold() {
-    // At that limit, these clients get 10,400 frames a second.
-    for capacity in [7_000.0, 8_000.0, 10_000.0] {
-        let log = play(capacity, 13.0, |_| 2.0);
-        let queue_ms = p99(log[15_000..].iter().map(|(_, queue)| *queue));
-        assert!(queue_ms < 350.0, "{queue_ms} ms at {capacity}");
-    }
-}
-
 /// Expected to fail, as docs/known-issues.md says.
 #[test]
 #[should_panic(expected = "the queue takes seconds")]
 fn a_network_that_is_too_slow_for_the_longest_hold_keeps_a_short_queue() {
-    let (_, queue_ms) = *play(4_000.0, 13.0, |_| 2.0).last().unwrap();
+    let (_, queue_ms) = *play(8_000.0, 13.0, |_| 2.0).last().unwrap();
     assert!(queue_ms < 1000.0, "the queue takes seconds: {queue_ms}");
-}
-
-/// Expected to fail, as docs/known-issues.md says.
-#[test]
-#[should_panic(expected = "frames are held in vain")]
-fn a_sudden_heavy_loss_on_the_clients_own_links_causes_no_hold() {
-    let own_loss = 0.15;
-    let log = Network { own_loss, ..WIDE }.play(|_| 2.0);
-    let held_ms = log.iter().filter(|it| it.hold_ms > 0.0).count();
-    assert!(held_ms == 0, "frames are held in vain for {held_ms} ms");
 }
