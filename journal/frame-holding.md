@@ -192,3 +192,16 @@ We had expected 0.8 cores from this, and it saves about 0.15. The earlier figure
 
 On 8 cores, saturated session threads woke the replica at every turn, for a few calls. So a thread now reads its sockets only twelve times in a hold, and the writer rests for an eighth
 of a long one. A stall now means 6 ms.
+
+## A primary without players
+
+Later, 8,000 players took 5.1 cores, and we blamed packing. That costs 0.2 of them. The rest came from [spreading](moving-players.md): the primary gives its players away while the others have room.
+It then holds no frames, so its writer never rested, and all threads but the sessions' took 2.3 cores where they had taken 1.4.
+
+Each node now reports its slack to the primary, and the writer rests for as long as half of all players' nodes allow, up to 2 ms. That also holds where all players are on edges, which adds about 1 ms to an own result there while frames are held.
+
+| Session threads a node | Cores; p99 (ms), in single runs |
+| --- | --- |
+| 2, where the primary keeps its players | 3.7; 19.8 |
+| 4, the runner's choice | 4.2; 19.8 |
+| 5, while the host took 0.5 cores | 5.0; 20.0 |

@@ -78,3 +78,21 @@ Now three rising windows of earlier packets call for the longest hold at once, a
 | 15,000, where most players fell back to WebSockets | 1,892 | 2,540 | 2,949 |
 
 The 168 comes of the first two seconds. The answer to loss [was changed again](bugs/players-own-loss-slows-everyone.md).
+
+## Past the longest hold: built and removed
+
+Edges with 7,100 players each filled their networks even at the longest hold. Queues grew to seconds, and healthy clients were disconnected 129,000 times.
+In the tests' model, that hold of 35 ms leaves 10,400 frames a second.
+
+| Option | In that model, with room for 8,000 |
+| --- | --- |
+| Steps go on to 100 ms while the queue is long | The queue grew to a minute. Each step waits for its own packets, and the hold shrinks meanwhile. A network with room for 20,000 became worse too |
+| While a window shows a rise of 150 ms, frames wait 100 ms, apart from the steps (167a2466) | The queue swung between 0 and about 240 ms |
+
+Then 1,000 real players began at once behind 12 Mbit/s, about a third of what they take unheld. In one run each, p99 was 15 s both with the second option and without it, and seven in ten ended on WebSockets.
+We take it that clients give datagrams up before any hold can answer. So it was removed. It may still help a network that fills slowly, which was not tried.
+
+## Lossy links on a quiet machine
+
+A busy machine had shown 56 to 70 ms at 20 ms and 2% loss, and we suspected that a rise of 2% with a queue was lengthening the hold. On an idle one, 1,000 players with TLS had 35.8 ms against afed090d's 36.1, in one run of 15 s each.
+Traced frames waited 0.16 ms. Nothing was changed.

@@ -43,4 +43,4 @@ of an idle machine to nearly 6. So the targets of 6 and 7 times are not shown to
 ## The peak before and after packing
 
 On a quiet host of 32 cores, bb3fe41e's worst phase was 37.4 ms against afed090d's 55.0, with 8.7 to 9.1 µs a frame. On another, a72b044e had 45, 61 and 69 against 56, 119 and 58, with about 10 µs.
-The two were not run in turn. Packing is the likely cause of the difference, since the session threads are full.
+The two were not run in turn. Packing is about 4 ms of the difference, and [uneven threads](shared-sending.md) as much or more.

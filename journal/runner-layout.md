@@ -37,7 +37,8 @@ These change the runner, and not the servers. Scoring is as it was.
 - A large squad reads in rounds of up to 0.5 ms. That wait is scored.
 - With `--veth`, threads of the kernel run the receiver's half of each frame on a quarter of the bots' CPUs, and look for packets every 0.3 ms. It saves the machine nothing.
   The servers' half of the bots' packets also runs on the bots' CPUs, as on loopback. `emberfall link` gives other programs the same link.
-  At first those threads shared CPUs with the bots, who then sent 16 to 59 ms late with 36,000 players. That run has not been repeated.
+  At first those threads shared CPUs with the bots, who then sent 16 to 59 ms late with 36,000 players. That run has not been repeated. Since they have CPUs of their own, they no longer get a real-time priority.
+- Where the runner divides the CPUs, the coordinator and its recorder run on the servers'.
 - At a phase's end, the bots ask the kernel for the traffic only of WebSockets that they have used (629b0fec). Asking for all stopped each thread for many milliseconds, which was scored.
 - Slow clients whose stall ends together read again one at a time (d7b8236e), so their backlogs no longer hold up the healthy bots of their thread. Such a stall may last [a second longer](bugs/resumed-clients-wait-without-limit.md).
   afed090d's bots have neither of these two changes, so they flatter a comparison with it. Their own share of the gain was not measured.

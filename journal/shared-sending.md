@@ -42,3 +42,35 @@ Further threads lose where CPUs are short, since one that is put aside holds up 
 [An earlier trial](server-cpu.md#on-a-faster-machine) let threads take over whole groups of connections, and gained little. Sealed datagrams are simpler to pass on: they have no state, and sending them is two thirds of the work.
 A later datagram for the same client waits until the batch has left. Otherwise the client would report a gap, and its next 512 packets would carry copies.
 AF_XDP's and WebSockets' sends are not shared.
+
+With five threads a node, on a host that took 0.8 cores, ten single seconds each had a median p99 of 49 ms without sharing and 44 with it. The holds' 97th percentile was 37 against 28.
+
+## More threads
+
+Five threads a node write 12 to 20% more frames than four. But the peak's phases then took 40, 49, 41 and 41 ms against 38, 39, 40 and 41, with single seconds of up to 146 in which the holds stayed short.
+We suspect a thread of bots that can no longer keep up. Keeping the coordinator off the bots' CPUs did not end those seconds. The runner stays at four.
+
+## Smaller changes
+
+These took turns each second, six to ten times in a run. Commits 0a206b0b and 169d75cd have the switches.
+
+| Change | Result |
+| --- | --- |
+| Each frame takes the next four a step further in fetching their memory, where 32 had been fetched at once | Kept. 4% more frames by AF_XDP. Nothing showed by sockets, on a host that took 5 cores |
+| Fetching 80 words of patterns, not 40 | Kept. 1 to 3% less for the bots |
+| A pool fetches no whole tables for a client whose frames are packed | Kept. 4% less for the bots |
+| A pool also fetches for the first clients of a round | Kept, though nothing showed on that host |
+| Timers in groups of 64, for nodes and pools alike | Kept, since one kind replaces two. The pool's heap had 3% of its samples. Not timed by itself |
+| Inlining the Rust client's steps | Kept. With four clients and no sockets, a delivery takes 100 ns for 104, and 84 in afed090d |
+| While a thread is behind, connections whose frames average under 40 bytes go plain | Removed. 0 to 2% more frames, for 5 to 19% more payload |
+| The same under 64 bytes | 6% more frames by AF_XDP, for a third more payload, which is over 0.7 of afed090d's |
+| Asking for each item's first line before any further ones | Nothing |
+
+We had expected the spare bytes to buy most of packing's time back. They do not: its cost seems to follow the rows and not the frames, so a fifth more payload saves only about a fifth of it.
+Packing only transactions' heads would leave about 0.73 of the payload, so no cheaper coding was built.
+
+## The floor
+
+Two thirds to three quarters of a session thread is the kernel, and over half of that is the receiver's part, which only loopback charges to the sender. Our own 3 µs a frame are spread thinly: packing has 6% of the samples, fetching ahead 4%, fan-out 4% and seals 3%.
+A p99 of 20 ms leaves a hold of about 10, which [takes 1.85 million frames a second](frame-holding.md). The kernel alone then needs 13 cores for the nodes and about 7 for the bots.
+With today's other costs that is 34 cores, so 32 that also carry the bots cannot reach it by sockets.

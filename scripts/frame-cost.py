@@ -58,7 +58,7 @@ def describe(phase: dict[str, Any], first: Seconds, last: Seconds) -> str:
         f"{phase['name'][:6]} p99 {phase['score_ms']:.1f} ({median_second:.1f}) own {own['p50']:.1f}/{own['p99']:.1f} "
         f"lag {phase['send_lag_ms']['p99']:.1f} {frames / 1e3:.0f}k/s "
         f"us {cores('sessions') / frames * 1e6:.2f}/{cores('squad') / frames * 1e6:.2f} "
-        f"up {phase.get('packets_sent_per_player_s', 0):.1f} "
+        f"{phase['bytes_per_delivery']:.1f} B up {phase.get('packets_sent_per_player_s', 0):.1f} "
         f"servers {phase['server_cores']:.1f} {each} stolen {cores('stolen'):.1f}"
     )
 

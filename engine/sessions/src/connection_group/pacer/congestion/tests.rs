@@ -253,3 +253,13 @@ fn a_network_that_is_too_slow_for_the_longest_hold_keeps_a_short_queue() {
     let (_, queue_ms) = *play(8_000.0, 13.0, |_| 2.0).last().unwrap();
     assert!(queue_ms < 1000.0, "the queue takes seconds: {queue_ms}");
 }
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "frames are held in vain")]
+fn a_sudden_heavy_loss_on_the_clients_own_links_causes_no_hold() {
+    let own_loss = 0.15;
+    let log = Network { own_loss, ..WIDE }.play(|_| 2.0);
+    let held_ms = log.iter().filter(|it| it.hold_ms > 0.0).count();
+    assert!(held_ms == 0, "frames are held in vain for {held_ms} ms");
+}
