@@ -219,6 +219,12 @@ impl History {
         Offset(self.blocks[self.place_of(offset.next())].end().0 - 1)
     }
 
+    /// How many rows the commits after `offset` wrote, up to the [end of their block](History::end_of_block).
+    pub fn changes_left_in_block(&self, offset: Offset) -> usize {
+        let block = &self.blocks[self.place_of(offset.next())];
+        block.entries.len() - block.first_entry(offset.next())
+    }
+
     /// The one row of `table` that `is_it`, as it was at `offset`, if a small commit wrote it then or next.
     pub(crate) fn row_written_at(
         &self,

@@ -1,6 +1,6 @@
 //! Runs the live code on a subscriber set of one, with the world as it was, so it is exact for every
 //! shape of query. It visits only the commits that touch that connection's topics, which it looks for in
-//! one block of the history at a time.
+//! one block of the history at a time. If they are fewer than its topics, it visits them all instead.
 
 use super::binding::BoundSet;
 use crate::Limits;
@@ -54,7 +54,14 @@ impl HistoryWalk {
         if reached.offset == self.horizon {
             self.horizon = reached.history.end_of_block(reached.offset);
             self.unsought.clear();
-            self.unsought.extend(topics.ids());
+            let commits = reached.offset.0 + 1..=self.horizon.0;
+            // A connection with many topics would otherwise find new commits each time that it had looked.
+            match commits.clone().count() + reached.history.changes_left_in_block(reached.offset)
+                < topics.len()
+            {
+                true => self.pending.extend(commits.map(Offset)),
+                false => self.unsought.extend(topics.ids()),
+            }
         }
         if let Some(id) = self.unsought.pop() {
             for_each_commit(reached, &topics[id], self.horizon, |it| {

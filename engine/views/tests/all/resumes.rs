@@ -279,3 +279,20 @@ fn a_publish_ends_only_the_replays_of_the_tables_that_it_alters() {
         assert_eq!(is_replayed.then_some(updates.len()), expected);
     }
 }
+
+#[test]
+fn a_client_with_thousands_of_keys_catches_up_although_commits_never_pause() {
+    let mut stage = Stage::new(schema([numbers("unit", "id x")]));
+    stage.fill("unit", 5000, |n| row![n, 0]);
+    let ids = worldkeep_schema::Value::List((0..4000_u32).map(Into::into).collect());
+    let query = Query::new("SELECT * FROM unit WHERE id IN (:ids)").bind("ids", ids);
+    let mut slices = 0;
+    let commit = |stage: &mut Stage| {
+        slices += 1;
+        assert!(slices < 1000, "it is still behind");
+        stage.put("unit", row![slices * 97 % 5000, slices]);
+    };
+    stage.set_while(1, 0, query.clone(), commit).unwrap();
+    stage.set(2, 0, query).unwrap();
+    assert!(slices > 10 && stage.caches[&1].rows() == stage.caches[&2].rows());
+}
