@@ -141,12 +141,12 @@ impl<'a> WorldAt<'a, '_> {
             Start::At(row) => (Some(row), true),
             Start::After(row) => (Some(row), false),
         };
-        let start_key = start_row.map_or(Vec::new(), |row| order.sort_key(table, row));
+        let start_key = start_row.map(|row| order.sort_key(table, row));
         let mut key = Vec::new();
         let mut offer = |row: &'a [u8]| {
             key.clear();
             order.write_sort_key(table, row, &mut key);
-            let wanted = key > start_key || inclusive && key == start_key;
+            let wanted = (start_key.as_ref()).is_none_or(|it| key > *it || inclusive && key == *it);
             let kept = wanted && leaders.offer(&key, row);
             let work = match key.len() <= FREE_KEY_BYTES && order.columns().len() <= 2 && !kept {
                 true => 0,
@@ -179,6 +179,14 @@ impl<'a> WorldAt<'a, '_> {
             }
         };
         let access = sought.narrowest();
+        // It would run out anyway, so it need not hold up the thread first.
+        if access.path.is_none()
+            && filter.guard.is_none()
+            && sought.stored.len() > self.budget.left()
+        {
+            self.budget.spend(self.budget.left() + 1);
+            return;
+        }
         let mut scan = Scan::new(
             self,
             (&sought, access, sought.open(access)),

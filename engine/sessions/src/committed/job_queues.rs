@@ -47,6 +47,8 @@ pub(super) struct JobQueues {
     queues: [VecDeque<Job>; QUEUES],
     /// Within each set, the slow queue that had the last turn.
     last_slow: [usize; 2],
+    /// The queues that have yet to get their part of the present round.
+    round: VecDeque<usize>,
     /// For each player with a job in a set of queues, its next ones.
     later: BTreeMap<(PlayerKey, bool), VecDeque<Job>>,
     all: BTreeSet<(ConnectionId, JobKind)>,
@@ -76,15 +78,24 @@ impl JobQueues {
         under_way.any(|job| (job.connection, job.kind) == (connection, kind))
     }
 
-    /// Of each set, the first queue and one slow one, so that more queues make no longer turn.
-    pub fn for_next_turn(&mut self) -> impl Iterator<Item = usize> + use<> {
+    /// It has of each set the first queue and one slow one, so that more queues make no longer round.
+    pub fn begin_round(&mut self) {
         let of_sets = [0, 1].map(|set| {
             let (first, last) = (set * QUEUES_PER_SET, &mut self.last_slow[set]);
             let mut slow = (*last + 1..QUEUES_PER_SET).chain(1..=*last);
             *last = (slow.find(|it| !self.queues[first + it].is_empty())).unwrap_or(1);
             [first, first + *last]
         });
-        of_sets.into_iter().flatten()
+        let queues = of_sets.into_iter().flatten();
+        (self.round).extend(queues.filter(|&it| !self.queues[it].is_empty()));
+    }
+
+    pub fn is_amid_round(&self) -> bool {
+        !self.round.is_empty()
+    }
+
+    pub fn next_of_round(&mut self) -> Option<usize> {
+        self.round.pop_front()
     }
 
     /// A queue gets all of a turn's time once it is full.

@@ -15,16 +15,23 @@ use worldkeep_views::{ConnectionId, Need, time_of};
 const TIME_PER_TASK: Duration = Duration::from_micros(3);
 /// It is enough for an ordinary resume. A player who is over its share gets one slice.
 const FIRST_TRY: Duration = Duration::from_millis(1);
+/// After this, the rest of a round waits for the next turn. So commits never wait for several long steps in a row.
+const TURN_MAX: Duration = Duration::from_millis(1);
 
 impl CommittedState {
     pub(super) fn work_one_turn(&mut self) {
         let start = self.stopwatch();
-        while self.has_room(start + self.config.read_turn)
-            && let Some((connection, task)) = self.next_task()
-        {
-            self.try_first(connection, task);
+        if !self.queues.is_amid_round() {
+            while self.has_room(start + self.config.read_turn)
+                && let Some((connection, task)) = self.next_task()
+            {
+                self.try_first(connection, task);
+            }
+            self.queues.begin_round();
         }
-        for queue in self.queues.for_next_turn() {
+        while self.stopwatch() < start + TURN_MAX
+            && let Some(queue) = self.queues.next_of_round()
+        {
             let end = self.stopwatch() + self.queues.part_for(queue, self.config.read_turn);
             while self.has_room(end)
                 && let Some(job) = self.queues.take_next(queue)

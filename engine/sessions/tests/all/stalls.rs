@@ -208,3 +208,33 @@ fn a_slow_view_gets_its_part_beside_a_crowd_that_never_catches_up() {
         "the walker waits for the crowd: {beside_12} ms, and {alone} alone"
     );
 }
+
+#[test]
+fn a_turn_ends_after_a_long_step_and_the_other_work_has_the_next() {
+    let views = ViewsConfig {
+        brief_work: 40_000,
+        ..ViewsConfig::default()
+    };
+    let mut rig = Rig::with_views(Config::default(), views);
+    let author = rig.join(hello(0, &[]));
+    for first in (0..60_000).step_by(20_000) {
+        let count = 20_000;
+        rig.request(
+            author,
+            calling(&rig, "fill", Fill { first, count }.to_bytes()),
+        );
+        rig.run_ms(100);
+    }
+    let asker = rig.join(hello(1, &[]));
+    let reader = rig.join(hello(2, &["SELECT * FROM note"]));
+    for ticket in 0..20 {
+        let query = "SELECT id FROM note LIMIT 25000".into();
+        rig.send(asker, &ClientMessage::Query { ticket, query });
+    }
+    (0..20).for_each(|_| rig.turn());
+    let messages = rig.heard(asker).messages.into_iter();
+    let answers = messages.filter(|it| matches!(it, ServerMessage::Rows { .. }));
+    assert_eq!((answers.count(), blocks(&rig, reader).len()), (10, 0));
+    rig.run_ms(1000);
+    assert_eq!(blocks(&rig, reader).len(), 1);
+}
