@@ -95,3 +95,27 @@ One run of each kind for each commit, in turn, three at a time on ten cores each
 | `churn-of-texts` | 3.2, 3.2 | 6.0, 8.5 |
 
 So the last two are worse, and three more may be. Seven other kinds were within 1.3 ms. The host was noisy for `logins`, `reconnects`, `not-reading` and `slow-calls`, and the kinds with a slow view gave no figures.
+
+### The whole benchmark, at e6a34d70
+
+It found [a crash](bugs/a-backlog-told-a-heavy-player-a-later-offset.md) and [a slow leaderboard](bugs/a-busy-leaderboard-fell-behind.md). `joins` made 96,000 calls a second against 155,000, and `rules` 46,000 against 111,000.
+Their profiles were flat. These parts were mended together, so each has only its share of the samples beforehand, of about 500 for `joins` and 800 for `rules`.
+
+| Waste | Samples |
+| --- | --- |
+| A topic that was found through a partner searched for that partner again | 66 |
+| Counting a unique key's one row opened its index | 29 |
+| Joining two keys collected and sorted their values | 29 |
+| Setting topics apart, for a commit that wrote none of their tables | 49 |
+| An ordered index that the rule had added won a tie with the declared hash index | 30 |
+
+On a busy machine, the quietest run of each went from 124,000 to 199,000 for `joins`, from 82,000 to 121,000 for `rules`, and from 2,200 to 185,000 for `top-100`. Other runs of both versions made a third of that.
+
+Beside 1,000 connections, bystanders' p99 was 7 to 16 ms in four kinds of `abuse`, against 4 to 6. Profiles showed three things.
+
+- A turn could hold a long first try and then a long step of each queue. It now ends after a millisecond, and the other queues have the next.
+- In `sorts`, 58% of the time went into first tries that were sure to run out. Such a sort is no longer begun. Most of it was `memcmp`, probably with the empty key of no start, which is now left out.
+- In `churn-of-keys`, [many keys never caught up](bugs/many-keys-never-caught-up.md).
+
+An abuser still gets all spare time, so a bystander still waits for one step, and binding or adopting 2,500 ranges is one step. afed090d made a player sit out after each long step.
+That was not brought back: by a clock, a thread that the kernel took away would make a bystander sit out.

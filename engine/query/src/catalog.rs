@@ -406,7 +406,7 @@ impl Table {
         }
     }
 
-    fn positions(&self, columns: ColumnMask) -> impl Iterator<Item = usize> + use<> {
+    pub(crate) fn positions(&self, columns: ColumnMask) -> impl Iterator<Item = usize> + use<> {
         (0..self.layout.column_count()).filter(move |&column| columns.contains(column))
     }
 

@@ -297,23 +297,35 @@ impl Filter {
     /// This filter with `other`'s equalities and its guard. `None` if its own values fail `other`,
     /// so that a joined value cannot lead to rows that a rule hides.
     pub fn with_key_of(&self, other: &Filter, table: &Table) -> Option<Filter> {
-        let own = table.split_key(&self.key, self.equal);
-        let mut values =
-            SmallVec::<[_; 4]>::from_iter(own.chain(table.split_key(&other.key, other.equal)));
-        values.sort_unstable();
-        values.dedup();
-        let equal = self.equal | other.equal;
+        let key = match other.equal.is_empty() {
+            true => Key::from_slice(&self.key),
+            false => self.key_with(other, table)?,
+        };
         let mut decided = (other.tests.iter()).filter(|test| self.equal.includes(test.columns()));
         let agrees = !other.is_none()
-            && values.len() == equal.count()
             && decided.all(|test| test.holds(|column| self.fixed_value(table, column)));
         agrees.then(|| Filter {
             table: self.table,
-            equal,
-            key: values.iter().flat_map(|it| it.1).copied().collect(),
+            equal: self.equal | other.equal,
+            key,
             tests: self.tests.clone(),
             guard: other.guard.clone(),
         })
+    }
+
+    /// Both keys as one. `None` if they disagree in a column.
+    fn key_with(&self, other: &Filter, table: &Table) -> Option<Key> {
+        let mut sides = [self, other].map(|it| (it.equal, table.split_key(&it.key, it.equal)));
+        let mut key = Key::new();
+        for column in table.positions(self.equal | other.equal) {
+            let [own, others] = (sides.each_mut())
+                .map(|(equal, values)| equal.contains(column).then(|| values.next())?);
+            if own.zip(others).is_some_and(|(own, others)| own != others) {
+                return None;
+            }
+            key.extend(own.or(others)?.1.iter().copied());
+        }
+        Some(key)
     }
 
     /// The rows of this filter that also have `joined`'s key. `None` if there can be none.

@@ -211,7 +211,7 @@ impl<'a> Sought<'a, '_> {
         (self.table.all_paths().iter()).filter_map(|path| self.through(path))
     }
 
-    /// The one that narrows by the most columns.
+    /// The one that narrows by the most columns. Among equals, a hash index waits least for memory.
     #[inline]
     pub fn best(&self) -> AccessPath<'a> {
         let guard = self.filter.guard.as_deref();
@@ -226,7 +226,8 @@ impl<'a> Sought<'a, '_> {
             },
         };
         let better = self.accesses().filter(|access| access.merit > whole.merit);
-        better.max_by_key(|access| access.merit).unwrap_or(whole)
+        let is_hashed = |access: &AccessPath| access.path.is_some_and(|path| !path.ordered);
+        (better.max_by_key(|access| (access.merit, is_hashed(access)))).unwrap_or(whole)
     }
 
     /// The best, or a hash index with fewer rows under the filter's key.

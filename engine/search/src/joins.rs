@@ -91,9 +91,11 @@ impl<'a> WorldAt<'a, '_> {
     /// How many rows a scan meets. A range is counted as far as `most`, which is then the error.
     pub(crate) fn count_candidates(self, sought: &Sought, most: usize) -> Result<usize, usize> {
         let access = sought.narrowest();
+        // Its row may be hidden.
+        if access.merit.unique {
+            return Ok(1);
+        }
         match sought.open(access) {
-            // Its row may be hidden.
-            _ if access.merit.unique => Ok(1),
             Stored::One(_) => Ok(1),
             Stored::Scattered(rows, _) => Ok(rows.size_hint().0),
             Stored::All(_) => Ok(sought.stored.len()),

@@ -75,6 +75,24 @@ impl<'a> Apart<'a> {
         if apart.is_empty() {
             return None;
         }
+        // In the past, later commits may have written under them too.
+        let is_past = after.offset < after.world.offset();
+        // Its connection was left behind while it was being bound, so it has neither side of the commit.
+        let is_abandoned = |id: TopicId| topics[id].born == after.offset && is_gone(topics, id);
+        let mut written = SmallVec::<[TableId; 8]>::new();
+        for Change { table, .. } in changes.clone() {
+            written.extend((!written.contains(&table)).then_some(table));
+        }
+        // Most commits that change a permission write nothing that it could be about.
+        apart.retain(|&mut id| {
+            let selection = topics[id].selection();
+            let hinted = selection.filter.gate().hints().iter().map(|it| it.far);
+            let mut tables = selection.filters().map(|it| it.table).chain(hinted);
+            is_past || is_abandoned(id) || tables.any(|it| written.contains(&it))
+        });
+        if apart.is_empty() {
+            return None;
+        }
         let mut permitted = HashSet::new();
         for view_move in view_moves {
             for (own, other) in [
@@ -108,8 +126,6 @@ impl<'a> Apart<'a> {
                     hidden.any(|row| after.permits(permit, row))
                 })
         };
-        // In the past, later commits may have written under them too.
-        let is_past = after.offset < after.world.offset();
         // Rows that it shows under a key while it closes that were never seen either.
         let shows_others = |id: TopicId| {
             let Selection { filter, semi_joins } = topics[id].selection();
@@ -118,16 +134,14 @@ impl<'a> Apart<'a> {
                 .filter(|it| it.kind.of_rule)
                 .map(|it| it.filter.table);
             let mut deciding = joined.chain(filter.gate().hints().iter().map(|it| it.far));
-            deciding.any(|table| changes.clone().any(|it| it.table == table))
+            deciding.any(|table| written.contains(&table))
         };
         apart.retain(|&mut id| {
             let mut permits = permits(after, topics, id).into_iter();
-            // Its connection was left behind while it was being bound, so it has neither side of the commit.
-            let is_abandoned = topics[id].born == after.offset && is_gone(topics, id);
             !permitted.contains(&id)
                 && permits.any(|it| {
                     is_past
-                        || is_abandoned
+                        || is_abandoned(id)
                         || shows_others(id)
                         || is_written_under(it, is_gone(topics, id))
                 })

@@ -120,12 +120,14 @@ impl<'a, 'b> RowRouter<'a, 'b> {
             return;
         }
         let mut known = KnownSemiJoins::default();
-        let mut check = |topic: TopicId, fit: Fit| {
+        let mut check = |topic: TopicId, fit: Fit, partner: Option<&[u8]>| {
             let cause = (!search.exact).then_some(WorkCause::Topic(topic));
             let has_row = match fit {
                 Fit::No => return self.count_try(cause, work::SEARCH),
                 Fit::Maybe if search.boxed => topics[topic].selection().filter.matches(table, row),
-                Fit::Maybe => self.selects(world_at, (topics, topic), (table, row), &mut known),
+                Fit::Maybe => {
+                    self.selects(world_at, (topics, topic), (table, row, partner), &mut known)
+                }
                 Fit::Sure => true,
             };
             if has_row {
@@ -134,22 +136,24 @@ impl<'a, 'b> RowRouter<'a, 'b> {
             }
         };
         let Some(semi_join) = search.driver.map(|semi_join| &search.semi_joins[semi_join]) else {
-            return group.near(table, row, check);
+            return group.near(table, row, |topic, fit| check(topic, fit, None));
         };
         let far = world_at.catalog.table(semi_join.table);
         if let Some(own_key) = group.own_key(table, row)
             && let Some(joined) = Filter::joining(far, (table, row), semi_join.on.iter().copied())
         {
             let mut tried = HashSet::<_, FixedState>::default();
-            let mut check = |topic, fit| match fit {
-                Fit::Maybe if !tried.insert(topic) => check(topic, Fit::No),
-                _ => check(topic, fit),
+            let mut check = |topic, fit, partner| match fit {
+                Fit::Maybe if !tried.insert(topic) => check(topic, Fit::No, None),
+                _ => check(topic, fit, Some(partner)),
             };
             self.search_for(WorkCause::TopicGroup(id), world_at, |world_at| {
                 for partners in group.permitted_partners(joined, far) {
                     world_at.for_each(&partners, |partner| {
                         if self.passes_gate(world_at, (id, &semi_join.gate), (far, partner)) {
-                            group.near_partner(&own_key, (far, partner), &mut check);
+                            group.near_partner(&own_key, (far, partner), |topic, fit| {
+                                check(topic, fit, partner)
+                            });
                         }
                         true
                     });
@@ -184,11 +188,12 @@ impl<'a, 'b> RowRouter<'a, 'b> {
     }
 
     /// Tries the rule before anything that the player wrote. The row has passed the group's gate.
+    /// `partner` is the one through which the group's driver has led to this topic.
     fn selects<'t>(
         &self,
         world_at: WorldAt<'a, '_>,
         (topics, id): (&'t Topics, TopicId),
-        (table, row): (&Table, &[u8]),
+        (table, row, partner): (&Table, &[u8], Option<&[u8]>),
         known: &mut KnownSemiJoins<'t>,
     ) -> bool {
         let (Selection { filter, semi_joins }, cause) =
@@ -222,6 +227,16 @@ impl<'a, 'b> RowRouter<'a, 'b> {
             && filter.matches_key(table, row)
             && filter.passes_tests(table, row)
             && due(SemiJoinTurn::Last).all(|(at, semi_join)| {
+                let far = &semi_join.filter;
+                if let Some(partner) =
+                    partner.filter(|_| far.guard.is_none() && !semi_join.kind.of_rule)
+                    && topics.group_of(id).search().driver == Some(at)
+                {
+                    self.count_try(Some(cause), far.work(partner));
+                    if far.matches(world_at.catalog.table(far.table), partner) {
+                        return true;
+                    }
+                }
                 match topics
                     .group_of(id)
                     .may_have_partner((at, semi_join), (table, row))
