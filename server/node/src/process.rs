@@ -268,3 +268,26 @@ pub(crate) fn cpu_time_of_threads() -> BTreeMap<String, Duration> {
     }
     times
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_gentle_start_raises_its_threads_only_when_it_ends() {
+    let start_thread = || {
+        let (sender, started) = std::sync::mpsc::channel();
+        let stay = move || {
+            sender.send(Task::of(None).0).unwrap();
+            loop {
+                std::thread::park();
+            }
+        };
+        spawn("high", Priority::High, stay).unwrap();
+        started.recv().unwrap()
+    };
+    let niceness = |thread| getpriority_process(Some(thread)).unwrap();
+    let usual = start_thread();
+    start_gently();
+    let gentle = start_thread();
+    assert_eq!(niceness(gentle), niceness(getpid()));
+    end_gentle_start();
+    assert_eq!(niceness(gentle), niceness(usual));
+}
