@@ -18,4 +18,17 @@ The allocator never gives an arena back, so each burst of large copies raises th
 
 **Mend.** The second and the fourth. The size of such a block is a thousandth of the limit, so a large limit costs few system calls.
 
-**Left open.** Under another limit the last arena can still leave too little. Room that is held back for loading a module would end that.
+## Under other limits, voters stopped
+
+The last arena could still leave too little under another limit. A model that checked this known issue filled a world under 24 limits, and then published three times.
+It was worse than had been stated: under 283, 284, 286 and 289 MiB, one or two voters stopped. afed090d only refused publishes, under two of eight limits.
+
+**Cause.** The least arena takes 64 MiB, not the 32 that we ask for. A voter went from 222 MiB straight to about 286, and then had nothing for a large block, which the first mend had moved out of the arenas.
+Under a slightly lower limit the arena was refused, and all went well.
+
+**Mend.** Under a limit below 1 GiB there are no arenas. All of 23 runs then passed, under limits from 270 to 900 MiB, with at least 43 MiB to spare.
+Holding room back for a module, as had been planned, would not have saved the voters.
+
+**Cost.** Such a node maps each of the allocator's pages by itself. Filling the world took no longer, and nothing else was timed. The highest voter in the tests under 410 MiB took 373, on a very busy machine.
+
+**Test.** `the_allocator_reserves_nothing_under_a_low_limit`. The limits at which a voter stops differ from build to build, so the test does not look for one.

@@ -7,6 +7,8 @@ use mimalloc::MiMalloc;
 use mimalloc::sys::{mi_option_arena_max_object_size, mi_option_arena_reserve};
 
 const RESERVE_KIB_MIN: u64 = 32 << 10;
+/// Under a lower limit, even the least reserve can take all the room that a node has left.
+const RESERVING_LIMIT_KIB_MIN: u64 = 1 << 20;
 /// The size of its pages for objects of middling size.
 const BLOCK_KIB_MIN: u64 = 512;
 
@@ -29,12 +31,17 @@ static BEFORE_FIRST_ALLOCATION: extern "C" fn() = fit_to_limits;
 /// stacks and modules. It never gives a reserve back either, so large blocks are mapped by themselves.
 extern "C" fn fit_to_limits() {
     if let Some(limit) = worldkeep_node::least_memory_limit() {
-        for (option, share, kib_min) in [
-            (mi_option_arena_reserve, 64, RESERVE_KIB_MIN),
-            (mi_option_arena_max_object_size, 1024, BLOCK_KIB_MIN),
+        let limit_kib = limit / 1024;
+        let reserve_kib = match limit_kib < RESERVING_LIMIT_KIB_MIN {
+            true => 0,
+            false => (limit_kib / 64).max(RESERVE_KIB_MIN),
+        };
+        let block_kib = (limit_kib / 1024).max(BLOCK_KIB_MIN);
+        for (option, kib) in [
+            (mi_option_arena_reserve, reserve_kib),
+            (mi_option_arena_max_object_size, block_kib),
         ] {
-            let kib = (limit / share / 1024).max(kib_min) as _;
-            mimalloc::option_set(option, mimalloc::option_get(option).min(kib));
+            mimalloc::option_set(option, mimalloc::option_get(option).min(kib as _));
         }
     }
 }

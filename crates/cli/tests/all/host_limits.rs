@@ -264,6 +264,23 @@ fn the_allocators_reserve_leaves_room_for_the_stacks() {
     buy(&World::start(options.threads(16)));
 }
 
+/// Whether a reserve ends a node depends on the limit to within a few megabytes, so this asks the allocator.
+#[test]
+fn the_allocator_reserves_nothing_under_a_low_limit() {
+    let reserves = [300, 4000].map(|mib| {
+        let (script, _) = after(&format!("ulimit -d {}", mib << 10));
+        let mut command = std::process::Command::new("sh");
+        command.arg(script.path().join("limited")).arg("--version");
+        let notes = command
+            .env("MIMALLOC_VERBOSE", "1")
+            .output()
+            .unwrap()
+            .stderr;
+        String::from_utf8_lossy(&notes).contains("mimalloc: reserved")
+    });
+    assert_eq!(reserves, [false, true]);
+}
+
 #[test]
 fn players_get_in_after_many_releases_under_a_limit_on_addresses() {
     let (_script, options) = after("ulimit -v 4194304");
