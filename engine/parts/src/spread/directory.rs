@@ -115,6 +115,10 @@ impl Directory {
         self.lead.get_or_insert((primary, now));
     }
 
+    pub fn is_leading(&self) -> bool {
+        self.lead.is_some()
+    }
+
     pub fn clear(&mut self) {
         *self = Directory::new(self.imbalance_ignored);
     }
@@ -126,11 +130,13 @@ impl Directory {
         };
         let entry = self.nodes.entry(node).or_default();
         let last = std::mem::replace(&mut entry.report, report);
-        let report = &entry.report;
+        let (report, passed) = (&entry.report, now.since(entry.heard_at));
         (entry.node, entry.heard_at, entry.is_primary) = (Some(node), now, node == primary);
-        entry.recent_fullness = report.load.fullness.max(0.97 * entry.recent_fullness);
-        entry.has_new_arrivals = report.arrivals > last.arrivals;
-        if entry.has_new_arrivals || !report.is_open {
+        let fading = 0.97f32.powf(passed.div_duration_f32(PERIOD));
+        entry.recent_fullness = report.load.fullness.max(fading * entry.recent_fullness);
+        let has_new_arrivals = report.arrivals > last.arrivals;
+        entry.has_new_arrivals |= has_new_arrivals;
+        if has_new_arrivals || !report.is_open {
             (entry.offers, entry.periods_waited) = (0.0, 0);
         }
         last.is_open && !report.is_open && report.players > 0
@@ -164,6 +170,12 @@ impl Directory {
         let is_steady = (self.totals.iter()).all(|it| it.abs_diff(total) <= tolerance(total));
         self.advise(now, |region| {
             lateness::judge(region);
+            if region.iter().any(|it| it.lateness.is_lasting()) {
+                // Moves also fail in an overload. Those who have players are worth trying regardless.
+                for entry in region.iter_mut().filter(|it| it.report.players > 0) {
+                    (entry.offers, entry.periods_waited) = (0.0, 0);
+                }
+            }
             shares::divide(region);
             let periods = region.iter().map(|it| it.uneven_periods).max().unwrap_or(0);
             let strictness = if periods < PERIODS_TO_SETTLE { 1 } else { 4 };
@@ -180,6 +192,7 @@ impl Directory {
             let offers_max = OFFERS_MIN + OFFERS_PER_NODE * region.len() as f32;
             wait_for_arrivals(region, offers_max);
             send_players(region, offers_max);
+            (region.iter_mut()).for_each(|it| it.has_new_arrivals = false);
         })
     }
 
@@ -228,8 +241,8 @@ fn wait_for_arrivals(region: &mut [&mut Entry], offers_max: f32) {
 /// Each node with too many sends its part of what the others can take in a period.
 fn send_players(region: &mut [&mut Entry], offers_max: f32) {
     let is_urgent = (region.iter()).any(|it| it.lateness.is_lasting() && it.excess() > 0);
-    // There is no time to find out whether a node can be reached, so its players must show that.
-    let wants = |it: &Entry| match is_urgent && it.report.players > 0 {
+    let relieves = |it: &Entry| is_urgent && it.report.players > 0;
+    let wants = |it: &Entry| match relieves(it) {
         true => it.room().min(URGENT_MOVES_PER_THREAD * it.report.threads),
         false => it.wants(offers_max),
     };
@@ -245,7 +258,10 @@ fn send_players(region: &mut [&mut Entry], offers_max: f32) {
         };
         (sent, excess) = (sent + u64::from(entry.advice.send), excess - own);
     }
-    for entry in region.iter_mut().filter(|it| !it.has_new_arrivals) {
+    for entry in region
+        .iter_mut()
+        .filter(|it| !it.has_new_arrivals && !relieves(it))
+    {
         entry.offers += wants(entry) as f32 * (sent as f32 / wanted.max(1) as f32);
     }
 }

@@ -13,9 +13,10 @@ use worldkeep_net::Mailbox;
 use worldkeep_net::webtransport::{Certificates, Host, Server, TunnelId};
 use worldkeep_transport::datagram::DATAGRAM_BYTES_MAX;
 
-use super::sessions::{LiveCount, ToSessions};
+use super::sessions::ToSessions;
 use super::{Envelope, Router};
-use crate::admission::{Admission, Ticket};
+use crate::admission::{Admission, AdmissionTicket};
+use crate::live_count::LiveCount;
 use crate::process::{self, Priority};
 
 /// Tunnels of the whole node that have brought no genuine datagram yet.
@@ -54,11 +55,11 @@ enum TunnelOrder {
     Close,
 }
 
-type Address = Arc<Mailbox<(TunnelId, TunnelOrder)>>;
+type TunnelMailbox = Arc<Mailbox<(TunnelId, TunnelOrder)>>;
 
 /// How one session thread reaches the tunnel threads.
 pub(crate) struct Tunnels {
-    threads: Vec<(Address, LiveCount)>,
+    threads: Vec<(TunnelMailbox, LiveCount)>,
     certificates: Arc<Certificates>,
 }
 
@@ -67,7 +68,7 @@ pub(crate) struct KeptTunnel {
     tunnel: Tunnel,
     /// At the address that was proved last.
     proved: Option<Tunnel>,
-    thread: Address,
+    thread: TunnelMailbox,
 }
 
 impl Tunnels {
@@ -145,10 +146,10 @@ struct Thread {
 }
 
 impl Thread {
-    fn spawn(mut self, certificates: Arc<Certificates>) -> io::Result<Address> {
+    fn spawn(mut self, certificates: Arc<Certificates>) -> io::Result<TunnelMailbox> {
         let mut poll = Poll::new()?;
         (poll.registry()).register(&mut self.socket, Token(0), Interest::READABLE)?;
-        let mailbox: Address = Mailbox::for_poll(&poll)?;
+        let mailbox: TunnelMailbox = Mailbox::for_poll(&poll)?;
         let (address, name) = (Arc::clone(&mailbox), format!("tunnels-{}", self.number));
         process::spawn(name, Priority::Normal, move || {
             let mut server = Server::new(self.number as u8, certificates);
@@ -190,9 +191,9 @@ impl Thread {
 }
 
 impl Host for Thread {
-    type Place = Ticket;
+    type Place = AdmissionTicket;
 
-    fn admit(&mut self, from: IpAddr) -> Option<Ticket> {
+    fn admit(&mut self, from: IpAddr) -> Option<AdmissionTicket> {
         (self.admission.admit(from)).filter(|ticket| ticket.over_limit.is_none())
     }
 
