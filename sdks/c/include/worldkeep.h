@@ -194,9 +194,6 @@ typedef void (*wk_row_visitor)(void *context, const struct wk_row *row);
 extern "C" {
 #endif // __cplusplus
 
-// Why the last function that failed on this thread did so.
-const char *wk_last_error(void);
-
 // Makes one of the bindings' calls, with encoded arguments. Returns the ticket of its `WK_FINISHED`.
 uint64_t wk_call(const struct wk_client *client,
                  const char *name,
@@ -280,6 +277,9 @@ bool wk_set_token(const struct wk_client *client, const char *token);
 
 // Answers the oldest `WK_TOKEN_NEEDED`. NULL gives up, and stops the client.
 bool wk_answer_token(const struct wk_client *client, const char *token);
+
+// Why the last function that failed on this thread did so.
+const char *wk_last_error(void);
 
 // The value or the error of a call that has finished.
 const char *wk_result_json(const struct wk_outcome *outcome);
