@@ -36,3 +36,4 @@ keeps none. The voter's memory, read every 5 ms, showed two peaks, which the lar
 | While the world is loaded | The check ran on a pooled thread, which then idled with memory that the allocator kept for it. | It has a thread that ends. | 574 to 668 | 569 to 589 |
 
 Each range is of three runs. The two mends were measured only together, so the second cause is an inference.
+Ten more runs peaked at 556 to 591 MB.
