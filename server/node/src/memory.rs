@@ -29,7 +29,7 @@ const CHECK_PERIOD: Duration = Duration::from_millis(200);
 const TABLES_SHOWN_MAX: usize = 10;
 
 /// Set at a voter's start. It is the process's, as the limits are.
-pub(crate) static BUDGET: OnceLock<Budget> = OnceLock::new();
+pub(crate) static BUDGET: OnceLock<MemoryBudget> = OnceLock::new();
 
 /// The machine's memory, or the cgroup's limit if that is less.
 fn machine_bytes() -> Option<u64> {
@@ -52,14 +52,14 @@ pub(crate) fn unused_bytes() -> u64 {
 
 /// The memory that a voter may use, and how it is shared out.
 #[derive(Clone, Copy)]
-pub(crate) struct Budget {
+pub(crate) struct MemoryBudget {
     usable_bytes: u64,
 }
 
-impl Budget {
+impl MemoryBudget {
     pub fn new(setting_mib: Option<u64>, session_threads: usize) -> Result<Self, NodeError> {
         if let Some(mib) = setting_mib {
-            return Ok(Budget {
+            return Ok(MemoryBudget {
                 usable_bytes: mib.saturating_mul(MIB),
             });
         }
@@ -81,7 +81,7 @@ impl Budget {
             }
             usable_bytes = usable_bytes.min(limit - overhead);
         }
-        Ok(Budget { usable_bytes })
+        Ok(MemoryBudget { usable_bytes })
     }
 
     fn kept_back_bytes(self) -> u64 {

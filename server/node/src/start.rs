@@ -18,7 +18,7 @@ use worldkeep_parts::{Authenticator, Parts, VoterParts};
 use crate::admission::Admission;
 use crate::certificate::Certificate;
 use crate::compiler::ConfinedCompiler;
-use crate::memory::{self, BUDGET, Budget};
+use crate::memory::{self, BUDGET, MemoryBudget};
 use crate::node::{Exit, Node};
 use crate::process::{self, Priority};
 use crate::sign_in::Doorkeeper;
@@ -125,7 +125,7 @@ pub fn check_files(
         (device.and_then(|device| XdpSender::check(&device))).map_err(NodeError::Xdp)?;
     }
     if let (Some(id), Some(data)) = (config.id, &config.data) {
-        Budget::new(config.memory_mib, session_threads(config))?;
+        MemoryBudget::new(config.memory_mib, session_threads(config))?;
         RealDisk::check(data)?;
         if let Some(metadata) = worldkeep_log::peek_at_metadata(data) {
             worldkeep_cluster::check_owner(&metadata, VoterId(id))?;
@@ -302,7 +302,7 @@ fn start_engine(
         .transpose()?;
     let (parts, voter) = match (config.id, &config.data) {
         (Some(id), Some(data)) => {
-            let budget = Budget::new(config.memory_mib, session_threads(config))?;
+            let budget = MemoryBudget::new(config.memory_mib, session_threads(config))?;
             let budget = BUDGET.get_or_init(|| budget);
             let storage = worldkeep_parts::open_storage(RealDisk::open(data)?, Default::default())?;
             let compiler = Arc::new(ConfinedCompiler::new(budget.compiler_bytes_max())?);

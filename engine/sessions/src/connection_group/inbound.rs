@@ -1,6 +1,6 @@
 //! What clients send.
 
-use super::moves::{Arrival, drained};
+use super::moves::{MoveArrival, drained};
 use super::requests::Worth;
 use super::screening::screen;
 use super::{ConnectionGroup, ConnectionSlot, Phase};
@@ -87,7 +87,7 @@ impl ConnectionGroup {
         id: ConnectionSlot,
         reader: &mut Reader<'_>,
     ) -> Option<MoveRequest> {
-        let is_first = self.connections[id.0 as usize].mobility.arrival == Arrival::Unannounced;
+        let is_first = self.connections[id.0 as usize].mobility.arrival == MoveArrival::Unannounced;
         let start = reader.rest().first().filter(|_| is_first);
         start.filter(|it| !HELLO_STARTS.contains(it))?;
         let mut rest = reader.clone();
@@ -100,10 +100,10 @@ impl ConnectionGroup {
 
     fn greet(&mut self, clock: Clock, slot: u32, hello: Hello) -> Result<(), CloseReason> {
         let arrival = self.connections[slot as usize].mobility.arrival;
-        if arrival == Arrival::Requested || self.frames[slot as usize].len() > 0 {
+        if arrival == MoveArrival::Requested || self.frames[slot as usize].len() > 0 {
             return Err(malformed("a Hello came before its move was accepted"));
         }
-        let is_moving = arrival == Arrival::Accepted;
+        let is_moving = arrival == MoveArrival::Accepted;
         let from = hello.resume.as_ref().and_then(|resume| resume.offset);
         self.frames[slot as usize].start_at(from.unwrap_or_default());
         self.fanout.reuse(slot);

@@ -80,7 +80,7 @@ pub(super) struct Moves {
 #[derive(Default)]
 pub(super) struct Mobility {
     pub can_move: bool,
-    pub arrival: Arrival,
+    pub arrival: MoveArrival,
     asks: u8,
     asks_in_drain: u8,
     was_asked_while_late: bool,
@@ -88,7 +88,7 @@ pub(super) struct Mobility {
 }
 
 #[derive(Clone, Copy, Default, Eq, PartialEq)]
-pub(super) enum Arrival {
+pub(super) enum MoveArrival {
     #[default]
     Unannounced,
     Requested,
@@ -237,7 +237,7 @@ impl ConnectionGroup {
         (
             connection.is_known_to_committed,
             connection.mobility.arrival,
-        ) = (true, Arrival::Requested);
+        ) = (true, MoveArrival::Requested);
         self.tell_committed(slot, Intent::Move(request.world, request.offset));
         Ok(())
     }
@@ -245,7 +245,7 @@ impl ConnectionGroup {
     pub(super) fn accept_move(&mut self, now: Moment, slot: u32) {
         let connection = &mut self.connections[slot as usize];
         if matches!(connection.phase, Phase::Greeting) {
-            (connection.heard_at, connection.mobility.arrival) = (now, Arrival::Accepted);
+            (connection.heard_at, connection.mobility.arrival) = (now, MoveArrival::Accepted);
             let frame = &mut self.frames[slot as usize];
             frame.message(&ServerMessage::MoveAccepted);
             self.pacer.hurry(slot, frame);
@@ -257,7 +257,7 @@ impl ConnectionGroup {
         let mobility = &mut self.connections[slot as usize].mobility;
         mobility.can_move = can_move;
         self.moves.occupancy.players += u32::from(can_move);
-        if mobility.arrival == Arrival::Accepted {
+        if mobility.arrival == MoveArrival::Accepted {
             self.moves.occupancy.arrivals += 1;
             self.config.metrics.clients_moved_in_total.inc();
         }

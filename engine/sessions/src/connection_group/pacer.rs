@@ -6,7 +6,7 @@
 //! up to `hold_max`. A caller's own result goes before them all.
 
 mod congestion;
-mod unseen;
+mod unnoticed_hold;
 
 use super::GroupStatus;
 use super::outbox::OpenFrame;
@@ -15,7 +15,7 @@ pub use congestion::LinkReport;
 use congestion::{Congestion, Load};
 use std::collections::VecDeque;
 use std::time::Duration;
-use unseen::{HOLD_MIN, UNSEEN, Unseen};
+use unnoticed_hold::{HOLD_MIN, UNSEEN, Unseen};
 use worldkeep_schema::Moment;
 
 /// How much unused budget is saved up.
@@ -34,9 +34,9 @@ pub(super) struct Pacer {
     unseen: Unseen,
     /// For a frame that begins now.
     unseen_hold: Duration,
-    at_once: Budget,
+    at_once: FrameBudget,
     /// The operator's.
-    limit: Budget,
+    limit: FrameBudget,
     congestion: Congestion,
 }
 
@@ -53,15 +53,15 @@ struct Held {
 }
 
 /// A rate of frames.
-struct Budget {
+struct FrameBudget {
     nanos_per_frame: u64,
     /// It is spent up to this time, in nanoseconds.
     spent_until: u64,
 }
 
-impl Budget {
+impl FrameBudget {
     fn new(frames_per_second: u64) -> Self {
-        Budget {
+        FrameBudget {
             nanos_per_frame: 1_000_000_000 / frames_per_second.max(1),
             spent_until: 0,
         }
@@ -87,8 +87,8 @@ impl Pacer {
             hold_max: config.hold_max,
             unseen: Unseen::default(),
             unseen_hold: HOLD_MIN,
-            at_once: Budget::new(config.frames_at_once_per_second),
-            limit: Budget::new(config.frames_per_second),
+            at_once: FrameBudget::new(config.frames_at_once_per_second),
+            limit: FrameBudget::new(config.frames_per_second),
             congestion: Congestion::new(config.hold_max, config.connection_groups),
         }
     }

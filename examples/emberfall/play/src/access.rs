@@ -1,4 +1,4 @@
-//! How bots and their steward get into a world.
+//! How bots and their administrator get into a world.
 
 use anyhow::{Context, Result};
 use std::path::Path;

@@ -1,6 +1,6 @@
 //! Plays Emberfall on a Worldkeep cluster through its public interfaces, times it and audits it.
 //!
-//! A [`workload`] gives a [`plan`]. The coordinator ([`conduct`]) seeds that world and has workers
+//! A [`workload`] gives a [`plan`]. The coordinator ([`coordinator`]) seeds that world and has workers
 //! ([`bots`]) play it; [`local`] starts them all on one machine. The bots' [`evidence`] goes to the
 //! [`audit`], and their tallies to the [`Report`].
 
@@ -9,7 +9,7 @@ pub mod audit;
 pub mod bots;
 pub mod children;
 mod clock;
-pub mod conduct;
+pub mod coordinator;
 pub mod evidence;
 mod latency;
 pub mod local;

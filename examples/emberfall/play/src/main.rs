@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
 use emberfall::bots::{self, Transport, WorkerOptions};
-use emberfall::conduct::{self, Played, Stage};
+use emberfall::coordinator::{self, Played, Stage};
 use emberfall::local::{self, Layout, LinkOptions, Schedule};
 use emberfall::machine::{self, Cpus};
 use emberfall::{Loss, Report, Script, children};
@@ -154,7 +154,7 @@ struct Coordinate {
     #[arg(long, value_name = "N")]
     workers: NonZero<u32>,
     /// After waiting this long, it divides the players among those that have come.
-    #[arg(long, value_name = "SECONDS", default_value_t = conduct::JOIN_SECONDS)]
+    #[arg(long, value_name = "SECONDS", default_value_t = coordinator::JOIN_SECONDS)]
     wait: u32,
     /// Every node of the cluster, as ws:// or wss:// URLs, for seeding and for their status.
     #[arg(long, value_name = "URL,...", value_delimiter = ',', required = true)]
@@ -253,7 +253,7 @@ fn coordinate(arguments: &Coordinate) -> Result<ExitCode> {
         ..common.script(has_fault)?
     };
     let edge = NodeConfig::load(config).with_context(|| config.display().to_string())?;
-    let listener = conduct::listen_for_workers(*listen)?;
+    let listener = coordinator::listen_for_workers(*listen)?;
     let (module, program) = (common.module()?, common.worldkeep()?);
     machine::open_files_max();
     common.in_new_directory(|directory| {
@@ -272,7 +272,7 @@ fn coordinate(arguments: &Coordinate) -> Result<ExitCode> {
             workers: workers.get(),
             join_patience: std::time::Duration::from_secs((*wait).into()),
         };
-        common.conclude(&conduct::play(&stage, &script, None)?, has_fault)
+        common.conclude(&coordinator::play(&stage, &script, None)?, has_fault)
     })
 }
 

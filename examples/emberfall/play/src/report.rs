@@ -2,7 +2,7 @@
 
 use crate::audit::Findings;
 use crate::clock::milliseconds;
-use crate::conduct::{Fault, LostWorker, Played, Usage};
+use crate::coordinator::{Fault, LostWorker, Played, Usage};
 use crate::latency::{NEVER_MS, Summary};
 use crate::tally::{Class, Counts, Tally};
 use crate::time_spent::TimeReport;

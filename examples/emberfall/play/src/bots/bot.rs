@@ -1,7 +1,7 @@
 //! One player: what it subscribes to, and what it makes of each event from its client.
 
 use super::scorer::{self, Scorer};
-use super::{Briefing, diary};
+use super::{Briefing, cache_record};
 use crate::access;
 use crate::evidence::{Confirmed, Span};
 use crate::plan::{Area, Player};
@@ -147,7 +147,7 @@ impl Bot {
             Event::Connected { node } => self.node = *node,
             Event::Resumed => {
                 self.following = true;
-                self.span.iter_mut().for_each(diary::unseal);
+                self.span.iter_mut().for_each(cache_record::unseal);
                 self.count_connection(scorer, |counts| &mut counts.resumes);
             }
             Event::Disconnected { reason, .. } | Event::Stopped(reason) => {
@@ -168,7 +168,7 @@ impl Bot {
         let healthy = self.is_healthy();
         if let Some(span) = self.span.as_mut().filter(|_| !update.changes.is_empty()) {
             let stamp = Stamp::from_tag(update.tag);
-            diary::note_delivery(span, update, stamp);
+            cache_record::note_delivery(span, update, stamp);
             let classes = scorer::classify(update.changes, update.call.is_some());
             if let Some(due) = scorer.delivery(update.offset, stamp, classes, healthy, node) {
                 self.note_stall(due, scorer);
@@ -199,7 +199,7 @@ impl Bot {
         let traced = self.id.is_multiple_of(briefing.trace_one_in);
         let ended = self
             .span
-            .replace(diary::open(self.id, client.cache(), traced));
+            .replace(cache_record::open(self.id, client.cache(), traced));
         scorer.results.evidence.spans.extend(ended);
         self.count_connection(scorer, |counts| &mut counts.snapshots);
         self.following = true;
@@ -328,7 +328,7 @@ impl Bot {
     fn seal(&mut self, client: &Client) {
         let owed_more = self.is_healthy() && self.presence != Presence::Leaving;
         if let Some(span) = self.span.as_mut().filter(|_| self.following) {
-            diary::seal(span, client.cache());
+            cache_record::seal(span, client.cache());
             span.owed_more = owed_more;
         }
         self.following = false;

@@ -3,9 +3,9 @@
 mod agenda;
 mod attendance;
 mod bot;
+mod cache_record;
 mod caller;
 mod choices;
-mod diary;
 mod roster;
 mod scorer;
 mod squad;

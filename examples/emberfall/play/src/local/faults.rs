@@ -4,7 +4,7 @@ use super::relay::Switchboard;
 use super::{Servers, VOTERS};
 use crate::children::Child;
 use crate::clock::RunClock;
-use crate::conduct::{Fault, Mischief};
+use crate::coordinator::{Fault, Mischief};
 use crate::timeline::Timeline;
 use crate::wire::{self, Notice};
 use anyhow::{Context, Result};

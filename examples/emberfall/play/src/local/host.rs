@@ -6,7 +6,7 @@
 
 use super::watch::{State, Watch};
 use super::{Layout, Servers, set_up};
-use crate::conduct::{Exhibition, Gate};
+use crate::coordinator::{Exhibition, Gate};
 use crate::wire::Script;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::{Value, json};

@@ -15,7 +15,7 @@ pub use link::{LinkOptions, link};
 
 use crate::bots::Transport;
 use crate::children::Child;
-use crate::conduct::{self, Mischief, Played, Stage};
+use crate::coordinator::{self, Mischief, Played, Stage};
 use crate::machine::{self, Cpus, on};
 use crate::wire::Script;
 use anyhow::{Context, Result};
@@ -142,7 +142,7 @@ pub fn play(layout: &Layout, script: &Script) -> Result<LocalRun> {
         switchboard,
         workers: &mut workers,
     });
-    let played = conduct::play(
+    let played = coordinator::play(
         &stage,
         script,
         faults.as_mut().map(|faults| faults as &mut dyn Mischief),
@@ -222,9 +222,9 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         program: layout.worldkeep.clone(),
         module: layout.module.clone(),
         directory: layout.directory.clone(),
-        listener: conduct::listen_for_workers((cluster.address(0).ip(), 0).into())?,
+        listener: coordinator::listen_for_workers((cluster.address(0).ip(), 0).into())?,
         workers: workers as u32,
-        join_patience: std::time::Duration::from_secs(conduct::JOIN_SECONDS.into()),
+        join_patience: std::time::Duration::from_secs(coordinator::JOIN_SECONDS.into()),
     };
     let first_host = VOTERS - voter_hosts;
     let start_worker = |number: usize| {

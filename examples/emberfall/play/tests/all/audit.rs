@@ -1,7 +1,7 @@
 //! One real run must pass the audit, and each falsified copy of it must fail for the right reason.
 
 use emberfall::audit::{Audit, Change, Commit, Entry, Subject, Violation};
-use emberfall::conduct::Played;
+use emberfall::coordinator::Played;
 use emberfall::evidence::{Deliveries, Evidence, Span, Table};
 use emberfall::local::Layout;
 use emberfall::{Report, Script};

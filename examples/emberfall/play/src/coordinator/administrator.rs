@@ -20,11 +20,11 @@ const CALLS_IN_FLIGHT: usize = 32;
 const FAILURES_PER_TABLE_MAX: u32 = 3;
 const PATIENCE: Duration = Duration::from_secs(60);
 
-pub struct Steward {
+pub struct Administrator {
     connection: Connection,
 }
 
-impl Steward {
+impl Administrator {
     pub fn connect(nodes: &[String], keys: &Path) -> Result<Self> {
         let mut config = Config::new(nodes)
             .token(Signer::for_admins(keys)?.sign("steward", access::TOKEN_LIFETIME));
@@ -109,7 +109,7 @@ impl Steward {
         Ok(outcomes)
     }
 
-    /// At or after the steward's last call.
+    /// At or after the administrator's last call.
     pub fn offset(&self) -> Offset {
         self.connection.client().offset()
     }

@@ -21,7 +21,7 @@ const LOBBY_RECHECK: Duration = Duration::from_millis(100);
 const SHORT_MESSAGE_BYTES: usize = 1024;
 
 /// The workers of one run. They keep their players connected until this is dropped.
-pub struct Crew {
+pub struct WorkerLinks {
     /// One for each share of the players.
     seats: Vec<(TcpStream, State)>,
     shared: Arc<Shared>,
@@ -56,7 +56,7 @@ pub struct LostWorker {
     pub reason: String,
 }
 
-impl Crew {
+impl WorkerLinks {
     /// Gives each worker in the lobby its share, and waits for their logins. Also returns how long those took.
     pub fn log_in(mut lobby: Lobby, script: &Script, clock: RunClock) -> Result<(Self, Duration)> {
         let (links, (sender, news)) = (lobby.gather()?, mpsc::channel());
@@ -74,32 +74,35 @@ impl Crew {
             .enumerate()
             .map(|(seat, link)| shared.seat(seat, link));
         let seats = seats.collect::<Result<_>>()?;
-        let mut crew = Crew {
+        let mut worker_links = WorkerLinks {
             seats,
             shared,
             news,
         };
         loop {
-            for (seat, place) in crew.seats.iter_mut().enumerate() {
+            for (seat, place) in worker_links.seats.iter_mut().enumerate() {
                 if matches!(place.1, State::Lost(_))
                     && let Some(link) = lobby.take()
                 {
-                    *place = crew.shared.seat(seat, link)?;
+                    *place = worker_links.shared.seat(seat, link)?;
                 }
             }
-            if !crew.states().any(|it| matches!(it, State::LoggingIn)) {
+            if !worker_links
+                .states()
+                .any(|it| matches!(it, State::LoggingIn))
+            {
                 break;
             }
-            crew.hear(LOBBY_RECHECK);
+            worker_links.hear(LOBBY_RECHECK);
         }
-        crew.check_any_is_left()?;
+        worker_links.check_any_is_left()?;
         let (mut first, mut last) = (Timestamp(i64::MAX), Timestamp(i64::MIN));
-        for state in crew.states() {
+        for state in worker_links.states() {
             if let State::Playing { logins } = state {
                 (first, last) = (first.min(logins.start), last.max(logins.end));
             }
         }
-        Ok((crew, last.since(first)))
+        Ok((worker_links, last.since(first)))
     }
 
     fn states(&self) -> impl Iterator<Item = &State> {
@@ -168,7 +171,7 @@ impl Crew {
     }
 }
 
-impl Drop for Crew {
+impl Drop for WorkerLinks {
     fn drop(&mut self) {
         for (link, _) in &self.seats {
             _ = link.shutdown(Shutdown::Both);
@@ -260,7 +263,7 @@ fn a_spare_worker_takes_the_place_of_one_that_is_lost_during_the_logins() {
                 wire::send(link, &answer).unwrap();
             });
         }
-        let (crew, took) = Crew::log_in(lobby, &script, RunClock::start()).unwrap();
-        assert!(crew.is_playing() && took == Duration::from_micros(7));
+        let (worker_links, took) = WorkerLinks::log_in(lobby, &script, RunClock::start()).unwrap();
+        assert!(worker_links.is_playing() && took == Duration::from_micros(7));
     });
 }

@@ -1,17 +1,17 @@
 //! The coordinator: seeds a world, has workers play it, and gathers what the audit and the report
 //! need. It treats a local cluster and a remote one alike.
 
-mod crew;
+mod administrator;
 mod exhibition;
 mod lobby;
 mod monitor;
 mod recorder;
-mod steward;
+mod worker_links;
 
-pub use crew::LostWorker;
 pub use exhibition::{Exhibition, Gate};
 pub use lobby::{JOIN_SECONDS, listen_for_workers};
 pub use monitor::Usage;
+pub use worker_links::LostWorker;
 
 use crate::audit::{self, Audit, Findings, Position, Violation};
 use crate::clock::{RunClock, Skew};
@@ -19,8 +19,8 @@ use crate::machine::CpuUse;
 use crate::plan::Plan;
 use crate::timeline::Timeline;
 use crate::wire::{Loss, Machine, PlayResults, Progress, Script};
+use administrator::Administrator;
 use anyhow::{Context, Result};
-use crew::Crew;
 use lobby::Lobby;
 use recorder::Recorder;
 use std::collections::BTreeSet;
@@ -28,7 +28,7 @@ use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use steward::Steward;
+use worker_links::WorkerLinks;
 use worldkeep_admin::{Api, PublishOptions, Role};
 use worldkeep_config::Peers;
 use worldkeep_schema::{Offset, Timestamp};
@@ -134,9 +134,9 @@ pub fn play(
     apis[0]
         .publish(&stage.module, PublishOptions::default())
         .context("cannot publish the game")?;
-    let mut steward = Steward::connect(&stage.nodes, &stage.keys)?;
-    let rows = steward.seed(&plan).context("cannot seed the world")?;
-    let (seeding, seeded) = (seeding.elapsed(), steward.offset());
+    let mut administrator = Administrator::connect(&stage.nodes, &stage.keys)?;
+    let rows = administrator.seed(&plan).context("cannot seed the world")?;
+    let (seeding, seeded) = (seeding.elapsed(), administrator.offset());
     eprintln!("Seeded {rows} rows in {seeding:.1?}.");
     mischief
         .as_mut()
@@ -154,17 +154,17 @@ pub fn play(
         .as_mut()
         .map(|loss| expect_loss(loss, &stage.nodes, &roles))
         .transpose()?;
-    let (mut crew, login) = Crew::log_in(stage.lobby()?, &script, clock)?;
-    let primary_skew = clock.measure(|| steward.read_clock())?;
+    let (mut worker_links, login) = WorkerLinks::log_in(stage.lobby()?, &script, clock)?;
+    let primary_skew = clock.measure(|| administrator.read_clock())?;
     eprintln!(
         "Logged in within {login:.1?}. Playing for {:.0?}.",
         plan.workload.duration()
     );
 
     let timeline = Timeline::new(&plan.workload, clock.now() + LEAD_IN);
-    steward.start_timers(&plan, &timeline, primary_skew)?;
-    crew.start(timeline.start());
-    drop(steward);
+    administrator.start_timers(&plan, &timeline, primary_skew)?;
+    worker_links.start(timeline.start());
+    drop(administrator);
 
     let abandoned = &AtomicBool::new(false);
     let (finished, faults, usage, own_cores) = std::thread::scope(|scope| {
@@ -180,8 +180,8 @@ pub fn play(
             }
         };
         let meter = scope.spawn(move || CpuUse::meter(timeline, phases, sleep_until));
-        wait_for_results(&mut crew, &plan, timeline, clock);
-        let finished = crew.results(plan.workload.players);
+        wait_for_results(&mut worker_links, &plan, timeline, clock);
+        let finished = worker_links.results(plan.workload.players);
         abandoned.store(finished.is_err(), Ordering::Relaxed);
         let faults = faults.map_or(Ok(Vec::new()), |thread| {
             thread.join().expect("the faults panicked")
@@ -257,13 +257,18 @@ fn expect_loss(
     ))
 }
 
-fn wait_for_results(crew: &mut Crew, plan: &Plan, timeline: &Timeline, clock: RunClock) {
+fn wait_for_results(
+    worker_links: &mut WorkerLinks,
+    plan: &Plan,
+    timeline: &Timeline,
+    clock: RunClock,
+) {
     let mut recent = Vec::new();
     // Workers report on each whole second, so halfway between two is when all have.
     let mut next_line = timeline.start() + PROGRESS_PERIOD + Duration::from_millis(500);
-    while crew.is_playing() {
+    while worker_links.is_playing() {
         if clock.now() < next_line {
-            recent.extend(crew.hear(next_line.since(clock.now())));
+            recent.extend(worker_links.hear(next_line.since(clock.now())));
             continue;
         }
         if let Some(phase) = timeline.phase_at(next_line - Duration::from_secs(1)) {
@@ -271,7 +276,7 @@ fn wait_for_results(crew: &mut Crew, plan: &Plan, timeline: &Timeline, clock: Ru
             show_progress(seconds, &plan.workload.phases[phase].name, &recent);
         }
         if next_line > timeline.end() + WORKER_PATIENCE {
-            crew.give_up_on_the_rest();
+            worker_links.give_up_on_the_rest();
         }
         recent.clear();
         next_line = next_line + PROGRESS_PERIOD;

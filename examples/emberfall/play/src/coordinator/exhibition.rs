@@ -1,7 +1,7 @@
 //! A world that bots play while people visit it. Nothing is scored or audited, since visitors
 //! bring gold and goods of their own and keep no evidence.
 
-use super::{Crew, LEAD_IN, Stage, Steward};
+use super::{Administrator, LEAD_IN, Stage, WorkerLinks};
 use crate::access;
 use crate::clock::RunClock;
 use crate::plan::{ITEM_QUANTITY, Plan};
@@ -18,7 +18,7 @@ const VISITOR_GOLD: u64 = 2500;
 const VISITOR_STACKS: u32 = 4;
 
 pub struct Exhibition {
-    crew: Crew,
+    worker_links: WorkerLinks,
     clock: RunClock,
     timeline: Timeline,
 }
@@ -45,15 +45,15 @@ impl Exhibition {
         let (plan, clock) = (Plan::new(script.workload()?), RunClock::start());
         node.publish(&stage.module, PublishOptions::default())
             .context("cannot publish the game")?;
-        let mut steward = Steward::connect(&stage.nodes, &stage.keys)?;
-        steward.seed(&plan).context("cannot seed the world")?;
-        let skew = clock.measure(|| steward.read_clock())?;
-        let (crew, _) = Crew::log_in(stage.lobby()?, script, clock)?;
+        let mut administrator = Administrator::connect(&stage.nodes, &stage.keys)?;
+        administrator.seed(&plan).context("cannot seed the world")?;
+        let skew = clock.measure(|| administrator.read_clock())?;
+        let (worker_links, _) = WorkerLinks::log_in(stage.lobby()?, script, clock)?;
         let timeline = Timeline::new(&plan.workload, clock.now() + LEAD_IN);
-        crew.start(timeline.start());
-        steward.start_timers(&plan, &timeline, skew)?;
+        worker_links.start(timeline.start());
+        administrator.start_timers(&plan, &timeline, skew)?;
         let exhibition = Self {
-            crew,
+            worker_links,
             clock,
             timeline,
         };
@@ -67,8 +67,8 @@ impl Exhibition {
 
     /// Whether the workload is still being played. Fails if every worker has.
     pub fn is_open(&mut self) -> Result<bool> {
-        while self.crew.hear(Duration::ZERO).is_some() {}
-        self.crew.check_any_is_left()?;
+        while self.worker_links.hear(Duration::ZERO).is_some() {}
+        self.worker_links.check_any_is_left()?;
         Ok(self.clock.now() < self.timeline.end())
     }
 }
@@ -100,12 +100,12 @@ impl Gate<'_> {
             left_at: self.plan.towns[0].random_place(&mut rng),
         };
 
-        let mut steward = Steward::connect(&self.stage.nodes, &self.stage.keys)?;
+        let mut administrator = Administrator::connect(&self.stage.nodes, &self.stage.keys)?;
         let rows = vec![character];
-        steward.call(&SeedCharacters { rows })?;
+        administrator.call(&SeedCharacters { rows })?;
         let rows = (0..VISITOR_STACKS).map(stack).collect();
-        steward.call(&SeedItems { rows })?;
-        steward.call(&SeedPlayers { rows: vec![player] })?;
+        administrator.call(&SeedItems { rows })?;
+        administrator.call(&SeedPlayers { rows: vec![player] })?;
         Ok(Pass {
             token: Signer::for_players(&self.stage.keys)?.sign(&subject, access::TOKEN_LIFETIME),
             character: id,
