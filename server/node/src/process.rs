@@ -34,6 +34,7 @@ pub(crate) enum Priority {
     /// Work that nobody's latency depends on.
     Low,
     /// Many threads that together should take only what others leave.
+    #[cfg(target_os = "linux")]
     Lowest,
 }
 
