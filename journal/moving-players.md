@@ -24,7 +24,7 @@ that it is a move, and the writer answers it with the reason for which the sessi
 ## Who goes where
 
 Each node reports to the primary once a second, and gets its share. Shares go by session threads, since measured load wavers and a busy thread looks
-full long before it is. Load decides only two exceptions, each with a wide dead band: the primary, and a node that is far fuller than the rest.
+full long before it is. Load decides only the exceptions, each with a wide dead band: the primary, a node that is far fuller than the rest, and [one that is late](late-nodes.md).
 A model of the cluster showed the primary taking players back a few at a time for ever, until it got two thresholds, 70% and 60%.
 At the peak on three voters, with session threads 99% busy, nobody was moved.
 
@@ -62,3 +62,36 @@ A model that tested moves [paced the repeated attempts](bugs/a-drain-feeds-its-o
 - A run with 450 moves a second and two loading threads outlasted its time limit, and gave no figures.
 
 The measurement also needs bots on machines of their own, since each move costs them a new connection.
+
+## Where the time goes
+
+A model that tested moves then restarted three voters and an edge under 12,000 players, with 7 cores for the nodes and 5 for the bots. Other work took from 0.5 to 8 of those cores, and decided most runs:
+with 2.1 taken, a control without a restart stalled 99.6% of its players. So none of this shows that the aim is met.
+
+**The move itself is not what stalls.** In the three quiet runs, the slowest call that spanned a move took 29 to 37 ms in a typical quarter second, and the slowest of the others 41 to 44.
+Handshakes took at most 2% of the CPU time, without TLS. The hand-over stalled nobody. A player moved 1.36 times, where even shares on four nodes need 1.25 and the refilling of the last node adds the rest.
+
+**A session thread that gets a third of a core is.** Its input and its callers' results then take nearly all its time, and other frames wait for 300 ms or more. Three things led there.
+
+| Cause | Change |
+| --- | --- |
+| A restarted voter loaded on two raised threads, a raised compiler and a helper for each core. Linux balances by weight, so one raised thread can put three session threads on one core | After a restart of its own, a node raises nothing until it is ready, and its helpers give way. That ends after 10 s at most |
+| Threads that wait for a core look half empty, so the primary took none of a drain: 3,010 players, beside 4,400 on each standby | In a drain it takes its part unless the others stay under 40% |
+| A thread whose frames had waited 700 ms went on accepting moves | From 100 ms it takes only urgent ones |
+
+The three were timed only together, in one build with a switch. These are the runs in which other work took under one core.
+
+| Run | Slowest delivery during the restart | Longest hold while a node loaded | Stalled |
+| --- | --- | --- | --- |
+| Without them | 274 ms | 84 ms | 0.67% |
+| Without them | 420 ms | 141 ms | 24% |
+| With them | 192 ms, from the 4th second on | 75 ms | 100%, in a stall of the bots that began before the restart |
+
+Two more runs with them, in which other work took 2.1 and 3.4 cores, stalled 96 and 100%.
+
+## Trying to break it
+
+Rust, Node, C# and Chromium clients made about 40,000 calls, while they changed queries and watched events. Meanwhile came 50 drains, SIGTERM to each node, rolling restarts, cold starts, added edges, and
+16 targets that were killed or frozen as the first mover arrived. Half of that went through a round-robin balancer, and the other half used datagrams or WebTransport where the client has them.
+No call, transaction or event was lost or repeated, TypeScript's predictions never slipped, and no hook ran again. In 240 races of a drain with a second device, the newer device always stayed.
+Reading found [one fault with host names](bugs/a-move-to-a-named-node-fails-at-first.md).
