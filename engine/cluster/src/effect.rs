@@ -29,7 +29,7 @@ pub enum Event {
     /// A peer's [`LinkOp::Send`], from either lane.
     Message {
         from: Peer,
-        /// Whether an [`LinkOp::Dial`] has reached the process that sent it. Any other has only
+        /// Whether a [`LinkOp::Dial`] has reached the process that sent it. Any other has only
         /// shown that it has the keys, which a replaced machine or an earlier world's has too.
         is_dialled: bool,
         message: Bytes,

@@ -34,8 +34,8 @@ pub(crate) struct Chains {
     uses_hints: bool,
     pub entries_seen: usize,
     heads: HashMap<u32, u32, FixedState>,
-    /// An entry, and the semi-join after it. The end of a chain is a semi-join that does not exist.
-    semi_joins: Vec<(u32, u32)>,
+    /// An entry, and the link after it. The end of a chain is a link that does not exist.
+    links: Vec<(u32, u32)>,
 }
 
 impl<'a> WorldAt<'a, '_> {
@@ -146,12 +146,12 @@ impl Chains {
             uses_hints: !key.logs.is_empty(),
             entries_seen: 0,
             heads: HashMap::default(),
-            semi_joins: Vec::new(),
+            links: Vec::new(),
         }
     }
 
     pub fn bytes(&self) -> usize {
-        (self.heads.capacity() + self.semi_joins.capacity()) * size_of::<(u32, u32)>()
+        (self.heads.capacity() + self.links.capacity()) * size_of::<(u32, u32)>()
     }
 
     pub fn serves(&self, key: &ChainKey) -> bool {
@@ -162,20 +162,18 @@ impl Chains {
     pub fn add(&mut self, key: &ChainKey, (entry, offset): (u32, Offset), images: RowVersions) {
         let [old, new] = key.hashes_of(offset, images);
         for hash in old.into_iter().chain(new.filter(|_| new != old)) {
-            let next = self.heads.insert(hash, self.semi_joins.len() as u32);
-            self.semi_joins.push((entry, next.unwrap_or(u32::MAX)));
+            let next = self.heads.insert(hash, self.links.len() as u32);
+            self.links.push((entry, next.unwrap_or(u32::MAX)));
         }
     }
 
     /// Visits the entries from `first` on that are filed under `key`, newest first, until `visit` returns false.
     pub fn follow(&self, key: &ChainKey, first: usize, visit: impl FnMut(usize) -> bool) {
-        let semi_join = |&at: &u32| self.semi_joins.get(at as usize);
+        let link = |&at: &u32| self.links.get(at as usize);
         let chain = |hash| {
-            let semi_joins =
-                std::iter::successors(self.heads.get(hash).and_then(semi_join), |it| {
-                    semi_join(&it.1)
-                });
-            semi_joins
+            let links =
+                std::iter::successors(self.heads.get(hash).and_then(link), |it| link(&it.1));
+            links
                 .map(|it| it.0 as usize)
                 .take_while(|&entry| entry >= first)
         };

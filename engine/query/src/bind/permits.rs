@@ -246,7 +246,7 @@ impl<'a> Binder<'a, '_, '_> {
             }
             debug_assert!(made <= selected.most, "more selections than were paid for");
             all = match purpose {
-                // Each is a choice for whatever semi-joins to them, and so multiplies that out.
+                // Each is a choice for whatever is joined to them, and so multiplies that out.
                 Purpose::Partners => all.and(selected),
                 // The limit on keys is for the query's own, in however many ways a rule shows them.
                 Purpose::Rows { .. } => std::cmp::max_by_key(all, selected, Selected::count),

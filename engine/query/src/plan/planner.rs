@@ -56,7 +56,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Semi-joins to `near` the sources that did not become anchors.
+    /// Makes a semi-join to `near` of each source that did not become an anchor.
     fn semi_joins(&mut self, near: usize) -> Result<Vec<SemiJoinStep>> {
         let mut semi_joins = Vec::new();
         for source in self.undecided() {

@@ -10,8 +10,8 @@ use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
 use worldkeep_state::{Receipt, RecordError, SessionStatus, World};
 use worldkeep_views::ConnectionId;
 
-/// A delta batch takes no further batch past this, which is a few hundred small commits. So the connection groups send
-/// the first of a backlog while the rest are applied.
+/// A delta batch takes no more records past this, which is a few hundred small commits. So the
+/// connection groups send the first of a backlog while the rest are applied.
 const DELTA_BATCH_BYTES: usize = 32 << 10;
 /// Reads get a turn once records have brought this share of what all delta batches together may hold.
 const TURNS_MIN: usize = 16;

@@ -197,11 +197,8 @@ impl CommittedState {
     }
 
     fn give_up(&mut self, connection: ConnectionId) {
-        let views = &mut self.loaded.as_mut().expect("members need a world").views;
-        let login = self
-            .logins
-            .get(connection)
-            .expect("only members are behind");
+        let views = &mut self.loaded.as_mut().expect("logins need a world").views;
+        let login = self.logins.get(connection).expect("only logins are behind");
         if views.give_up(connection, self.now < login.doubted_until) {
             login.doubted_until = self.now + REPEATED_WITHIN;
         }

@@ -11,7 +11,7 @@ use worldkeep_views::{CacheRows, ConnectionId, Need, Update};
 impl CommittedState {
     /// Does a slice of the work for a connection's cache.
     pub(super) fn advance(&mut self, connection: ConnectionId, may_read: bool) -> Need {
-        let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
+        let Loaded { world, views, .. } = self.loaded.as_mut().expect("logins need a world");
         let (delta_batch, mut updates) = (&mut self.delta_batches.open, Vec::new());
         let (steps, need) = views.advance(
             world,

@@ -13,7 +13,7 @@ use worldkeep_views::{ConnectionId, Views};
 
 impl CommittedState {
     pub(super) fn views(&mut self) -> &mut Views {
-        &mut self.loaded.as_mut().expect("members need a world").views
+        &mut self.loaded.as_mut().expect("logins need a world").views
     }
 
     /// Counts a connection as one with queries. The error is a limit on its player.
@@ -70,7 +70,7 @@ impl CommittedState {
     /// Does a slice of a one-off query, and returns whether that was the last.
     pub(super) fn answer(&mut self, connection: ConnectionId, ticket: u32, query: &Query) -> bool {
         let principal = self.principal_of(connection);
-        let Loaded { world, views, .. } = self.loaded.as_mut().expect("members need a world");
+        let Loaded { world, views, .. } = self.loaded.as_mut().expect("logins need a world");
         let Some(mut rows) = views.answer(world, (connection, principal), query) else {
             return false;
         };
@@ -89,7 +89,7 @@ impl CommittedState {
     }
 
     pub(super) fn look_up(&mut self, connection: ConnectionId, request: RequestId) {
-        let world = self.world().expect("members need a world");
+        let world = self.world().expect("logins need a world");
         let (found, origin) = look_up(world, self.principal_of(connection).identity, request);
         let found = ServerMessage::Found {
             request,

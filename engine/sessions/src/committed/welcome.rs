@@ -31,7 +31,7 @@ impl CommittedState {
         greeting: Box<Greeting>,
         before_login: Offset,
     ) -> Result<(), CloseReason> {
-        let from = proved_offset(self.world().expect("members need a world"), &greeting)?;
+        let from = proved_offset(self.world().expect("logins need a world"), &greeting)?;
         let hello = &greeting.hello;
         let arrival = Arrival {
             principal: greeting.principal,
@@ -83,7 +83,7 @@ impl CommittedState {
         } = greeting;
         let Loaded {
             id, world, schemas, ..
-        } = self.loaded.as_ref().expect("members need a world");
+        } = self.loaded.as_ref().expect("logins need a world");
         let login = self
             .logins
             .get(connection)

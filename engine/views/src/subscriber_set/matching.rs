@@ -31,7 +31,7 @@ pub(super) struct Matching<'a, 'b, 'r> {
     loads: &'r mut Loads,
     /// The stored rows that have been matched. Filled only if rows that were not written may be.
     known: HashSet<(TableId, &'a [u8]), FixedState>,
-    feeds_hit: bool,
+    inputs_hit: bool,
     /// Whether `rows` gets those that no listed topic has, too.
     pub keeps_all: bool,
     /// Kept for its capacity.
@@ -57,7 +57,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             hits,
             loads,
             known: HashSet::default(),
-            feeds_hit: false,
+            inputs_hit: false,
             keeps_all: false,
             sort_key: RefCell::default(),
             joins: Joins::default(),
@@ -77,7 +77,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             joined |= !topics.interest(change.table).joining.is_empty();
             self.add(topics, change);
         }
-        if joined || self.feeds_hit {
+        if joined || self.inputs_hit {
             self.follow(topics, changes, limits);
         }
         let (rows, hits, counts) = (self.rows, self.hits, self.counts);
@@ -104,7 +104,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
                 );
             }
         }
-        if self.feeds_hit {
+        if self.inputs_hit {
             self.rank(topics, limits);
         }
         self.report(topics);
@@ -121,7 +121,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         for &id in &topics.interest(change.table).selecting {
             let (group, before) = (&topics[id], self.hits.len());
             (self.router).find_hits((topics, id), (row, &change), &mut self.hits);
-            self.feeds_hit |= self.hits.len() > before && group.form.role == Role::Feed;
+            self.inputs_hit |= self.hits.len() > before && group.form.role == Role::Input;
         }
         if self.hits.len() > first || self.keeps_all {
             self.rows.push(change);
@@ -185,7 +185,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         });
         let ranked: Vec<Hit> = ranked.filter(|hit| hit.sides != Sides::NEITHER).collect();
         self.hits
-            .retain(|hit| topics[hit.group].form.role != Role::Feed);
+            .retain(|hit| topics[hit.group].form.role != Role::Input);
         self.hits.extend(ranked);
         merge(&mut self.hits, 0);
     }
@@ -196,7 +196,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         for hit in self
             .hits
             .iter()
-            .filter(|hit| topics[hit.group].form.role == Role::Feed)
+            .filter(|hit| topics[hit.group].form.role == Role::Input)
         {
             for &ranking in &topics[hit.topic].dependents {
                 let (topic, group) = (TopicId(ranking), topics[TopicId(ranking)].group);
@@ -216,7 +216,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
     fn within(&self, topics: &Topics, hit: Hit, before: Option<&Boundary>) -> Sides {
         let ranking = topics[hit.topic]
             .ranking()
-            .expect("feeds are followed by rankings");
+            .expect("only rankings depend on inputs");
         let (change, order) = (&self.rows[hit.row as usize], &ranking.spec.order);
         let table = self.router.after.catalog.table(change.table);
         let admits = |boundary: &Boundary, row: Option<_>| {

@@ -281,7 +281,7 @@ impl Subscription {
             None => finder.add_all(is_open, self.role(), selections),
             Some((0, _)) => {}
             Some((limit, order)) => {
-                finder.add_all(is_open, Role::Feed, selections);
+                finder.add_all(is_open, Role::Input, selections);
                 let (mut seen, found) = (HashSet::new(), finder.found[first..].iter());
                 let spec = RankingSpec {
                     table: plan.table(),

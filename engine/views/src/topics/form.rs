@@ -15,7 +15,7 @@ pub(crate) enum Role {
     /// Connections are bound again when these columns of its rows change.
     Anchor { used: ColumnMask },
     /// Rankings choose from its rows.
-    Feed,
+    Input,
 }
 
 impl Role {

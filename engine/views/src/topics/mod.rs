@@ -88,7 +88,7 @@ pub(crate) struct Interest {
     pub anchors: Vec<TopicGroupId>,
     /// Those that select from it, for connections or for rankings.
     pub selecting: Vec<TopicGroupId>,
-    /// Those that semi-join to it.
+    /// Those that have a semi-join to it.
     pub joining: Vec<TopicGroupId>,
     /// Those that may list its joined values.
     pub listing: Vec<TopicGroupId>,

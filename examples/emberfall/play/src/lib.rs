@@ -1,6 +1,6 @@
 //! Plays Emberfall on a Worldkeep cluster through its public interfaces, times it and audits it.
 //!
-//! A [`workload`] gives a [`plan`]. The coordinator ([`coordinator`]) seeds that world and has workers
+//! A [`workload`] gives a [`plan`]. The [`coordinator`] seeds that world and has workers
 //! ([`bots`]) play it; [`local`] starts them all on one machine. The bots' [`evidence`] goes to the
 //! [`audit`], and their tallies to the [`Report`].
 

@@ -1,4 +1,4 @@
-//! Turns a socket's bytes into messages for its connection group, within limits that the connection group cannot see.
+//! Turns a socket's bytes into messages for its connection group, within limits that the group cannot see.
 
 use std::time::Duration;
 
