@@ -60,7 +60,8 @@ impl<M: Send + 'static, Deliver: FnMut(&mut Vec<M>) + Send + 'static> MailHelper
     }
 
     pub fn send(&self, mail: &mut Vec<M>, is_busy: bool) {
-        if mail.is_empty() {
+        // If the helper stands still, an idle thread may be waiting for the answer to what it left.
+        if mail.is_empty() && (is_busy || lock(&self.shared.tray).mail.is_empty()) {
             return;
         }
         let mut tray = lock(&self.shared.tray);
@@ -143,6 +144,18 @@ mod tests {
             let (number, by) = received.recv().unwrap();
             assert!(number == periods && by != std::thread::current().id());
         }
+    }
+
+    #[test]
+    fn an_idle_thread_delivers_what_a_stuck_helper_has_left() {
+        let (sender, received) = mpsc::channel();
+        let deliver = move |mail: &mut Vec<u32>| sender.send(std::mem::take(mail)).unwrap();
+        let helper = MailHelper::new("helper".into(), Priority::Normal, deliver).unwrap();
+        // So the helper is never called.
+        lock(&helper.shared.tray).is_watched = true;
+        helper.send(&mut vec![7], true);
+        helper.send(&mut Vec::new(), false);
+        assert_eq!(received.try_recv(), Ok(vec![7]));
     }
 
     #[test]
