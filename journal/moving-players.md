@@ -75,7 +75,7 @@ Handshakes took at most 2% of the CPU time, without TLS. The hand-over stalled n
 
 | Cause | Change |
 | --- | --- |
-| A restarted voter loaded on two raised threads, a raised compiler and a helper for each core. Linux balances by weight, so one raised thread can put three session threads on one core | After a restart of its own, a node raises nothing until it is ready, and its helpers give way. That ends after 10 s at most |
+| A restarted voter loaded on two raised threads, a raised compiler and a helper for each core. Linux balances by weight, so one raised thread can put three session threads on one core | After a restart of its own, a node raises nothing until it is ready, and its helpers give way. That [ends after 10 s](bugs/a-gentle-start-outlasts-its-limit.md) at most |
 | Threads that wait for a core look half empty, so the primary took none of a drain: 3,010 players, beside 4,400 on each standby | In a drain it takes its part unless the others stay under 40% |
 | A thread whose frames had waited 700 ms went on accepting moves | From 100 ms it takes only urgent ones |
 

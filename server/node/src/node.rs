@@ -229,13 +229,17 @@ impl Node {
     }
 
     async fn finish_starting(self: Arc<Self>) {
+        // A thread that is building an index answers no visit, however long that takes.
+        _ = tokio::time::timeout(GENTLE_START_MAX, self.wait_until_started()).await;
+        crate::process::end_gentle_start();
+        self.wait_until_started().await;
+    }
+
+    async fn wait_until_started(&self) {
         while self.is_starting() {
             let status = self.status().await;
             *self.starting_turn.lock().expect("a panic ends the process") =
                 (!status.serving || status.lacks_logic).then(Instant::now);
-            if !self.is_starting() || self.started.elapsed() > GENTLE_START_MAX {
-                crate::process::end_gentle_start();
-            }
             sleep(START_CHECK_PERIOD).await;
         }
     }

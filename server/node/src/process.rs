@@ -38,8 +38,23 @@ pub(crate) enum Priority {
     Lowest,
 }
 
-/// During a gentle start: the threads whose priority is yet to become high.
-static AWAITING_PRIORITY: Mutex<Option<Vec<Task>>> = Mutex::new(None);
+#[cfg(target_os = "linux")]
+impl Priority {
+    fn niceness(self) -> Option<i32> {
+        let step = match self {
+            Priority::Urgent => -10,
+            Priority::High => -5,
+            Priority::Normal => 0,
+            Priority::Low => 2,
+            Priority::Lowest => 10,
+        };
+        let of_main_thread = getpriority_process(Some(getpid())).ok()?;
+        Some(of_main_thread + step)
+    }
+}
+
+/// During a gentle start: the threads that are to be raised at its end, and how far.
+static AWAITING_PRIORITY: Mutex<Option<Vec<(Task, Priority)>>> = Mutex::new(None);
 
 /// For a node that has restarted itself. Its players are on other nodes, which may share its machine, so
 /// loading the world and compiling its module give way to those. Call it before [`run`](crate::run).
@@ -49,10 +64,14 @@ pub fn start_gently() {
 
 pub(crate) fn end_gentle_start() {
     let threads = awaiting_priority().take();
-    (threads.into_iter().flatten()).for_each(|it| it.set_priority(Priority::High));
+    for (thread, priority) in threads.into_iter().flatten() {
+        if thread.is_own_thread() {
+            thread.set_priority(priority);
+        }
+    }
 }
 
-fn awaiting_priority() -> MutexGuard<'static, Option<Vec<Task>>> {
+fn awaiting_priority() -> MutexGuard<'static, Option<Vec<(Task, Priority)>>> {
     AWAITING_PRIORITY.lock().expect("a panic ends the process")
 }
 
@@ -88,9 +107,9 @@ pub(crate) fn spawn_with_stack(
 /// Of a child, or else of this thread.
 pub(crate) fn set_priority(child: Option<&Child>, priority: Priority) {
     match (&mut *awaiting_priority(), priority, child) {
-        (Some(threads), Priority::High, None) => threads.push(Task::of(None)),
+        (Some(threads), Priority::High, None) => threads.push((Task::of(None), priority)),
         (Some(_), Priority::High, Some(_)) => {}
-        _ => Task::of(child).set_priority(priority),
+        _ => _ = Task::of(child).set_priority(priority),
     }
 }
 
@@ -103,17 +122,14 @@ impl Task {
         Task(child.map_or_else(rustix::thread::gettid, Pid::from_child))
     }
 
-    fn set_priority(self, priority: Priority) {
-        let step = match priority {
-            Priority::Urgent => -10,
-            Priority::High => -5,
-            Priority::Normal => 0,
-            Priority::Low => 2,
-            Priority::Lowest => 10,
-        };
-        if let Ok(of_main_thread) = getpriority_process(Some(getpid())) {
-            _ = setpriority_process(Some(self.0), of_main_thread + step);
-        }
+    /// The number of one that has ended may be another program's by now.
+    fn is_own_thread(&self) -> bool {
+        Path::new(&format!("/proc/self/task/{}", self.0.as_raw_nonzero())).exists()
+    }
+
+    /// Returns whether that was allowed.
+    fn set_priority(&self, priority: Priority) -> bool {
+        (priority.niceness()).is_some_and(|it| setpriority_process(Some(self.0), it).is_ok())
     }
 }
 
@@ -123,7 +139,13 @@ impl Task {
         Task()
     }
 
-    fn set_priority(self, _: Priority) {}
+    fn is_own_thread(&self) -> bool {
+        true
+    }
+
+    fn set_priority(&self, _: Priority) -> bool {
+        false
+    }
 }
 
 /// Lets the process load a world on many cores.
@@ -135,18 +157,27 @@ pub fn allow_parallel_loading() {
     ];
     let wanted = cpu_count().min(LOADING_THREADS_MAX) as u64 - 1;
     let count = affordable.into_iter().flatten().fold(wanted, u64::min);
-    // A helper starts with its thread's priority, and gives up only what is above the normal one.
-    // Each pass waits for its slowest helper, so less would make loading on busy cores far slower.
     worldkeep_state::parallel::allow_helpers(count as usize, || {
         #[cfg(target_os = "linux")]
-        if awaiting_priority().is_some() {
-            return set_priority(None, Priority::Lowest);
-        }
-        #[cfg(target_os = "linux")]
-        if getpriority_process(None).ok() < getpriority_process(Some(getpid())).ok() {
-            set_priority(None, Priority::Normal);
-        }
+        set_helpers_priority();
     });
+}
+
+/// A helper starts with its thread's priority, and keeps that only if it is normal or low. Each pass
+/// waits for its slowest helper, so less makes loading on busy cores far slower.
+#[cfg(target_os = "linux")]
+fn set_helpers_priority() {
+    let helper = Task::of(None);
+    let kept = Priority::Normal.niceness()..=Priority::Low.niceness();
+    // A process that may not raise it could not end its giving way.
+    if let Some(threads) = &mut *awaiting_priority()
+        && helper.set_priority(Priority::High)
+    {
+        helper.set_priority(Priority::Lowest);
+        threads.push((helper, Priority::Normal));
+    } else if !kept.contains(&getpriority_process(None).ok()) {
+        helper.set_priority(Priority::Normal);
+    }
 }
 
 /// But for one that only [refuses a query](worldkeep_query::contain_panic).
@@ -273,22 +304,25 @@ pub(crate) fn cpu_time_of_threads() -> BTreeMap<String, Duration> {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_gentle_start_raises_its_threads_only_when_it_ends() {
-    let start_thread = || {
+    let start_thread = |priority, prepare: fn()| {
         let (sender, started) = std::sync::mpsc::channel();
         let stay = move || {
+            prepare();
             sender.send(Task::of(None).0).unwrap();
             loop {
                 std::thread::park();
             }
         };
-        spawn("high", Priority::High, stay).unwrap();
+        spawn("test", priority, stay).unwrap();
         started.recv().unwrap()
     };
     let niceness = |thread| getpriority_process(Some(thread)).unwrap();
-    let usual = start_thread();
+    let usual = start_thread(Priority::High, || {});
     start_gently();
-    let gentle = start_thread();
+    let gentle = start_thread(Priority::High, || {});
+    let helper = start_thread(Priority::Normal, set_helpers_priority);
     assert_eq!(niceness(gentle), niceness(getpid()));
     end_gentle_start();
     assert_eq!(niceness(gentle), niceness(usual));
+    assert_eq!(niceness(helper), niceness(getpid()));
 }
