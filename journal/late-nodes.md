@@ -11,7 +11,7 @@ costs the same however few the players are.
 A node samples its **delay** seven times a second: how far it is behind the log, plus how long its oldest frame has waited. A node that stands still as a whole hears of commits late too,
 and sees neither. So a sample is never less than the time by which it was overdue itself.
 
-The primary calls a node late if its mean delay is over 40 ms, and over three times that of the middle node with players. If most are late, the world is too busy, and nobody is moved.
+The primary calls a node late if its mean delay is over 40 ms, and over three times that of the middle node with players. One that was emptied for lateness [still counts](bugs/the-last-node-with-players-is-never-late.md). If most are late, the world is too busy, and nobody is moved.
 
 ## What follows
 

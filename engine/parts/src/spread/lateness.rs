@@ -27,6 +27,8 @@ const LIMIT_DOUBLINGS_MAX: u32 = 5;
 pub(super) struct Lateness {
     /// How many players the node should have at most.
     pub limit: Option<u32>,
+    /// Whether it has had players under that limit.
+    was_host: bool,
     last_delay: Duration,
     periods_late: u32,
     periods_on_time: u32,
@@ -75,14 +77,16 @@ impl Lateness {
         } else if self.periods_on_time > LIMIT_PERIODS << (LIMIT_DOUBLINGS_MAX + 1) {
             self.doublings = 0;
         }
+        self.was_host = self.limit.is_some() && (self.was_host || players > 0);
     }
 }
 
 /// Once a period. If most nodes are late, the world is too busy, and moves would only add to that.
 pub(super) fn judge(region: &mut [&mut Entry]) {
-    let reports = region.iter().map(|it| &it.report);
-    let hosts = reports.filter(|it| it.is_open && it.players > 0);
-    let mut delays = Vec::from_iter(hosts.map(|it| it.load.delay));
+    // A node that was emptied still counts, or the one that took its players would be its own measure.
+    let is_host = |it: &Entry| it.report.players > 0 || it.lateness.was_host;
+    let hosts = region.iter().filter(|it| it.report.is_open && is_host(it));
+    let mut delays = Vec::from_iter(hosts.map(|it| it.report.load.delay));
     delays.sort_unstable();
     let middle = delays.get(delays.len().saturating_sub(1) / 2);
     let delay_max = middle.map_or(LATE, |&it| LATE.max(TIMES_THE_MIDDLE * it));

@@ -237,6 +237,16 @@ fn a_late_node_is_relieved_as_soon_as_moves_succeed_again() {
 }
 
 #[test]
+fn a_node_that_took_all_of_a_late_ones_players_is_relieved_in_its_turn() {
+    let mut model = Model::new(&[0, 300, 300]);
+    model.nodes[1].keeps_up_with = 0.5;
+    assert_eq!(model.run(12), [0, 0, 600]);
+    (model.nodes[1].keeps_up_with, model.nodes[1].backlog) = (1e6, 0.0);
+    model.nodes[2].keeps_up_with = 0.5;
+    assert_eq!(model.run(20)[2], 0);
+}
+
+#[test]
 fn a_late_node_keeps_those_for_whom_there_is_no_room() {
     let mut model = Model::new(&[9500; 3]);
     model.nodes[2].keeps_up_with = 1000.0;
@@ -313,4 +323,39 @@ fn a_drain_makes_room_at_once_and_the_last_node_hears_that_there_is_none() {
     assert_eq!(drain(1), (vec![0, 0, 600], 2));
     assert_eq!(drain(2), (vec![600, 0, 0], 1));
     assert_eq!(drain(0), (vec![0, 0, 0], 0));
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "players still wait")]
+fn a_starved_nodes_players_leave_before_they_have_waited_two_seconds() {
+    let mut model = Model::new(&[0, 750, 750, 750, 750]);
+    model.run(10);
+    model.nodes[4].keeps_up_with = 0.5;
+    let waiting = model.run(2)[4];
+    assert_eq!(model.run(10)[4], 0);
+    assert!(waiting == 0, "{waiting} players still wait");
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "the other nodes fall behind")]
+fn a_drain_beside_nearly_full_nodes_stalls_nobody() {
+    let [roomy, nearly_full] = [6000, 8000].map(|each| {
+        let mut model = Model::new(&[each; 4]);
+        (model.nodes.iter_mut()).for_each(|it| it.keeps_up_with = 10_000.0);
+        model.nodes[3].report.is_open = false;
+        model.run(2);
+        let advice = model.directory.advise_for_drain(model.now);
+        for (node, (_, advice)) in model.nodes.iter_mut().zip(advice) {
+            node.report.players = advice.share;
+        }
+        model.run(5);
+        model.nodes.iter().map(|it| it.backlog).fold(0.0, f32::max)
+    });
+    assert_eq!(roomy, 0.0);
+    assert!(
+        nearly_full < 0.25,
+        "the other nodes fall behind by {nearly_full} s"
+    );
 }
