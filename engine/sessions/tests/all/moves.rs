@@ -218,3 +218,18 @@ fn a_drain_with_time_keeps_its_pace_and_its_clients_while_all_attempts_fail() {
     rig.run_ms(9000);
     assert!(peers.iter().all(|it| rig.wire(*it).closed));
 }
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "it is disconnected after 13 attempts")]
+fn a_drain_keeps_a_client_whose_attempts_fail_for_some_seconds() {
+    let mut rig = Rig::new(Config::default());
+    let peer = rig.join(mobile(1));
+    rig.group.set_draining(true);
+    rig.run_ms(6000);
+    let attempts = asks(&rig, peer).len();
+    assert!(
+        !rig.wire(peer).closed,
+        "it is disconnected after {attempts} attempts"
+    );
+}
