@@ -3,9 +3,10 @@
 //! one block of the history at a time. If they are fewer than its topics, it visits them all instead.
 
 use super::binding::BoundSet;
+use super::commit_work::{PAST_CHANGE_WORK, has_too_many_tries};
 use crate::Limits;
 use crate::deltas::TopicId;
-use crate::topics::{Subject, Topic, Topics};
+use crate::topics::{Subject, Topic};
 use std::collections::BTreeSet;
 use worldkeep_query::{Filter, SemiJoin};
 use worldkeep_schema::{Offset, TableId};
@@ -13,8 +14,6 @@ use worldkeep_search::{WorldAt, work};
 
 /// Following one small commit takes about as long as reading this many rows.
 const COMMIT_WORK: usize = 12;
-/// Taking one of a commit's changes out of the history. Trying it is counted by the live code.
-const PAST_CHANGE_WORK: usize = 2;
 
 pub(super) struct HistoryWalk {
     /// Where the block ends, or ended when it was begun.
@@ -86,7 +85,7 @@ impl HistoryWalk {
             (after.history).changes_to(after.offset, (after.catalog, tables), after.budget);
         let changes = Vec::from_iter(changes.take(most / PAST_CHANGE_WORK + 1));
         after.budget.spend(changes.len() * PAST_CHANGE_WORK);
-        if has_too_many_tries(&bound.subscriber_set.topics, changes.len(), most) {
+        if has_too_many_tries(&bound.subscriber_set.topics, &changes, most) {
             return Walked::TooLong(after.offset);
         }
         let ops = bound.change(|subscriber_set, deltas| {
@@ -157,15 +156,4 @@ fn matters(
         true => at.permits(filter, row),
         false => at.passes_filter((filter, semi_joins), row),
     }
-}
-
-/// The live code has no limit on trying the rows that a commit wrote.
-fn has_too_many_tries(topics: &Topics, rows: usize, most: usize) -> bool {
-    let is_too_many =
-        |tries: usize| rows * (PAST_CHANGE_WORK + topics.group_count() + tries) > most;
-    let is_tried = |&id: &TopicId| {
-        let search = topics.group_of(id).form.search.as_ref();
-        search.is_none_or(|search| !search.exact)
-    };
-    is_too_many(topics.len()) && is_too_many(topics.ids().filter(is_tried).count())
 }

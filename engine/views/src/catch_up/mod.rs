@@ -6,6 +6,7 @@
 //! sides of one that is too long for a step.
 
 mod binding;
+mod commit_work;
 mod comparison;
 mod history_walk;
 mod read;

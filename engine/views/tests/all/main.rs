@@ -6,6 +6,7 @@ mod events;
 mod explain;
 mod hidden;
 mod known_issues;
+mod large_ticks;
 mod limits;
 mod lists;
 mod loads;
