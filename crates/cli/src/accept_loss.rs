@@ -39,7 +39,9 @@ impl AcceptLoss {
         loop {
             let mut waits = None;
             for (node, status) in fleet.nodes.iter().zip(fleet.statuses()) {
-                let Some((id, status)) = status.ok().and_then(|it| Some((it.id?, it))) else {
+                // The spare has a number too.
+                let status = status.ok().filter(|it| it.role.is_voter());
+                let Some((id, status)) = status.and_then(|it| Some((it.id?, it))) else {
                     continue;
                 };
                 if accepted.contains(&id) {
