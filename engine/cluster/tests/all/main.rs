@@ -22,6 +22,7 @@ mod placement;
 mod restarts;
 mod rollbacks;
 mod seats;
+mod sound_disks;
 mod spare;
 mod stalls;
 mod terms;

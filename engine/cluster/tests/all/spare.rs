@@ -7,7 +7,7 @@ use crate::absence::restart_from;
 use crate::faults::run_seeds;
 use crate::harness::{Cluster, FIRST_EDGE, Name, State, WORLD, member, ms, tiny};
 
-fn with_spare(seed: u64, tuning: Tuning) -> Cluster {
+pub fn with_spare(seed: u64, tuning: Tuning) -> Cluster {
     let mut cluster = Cluster::unfounded(seed, tuning);
     cluster.spare = Some(4);
     (1..=4).for_each(|name| restart_from(&mut cluster, name, MemoryDisk::default()));
