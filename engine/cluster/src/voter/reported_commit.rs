@@ -107,8 +107,11 @@ impl ReportedCommit {
         let is_erased = commits.positions().any(|it| own.contradict(it));
         if is_erased && self.erased.is_none_or(|known| known.last < last) {
             let first = own.shared_through(commits) + 1;
-            let erased = self.erased.insert(ErasedEntries { first, last });
-            tracing::error!("{erased}");
+            let erased = ErasedEntries { first, last };
+            // The other history may be a live one, which is longer with each answer.
+            if (self.erased.replace(erased)).is_none_or(|known| known.first != first) {
+                tracing::error!("{erased}");
+            }
         }
     }
 

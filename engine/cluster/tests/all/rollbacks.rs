@@ -3,7 +3,7 @@
 use worldkeep_cluster::{Command, ErasedEntries, Event, Fatal, Role, Tuning, VoterId};
 use worldkeep_log::MemoryDisk;
 
-use crate::harness::{Cluster, FIRST_EDGE, Referee, ms, tiny};
+use crate::harness::{Cluster, FIRST_EDGE, Referee, errors_logged_during, ms, tiny};
 use crate::links::give_clients;
 
 const VOTERS: [u32; 3] = [1, 2, 3];
@@ -381,6 +381,24 @@ fn a_disk_of_the_erased_history_is_kept_out_while_there_is_no_primary() {
         }
         empty_disk(&mut cluster);
     }
+}
+
+#[test]
+fn a_disk_of_the_erased_history_does_not_log_each_step_of_the_new_one() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    let put_back = snapshot_all(&mut cluster);
+    cluster.settle();
+    let erased = cluster.machine(3).disk.copy();
+    restart_voters_on_new_links(&mut cluster, put_back);
+    pass_terms(&mut cluster, 2);
+    cluster.settle();
+    cluster.kill(3);
+    cluster.machine(3).disk = erased;
+    cluster.start(3);
+    assert!(errors_logged_during(|| cluster.run_loaded(ms(3_000))) > 0);
+    let known = cluster.status(3).erased.unwrap();
+    assert_eq!(errors_logged_during(|| cluster.run_loaded(ms(3_000))), 0);
+    assert!(cluster.status(3).erased.unwrap().last > known.last);
 }
 
 #[track_caller]

@@ -1,6 +1,7 @@
 //! A seeded cluster of real replicas and real logs, on simulated time, links and disks.
 
 mod app;
+mod errors;
 mod faults;
 mod load;
 mod network;
@@ -19,6 +20,7 @@ use worldkeep_cluster::{
 use worldkeep_log::{Job, MemoryDisk, Storage};
 use worldkeep_schema::{Moment, WorldId};
 
+pub use self::errors::errors_logged_during;
 pub use app::State;
 use network::Network;
 use process::Process;
