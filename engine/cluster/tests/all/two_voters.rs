@@ -1,6 +1,6 @@
 //! Two voters go on soon after the third has gone: after a clean stop, or on an operator's word.
 
-use worldkeep_cluster::{Command, CommandError, Tuning, VoterId};
+use worldkeep_cluster::{Command, CommandError, Fatal, Tuning, VoterId};
 use worldkeep_log::MemoryDisk;
 
 use crate::absence::{assert_waits, pair_and_third, restart_from};
@@ -202,6 +202,68 @@ fn a_disk_that_is_lost_after_a_stand_in_waits_for_the_stand_in() {
             cluster.start(stand_in);
         }
         cluster.settle();
+    }
+}
+
+/// Also returns the partner's disk from just before, and how many records that has.
+fn after_a_stand_in(seed: u64) -> (Cluster, [Name; 3], MemoryDisk, u64) {
+    let (mut cluster, [stays, gone, stand_in]) = pair_and_third(seed);
+    cluster.run(ms(500));
+    let old = cluster.machine(stays).disk.copy();
+    let records = cluster.referee.records();
+    cluster.cut_power(gone);
+    cluster.run(ms(1_500));
+    cluster.network.cuts.clear();
+    follow_advice(&mut cluster, [stays, stand_in], gone);
+    cluster.round_trip(stays);
+    cluster.run(ms(500));
+    (cluster, [stays, gone, stand_in], old, records)
+}
+
+#[test]
+fn an_old_disk_after_a_stand_in_needs_no_operator_while_the_stand_in_runs() {
+    for seed in [0, 3, 6] {
+        let (mut cluster, [stays, gone, _], old, _) = after_a_stand_in(seed);
+        restart_from(&mut cluster, stays, old);
+        cluster.start(gone);
+        cluster.round_trip(stays);
+        cluster.settle();
+    }
+}
+
+/// The copy leaves no trace, so the old pair goes on. The stand-in must keep its commits.
+#[test]
+fn a_stand_in_that_the_old_pair_has_left_behind_says_so() {
+    let absences: [Fault; 2] = [Cluster::isolate, Cluster::cut_power];
+    for (seed, send_away) in [1, 2, 4, 5, 7, 8]
+        .into_iter()
+        .zip(absences.into_iter().cycle())
+    {
+        let (mut cluster, [stays, gone, stand_in], old, records) = after_a_stand_in(seed);
+        let end = cluster.status(stand_in).log_end;
+        let hash = |cluster: &mut Cluster| cluster.process(stand_in).app.committed.unwrap().hash;
+        let state = hash(&mut cluster);
+
+        send_away(&mut cluster, stand_in);
+        cluster.referee.accept_loss_after(records);
+        restart_from(&mut cluster, stays, old);
+        cluster.start(gone);
+        cluster.round_trip(stays);
+        cluster.network.cuts.clear();
+        cluster.machine(stand_in).may_stop = true;
+        if !cluster.is_up(stand_in) {
+            cluster.start(stand_in);
+        }
+        cluster.run(ms(8_000));
+        if cluster.is_up(stand_in) {
+            assert!(cluster.status(stays).erased.is_some());
+            assert!(!cluster.is_serving(stand_in));
+            // One that never stopped may have been elected, which adds an entry.
+            assert!(cluster.status(stand_in).log_end == end || hash(&mut cluster) == state);
+        } else {
+            let fatal = &cluster.machine(stand_in).fatal;
+            assert_eq!(*fatal, Some(Fatal::DiskOfOtherHistory));
+        }
     }
 }
 
