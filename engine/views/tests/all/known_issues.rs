@@ -3,7 +3,7 @@
 
 use crate::row;
 use crate::rule_indexes::{NEAR, NOT_BANNED, me};
-use crate::stage::{Stage, identity};
+use crate::stage::{SLICE_WORK_MAX, Stage, identity};
 use crate::tables::{numbers, schema};
 use std::time::Duration;
 use worldkeep_protocol::Query;
@@ -113,4 +113,24 @@ fn a_join_to_listed_keys_takes_few_passes_by_a_revealed_column() {
 #[should_panic(expected = "a pass for each key")]
 fn a_join_to_listed_keys_takes_few_passes_under_a_remainder() {
     assert_a_join_to_50_keys_takes_few_passes(NEAR);
+}
+
+fn assert_ranges_are_bound_in_short_slices(values: u32) {
+    let mut stage = Stage::new(schema([numbers("unit", "id x y score").ordered("x y")]));
+    let list = Vec::from_iter((0..values).map(|n| n.to_string())).join(", ");
+    let text = format!("SELECT * FROM unit WHERE x IN ({list}) AND y IN ({list}) AND score > 0");
+    stage.set(1, 0, &*text).unwrap();
+    let work = stage.longest_slice;
+    assert!(work <= SLICE_WORK_MAX, "bound in one step: {work}");
+}
+
+#[test]
+fn hundreds_of_ranges_are_bound_in_short_slices() {
+    assert_ranges_are_bound_in_short_slices(20);
+}
+
+#[test]
+#[should_panic(expected = "bound in one step")]
+fn thousands_of_ranges_are_bound_in_short_slices() {
+    assert_ranges_are_bound_in_short_slices(50);
 }
