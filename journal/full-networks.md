@@ -95,4 +95,4 @@ We take it that clients give datagrams up before any hold can answer. So it was 
 ## Lossy links on a quiet machine
 
 A busy machine had shown 56 to 70 ms at 20 ms and 2% loss, and we suspected that a rise of 2% with a queue was lengthening the hold. On an idle one, 1,000 players with TLS had 35.8 ms against afed090d's 36.1, in one run of 15 s each.
-Traced frames waited 0.16 ms. Nothing was changed.
+Traced frames waited 0.16 ms. Another seed later had 41.0. Nothing was changed.

@@ -44,3 +44,41 @@ of an idle machine to nearly 6. So the targets of 6 and 7 times are not shown to
 
 On a quiet host of 32 cores, bb3fe41e's worst phase was 37.4 ms against afed090d's 55.0, with 8.7 to 9.1 µs a frame. On another, a72b044e had 45, 61 and 69 against 56, 119 and 58, with about 10 µs.
 The two were not run in turn. Packing is about 4 ms of the difference, and [uneven threads](shared-sending.md) as much or more.
+
+## With shared sending
+
+These ran in turn with afed090d, on otherwise idle VMs of 32 cores (EPYC, family 25), with phases of 12 s and clean audits. Each build had its own runner and bots. A star marks a phase in which the host took 0.5 to 3.5 cores.
+
+    scripts/frame-cost.py target/release/emberfall run workloads/peak.toml
+
+| p99, ms | afed090d | dc85b716 |
+| --- | --- | --- |
+| `peak.toml`, by phase | 57, 48, 63\*, 105\* | 42\*, 49\*, 40\*, 37 |
+| | 44, 85\*, 50, 51 | 34, 48\*, 33, 33 |
+| | 50, 56, 86\*, 55 | 68, 37, 37, 38 |
+| `action.toml` | 253\*, 98, 149 | 28, 24, 50 |
+
+The worst phases' medians give 0.57, and the unstarred phases' 0.72. **So 0.55 is missed.** The 68 and the 50 each came of a brief stall that also delayed own results, and that we did not trace: their median seconds had 35 and 25.
+
+| In those runs | afed090d | dc85b716 |
+| --- | --- | --- |
+| Payload bytes a delivery: the steady phase; `action.toml` | 16.8; 21.0 | 9.4; 12.5 |
+| The bots' µs a frame, as the median of unstarred phases | 11.5 | 9.1 |
+| Packets that a player sends in a second at the peak | | 3.5 to 4.0 |
+
+    scripts/frame-cost.py target/release/emberfall run workloads/steady.toml --server-cpus 0-7 --veth --transport datagrams|xdp --players N
+
+| Players on 8 cores | Sockets: 5310df02 | afed090d | AF_XDP: 5310df02 | afed090d |
+| --- | --- | --- | --- | --- |
+| 14,000 | 20.6 | | | |
+| 22,000 | 27.9 | 37.4 | 21.5 | |
+| 26,000 | 41.2 | | | |
+| 30,000 | 48.4, 43.3, 49.7 | 59.6 | 25.5 | 30.0 |
+| 33,000 | 50.9 | | 36.4 | |
+| 36,000 | | | 46.6, 62.7\* | 45.3 |
+| 40,000 | | | 56.1, 48.1 | |
+
+Against SpacetimeDB's 5,000, from another day and machine, sockets hold 6 times the players with little to spare. AF_XDP's 8 times held in one run of two.
+With 30,000 players a session thread took 7.1 to 8.1 µs a frame by sockets, against 7.8, and 4.2 by AF_XDP, against 3.8. With 36,000 that was 4.9 against 4.0. Packing still cancels what sending gained.
+
+In `cargo bench -p worldkeep-client -- 20`, the medians of 15 runs without sockets were 6.4 million deliveries a second against 8.2. That is 0.78, where 0.8 was the aim.

@@ -43,7 +43,7 @@ Further threads lose where CPUs are short, since one that is put aside holds up 
 A later datagram for the same client waits until the batch has left. Otherwise the client would report a gap, and its next 512 packets would carry copies.
 AF_XDP's and WebSockets' sends are not shared.
 
-With five threads a node, on a host that took 0.8 cores, ten single seconds each had a median p99 of 49 ms without sharing and 44 with it. The holds' 97th percentile was 37 against 28.
+With five threads a node, on a host that took 0.8 cores, ten single seconds each had a median p99 of 49 ms without sharing and 45 with it. The holds' 97th percentile was 37 against 28.
 
 ## More threads
 
