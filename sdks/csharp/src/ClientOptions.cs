@@ -38,7 +38,7 @@ namespace Worldkeep
         public bool Presence { get; set; } = true;
 
         // Off by default, since TCP stalls on loss: at 20 ms and 2% loss in bursts, Rust clients' p99 was 262
-        // ms against 49 (docs/performance.md). It saves a socket, so turn it on where UDP is not allowed;
+        // ms against 49 (journal/figures-of-bb8e745.md). It saves a socket, so turn it on where UDP is not allowed;
         // nothing was measured in C#. See journal/datagrams.md.
         /// <summary>Turns datagrams off.</summary>
         public bool WebSocketOnly { get; set; }

@@ -70,7 +70,7 @@ export interface ClientOptions {
   /** The longest wait between two attempts to connect. Default: 2,000. */
   readonly retryDelayMaxMs?: number;
   // Off by default, since TCP stalls on loss: at 20 ms and 2% loss, a tab's calls had a p99 of 249
-  // to 259 ms against 42 to 49 (docs/performance.md). Turn it on to compare the two, or to rule out
+  // to 259 ms against 42 to 49 (journal/figures-of-bb8e745.md). Turn it on to compare the two, or to rule out
   // WebTransport in a fault. No gain was measured. See journal/browser-datagrams.md.
   /** Keeps a browser from using datagrams. Node, and a socket from `openSocket`, never do. */
   readonly websocketOnly?: boolean;

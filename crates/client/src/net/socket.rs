@@ -35,7 +35,7 @@ pub struct SocketOptions {
     /// For `wss://`. By default, [`Trust::system`].
     pub trust: Option<Trust>,
     // Off by default, since TCP stalls on loss: at 20 ms and 2% loss in bursts, Rust clients' p99 was 262 ms
-    // against 49 (docs/performance.md). Turn it on where files or UDP ports run short; no gain in speed was
+    // against 49 (journal/figures-of-bb8e745.md). Turn it on where files or UDP ports run short; no gain in speed was
     // measured. See journal/datagrams.md.
     /// Opens no UDP socket, so that a client takes one file and not two.
     pub websocket_only: bool,

@@ -93,7 +93,7 @@ pub struct WorkerOptions {
     )]
     transport: Transport,
     // Off by default, since the wait for a poll counts as latency: at 60 a second and 2% loss, p99 was 50.7
-    // ms against 38.7 to 47.6 (docs/performance.md). It gains no speed; set it to see what a game would. It
+    // ms against 38.7 to 47.6 (journal/figures-of-bb8e745.md). It gains no speed; set it to see what a game would. It
     // has no entry of its own, but journal/frame-holding.md tells of a mistake that it showed.
     /// Plays as a game loop does: each frame reads, then makes and sends the calls that fell due.
     #[arg(long, value_name = "N", env = "EMBERFALL_POLLS_PER_SECOND")]
