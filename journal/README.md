@@ -20,6 +20,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Where the writer's microsecond goes](writer-speed.md)
 - [The writer waits for memory](writer-cache-misses.md)
 - [A wider writer, and cheaper replay](wider-writer.md)
+- [Fetching rows for a stream's first call](first-calls.md)
 - [Wide rows](wide-rows.md)
 - [A limit on memory](memory-limit.md)
 
@@ -100,6 +101,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Sick machines, with real processes](sick-links.md)
 - [Letting the nodes' protocol grow](node-protocol.md)
 - [Moving players between nodes](moving-players.md)
+- [Relieving a node that keeps its players waiting](late-nodes.md)
 
 ## Frames and the network
 
@@ -116,6 +118,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Holding frames for a network that is nearly full](full-networks.md)
 - [Which thread holds which socket](node-threads.md)
 - [A busy thread wakes no others](wake-ups.md)
+- [Session threads send for each other](shared-sending.md)
 - [Where a node's CPU goes](server-cpu.md)
 - [Why 64 HTTP callers made only 4,500 calls a second](http-callers.md)
 
@@ -141,15 +144,17 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Windows and macOS](windows-and-macos.md)
 - [Stale builds](stale-builds.md)
 
-## Testing
+## Tests and the code
 
 - [The simulator](simulator.md)
 - [Planted bugs](planted-bugs.md)
 - [Checking the promises from outside](outside-check.md)
+- [The last check of 0.2.0's promises](last-check.md)
 - [Auditing every client, with bots that stay cheap](emberfall-audit-and-bots.md)
 - [The manual against the code](manual-against-the-code.md)
 - [What we assume of libraries and the kernel](what-we-rely-on.md)
 - [Where the tests' time went](test-time.md)
+- [Names, and files that can be read alone](names.md)
 
 ## Measurements
 
@@ -159,5 +164,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [The peak on separate machines](peak-on-many-machines.md)
 - [Players on 8 cores](players-on-8-cores.md)
 - [Conducting a thousand workers](a-thousand-workers.md)
+- [Five times the peak, and a thousand machines](large-runs.md)
 - [The figures of 0.1.0](figures-of-0.1.0.md)
+- [The figures of bb8e745](figures-of-bb8e745.md)
 - [The peak on one machine, before the speed work of 0.2.0](figures-before-the-speed-work.md)

@@ -4,7 +4,7 @@
 
 A browser had only its WebSocket. With 1,000 players 20 ms away and 2% loss, a tab waited about 250 ms at p99 for its own call.
 It has no UDP socket, so the same datagrams had to go by WebTransport. They now take 42 to 49 ms, and
-[Performance](../docs/performance.md#in-a-browser) has the runs.
+[Performance](figures-of-bb8e745.md#in-a-browser) has the runs.
 
 ## Sealing twice
 

@@ -38,7 +38,7 @@ It only sends. Receiving that way needs a program on the device, and a queue for
 `recvfrom`'s 4% of a session thread. Without it there is no program, no ARP and nothing to undo after a crash. The price is that the
 operator writes two Ethernet addresses into the file. The library is `xdp`, which Quilkin uses, and which needs no C.
 
-It was to stay only if it added a fifth more players. On the same link it [adds two fifths](../docs/performance.md#players-on-8-cores-by-transport).
+It was to stay only if it added a fifth more players. On the same link it [adds two fifths](figures-of-bb8e745.md#players-on-8-cores-by-transport).
 
 ## A regression that was the runner's
 

@@ -46,7 +46,7 @@ The price is that the path lives and dies with its WebSocket. A reset ends both,
 - **The saving in CPU was overestimated.** A bare UDP write costs a quarter less than TCP's, but the whole server saved 1 to
   13% for each frame, with 70% of the players on datagrams. Views, outboxes and three copies of the world cost the same on either.
 
-[The review](datagram-review.md) found two more faults. [Performance](../docs/performance.md#lossy-links) has the figures.
+[The review](datagram-review.md) found two more faults. [Performance](figures-of-bb8e745.md#lossy-links) has the figures.
 
 ## Where the tail comes from
 

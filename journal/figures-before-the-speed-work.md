@@ -1,6 +1,6 @@
 # The peak on one machine, before the speed work of 0.2.0
 
-[Performance](../docs/performance.md#this-version) has today's figures.
+[Performance](../docs/performance.md) has today's figures.
 
 ## After the new reads
 

@@ -144,7 +144,7 @@ the same cores, with three seeds. The two smallest sizes of each ran once.
 | 37,500 | 46.3, 51.7, 52.0 | 7,500 | 138, 53.3, 1,605 |
 | 40,000 | 52.2, 48.1, 53.5 | 8,000 | 988, 155, 3,217 |
 
-![p99 against players](../docs/images/p99-by-players.svg)
+![p99 against players](p99-of-0.1.0.svg)
 
 The ratio has no margin: on another day SpacetimeDB held 7,500 players in three runs of four, which would make it 4.7. With a few
 thousand players it has the lower p99. The set-ups differ:

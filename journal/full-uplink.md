@@ -48,4 +48,4 @@ anew. It now takes 100 ms, and the window holds 150.
 - The link from a standby to the primary has no window.
 
 At the peak on separate machines, one run each of f8a0c5c showed no cost: a plain p99 of 37.6 ms, and in a surge 173,000 commits a second,
-344 ms to an outcome and 1.8% of calm calls refused. [Earlier runs](../docs/performance.md#on-separate-machines) were on other machines.
+344 ms to an outcome and 1.8% of calm calls refused. [Earlier runs](figures-of-bb8e745.md#on-separate-machines) were on other machines.

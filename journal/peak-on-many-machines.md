@@ -129,7 +129,7 @@ so only figures within a row compare. A run is 20 s of the steady phase, and eve
 | 9a622b0 | 34.0 | 58.4 | 2,000 commits/s for good, and 3.3 million calls without an outcome | The budget now follows queueing. The writer read repeated calls for ever: [the limit on calls](call-limit.md) |
 | 6ffc06b | | | 64,000 commits/s, 33% | A refusal cost the writer as much as a call |
 | fac48bb, with voters of 8 cores and an MTU of 60,000 | 30.6 before the surge | | 81,000 commits/s, 7% | At 200,000 players it made 105,000 commits a second and refused 68%. 0.1.0 made 297,000 on the same machines: [the queued writer](queued-writer.md) |
-| a4a4328 and c8ef3d7 | 35.6 to 46.3 | 56.3 to 58.6 | 138,000 to 181,000 commits/s, up to 3.3% | [The figures](../docs/performance.md#on-separate-machines) |
+| a4a4328 and c8ef3d7 | 35.6 to 46.3 | 56.3 to 58.6 | 138,000 to 181,000 commits/s, up to 3.3% | [The figures](figures-of-bb8e745.md#on-separate-machines) |
 
 The overrun of the network, the collapse and the slow queued writer had all passed the tests and the runs on one machine. Each needed
 40,000 players or more, or a real network. 0.1.0 with default files collapsed in both rounds in which it ran, dropping 18,913 and 27,108 clients.
@@ -143,3 +143,18 @@ stole up to 0.7 of a core, so that wait is the first suspect. It was not measure
 
 On lossy links, 9269ba4 had given 38.7, 39.9 and 39.9 ms at 20 ms and 2%, and 179, 175 and 172 at 150 ms and 5%, on three idle machines.
 1f8a331 gave 63.5, 46.1 and 107, and 268, 200 and 404, on one that was overloaded.
+
+## Separate machines, midway through 0.2.0
+
+Three voters of 6 cores and 20 edges of 4 served 20 machines of bots, with TLS and an MTU of 1,500, in runs of 8 to 12 s. The machines were shared, and their traffic went through tunnels on their own cores.
+**Here latency is not shown to be better.** In the worst runs, one edge's host took over a core from it.
+
+| | afed090d | 0.2.0, near e3962299 |
+| --- | --- | --- |
+| The peak's steady phase: p99 | 64, 57, 53 | 65, 53 |
+| A caller's own result there: p50 | 25, 19, 18 | 22, 16 |
+| That phase with voters of 4 cores and 12 edges of 3: p99 | 103 | 78, 89, 1,278 |
+| `action.toml` with 20,000 players, voters of 8 cores and 19 edges: calls refused | 31% | 0, 0.3%, 0 |
+| Its p99 | | 199, 569, 2,802 |
+
+At the peak, 1,000 player-hours took 0.72 core-hours in the nodes' processes, on 2.45 rented ones. They took 14.5 GB on the wire, counting both ways and all headers.

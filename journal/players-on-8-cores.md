@@ -78,6 +78,8 @@ The worst phases' medians give 0.57, and the unstarred phases' 0.72. **So 0.55 i
 | 36,000 | | | 46.6, 62.7\* | 45.3 |
 | 40,000 | | | 56.1, 48.1 | |
 
+How afed090d got its link in these runs was not recorded. Its own `--veth` charges the servers for the receiver's half, though its cost for a frame suggests that it did not pay that.
+
 Against SpacetimeDB's 5,000, from another day and machine, sockets hold 6 times the players with little to spare. AF_XDP's 8 times held in one run of two.
 With 30,000 players a session thread took 7.1 to 8.1 µs a frame by sockets, against 7.8, and 4.2 by AF_XDP, against 3.8. With 36,000 that was 4.9 against 4.0. Packing still cancels what sending gained.
 
