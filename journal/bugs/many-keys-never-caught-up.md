@@ -7,4 +7,8 @@ So it began again, and could become live only in a pause between commits. Its tr
 
 **Fix.** If the commits and their rows are fewer than its topics, it follows them all without looking.
 
-**Test.** `a_client_with_thousands_of_keys_catches_up_although_commits_never_pause`, in the views' `resumes.rs`.
+**That slowed many ranges.** A model that tested the views found this by reading. For 2,500 ranges, a commit of ten rows is too long to follow, so it is read, which looks for every topic.
+That was now done for each commit, even if it touched none. A resume after 200 such commits took 3,200,000 rows of work, and one after 300 took 86,000.
+At the first commit that is too long, the connection now looks for its topics in the rest of the block after all.
+
+**Tests.** `a_client_with_thousands_of_keys_catches_up_although_commits_never_pause` and `thousands_of_ranges_are_not_sought_again_for_each_commit_elsewhere`, in the views' `resumes.rs`.

@@ -21,6 +21,8 @@ pub(super) struct HistoryWalk {
     /// The topics whose commits up to there are yet to be looked for.
     unsought: Vec<TopicId>,
     pending: BTreeSet<Offset>,
+    /// Whether those are all the commits, and need not touch any topic.
+    visits_all: bool,
 }
 
 pub(super) enum Walked {
@@ -38,6 +40,7 @@ impl HistoryWalk {
             horizon: offset,
             unsought: Vec::new(),
             pending: BTreeSet::new(),
+            visits_all: false,
         }
     }
 
@@ -55,9 +58,9 @@ impl HistoryWalk {
             self.unsought.clear();
             let commits = reached.offset.0 + 1..=self.horizon.0;
             // A connection with many topics would otherwise find new commits each time that it had looked.
-            match commits.clone().count() + reached.history.changes_left_in_block(reached.offset)
-                < topics.len()
-            {
+            let changes = reached.history.changes_left_in_block(reached.offset);
+            self.visits_all = commits.clone().count() + changes < topics.len();
+            match self.visits_all {
                 true => self.pending.extend(commits.map(Offset)),
                 false => self.unsought.extend(topics.ids()),
             }
@@ -68,9 +71,18 @@ impl HistoryWalk {
             });
             return Walked::UpTo(reached.offset, Vec::new());
         }
-        match self.pending.pop_first() {
-            Some(offset) => self.commit(reached.at(offset), bound, terms),
-            None => Walked::UpTo(self.horizon, Vec::new()),
+        let Some(offset) = self.pending.pop_first() else {
+            return Walked::UpTo(self.horizon, Vec::new());
+        };
+        match self.commit(reached.at(offset), bound, terms) {
+            // Reading it would look for every topic anyway, and then again for the next such commit.
+            Walked::TooLong(_) if self.visits_all => {
+                self.visits_all = false;
+                self.pending.clear();
+                self.unsought.extend(bound.subscriber_set.topics.ids());
+                Walked::UpTo(reached.offset, Vec::new())
+            }
+            walked => walked,
         }
     }
 

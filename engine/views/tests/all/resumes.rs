@@ -296,3 +296,33 @@ fn a_client_with_thousands_of_keys_catches_up_although_commits_never_pause() {
     stage.set(2, 0, query).unwrap();
     assert!(slices > 10 && stage.caches[&1].rows() == stage.caches[&2].rows());
 }
+
+/// Player 1 misses `gap`, of which so many `transactions` concern it.
+pub fn work_of_resume(
+    mut stage: Stage,
+    (text, transactions): (&str, usize),
+    gap: impl FnOnce(&mut Stage),
+) -> usize {
+    let from = stage.world.offset();
+    gap(&mut stage);
+    stage.work(|stage| {
+        let resumed = stage.resume(1, &[(QueryId(0), text.into())], from);
+        assert_eq!(resumed.unwrap().unwrap().transactions.len(), transactions);
+    })
+}
+
+#[test]
+fn thousands_of_ranges_are_not_sought_again_for_each_commit_elsewhere() {
+    let list = Vec::from_iter((0..50).map(|n| n.to_string())).join(", ");
+    let text = format!("SELECT * FROM unit WHERE x IN ({list}) AND y IN ({list}) AND score > 0");
+    let [few, many] = [2, 200].map(|commits: u32| {
+        let stage = Stage::new(schema([numbers("unit", "id x y score").ordered("x y")]));
+        work_of_resume(stage, (&text, 1), |stage| {
+            // Only the first is in its ranges.
+            for n in 0..commits {
+                stage.fill("unit", 10, |id| row![n * 10 + id, n * 100, 0, 1]);
+            }
+        })
+    });
+    assert!(many < 2 * few, "{many} against {few}");
+}
