@@ -14,6 +14,11 @@ Such a ranking now keeps its own order, as one without an index does, and drops 
 The first version kept an order whenever the lag in commits passed the limit, and more spare rows for more lag. 8,000 missed commits cost it 225 each. It would also have had every client of a reconnect read 2,048 spare rows
 for a leaderboard that nobody had written. So a ranking now adds up what the past has really cost it, and keeps an order once that would have paid for one.
 
-**Left.** A ranking of over 2,048 rows keeps none, since one step could not read it.
+**The mend slowed rankings by long texts.** A model that tested the views found this by reading. An order with a sort key of over 128 bytes cannot be kept, so the ranking read its rows again for each commit, in vain.
+With names of 140 bytes, 500 missed commits cost 4,000 to 19,000 each, and 2,000 cost 26,000 to 114,000 each. It now tries once, after which 500 new leaders cost 310 each.
+
+**Left.** A ranking of over 2,048 rows keeps no order, since one step could not read it, and nor does one with such keys. At a limit of 2,049, 500 missed commits cost about 700 each, and 2,000 cost 2,100 each.
+Both have tests that are expected to fail, in the views' `known_issues.rs`.
 
 **Tests.** In the views' `rankings.rs`: `the_one_player_of_a_few_who_watches_a_busy_leaderboard_is_not_left_behind` and `a_leaderboards_missed_commits_each_cost_little_however_many_they_are`.
+Long keys have `an_order_whose_keys_are_too_long_to_keep_is_not_read_again_for_each_missed_commit`.

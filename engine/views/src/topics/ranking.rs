@@ -44,6 +44,8 @@ pub(crate) struct RankingState {
     is_quick: bool,
     /// What its searches in the past have taken beyond their rows.
     past_work: usize,
+    /// Whether it has read rows to keep, and found their sort keys too long.
+    has_long_keys: bool,
 }
 
 /// What moving a boundary did.
@@ -146,7 +148,7 @@ impl RankingState {
         let mut copy = self.clone();
         copy.kept
             .take_if(|kept| kept.is_indexed || kept.capacity() > room);
-        copy.past_work = 0;
+        (copy.past_work, copy.has_long_keys) = (0, false);
         copy
     }
 
@@ -193,17 +195,17 @@ impl RankingState {
         reader: &RankingReader<'a, '_, '_>,
         row_count: usize,
     ) -> BoundaryMove<'a> {
-        let (limit, last) = (reader.spec.limit, self.boundary.0.as_ref());
+        let limit = reader.spec.limit;
         let moved = if row_count > limit {
             if self.kept.is_none()
-                && self.past_work > 0
-                && let Some(capacity) = reader.capacity_to_keep(self.past_work)
+                && self.avoidable_work() > 0
+                && let Some(capacity) = reader.capacity_to_keep(self.avoidable_work())
                 && capacity >= row_count
             {
                 let rows = reader.first_rows(&reader.spec.order, Start::First, capacity);
-                self.kept = KeptOrder::of(reader, &rows, capacity);
+                self.keep(reader, &rows, capacity);
             }
-            let count = row_count - limit + 1;
+            let (count, last) = (row_count - limit + 1, self.boundary.0.as_ref());
             let mut crossed = match &self.kept {
                 Some(kept) => {
                     let place = last.map(|place| &place.sort_key[..]);
@@ -220,13 +222,26 @@ impl RankingState {
             };
             let to = reader.boundary_at(crossed.pop());
             self.move_to(to, crossed)
-        } else if row_count < limit && last.is_some() {
+        } else if row_count < limit && self.boundary.0.is_some() {
             self.fill(reader, row_count)
         } else {
             BoundaryMove::default()
         };
         self.kept.iter_mut().for_each(KeptOrder::trim);
         moved
+    }
+
+    fn keep(&mut self, reader: &RankingReader, rows: &[&[u8]], capacity: usize) {
+        self.kept = KeptOrder::of(reader, rows, capacity);
+        self.has_long_keys = self.kept.is_none();
+    }
+
+    /// What keeping an order would have saved it in the past.
+    fn avoidable_work(&self) -> usize {
+        match self.has_long_keys {
+            true => 0,
+            false => self.past_work,
+        }
     }
 
     fn move_to<'a>(&mut self, to: Boundary, crossed: Vec<&'a [u8]>) -> BoundaryMove<'a> {
@@ -241,15 +256,15 @@ impl RankingState {
         row_count: usize,
     ) -> BoundaryMove<'a> {
         let (order, count) = (&reader.spec.order, reader.spec.limit - row_count);
-        let last = self.boundary.0.as_ref();
-        let place = last.map(|place| &place.sort_key[..]);
+        let place = self.boundary.0.as_ref().map(|place| &place.sort_key[..]);
         let kept = (self.kept.as_ref()).and_then(|k| k.after(reader, place, count));
         let crossed = kept.unwrap_or_else(|| {
             let Some(capacity) = (!self.is_quick)
-                .then(|| reader.capacity_to_keep(self.past_work))
+                .then(|| reader.capacity_to_keep(self.avoidable_work()))
                 .flatten()
             else {
                 self.kept = None;
+                let last = self.boundary.0.as_ref();
                 let start = last.map_or(Start::First, |place| Start::After(&place.row));
                 let left = reader.world_at.budget.left();
                 let rows = reader.search((order, start), count, &mut self.past_work);
@@ -257,7 +272,7 @@ impl RankingState {
                 return rows;
             };
             let rows = reader.search((order, Start::First), capacity, &mut self.past_work);
-            self.kept = KeptOrder::of(reader, &rows, capacity);
+            self.keep(reader, &rows, capacity);
             rows.into_iter().skip(row_count).take(count).collect()
         });
         let last = crossed.last().copied().filter(|_| crossed.len() == count);

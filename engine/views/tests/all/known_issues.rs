@@ -1,6 +1,7 @@
 //! Reads that take far more work than they should, as docs/known-issues.md says. Beside the tests that
 //! are expected to fail, one of each kind leaves the trigger out and passes.
 
+use crate::rankings::work_for_each_missed_rise;
 use crate::row;
 use crate::rule_indexes::{NEAR, NOT_BANNED, me};
 use crate::stage::{SLICE_WORK_MAX, Stage, identity};
@@ -133,4 +134,26 @@ fn hundreds_of_ranges_are_bound_in_short_slices() {
 #[should_panic(expected = "bound in one step")]
 fn thousands_of_ranges_are_bound_in_short_slices() {
     assert_ranges_are_bound_in_short_slices(50);
+}
+
+fn assert_a_ranking_catches_up_in_one_pass(limit: u32, name_bytes: usize) {
+    let work = work_for_each_missed_rise(limit, name_bytes);
+    assert!(work < 300, "each commit passes the later ones: {work}");
+}
+
+#[test]
+fn a_ranking_of_2048_rows_catches_up_in_one_pass() {
+    assert_a_ranking_catches_up_in_one_pass(2048, 8);
+}
+
+#[test]
+#[should_panic(expected = "each commit passes the later ones")]
+fn a_ranking_of_over_2048_rows_catches_up_in_one_pass() {
+    assert_a_ranking_catches_up_in_one_pass(2049, 8);
+}
+
+#[test]
+#[should_panic(expected = "each commit passes the later ones")]
+fn a_ranking_by_long_names_catches_up_in_one_pass() {
+    assert_a_ranking_catches_up_in_one_pass(100, 140);
 }

@@ -1,12 +1,14 @@
 //! A ranking costs by the rows that it moves, whether or not an index has its order.
 
+use crate::resumes::work_of_resume;
 use crate::row;
 use crate::stage::{ADMIN, Stage};
-use crate::tables::{numbers, schema};
+use crate::tables::{numbers, schema, table};
 use fastrand::Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use worldkeep_protocol::QueryId;
+use worldkeep_schema::Type;
 
 #[test]
 fn the_latest_lines_of_a_long_chat_need_no_ordered_index() {
@@ -140,4 +142,26 @@ fn a_leaderboards_missed_commits_each_cost_little_however_many_they_are() {
             assert!(work < 150 * missed as usize, "{work} for {missed}");
         }
     }
+}
+
+/// A client resumes a ranking by names of so many bytes, after 1,000 new names have each taken the lead.
+pub fn work_for_each_missed_rise(limit: u32, name_bytes: usize) -> usize {
+    let (heroes, missed) = (5000, 1000);
+    let columns = [("id", Type::U32), ("name", Type::String)];
+    let mut stage = Stage::new(schema([table("hero", &columns).ordered("name")]));
+    let hero = |n: u32| row![n, format!("{n:0name_bytes$}")];
+    stage.fill("hero", heroes, hero);
+    let text = format!("SELECT * FROM hero ORDER BY name DESC LIMIT {limit}");
+    let rises = |stage: &mut Stage| {
+        (heroes..)
+            .take(missed)
+            .for_each(|n| stage.put("hero", hero(n)))
+    };
+    work_of_resume(stage, (&text, missed), rises) / missed
+}
+
+#[test]
+fn an_order_whose_keys_are_too_long_to_keep_is_not_read_again_for_each_missed_commit() {
+    let work = work_for_each_missed_rise(100, 140);
+    assert!(work < 1000, "{work}");
 }
