@@ -3,6 +3,7 @@
 
 mod armoury;
 mod bad_input;
+mod behind;
 mod crowds;
 mod endings;
 mod events;

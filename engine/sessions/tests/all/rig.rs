@@ -353,7 +353,9 @@ impl Rig {
             );
             heard.offset = from;
             while !reader.is_empty() {
+                let before = heard.offset;
                 self.read_item(&mut reader, &mut heard);
+                assert!(before <= heard.offset, "frame {number} goes back");
             }
         }
         heard
@@ -400,7 +402,12 @@ impl Rig {
                     value: value.to_vec(),
                 });
             }
-            Item::Outcome { outcome, .. } => heard.outcomes.push(outcome),
+            Item::Outcome { outcome, .. } => {
+                if let Outcome::Committed { offset, .. } = outcome {
+                    assert!(offset <= heard.offset, "an outcome came before its changes");
+                }
+                heard.outcomes.push(outcome);
+            }
             Item::Unknown => panic!("the node sent a message that has no name"),
             Item::Message(message) => {
                 match &*message {
