@@ -4,6 +4,7 @@ use crate::game::{self, Fill};
 use crate::long_reads::{blocks, slow_machine};
 use crate::rig::{Peer, Rig, hello};
 use fastrand::Rng;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
@@ -21,22 +22,18 @@ fn random_rig(rng: &mut Rng) -> Rig {
         ..ViewsConfig::default()
     };
     let config = rng.choice([slow_machine(), Config::default()]).unwrap();
-    let delta_batch_bytes_max = 256 << 10;
-    Rig::with_views(
-        Config {
-            delta_batch_bytes_max,
-            ..config
-        },
-        views,
-    )
+    Rig::with_views(config, views)
 }
 
-/// As a node does with a backlog, it polls after each part.
-fn apply_a_part(rig: &mut Rig) {
-    let records = rig.unapplied.get_or_insert_default();
-    let taken = rig.committed.apply_while_room(records).unwrap();
-    records.drain(..taken.bytes);
-    rig.turn();
+/// As a node does, it applies batches until the connection group has enough to read.
+fn apply_a_part(rig: &mut Rig, backlog: &mut VecDeque<Vec<u8>>) {
+    while let Some(records) = backlog.front_mut() {
+        let taken = rig.committed.apply_while_room(records).unwrap();
+        records.drain(..taken.bytes);
+        if backlog.pop_front_if(|it| it.is_empty()).is_none() {
+            return;
+        }
+    }
 }
 
 /// It has had every transaction of `all` but those that a snapshot stood for.
@@ -47,7 +44,7 @@ fn assert_nothing_is_skipped(rig: &Rig, peer: Peer, all: &[Offset]) {
         ServerMessage::Block(block, _) => Some(block.offset),
         _ => None,
     });
-    let told = std::collections::BTreeSet::from_iter(told.chain(heard.transactions.clone()));
+    let told = BTreeSet::from_iter(told.chain(heard.transactions.clone()));
     for offset in all.iter().filter(|it| !heard.transactions.contains(it)) {
         let next = told.range(offset..).next().expect("it has caught up");
         let is_snapshot = blocks.iter().any(|it| it.reset && it.offset == *next);
@@ -68,8 +65,9 @@ fn play(seed: u64) {
     rig.request(author, Action::Call { call, arguments });
     let players = [1, 1, 2].map(|player| rig.join(hello(player, &[FIRST_NOTE, FOLLOWER])));
     rig.run_ms(200);
-    let mut calls = [0; 3];
+    let (mut calls, mut backlog) = ([0; 3], VecDeque::new());
     for step in 0..300 {
+        backlog.extend(rig.unapplied.replace(Vec::new()));
         let (caller, bytes) = (rng.usize(..3), if rng.u8(..8) == 0 { 40_000 } else { 1 });
         match rng.u8(..40) {
             0 => {
@@ -80,8 +78,7 @@ fn play(seed: u64) {
                     &ClientMessage::Change(QueryChange { drop, set }),
                 );
             }
-            1 => rig.clock.now = rig.clock.now + Duration::from_millis(300),
-            2 => rig.run_ms(30),
+            1 | 2 => rig.run_ms(30),
             3 if step % 4 == 0 => {
                 let publish = Publish::new(native_module(&game::MODULE).to_vec());
                 rig.request(author, Action::Publish(publish));
@@ -90,10 +87,17 @@ fn play(seed: u64) {
                 rig.request(players[caller], rig.writing(0, vec![rng.u8(..2); bytes]));
                 calls[caller] += 1;
             }
-            _ => apply_a_part(&mut rig),
+            22..34 => rig.run_ms(1),
+            _ => {
+                apply_a_part(&mut rig, &mut backlog);
+                rig.clock.now = rig.clock.now + Duration::from_millis(rng.u64(..300));
+                rig.turn();
+            }
         }
     }
-    rig.committed.apply(&rig.unapplied.take().unwrap()).unwrap();
+    for records in backlog.into_iter().chain(rig.unapplied.take()) {
+        rig.committed.apply(&records).unwrap();
+    }
     rig.run_ms(8000);
     let heard = rig.heard(author);
     let mut all = heard.transactions;
