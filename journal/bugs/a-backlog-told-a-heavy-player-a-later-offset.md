@@ -13,3 +13,4 @@ The benchmark had a heavy player because of [its leaderboard](a-busy-leaderboard
 **Fix.** Every poll wakes them.
 
 **Test.** `a_heavy_player_hears_of_no_offset_before_its_transactions_while_a_backlog_is_applied`, in the sessions' `long_reads.rs`.
+The sessions' `behind.rs` also plays backlogs, changes of queries and publishes at random, and fails without the fix.
