@@ -263,3 +263,29 @@ fn a_migration_that_has_run_is_undone_if_its_publisher_left_or_the_lead_ended_me
         assert_eq!(rig.notes(), ["before", "after"]);
     }
 }
+
+/// Expected to fail, as docs/known-issues.md says. No single wait is long enough for an outage.
+#[test]
+#[should_panic(expected = "a call overtook a timer")]
+fn slow_commits_let_no_call_overtake_a_timer_that_is_seconds_overdue() {
+    const RAIDS: usize = 1000;
+    let (mut rig, mut admin) = Rig::with_config(WriterConfig {
+        run_ahead_bytes_max: 512,
+        ..WriterConfig::default()
+    });
+    let mut player = rig.open(1, false);
+    set_raids(&mut rig, &mut admin, RAIDS);
+    rig.log_runs = false;
+    for round in 0..12 {
+        let text = if round < 4 { "early" } else { "late" }.repeat(150);
+        rig.start(&mut player, rig.say(&text));
+        rig.settle();
+        rig.pass(millis(500));
+        rig.commit(rig.proposed.len());
+    }
+    let notes = rig.notes();
+    let before = notes.iter().take_while(|it| !it.starts_with("late"));
+    let raids = before.filter(|it| it.starts_with("raid")).count();
+    assert!(notes.iter().any(|it| it.starts_with("late")));
+    assert_eq!(raids, RAIDS, "a call overtook a timer");
+}
