@@ -84,9 +84,9 @@ fn divide_among_limited(
     let even = players / (other_threads + sum(limited, threads));
     let relief = |it: &Entry| (even * threads(it) - it.lateness.limit.unwrap_or(0) as f32).max(0.0);
     let room_up_to = |most: f32| (most.min(players) - even) * other_threads;
-    // Fullness misses some of a node's work, so the room that it shows is trusted for one late node only.
+    // Fullness misses some of a node's work, so the room that it shows is trusted for two late nodes only.
     let largest_relief = limited.iter().map(|it| relief(it)).fold(0.0, f32::max);
-    let trusted_room = room_up_to(FULL / cost.now).min(largest_relief);
+    let trusted_room = room_up_to(FULL / cost.now).min(2.0 * largest_relief);
     let room = trusted_room.max(room_up_to(TIMES_THE_SHARE_MAX * even));
     let granted = (room / sum(limited, relief).max(1.0)).min(1.0);
     for entry in limited.iter_mut() {

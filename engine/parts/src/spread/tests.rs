@@ -256,6 +256,19 @@ fn a_late_node_keeps_those_for_whom_there_is_no_room() {
 }
 
 #[test]
+fn many_late_nodes_do_not_overload_those_that_look_roomy() {
+    let mut model = Model::new(&[1000; 13]);
+    model.nodes[0].report.players = 0;
+    for (at, node) in model.nodes.iter_mut().enumerate().skip(1) {
+        node.keeps_up_with = if at % 3 == 0 { 200.0 } else { 1300.0 };
+    }
+    for _ in 0..50 {
+        let players = model.run(1);
+        assert!(players.iter().all(|&it| it < 1300), "{players:?}");
+    }
+}
+
+#[test]
 fn a_passing_stall_and_a_world_that_is_too_busy_move_nobody() {
     let mut model = Model::new(&[0, 2000, 2000, 2000, 2000]);
     for stall in [0.3, 1.0, 2.0, 3.0] {
