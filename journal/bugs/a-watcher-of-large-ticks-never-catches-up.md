@@ -17,6 +17,7 @@ The estimate charged each written row for all of the connection's groups of topi
 
 A table that a subquery reads is still charged for all groups, since its rows bring those of others along.
 
-**What is left.** A tick of more than 5,000 rows is still too long, and so is a smaller one for a client with several queries on its table. An index on the query's columns makes both reads short.
+**What is left.** A tick of more than 5,000 rows is still too long, and so is a smaller one for a client with several queries on its table. An index on the query's columns makes both reads shorter.
+It was not enough in [two records](../last-check.md) on a busy machine. In one, the client had five queries on that table, with nearly 9,000 rows.
 
 **Tests.** `engine/views/tests/all/large_ticks.rs` has one for the mend, and one for what is left that is expected to fail.

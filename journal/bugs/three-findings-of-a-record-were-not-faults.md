@@ -12,3 +12,5 @@ follows. The restored world sent neither request, yet ran both calls, so it had 
 **604 calls were refused as overloaded after the last fault.** The machine was overloaded, with a second rig beside this one. The primary's writer was busy for 28.9 s by the clock, and got 8.6 s of CPU time. Commits took 60 to 530 ms at the median to reach
 most nodes' clients in those seconds, and the clients' own processes fell silent for over 120 ms. The refusals came from seven nodes at once, after calls had waited for some hundred milliseconds. The checker assumes that a cluster without faults has room. It can judge
 this only on a machine that is not starved.
+
+A second model agreed on the first two, but kept the third check as it was. See [the last check](../last-check.md#changes-to-the-checker).
