@@ -74,3 +74,68 @@ No call was refused, even when the primary lost its power. Commits resumed after
 
 What does the final code give in the three runs: `capacity.toml` twice, `capacity-troubles.toml` with a power cut, and `peak.toml` with a power cut on 1,000 machines?
 And how does it compare with afed090d on 98 and 48 server cores, where the last answer was no gain?
+
+### Five times the peak
+
+Three voters and 59 edges had 8 cores each, which makes 496, and 118 workers had 4 each. The MTU was 60,000. The voters were the quickest three of the 62, and the primary was 1.35 times as quick as the next.
+Each worker began on one edge and knew all. Every audit was clean. **The p99 of 50 was missed in every run**, and only the run with 150,000 players had no call refused.
+
+| Players | Commit | Refused | Healthy clients dropped | Moves | p99 | Own result, p50 | Clocks' error: middle, worst |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 200,000 | c69e15f0 | 33% | 119,528 | 103,298 | never | 455 | 4, 23 |
+| 200,000 | c69e15f0 | 32% | 107,793 | 108,013 | never | 285 | 4, 10 |
+| 200,000 that know one edge each | c69e15f0 | 370 of 18 million | 6,827 | 0 | 746 | 18 | 5, 36 |
+| 200,000 | ca59e1f2, a first form of the mend below | 2,071 of 18 million | 5,176 | 62,908 | 1,327 | 24 | 4, 9 |
+| 150,000 | c69e15f0 | none | 0 | 3,360 | 70 | 16 | 4, 7 |
+| 100,000 | c69e15f0 | 62 of 9 million | 0 | 53,764 | 102 | 19 | 3, 8 |
+
+**Relief of late nodes had made the first two collapse**, after 15 and 25 s. Session threads were a fifth busy, so each edge seemed to have room for four times its players. Edges grew from 3,390 players to over 6,000, their networks
+stalled, and the edges that they fed became late in turn. [That room is now trusted for two late nodes only](late-nodes.md), and beyond it the others take 15% more. Relief still did no better at this size than no moves at all.
+
+In the fourth row the voters' machines used 2.2 to 3.0 cores, the edges' 2.7 to 4.2 and the workers' 1.2 to 2.7. Hosts took up to 0.9 more. The busiest committed thread ran for 88% of the time, and the writer for 38%.
+
+**Not mended.** In the last row, 17 edges were emptied from the first seconds on, and were filled again about a minute after the seeding. Our reading is that they were late while the world was seeded.
+A node that is late with no players gets a limit of none, and keeps it for a minute. The same may have set off the moves in the other rows.
+
+### With troubles and a power cut
+
+`capacity-troubles.toml` ran once on the same machines, at 9259709c, which has the mend. The audit of 30,893,879 transactions was clean. The clocks' error was 16 for the middle worker and 61 for the worst.
+
+| Phase | Commits a second | Refused | Healthy clients dropped | p99 | Own result, p50 |
+| --- | --- | --- | --- | --- | --- |
+| Steady | 307,000 | 22 | 0 | 432 | 20 |
+| Market storm | 309,000 | 45 | 4,287 | 1,245 | 24 |
+| Slow readers | 307,000 | 1,190 | 9,902 | 2,277 | 31 |
+| Reconnects | 306,000 | 638 | 7,796 | never | 45 |
+| The primary's power cut | 242,000 | 22% | 7,018 | never | 231 |
+
+Commits resumed after 175 ms, but **the world did not recover in the 23 s that were left**: no second had a p99 under 2,000. The new primary's writer was up to nine tenths busy on its slower machine.
+After ten seconds, edges also began to leave the one standby for the primary.
+
+### The peak on 1,000 machines
+
+Commit b6621c74 played all of `peak.toml` with an MTU of 1,500, on three voters of 8 cores, 40 edges of 4, a coordinator, and 956 workers of one core. No machine was chosen or lost.
+The primary lost its power among the slow readers. Its peers then got resets, which are quicker to notice than silence.
+
+| | Steady | Market storm | Slow readers | Reconnects |
+| --- | --- | --- | --- | --- |
+| p99 | 53.5 | 50.2 | 52.5 | 55.6 |
+| Own result, p50 | 19.2 | 19.7 | 20.9 | 25.6 |
+
+- The audit of 6,200,349 transactions was clean. No call was refused, and no healthy client dropped.
+- Commits resumed after 219 ms. The p99 of the seconds around the cut was 45, 354 and 45. The last cache was live after 7.8 s, probably a slow reader's.
+- **The clocks' error is bounded only by 27 for the middle worker, and 48 for the worst.** So the run cannot say on which side of 50 the p99 lay. Own results need one clock, and their p99 was 43 to 50.
+- The voters' machines used 2.5 to 3.2 cores, the edges' 1.2 to 2.1, and the workers' up to 0.4.
+
+### Smaller worlds
+
+These are single runs of c69e15f0, side by side on machines of 4 cores, with an MTU of 60,000. The peak's phases had 10 s each, and the other runs 20 s. All audits were clean, and the clocks' error was under 4.
+
+| Workload | Server cores | Refused | p99 by phase | Own result, p50 |
+| --- | --- | --- | --- | --- |
+| `peak.toml` | 96 | none | 41.2, 42.5, 47.1, 50.9 | 14.3 to 14.9 |
+| `peak.toml` | 48 | none | 70.1, 71.2, 65.3, 73.2 | 15.0 to 16.3 |
+| `steady.toml`, 2,600 players | 88 | none | 22.8 | 8.6 |
+| `action.toml`, 20,000 players | 88 | 3.2% | never; 125 to 471 in the 14 seconds that had one | 82 |
+
+afed090d played the peak on the same machines, but the budget ended before it had written its reports. **So there is no comparison**, and older figures with an MTU of 1,500 are not one.

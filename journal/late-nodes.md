@@ -22,7 +22,8 @@ The primary calls a node late if its mean delay is over 40 ms, and over three ti
 | Give up a part in each second until it keeps up, and then hold that limit | Chosen |
 
 Only the last was built. The limit lasts a minute, and twice as long each further time. The players go to all other nodes, by their room, and a full node takes at most 15% more than its share.
-Without that bound, each relieved node would make the next one late.
+Without that bound, each relieved node would make the next one late. That [happened with 200,000 players](large-runs.md#five-times-the-peak), on nodes that only looked roomy.
+So room beyond the 15% is now used for at most two late nodes' players.
 
 - **The first version was too slow.** It waited for three reports and then began at the pace of ordinary spreading: the first move came 6 s after the edge was starved, and then 18, 41, 104 and 244 a second.
   Now a node that has been over 80 ms late for a whole second, and is not catching up, gives up half at once. Late nodes report five times a second, so that a stall of all is not taken for one node's.
