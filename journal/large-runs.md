@@ -94,7 +94,7 @@ stalled, and the edges that they fed became late in turn. [That room is now trus
 
 In the fourth row the voters' machines used 2.2 to 3.0 cores, the edges' 2.7 to 4.2 and the workers' 1.2 to 2.7. Hosts took up to 0.9 more. The busiest committed thread ran for 88% of the time, and the writer for 38%.
 
-**Not mended.** In the last row, 17 edges were emptied from the first seconds on, and were filled again about a minute after the seeding. Our reading is that they were late while the world was seeded.
+**[Mended afterwards](bugs/a-node-that-was-late-while-empty-stayed-empty.md).** In the last row, 17 edges were emptied from the first seconds on, and were filled again about a minute after the seeding. Our reading is that they were late while the world was seeded.
 A node that is late with no players gets a limit of none, and keeps it for a minute. The same may have set off the moves in the other rows.
 
 ### With troubles and a power cut

@@ -53,6 +53,8 @@ impl Lateness {
         let last = std::mem::replace(&mut self.last_delay, delay);
         if delay <= delay_max {
             self.periods_late = 0;
+            // Lateness without players, as during an import, does not show how many it can serve.
+            self.limit = self.limit.filter(|_| self.was_host);
             // Those who have not left by now need not.
             if self.periods_on_time < PERIODS_TO_CONFIRM {
                 self.limit = self.limit.and(Some(players));

@@ -256,6 +256,17 @@ fn a_late_node_keeps_those_for_whom_there_is_no_room() {
 }
 
 #[test]
+fn a_node_that_was_late_before_any_player_came_keeps_those_who_come() {
+    let mut model = Model::new(&[0; 4]);
+    model.nodes[3].keeps_up_with = 0.5;
+    model.run(5);
+    model.nodes[3].keeps_up_with = 1e6;
+    model.run(10);
+    (model.nodes[1..].iter_mut()).for_each(|it| it.report.players = 1000);
+    assert_eq!(model.run(30), [0, 1000, 1000, 1000]);
+}
+
+#[test]
 fn many_late_nodes_do_not_overload_those_that_look_roomy() {
     let mut model = Model::new(&[1000; 13]);
     model.nodes[0].report.players = 0;
