@@ -11,7 +11,7 @@ Three voters, four edges and sometimes a spare ran in network namespaces on one 
 351 clients used the Rust and TypeScript SDKs, HTTP and the command. Some reloaded from saves, some were twins, and six seldom acknowledged, so that they had to discard outcomes.
 
 At the *action pace*, 300 players made 15 calls a second each. A tick wrote 2,500 rows ten times a second, and one in a hundred wrote 25,000.
-The machine's 32 cores were shared with builds and tests, at load averages of 40 to 210.
+The machine's 32 cores were shared with builds and tests, at load averages of 40 to 210 in all but the last run.
 
 | Promise | What the record had to show |
 | --- | --- |
@@ -34,9 +34,10 @@ The checker noticed all 41 ways in which a record was spoiled on purpose. The C#
 
 | Code | Seed | Played | Commits | Faults | Result |
 | --- | --- | --- | --- | --- | --- |
-| **64cc24aa, the final code** | 301 | Mixed faults and moves | 214,328 | 12 | Passed |
-| **64cc24aa** | 302 | Action pace with an index, the spare, moves | 239,090 | 4 | One client's queries were suspended. Calls waited 16 and 17 s |
-| ff6e7663, before the last change to spreading | 201 | Mixed faults and moves | 440,462 | 22 | One call was refused 179 ms early |
+| **3c58e953, the final code** | 401 | Mixed faults and moves | 411,405 | 14 | Passed |
+| 64cc24aa, before the last fix | 301 | Mixed faults and moves | 214,328 | 12 | Passed |
+| 64cc24aa | 302 | Action pace with an index, the spare, moves | 239,090 | 4 | One client's queries were suspended. Calls waited 16 and 17 s |
+| ff6e7663, before the last changes to spreading | 201 | Mixed faults and moves | 440,462 | 22 | One call was refused 179 ms early |
 | ff6e7663 | 202 | Action pace with an index, the spare, moves | 534,659 | 5 | One client's queries were suspended. 92 calls were refused after the last fault |
 | ff6e7663 | 203 | Action pace without an index, moves | 307,128 | 6 | Four clients' queries were suspended |
 | dc17b47e | 106 to 109 | Mixed faults; the spare; spoiling; long and lossy links | 909,144 | 33 | Passed |
@@ -44,6 +45,10 @@ The checker noticed all 41 ways in which a record was spoiled on purpose. The C#
 | With the mend | 102 | Action pace without an index, moves | 201,783 | 6 | One client's queries were suspended. 611 calls were refused after the last fault |
 | 13603d26 | 102, 103 | The same | 274,287 | 9 | Many queries were suspended, calls waited up to 23 s, and a drain disconnected seven clients |
 | 13603d26 | 101 | Mixed faults and far players | 167,143 | 9 | One call was refused 169 ms early, just after replies had taken 200 ms. The docs allow that, and the check was corrected |
+
+After [the last fix](bugs/a-node-that-was-late-while-empty-stayed-empty.md), another model that had written none of the code read it and played seed 401 once, with seed 301's checker and settings.
+The load average was only 12 at its start and 29 at its end. The action pace was not played again, and that fix does not address its failures.
+As in seed 301, the checker counted known bugs without failing the run: 724 calls of twins ended as unknown, and connected clients got 132 snapshots, 130 of them at a suspension.
 
 ## What failed
 
