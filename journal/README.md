@@ -159,6 +159,8 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 ## Measurements
 
 - [The baseline](baseline.md)
+- [The last runs of 0.2.0's benchmarks](benchmarks-of-0.2.0.md)
+- [Benchmarks of earlier releases](benchmarks-of-earlier-releases.md)
 - [Which thread runs on which CPU](runner-layout.md)
 - [What timing each feature through the client found](benchmark-findings.md)
 - [The peak on separate machines](peak-on-many-machines.md)
