@@ -75,3 +75,22 @@ took a TypeScript client's answer for a restored query when both came at one off
 
 - Three purchases, with 600 other calls after the first two and six reloads from new and old saves, each ran once and were reported, in Rust, TypeScript and C#.
 - 3,000 clients of 100 players were all back 2.4 s after service returned from an outage of 10 s, and 2.2 s after a second one.
+
+## Ten-minute runs
+
+Both ran once on one machine of 32 cores, in five parts of two minutes. Other tests shared it during about the first three parts of each.
+
+| | `soak.toml`, at 64cc24aa | `action.toml` with `--faults 41`, at 3c58e953 |
+| --- | --- | --- |
+| The audit | Clean, of 36,973,297 transactions | Clean, of 88,470,711 |
+| The servers' memory, GB | 3.01, 3.05, 3.09, 3.16, 3.16 | 2.23, 2.22, 2.12, 2.03, 2.00 |
+| p99, ms | 1,098, 107, 226, 37, 37 | Unbounded, but 5,276 in the fourth part |
+| Calls refused | None | 952,424, 448,028, and then none |
+| Healthy clients disconnected | 149, all in the first part | 50, 12, 0, 3, 0 |
+
+After the 60 faults, commits resumed in 156 ms at the median, and 269 at worst. **But the median fault's last cache was live only after 8.7 s, and for 22 faults the report has no such time.**
+Unhealthy clients were disconnected 276,000 times. It was not traced, and afed090d was not run alike. Slow catching up beside ticks of 2,500 rows is the first suspect.
+
+## The simulator
+
+At ff6e7663, 99,998 of the seeds `7200000..7300000` passed. In the other two, [a call overtook a late timer](bugs/slow-commits-let-calls-overtake-timers.md).
