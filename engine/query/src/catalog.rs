@@ -3,7 +3,7 @@
 use crate::error::Result;
 use crate::rule::{Rule, WantedIndex};
 use crate::scalar::{integer_limits, is_float, present_type};
-use crate::{Flag, Hint, Key, Plan, Scalar, contain_panic, parse, plan};
+use crate::{Flag, Guard, Hint, Key, Plan, Scalar, contain_panic, parse, plan};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
@@ -261,25 +261,33 @@ impl Table {
         &self.paths[self.declared_paths..self.first_added_path]
     }
 
+    /// How its rule's branches were planned, which the indexes of any table that it reads can change.
+    pub fn guards(&self) -> impl Iterator<Item = &Guard> {
+        let branches = self.rule.iter().flatten().flat_map(|rule| &rule.parts);
+        branches.map(|parts| &*parts.guard)
+    }
+
     /// Those of its rule's branches.
     pub fn flags(&self) -> impl Iterator<Item = &Flag> {
-        let branches = self.rule.iter().flatten().flat_map(|rule| &rule.parts);
-        branches.filter_map(|parts| parts.guard.gate.flag.as_deref())
+        self.guards().filter_map(|it| it.gate.flag.as_deref())
     }
 
     /// Whether a viewer can gain a branch with `hint`, and so must not find what that hid before.
     pub fn can_be_gained(&self, hint: &Hint) -> bool {
-        let branches = self.rule.iter().flatten().flat_map(|rule| &rule.parts);
-        branches
-            .map(|it| &it.guard.gate)
-            .any(|it| it.may_lapse && it.hints().contains(hint))
+        (self.guards()).any(|it| it.gate.may_lapse && it.gate.hints().contains(hint))
     }
 
-    /// The hash index of all its rows on exactly `columns`, as in [`IndexPath::index`], and what it files `key` under.
+    /// The hash index of all its rows on exactly `columns`.
+    #[inline]
+    pub fn hash_path(&self, columns: ColumnMask) -> Option<&IndexPath> {
+        let fits = |path: &&IndexPath| !path.ordered && path.mask == columns && path.flag.is_none();
+        self.paths.iter().find(fits)
+    }
+
+    /// That index, as in [`IndexPath::index`], and what it files `key` under.
     #[inline]
     pub fn hashed(&self, columns: ColumnMask, key: &[u8]) -> Option<(Option<usize>, HashKey)> {
-        let fits = |path: &&IndexPath| !path.ordered && path.mask == columns && path.flag.is_none();
-        let path = self.paths.iter().find(fits)?;
+        let path = self.hash_path(columns)?;
         Some((path.index, path.key_of(self, columns, key)))
     }
 

@@ -13,12 +13,14 @@ pub(crate) struct Alterations<'c> {
     new: &'c Catalog,
     /// With the names of the columns that have come, gone or changed. `None` if more than that has.
     tables: HashMap<TableId, Option<Vec<&'c str>>>,
+    /// Those whose rules are planned in another way. The world keeps indexes and logs only for the new one.
+    planned_anew: Vec<TableId>,
 }
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 pub(crate) enum Effect {
     None,
-    /// It has the same rows in the same shape, but columns may have moved.
+    /// It has the same rows in the same shape, but must be planned again.
     SameRows,
     OtherRows,
 }
@@ -34,7 +36,20 @@ impl<'c> Alterations<'c> {
                 tables.insert(before.id, changed);
             }
         }
-        Alterations { old, new, tables }
+        let is_planned_anew = |before: &&Table| {
+            (new.get(before.id())).is_some_and(|it| it.guards().ne(before.guards()))
+        };
+        let planned_anew = old
+            .tables()
+            .filter(is_planned_anew)
+            .map(Table::id)
+            .collect();
+        Alterations {
+            old,
+            new,
+            tables,
+            planned_anew,
+        }
     }
 
     /// For a table whose changes are too many to be sent.
@@ -52,7 +67,10 @@ impl<'c> Alterations<'c> {
         let read = plan.tables_read().iter();
         let altered = Vec::from_iter(read.clone().filter_map(|table| self.tables.get(table)));
         if altered.is_empty() {
-            return Effect::None;
+            return match read.clone().any(|it| self.planned_anew.contains(it)) {
+                true => Effect::SameRows,
+                false => Effect::None,
+            };
         }
         // A column that no text names cannot matter, even by hiding one of another table.
         let rules =
@@ -88,7 +106,7 @@ impl<'c> Alterations<'c> {
     }
 }
 
-/// Bindings and searches of the past rely on what is unique. Other indexes decide only their speed.
+/// Bindings and searches of the past rely on what is unique.
 fn reads_alike(old: &TableDef, new: &TableDef) -> bool {
     is_same_but_for_columns(old, new)
         && old.columns == new.columns

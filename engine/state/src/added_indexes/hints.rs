@@ -314,6 +314,11 @@ impl HintLog {
         self.refiled < self.forgotten + self.flips.len() as u64
     }
 
+    /// Begins again with the value that is being refiled, since another index may have its rows in another order.
+    pub(super) fn restart_value(&mut self) {
+        self.rows_left = usize::MAX;
+    }
+
     /// Up to `most` rows, which the caller refiles. There must be work.
     pub(super) fn next_slots(
         &mut self,

@@ -10,6 +10,7 @@ pub use hints::HintLog;
 
 use crate::{Applied, Change, Published, World};
 use worldkeep_query::{Catalog, Flag, Hint, IndexPath};
+use worldkeep_schema::limits::FIRST_ADDED_INDEX;
 use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
 use worldkeep_store::{SlotId, Store, Table};
 
@@ -127,17 +128,25 @@ impl AddedIndexes {
             let hints = || table.flags().flat_map(|flag| &flag.hints);
             (kept.hints)
                 .retain(|log| hints().any(|it| *it == log.hint) && is_unaltered(log.hint.far));
+            let old_like = |path: &IndexPath| old_paths.iter().find(|it| it.is_like(path));
+            // Refiling and searches find a value's rows through a hash index. While that is being
+            // built, the indexes that the hint decides lack rows, so they are built with it.
+            let goes_on = |hint: &Hint| {
+                let is_new = |path: &IndexPath| {
+                    path.index >= Some(FIRST_ADDED_INDEX) && old_like(path).is_none()
+                };
+                kept.log(hint).is_some() && !table.hash_path(hint.columns()).is_some_and(is_new)
+            };
             let old_position = |path: &IndexPath| {
                 let mut hints = path.flag.iter().flat_map(|flag| &flag.hints);
-                let old = old_paths.iter().find(|it| it.is_like(path))?;
-                old.index
-                    .filter(|_| hints.all(|hint| kept.log(hint).is_some()))
+                old_like(path)?.index.filter(|_| hints.all(goes_on))
             };
             let wanted = table
                 .added_paths()
                 .iter()
                 .map(|it| (it.definition(), old_position(it)));
             let wanted = Vec::from_iter(wanted);
+            kept.hints.iter_mut().for_each(HintLog::restart_value);
             for hint in hints() {
                 if kept.log(hint).is_none() {
                     let tables = (table, self.catalog.table(hint.far));

@@ -41,7 +41,7 @@ impl Eviction {
 }
 
 impl SubscriberSet {
-    /// `after` is the world that `changes` led to. Its budget is not used: each search, each view and
+    /// `after` is the world that `changes` led to. Its budget must have no limit: each search, each view and
     /// each ranking that moves has one of its own.
     #[inline]
     pub fn commit<'a>(

@@ -144,6 +144,10 @@ impl Loads {
         theirs.map(|(&cause, it)| (cause, it.holders.values().sum()))
     }
 
+    pub fn has_one_holder(&self, cause: WorkCause) -> bool {
+        (self.shared.get(&cause)).is_some_and(|it| it.holders.len() == 1)
+    }
+
     /// Since it was first held.
     pub fn work_for(&self, cause: WorkCause) -> usize {
         self.shared.get(&cause).map_or(0, |it| it.work)

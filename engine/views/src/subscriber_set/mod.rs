@@ -26,6 +26,7 @@ use crate::alterations::{Alterations, Effect};
 use crate::deltas::TopicId;
 use crate::limits::at_most;
 use crate::topics::Topics;
+use crate::work_cause::WorkCause;
 use crate::{ConnectionId, Deltas, Limits};
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
@@ -196,14 +197,23 @@ impl SubscriberSet {
 
     /// What commits here have done for a query, with all of the work on the topics that it shares.
     pub fn work_for(&self, subscription: &Subscription) -> usize {
+        let causes = self.causes_of(&subscription.topics);
+        subscription.move_work + causes.map(|it| self.loads.work_for(it)).sum::<usize>()
+    }
+
+    /// See [`Views::work_for_none_but`](crate::Views::work_for_none_but).
+    pub fn work_for_none_but(&self, connection: ConnectionId) -> usize {
+        let causes = self.causes_of(&self.subscriber(connection).topics());
+        let own = causes.filter(|&it| self.loads.has_one_holder(it));
+        own.map(|it| self.loads.work_for(it)).sum()
+    }
+
+    fn causes_of(&self, topics: &[TopicId]) -> impl Iterator<Item = WorkCause> + use<> {
         let mut causes = SmallVec::<[_; 8]>::new();
-        for &topic in &subscription.topics {
+        for &topic in topics {
             self.topics.for_each_cause(topic, |it| causes.push(it));
         }
-        let shared = distinct(causes)
-            .into_iter()
-            .map(|it| self.loads.work_for(it));
-        subscription.move_work + shared.sum::<usize>()
+        distinct(causes).into_iter()
     }
 
     /// Evicts the connections whose queries or rules read a table that a publish has altered.

@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 use worldkeep_query::{Catalog, Table};
 use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
 use worldkeep_schema::{Offset, TableId};
-use worldkeep_search::{Budget, History, WorldAt};
+use worldkeep_search::{Budget, History, UNLIMITED, WorldAt};
 use worldkeep_state::{Applied, Change, Published, World};
 
 pub struct Views {
@@ -178,9 +178,10 @@ impl Views {
 
     #[inline(never)]
     fn route(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
-        let unused = Budget::new(0);
+        // Long searches have budgets of their own. A short one that ran out would take a row for hidden.
+        let unlimited = Budget::new(UNLIMITED);
         (self.subscriber_set).commit(
-            self.past.latest(world, &unused),
+            self.past.latest(world, &unlimited),
             applied.changes_and_events(),
             deltas,
         );
@@ -271,6 +272,11 @@ impl Views {
     /// All the work of the commits so far.
     pub fn commit_work(&self) -> usize {
         self.subscriber_set.commit_work()
+    }
+
+    /// What commits have charged a live connection's player for those of its topics that no other player holds.
+    pub fn work_for_none_but(&self, connection: ConnectionId) -> usize {
+        self.subscriber_set.work_for_none_but(connection)
     }
 
     pub fn costliest_queries(&mut self, world: &World) -> Vec<crate::QueryCost> {

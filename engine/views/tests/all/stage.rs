@@ -96,7 +96,15 @@ impl Stage {
     }
 
     pub fn limited(schema: Schema, limits: Limits) -> Stage {
-        let mut world = World::with_schema(schema);
+        Stage::of(World::with_schema(schema), limits)
+    }
+
+    /// A node that has just loaded the same world, and so has kept nothing.
+    pub fn afresh(&self) -> Stage {
+        Stage::of(self.primary.clone(), Limits::default())
+    }
+
+    fn of(mut world: World, limits: Limits) -> Stage {
         world.keep_added_indexes();
         Stage {
             primary: world.clone(),

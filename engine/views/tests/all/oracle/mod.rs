@@ -4,6 +4,7 @@
 
 mod equal_work;
 mod generate;
+mod index_changes;
 mod odd_schemas;
 mod probes;
 mod proportion;
