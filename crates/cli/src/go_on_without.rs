@@ -36,10 +36,6 @@ impl GoOnWithout {
         );
         let fleet = self.target.fleet()?;
         let voters = fleet.voter_other_than(id)?.status()?.voters;
-        ensure!(
-            voters.iter().any(|voter| voter.id == id),
-            "voter {id} is not a voter of this world"
-        );
         let statuses = fleet.statuses();
         let node_of = |voter| {
             let is_it = |it: &Result<Status, _>| it.as_ref().is_ok_and(|it| it.id == Some(voter));
@@ -48,8 +44,28 @@ impl GoOnWithout {
                 format!("voter {voter} is not among the nodes that answer; nothing was changed")
             })
         };
-        let others = voters.iter().filter(|voter| voter.id != id);
-        let pair = Result::<Vec<_>>::from_iter(others.map(|voter| node_of(voter.id)))?;
+        let mut others = Vec::from_iter(voters.iter().map(|it| it.id).filter(|it| *it != id));
+        if others.len() == voters.len() {
+            // In an unfinished change of seats, voters may wait for one that is not listed yet.
+            let advice = format!("go-on-without {id} ");
+            let asks = |it: &&Status| {
+                it.waiting_for
+                    .as_ref()
+                    .is_some_and(|it| it.contains(&advice))
+            };
+            others = Vec::from_iter(
+                statuses
+                    .iter()
+                    .flatten()
+                    .filter(asks)
+                    .filter_map(|it| it.id),
+            );
+            ensure!(
+                !others.is_empty(),
+                "voter {id} is not a voter of this world"
+            );
+        }
+        let pair = Result::<Vec<_>>::from_iter(others.into_iter().map(node_of))?;
         for (told, node) in pair.iter().enumerate() {
             let answer = node.change("/v1/admin/go-on-without", &json!({ "id": id }), "primary");
             if let (Err(error), 1..) = (&answer, told) {

@@ -57,6 +57,11 @@ pub enum CommandError {
     #[error("these voters already hold a world")]
     AlreadyFounded,
     #[error(
+        "no world was founded, since this voter waits for {}",
+        Status::UNREADABLE
+    )]
+    Unreadable,
+    #[error(
         "another world still serves, and its {0} calls these voters as its own; stop that world's nodes first"
     )]
     OtherWorldServes(VoterId),
@@ -76,6 +81,10 @@ pub enum CommandError {
         "without {0}, one voter would be left alone for good; start {0}, with an empty directory if its disk is lost"
     )]
     Needed(VoterId),
+    #[error(
+"a change of seats is unfinished, and cannot end while {0} is away; start {0}, or run `worldkeep remove-voter {id} --accept-risk`", id = .0.0
+)]
+    NeededForChange(VoterId),
     #[error("this needs an answer from {0}, and none came; nothing was changed")]
     Unanswered(VoterId),
     #[error(
@@ -198,6 +207,14 @@ pub struct Counters {
 
 impl Status {
     pub(crate) const FOUNDING: &str = "a world to be founded";
+
+    pub(crate) const UNREADABLE: &str = "an operator: its files could not be read, and may hold a \
+        world; restart it once they can be, or stop it and move its data directory aside";
+
+    /// Whether only this voter's unreadable files stand in the way of a founding.
+    pub fn may_hide_a_world(&self) -> bool {
+        self.waiting_for.as_deref() == Some(Self::UNREADABLE)
+    }
 
     /// Whether all voters have said that they hold no world.
     pub fn awaits_founding(&self) -> bool {

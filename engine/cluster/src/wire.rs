@@ -24,7 +24,7 @@ use crate::roster::Roster;
 use crate::voter::RememberedCommits;
 use crate::wire_position::WirePosition;
 use crate::{EdgeId, Lane, Peer, VoterId};
-pub(crate) use encoding::{decode, decode_entries, encode};
+pub(crate) use encoding::{Added, decode, decode_entries, encode};
 
 #[derive(Clone, Debug, Codec)]
 pub(crate) enum Message {
@@ -338,6 +338,8 @@ pub(crate) struct RestartAnswer {
     pub outline: RememberedCommits,
     pub absence_report: AbsenceReport,
     pub word: CommitReport,
+    /// The roster as it will be, if its log holds a change that is not in force.
+    pub coming_roster: Added<Roster>,
 }
 
 /// Asks for the entries that follow `after`.
@@ -399,13 +401,14 @@ pub(crate) struct Offer {
 }
 
 /// Only a voter that has passed the restart rule gives it.
-#[derive(Clone, Copy, Debug, Codec)]
+#[derive(Clone, Debug, Codec)]
 pub(crate) struct LogExtent {
     pub nonce: u64,
     /// The oldest that its log goes on from.
     pub oldest_checkpoint: Manifest,
     /// Unsynced entries included.
     pub end: WirePosition,
+    pub roster: Added<Roster>,
 }
 
 /// What a source knows of the way up to the primary.

@@ -31,6 +31,8 @@ pub struct Background<D: Disk> {
     /// How much the last [`Job::Inspect`] asks to be scrubbed, and how much has been.
     scrubbing: Option<(u64, u64)>,
     saved: Vec<Saved>,
+    /// The indexes of checkpoints that the start could not use. The log may never get that far again.
+    passed_over: Vec<u64>,
     unfinished: Option<(Position, Unfinished<D>)>,
     unverified: Option<(Position, Unverified<D>)>,
     /// The number and size of a segment that the log is waiting for.
@@ -59,6 +61,7 @@ impl<D: Disk> Background<D> {
         extents: Extents,
         pace: Pace,
         saved: Vec<Saved>,
+        passed_over: Vec<u64>,
     ) -> Self {
         Background {
             directory,
@@ -69,6 +72,7 @@ impl<D: Disk> Background<D> {
             scrub: Scrub::default(),
             scrubbing: None,
             saved,
+            passed_over,
             unfinished: None,
             unverified: None,
             wanted_segment: None,
@@ -308,6 +312,7 @@ impl<D: Disk> Background<D> {
                 self.saved
                     .retain(|other| other.checkpoint.position.index != position.index);
                 self.saved.push(saved);
+                self.passed_over.retain(|index| *index != position.index);
                 Ok(())
             }
             Err(error) => self.give_up(position, error, output),
@@ -355,8 +360,9 @@ impl<D: Disk> Background<D> {
                 segments.try_for_each(|number| self.directory.remove(&segment::name(number)))?;
                 self.saved
                     .retain(|saved| saved.checkpoint.position.index >= checkpoints_before);
+                let passed_over = std::mem::take(&mut self.passed_over);
                 for index in self.directory.numbered(checkpoint::PREFIX)? {
-                    if index < checkpoints_before {
+                    if index < checkpoints_before || passed_over.contains(&index) {
                         self.directory.remove(&checkpoint::name(index))?;
                     }
                 }

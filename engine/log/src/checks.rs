@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::Error;
+use crate::{Error, Position};
 
 /// Is given the chunks of a checkpoint in order, and then `None`. An error says what is wrong.
 pub type ImageCheck = Box<dyn FnMut(Option<&[u8]>) -> Result<(), String> + Send>;
@@ -14,6 +14,8 @@ pub struct Checks {
     pub world_of_log: fn(&[u8]) -> Option<String>,
     /// The same for a checkpoint's metadata.
     pub world_of_checkpoint: fn(&[u8]) -> Option<String>,
+    /// The last commit that a [`Job::Metadata`](crate::Job::Metadata) names.
+    pub commit_of_log: fn(&[u8]) -> Option<Position>,
     pub image: fn() -> ImageCheck,
 }
 
@@ -22,6 +24,7 @@ impl Default for Checks {
         Checks {
             world_of_log: |_| None,
             world_of_checkpoint: |_| None,
+            commit_of_log: |_| None,
             image: || Box::new(|_| Ok(())),
         }
     }

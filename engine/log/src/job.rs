@@ -151,7 +151,7 @@ pub enum Job {
     /// [`Done::SegmentEnded`].
     EndSegment,
     /// Allows entries up to this index, and checkpoints before it, to be deleted. Nothing past the
-    /// newest saved checkpoint is ever deleted, whatever is asked.
+    /// newest saved checkpoint is ever deleted, save files that the start could not use.
     Prune {
         through: u64,
     },

@@ -40,7 +40,7 @@ pub(crate) fn recover<D: Disk>(
     scan.finish(&directory, config, &mut worlds);
     let mut damage = std::mem::take(&mut scan.damage);
     let is_log_damaged = !damage.is_empty();
-    let saved = newest_checkpoint(&directory, checks, &mut worlds, &mut damage)?;
+    let saved = newest_checkpoint(&directory, checks, &scan, &mut worlds, &mut damage)?;
     worlds.require_one()?;
     directory.remove(checkpoint::UNFINISHED)?;
 
@@ -48,6 +48,8 @@ pub(crate) fn recover<D: Disk>(
     let position = checkpoint
         .as_ref()
         .map_or(Position::default(), |checkpoint| checkpoint.position);
+    let mut passed_over = directory.numbered(checkpoint::PREFIX)?;
+    passed_over.retain(|index| *index > position.index);
     let reached = reached(&scan, position);
     let is_current = scan.current.holds(position);
     let is_cut_off = !is_current && scan.current.base().index >= position.index;
@@ -134,6 +136,7 @@ pub(crate) fn recover<D: Disk>(
             log.extents.clone(),
             log.pace.clone(),
             saved,
+            passed_over,
         ),
         log,
         recovered,
@@ -244,9 +247,26 @@ fn older_checkpoint<D: Disk>(
         }))
 }
 
+/// Whether the log has committed other entries in a checkpoint's place, as it does once a loss is
+/// accepted. Entries that are not known to be committed show nothing: a peer's checkpoint replaces those.
+fn is_given_up(checkpoint: Position, scan: &SegmentScan, checks: Checks) -> bool {
+    let in_metadata = || (checks.commit_of_log)(scan.metadata.as_ref()?);
+    let committed = scan.committed.or_else(in_metadata).unwrap_or_default();
+    let replaces_it = |piece: &EntryIndex| {
+        piece.holds(committed)
+            && piece
+                .get(checkpoint.index)
+                .is_some_and(|it| it.position != checkpoint)
+    };
+    committed.term > checkpoint.term
+        && (committed.index <= checkpoint.index
+            || scan.earlier.iter().chain([&scan.current]).any(replaces_it))
+}
+
 fn newest_checkpoint<D: Disk>(
     directory: &Directory<D>,
     checks: Checks,
+    scan: &SegmentScan,
     worlds: &mut Worlds,
     damage: &mut Vec<String>,
 ) -> Result<Option<Saved>, Error> {
@@ -255,7 +275,11 @@ fn newest_checkpoint<D: Disk>(
         let error = match Saved::verify(&file, checks) {
             Ok(saved) if saved.checkpoint.position.index == index => {
                 worlds.note_checkpoint(&file.path, &saved.checkpoint.metadata);
-                return Ok(Some(saved));
+                if !is_given_up(saved.checkpoint.position, scan, checks) {
+                    return Ok(Some(saved));
+                }
+                damage.push(format!("{} is of a history that was given up", file.path));
+                continue;
             }
             Ok(_) => file.damaged(0),
             Err(error) if error.is_damage() || matches!(error, Error::WrongImage { .. }) => error,

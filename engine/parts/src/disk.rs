@@ -2,7 +2,7 @@
 //! what makes group commit need no timer.
 
 use crate::{Mail, MailOut, Part};
-use worldkeep_cluster::{Event, world_of_checkpoint, world_of_log};
+use worldkeep_cluster::{Event, commit_of_log, world_of_checkpoint, world_of_log};
 use worldkeep_log::{
     Background, Checks, Config, Disk, Error, ImageCheck, Job, Log, Output, Storage,
 };
@@ -15,6 +15,7 @@ pub fn open_storage<D: Disk>(disk: D, config: Config) -> Result<Storage<D>, Erro
     let checks = Checks {
         world_of_log,
         world_of_checkpoint,
+        commit_of_log,
         image: check_image,
     };
     Storage::open_checked(disk, config, checks)

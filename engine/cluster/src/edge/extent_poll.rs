@@ -50,6 +50,11 @@ impl ExtentPoll {
         };
     }
 
+    /// Forgets all answers, since only voters of one roster make a majority.
+    pub fn roster_changed(&mut self, cx: &mut Context) {
+        *self = Self::new(cx, self.known);
+    }
+
     /// Asks the voters now and then, also those that have answered.
     pub fn ask(&mut self, cx: &mut Context, roster: &Roster) {
         if cx.tick(&mut self.next_ask, cx.tuning.election_timeout) {
@@ -60,9 +65,9 @@ impl ExtentPoll {
         }
     }
 
-    pub fn answered(&mut self, voter: VoterId, extent: LogExtent) {
+    pub fn answered(&mut self, voter: VoterId, extent: &LogExtent) {
         if extent.nonce == self.nonce {
-            let first = self.answers.entry(voter).or_insert(extent);
+            let first = self.answers.entry(voter).or_insert(extent.clone());
             self.is_outdated |= extent.end.0 < first.end.0;
         }
     }

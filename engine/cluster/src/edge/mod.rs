@@ -28,7 +28,7 @@ use crate::roster::Roster;
 use crate::uplink::send_receipt;
 use crate::voter::RememberedCommits;
 use crate::voter::{Clocks, Timekeepers};
-use crate::wire::{self, Manifest, Message, Offer, Received, SourceStatus};
+use crate::wire::{self, LogExtent, Manifest, Message, Offer, Received, SourceStatus};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
@@ -228,19 +228,7 @@ impl Edge {
                     cx.stop(Fatal::Diverged(index));
                 }
             }
-            (Peer::Voter(voter), Message::Extent(extent)) => {
-                let catching_up = self
-                    .catching_up
-                    .as_mut()
-                    .map(|(_, extent_poll)| extent_poll);
-                let searching = self
-                    .past_search
-                    .as_mut()
-                    .map(|search| &mut search.extent_poll);
-                for extent_poll in searching.into_iter().chain(catching_up) {
-                    extent_poll.answered(voter, extent);
-                }
-            }
+            (Peer::Voter(voter), Message::Extent(extent)) => self.hear_extent(cx, voter, &extent),
             (_, Message::Receipt(total)) => {
                 let round_trip = cx.peers.round_trip(from).unwrap_or_default();
                 let to_source = self.upstream.source(from).map(|source| &mut source.uplink);
@@ -277,17 +265,43 @@ impl Edge {
         self.roster.as_ref().map_or(2, Roster::majority)
     }
 
+    fn learn_roster(&mut self, cx: &mut Context, theirs: Roster) {
+        let roster = Roster::merged(self.roster.as_ref(), theirs);
+        self.contacts.update(cx, Some(&roster), |_| true);
+        if let Some((_, extent_poll)) = &mut self.catching_up
+            && self.roster.as_ref() != Some(&roster)
+        {
+            extent_poll.roster_changed(cx);
+        }
+        self.roster = Some(roster);
+    }
+
+    fn hear_extent(&mut self, cx: &mut Context, voter: VoterId, extent: &LogExtent) {
+        let theirs = extent.roster.0.as_ref();
+        if let Some(theirs) = theirs {
+            self.learn_roster(cx, theirs.clone());
+        }
+        let counts =
+            |ours: &Roster| ours.seat(voter).is_some() && theirs.is_none_or(|it| it == ours);
+        if self.roster.as_ref().is_some_and(counts) {
+            let catching_up = self.catching_up.as_mut().map(|(_, poll)| poll);
+            let searching = self.past_search.as_mut().map(|it| &mut it.extent_poll);
+            for extent_poll in searching.into_iter().chain(catching_up) {
+                extent_poll.answered(voter, extent);
+            }
+        }
+    }
+
     fn offered(&mut self, cx: &mut Context, voter: VoterId, world: Option<WorldId>, offer: Offer) {
         let roster = Roster::merged(self.roster.as_ref(), offer.roster.clone());
         if world.is_none() || roster.seat(voter).is_none() {
             return;
         }
         cx.world = world;
-        self.contacts.update(cx, Some(&roster), |_| true);
         if roster.sole_voter().is_some() {
             self.clocks.go_by(Timekeepers::SoleVoter);
         }
-        self.roster = Some(roster);
+        self.learn_roster(cx, roster);
         self.gate.accompanied(cx, offer.source_status.alone_millis);
         let has_state = self.gate.released().is_some();
         let end = self.log.end().index;

@@ -5,7 +5,9 @@
 use worldkeep_log::Position;
 
 use super::Voter;
+use super::newcomers::coming_in_best_log;
 use crate::context::Context;
+use crate::roster::Roster;
 use crate::wire::RestartAnswer;
 use crate::{VOTERS, VoterId};
 
@@ -18,6 +20,7 @@ pub(super) struct DiskReport {
     pub is_checked: bool,
     /// The voters with which it exchanges no Raft message.
     refused: Vec<VoterId>,
+    coming_roster: Option<Roster>,
 }
 
 impl Voter {
@@ -42,6 +45,7 @@ impl Voter {
             },
             is_checked: answer.absence_report.is_checked,
             refused,
+            coming_roster: answer.coming_roster.0.clone(),
         };
         self.reports.insert(from, report);
     }
@@ -53,11 +57,22 @@ impl Voter {
         heard.filter_map(|id| Some((id, self.reports.get(&id)?)))
     }
 
+    /// The voter that leaves is never sent the change, so it has only its partners' word of it.
+    fn coming_roster(&self, cx: &Context) -> Option<Roster> {
+        let logs = self.partners(cx).map(|(_, it)| (it.end, &it.coming_roster));
+        coming_in_best_log(&self.store, logs)
+    }
+
+    /// Whether an unfinished change of seats can commit only on `voter`, for as long as that has a seat.
+    pub(super) fn is_needed_for_change(&self, cx: &Context, voter: VoterId) -> bool {
+        (self.coming_roster(cx)).is_some_and(|it| it.seat(voter).is_some())
+    }
+
     /// The silent voters for which the world waits, though this one has passed the restart rule:
     /// it is in the middle of a change of seats, or the other voter cannot pass the rule.
     pub(super) fn world_awaits(&self, cx: &Context) -> Option<String> {
         let members = Vec::from_iter(self.store.roster()?.members().map(|member| member.id));
-        let coming = self.store.coming_roster();
+        let coming = self.coming_roster(cx);
         // It may have been shut out already, and then hears nobody until the newcomer is there.
         if members.len() < VOTERS && (coming.iter()).any(|it| it.shuts_out(self.store.id())) {
             return Some("its replacement; start the new voter and the one that stays".into());
@@ -93,18 +108,20 @@ impl Voter {
         let (end, lost_through) = (self.store.log.end(), self.store.lost_through());
         let known = self.store.incarnations();
         let is_new = known.is_first_run(self.store.id(), known.include(cx.boot));
-        let is_needed_for_roster =
-            (self.store.coming_roster()).is_some_and(|it| it.seat(silent).is_some());
+        let is_needed_for_roster = self.is_needed_for_change(cx, silent);
         let is_out_here =
             self.phase.consensus().is_some() && self.voter_that_is_out() == Some(silent);
         let command = format!("`worldkeep go-on-without {} --accept-risk`", silent.0);
         match self.partners(cx).next() {
             // The voter that runs has every commit of the pair.
             Some((_, theirs))
-                if match theirs.is_checked {
-                    true => self.phase.consensus().is_none() && theirs.refused.contains(&silent),
-                    false => is_out_here,
-                } =>
+                if !is_needed_for_roster
+                    && match theirs.is_checked {
+                        true => {
+                            self.phase.consensus().is_none() && theirs.refused.contains(&silent)
+                        }
+                        false => is_out_here,
+                    } =>
             {
                 format!(
                     "start it, or if no operator has let it stand in since it was put out, run {command}"

@@ -62,6 +62,7 @@ impl Voter {
             Command::PrepareToStop => Err(CommandError::Busy),
             _ if matches!(self.phase, Phase::Spare(_)) => Err(CommandError::IsSpare),
             _ if self.pending.is_some() => Err(CommandError::Busy),
+            Command::Found { .. } if self.store.may_hide_a_world() => Err(CommandError::Unreadable),
             Command::Found { world, image } => {
                 let voters = self.contacts.members().iter().map(|member| member.id);
                 let others = voters.filter(|id| *id != self.store.id()).collect();
@@ -225,9 +226,16 @@ impl Voter {
     }
 
     fn go_on_without(&mut self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
-        self.plan_removal(cx, gone)?;
+        if self.awaited_newcomer() == Some(gone) && !self.needs(gone) {
+            self.store.newcomers.excuse(gone);
+        } else {
+            self.plan_removal(cx, gone)?;
+            if self.is_needed_for_change(cx, gone) {
+                return Err(CommandError::NeededForChange(gone));
+            }
+            self.store.goes_on_without = Some(gone);
+        }
         tracing::warn!("an operator has told this voter to go on without {gone}");
-        self.store.goes_on_without = Some(gone);
         Ok(Awaited::Synced(self.store.ticket()))
     }
 

@@ -166,7 +166,7 @@ impl Consensus {
         message: &Raft,
         entries: Vec<Entry>,
     ) {
-        if !self.admits(cx, store, term, message, &entries) {
+        if !self.admits(cx, store, from, term, message, &entries) {
             return;
         }
         if matches!(message, Raft::TakeOver) && self.contact.is_some_and(|it| it.term == term) {
@@ -212,6 +212,7 @@ impl Consensus {
         &self,
         cx: &mut Context,
         store: &VoterStore,
+        from: Seat,
         term: u64,
         message: &Raft,
         entries: &[Entry],
@@ -219,6 +220,7 @@ impl Consensus {
         // Term 0 marks the library's own messages.
         term > 0
             && match *message {
+                Raft::Vote { granted: true, .. } if is_barred(store, from) => false,
                 Raft::Vote { nonce, .. } => nonce == self.nonce,
                 Raft::TakeOver => !is_barred(store, self.seat),
                 Raft::Appended { index } | Raft::Rejected { index, .. } => {

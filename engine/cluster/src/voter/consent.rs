@@ -76,7 +76,9 @@ impl Voter {
         change: OrderedChange,
     ) {
         let objection = match change {
-            OrderedChange::Found if cx.world.is_some() => Some(Objection::HasWorld),
+            OrderedChange::Found if cx.world.is_some() || self.store.may_hide_a_world() => {
+                Some(Objection::HasWorld)
+            }
             OrderedChange::Found if self.is_founding() => Some(Objection::IsFounding),
             OrderedChange::Found if !self.has_listened(cx) => return,
             OrderedChange::Found => self.voter_of_live_world(cx).map(Objection::Hears),

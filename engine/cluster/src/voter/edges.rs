@@ -7,7 +7,7 @@ use crate::EdgeId;
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
 use crate::uplink::send_receipt;
-use crate::wire::{BundleLabel, Calls, LogExtent, Message, Offer, Received, SourceStatus};
+use crate::wire::{Added, BundleLabel, Calls, LogExtent, Message, Offer, Received, SourceStatus};
 use crate::wire_position::WirePosition;
 
 impl Voter {
@@ -115,8 +115,11 @@ impl Voter {
         );
     }
 
+    /// During a change of seats this voter and the one that leaves would pass for a majority, though
+    /// the other two may have gone on.
     fn tell_extent(&self, cx: &mut Context, edge: EdgeId, nonce: u64) {
         if let Phase::Running(_) = self.phase
+            && self.store.coming_roster().is_none()
             && let Some(oldest_checkpoint) =
                 self.checkpoints.oldest_manifest(cx, self.store.log.base())
         {
@@ -127,6 +130,7 @@ impl Voter {
                     nonce,
                     oldest_checkpoint,
                     end,
+                    roster: Added(self.store.roster().cloned()),
                 }),
             );
         }

@@ -10,7 +10,7 @@ use super::recovery::successors;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{self, Message, Raft, Received, RestartAnswer};
+use crate::wire::{self, Added, Message, Raft, Received, RestartAnswer};
 use crate::wire_position::WirePosition;
 use crate::{Fatal, Peer, VOTERS, VoterId};
 
@@ -79,6 +79,9 @@ impl Voter {
             {
                 consensus.restarted(cx, seat);
             }
+        }
+        if let Message::Answer(answer) = &message {
+            self.hear_newcomer(cx, from, answer);
         }
         if self.contacts.spares().any(|spare| spare.id == from) {
             self.heard_at.insert(from, cx.now);
@@ -336,6 +339,7 @@ impl Voter {
                     outline: self.store.outline_for(commits),
                     absence_report: self.absence_report(cx),
                     word: self.reported_commit.to_tell(&self.store),
+                    coming_roster: Added(self.store.coming_roster()),
                 }),
             );
         }

@@ -6,6 +6,7 @@ use crate::participation::Participations;
 use crate::roster::Roster;
 use crate::wire_position::WirePosition;
 use crate::{ConfigError, VoterId};
+use worldkeep_log::Position;
 use worldkeep_schema::{Codec, Reader, WorldId};
 
 const FORMAT: u8 = 2;
@@ -134,6 +135,11 @@ pub fn world_of_checkpoint(metadata: &[u8]) -> Option<String> {
             .world
             .to_string(),
     )
+}
+
+/// For [`Checks`](worldkeep_log::Checks).
+pub fn commit_of_log(metadata: &[u8]) -> Option<Position> {
+    Some(Metadata::read(metadata).ok()?.remembered_commits.last())
 }
 
 /// Refuses a log's metadata that the voter `id` could not start from.

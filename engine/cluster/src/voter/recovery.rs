@@ -2,7 +2,8 @@
 //! neither votes, stands, acknowledges nor serves until it has done this:
 //!
 //! 1. Ask the other voters, with a fresh nonce, for their term, log end and losses. Start over
-//!    while the world is [being founded](super::founding), or the disks hold [two histories](super::fork).
+//!    while the world is [being founded](super::founding), the disks hold [two histories](super::fork),
+//!    or a [newcomer](super::newcomers) may have taken a seat.
 //! 2. Sync the highest term, its own included, with that term's vote spent.
 //! 3. If its log ends below the best answer, copy and sync a log that is at least that good.
 //! 4. Take back what damage had cut off from its log, and start over if there was any. Start over
@@ -28,6 +29,7 @@ use super::fork::Fork;
 use super::founding;
 use super::loss::{DiskSummary, Loss};
 use super::metadata::{Ban, VOTE_SPENT};
+use super::newcomers::coming_in_best_log;
 use super::store::VoterStore;
 use super::{Participation, Voter};
 use crate::contacts::Contacts;
@@ -325,6 +327,14 @@ impl Recovery {
             self.nobody_has_a_checkpoint = has_seat;
             return;
         };
+        let logs = answers
+            .iter()
+            .map(|(_, it)| (it.end.0, &it.coming_roster.0));
+        // The voter that leaves is barred once it has that log, so it need not wait.
+        let coming = coming_in_best_log(store, logs).filter(|it| it.seat(store.id()).is_some());
+        if (self.roster.as_ref()).is_some_and(|known| store.newcomers.hold_up(known, coming)) {
+            return self.ask_again(cx, store);
+        }
         let source = choose_source(cx, answers, best).unwrap_or(store.id());
         let term = answers
             .iter()
@@ -380,6 +390,7 @@ impl Recovery {
         }
         self.note_loss(cx, loss);
         self.nobody_has_a_checkpoint = false;
+        store.is_loss_covered = self.loss.is_none();
         if self.loss.is_none() {
             store.miss_nothing_after(cx, best.max(store.log.end()));
         }
@@ -453,6 +464,9 @@ impl Recovery {
         let names = |voters: Vec<VoterId>| Vec::from_iter(voters.iter().map(VoterId::to_string));
         let unanswered = self.unanswered(store, contacts);
         let is_heard = unanswered.iter().all(|id| !voter.is_silent(cx, *id));
+        if let Some(words) = voter.newcomer_awaits().filter(|_| is_heard) {
+            return words;
+        }
         if let Some(loss) = self.settled_loss(cx).filter(|_| is_heard) {
             return loss.describe_at(voter.gate.released().unwrap_or(0));
         }
@@ -461,7 +475,10 @@ impl Recovery {
         }
         let successors = names(successors(store, contacts));
         match &self.step {
-            _ if self.nobody_has_a_world && is_heard => crate::Status::FOUNDING.into(),
+            _ if self.nobody_has_a_world && is_heard => match store.may_hide_a_world() {
+                true => crate::Status::UNREADABLE.into(),
+                false => crate::Status::FOUNDING.into(),
+            },
             _ if store
                 .roster()
                 .is_some_and(|roster| roster.seat(store.id()).is_none()) =>

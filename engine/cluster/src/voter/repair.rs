@@ -2,7 +2,7 @@
 //!
 //! The world in memory is a good copy of all that the files say. So every kind of damage has one
 //! cure: a fresh checkpoint, and pruning up to it. Peers that needed the pruned entries fetch that
-//! checkpoint.
+//! checkpoint. Entries that the start could not read are not in memory, so that repair has to wait.
 
 use std::collections::BTreeSet;
 
@@ -108,7 +108,10 @@ impl Voter {
             }
             index => repairs.prune_through.extend(index),
         }
-        if repairs.prune_through.is_empty() || self.gate.released().is_none() {
+        if repairs.prune_through.is_empty()
+            || self.gate.released().is_none()
+            || self.store.is_in_doubt()
+        {
             return;
         }
         let saved = (self.checkpoints.manifest(cx)).map(|manifest| manifest.position.0.index);

@@ -125,6 +125,14 @@ impl ReportedCommit {
         self.waive(Waiver { kept, term, runs });
     }
 
+    /// Word of a later term may be of a commit since the consent, whichever of the two came here first.
+    fn adopt_waiver(&mut self, waiver: Waiver) {
+        if self.commits.last().term > waiver.term {
+            self.waived = std::mem::take(&mut self.commits);
+        }
+        self.waive(waiver);
+    }
+
     fn waive(&mut self, waiver: Waiver) {
         self.waiver = Some(waiver);
         if self.commits.last() > waiver.kept.0 {
@@ -207,7 +215,7 @@ impl Voter {
             && self.store.term() <= waiver.term
             && self.store.committed() <= waiver.kept.0
         {
-            reported_commit.waive(waiver);
+            reported_commit.adopt_waiver(waiver);
         }
         reported_commit.hear(&self.store, commits);
         (reported_commit.waiver).take_if(|it| is_from_holder && committed > it.kept.0);
@@ -267,9 +275,8 @@ impl Voter {
         }
     }
 
-    /// An operator rolls a world back by putting back all three disks of a time when it had stopped.
-    /// Those are whole, and have every commit of their last term. Any others have lost commits by
-    /// accident, for all that a voter knows, and the edge may hold the only copy.
+    /// No disk shows whether it was put back on purpose, and the edge may hold the only copy of commits.
+    /// So a run heeds every edge of its world until it has gone on.
     fn heed_unproved_edge(&mut self, cx: &Context) {
         // One that is out may yet answer during the restart rule.
         let is_unheard = |out| self.phase.consensus().is_some() && !self.reports.contains_key(&out);
@@ -281,8 +288,8 @@ impl Voter {
         reported_commit.note_lost_data(self.store.lost_through());
         reported_commit.misses_a_disk |= are_fewer && reported_commit.terms.is_empty();
         reported_commit.misses_a_disk &= !is_serving;
-        let counts =
-            |world| (is_serving || reported_commit.misses_a_disk) && cx.world == Some(world);
+        let is_heeded = reported_commit.terms.is_empty() || reported_commit.misses_a_disk;
+        let counts = |world| (is_serving || is_heeded) && cx.world == Some(world);
         match reported_commit
             .unproved
             .take_if(|(world, _)| counts(*world))
@@ -292,14 +299,6 @@ impl Voter {
             }
             Some((_, commits)) => reported_commit.hear(&self.store, commits),
             None => {}
-        }
-        let end = self.store.log.end();
-        if let Some((world, commits)) = &reported_commit.unproved
-            && cx.world == Some(*world)
-            && let Some(last) = commits.positions().filter(|it| it.term == end.term).last()
-            && last > end
-        {
-            reported_commit.hear(&self.store, commits.up_to(last));
         }
     }
 

@@ -102,8 +102,8 @@ fn deadline(cx: &Context, store: &VoterStore) -> Moment {
     cx.now + patience + 2 * store.last_sync_took().min(patience)
 }
 
-/// Whether the voter in `seat` is sent no entries and does not stand, because a roster in this log
-/// takes its seat. Once an operator has removed one of the two that stay, nobody else can help to
+/// Whether the voter in `seat` is sent no entries, does not stand and has no vote, because a roster in
+/// this log takes its seat. Once an operator has removed one of the two that stay, nobody else can help to
 /// commit that roster, and no commit could have a second lasting copy anyway.
 pub(super) fn is_barred(store: &VoterStore, seat: Seat) -> bool {
     (store.coming_roster().zip(store.roster())).is_some_and(|(coming, known)| {

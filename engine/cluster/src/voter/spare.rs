@@ -118,6 +118,7 @@ impl Spare {
             (self.source, self.foreign_term) = (None, Some(copied.term));
             return Ok(());
         }
+        store.is_loss_covered = true;
         store.adopt_term(cx, copied.term);
         let do_logs_match = matches!(copied.supply, Supply::Entries);
         let is_level = do_logs_match && entries.is_empty();

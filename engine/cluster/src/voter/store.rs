@@ -10,6 +10,7 @@ use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment};
 
 use super::metadata::{Ban, CheckpointLabel, Lineage, Metadata, VOTE_SPENT, to_stored};
+use super::newcomers::Newcomers;
 use super::remembered_commits::{RememberedCommits, are_at_odds, committed_in};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
@@ -47,10 +48,13 @@ pub(super) struct VoterStore {
     pub is_beyond_repair: bool,
     /// What it has lost is [known to be committed](super::reported_commit), so no second voter need say so.
     pub is_loss_certain: bool,
+    /// Another voter has been shown to hold every commit that this disk may have lost.
+    pub is_loss_covered: bool,
     /// This run has passed the restart rule and gone back to it, so its disk was not put back.
     pub was_checked: bool,
     /// An operator has said that this run needs no answer from that voter, and it has not spoken since.
     pub goes_on_without: Option<VoterId>,
+    pub newcomers: Newcomers,
     metadata: Metadata,
     remembered_commits: RememberedCommits,
     /// From when the latest remembered commit goes with a sync, if the disk lacks it.
@@ -59,6 +63,9 @@ pub(super) struct VoterStore {
     lost_commits: Vec<Position>,
     lost_through: Position,
     stranded: Stranded,
+    was_opened_with_damage: bool,
+    /// Pruning that waits while the disk [is in doubt](Self::is_in_doubt).
+    prune_due: Option<u64>,
     latest: SyncTicket,
     requested: SyncTicket,
     synced: SyncTicket,
@@ -96,6 +103,10 @@ impl VoterStore {
             disk_low: false,
             is_beyond_repair: false,
             is_loss_certain: false,
+            is_loss_covered: false,
+            was_opened_with_damage: !disk.damage.is_empty(),
+            prune_due: None,
+            newcomers: Newcomers::default(),
             was_checked: false,
             goes_on_without: None,
             metadata,
@@ -384,6 +395,7 @@ impl VoterStore {
 
     /// Like a roster, it is told to nobody until [`Self::is_lineage_synced`].
     pub fn set_lost_through(&mut self, cx: &mut Context, end: Position) {
+        self.is_loss_covered &= end <= self.lost_through;
         self.lost_through = end;
         self.lineage_ticket = self.change(cx, Job::LostThrough(end));
     }
@@ -428,7 +440,27 @@ impl VoterStore {
 
     pub fn prune(&mut self, cx: &mut Context, through: u64) {
         self.log.prune(through);
-        cx.disk(Job::Prune { through });
+        self.prune_due = self.prune_due.max(Some(through));
+        self.delete_pruned(cx);
+    }
+
+    fn delete_pruned(&mut self, cx: &mut Context) {
+        if !self.is_in_doubt()
+            && let Some(through) = self.prune_due.take()
+        {
+            cx.disk(Job::Prune { through });
+        }
+    }
+
+    /// Whether files that could not be read may hold the only copy of a commit. The fault may pass, so
+    /// nothing is deleted until another voter covers the loss or an operator accepts it.
+    pub fn is_in_doubt(&self) -> bool {
+        self.lost_through > self.log.end() && !self.is_loss_covered
+    }
+
+    /// Whether the disk shows no world, but is not empty either.
+    pub fn may_hide_a_world(&self) -> bool {
+        self.was_opened_with_damage && self.lineage().is_none()
     }
 
     /// Whether the disk's ration allows a sync now.
@@ -455,6 +487,7 @@ impl VoterStore {
                 token: self.latest.0,
             });
         }
+        self.delete_pruned(cx);
         self.log.fetch_missed(cx);
     }
 

@@ -350,3 +350,28 @@ fn a_purge_leaves_one_checkpoint_and_none_of_the_earlier_files() {
         cluster.settle();
     }
 }
+
+#[test]
+fn a_voter_that_has_lost_its_seat_does_not_help_to_tell_an_edge_that_it_has_caught_up() {
+    let mut cluster = crate::spare::with_spare(1, Tuning::default());
+    cluster.start(FIRST_EDGE);
+    cluster.settle();
+    let [primary, standby, old] = cluster.roles();
+    cluster.isolate(old);
+    cluster.isolate(FIRST_EDGE);
+    cluster.run(ms(34_000));
+    cluster.isolate(standby);
+    cluster.round_trip(primary);
+    let durable = ask_to_catch_up(&mut cluster);
+    for voter in [old, standby] {
+        (cluster.network.cuts)
+            .retain(|it| ![(voter, FIRST_EDGE), (FIRST_EDGE, voter)].contains(it));
+    }
+    cluster.run(ms(5_000));
+    assert!(!cluster.replies.contains_key(&TOKEN));
+    (cluster.network.cuts).retain(|it| it.0 != FIRST_EDGE && it.1 != FIRST_EDGE);
+    cluster.run_until(ms(20_000), "the reply", |it| {
+        it.replies.contains_key(&TOKEN)
+    });
+    assert!(cluster.status(FIRST_EDGE).released >= durable);
+}

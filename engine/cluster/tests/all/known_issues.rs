@@ -37,20 +37,6 @@ fn replaced_machines_that_no_successor_reaches_do_not_serve() {
     assert_no_old_world_serves(cluster);
 }
 
-#[test]
-#[should_panic(expected = "an old world serves")]
-fn the_disks_of_a_stopped_world_do_not_go_back_beside_an_edge_without_consent() {
-    let mut cluster = Cluster::new(0, Tuning::default(), 1);
-    (1..=3).for_each(|voter| cluster.kill(voter));
-    let (old_disks, old_referee) = (copies(&mut cluster, [1, 2, 3]), cluster.referee.clone());
-    (1..=3).for_each(|voter| cluster.start(voter));
-    cluster.round_trip(FIRST_EDGE);
-    cluster.referee = old_referee;
-    cluster.machine(FIRST_EDGE).may_stop = true;
-    restart_from(&mut cluster, old_disks);
-    assert_no_old_world_serves(cluster);
-}
-
 /// A link whose round trip is always 100 ms needs 2.5 s.
 #[test]
 #[should_panic(expected = "the edge catches up")]

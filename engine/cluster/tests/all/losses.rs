@@ -634,7 +634,7 @@ fn two_old_disks_that_cannot_reach_the_third_voter_heed_an_edge() {
 }
 
 #[test]
-fn three_disks_that_go_back_to_a_stop_while_one_was_out_need_no_consent() {
+fn three_disks_that_go_back_to_a_stop_while_one_was_out_need_consent_beside_an_edge() {
     for seed in 0..6 {
         let mut cluster = Cluster::new(seed, tiny(), 1);
         put_third_out(&mut cluster);
@@ -647,6 +647,8 @@ fn three_disks_that_go_back_to_a_stop_while_one_was_out_need_no_consent() {
         cluster.referee = referee;
         cluster.machine(FIRST_EDGE).may_stop = true;
         restart_from(&mut cluster, old);
+        assert_waits_for_operator(&mut cluster, &VOTERS);
+        accept_loss(&mut cluster, &VOTERS);
         VOTERS.into_iter().for_each(|it| _ = cluster.round_trip(it));
     }
 }
@@ -663,5 +665,27 @@ fn voters_that_all_restart_beside_a_lost_disk_wait_for_an_edge_to_dial_again() {
         cluster.run(ms(2_000));
         cluster.network.cuts.clear();
         assert_waits_for_operator(&mut cluster, &VOTERS);
+    }
+}
+
+#[test]
+fn old_disks_wait_beside_an_edge_whose_further_commits_are_all_of_a_later_term() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 1);
+        cluster.run(ms(500));
+        let [primary, ..] = cluster.roles();
+        let (old, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
+        match seed % 2 {
+            0 => cluster.kill(primary),
+            _ => restart_all(&mut cluster, 1),
+        }
+        cluster.round_trip(FIRST_EDGE);
+        cluster.referee = referee;
+        cluster.machine(FIRST_EDGE).may_stop = true;
+        restart_from(&mut cluster, old);
+        assert_waits_for_operator(&mut cluster, &VOTERS);
+        assert!(cluster.is_up(FIRST_EDGE));
+        accept_loss(&mut cluster, &VOTERS);
+        cluster.round_trip(primary);
     }
 }

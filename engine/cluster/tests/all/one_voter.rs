@@ -13,7 +13,7 @@ fn found_on_voter_1(cluster: &mut Cluster) -> Result<(), CommandError> {
     cluster.command(1, Command::Found { world, image })
 }
 
-fn world_of_one(seed: u64, tuning: Tuning, edges: u32) -> Cluster {
+pub fn world_of_one(seed: u64, tuning: Tuning, edges: u32) -> Cluster {
     let mut cluster = Cluster::unfounded(seed, tuning);
     (2..=3).for_each(|voter| cluster.kill(voter));
     (cluster.voters, cluster.referee.has_one_voter) = (vec![1], true);

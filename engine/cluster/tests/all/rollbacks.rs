@@ -5,6 +5,7 @@ use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, Referee, errors_logged_during, ms, tiny};
 use crate::links::give_clients;
+use crate::losses::{accept_loss, assert_waits_for_operator};
 
 const VOTERS: [u32; 3] = [1, 2, 3];
 
@@ -50,7 +51,17 @@ fn roll_back(seed: u64, tuning: Tuning, erased: u32, later: u32) -> Cluster {
     (0..later).for_each(|_| _ = cluster.round_trip(1));
     cluster.network.cuts.clear();
     cluster.run(ms(5_000));
+    if later == 0 {
+        consent(&mut cluster);
+        cluster.run(ms(5_000));
+    }
     cluster
+}
+
+/// For voters that have heard of an edge's commits before they could elect a primary.
+fn consent(cluster: &mut Cluster) {
+    assert_waits_for_operator(cluster, &VOTERS);
+    accept_loss(cluster, &VOTERS);
 }
 
 #[test]
@@ -132,8 +143,9 @@ fn the_voters_tell_which_entries_an_edge_had_before_the_rollback() {
 
         restart_voters(&mut cluster, put_back);
         cluster.machine(FIRST_EDGE).may_stop = true;
-        if !hears_at_once {
-            cluster.isolate(FIRST_EDGE);
+        match hears_at_once {
+            true => consent(&mut cluster),
+            false => cluster.isolate(FIRST_EDGE),
         }
         cluster.round_trip(1);
         cluster.network.cuts.clear();
@@ -217,7 +229,8 @@ fn an_edge_does_not_wait_for_erased_commits_that_it_had_heard_of() {
 
         restart_voters(&mut cluster, put_back);
         cluster.machine(FIRST_EDGE).may_stop = true;
-        cluster.run(ms(10_000));
+        consent(&mut cluster);
+        cluster.run(ms(5_000));
         if cluster.is_up(FIRST_EDGE) {
             let status = cluster.status(FIRST_EDGE);
             assert!(status.serving && status.lag < ms(100), "{status:?}");

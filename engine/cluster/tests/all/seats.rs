@@ -18,7 +18,7 @@ fn replacing(old: Name) -> Command {
     }
 }
 
-fn lists(cluster: &Cluster, name: Name, voter: Name) -> bool {
+pub fn lists(cluster: &Cluster, name: Name, voter: Name) -> bool {
     let voters = cluster.status(name).voters;
     voters.iter().any(|listed| listed.member == member(voter))
 }
@@ -54,13 +54,13 @@ fn log_replacement(seed: u64) -> (Cluster, [Name; 3]) {
 }
 
 /// The times from now, up to `limit`, by which some node has just sent something.
-fn times_of_messages(mut cluster: Cluster, limit: Duration) -> Vec<Duration> {
+pub fn times_of_messages(mut cluster: Cluster, limit: Duration) -> Vec<Duration> {
     let times = (1..).map(|steps| STEP * steps).take_while(|at| *at < limit);
     let sending = times.filter(|_| !cluster.record(|cluster| cluster.run(STEP)).is_empty());
     [Duration::ZERO].into_iter().chain(sending).collect()
 }
 
-fn waiting_for(cluster: &Cluster, name: Name) -> String {
+pub fn waiting_for(cluster: &Cluster, name: Name) -> String {
     cluster.status(name).waiting_for.unwrap_or_default()
 }
 

@@ -151,6 +151,13 @@ impl MemoryDisk {
         self.state().are_reads_failing = true;
     }
 
+    /// Ends the failures of reads. No byte was harmed by them.
+    pub fn heal_reads(&self) {
+        let mut state = self.state();
+        state.are_reads_failing = false;
+        state.inodes.iter_mut().for_each(|it| it.unreadable = None);
+    }
+
     fn relink(&self, from: &str, to: Option<&str>) -> io::Result<()> {
         let mut state = self.state();
         let inode = state.find(from)?;

@@ -36,8 +36,9 @@ pub struct Log<D: Disk> {
     waiting_syncs: Vec<u64>,
     /// The disk is too full to take `group`.
     stalled: bool,
-    prune_allowed: u64,
-    pruned: u64,
+    /// Until it is set, not even a segment without a readable entry is deleted.
+    prune_allowed: Option<u64>,
+    pruned: Option<u64>,
     /// Segments up to this number are to be deleted as soon as a checkpoint allows.
     unwanted: u64,
     owes_segment_ended: bool,
@@ -111,8 +112,8 @@ impl<D: Disk> Log<D> {
             group: Vec::new(),
             waiting_syncs: Vec::new(),
             stalled: false,
-            prune_allowed: 0,
-            pruned: 0,
+            prune_allowed: None,
+            pruned: None,
             unwanted: 0,
             owes_segment_ended: false,
         }
@@ -165,7 +166,9 @@ impl<D: Disk> Log<D> {
                     output.done.push(Done::Read { token, entries });
                 }
                 Job::EndSegment => self.give_up_segments(self.active.number),
-                Job::Prune { through } => self.prune_allowed = self.prune_allowed.max(through),
+                Job::Prune { through } => {
+                    self.prune_allowed = self.prune_allowed.max(Some(through))
+                }
                 Job::Upkeep(Upkeep(Chore::ForLog(chore))) => self.note(chore, output),
                 other => panic!("the log lane was given {other:?}"),
             }
@@ -464,7 +467,10 @@ impl<D: Disk> Log<D> {
     }
 
     fn prune(&mut self, output: &mut Output) {
-        let through = self.prune_allowed.min(self.content.checkpoint_index);
+        let Some(allowed) = self.prune_allowed else {
+            return;
+        };
+        let through = allowed.min(self.content.checkpoint_index);
         let oldest = self.content.segments[0].number;
         let (index, stranded) = (&self.content.index, &self.content.stranded);
         let pieces = stranded.iter().filter(|piece| piece.last() > index.last());
@@ -475,7 +481,7 @@ impl<D: Disk> Log<D> {
             .started()
             .rposition(|start| start.last_index <= through && start.number <= needed)
             .unwrap_or(0);
-        if needless == 0 && through == self.pruned {
+        if needless == 0 && Some(through) == self.pruned {
             return;
         }
         self.content.segments.drain(..needless);
@@ -487,7 +493,7 @@ impl<D: Disk> Log<D> {
         self.content
             .stranded
             .retain(|piece| piece.last() != piece.base());
-        self.pruned = through;
+        self.pruned = Some(through);
         output.tell_background(BackgroundChore::Delete {
             segments: oldest..kept,
             checkpoints_before: through,

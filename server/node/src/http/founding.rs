@@ -56,7 +56,7 @@ pub(super) async fn found(
         if status.world.is_some() {
             return Err(CommandError::AlreadyFounded.into());
         }
-        if status.awaits_founding() || !status.role.is_voter() {
+        if status.awaits_founding() || status.may_hide_a_world() || !status.role.is_voter() {
             let image = image.clone();
             match gateway
                 .node

@@ -45,6 +45,7 @@ struct ErasedEnd {
     /// As of the snapshot. Its logs may end with requests that a failover dropped afterwards, and
     /// whose IDs were then used for other calls.
     kept_asks: Asks,
+    had_durable_entries: bool,
 }
 
 fn follow(world: &mut World, batch: &DurableBatch) -> Verdict<u64> {
@@ -126,6 +127,7 @@ impl Oracle {
         self.erased_end = Some(ErasedEnd {
             world: old.replica,
             kept,
+            had_durable_entries: self.syncs.has_durable_after(kept),
             terms: self.leaders.clone(),
             kept_asks,
         });
@@ -135,14 +137,9 @@ impl Oracle {
         self.erased.is_some()
     }
 
-    /// Whether a rollback has erased a durable entry of the term in which the disks end.
-    pub fn has_cut_a_term_short(&self) -> bool {
-        self.erased_end
-            .as_ref()
-            .is_some_and(|ErasedEnd { kept, .. }| {
-                let index = kept.index + 1;
-                (self.syncs.check_durable(Position { index, ..*kept })).is_ok()
-            })
+    /// Whether a rollback has erased a durable entry, even one without a batch.
+    pub fn has_erased_entries(&self) -> bool {
+        (self.erased_end.as_ref()).is_some_and(|it| it.had_durable_entries)
     }
 
     fn erased_checksum(&self, batch: Position) -> Option<u64> {

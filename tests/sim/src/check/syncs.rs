@@ -57,6 +57,11 @@ impl Syncs {
         *self.machines.entry(position).or_default() |= 1 << machine;
     }
 
+    pub fn has_durable_after(&self, position: Position) -> bool {
+        (self.machines.range(position..))
+            .any(|(it, _)| *it > position && self.check_durable(*it).is_ok())
+    }
+
     /// An entry may be committed by the primary of its own term, or of a later one.
     pub fn check_durable(&self, position: Position) -> Verdict {
         let machines = self.machines.get(&position).copied().unwrap_or(0);

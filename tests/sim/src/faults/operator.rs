@@ -12,8 +12,6 @@ use crate::machines::{Death, MachineEvent, VOTER_MACHINES, member};
 use crate::simulation::{Phase, Simulation};
 
 const LOOK_PERIOD: Duration = Duration::from_millis(150);
-/// Two voters listen for the third for a second, of which the operator's looks may miss some.
-const PAIR_WAIT_MIN: Duration = Duration::from_millis(750);
 
 pub(crate) struct Operator {
     /// The machines that should be the voters, a replacement that has not started yet included.
@@ -28,8 +26,6 @@ pub(crate) struct Operator {
     pub(super) twin_of: Option<usize>,
     pub(super) next_newcomer: usize,
     commands_given: u64,
-    /// Since a rollback, how long each machine has waited for an answer from a voter that it has out.
-    waits_for_absent: [Duration; VOTER_MACHINES],
 }
 
 #[derive(Clone, Copy)]
@@ -49,7 +45,6 @@ impl Operator {
             twin_of: None,
             next_newcomer: 3,
             commands_given: 0,
-            waits_for_absent: [Duration::ZERO; VOTER_MACHINES],
         }
     }
 
@@ -136,29 +131,19 @@ impl Simulation {
             self.follow_seats();
             self.follow_advice();
         }
-        if self.oracle.has_rolled_back() {
+        if self.oracle.has_erased_entries() {
             self.consent_to_rollback();
         }
     }
 
-    /// Voters heed an edge of the erased history if two start without the third, or if their disks end
-    /// before its last commit of their last term. No other wait gets consent.
+    /// Voters heed an edge that has erased entries. No wait gets consent unless there are some.
     fn consent_to_rollback(&mut self) {
         for voter in self.operator.voters {
             let Some(status) = self.status(voter) else {
                 continue;
             };
             let words = status.waiting_for.unwrap_or_default();
-            let waits = &mut self.operator.waits_for_absent;
-            let mut out = status.voters.iter().filter(|it| it.is_out);
-            if words.starts_with("an answer from")
-                && out.any(|it| words.contains(&it.member.id.to_string()))
-            {
-                waits[voter] += LOOK_PERIOD;
-            }
-            let has_cause =
-                waits.iter().any(|it| *it >= PAIR_WAIT_MIN) || self.oracle.has_cut_a_term_short();
-            if words.contains("accept-loss") && has_cause {
+            if words.contains("accept-loss") {
                 self.command(voter, Command::AcceptLoss);
             }
         }
@@ -209,11 +194,15 @@ impl Simulation {
             .into_iter()
             .filter(|&voter| voter != new)
             .collect();
+        let asks_for_new = format!("an answer from {}", member(new).id);
         let lists_new = |status: Status| {
             status
-                .voters
-                .iter()
-                .any(|voter| voter.member == member(new))
+                .waiting_for
+                .is_some_and(|it| it.starts_with(&asks_for_new))
+                || status
+                    .voters
+                    .iter()
+                    .any(|voter| voter.member == member(new))
         };
         if !self.machines[new].in_service
             && survivors

@@ -17,7 +17,7 @@ use worldkeep_cluster::{
     Command, CommandError, Config, Event, Fatal, Lane, Member, Peer, Replica, Status, Tuning,
     VoterId, Watermark,
 };
-use worldkeep_log::{Job, MemoryDisk, Storage};
+use worldkeep_log::{Checks, Job, MemoryDisk, Storage};
 use worldkeep_schema::{Moment, WorldId};
 
 pub use self::errors::errors_logged_during;
@@ -249,11 +249,15 @@ impl Cluster {
                 segment_bytes_max,
                 free_bytes_min: 64 << 10,
             };
+            let checks = Checks {
+                commit_of_log: worldkeep_cluster::commit_of_log,
+                ..Checks::default()
+            };
             let Storage {
                 log,
                 background,
                 recovered,
-            } = Storage::open(self.machine(name).disk.clone(), sizes).unwrap();
+            } = Storage::open_checked(self.machine(name).disk.clone(), sizes, checks).unwrap();
             // Opening syncs whatever survived, even if the last run never heard that it had.
             for entry in &recovered.entries {
                 self.referee.synced(name % TWIN, *entry);
