@@ -81,7 +81,7 @@ impl Changes {
             }
             let mut old_rows = None;
             let step = replay.step_with(|world| {
-                old_rows = (offset >= after).then(|| selection.copy_rows(world));
+                old_rows = (offset >= after).then(|| selection.copy_rows(world, offset == after));
             })?;
             let (world, applied) = (replay.world(), replay.applied());
             match step {
@@ -121,6 +121,7 @@ impl Changes {
                         selection = Selection::new(request, world);
                     }
                 }
+                Replayed::Current if !is_abandoned && replay.is_abandoned() => is_abandoned = true,
                 Replayed::Current | Replayed::End => {
                     is_cut_short = is_abandoned && matches!(step, Replayed::Current);
                     let is_end = is_cut_short || matches!(step, Replayed::End) || !self.follow;
@@ -139,7 +140,6 @@ impl Changes {
                     if is_end {
                         break;
                     }
-                    is_abandoned = replay.is_abandoned();
                 }
             }
         }

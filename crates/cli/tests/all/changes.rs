@@ -180,6 +180,13 @@ fn a_feed_from_a_backup_fails_once_its_recorder_is_killed() {
         "{said}"
     );
     assert!(!status.success());
+    fails(&mut program(&["changes", "--backup", &file]), "cut short");
+    let mut export = program(&["export", "item", "--format=jsonl", "--backup", &file]);
+    fails(&mut export, &format!("give --offset {offset}"));
+    assert_eq!(
+        json_lines(export.arg(format!("--offset={offset}"))).len(),
+        1
+    );
 }
 
 #[test]
@@ -238,9 +245,10 @@ fn a_copy_that_is_kept_from_the_feed_is_true_after_a_migration() {
         row.sort_all_objects();
         row.to_string()
     };
-    for table in ["hero", "slot", "cell", "badge", "east"] {
+    for first_name in ["hero", "slot", "cell", "badge", "west"] {
+        let table = &*first_name.replace("west", "east");
         let mut copy = BTreeSet::new();
-        for change in changes_of(&world, &[table]) {
+        for change in changes_of(&world, &[first_name]) {
             let [before, after] = ["before", "after"].map(|it| sorted(&change[it]));
             assert!(before == "null" || copy.remove(&before), "{change}");
             assert!(after == "null" || copy.insert(after), "{change}");
@@ -262,10 +270,39 @@ fn a_row_is_followed_to_a_new_form_of_its_key_or_the_feed_says_where_to_go_on() 
     let renamed = following(&world, &["changes", "slot", r#"{"bag": 1, "pos": 2}"#]).output();
     let notes = String::from_utf8(renamed.unwrap().stderr).unwrap();
     assert!(notes.contains(r#"key is {"bag":1,"place":2}"#), "{notes}");
-    assert_eq!(items(&["cell", "[1, 2]"]), json!(["sword", "blunt"]));
+    let mut reordered = following(&world, &["changes", "cell", "[1, 2]"]);
+    fails(&mut reordered, "give it as an object");
+    assert_eq!(
+        items(&["cell", r#"{"x": 1, "y": 2}"#]),
+        json!(["sword", "blunt"])
+    );
+    let mut later = following(&world, &["changes", "slot", r#"{"bag": 1, "place": 2}"#]);
+    fails(&mut later, "give it as it was then");
     assert_eq!(items(&["cell", "[2, 1]", "--after", "8"]), json!(["blunt"]));
     let mut lost = following(&world, &["changes", "badge", "1"]);
     fails(&mut lost, "the row's new key and --after 8");
+}
+
+#[test]
+fn a_name_that_comes_or_passes_on_within_the_feed_ends_it_with_advice_that_works() {
+    let world = migrated_grid();
+    world.run(&["edit", "DELETE FROM far_east WHERE id = 1"]);
+    fails(
+        &mut following(&world, &["changes", "far_east"]),
+        "`far_east` was `east`",
+    );
+    fails(
+        &mut following(&world, &["changes", "east"]),
+        "go on with `far_east` and --after 7",
+    );
+    let rest = json_lines(&mut following(
+        &world,
+        &["changes", "far_east", "--after", "7"],
+    ));
+    assert_eq!(rest[0]["renamed"]["east"], "far_east");
+    let changes = Value::from_iter(rest.iter().map(|line| line["changes"].clone()));
+    let deletion = json!({ "table": "far_east", "before": { "id": 1 }, "after": null });
+    assert_eq!(changes, json!([[], [deletion]]));
 }
 
 #[test]
@@ -322,12 +359,14 @@ fn a_key_is_retyped_in_the_feed_as_the_publish_retyped_it() {
     world.run(&["edit", "INSERT INTO hero (id, gold) VALUES (1, 7)"]);
     publish(&modules[1]).unwrap();
     world.run(&["edit", "UPDATE shop SET item = 'club' WHERE item = 'stick'"]);
-    let items = |key: &str| -> Value {
-        let changes = changes_of(&world, &["shop", key, "--after", "1"]).into_iter();
+    let items = |key: &str, after: &str| -> Value {
+        let changes = changes_of(&world, &["shop", key, "--after", after]).into_iter();
         (changes.map(|change| change["after"]["item"].clone())).collect()
     };
-    assert_eq!(items("616e6e"), json!(["stick", "stick", "club"]));
-    assert_eq!(items("ann"), json!(["sword", "sword"]));
+    let mut twofold = following(&world, &["changes", "shop", "616e6e", "--after", "1"]);
+    fails(&mut twofold, r#"has the key "363136653665""#);
+    assert_eq!(items("363136653665", "4"), json!(["club"]));
+    assert_eq!(items("ann", "1"), json!(["sword", "sword"]));
 }
 
 #[test]

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value as Json, json};
-use worldkeep_schema::{Reader, RowLayout, Schema, TableDef, TableId, Type, Value};
+use worldkeep_schema::{Field, Reader, RowLayout, Schema, TableDef, TableId, Type, Value};
 use worldkeep_state::{Applied, Module, Published, World};
 
 use super::key_change::{KeyChange, LoggedPublish, key_columns};
@@ -38,8 +38,13 @@ struct Shown {
     key_change: Option<KeyChange>,
 }
 
-/// The rows that were shown just before a publish, end to end for each table.
-pub struct OldRows(BTreeMap<TableId, Vec<u8>>);
+/// The rows that were shown just before a publish.
+pub struct OldRows {
+    /// End to end for each table.
+    tables: BTreeMap<TableId, Vec<u8>>,
+    /// Whether that publish is the feed's first commit.
+    is_at_start: bool,
+}
 
 impl<'a> Selection<'a> {
     pub fn new(request: Request<'a>, world: &World) -> Self {
@@ -77,7 +82,10 @@ impl<'a> Selection<'a> {
     }
 
     /// Follows the table to a new name, and the row to a new form of its key. `old_rows` are
-    /// given if the publish is in the feed, so that the key's text has been read for good.
+    /// given if the publish is in the feed, so that the request has been read for good.
+    ///
+    /// Within the feed it must mean one table and one row. Otherwise what it shows would depend on
+    /// how much history is kept, and would change when a follower restarts.
     pub fn after_publish(
         &mut self,
         world: &World,
@@ -86,6 +94,9 @@ impl<'a> Selection<'a> {
     ) -> Result<Self> {
         let has_begun = old_rows.is_some();
         let (request, schema, offset) = (self.request, world.schema(), world.offset());
+        if let (Some(old_rows), Some(_)) = (old_rows, &self.problem) {
+            self.trace_back(world, old_rows)?;
+        }
         let modules = self.module.as_ref().zip(world.module());
         let mut publish = modules.map(|modules| LoggedPublish::new(published, modules.into()));
         let mut key_change = |old: Option<&Shown>, new: &TableDef| match (old, &mut publish) {
@@ -109,19 +120,35 @@ impl<'a> Selection<'a> {
             next.problem = self.problem.take();
             return Ok(next);
         };
+        if let Some(followed) = renamed.filter(|it| has_begun && it.id != table.id) {
+            bail!(
+                "from offset {offset} on, `{name}` is another table; go on with `{}` and --after {}",
+                followed.name,
+                offset.0 - 1
+            );
+        }
         let same = old.filter(|old| old.def.id == table.id);
         let key_change = key_change(same, table)?;
         let carried = same.and_then(|old| key_change.as_ref()?.apply(old.key.as_ref()?));
         let key = match (request.key_in(table), carried) {
             (Ok(None), _) => Ok(None),
             (Ok(read), _) if !has_begun || same.is_none() => Ok(read),
+            (Ok(Some(read)), Some(carried)) if read != carried => bail!(
+                "from offset {offset} on, that key names another row, and the one that it named has the key {}; \
+                 go on with the key that you mean and --after {offset}{}",
+                key_text(table, &carried)?,
+                match table.key.len() {
+                    1 => "",
+                    _ => ", or give it as an object for its whole history",
+                }
+            ),
             (read, Some(carried)) => {
                 // A former name is still read, but the feed's lines have the new one.
                 let names = |it| Vec::from_iter(key_columns(it).into_iter().map(|it| it.name));
                 let is_renamed =
                     table.key.len() > 1 && same.is_some_and(|old| names(&old.def) != names(table));
-                if has_begun && (is_renamed || read.ok().flatten().as_ref() != Some(&carried)) {
-                    let text = printable_line(&key_type(table)?.json_of(&carried).to_string());
+                if has_begun && (is_renamed || read.is_err()) {
+                    let text = key_text(table, &carried)?;
                     progress(&format!("from offset {offset} on, the row's key is {text}"));
                 }
                 Ok(Some(carried))
@@ -142,13 +169,61 @@ impl<'a> Selection<'a> {
         Ok(Self::of(request, world, shown))
     }
 
-    pub fn copy_rows(&self, world: &World) -> OldRows {
+    /// For a request that meant nothing so far. If it names what the publish has only renamed, this
+    /// selects that, or fails since the feed has passed over its commits.
+    fn trace_back(&mut self, world: &World, old_rows: &OldRows) -> Result<()> {
+        let (request, offset) = (self.request, world.offset());
+        let table = (request.table).and_then(|name| table_named(world.schema(), name).ok());
+        let table = table.filter(|table| request.key_in(table).is_ok());
+        let Some((table, former)) = table.and_then(|it| Some((it, self.schema.table(it.id)?)))
+        else {
+            return Ok(());
+        };
+        let Ok(key) = request.key_in(former) else {
+            // No row can have had a number that did not fit.
+            let (old, new) = (key_columns(former), key_columns(table));
+            let is_widened = |(old, new): (&Field, &Field)| {
+                old.name == new.name && old.ty.is_integer() && new.ty.is_integer()
+            };
+            ensure!(
+                old.len() == new.len() && old.iter().zip(&new).all(is_widened),
+                "before offset {offset}, the key of `{}` was written otherwise; give it as it was then, \
+                 or start with --after {offset}",
+                former.name
+            );
+            return Ok(());
+        };
+        ensure!(
+            old_rows.is_at_start,
+            "before offset {offset}, `{}` was `{}`; ask for that name, which is followed through \
+             the rename, or start with --after {offset}",
+            table.name,
+            former.name
+        );
+        self.tables.insert(former.id, Shown::new(former, key));
+        self.problem = None;
+        Ok(())
+    }
+
+    pub fn copy_rows(&self, world: &World, is_at_start: bool) -> OldRows {
         let copy = |shown: &Shown| {
             let mut bytes = Vec::new();
             (shown.rows(world)).for_each(|row| bytes.extend_from_slice(row));
             (shown.def.id, bytes)
         };
-        OldRows(self.tables.values().map(copy).collect())
+        let tables = match is_at_start && self.problem.is_some() {
+            // Any of them may get the name that is asked for.
+            true => (self.schema.tables.iter())
+                .filter_map(|table| {
+                    Some(copy(&Shown::new(table, self.request.key_in(table).ok()?)))
+                })
+                .collect(),
+            false => self.tables.values().map(copy).collect(),
+        };
+        OldRows {
+            tables,
+            is_at_start,
+        }
     }
 
     /// A commit's changes, and then its events.
@@ -192,18 +267,10 @@ impl<'a> Selection<'a> {
             !published.rewritten.contains(&new.def.id)
                 && old.is_some_and(|old| old.def.columns == new.def.columns)
         };
-        let left = (earlier.tables.values())
-            .filter(|old| !self.tables.contains_key(&old.def.id))
-            .filter_map(|old| Some((old, self.schema.table(old.def.id)?)))
-            .flat_map(|(old, table)| {
-                let rows = old_rows.of(old).map(|row| old.row_type.json_of(row));
-                rows.map(|row| change_json(table, Some(row), None))
-            });
         let compared = (self.tables.values())
             .filter(move |new| !is_intact(new))
             .flat_map(|new| new.compare(earlier.tables.get(&new.def.id), old_rows, world));
-        left.chain(compared)
-            .chain(self.logged_changes(applied, is_intact))
+        compared.chain(self.logged_changes(applied, is_intact))
     }
 }
 
@@ -284,7 +351,7 @@ impl Shown {
 
 impl OldRows {
     fn of(&self, table: &Shown) -> impl Iterator<Item = &[u8]> {
-        let mut rows = Reader::new(&self.0[&table.def.id]);
+        let mut rows = Reader::new(&self.tables[&table.def.id]);
         std::iter::from_fn(move || {
             (!rows.is_empty()).then(|| table.layout.read_row(&mut rows).expect("it was stored"))
         })
@@ -297,6 +364,10 @@ fn key_type(table: &TableDef) -> Result<Type> {
         [only] => only.ty.clone(),
         several => Type::structure("", several.to_vec()),
     })
+}
+
+fn key_text(table: &TableDef, key: &[u8]) -> Result<String> {
+    Ok(printable_line(&key_type(table)?.json_of(key).to_string()))
 }
 
 fn change_json(table: &TableDef, before: Option<Json>, after: Option<Json>) -> Json {
