@@ -1,15 +1,15 @@
 //! Which rows of a file each batch of an import holds, and so where a stopped import goes on.
 //!
-//! The world knows only how many batches it has made. So they are cut by the file's text alone,
-//! which no publish changes, and the ID that the operator is given vouches for that text.
+//! The world knows only how many batches it has made. So they are cut by the file's text,
+//! which no publish changes, and the ID that the operator is given vouches for that text and its splitting.
 
 use std::fmt;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use worldkeep_schema::{Codec, RequestId};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::records::{RowSize, row_sizes};
+use super::records::{RowSize, Splitting, row_sizes};
 use crate::outcome;
 use crate::request_ids::{Fate, Nodes, parse_id};
 
@@ -27,9 +27,9 @@ pub struct Cut {
 }
 
 impl Cut {
-    pub fn of(text: &[u8]) -> Self {
+    pub fn of(text: &[u8], splitting: Splitting) -> Self {
         Cut {
-            file_hash: xxh3_64(text),
+            file_hash: xxh3_64_with_seed(text, splitting as u64),
             rows_max: BATCH_ROWS_MAX,
         }
     }
@@ -82,17 +82,20 @@ impl Resumption {
     /// The first row that the stopped import did not make. Its batch is cancelled.
     pub fn find_next_row(self, nodes: &mut Nodes, text: &[u8], from_row: usize) -> Result<usize> {
         let (mut id, rows_max) = (self.id, self.rows_max);
-        let cut = Cut {
+        let cut = |splitting| Cut {
             rows_max,
-            ..Cut::of(text)
+            ..Cut::of(text, splitting)
         };
-        ensure!(
-            cut.resumption(from_row, id).check == self.check,
-            "request {self} was named for another file, or with another row than {from_row}; \
+        // A publish or another `--origin` may have changed it since.
+        let is_named = |&splitting: &_| cut(splitting).resumption(from_row, id).check == self.check;
+        let Some(splitting) = Splitting::ALL.into_iter().find(is_named) else {
+            bail!(
+                "request {self} was named for another file, or with another row than {from_row}; \
              go on with the file as it was then, and with a row and a request from one line; \
              if that file no longer fits the table, the command says from which row to import a mended one"
-        );
-        let sizes = row_sizes(text)?;
+            );
+        };
+        let (cut, sizes) = (cut(splitting), row_sizes(text, splitting)?);
         let mut rest = &sizes[sizes.partition_point(|(number, _)| *number < from_row)..];
         while let [(next, _), ..] = rest {
             match nodes.cancel(id) {

@@ -4,12 +4,12 @@
 //! a date. So a value that could be mistaken gets an apostrophe in front, which reading takes off again.
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::ValueEnum;
 use serde_json::Value as Json;
 use worldkeep_schema::{Type, Value};
 
+use super::dialect::{Dialect, Habit, is_null_word};
 use super::records::Cell;
-use super::spelling::{Spelling, may_count_thousands};
+use super::spelling::{Spelling, has_doubtful_time, may_count_thousands};
 use super::spreadsheet_text;
 
 /// The last heading of an export that has guarded a text. Unlike a byte order mark, it outlasts a spreadsheet.
@@ -19,28 +19,6 @@ const DIGITS_MAX: usize = 11;
 /// With more, a spreadsheet that has a decimal comma takes the point for a mark of thousands.
 const DECIMALS_MAX: usize = 2;
 
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
-pub enum Origin {
-    /// An apostrophe in front of a text is a guard, and an empty cell is None
-    Export,
-    /// Every text stands as it is, and "" is an empty one
-    Elsewhere,
-    /// As elsewhere, but the spaces around a cell are no part of it
-    Typed,
-}
-
-/// How a file writes its values.
-#[derive(Clone, Copy, Default)]
-pub struct Style {
-    pub origin: Option<Origin>,
-    pub has_decimal_comma: bool,
-    pub has_quoted_headings: bool,
-    /// Whether the spaces around cells only lay them out.
-    pub is_spaced: bool,
-    /// Whether the other rows show that a lone space is a part of its text.
-    pub is_mostly_unspaced: bool,
-}
-
 pub fn holds_text(ty: &Type) -> bool {
     *ty == Type::String || matches!(ty, Type::Option(inner) if **inner == Type::String)
 }
@@ -49,6 +27,9 @@ pub fn holds_text(ty: &Type) -> bool {
 /// and `None` in a key.
 pub fn write(value: Json, ty: &Type, is_key: bool) -> String {
     match value {
+        Json::Number(_) | Json::Array(_) | Json::Object(_) if has_doubtful_time(&value, ty) => {
+            format!("'{}", spreadsheet_text::json_cell(&value))
+        }
         Json::Null if is_key => spreadsheet_text::escaped(&value),
         Json::Null => String::new(),
         Json::String(text) if text.is_empty() && !is_key && !matches!(ty, Type::Option(_)) => text,
@@ -76,54 +57,79 @@ pub fn write(value: Json, ty: &Type, is_key: bool) -> String {
     }
 }
 
-pub fn read(cell: &Cell<'_>, ty: &Type, style: Style, spelling: &Spelling) -> Result<Value> {
+pub fn read(cell: &Cell<'_>, ty: &Type, dialect: Dialect, spelling: Spelling<'_>) -> Result<Value> {
     let mut json = match holds_text(ty) {
-        true => text_of(cell, *ty != Type::String, style)?,
-        false => json_of(&cell.text, ty, style)?,
+        true => text_of(cell, *ty != Type::String, dialect)?,
+        false => json_of(&cell.text, ty, spelling)?,
+    };
+    let spelling = Spelling {
+        counts_microseconds: spelling.counts_microseconds || cell.text.starts_with('\''),
+        ..spelling
     };
     spelling.rewrite(&mut json, ty)?;
     Ok(Value::from_json(&json, ty)?)
 }
 
-fn text_of(cell: &Cell<'_>, is_optional: bool, style: Style) -> Result<Json> {
-    const ASK: &str = "say which with --origin export or --origin elsewhere";
-    let text = match style.origin {
-        _ if cell.is_quoted => &cell.text,
-        Some(Origin::Elsewhere) => &cell.text,
-        // It guards a text that starts with a space, but not one that ends with one.
-        Some(Origin::Export) => cell.text.trim_ascii_start(),
-        _ if style.is_spaced => cell.text.trim_ascii(),
-        None if cell.is_indented && !style.is_mostly_unspaced => bail!(
-            "the space before it may be a part of the text; --origin typed drops it, and --origin elsewhere keeps it"
+fn text_of(cell: &Cell<'_>, is_optional: bool, dialect: Dialect) -> Result<Json> {
+    const ASK: &str = "say which with --origin export, or with --origin elsewhere, --origin typed or --origin database";
+    let text = match dialect.padding {
+        _ if cell.is_quoted || !cell.is_padded() => &cell.text,
+        _ if dialect.is_export => cell.text.trim_ascii_start(),
+        Habit::Present => cell.text.trim_ascii(),
+        Habit::Absent => &cell.text,
+        Habit::Open => bail!(
+            "the spaces around it may be a part of the text; --origin typed drops them, and --origin elsewhere keeps them"
         ),
-        _ => &cell.text,
     };
-    if is_optional {
-        match (text, cell.is_quoted, style.origin) {
-            ("", false, _) | ("", _, Some(Origin::Export)) => return Ok(Json::Null),
-            ("", true, None) if style.has_quoted_headings => {
+    let may_be_none = !cell.is_quoted || dialect.quotes_null_word;
+    if may_be_none && is_null_word(text) {
+        match dialect.null_words {
+            Habit::Present => return Ok(Json::Null),
+            Habit::Absent => {}
+            Habit::Open if dialect.is_export => {
                 bail!(
-                    "in a file that quotes all its cells, \"\" may be None or an empty text; {ASK}"
+                    "{text} may be None or a text; empty the cell, or put an apostrophe before it"
                 )
             }
-            ("\\N", false, None) => {
-                bail!(
-                    "\\N may be None or a text; empty the cell for None, or keep the text with --origin elsewhere"
-                )
-            }
-            _ => {}
+            Habit::Open if dialect.has_null_word && !cell.is_quoted => bail!(
+                "{text} may be None, as in other columns; --origin database reads it so, and quotes make it a text"
+            ),
+            Habit::Open => bail!(
+                "{text} may be None or a text; --origin database reads it as None, and --origin elsewhere \
+                 or --origin typed as a text"
+            ),
         }
     }
-    match (spreadsheet_text::unguarded(text), style.origin) {
-        (Some(value), Some(Origin::Export)) => Ok(value),
-        (Some(_), None) => {
+    if is_optional && text.is_empty() {
+        return match (dialect.null_words, dialect.quoted_none) {
+            (Habit::Present, _) if dialect.has_null_word => Ok("".into()),
+            _ if may_be_none && dialect.has_null_word && !dialect.is_named => bail!(
+                "in a file that has a word for None, an empty cell may be an empty text; \
+                 --origin database reads it so, and --origin elsewhere as None"
+            ),
+            (_, Habit::Absent) if cell.is_quoted => Ok("".into()),
+            (_, Habit::Open) if cell.is_quoted && !dialect.has_null_word => bail!(
+                "in a file that quotes all its cells, \"\" may be None or an empty text; {ASK}"
+            ),
+            (_, Habit::Open) if cell.is_quoted => Ok("".into()),
+            _ => Ok(Json::Null),
+        };
+    }
+    match (spreadsheet_text::unguarded(text), dialect.guards) {
+        (None, _) | (_, Habit::Absent) => Ok(text.into()),
+        (Some(value), Habit::Present) => Ok(value),
+        (Some(value), _) if dialect.is_export && spreadsheet_text::is_guarded(text) => Ok(value),
+        (Some(_), _) if dialect.is_export => bail!(
+            "its apostrophe may be left from a guard, or be a part of the text; \
+             double it to keep it, or drop it with --origin export"
+        ),
+        (Some(_), _) => {
             bail!("its apostrophe may be an export's guard or a part of the text; {ASK}")
         }
-        _ => Ok(text.into()),
     }
 }
 
-fn json_of(cell: &str, ty: &Type, style: Style) -> Result<Json> {
+fn json_of(cell: &str, ty: &Type, spelling: Spelling<'_>) -> Result<Json> {
     let guarded = spreadsheet_text::unguarded(cell.trim_start());
     let plain = match &guarded {
         Some(Json::String(text)) => text.trim(),
@@ -133,8 +139,10 @@ fn json_of(cell: &str, ty: &Type, style: Style) -> Result<Json> {
     Ok(match ty {
         Type::Option(_) if cell.trim().is_empty() => Json::Null,
         Type::Option(inner) if means_null(plain, inner) => Json::Null,
-        Type::Option(inner) if !matches!(**inner, Type::Option(_)) => json_of(cell, inner, style)?,
-        Type::F32 | Type::F64 if style.has_decimal_comma => {
+        Type::Option(inner) if !matches!(**inner, Type::Option(_)) => {
+            json_of(cell, inner, spelling)?
+        }
+        Type::F32 | Type::F64 if spelling.has_decimal_comma => {
             ensure!(
                 guarded.is_some() || !may_count_thousands(plain),
                 "in a file with semicolons, the point in {plain} may mark thousands; leave it out, or write a comma for it"
@@ -157,7 +165,7 @@ fn json_of(cell: &str, ty: &Type, style: Style) -> Result<Json> {
 }
 
 /// As other databases write it.
-fn means_null(word: &str, ty: &Type) -> bool {
+pub fn means_null(word: &str, ty: &Type) -> bool {
     let is_null = |word: &str| word.eq_ignore_ascii_case("null");
     let has_such_variant =
         || matches!(ty, Type::Enum(it) if it.fields.iter().any(|it| is_null(&it.name)));
@@ -168,16 +176,24 @@ fn means_null(word: &str, ty: &Type) -> bool {
 mod tests {
     use super::*;
 
-    const GERMAN_EXPORT: Style = Style {
-        origin: Some(Origin::Export),
-        has_decimal_comma: true,
-        has_quoted_headings: false,
-        is_spaced: false,
-        is_mostly_unspaced: false,
+    const EXPORT: Dialect = Dialect {
+        padding: Habit::Absent,
+        guards: Habit::Present,
+        null_words: Habit::Absent,
+        quoted_none: Habit::Present,
+        has_null_word: false,
+        quotes_null_word: false,
+        is_named: true,
+        is_export: true,
     };
 
-    fn read(cell: Cell<'_>, ty: &Type, style: Style) -> Result<Value> {
-        super::read(&cell, ty, style, &Spelling::default())
+    /// As from a German spreadsheet.
+    fn read(cell: Cell<'_>, ty: &Type) -> Result<Value> {
+        let spelling = Spelling {
+            has_decimal_comma: true,
+            ..Spelling::default()
+        };
+        super::read(&cell, ty, EXPORT, spelling)
     }
 
     fn optional(ty: Type) -> Type {
@@ -197,10 +213,7 @@ mod tests {
         let (value, mut bytes) = (value.into(), [Vec::new(), Vec::new()]);
         let cell = write(value.to_json(ty), ty, is_key);
         value.write(ty, &mut bytes[0]).unwrap();
-        (read(bare(&cell), ty, GERMAN_EXPORT)
-            .unwrap()
-            .write(ty, &mut bytes[1]))
-        .unwrap();
+        (read(bare(&cell), ty).unwrap().write(ty, &mut bytes[1])).unwrap();
         assert_eq!(bytes[0], bytes[1], "{cell}");
         cell
     }
@@ -210,11 +223,12 @@ mod tests {
         let ty = optional(Type::String);
         for text in [
             "", " ", "=1+1", "+1", "-x", "@a", "007", "1e5", "TRUE", "Sept2", "'", "'tis", "''=a",
-            "Mai 5", "Wahr", "EUR 5", "Mo 1.2.", "März 24", "X-5", "tammi 5",
+            "Mai 5", "Wahr", "EUR 5", "Mo 1.2.", "März 24", "X-5", "tammi 5", "null", "NULL",
+            "Ann ",
         ] {
             assert_eq!(cell_of(Some(text), &ty, false), format!("'{text}"));
         }
-        for text in ["Ann", "é,\"\n", "null", "hero 7", "a; b"] {
+        for text in ["Ann", "é,\"\n", "Null", "hero 7", "a; b"] {
             assert_eq!(cell_of(Some(text), &ty, false), text);
         }
         for text in [
@@ -271,48 +285,12 @@ mod tests {
     }
 
     #[test]
-    fn a_cell_that_can_be_read_in_two_ways_is_refused() {
-        let unknown = Style {
-            origin: None,
-            ..GERMAN_EXPORT
-        };
-        let text = |cell, style| read(cell, &optional(Type::String), style).ok();
-        assert!(read(bare("1.200"), &Type::F64, unknown).is_err());
+    fn a_number_that_can_be_read_in_two_ways_is_refused() {
+        assert!(read(bare("1.200"), &Type::F64).is_err());
         assert_eq!(
-            read(bare("0.125"), &Type::F64, unknown).unwrap(),
+            read(bare("0.125"), &Type::F64).unwrap(),
             Value::Float(0.125)
         );
-        assert_eq!(
-            read(bare("WAHR"), &Type::Bool, unknown).unwrap(),
-            true.into()
-        );
-
-        let elsewhere = Style {
-            origin: Some(Origin::Elsewhere),
-            ..unknown
-        };
-        assert_eq!(text(bare("'80s kid"), unknown), None);
-        assert_eq!(
-            text(bare("'80s kid"), elsewhere),
-            Some(Some("'80s kid").into())
-        );
-        assert_eq!(text(bare("'tis"), unknown), Some(Some("'tis").into()));
-
-        let empty = || Cell {
-            is_quoted: true,
-            ..bare("")
-        };
-        assert_eq!(text(empty(), unknown), Some(Some("").into()));
-        assert_eq!(text(empty(), GERMAN_EXPORT), Some(Value::NONE));
-        assert_eq!(
-            text(
-                empty(),
-                Style {
-                    has_quoted_headings: true,
-                    ..unknown
-                }
-            ),
-            None
-        );
+        assert_eq!(read(bare("WAHR"), &Type::Bool).unwrap(), true.into());
     }
 }

@@ -2,13 +2,14 @@
 
 use std::io::{self, BufWriter, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use worldkeep_schema::{Offset, TableDef};
 
+use super::file::json_line;
 use super::replay::{Replayed, Source, WorldReplay};
 use super::{Progress, cells, table_of_rows};
-use crate::terminal::{printable_line, progress, unless_unread};
+use crate::terminal::{progress, unless_unread};
 
 #[derive(Args)]
 pub struct Export {
@@ -62,6 +63,7 @@ impl Export {
             self.source.open(self.offset.is_some())?,
             self.offset.map(Offset),
         );
+        let mut is_abandoned = false;
         loop {
             let offset = replay.world().offset();
             if let Some(wanted) = wanted.filter(|&wanted| wanted <= offset) {
@@ -71,9 +73,16 @@ impl Export {
                 );
                 return Ok(replay);
             }
-            if let Replayed::Current | Replayed::End = replay.step()? {
-                ensure!(wanted.is_none(), "the latest offset is {offset}");
-                return Ok(replay);
+            match replay.step()? {
+                Replayed::Current if is_abandoned => bail!(
+                    "the backup was cut short after offset {offset}; for the table as it was then, give --offset {offset}"
+                ),
+                Replayed::Current if replay.is_abandoned() => is_abandoned = true,
+                Replayed::Current | Replayed::End => {
+                    ensure!(wanted.is_none(), "the latest offset is {offset}");
+                    return Ok(replay);
+                }
+                Replayed::Record | Replayed::Gap(_) => {}
             }
         }
     }
@@ -89,7 +98,7 @@ impl Export {
         if let ExportFormat::Jsonl = self.format {
             let ty = table.row_type();
             for row in rows {
-                writeln!(out, "{}", printable_line(&ty.json_of(row).to_string()))?;
+                writeln!(out, "{}", json_line(&ty.json_of(row), &ty))?;
             }
             return Ok(out.flush()?);
         }

@@ -1,23 +1,82 @@
 //! Reads a whole file of CSV or JSON as rows of a table, and checks them against each other.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde_json::Value as Json;
 use worldkeep_schema::{CallId, Schema, TableDef, Type, Value};
 use worldkeep_state::{Cause, Undo, World};
 
-use super::cells::{self, GUARD_HEADING, Origin, Style};
-use super::position_named;
-use super::records::{Cell, Csv, Format, json_rows};
-use super::spelling::Spelling;
+use super::cells::{self, GUARD_HEADING};
+use super::dialect::{Dialect, Habit, Origin};
+use super::records::{Cell, Csv, Format, Splitting, json_rows};
+use super::spelling::{Spelling, has_doubtful_time};
+use super::{copy_text, position_named};
+use crate::terminal::printable_line;
+
+/// Ends an exported line whose times might not pass for microseconds. Other readers of JSON skip the tab.
+const MICROSECONDS_MARK: &str = "\t}";
 
 /// A row, with its number as a spreadsheet or an editor shows it.
 pub type Numbered = (usize, Vec<u8>);
 
+pub fn json_line(row: &Json, ty: &Type) -> String {
+    let mut line = printable_line(&row.to_string());
+    if has_doubtful_time(row, ty) {
+        line.pop();
+        line.push_str(MICROSECONDS_MARK);
+    }
+    line
+}
+
+pub fn splitting(table: &TableDef, origin: Option<Origin>) -> Splitting {
+    let may_be_blank = (0..).zip(&table.columns).all(|(position, column)| {
+        cells::holds_text(&column.ty)
+            || matches!(column.ty, Type::Option(_)) && !table.key.contains(&position)
+    });
+    match origin {
+        Some(Origin::CopyText) => Splitting::CopyText,
+        _ if !may_be_blank => Splitting::SkipsBlankRows,
+        Some(Origin::Typed | Origin::Export) => Splitting::KeepsBlankText,
+        _ => Splitting::KeepsBlankRows,
+    }
+}
+
 pub fn read(
     bytes: &[u8],
     table: &TableDef,
-    spelling: &Spelling,
+    spelling: Spelling<'_>,
     origin: Option<Origin>,
 ) -> Result<Vec<Numbered>> {
+    let rows = read_from(bytes, table, spelling, origin);
+    let has_tabs = matches!(Format::of(bytes, splitting(table, origin)), Format::Csv(csv) if csv.delimiter == b'\t');
+    if (origin.is_none() || origin == Some(Origin::Database) && has_tabs)
+        && (copy_text::is_suggested_by(bytes, has_tabs) || has_tabs && rows.is_err())
+        && let Ok(copied) = read_from(bytes, table, spelling, Some(Origin::CopyText))
+    {
+        const ASK: &str = "the file may be CSV, or in the text format of PostgreSQL's COPY, which has \
+            escapes and no quotes; give --origin copy-text for that, and for CSV --origin elsewhere, \
+            --origin typed or --origin database";
+        let rows = rows.map_err(|error| {
+            anyhow!("{error:#}; for the text format of PostgreSQL's COPY, give --origin copy-text")
+        })?;
+        let differs = |&at: &usize| rows.get(at) != copied.get(at);
+        return match (0..rows.len().max(copied.len())).find(differs) {
+            Some(at) => bail!(
+                "row {}: {ASK}",
+                copied.get(at).unwrap_or_else(|| &rows[at]).0
+            ),
+            None => Ok(rows),
+        };
+    }
+    rows
+}
+
+fn read_from(
+    bytes: &[u8],
+    table: &TableDef,
+    mut spelling: Spelling<'_>,
+    origin: Option<Origin>,
+) -> Result<Vec<Numbered>> {
+    spelling.counts_microseconds = origin == Some(Origin::Export);
     let (mut rows, ty) = (Vec::new(), table.row_type());
     let mut scratch = scratch_world(table);
     let mut take = |number: usize, value: Value| {
@@ -30,7 +89,7 @@ pub fn read(
         rows.push((number, row));
         Ok(())
     };
-    match Format::of(bytes) {
+    match Format::of(bytes, splitting(table, origin)) {
         Format::Json(text) => read_json(text, &ty, spelling, &mut take)?,
         Format::Csv(csv) => read_csv(csv, table, (spelling, origin), &mut take)?,
     }
@@ -50,12 +109,17 @@ fn scratch_world(table: &TableDef) -> World {
 fn read_json(
     text: &[u8],
     ty: &Type,
-    spelling: &Spelling,
+    spelling: Spelling<'_>,
     take: &mut impl FnMut(usize, Value) -> Result<()>,
 ) -> Result<()> {
     for (number, row) in json_rows(text)? {
         let parse = || {
             let mut json = worldkeep_admin::read_json(row.as_bytes())?;
+            let is_marked = row.ends_with(MICROSECONDS_MARK) && !row.contains(['\n', '\r']);
+            let spelling = Spelling {
+                counts_microseconds: spelling.counts_microseconds || is_marked,
+                ..spelling
+            };
             spelling.rewrite(&mut json, ty)?;
             anyhow::Ok(Value::from_json(&json, ty)?)
         };
@@ -67,35 +131,30 @@ fn read_json(
 fn read_csv(
     mut csv: Csv<'_>,
     table: &TableDef,
-    (spelling, origin): (&Spelling, Option<Origin>),
+    (mut spelling, origin): (Spelling<'_>, Option<Origin>),
     take: &mut impl FnMut(usize, Value) -> Result<()>,
 ) -> Result<()> {
     let mut cells = Vec::new();
-    let number = csv.next_row(&mut cells)?.context("the file is empty")?;
+    let number = csv.header(&mut cells)?.context(
+        "the file is empty; if it is the export of an empty table, give --origin export",
+    )?;
     let header = read_header(&cells, table, spelling.replaces)
         .with_context(|| format!("row {number}, which must name the columns"))?;
-    let is_export = cells.iter().any(|cell| cell.text.trim() == GUARD_HEADING);
-    let style = Style {
-        origin: origin.or(is_export.then_some(Origin::Export)),
-        has_decimal_comma: csv.delimiter == b';',
-        has_quoted_headings: cells.iter().all(|cell| cell.is_quoted),
-        is_mostly_unspaced: csv.is_mostly_unspaced(),
-        is_spaced: origin == Some(Origin::Typed) || cells.iter().any(|cell| cell.is_indented),
-    };
+    let types = Vec::from_iter(header.iter().map(|at| at.map(|at| &table.columns[at].ty)));
+    let dialect = Dialect::of(&cells, &types, csv.clone(), origin);
+    spelling.has_decimal_comma = csv.delimiter == b';';
     while let Some(number) = csv.next_row(&mut cells)? {
-        // No program writes a space before a quote or a number, so such a row was typed.
-        let is_typed = cells.iter().zip(&header).any(|(cell, column)| {
-            let holds_text = |it: usize| cells::holds_text(&table.columns[it].ty);
-            let is_value = !column.is_none_or(holds_text) && !cell.text.trim().is_empty();
-            cell.is_indented && (cell.is_quoted || is_value)
-        });
-        let style = Style {
-            is_spaced: style.is_spaced || is_typed,
-            ..style
+        let is_meant = |cell: &Cell<'_>| {
+            cell.has_text() || cell.is_quoted && dialect.quoted_none == Habit::Absent
         };
+        ensure!(
+            origin.is_some_and(|it| it != Origin::Export) || cells.iter().any(is_meant),
+            "row {number} may be a blank line, or a row of blank texts; \
+             delete it, or say how to read it with --origin elsewhere, --origin typed or --origin database"
+        );
         take(
             number,
-            read_row(&cells, &header, table, (number, style), spelling)?,
+            read_row(&cells, &header, table, (number, dialect), spelling)?,
         )?;
     }
     Ok(())
@@ -132,8 +191,8 @@ fn read_row(
     cells: &[Cell<'_>],
     header: &[Option<usize>],
     table: &TableDef,
-    (number, style): (usize, Style),
-    spelling: &Spelling,
+    (number, dialect): (usize, Dialect),
+    spelling: Spelling<'_>,
 ) -> Result<Value> {
     let mut values = vec![Value::NONE; table.columns.len()];
     for place in 0..cells.len().max(header.len()) {
@@ -142,7 +201,7 @@ fn read_row(
                 let column = &table.columns[position];
                 let value = cell
                     .context("the row ends before it")
-                    .and_then(|cell| cells::read(cell, &column.ty, style, spelling));
+                    .and_then(|cell| cells::read(cell, &column.ty, dialect, spelling));
                 values[position] =
                     value.with_context(|| format!("row {number}, column `{}`", column.name))?;
             }
@@ -158,5 +217,7 @@ fn read_row(
     Ok(Value::Struct(values))
 }
 
+#[cfg(test)]
+mod random_tables;
 #[cfg(test)]
 mod tests;

@@ -3,6 +3,8 @@
 mod batches;
 mod cells;
 mod changes;
+mod copy_text;
+mod dialect;
 mod edit;
 mod export;
 mod file;
@@ -13,6 +15,7 @@ mod replay;
 mod rollback;
 mod spelling;
 mod spreadsheet_text;
+mod times;
 
 pub use changes::Changes;
 pub use edit::Edit;
@@ -21,6 +24,7 @@ pub use import::Import;
 pub use replace::Replace;
 pub use rollback::Rollback;
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -61,17 +65,29 @@ impl Editor {
 /// How to read files of rows.
 #[derive(Args)]
 struct FileOptions {
-    /// Where a CSV file comes from. Needed only if a cell could be read in two ways
+    /// Where a file comes from. Needed only if a value could be read in two ways
     #[arg(long, value_enum)]
-    origin: Option<cells::Origin>,
+    origin: Option<dialect::Origin>,
     /// The zone of times that have no offset, such as UTC or Europe/Paris
     #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
     time_zone: Option<TimeZone>,
 }
 
 impl FileOptions {
-    fn rows(&self, text: &[u8], table: &TableDef, replaces: bool) -> Result<Vec<file::Numbered>> {
-        let time_zone = self.time_zone.clone();
+    fn rows(
+        &self,
+        (path, text): (&Path, &[u8]),
+        table: &TableDef,
+        replaces: bool,
+    ) -> Result<Vec<file::Numbered>> {
+        // That is an empty table in JSON Lines, but CSV has a header.
+        let is_json = |ending| ["jsonl", "ndjson", "json"].iter().any(|it| ending == *it);
+        if text.is_empty()
+            && (path.extension().is_some_and(is_json)
+                || self.origin == Some(dialect::Origin::Export))
+        {
+            return Ok(Vec::new());
+        }
         // A default would overwrite what the table holds in a column that an older file lacks.
         let mut table = table.clone();
         for column in &mut table.columns {
@@ -81,9 +97,10 @@ impl FileOptions {
         file::read(
             text,
             &table,
-            &spelling::Spelling {
-                time_zone,
+            spelling::Spelling {
+                time_zone: self.time_zone.as_ref(),
                 replaces,
+                ..Default::default()
             },
             self.origin,
         )

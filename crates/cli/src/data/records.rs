@@ -1,12 +1,35 @@
-//! Cuts a file into its rows, whatever table they are for.
+//! Cuts a file into its rows.
 
 use std::borrow::Cow;
 
 use anyhow::{Context, Result};
 use serde_json::value::RawValue;
 
+use super::copy_text;
+
 /// A row's number as a spreadsheet or an editor shows it, and how many bytes of the file it takes.
 pub type RowSize = (usize, usize);
+
+/// How a file that is not JSON is cut. A line of only delimiters is never a row of CSV.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Splitting {
+    /// For a table that can have no row of only blanks.
+    SkipsBlankRows,
+    /// Blanks make a row if they are in quotes, or are not those of ASCII.
+    KeepsBlankText,
+    /// So do bare spaces.
+    KeepsBlankRows,
+    CopyText,
+}
+
+impl Splitting {
+    pub const ALL: [Self; 4] = [
+        Self::SkipsBlankRows,
+        Self::KeepsBlankText,
+        Self::KeepsBlankRows,
+        Self::CopyText,
+    ];
+}
 
 pub enum Format<'a> {
     Json(&'a [u8]),
@@ -19,37 +42,51 @@ pub enum Format<'a> {
 pub struct Csv<'a> {
     rest: &'a [u8],
     pub delimiter: u8,
+    splitting: Splitting,
+    has_several_columns: bool,
     rows_read: usize,
 }
 
 pub struct Cell<'a> {
     /// Without quotes, it includes any spaces around it.
     pub text: Cow<'a, str>,
+    /// In the text format of `COPY`, every cell but `None` counts as quoted.
     pub is_quoted: bool,
     /// Whether spaces come before it, outside any quotes.
     pub is_indented: bool,
 }
 
+impl Cell<'_> {
+    pub fn is_padded(&self) -> bool {
+        self.is_indented || !self.is_quoted && self.text.ends_with([' ', '\t'])
+    }
+
+    /// Whether it has more than a blank line may have.
+    pub fn has_text(&self) -> bool {
+        !self.text.trim_ascii().is_empty() || self.is_quoted && !self.text.is_empty()
+    }
+}
+
 impl<'a> Format<'a> {
-    pub fn of(bytes: &'a [u8]) -> Self {
+    pub fn of(bytes: &'a [u8], splitting: Splitting) -> Self {
         let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
         match text.trim_ascii_start() {
             [b'{' | b'[', ..] => Format::Json(text),
-            _ => Format::Csv(Csv::new(text)),
+            _ => Format::Csv(Csv::new(text, splitting)),
         }
     }
 }
 
 /// A header is no row.
-pub fn row_sizes(bytes: &[u8]) -> Result<Vec<RowSize>> {
-    match Format::of(bytes) {
+pub fn row_sizes(bytes: &[u8], splitting: Splitting) -> Result<Vec<RowSize>> {
+    match Format::of(bytes, splitting) {
         Format::Json(text) => {
             let rows = json_rows(text)?.into_iter();
             Ok(rows.map(|(number, row)| (number, row.len())).collect())
         }
         Format::Csv(mut csv) => {
             let (mut sizes, mut cells) = (Vec::new(), Vec::new());
-            csv.next_row(&mut cells)?;
+            csv.header(&mut cells)?;
             while let Some(number) = csv.next_row(&mut cells)? {
                 sizes.push((number, cells.iter().map(|cell| cell.text.len() + 1).sum()));
             }
@@ -87,9 +124,10 @@ fn ends_line(byte: &u8) -> bool {
 }
 
 impl<'a> Csv<'a> {
-    fn new(text: &'a [u8]) -> Self {
+    fn new(text: &'a [u8], splitting: Splitting) -> Self {
         let first_line = |text: &'a [u8]| text.split(ends_line).next().unwrap_or_default();
         let (rest, delimiter) = match first_line(text) {
+            _ if splitting == Splitting::CopyText => (text, Some(&b'\t')),
             line @ ([b's', b'e', b'p', b'=', named]
             | [b'"', b's', b'e', b'p', b'=', named, b'"']) => (&text[line.len()..], Some(named)),
             // A column's name has none of these, so the header's first is the delimiter.
@@ -103,13 +141,18 @@ impl<'a> Csv<'a> {
         Csv {
             rest,
             delimiter: delimiter.copied().unwrap_or(b','),
+            splitting,
+            has_several_columns: false,
             rows_read: 0,
         }
     }
 
     /// Reads the next row that is not empty into `cells`, and returns its number.
     pub fn next_row(&mut self, cells: &mut Vec<Cell<'a>>) -> Result<Option<usize>> {
-        while !self.rest.is_empty() {
+        let is_copy_text = self.splitting == Splitting::CopyText;
+        while !(self.rest.is_empty()
+            || is_copy_text && self.rest.trim_ascii_end() == copy_text::END)
+        {
             self.rows_read += 1;
             cells.clear();
             while cells.is_empty() || self.skip(self.delimiter) {
@@ -117,29 +160,37 @@ impl<'a> Csv<'a> {
             }
             self.skip(b'\r');
             self.skip(b'\n');
-            if !cells.iter().all(|cell| cell.text.trim().is_empty()) {
+            let lacks_delimiters = self.has_several_columns && cells.len() == 1;
+            let makes_a_row = |cell: &Cell<'_>| match self.splitting {
+                _ if lacks_delimiters => !cell.text.trim().is_empty(),
+                Splitting::SkipsBlankRows => !cell.text.trim().is_empty(),
+                Splitting::KeepsBlankText => cell.is_quoted || cell.has_text(),
+                Splitting::KeepsBlankRows => cell.is_quoted || !cell.text.is_empty(),
+                Splitting::CopyText => true,
+            };
+            if cells.iter().any(makes_a_row) {
                 return Ok(Some(self.rows_read));
             }
         }
         Ok(None)
     }
 
-    /// Whether most rows have a cell straight after a delimiter, and none after a space.
-    pub fn is_mostly_unspaced(&self) -> bool {
-        let (mut rest, mut cells, mut lead) = (self.clone(), Vec::new(), 0_i64);
-        while let Ok(Some(_)) = rest.next_row(&mut cells) {
-            lead += match cells[1..].iter().any(|cell| cell.is_indented) {
-                true => -1,
-                false => cells[1..].iter().any(|cell| !cell.text.is_empty()).into(),
-            };
+    /// Reads the first row that is not blank.
+    pub fn header(&mut self, cells: &mut Vec<Cell<'a>>) -> Result<Option<usize>> {
+        loop {
+            let number = self.next_row(cells)?;
+            if number.is_none() || cells.iter().any(|cell| !cell.text.trim().is_empty()) {
+                self.has_several_columns = cells.len() > 1;
+                return Ok(number);
+            }
         }
-        lead > 0
     }
 
     fn cell(&mut self, column: usize) -> Result<Cell<'a>> {
         let (start, row) = (self.rest, self.rows_read);
-        let is_indented = self.skip_spaces();
-        let is_quoted = self.skip(b'"');
+        let is_csv = self.splitting != Splitting::CopyText;
+        let is_indented = is_csv && self.skip_spaces();
+        let is_quoted = is_csv && self.skip(b'"');
         let bytes = if is_quoted {
             let problem = || format!("row {row}: a quote is not closed at the end of its cell");
             self.quoted().with_context(problem)?
@@ -151,6 +202,14 @@ impl<'a> Csv<'a> {
         let text = str::from_utf8(bytes).with_context(|| {
             format!("row {row}, column {column}: this is not UTF-8; save it as \"CSV UTF-8\"")
         })?;
+        if !is_csv && text != copy_text::NONE {
+            return Ok(Cell {
+                text: copy_text::unescaped(text)
+                    .with_context(|| format!("row {row}, column {column}"))?,
+                is_quoted: true,
+                is_indented,
+            });
+        }
         let text = match is_quoted && text.contains('"') {
             true => text.replace("\"\"", "\"").into(),
             false => text.into(),
@@ -222,7 +281,7 @@ mod tests {
             rows.iter()
                 .for_each(|row| writer.write_record(row).unwrap());
             let text = writer.into_inner().unwrap();
-            let (mut csv, mut cells) = (Csv::new(&text), Vec::new());
+            let (mut csv, mut cells) = (Csv::new(&text, Splitting::SkipsBlankRows), Vec::new());
             for (number, row) in (1..).zip(rows) {
                 assert_eq!(csv.next_row(&mut cells).unwrap(), Some(number));
                 assert_eq!(Vec::from_iter(cells.iter().map(|cell| &*cell.text)), row);
@@ -236,7 +295,9 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(2);
         for _ in 0..50_000 {
             let text = noise(&mut rng) + &noise(&mut rng);
-            let sizes = row_sizes(&text.as_bytes()[..rng.usize(..=text.len())]).unwrap_or_default();
+            let splitting = rng.choice(Splitting::ALL).unwrap();
+            let sizes = row_sizes(&text.as_bytes()[..rng.usize(..=text.len())], splitting)
+                .unwrap_or_default();
             assert!(sizes.is_sorted_by(|a, b| a.0 < b.0), "{text:?}");
         }
     }

@@ -1,30 +1,38 @@
 //! Rewrites values as other programs spell them into Worldkeep's own JSON.
 
 use anyhow::{Context, Result, bail, ensure};
-use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
-use jiff::{SignedDuration, Timestamp};
 use serde_json::Value as Json;
 use worldkeep_schema::{Field, Type};
 
-use super::spreadsheet_text;
+use super::{spreadsheet_text, times};
 
 /// From here on, a float stands for several whole numbers.
 const INEXACT_FLOATS: f64 = (1u64 << 53) as f64;
 
-#[derive(Default)]
-pub struct Spelling {
+#[derive(Clone, Copy, Default)]
+pub struct Spelling<'a> {
     /// For times that name no offset.
-    pub time_zone: Option<TimeZone>,
+    pub time_zone: Option<&'a TimeZone>,
+    pub has_decimal_comma: bool,
+    /// Whether a time's number is known to be microseconds, whatever its size.
+    pub counts_microseconds: bool,
     /// A file that replaces rows needs every column and field, since one that it lacks would be cleared unseen.
     pub replaces: bool,
 }
 
-impl Spelling {
+impl Spelling<'_> {
     /// Works at any depth. What is no value of `ty` is left as it is, for `Value::from_json` to refuse.
     pub fn rewrite(&self, json: &mut Json, ty: &Type) -> Result<()> {
         let rewrite_part = |part: &mut Json, field: &Field| {
             (self.rewrite(part, &field.ty)).with_context(|| format!("in `{}`", field.name))
+        };
+        let rewrite_field = |part: Option<&mut Json>, field: &Field| match part {
+            Some(part) => rewrite_part(part, field),
+            None if self.replaces && matches!(field.ty, Type::Option(_)) => {
+                bail!("`{}` is missing; to clear it, give it as null", field.name)
+            }
+            None => Ok(()),
         };
         match (ty, json) {
             (Type::Option(inner), Json::Array(wrapped)) if matches!(**inner, Type::Option(_)) => {
@@ -36,29 +44,42 @@ impl Spelling {
             (Type::List(element), Json::Array(items)) => items
                 .iter_mut()
                 .try_for_each(|it| self.rewrite(it, element)),
-            (Type::Struct(inner), Json::Array(parts)) => (parts.iter_mut().zip(&inner.fields))
-                .try_for_each(|(part, field)| rewrite_part(part, field)),
+            (Type::Struct(inner), Json::Array(parts)) => (inner.fields.iter().enumerate())
+                .try_for_each(|(at, field)| rewrite_field(parts.get_mut(at), field)),
             (Type::Struct(inner), Json::Object(parts)) => {
-                inner
-                    .fields
-                    .iter()
-                    .try_for_each(|field| match parts.get_mut(&field.name) {
-                        Some(part) => rewrite_part(part, field),
-                        None if self.replaces && matches!(field.ty, Type::Option(_)) => {
-                            bail!("`{}` is missing; to clear it, give it as null", field.name)
-                        }
-                        None => Ok(()),
-                    })
-            }
-            (Type::Enum(inner), json) => inner.fields.iter().try_for_each(|variant| match json {
-                Json::String(name) if *name == variant.name => {
-                    rewrite_part(&mut Json::Object(Default::default()), variant)
+                let mut given = Vec::from_iter(inner.fields.iter().map(|_| None));
+                for (name, part) in parts {
+                    if let Some(at) = inner.position_known_as(name) {
+                        given[at] = Some(part);
+                    }
                 }
-                _ => (json.get_mut(&variant.name)).map_or(Ok(()), |it| rewrite_part(it, variant)),
-            }),
+                (given.into_iter().zip(&inner.fields))
+                    .try_for_each(|(part, field)| rewrite_field(part, field))
+            }
+            (Type::Enum(inner), Json::String(name)) => match inner.position_known_as(name) {
+                Some(at) => rewrite_part(&mut Json::Object(Default::default()), &inner.fields[at]),
+                None => Ok(()),
+            },
+            (Type::Enum(inner), Json::Object(parts)) => {
+                (parts.iter_mut()).try_for_each(|(name, part)| {
+                    match inner.position_known_as(name) {
+                        Some(at) => rewrite_part(part, &inner.fields[at]),
+                        None => Ok(()),
+                    }
+                })
+            }
+            (Type::Timestamp, Json::String(text))
+                if text.parse::<i128>().is_err() && whole_number(text)?.is_none() =>
+            {
+                *text = times::time(text, self.time_zone)?.to_string();
+                Ok(())
+            }
             (_, json) => {
                 if let Some(own) = self.scalar(json, ty)? {
                     *json = own;
+                }
+                if *ty == Type::Timestamp && !self.counts_microseconds {
+                    check_microseconds(json)?;
                 }
                 Ok(())
             }
@@ -74,13 +95,13 @@ impl Spelling {
                 (text.strip_prefix("\\x").or(text.strip_prefix("0x"))).map(Json::from)
             }
             (_, Json::String(text)) if text.parse::<i128>().is_ok() => None,
-            (Type::Timestamp, Json::String(text)) => {
-                Some(whole_number(text)?.map_or_else(|| self.time(text), Ok)?)
+            (Type::Duration, Json::String(text)) => {
+                let thousands_mark = if self.has_decimal_comma { '.' } else { ',' };
+                match times::duration(text, thousands_mark)? {
+                    Some(microseconds) => Some(microseconds.to_string().into()),
+                    None => whole_number(text)?,
+                }
             }
-            (Type::Duration, Json::String(text)) => match text.parse::<SignedDuration>() {
-                Ok(duration) => Some(duration.as_micros().to_string().into()),
-                Err(_) => whole_number(text)?,
-            },
             (_, Json::String(text)) => whole_number(text)?,
             (_, Json::Number(number)) if number.is_f64() => (number.as_f64())
                 .filter(|float| float.fract() == 0.0 && float.abs() < INEXACT_FLOATS)
@@ -88,23 +109,23 @@ impl Spelling {
             _ => None,
         })
     }
+}
 
-    fn time(&self, text: &str) -> Result<Json> {
-        let time = text
-            .replace(" UTC", "Z")
-            .replace(" +", "+")
-            .replace(" -", "-");
-        let time = time.parse::<Timestamp>().or_else(|_| {
-            let local = (text.parse::<DateTime>().ok()).with_context(|| {
-                format!("expected a time such as 2027-01-31T18:00:00Z, or microseconds since 1970; found \"{text:.80}\"")
-            })?;
-            let zone = self.time_zone.as_ref().with_context(|| {
-                format!("{text} names no time zone; give one with --time-zone, such as UTC or Europe/Paris")
-            })?;
-            (zone.to_ambiguous_timestamp(local).unambiguous()).with_context(|| format!("add an offset to {text}"))
-        })?;
-        Ok(time.as_microsecond().into())
+fn check_microseconds(json: &Json) -> Result<()> {
+    let number = (json.as_i64()).or_else(|| json.as_str()?.parse().ok());
+    match number {
+        Some(number) if times::is_doubtful(number.into()) => bail!(
+            "{number} may be a date, or count days, seconds or another unit; write the time as \
+             2027-01-31T18:00:00Z, or give --origin export if it is microseconds since 1970"
+        ),
+        _ => Ok(()),
     }
+}
+
+/// Whether an export must mark this value for its times to be read back.
+pub fn has_doubtful_time(value: &Json, ty: &Type) -> bool {
+    ty.contains(&|it| *it == Type::Timestamp)
+        && (Spelling::default().rewrite(&mut value.clone(), ty)).is_err()
 }
 
 fn truth_of(word: &str) -> Option<bool> {

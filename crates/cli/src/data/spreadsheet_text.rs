@@ -5,6 +5,8 @@
 
 use serde_json::Value as Json;
 
+use super::dialect::is_null_word;
+
 /// Follows the apostrophe of a text that is written as a JSON string.
 const ESCAPED: &str = "json:";
 
@@ -68,6 +70,8 @@ fn needs_escapes(text: &str) -> bool {
 
 fn needs_guard(text: &str) -> bool {
     !text.starts_with(char::is_alphabetic)
+        || text.ends_with(' ')
+        || is_null_word(text)
         || truth_of(text).is_some()
         || looks_like_a_value(text)
         || needs_escapes(text)
@@ -91,9 +95,14 @@ pub fn guarded(text: String) -> String {
     }
 }
 
-/// The value of a cell that an export may have guarded. `None` if no export writes such a guard.
+/// Whether an export would write this apostrophe.
+pub fn is_guarded(cell: &str) -> bool {
+    cell.strip_prefix('\'').is_some_and(needs_guard)
+}
+
+/// The value of a cell that starts with an apostrophe, if that is a guard.
 pub fn unguarded(cell: &str) -> Option<Json> {
-    let text = cell.strip_prefix('\'').filter(|text| needs_guard(text))?;
+    let text = cell.strip_prefix('\'')?;
     let escaped = (text.strip_prefix(ESCAPED)).and_then(|json| serde_json::from_str(json).ok());
     Some(escaped.unwrap_or_else(|| text.into()))
 }

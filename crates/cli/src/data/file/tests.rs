@@ -12,7 +12,7 @@ fn optional(ty: Type) -> Type {
 fn read_with(
     text: &str,
     ty: &Type,
-    spelling: &Spelling,
+    spelling: Spelling<'_>,
     origin: Option<Origin>,
 ) -> Result<Json, String> {
     let table = TableDef {
@@ -34,7 +34,7 @@ fn read_with(
 }
 
 fn values(text: &str, ty: &Type) -> Result<Json, String> {
-    read_with(text, ty, &Spelling::default(), None)
+    read_with(text, ty, Spelling::default(), None)
 }
 
 fn with_cell(cell: &str) -> String {
@@ -73,8 +73,23 @@ fn values_are_read_as_other_programs_spell_them() {
             "2024-01-02 07:00:00.0000000 -0500",
             noon.clone(),
         ),
+        (Type::Timestamp, "2024-01-02T21:00:00[+09:00]", noon.clone()),
+        (Type::Timestamp, "1704196800000000", noon.clone()),
         (Type::Timestamp, "2024-01-02 12:00:00 UTC", noon),
-        (Type::Timestamp, "20240102", json!(20_240_102)),
+        (Type::Timestamp, "1970-01-01T00:00:20Z", json!(20_000_000)),
+        (Type::Timestamp, "0", json!(0)),
+        (
+            Type::Timestamp,
+            "9999-12-31 23:59:59+00",
+            json!("253402300799000000"),
+        ),
+        (Type::Duration, "1 day", json!(86_400_000_000_u64)),
+        (
+            Type::Duration,
+            "2 days 00:00:01.500",
+            json!(172_801_500_000_u64),
+        ),
+        (Type::Duration, "1.125 s", json!(1_125_000)),
         (Type::Duration, "00:01:30", json!(90_000_000)),
         (Type::Duration, "PT1.5S", json!(1_500_000)),
         (Type::Bool, "t", json!(true)),
@@ -113,6 +128,15 @@ fn a_doubtful_value_is_named_and_an_option_settles_it() {
         (Type::U32, "1.000", "thousands"),
         (Type::U32, "\"1,000\"", "thousands"),
         (Type::U32, "1.5", "expected u32"),
+        (Type::String, "NULL", "--origin database"),
+        (Type::Duration, "\"1,500 ms\"", "thousands"),
+        (Type::Duration, "1 month", "in days"),
+        (Type::Timestamp, "20240102", "may be a date"),
+        (Type::Timestamp, "46418", "may be a date"),
+        (Type::Timestamp, "46418.0", "may be a date"),
+        (Type::Timestamp, "1704196800", "may be a date"),
+        (Type::Timestamp, "1704196800000", "may be a date"),
+        (Type::Timestamp, "1704196800000000000", "may be a date"),
         (Type::Timestamp, "01/02/2024", "expected a time such as"),
         (Type::Timestamp, "2024-01-02 12:00", "--time-zone"),
     ] {
@@ -126,10 +150,10 @@ fn a_doubtful_value_is_named_and_an_option_settles_it() {
 
     let time_zone = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").ok();
     let spelling = Spelling {
-        time_zone,
-        replaces: false,
+        time_zone: time_zone.as_ref(),
+        ..Spelling::default()
     };
-    let read = |cell, ty, origin| read_with(&with_cell(cell), &ty, &spelling, origin).ok();
+    let read = |cell, ty, origin| read_with(&with_cell(cell), &ty, spelling, origin).ok();
     assert_eq!(
         read(" Ann", Type::String, Some(Origin::Typed)),
         Some(json!(["Ann"]))
@@ -143,6 +167,56 @@ fn a_doubtful_value_is_named_and_an_option_settles_it() {
         Some(json!([0]))
     );
     assert_eq!(read("2024-10-27 02:30", Type::Timestamp, None), None);
+    assert_eq!(
+        read("1970-01-01 09:00[+09:00]", Type::Timestamp, None),
+        Some(json!([0]))
+    );
+    assert_eq!(
+        read("46418", Type::Timestamp, Some(Origin::Export)),
+        Some(json!([46418]))
+    );
+}
+
+#[test]
+fn an_apostrophe_or_empty_quotes_are_refused_if_they_can_be_read_in_two_ways() {
+    let read = |text: &str, origin| {
+        read_with(text, &optional(Type::String), Spelling::default(), origin).ok()
+    };
+    let edited = format!("id,the_value,{GUARD_HEADING}\n1,'Bond\n");
+    for (text, origin, expected) in [
+        (with_cell("'80s kid"), None, None),
+        (
+            with_cell("'80s kid"),
+            Some(Origin::Elsewhere),
+            Some(json!(["'80s kid"])),
+        ),
+        (with_cell("'tis"), None, Some(json!(["'tis"]))),
+        (edited.clone(), None, None),
+        (edited, Some(Origin::Export), Some(json!(["Bond"]))),
+        (with_cell("\"\""), None, Some(json!([""]))),
+        (with_cell("\"\""), Some(Origin::Export), Some(json!([null]))),
+        ("\"id\",\"the_value\"\n1,\"\"".into(), None, None),
+    ] {
+        assert_eq!(read(&text, origin), expected, "{text}");
+    }
+}
+
+#[test]
+fn an_exported_time_of_1970_comes_back() {
+    let list = Type::List(Box::new(Type::Timestamp));
+    for (ty, value) in [(Type::Timestamp, json!(46418)), (list, json!([46418]))] {
+        let fields = vec![
+            Field::new("id", Type::U32),
+            Field::new("the_value", ty.clone()),
+        ];
+        let row = json!({ "id": 1, "the_value": value });
+        let line = json_line(&row, &Type::structure("", fields));
+        assert_eq!(serde_json::from_str::<Json>(&line).unwrap(), row);
+        for file in [line, with_cell(&cells::write(value.clone(), &ty, false))] {
+            assert_eq!(values(&file, &ty), Ok(json!([value])));
+        }
+        assert!(values(&row.to_string(), &ty).is_err());
+    }
 }
 
 #[test]
@@ -167,7 +241,7 @@ fn spaces_are_kept_where_the_file_or_its_origin_shows_them_to_be_text() {
         (&export, None, json!([" a", "b"])),
     ] {
         assert_eq!(
-            read_with(text, &Type::String, &Spelling::default(), origin),
+            read_with(text, &Type::String, Spelling::default(), origin),
             Ok(expected),
             "{text}"
         );
@@ -181,6 +255,7 @@ fn a_replacement_must_give_every_field() {
     let list = optional(Type::List(Box::new(stats.clone())));
     for (ty, whole, lacking) in [
         (stats.clone(), r#"{"gem": null}"#, "{}"),
+        (stats.clone(), "[null]", "[]"),
         (optional(optional(stats)), r#"[{"gem": 1}]"#, "[{}]"),
         (list, "[[null]]", r#"[{"gem": 1}, {}]"#),
         (kind.clone(), r#"{"Ring": {"gem": 1}}"#, r#"{"Ring": {}}"#),
@@ -191,9 +266,9 @@ fn a_replacement_must_give_every_field() {
             read_with(
                 &file,
                 &ty,
-                &Spelling {
-                    time_zone: None,
+                Spelling {
                     replaces,
+                    ..Spelling::default()
                 },
                 None,
             )

@@ -1,0 +1,63 @@
+//! Times and durations as other programs spell them.
+
+use anyhow::{Context, Result, ensure};
+use jiff::civil::{DateTime, Time};
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::{AmbiguousOffset, TimeZone};
+use jiff::{SignedDuration, Span, SpanRelativeTo};
+
+use super::spelling::may_count_thousands;
+
+const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
+
+/// Whether this is more likely another way to write a time than its microseconds. Years, spreadsheets'
+/// days, `20270131`, seconds, milliseconds and `20270131180000` would all fall within a year of 1970,
+/// and nanoseconds after the year 10000.
+pub fn is_doubtful(number: i128) -> bool {
+    const NANOSECONDS: std::ops::Range<i128> = 300_000_000_000_000_000..4_000_000_000_000_000_000;
+    (1000..30_000_000_000_000).contains(&number.unsigned_abs()) || NANOSECONDS.contains(&number)
+}
+
+/// In microseconds since 1970. `zone` is for a time that names neither an offset nor a zone.
+pub fn time(text: &str, zone: Option<&TimeZone>) -> Result<i128> {
+    let tidied = (text.replace(" UTC", "Z").replace(" +", "+")).replace(" -", "-");
+    // `Pieces` reaches the last day of 9999, which stands for "never" in many tables. `Timestamp` does not.
+    let pieces = Pieces::parse(&tidied).ok().with_context(|| {
+        format!("expected a time such as 2027-01-31T18:00:00Z, or microseconds since 1970; found \"{text:.80}\"")
+    })?;
+    let local = (pieces.date()).to_datetime(pieces.time().unwrap_or(Time::midnight()));
+    let offset = match pieces.to_numeric_offset() {
+        Some(offset) => offset,
+        None => {
+            let own_zone = pieces.to_time_zone()?;
+            let zone = own_zone.as_ref().or(zone).with_context(|| {
+                format!("{text} names no time zone; give one with --time-zone, such as UTC or Europe/Paris")
+            })?;
+            match zone.to_ambiguous_timestamp(local).offset() {
+                AmbiguousOffset::Unambiguous { offset } => offset,
+                _ => anyhow::bail!("the clocks change at {text}, so add an offset to it"),
+            }
+        }
+    };
+    Ok((local.duration_since(EPOCH) - SignedDuration::from(offset)).as_micros())
+}
+
+/// In microseconds. `None` if the text is no duration with units. A day has 24 hours, as in PostgreSQL.
+pub fn duration(text: &str, thousands_mark: char) -> Result<Option<i128>> {
+    let duration = match (text.parse::<SignedDuration>(), text.parse::<Span>()) {
+        (Ok(duration), _) => duration,
+        (_, Ok(span)) => (span.to_duration(SpanRelativeTo::days_are_24_hours()).ok())
+            .with_context(|| format!("{text} has no fixed length; write it in days"))?,
+        _ => return Ok(None),
+    };
+    // The forms of ISO 8601 and of a clock have no marks of thousands.
+    let is_iso = text.trim_start_matches(['+', '-']).starts_with(['P', 'p']);
+    let is_doubtful = |number: &str| {
+        number.contains(thousands_mark) && may_count_thousands(&number.replace(',', "."))
+    };
+    ensure!(
+        is_iso || !(text.split(|c: char| c.is_alphabetic() || c.is_whitespace())).any(is_doubtful),
+        "the mark in {text} may part thousands or decimals; write the number without it"
+    );
+    Ok(Some(duration.as_micros()))
+}
