@@ -2,12 +2,39 @@
 //!
 //! No key is a prefix of another of the same type, so keys can be joined into composite ones.
 
-use crate::{Codec, DecodeError, Reader, Type};
+use crate::{Codec, Composite, DecodeError, Reader, Type};
 
 impl Type {
     /// Reads one value and appends its sort key. `None` sorts first, strings sort by their bytes,
     /// the two zeros of a float are equal, and all NaNs are equal and sort last.
+    ///
+    /// Variants sort by position, as stored indexes and jobs' cursors have them.
+    #[inline]
     pub fn write_ordered(
+        &self,
+        reader: &mut Reader<'_>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        self.write_sort_key::<false>(reader, out)
+    }
+
+    /// The key by which queries sort. Variants go by their numbers, as `derive(Ord)` has them.
+    #[inline]
+    pub fn write_query_key(
+        &self,
+        reader: &mut Reader<'_>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        self.write_sort_key::<true>(reader, out)
+    }
+
+    /// Whether its two kinds of key are the same, so that an index has a query's order.
+    #[inline]
+    pub fn sorts_by_position(&self) -> bool {
+        !self.contains(&|it| matches!(it, Type::Enum(inner) if !inner.numbers().is_sorted()))
+    }
+
+    fn write_sort_key<const BY_NUMBER: bool>(
         &self,
         reader: &mut Reader<'_>,
         out: &mut Vec<u8>,
@@ -27,29 +54,42 @@ impl Type {
                 let present = bool::decode(reader)?;
                 present.encode(out);
                 if present {
-                    inner.write_ordered(reader, out)?;
+                    inner.write_sort_key::<BY_NUMBER>(reader, out)?;
                 }
             }
             Type::List(element) => {
                 for _ in 0..reader.length()? {
                     out.push(1);
-                    element.write_ordered(reader, out)?;
+                    element.write_sort_key::<BY_NUMBER>(reader, out)?;
                 }
                 out.push(0);
             }
             Type::Struct(inner) => {
                 for field in &inner.fields {
-                    field.ty.write_ordered(reader, out)?;
+                    field.ty.write_sort_key::<BY_NUMBER>(reader, out)?;
                 }
             }
             Type::Enum(inner) => {
                 let (index, payload) = inner.read_variant(reader)?;
-                unsigned(index.into(), out);
-                payload.write_ordered(reader, out)?;
+                unsigned(
+                    if BY_NUMBER {
+                        rank(inner, index)
+                    } else {
+                        index.into()
+                    },
+                    out,
+                );
+                payload.write_sort_key::<BY_NUMBER>(reader, out)?;
             }
         }
         Ok(())
     }
+}
+
+/// How many variants have a lower number.
+fn rank(variants: &Composite, position: u32) -> u64 {
+    let own = variants.numbers().nth(position as usize);
+    variants.numbers().filter(|&it| Some(it) < own).count() as u64
 }
 
 fn significant_bytes(value: u64) -> usize {

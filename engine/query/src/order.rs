@@ -1,6 +1,7 @@
 //! `ORDER BY`, made total by the primary key so that every node picks the same rows.
 
 use crate::Table;
+use worldkeep_schema::Reader;
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub struct Order(Box<[SortColumn]>);
@@ -44,7 +45,9 @@ impl Order {
     pub fn write_sort_key(&self, table: &Table, row: &[u8], key: &mut Vec<u8>) {
         for sort in &self.0 {
             let start = key.len();
-            table.layout().write_ordered(row, &[sort.column], key);
+            let column = usize::from(sort.column);
+            let mut value = Reader::new(table.layout().column(row, column));
+            (table.column_type(column).write_query_key(&mut value, key)).expect("a valid row");
             if sort.descending {
                 key[start..].iter_mut().for_each(|byte| *byte = !*byte);
             }

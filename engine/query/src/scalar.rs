@@ -2,6 +2,7 @@
 //!
 //! Scalars have one total order, which is that of ordered indexes: NULL first, integers and floats
 //! by their exact value, NaN after every number. SQL's treatment of NULL is left to the callers.
+//! Only a type that does not [`Type::sorts_by_position`] has another order in an index.
 
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
@@ -97,7 +98,7 @@ impl Scalar {
             Type::F64 => Scalar::Float(decode(bytes)),
             _ => {
                 let mut both = Vec::with_capacity(2 * bytes.len());
-                (ty.write_ordered(&mut Reader::new(bytes), &mut both)).expect("a valid value");
+                (ty.write_query_key(&mut Reader::new(bytes), &mut both)).expect("a valid value");
                 let key_length = both.len() as u32;
                 both.extend_from_slice(bytes);
                 Scalar::Other {

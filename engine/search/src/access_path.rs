@@ -185,7 +185,7 @@ impl<'a> Sought<'a, '_> {
             .chain(ties)
             .nth(known)
             .copied()
-            .filter(|_| path.ordered)
+            .filter(|&it| path.ordered && self.table.column_type(it.into()).sorts_by_position())
     }
 
     /// Those that narrow `access`, each with its column. All but the last have one value, as a float's equality does.

@@ -282,7 +282,9 @@ impl<'t> OrderedWalk<'t> {
         access.steered.contains(first.column.into()).then_some(())?;
         let mut columns = Vec::new();
         let sorted = path.columns.iter().chain(&sought.table.definition().key);
-        for &column in sorted.take_while(|&&it| steered.contains(it.into())) {
+        let is_in_order =
+            |it: u16| is_fixed(it) || sought.table.column_type(it.into()).sorts_by_position();
+        for &column in sorted.take_while(|&&it| steered.contains(it.into()) && is_in_order(it)) {
             let is_next =
                 |sort: &&SortColumn| sort.column == column && sort.descending == first.descending;
             if !is_fixed(column) && !columns.contains(&column) && wanted.next_if(is_next).is_none()

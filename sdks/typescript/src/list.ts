@@ -78,7 +78,14 @@ function compare(type: Type, left: unknown, right: unknown): number {
     return type.struct.reduce((order, [name, it]) => order || compare(it, a[name], b[name]), 0);
   }
   const place = ({ tag }: Row) => type.enum.findIndex(([name]) => name === tag);
-  return place(a) - place(b) || compare((type.enum[place(a)] as Field)[1], a.value, b.value);
+  if (a.tag === b.tag) return compare((type.enum[place(a)] as Field)[1], a.value, b.value);
+  return numberOf(type.enum, place(a)) < numberOf(type.enum, place(b)) ? -1 : 1;
+}
+
+function numberOf(variants: readonly Field[], position: number): bigint {
+  let number = -1n;
+  for (let at = 0; at <= position; at++) number = variants[at]?.number ?? number + 1n;
+  return number;
 }
 
 function compareLists(element: Type, left: unknown, right: unknown): number {

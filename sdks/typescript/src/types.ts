@@ -29,6 +29,8 @@ interface FieldVersions {
   /** Its encoded value wherever another version lacks it. */
   readonly default?: Uint8Array | readonly number[];
   readonly was?: string;
+  /** A variant's number, unless it follows the one before. Only the world's types have it. */
+  readonly number?: bigint;
 }
 export type Type =
   | Scalar
@@ -138,9 +140,21 @@ export const nameCodec: c.Codec<string> = c.mapped(
   (name) => [name] as const,
 );
 
+const variantNumber: c.Codec<bigint> = {
+  read: (reader) =>
+    BigInt.asIntN(
+      128,
+      reader.take(16).reduceRight((sum, byte) => (sum << 8n) | BigInt(byte), 0n),
+    ),
+  write(writer, value) {
+    for (let shift = 0n; shift < 128n; shift += 8n) writer.byte(Number((value >> shift) & 0xffn));
+  },
+};
+
 const nested = c.lazy(() => typeCodec);
 export const fieldsCodec: c.Codec<readonly Field[]> = c.list(
   withAttributes(c.tuple(c.string, nested), {
+    number: [1, c.option(variantNumber)],
     default: [
       2,
       c.option(

@@ -52,9 +52,12 @@ impl DynamicRow {
         let mut key = Vec::new();
         for &(column, descends) in &self.shape().order {
             let start = key.len();
-            self.table
-                .layout()
-                .write_ordered(&self.bytes, &[column], &mut key);
+            let (layout, column) = (self.table.layout(), usize::from(column));
+            let mut value = Reader::new(layout.column(&self.bytes, column));
+            (layout
+                .column_type(column)
+                .write_query_key(&mut value, &mut key))
+            .expect("a valid row");
             key[start..]
                 .iter_mut()
                 .filter(|_| descends)

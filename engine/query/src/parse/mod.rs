@@ -42,8 +42,10 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
     let (query, count) = tokens::parse_query(text)?;
     let mut resolver = Resolver::new(catalog);
     let select = select_of(&query)?;
-    let (scope, body) =
-        resolver.body(select, if admin { Author::Admin } else { Author::Player })?;
+    let (scope, body) = resolver.body(
+        select,
+        Scope::new(if admin { Author::Admin } else { Author::Player }),
+    )?;
     let (target, columns) = match count {
         Some(_) => (0, counted_table(&query, &scope)?.key_columns()),
         None => scope.projection(select)?,
@@ -147,8 +149,7 @@ fn scope_of(table: &Table, author: Author) -> Scope<'_> {
             position: 0,
             table,
         }],
-        author,
-        outer: None,
+        ..Scope::new(author)
     }
 }
 
@@ -195,9 +196,9 @@ impl<'c> Resolver<'c> {
         }
     }
 
-    fn body(&mut self, select: &ast::Select, author: Author) -> Result<(Scope<'c>, Body)> {
+    fn body(&mut self, select: &ast::Select, scope: Scope<'c>) -> Result<(Scope<'c>, Body)> {
         let around = std::mem::take(&mut self.joined);
-        let (scope, predicate) = self.join(select, author, None)?;
+        let (scope, predicate) = self.join(select, scope)?;
         let body = Body {
             sources: std::mem::replace(&mut self.joined, around),
             predicate,
@@ -209,14 +210,8 @@ impl<'c> Resolver<'c> {
     fn join(
         &mut self,
         select: &ast::Select,
-        author: Author,
-        outer: Option<&Scope<'c>>,
+        mut scope: Scope<'c>,
     ) -> Result<(Scope<'c>, Predicate)> {
-        let mut scope = Scope {
-            sources: Vec::new(),
-            author,
-            outer: outer.cloned().map(Box::new),
-        };
         let mut conditions = Vec::from_iter(&select.selection);
         for from in &select.from {
             scope.add(self.catalog, &from.relation, &mut self.joined)?;
@@ -234,7 +229,7 @@ impl<'c> Resolver<'c> {
 
     /// A result holds each row once, so `EXISTS` is no more than a join.
     fn exists(&mut self, query: &ast::Query, outer: &Scope<'c>) -> Result<Predicate> {
-        let (scope, predicate) = self.join(subselect_of(query)?, outer.author, Some(outer))?;
+        let (scope, predicate) = self.join(subselect_of(query)?, outer.nested())?;
         scope.check_events(None).map(|()| predicate)
     }
 
@@ -242,11 +237,11 @@ impl<'c> Resolver<'c> {
     fn subquery(
         &mut self,
         query: &ast::Query,
-        author: Author,
+        outer: &Scope<'c>,
         output: impl FnOnce(&mut Self, &[SelectItem], &Scope<'c>) -> Result<Term>,
     ) -> Result<usize> {
         let select = subselect_of(query)?;
-        let (scope, body) = self.body(select, author).map_err(|mut error| {
+        let (scope, body) = self.body(select, outer.apart()).map_err(|mut error| {
             const HINT: &str = " (after IN or NOT EXISTS, a subquery sees only its own tables)";
             if error.reason.starts_with("there is no column") && !error.reason.ends_with(HINT) {
                 error.reason += HINT;

@@ -133,8 +133,7 @@ impl<'c> Resolver<'c> {
                 self.exists(subquery, scope)
             }
             Expr::Exists { subquery, .. } => {
-                let set =
-                    Set::Subquery(self.subquery(subquery, scope.author, |_, _, _| Ok(one()))?);
+                let set = Set::Subquery(self.subquery(subquery, scope, |_, _, _| Ok(one()))?);
                 Ok(atom(one(), Condition::In { set, negated: true }))
             }
             flag => {
@@ -296,7 +295,7 @@ impl<'c> Resolver<'c> {
         scope: &Scope<'c>,
     ) -> Result<Predicate> {
         let mut kind = ValueKind::Number;
-        let subquery = self.subquery(query, scope.author, |resolver, items, inner| {
+        let subquery = self.subquery(query, scope, |resolver, items, inner| {
             let [item] = items else {
                 return Err(invalid("a subquery after IN must return one column"));
             };

@@ -19,6 +19,8 @@ pub(super) struct Scope<'c> {
     pub author: Author,
     /// Inside an `EXISTS`, the scope around it.
     pub outer: Option<Box<Scope<'c>>>,
+    /// After `IN` or `NOT EXISTS`, the aliases of the tables around the subquery, which it cannot name.
+    pub unreachable: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -76,6 +78,39 @@ fn column_among<'c>(sources: &[Source<'c>], name: &Ident) -> Option<Result<(Colu
 }
 
 impl<'c> Scope<'c> {
+    pub fn new(author: Author) -> Self {
+        Scope {
+            sources: Vec::new(),
+            author,
+            outer: None,
+            unreachable: Vec::new(),
+        }
+    }
+
+    /// For a subquery after `EXISTS`.
+    pub fn nested(&self) -> Self {
+        Scope {
+            outer: Some(Box::new(self.clone())),
+            ..Scope::new(self.author)
+        }
+    }
+
+    /// For any other subquery.
+    pub fn apart(&self) -> Self {
+        let aliases = (self.outward().flat_map(|it| &it.sources)).map(|it| &it.alias);
+        Scope {
+            unreachable: aliases
+                .chain(self.outward().flat_map(|it| &it.unreachable))
+                .cloned()
+                .collect(),
+            ..Scope::new(self.author)
+        }
+    }
+
+    fn outward(&self) -> impl Iterator<Item = &Self> + Clone {
+        std::iter::successors(Some(self), |it| it.outer.as_deref())
+    }
+
     /// `joined` holds the tables of the whole body, among which this one takes the next position.
     pub fn add(
         &mut self,
@@ -146,7 +181,7 @@ impl<'c> Scope<'c> {
             Expr::CompoundIdentifier(names) => &names[..],
             _ => return Ok(None),
         };
-        let scopes = std::iter::successors(Some(self), |it| it.outer.as_deref());
+        let scopes = self.outward();
         let aliased = scopes.clone().find_map(|it| it.source_named(&names[0]));
         let (found, fields) = match aliased.filter(|_| names.len() > 1) {
             Some(source) => (
@@ -160,6 +195,15 @@ impl<'c> Scope<'c> {
         };
         let missing = || invalid(format!("there is no column `{expression}`"));
         let (column, ty) = found.ok_or_else(missing)??;
+        let unreachable = self.outward().flat_map(|it| &it.unreachable);
+        if let (None, [name, _, ..]) = (aliased, names)
+            && find_named(name, unreachable, |it| it).is_some()
+        {
+            return Err(invalid(format!(
+                "in `{expression}`, `{name}` may be the outer table, which a subquery after IN or NOT EXISTS \
+                 cannot name, or a column; for the column, write `alias.{expression}`"
+            )));
+        }
         let mut path = FieldPath::new(ty);
         for name in fields {
             let found = find_named(name, fields_of(path.ty()).iter().enumerate(), |it| {

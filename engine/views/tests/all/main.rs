@@ -2,6 +2,7 @@ mod bounds;
 mod cache;
 mod costs;
 mod edits;
+mod enum_order;
 mod events;
 mod explain;
 mod hidden;

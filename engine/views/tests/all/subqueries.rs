@@ -3,7 +3,8 @@
 use crate::row;
 use crate::stage::{Stage, identity};
 use crate::tables::{Table, numbers, schema, table};
-use worldkeep_schema::Type;
+use worldkeep_protocol::Query;
+use worldkeep_schema::{Field, Type, Value};
 
 const NOT_BANNED: &str = "author NOT IN (SELECT who FROM banned)";
 
@@ -169,5 +170,37 @@ fn banning_a_prolific_author_evicts_nobody() {
             (stage.caches[&1].rows().len(), &stage.evicted[..]),
             (0, &[][..])
         );
+    }
+}
+
+#[test]
+fn an_outer_tables_name_is_not_taken_for_a_column_of_the_subquery() {
+    let stack = Type::structure("Stack", vec![Field::new("id", Type::U32)]);
+    let share = || table("share", &[("number", Type::U32), ("item", stack.clone())]);
+    let mut stage = Stage::new(schema([numbers("item", "id"), share()]));
+    stage.fill("item", 3, |n| row![n]);
+    stage.put("share", row![1, Value::Struct(row![2])]);
+    let mut ask = |test: &str| stage.ask(1, Query::new(format!("SELECT * FROM item WHERE {test}")));
+    let shares = "(SELECT s.number FROM share s WHERE s.item.id = item.id)";
+    assert_eq!(ask(&format!("EXISTS {shares}")).unwrap(), ["item 2"]);
+    assert_eq!(
+        ask("id IN (SELECT s.item.id FROM share s)").unwrap(),
+        ["item 2"]
+    );
+    for test in [
+        format!("NOT EXISTS {shares}"),
+        format!("1 IN {shares}"),
+        format!("1 IN (SELECT o.number FROM share o WHERE EXISTS {shares})"),
+        format!("EXISTS (SELECT 1 FROM share o WHERE o.number IN {shares})"),
+    ] {
+        assert!(
+            ask(&test)
+                .unwrap_err()
+                .reason
+                .contains("may be the outer table"),
+            "{test}"
+        );
+        let ruled = schema([numbers("item", "id").rule(&test), share()]);
+        assert!(worldkeep_query::check_rules(&ruled).is_err(), "{test}");
     }
 }

@@ -95,7 +95,9 @@ namespace Worldkeep
                     break;
                 case TypeKind.Enum:
                     int variant = value.Variant(type.Members.Length);
-                    Add((ulong)variant, 4);
+                    var (high, low) = Member.NumberOf(type.Members, variant);
+                    Add((ulong)high ^ Sign);
+                    Add(low);
                     WriteSortKey(type.Members[variant].Type, value, key, flip);
                     break;
                 default:

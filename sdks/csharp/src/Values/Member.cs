@@ -26,11 +26,14 @@ namespace Worldkeep
     /// <summary>A field or a variant, with what lets it meet other versions of its type.</summary>
     internal sealed class Member
     {
-        private const uint DefaultTag = 2, WasTag = 3;
+        private const uint NumberTag = 1, DefaultTag = 2, WasTag = 3;
 
         public readonly string Name, Was;
         public readonly WireType Type;
         private readonly byte[] encodedDefault;
+
+        /// <summary>A variant's number, unless it follows the one before. Only the world's types have it.</summary>
+        private (long High, ulong Low)? number;
 
         public Member(string name, WireType type, byte[] encodedDefault = null, string was = null) =>
             (Name, Type, this.encodedDefault, Was) = (name, type, encodedDefault, was);
@@ -42,13 +45,39 @@ namespace Worldkeep
         {
             var named = new Named(reader);
             return new Member(named.Name, WireType.Read(reader, depth), named.Optional(DefaultTag)?.Bytes(),
-                named.Optional(WasTag)?.String());
+                named.Optional(WasTag)?.String())
+            {
+                number = named.Optional(NumberTag) is Reader given ? ReadNumber(given) : default((long, ulong)?),
+            };
+        }
+
+        public static (long High, ulong Low) NumberOf(Member[] variants, int position)
+        {
+            (long High, ulong Low) last = (-1, ulong.MaxValue);
+            for (int at = 0; at <= position; at++)
+                last = variants[at].number ?? (last.Low == ulong.MaxValue ? (last.High + 1, 0UL) : (last.High, last.Low + 1));
+            return last;
+        }
+
+        private static (long, ulong) ReadNumber(Reader reader)
+        {
+            var halves = new ulong[2];
+            for (int at = 0; at < 16; at++) halves[at / 8] |= (ulong)reader.Byte() << 8 * (at % 8);
+            return ((long)halves[1], halves[0]);
+        }
+
+        private static byte[] Encode((long High, ulong Low) number)
+        {
+            var writer = new Writer().Bool(true);
+            for (int at = 0; at < 16; at++) writer.Byte((byte)((at < 8 ? number.Low : (ulong)number.High) >> 8 * (at % 8)));
+            return writer.ToArray();
         }
 
         public void Write(Writer writer)
         {
-            int attributes = (encodedDefault == null ? 0 : 1) + (Was == null ? 0 : 1);
+            int attributes = (number == null ? 0 : 1) + (encodedDefault == null ? 0 : 1) + (Was == null ? 0 : 1);
             if (attributes > 0) writer.String("#").Count(attributes);
+            if (number != null) writer.Varint(NumberTag).Bytes(Encode(number.Value));
             if (encodedDefault != null) writer.Varint(DefaultTag).Bytes(new Writer().Bool(true).Bytes(encodedDefault).ToArray());
             if (Was != null) writer.Varint(WasTag).Bytes(new Writer().Bool(true).String(Was).ToArray());
             Type.Write(writer.String(Name));
