@@ -21,6 +21,8 @@ const PART_BYTES_MIN: usize = 8 << 10;
 #[derive(Default)]
 pub(crate) struct Inputs {
     waiting: VecDeque<Piece>,
+    /// How much of that is edges' bundles.
+    waiting_bundle_bytes: usize,
     /// Large pieces whose turn has come. They share the link evenly with those behind them.
     outgoing: OutgoingParts,
     /// By how many bytes their parts are ahead of that share.
@@ -81,6 +83,7 @@ impl Inputs {
 
     fn add(&mut self, label: Option<BundleLabel>, inputs: Bytes, is_large: bool) {
         if !inputs.is_empty() {
+            self.waiting_bundle_bytes += label.map_or(0, |_| inputs.len());
             self.waiting.push_back(Piece {
                 label,
                 inputs,
@@ -126,6 +129,7 @@ impl Inputs {
     /// On the primary: passes what waits to the writer.
     pub fn deliver(&mut self, cx: &mut Context) {
         self.expire_parts(cx);
+        self.waiting_bundle_bytes = 0;
         while let Some(Piece { label, inputs, .. }) = self.waiting.pop_front() {
             self.arrived_bytes += inputs.len() as u64;
             match label {
@@ -138,6 +142,7 @@ impl Inputs {
     /// Drops what has nowhere to go. Sessions send it again when the route changes.
     pub fn discard(&mut self) {
         self.waiting.clear();
+        self.waiting_bundle_bytes = 0;
         self.outgoing.interrupt();
         (self.held_since, self.is_full) = (None, false);
     }
@@ -152,6 +157,10 @@ impl Inputs {
 
     pub fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
+    }
+
+    pub fn has_room_for_bundles(&self, cx: &Context) -> bool {
+        self.waiting_bundle_bytes < cx.tuning.window_bytes / 4
     }
 
     pub fn is_full(&self) -> bool {
@@ -208,6 +217,7 @@ impl Inputs {
                 due.parts.push(part);
             } else if let Some(Piece { label, inputs, .. }) = self.waiting.pop_front() {
                 total += inputs.len();
+                self.waiting_bundle_bytes -= label.map_or(0, |_| inputs.len());
                 self.parts_ahead = self.parts_ahead.saturating_sub(inputs.len());
                 bundle_bytes += inputs.len();
                 if due.bundles.is_empty() || bundle_bytes > cx.tuning.entry_bytes_max {

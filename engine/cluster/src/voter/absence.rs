@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use worldkeep_schema::Moment;
 
+use super::clean_stop::pause_max;
 use super::consensus::Consensus;
 use super::loss::DiskSummary;
 use super::store::VoterStore;
@@ -38,6 +39,8 @@ pub(super) struct Absence {
     answered_at: Option<Moment>,
     /// When it last answered a query that was sent since this voter's last step.
     returned_at: Option<Moment>,
+    /// Its link broke while it was still heard, which a pause does not bring about.
+    has_ended: bool,
     /// When this voter last found it silent.
     missed_at: Option<Moment>,
     /// Drawn anew with each step. Zero until the watch begins.
@@ -71,7 +74,12 @@ impl Absence {
             // The partner may be about to act on the word that this voter finds the third silent.
             self.next_message = cx.now;
         }
-        self.answered_at = Some(cx.now);
+        (self.answered_at, self.has_ended) = (Some(cx.now), false);
+    }
+
+    /// A link that breaks for silence does so only after a longer time.
+    pub fn link_down(&mut self, cx: &Context) {
+        self.has_ended |= self.silent_for(cx) < cx.tuning.patience();
     }
 
     pub fn hear(&mut self, cx: &Context, vote: AbsenceVote) {
@@ -235,7 +243,8 @@ impl Voter {
         if absence.challenge == 0 || absence.voter != absent {
             *absence = Absence::new(cx, absent);
         }
-        let is_urgent = self.clean_stop.is_some()
+        let is_gone = absence.has_ended || absence.silent_for(cx) >= pause_max(cx);
+        let is_urgent = self.clean_stop.is_some() && is_gone
             || self
                 .store
                 .goes_on_without

@@ -70,7 +70,9 @@ struct Writing {
 enum CheckpointSource {
     Image {
         image: ImageId,
-        pulling: bool,
+        /// How many chunks have been asked for and have not come, and the size of the last that did.
+        pulled: u64,
+        chunk_bytes: u64,
     },
     Peer(Download),
     Founder(VecDeque<Bytes>),
@@ -249,10 +251,15 @@ impl Checkpoints {
 
     pub fn image_chunk(&mut self, cx: &mut Context, from: ImageId, chunk: Option<Bytes>) {
         if let Some(writing) = &mut self.writing
-            && let CheckpointSource::Image { image, pulling } = &mut writing.source
+            && let CheckpointSource::Image {
+                image,
+                pulled,
+                chunk_bytes,
+            } = &mut writing.source
             && *image == from
         {
-            *pulling = false;
+            *pulled -= 1;
+            *chunk_bytes = chunk.as_ref().map_or(0, |it| it.len() as u64);
             match chunk {
                 Some(chunk) => writing.write(cx, chunk),
                 None => writing.source = CheckpointSource::Exhausted,
@@ -328,7 +335,8 @@ impl Checkpoints {
             self.taken_at_bytes = gate.boundary_bytes();
             let source = CheckpointSource::Image {
                 image,
-                pulling: false,
+                pulled: 0,
+                chunk_bytes: 0,
             };
             self.begin(
                 cx,
@@ -370,13 +378,19 @@ impl Checkpoints {
         {
             self.abandon(cx);
         }
+        (self.writing.iter_mut()).for_each(|writing| writing.keep_pace(cx, logged));
+    }
+
+    /// How much log calls for a checkpoint.
+    pub fn interval_bytes(&self, cx: &Context) -> u64 {
+        (cx.tuning.checkpoint_log_bytes).max(self.newest.as_ref().map_or(0, |it| it.data_bytes))
     }
 
     fn is_due(&self, cx: &Context, gate: &ApplyGate, in_demand: bool) -> bool {
         let Some(newest) = &self.newest else {
             return false;
         };
-        let threshold = cx.tuning.checkpoint_log_bytes.max(newest.data_bytes);
+        let threshold = self.interval_bytes(cx);
         // The last span is kept too. On a busy disk the log also grows while a checkpoint is written, and
         // segments outgrow their size. All of that must fit the eight intervals that operators plan for.
         let left = threshold
@@ -401,6 +415,23 @@ impl Writing {
         self.next_chunk_at =
             cx.now + Duration::from_secs(chunk.len() as u64) / PACED_BYTES_PER_SECOND;
         cx.disk(Job::WriteChunk(chunk));
+    }
+
+    /// Asks for as much of the image as has been `logged` since it was taken. Each request waits behind
+    /// the log that is not applied yet, so one at a time would cost a window of log for each chunk.
+    fn keep_pace(&mut self, cx: &mut Context, logged: u64) {
+        let room = (cx.tuning.window_bytes).saturating_sub(self.unwritten.iter().sum());
+        let owed = logged.saturating_sub(self.bytes).min(room as u64);
+        while let CheckpointSource::Image {
+            image,
+            pulled,
+            chunk_bytes: chunk_bytes @ 1..,
+        } = &mut self.source
+            && *pulled < owed / *chunk_bytes
+        {
+            *pulled += 1;
+            cx.emit(Effect::PullImage(*image));
+        }
     }
 
     /// Returns whether it is worth going on.
@@ -446,8 +477,9 @@ impl Writing {
 
     fn next_chunk(&mut self, cx: &mut Context) -> Option<Bytes> {
         match &mut self.source {
-            CheckpointSource::Image { image, pulling } => {
-                if !std::mem::replace(pulling, true) {
+            CheckpointSource::Image { image, pulled, .. } => {
+                if *pulled == 0 {
+                    *pulled = 1;
                     cx.emit(Effect::PullImage(*image));
                 }
                 None

@@ -1,7 +1,10 @@
 //! Readies a voter to stop, so that it can start again while another stays away.
 //!
 //! Until it ends, a short silence is enough for it and its partner to put the third voter
-//! [out](super::absence). While both others answer, nothing changes.
+//! [out](super::absence). While both others answer, nothing changes. The third could not get back in
+//! without this voter, so one that may only be paused is waited for.
+
+use std::time::Duration;
 
 use worldkeep_schema::Moment;
 
@@ -16,6 +19,11 @@ pub(super) struct CleanStop {
     since: Moment,
 }
 
+/// How long a voter that is not known to have ended may be silent, and still stay in.
+pub(super) fn pause_max(cx: &Context) -> Duration {
+    4 * cx.tuning.patience()
+}
+
 impl Voter {
     pub(super) fn begin_clean_stop(&mut self, cx: &Context, token: u64) {
         let since = cx.now;
@@ -28,7 +36,7 @@ impl Voter {
         };
         let result = if self.may_stop(cx, since) {
             Ok(())
-        } else if cx.is_due(since + 5 * cx.tuning.patience()) {
+        } else if cx.is_due(since + pause_max(cx) + 2 * cx.tuning.patience()) {
             Err(CommandError::TimedOut)
         } else {
             return;

@@ -103,7 +103,10 @@ impl Voter {
         is_copy: bool,
         inputs: Bytes,
     ) {
-        send_receipt(cx, edge, calls);
+        // Direct copies may commit these calls, so only the want of a receipt slows the edge. It asks again.
+        if self.inputs.has_room_for_bundles(cx) {
+            send_receipt(cx, edge, calls);
+        }
         let number = calls.number;
         (self.inputs).push_from_edge(
             BundleLabel {

@@ -278,6 +278,7 @@ impl Voter {
     ) -> Result<(), DecodeError> {
         let seat = self.store.roster().and_then(|roster| roster.seat(from));
         let seat = seat.filter(|seat| !self.store.refuses(*seat));
+        let takes_entries = !self.has_too_much_to_apply(cx);
         let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) else {
             return Ok(());
         };
@@ -292,7 +293,9 @@ impl Voter {
             self.leave_other_history(cx, from);
             return Ok(());
         }
-        consensus.receive(cx, &mut self.store, seat, term, message, entries);
+        if takes_entries || entries.is_empty() {
+            consensus.receive(cx, &mut self.store, seat, term, message, entries);
+        }
         if let Raft::Behind {
             base,
             checkpoint,

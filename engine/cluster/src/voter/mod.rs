@@ -45,6 +45,7 @@ mod status;
 mod store;
 mod stranded;
 mod sync_gap;
+mod unapplied;
 
 use std::collections::BTreeMap;
 
@@ -283,6 +284,7 @@ impl Voter {
                 let seat = self.store.roster().and_then(|roster| roster.seat(voter));
                 if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) {
                     consensus.link_down(cx, seat);
+                    self.absences[seat.0].link_down(cx);
                 }
             }
             Event::LinkDown(Peer::Edge(edge)) => self.feed.forget(edge),
@@ -384,9 +386,16 @@ impl Voter {
         self.advance_command(cx);
         self.admit_stand_in(cx);
         self.advance_claims(cx);
+        let takes_entries = !self.has_too_much_to_apply(cx);
         if let Phase::Spare(spare) = &mut self.phase {
             let is_current = self.gate.is_serving() && !self.gate.is_lagging(cx);
-            spare.advance(cx, &mut self.store, &self.checkpoints, is_current);
+            spare.advance(
+                cx,
+                &mut self.store,
+                &self.checkpoints,
+                is_current,
+                takes_entries,
+            );
         } else {
             self.look_for_missing_commit(cx);
         }
@@ -479,6 +488,7 @@ impl Voter {
         self.gate.set_input_delay(round_trip.unwrap_or_default());
         let durable = self.durable();
         self.gate.advance(cx, &self.store.log, durable);
+        (self.store.unapplied).release_through(self.gate.released().unwrap_or(0));
         // A voter leaves only when it is told to, since the others may not know of the commit yet.
         if let Some(roster) = self.gate.take_roster()
             && !(roster.shuts_out(self.store.id()) && self.store.seat().is_some())

@@ -14,6 +14,7 @@ use super::newcomers::Newcomers;
 use super::remembered_commits::{RememberedCommits, are_at_odds, committed_in};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
+use super::unapplied::Unapplied;
 use crate::batch::ROSTER;
 use crate::context::Context;
 use crate::incarnation::Incarnations;
@@ -55,6 +56,7 @@ pub(super) struct VoterStore {
     /// An operator has said that this run needs no answer from that voter, and it has not spoken since.
     pub goes_on_without: Option<VoterId>,
     pub newcomers: Newcomers,
+    pub unapplied: Unapplied,
     metadata: Metadata,
     remembered_commits: RememberedCommits,
     /// From when the latest remembered commit goes with a sync, if the disk lacks it.
@@ -107,6 +109,7 @@ impl VoterStore {
             was_opened_with_damage: !disk.damage.is_empty(),
             prune_due: None,
             newcomers: Newcomers::default(),
+            unapplied: Unapplied::default(),
             was_checked: false,
             goes_on_without: None,
             metadata,
@@ -374,9 +377,10 @@ impl VoterStore {
             self.metadata.logged_roster = Some((WirePosition(entry.position), roster));
             self.write_metadata(cx);
         }
-        entries
-            .iter()
-            .for_each(|entry| self.log.append(entry.clone()));
+        for entry in &entries {
+            self.log.append(entry.clone());
+            self.unapplied.append(entry);
+        }
         (self.gap).appended(entries.iter().map(|entry| entry.data.len()).sum());
         self.change(cx, Job::Append(entries));
     }

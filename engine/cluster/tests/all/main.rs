@@ -1,6 +1,7 @@
 //! Replicas on simulated networks and disks. Every run checks the rules in `harness::referee`.
 
 mod absence;
+mod backlogs;
 mod backups;
 mod catching_up;
 mod checksums;

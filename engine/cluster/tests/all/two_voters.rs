@@ -303,3 +303,26 @@ fn one_of_a_pair_that_was_away_for_long_needs_an_operator_only_if_its_disk_is_lo
     cluster.network.cuts.clear();
     cluster.settle();
 }
+
+#[test]
+fn a_voter_that_pauses_while_another_stops_cleanly_goes_on_with_the_third() {
+    for (seed, pause) in (0..12).zip([1_500, 3_000].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        cluster.run_loaded(ms(100));
+        let mut roles = cluster.roles();
+        cluster.rng.shuffle(&mut roles);
+        let [stays, stops, paused] = roles;
+        cluster.pause(paused, cluster.now + ms(pause));
+        stop_cleanly(&mut cluster, stops);
+        cluster.round_trip(stays);
+    }
+}
+
+#[test]
+fn a_clean_stop_waits_only_briefly_for_a_voter_whose_process_has_ended() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    cluster.kill(3);
+    let began = cluster.now;
+    stop_cleanly(&mut cluster, 2);
+    assert!(cluster.now.since(began) < ms(2_500));
+}
