@@ -174,6 +174,11 @@ impl<D: Disk> Background<D> {
             }
             Job::Inspect { scrub_bytes } => self.inspect(scrub_bytes, output)?,
             Job::CheckSpace => self.catch_up(output)?,
+            Job::TellFreeBytes => {
+                output
+                    .done
+                    .push(Done::FreeBytes(self.directory.free_bytes()?));
+            }
             Job::Step => {
                 self.is_stepping = true;
                 match self.unprepared {

@@ -177,6 +177,8 @@ pub enum Job {
     },
     /// Measures free space, and retries what a full disk held up. Send it about once a second.
     CheckSpace,
+    /// Answered by [`Done::FreeBytes`].
+    TellFreeBytes,
     /// Does a step of the long work that waits: preparing 256 KiB of a segment, or reading back
     /// 1 MiB of a checkpoint. Such work that begins from now on is done only so.
     Step,
@@ -209,6 +211,7 @@ impl Job {
             | Job::AbandonCheckpoint
             | Job::ReadChunk { .. }
             | Job::CheckSpace
+            | Job::TellFreeBytes
             | Job::Step
             | Job::Hurry
             | Job::Inspect { .. }
@@ -269,6 +272,7 @@ pub enum Done {
         /// The next [`Job::Inspect`] begins with the first file again.
         is_pass_finished: bool,
     },
+    FreeBytes(u64),
     /// Sent when `low` changes. While it is set, new calls should be refused: the log still has
     /// room for a while, and if that runs out, syncs wait until there is more.
     Space {

@@ -49,6 +49,7 @@ impl Voter {
                 }
                 self.uploads.chunk_read(cx, token, data);
             }
+            Done::FreeBytes(bytes) => self.store.free_bytes = bytes,
             Done::Space { low, free_bytes } => {
                 tracing::warn!(low, free_bytes, "free disk space crossed its limit");
                 self.store.disk_low = low;
@@ -120,6 +121,7 @@ impl Voter {
         );
         if cx.tick(&mut self.next_space_check, cx.tuning.patience()) {
             cx.disk(Job::CheckSpace);
+            cx.disk(Job::TellFreeBytes);
         }
         let standbys_are_full = self
             .phase

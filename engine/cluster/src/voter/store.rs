@@ -45,6 +45,8 @@ struct Sync {
 pub(super) struct VoterStore {
     pub log: ReplicaLog,
     pub disk_low: bool,
+    /// As of about a second ago.
+    pub free_bytes: u64,
     /// The disk is damaged, and the checkpoint that would have repaired it has failed.
     pub is_beyond_repair: bool,
     /// What it has lost is [known to be committed](super::reported_commit), so no second voter need say so.
@@ -103,6 +105,7 @@ impl VoterStore {
             lost_through: disk.lost_through,
             stranded: Stranded::new(&disk.stranded),
             disk_low: false,
+            free_bytes: u64::MAX,
             is_beyond_repair: false,
             is_loss_certain: false,
             is_loss_covered: false,

@@ -10,8 +10,8 @@ use worldkeep_log::Entry;
 use super::Voter;
 use crate::context::Context;
 
-/// Of the eight intervals between checkpoints that operators plan for.
-const INTERVALS_MAX: u64 = 3;
+/// In intervals between checkpoints: room for the next one, and for the log until that frees some.
+const INTERVALS_KEPT_FREE: u64 = 4;
 
 /// The index and size of each entry that this run has appended, until it is released.
 #[derive(Default)]
@@ -40,8 +40,9 @@ impl Unapplied {
 impl Voter {
     /// Never so while committed state waits, as it does for the rest of a large transaction.
     pub(super) fn has_too_much_to_apply(&self, cx: &Context) -> bool {
-        !self.gate.has_room(cx)
-            && self.store.unapplied.bytes
-                > INTERVALS_MAX.saturating_mul(self.checkpoints.interval_bytes(cx))
+        let interval = self.checkpoints.interval_bytes(cx);
+        self.store.free_bytes / INTERVALS_KEPT_FREE < interval
+            && self.store.unapplied.bytes > interval
+            && !self.gate.has_room(cx)
     }
 }

@@ -12,13 +12,14 @@ fn a_node_that_applies_nothing_stops_taking_entries_and_catches_up_later() {
         let mut cluster = with_spare(1, tiny());
         let [primary, standby, _] = cluster.roles();
         let slow = if role == Role::Spare { 4 } else { standby };
-        cluster.machine(slow).app_stalled_until = cluster.now + ms(5_000);
-        for _ in 0..1_000 {
+        let capacity = 12 * tiny().checkpoint_log_bytes;
+        cluster.machine(slow).disk.set_capacity(Some(capacity));
+        cluster.machine(slow).app_stalled_until = cluster.now + ms(26_000);
+        for _ in 0..500 {
             cluster.submit(primary, 1_000);
-            cluster.run(ms(4));
+            cluster.run(ms(50));
         }
-        let used = cluster.machine(slow).disk.used_bytes();
-        assert!(used < 8 * tiny().checkpoint_log_bytes, "{role:?}: {used}");
+        assert!(!cluster.status(slow).disk_low, "{role:?}");
         cluster.settle();
     }
 }

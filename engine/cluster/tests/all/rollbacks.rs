@@ -1,7 +1,7 @@
 //! All three disks go back to a snapshot and a copy of the erased history turns up.
 
 use worldkeep_cluster::{Command, ErasedEntries, Event, Fatal, Role, Tuning, VoterId};
-use worldkeep_log::{Disk, MemoryDisk};
+use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, Referee, errors_logged_during, ms, tiny};
 use crate::links::give_clients;
