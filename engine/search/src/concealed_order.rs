@@ -1,4 +1,4 @@
-//! The order in which a player gets rows that a rule has picked.
+//! The order in which to work on rows that a rule has picked, which decides where a budget runs out.
 
 const SORTED_IN_PLACE_MAX: usize = 1024;
 

@@ -11,8 +11,11 @@ use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
 use worldkeep_query::{AnchorRows, Selection};
 use worldkeep_schema::ColumnMask;
+use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 
 const ROWS_NARROWED_PER_STEP: usize = 32;
+/// More than any search may take before it is deferred.
+const LONG_WORK: usize = 100_000;
 
 #[derive(Clone, Eq, Hash, PartialEq)]
 enum Wanted {
@@ -157,8 +160,8 @@ impl<'a> WorldAt<'a, '_> {
         (!apart.is_exhausted()).then_some(result)
     }
 
-    /// The rows that a binding follows. A deferred search gives only one for each set of `used` values, and
-    /// none while it has yet to find them.
+    /// The rows that a binding follows: one for each set of `used` values. A deferred search gives none
+    /// while it has yet to find them.
     #[inline]
     pub fn followed_rows(self, selections: &[Selection], used: ColumnMask) -> AnchorRows<'a> {
         let search = || Search {
@@ -168,7 +171,19 @@ impl<'a> WorldAt<'a, '_> {
         let rows = self.read_or_defer(
             || Wanted::Rows(search(), Some(used)),
             |world_at, found| {
-                found.map_or_else(|| world_at.rows_of(selections), AnchorRows::from_slice)
+                if let Some(rows) = found {
+                    return AnchorRows::from_slice(rows);
+                }
+                let mut rows = world_at.rows_of(selections);
+                // A search in steps may be refused for holding so much, so it must always be done that way.
+                let bytes: usize = rows.iter().map(|row| row.len()).sum();
+                if bytes > SNAPSHOT_BYTES_MAX {
+                    world_at
+                        .budget
+                        .spend(LONG_WORK.min(world_at.budget.left() + 1));
+                }
+                world_at.narrow_at_once(selections, used, &mut rows);
+                rows
             },
         );
         rows.unwrap_or_default()

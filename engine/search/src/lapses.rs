@@ -144,7 +144,8 @@ impl<'a> Anchors<'a> for DecidingRows<'a, '_> {
         used: ColumnMask,
         _: Meter,
     ) -> Result<AnchorRows<'a>, QueryError> {
-        let rows = self.world_at.rows_of(&selections);
+        let mut rows = self.world_at.rows_of(&selections);
+        self.world_at.narrow_at_once(&selections, used, &mut rows);
         for selection in selections {
             let joined = selection
                 .semi_joins

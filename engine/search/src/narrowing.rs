@@ -2,8 +2,8 @@
 
 use crate::budget::work;
 use crate::{SharedSearch, WorldAt};
-use std::collections::BTreeMap;
-use worldkeep_query::{FOLLOWED_VALUES_MAX, Key};
+use std::collections::btree_map::{BTreeMap, Entry};
+use worldkeep_query::{AnchorRows, FOLLOWED_VALUES_MAX, Key, Selection};
 use worldkeep_schema::ColumnMask;
 
 /// They lie side by side, so that dropping them takes no time.
@@ -32,8 +32,8 @@ impl PackedRows {
 }
 
 impl Narrowing {
-    /// Moves one row on, and returns whether none was left. With `used` columns it keeps one row for
-    /// each set of their values, in the order of those, and stops once they are too many to follow.
+    /// Moves one row on, and returns whether none was left. With `used` columns it ends with what
+    /// [`WorldAt::narrow_at_once`] leaves.
     pub fn step(
         &mut self,
         world_at: WorldAt,
@@ -49,12 +49,11 @@ impl Narrowing {
                 .catalog
                 .table(search.search().selections[0].filter.table);
             match used {
-                Some(used) => {
-                    _ = self
-                        .by_values
-                        .entry(table.key_of(&row, used))
-                        .or_insert(row)
-                }
+                Some(used) => match self.by_values.entry(table.key_of(&row, used)) {
+                    Entry::Vacant(vacant) => _ = vacant.insert(row),
+                    Entry::Occupied(mut kept) if row < *kept.get() => _ = kept.insert(row),
+                    Entry::Occupied(_) => {}
+                },
                 None => self.rows.push(&row),
             }
         } else if let Some((_, row)) = self.by_values.pop_first() {
@@ -66,5 +65,43 @@ impl Narrowing {
             return true;
         }
         false
+    }
+}
+
+impl WorldAt<'_, '_> {
+    /// Keeps the least row for each set of `used` values, in the order of those, until they are too many
+    /// to follow. Limits count what is left, so they cannot show whether a search was done at once.
+    #[inline]
+    pub(crate) fn narrow_at_once(
+        self,
+        selections: &[Selection],
+        used: ColumnMask,
+        rows: &mut AnchorRows,
+    ) {
+        if rows.len() < 2 {
+            return;
+        }
+        let table = self.catalog.table(selections[0].filter.table);
+        let work_of = |rows: &AnchorRows| -> usize {
+            let copied = rows
+                .iter()
+                .map(|row| table.values(row, used).map(<[u8]>::len).sum());
+            copied
+                .map(|bytes: usize| work::SORTED_ROW + bytes / work::BYTES_PER_ROW)
+                .sum()
+        };
+        // At an earlier offset, a row may be found both in the table and in the history.
+        rows.sort_unstable();
+        rows.dedup();
+        let all = work_of(rows);
+        if all > self.budget.left() {
+            self.budget.spend(self.budget.left() + 1);
+            return rows.clear();
+        }
+        rows.sort_by_cached_key(|row| table.key_of(row, used));
+        rows.dedup_by_key(|row| table.key_of(row, used));
+        rows.truncate(FOLLOWED_VALUES_MAX + 1);
+        // The binding pays for the others.
+        self.budget.spend(all - work_of(rows));
     }
 }

@@ -2,9 +2,9 @@
 
 use crate::deltas::Sides;
 use std::borrow::Cow;
-use worldkeep_protocol::ops;
-use worldkeep_query::Table;
-use worldkeep_schema::{Codec, ColumnMask, RowLayout, TableId};
+use worldkeep_protocol::ops::{self, Item};
+use worldkeep_query::{Key, Table};
+use worldkeep_schema::{Codec, ColumnMask, Reader, RowLayout, TableId};
 use worldkeep_state::Change;
 
 const SPLICED_UPDATE_BYTES_MIN: usize = 256;
@@ -122,6 +122,22 @@ impl Encoder {
     #[inline]
     pub fn write_delete(&self, table: &Table, row: &[u8], out: &mut Vec<u8>) {
         ops::write_delete(out, self.shape, table.layout(), row);
+    }
+
+    /// Passes an operation that it has written. One that is no insert or delete must be the last.
+    pub fn read_key_of_op(&self, table: &Table, reader: &mut Reader) -> Option<Key> {
+        const OWN: &str = "its own encoding";
+        let (layout, mut scratch) = (self.layout(table), Vec::new());
+        let item = ops::read_item(reader).expect(OWN);
+        let key = match item {
+            Item::Insert(_) => Some(layout.key(layout.read_row(reader).expect(OWN), &mut scratch)),
+            Item::Event(_) => None,
+            _ => Some(layout.read_key(reader).expect(OWN)),
+        };
+        if !matches!(item, Item::Insert(_) | Item::Delete(_)) {
+            *reader = Reader::new(&[]);
+        }
+        key.map(Key::from_slice)
     }
 
     #[inline]

@@ -42,9 +42,6 @@ pub struct Limits {
     pub ordered_rows_max: usize,
     /// The joined values that are listed for the keys that rules open, all together.
     pub joined_values_max: usize,
-    /// Draws the order of a move's topics from this, and not from the world's checksum. It is only
-    /// for comparing the work of two worlds, since no player may know the draws.
-    pub shuffle_seed: Option<u64>,
 }
 
 impl Default for Limits {
@@ -64,7 +61,6 @@ impl Default for Limits {
             encoded_bytes_max: 32 << 20,
             ordered_rows_max: 500_000,
             joined_values_max: 1 << 20,
-            shuffle_seed: None,
         }
     }
 }

@@ -57,8 +57,8 @@ pub enum Meter {
 
 /// Where a binding reads the rows that it follows, and pays for its work.
 pub trait Anchors<'r> {
-    /// The rows that any of `selections` has, each once. The binding stands until a row enters or leaves them, or one of
-    /// them changes in a column of `used`.
+    /// Of the rows that any of `selections` has, one for each set of values in `used`, in the order of those.
+    /// The binding stands until a row enters or leaves the selections, or changes in a column of `used`.
     fn read(
         &mut self,
         selections: AnchorSelections,
@@ -289,11 +289,8 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
         } else {
             self.meter
         };
-        let mut rows = self.anchors.read(selections, used, meter)?;
-        // A long search has sorted its rows in slices.
-        let values = rows.iter().map(|row| table.key_of(row, used));
-        let is_sifted = rows.len() < 2 || values.is_sorted_by(|a, b| a < b);
-        if is_sifted && rows.len() > FOLLOWED_VALUES_MAX {
+        let rows = self.anchors.read(selections, used, meter)?;
+        if rows.len() > FOLLOWED_VALUES_MAX {
             self.spend(rows.len())?;
         }
         if rows.len() > 1 {
@@ -307,16 +304,8 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
                 meter => self.anchors.charge(steps, meter),
             }
         }
-        if !is_sifted {
-            rows.sort_by_cached_key(|row| (table.key_of(row, used), *row));
-            // At an earlier offset, a row may be found both in the table and in the history.
-            rows.dedup();
-        }
         self.anchors
             .charge(rows.len() * STEPS_PER_ANCHOR_ROW, self.meter);
-        if !is_sifted {
-            rows.dedup_by_key(|row| table.key_of(row, used));
-        }
         Ok(rows)
     }
 

@@ -229,7 +229,18 @@ impl<'a> Binder<'a, '_, '_> {
             permits.retain(|_| selected.most > 0);
             for both in &mut permits {
                 let guard = both.guard(parts, purpose);
-                both.domains.intersect(&own.domains);
+                // Where a remainder hides rows in the cells of its window, a guess must not pick among those.
+                let open = parts.guard.gate.keys | parts.guard.revealed | parts.guard.joined;
+                let hiding = guard.as_ref().filter(|it| it.has_remainder());
+                let cells = hiding.map_or(ColumnMask(0), |it| it.gate.keys & !open);
+                if cells.is_empty() {
+                    both.domains.intersect(&own.domains);
+                } else {
+                    let mut others = own.domains.clone();
+                    others.columns.retain(|it| !cells.contains(it.0));
+                    both.domains.intersect(&others);
+                    both.tests.extend(own.domains.tests_of(cells));
+                }
                 both.add_tests_and_joins(own);
                 // One row by the rule's own key can share its topic with whoever else follows it.
                 let is_one_row = |it: &Selection| {

@@ -118,10 +118,10 @@ pub(super) fn keys_of(catalog: &Catalog, step: &PlanStep) -> (TableId, ColumnMas
     )
 }
 
-/// Whether it holds of every row for a viewer whom no row mentions.
+/// Whether it holds of every row for a viewer whom no row mentions. `<> :viewer` does too, but
+/// is written to keep a secret from that one player.
 fn is_block_list(plan: &Plan, condition: &Condition) -> bool {
     match condition {
-        Condition::Compare(Comparison::NotEqual, Term::Viewer) => true,
         &Condition::In {
             set: Set::Subquery(subquery),
             negated,

@@ -169,6 +169,17 @@ impl CatchUp {
             .take_if(|it| !matches!(it.1, Stage::HistoryWalk(_)));
     }
 
+    /// If it rests, has it bind its queries only after the next commit. They must all be on events.
+    pub fn begin_with_next_events(&mut self, limits: &Limits) {
+        if self.progress.is_none() {
+            let read = ViewRead::of_events(self.offset.next(), self.new_binding());
+            self.progress = Some(Box::new((
+                BoundSet::new(limits),
+                Stage::ReadingCommit(read),
+            )));
+        }
+    }
+
     pub fn begin_snapshot(&mut self, slice: &Slice) {
         self.offset = slice.latest.offset;
         self.tables.clear();
@@ -300,6 +311,7 @@ impl CatchUp {
                 }
                 if let Some(found) = found {
                     (self.offset, ops) = (self.offset.next(), found);
+                    self.tables = tables_of(bound.subscriber());
                     *stage = Stage::HistoryWalk(HistoryWalk::new(self.offset));
                 }
             }

@@ -44,6 +44,14 @@ impl ViewRead {
         }
     }
 
+    /// For queries on events, which need no view from before the commit.
+    pub fn of_events(offset: Offset, binding: Binding) -> ViewRead {
+        ViewRead {
+            offsets: [Offset(offset.0 - 1), offset],
+            ..ViewRead::of_request(offset, binding)
+        }
+    }
+
     /// The one that the next step works for.
     pub fn present_query(&self) -> Option<QueryId> {
         let binding = self.binding.unbound.front().map(|it| it.id);

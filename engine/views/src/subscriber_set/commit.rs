@@ -1,10 +1,11 @@
 //! One transaction: binds again the connections whose anchors it changed, and writes the operations.
 
-use super::counts::write_counts;
 use super::matching::{Matching, report};
+use super::op_order::sort_rows;
 use super::permission_changes::Apart;
 use super::routing::{Hit, RowRouter};
 use super::subscription::distinct;
+use super::unions::Unions;
 use super::view_move::ViewMove;
 use super::{SubscriberId, SubscriberSet, TopicIds};
 use crate::deltas::{DeltaStep, Sides, Span, TopicId};
@@ -72,10 +73,14 @@ impl SubscriberSet {
             let view_moves = view_moves.iter().map(|it| &it.1);
             apart = Apart::set(after, &mut self.topics, changes.clone(), view_moves);
         }
-        let mut matching =
-            Matching::new(&mut router, &mut self.loads, std::mem::take(&mut self.hits));
+        let rebound = view_moves.iter().map(|it| &it.1).filter(|it| it.has_all);
+        let rebound = rebound.map(|it| Unions::both_sides(&it.old, &it.new));
+        (rebound.clone()).for_each(|both| self.unions.rehold(&self.topics, &[], &both));
+        let hits = std::mem::take(&mut self.hits);
+        let mut matching = Matching::new(&mut router, (&mut self.loads, &self.unions), hits);
         matching.keeps_all = apart.is_some();
         let mut matched = matching.run(&mut self.topics, changes, &self.limits);
+        rebound.for_each(|both| self.unions.rehold(&self.topics, &both, &[]));
         if let Some(apart) = &mut apart {
             apart.end_matching(after, &mut self.topics, &matched.rows);
         }
@@ -107,13 +112,19 @@ impl SubscriberSet {
         if let Some(topics) = oversized {
             matched.hits.retain(|hit| !topics.contains(&hit.topic));
         }
+        sort_rows(after.catalog, |row| matched.rows[row], &mut matched.hits);
         for hits in (matched.hits).chunk_by_mut(|left, right| left.row == right.row) {
             let change = &matched.rows[hits[0].row as usize];
             self.write_shared(after.catalog, change, hits, deltas);
         }
-        for &(topic, _) in &matched.counts {
-            let write =
-                |out: &mut Vec<u8>| write_counts(&self.topics, [&[topic]; 2], &matched.counts, out);
+        // The order of their ids would show which others have made.
+        (matched.counts).sort_by_key(|it| self.topics.role(it.0).shape());
+        for &(topic, before) in &matched.counts {
+            let (group, counts) = (
+                self.topics.group_of(topic),
+                [Some(before), self.topics[topic].row_count()],
+            );
+            let write = |out: &mut Vec<u8>| group.encoder().write_count(group.table(), counts, out);
             let op = Span::extending(&mut deltas.ops, write);
             deltas.steps.push(DeltaStep::Row { topic, op });
         }
@@ -193,7 +204,7 @@ impl SubscriberSet {
                 has_others |= group.can_close != can_close;
                 if group.can_close == can_close && group.is_followed_in(&change) {
                     let used = group.uses(change.columns);
-                    router.find_hits((&self.topics, id), (0, &change), &mut self.hits);
+                    router.find_hits((&self.topics, id), (0, &change), |_| true, &mut self.hits);
                     let disturbing = self
                         .hits
                         .drain(..)
@@ -298,17 +309,7 @@ impl SubscriberSet {
             return None;
         }
         let [old, new]: [TopicIds; 2] = [old, new].map(|held| self.watched(&held).collect());
-        let shuffle = self.next_shuffle(after);
-        (old != new).then_some((
-            id,
-            ViewMove {
-                old,
-                new,
-                shuffle,
-                has_all: true,
-            },
-            movers,
-        ))
+        (old != new).then(|| (id, ViewMove::new(&self.topics, old, new), movers))
     }
 
     /// Keeps a selection's row count, and drops its encoded rows. Returns whether it grew past the limit.

@@ -2,6 +2,7 @@
 //!
 //! A count is a ranking without a limit, of which connections get only the number of rows.
 
+use super::op_order::OwnOps;
 use crate::deltas::TopicId;
 use crate::topics::{Role, Topics};
 use smallvec::SmallVec;
@@ -15,12 +16,11 @@ pub(super) fn write_counts(
     topics: &Topics,
     [old, new]: [&[TopicId]; 2],
     changed: &[(TopicId, u32)],
-    out: &mut Vec<u8>,
+    out: &mut OwnOps,
 ) {
     if !topics.has_counts() {
         return;
     }
-    // In the order of their shapes, since that of their ids would show which were made.
     let [old, new] = [old, new].map(|held| {
         let counts = held.iter().filter_map(|&id| match topics.role(id) {
             Role::Count(shape) => Some((shape, id)),
@@ -39,6 +39,9 @@ pub(super) fn write_counts(
             topics[id].row_count(),
         ];
         let group = topics.group_of(id);
-        group.encoder().write_count(group.table(), counts, out);
+        group
+            .encoder()
+            .write_count(group.table(), counts, out.bytes);
+        out.note(group);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! They are read only if a value has gained its first partner for some topic, or lost its last.
 
-use super::matching::Matching;
+use super::matching::{Matching, Reached};
 use crate::topics::{Fit, TopicGroup, TopicGroupId, Topics};
 use crate::work_cause::WorkCause;
 use foldhash::fast::FixedState;
@@ -17,8 +17,8 @@ use worldkeep_state::Change;
 /// What one commit has followed so far.
 #[derive(Default)]
 pub(super) struct Joins {
-    /// The work of each search for rows, and whether they could all be routed.
-    searches: HashMap<Vec<Selection>, (usize, bool), FixedState>,
+    /// The price of each search for rows, and its position among those reached unless it was too long.
+    searches: HashMap<Vec<Selection>, (usize, Option<usize>), FixedState>,
     /// The causes that have counted each, by its hash.
     counted: HashSet<(WorkCause, u64), FixedState>,
     steady: RefCell<Steady>,
@@ -113,38 +113,44 @@ impl<'a> Matching<'a, '_, '_> {
                 let on = semi_join.on.iter().map(|&(near, far)| (far, near));
                 let joined =
                     (nulls.cloned()).or_else(|| Filter::joining(near, (partner.table, row), on));
+                let Some(joined) = joined else { continue };
                 // A player picks the values of its own semi-joins, but not those of a rule's.
-                let rows = joined.map(|joined| match semi_join.kind.of_rule {
-                    true => vec![joined.into()],
-                    false => group.permitted_rows(joined),
-                });
-                searches.extend(rows.map(|rows| (rows, causes)));
+                if semi_join.kind.of_rule || near.is_public() {
+                    searches.push((vec![joined.into()], causes));
+                    continue;
+                }
+                let permitted = |cause| (group.permitted_rows(joined.clone(), cause), vec![cause]);
+                searches.extend(
+                    causes
+                        .into_iter()
+                        .map(permitted)
+                        .filter(|it| !it.0.is_empty()),
+                );
             }
         }
         for (joined, causes) in searches {
-            let (work, is_done) = self.add_rows_of(topics, &joined);
+            let (price, position) = self.reach_rows_of(&joined);
             let search = FixedState::default().hash_one(&joined);
-            for cause in causes {
-                self.router
-                    .broken
-                    .get_mut()
-                    .extend((!is_done).then_some(cause));
-                if self.joins.counted.insert((cause, search)) {
-                    self.router.put_down_to(cause, work);
+            for cause in causes
+                .into_iter()
+                .filter(|&it| self.joins.counted.insert((it, search)))
+            {
+                self.router.put_down_to(cause, price);
+                match position {
+                    Some(position) => self.reached[position].causes.push(cause),
+                    None => self.router.broken.get_mut().push(cause),
                 }
             }
         }
         self.report(topics);
     }
 
-    /// Does that once in a commit. Returns its price, and whether it could be finished.
-    fn add_rows_of(&mut self, topics: &mut Topics, joined: &[Selection]) -> (usize, bool) {
+    /// Does that once in a commit. Returns what [`Joins::searches`] keeps.
+    fn reach_rows_of(&mut self, joined: &[Selection]) -> (usize, Option<usize>) {
         if let Some(&known) = self.joins.searches.get(joined) {
             return known;
         }
-        let Some(table) = joined.first().map(|it| it.filter.table) else {
-            return (0, true);
-        };
+        let table = joined[0].filter.table;
         let (router, most) = (&self.router, self.router.search_work_max);
         let (rows, work) = router.search(router.after, (0, most), |after| {
             // Too many rows are not even begun, so that they hold up nobody else.
@@ -157,11 +163,15 @@ impl<'a> Matching<'a, '_, '_> {
         });
         let rows = rows.flatten();
         let price = work + rows.as_ref().map_or(0, Vec::len) * work::UNWRITTEN_ROW;
-        let is_done = rows.is_some_and(|rows| self.add_unwritten(topics, table, rows));
-        self.joins
-            .searches
-            .insert(joined.to_vec(), (price, is_done));
-        (price, is_done)
+        let found = (price, rows.is_some().then_some(self.reached.len()));
+        let causes = Vec::new();
+        self.reached.extend(rows.map(|rows| Reached {
+            table,
+            rows,
+            causes,
+        }));
+        self.joins.searches.insert(joined.to_vec(), found);
+        found
     }
 
     /// The causes of the topics whose rows `partner` may decide.

@@ -3,6 +3,7 @@
 //! That takes one look-up for each row and group, and no search, budget or account.
 
 use super::SubscriberSet;
+use super::op_order::sort_rows;
 use super::routing::Hit;
 use crate::Deltas;
 use crate::deltas::Sides;
@@ -98,6 +99,7 @@ impl SubscriberSet {
                 .all(|it| self.topics[it.topic].row_count().is_none_or(has_room));
         if fits {
             self.tried += hits.len() * (work::SEARCH + work::HIT);
+            sort_rows(catalog, |row| applied.change(row), &mut hits);
             for hits in hits.chunk_by_mut(|left, right| left.row == right.row) {
                 let change = applied.change(hits[0].row as usize);
                 self.write_shared(catalog, &change, hits, deltas);

@@ -7,20 +7,26 @@ use super::counts::ChangedCounts;
 use super::joining::Joins;
 use super::loads::Loads;
 use super::routing::{Hit, LONG_SEARCHES_MAX, RowRouter, SEMI_JOIN_WORK_PER_ROW, merge};
+use super::unions::{Audience, Unions};
 use crate::Limits;
 use crate::deltas::{Sides, TopicId};
 use crate::topics::{Boundary, BoundaryMove, Role, Topics};
 use crate::work_cause::WorkCause;
 use foldhash::fast::FixedState;
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_search::work;
 use worldkeep_state::Change;
 
-/// So much of routing a row that was not written is put down to nobody, since another player may have asked for it.
-const UNCOUNTED_WORK_PER_ROW: usize = 256;
+/// Stored rows that a search has found for the topics with some causes.
+pub(super) struct Reached<'a> {
+    pub table: TableId,
+    pub rows: Vec<&'a [u8]>,
+    pub causes: Vec<WorkCause>,
+}
 
 pub(super) struct Matching<'a, 'b, 'r> {
     pub router: &'r mut RowRouter<'a, 'b>,
@@ -29,8 +35,14 @@ pub(super) struct Matching<'a, 'b, 'r> {
     /// Sorted by row, with one at most for each row and topic.
     pub hits: Vec<Hit>,
     loads: &'r mut Loads,
-    /// The stored rows that have been matched. Filled only if rows that were not written may be.
-    known: HashSet<(TableId, &'a [u8]), FixedState>,
+    unions: &'r Unions,
+    /// The new values of the written rows. Filled only if rows that were not written may be matched.
+    written_values: HashSet<(TableId, &'a [u8]), FixedState>,
+    /// How many of `rows` were written, and the positions of the others.
+    written: usize,
+    unwritten: HashMap<(TableId, &'a [u8]), u32, FixedState>,
+    /// They wait until all who reach a row are known, so that it is routed once.
+    pub reached: Vec<Reached<'a>>,
     inputs_hit: bool,
     /// Whether `rows` gets those that no listed topic has, too.
     pub keeps_all: bool,
@@ -43,6 +55,8 @@ pub(super) struct Matching<'a, 'b, 'r> {
 /// What is left of a [`Matching`] once it has run.
 pub(super) struct Matched<'a> {
     pub rows: SmallVec<[Change<'a>; 4]>,
+    /// How many of those were written. They come first.
+    pub written: usize,
     pub hits: Vec<Hit>,
     pub counts: ChangedCounts,
 }
@@ -50,13 +64,21 @@ pub(super) struct Matched<'a> {
 impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
     /// `hits` is an empty buffer.
     #[inline]
-    pub fn new(router: &'r mut RowRouter<'a, 'b>, loads: &'r mut Loads, hits: Vec<Hit>) -> Self {
+    pub fn new(
+        router: &'r mut RowRouter<'a, 'b>,
+        (loads, unions): (&'r mut Loads, &'r Unions),
+        hits: Vec<Hit>,
+    ) -> Self {
         Matching {
             router,
             rows: SmallVec::new(),
             hits,
             loads,
-            known: HashSet::default(),
+            unions,
+            written_values: HashSet::default(),
+            written: 0,
+            unwritten: HashMap::default(),
+            reached: Vec::new(),
             inputs_hit: false,
             keeps_all: false,
             sort_key: RefCell::default(),
@@ -75,13 +97,22 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         let mut joined = false;
         for change in changes.clone() {
             joined |= !topics.interest(change.table).joining.is_empty();
-            self.add(topics, change);
+            if self.add_hits(topics, (self.rows.len() as u32, &change), |_| true) || self.keeps_all
+            {
+                self.rows.push(change);
+            }
         }
+        self.written = self.rows.len();
         if joined || self.inputs_hit {
             self.follow(topics, changes, limits);
         }
         let (rows, hits, counts) = (self.rows, self.hits, self.counts);
-        Matched { rows, hits, counts }
+        Matched {
+            rows,
+            written: self.written,
+            hits,
+            counts,
+        }
     }
 
     /// Adds the rows that the changes reach through semi-joins and rankings.
@@ -94,7 +125,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         let written = changes
             .clone()
             .filter_map(|change| Some((change.table, change.new?)));
-        self.known.extend(written);
+        self.written_values.extend(written);
         for change in changes {
             for position in 0..topics.interest(change.table).joining.len() {
                 self.add_joined(
@@ -104,6 +135,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
                 );
             }
         }
+        self.add_reached(topics);
         if self.inputs_hit {
             self.rank(topics, limits);
         }
@@ -115,46 +147,80 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         report(self.router, self.loads, topics);
     }
 
+    /// Tries the groups and topics that are `wanted`. Returns whether any has the row.
     #[inline]
-    fn add(&mut self, topics: &mut Topics, change: Change<'a>) {
-        let (row, first) = (self.rows.len() as u32, self.hits.len());
-        for &id in &topics.interest(change.table).selecting {
-            let (group, before) = (&topics[id], self.hits.len());
-            (self.router).find_hits((topics, id), (row, &change), &mut self.hits);
-            self.inputs_hit |= self.hits.len() > before && group.form.role == Role::Input;
-        }
-        if self.hits.len() > first || self.keeps_all {
-            self.rows.push(change);
-        }
-        self.report(topics);
-    }
-
-    /// Adds stored rows, unless they have been matched already. Returns false if it took too long.
-    pub fn add_unwritten(
+    fn add_hits(
         &mut self,
         topics: &mut Topics,
-        table: TableId,
-        rows: Vec<&'a [u8]>,
+        row: (u32, &Change),
+        wanted: impl Fn(WorkCause) -> bool,
+    ) -> bool {
+        let first = self.hits.len();
+        let groups = topics.interest(row.1.table).selecting.iter();
+        for &id in groups.filter(|&&id| wanted(WorkCause::TopicGroup(id))) {
+            let (group, before) = (&topics[id], self.hits.len());
+            let wanted = |topic| wanted(WorkCause::Topic(topic));
+            (self.router).find_hits((topics, id), row, wanted, &mut self.hits);
+            self.inputs_hit |= self.hits.len() > before && group.form.role == Role::Input;
+        }
+        self.report(topics);
+        self.hits.len() > first
+    }
+
+    /// Adds the unwritten rows that have been reached. If that takes too long, it breaks their causes.
+    fn add_reached(&mut self, topics: &mut Topics) {
+        let reached = std::mem::take(&mut self.reached);
+        let rows = reached
+            .iter()
+            .enumerate()
+            .flat_map(|(search, it)| it.rows.iter().map(move |&row| (search, (it.table, row))));
+        let mut searches_of = HashMap::<_, SmallVec<[usize; 2]>, FixedState>::default();
+        for (search, row) in rows
+            .clone()
+            .filter(|it| !self.written_values.contains(&it.1))
+        {
+            searches_of.entry(row).or_default().push(search);
+        }
+        let mut by_searches = BTreeMap::<_, Vec<_>>::new();
+        for (_, row) in rows {
+            if let Some(searches) = searches_of.remove(&row) {
+                topics.note(self.router.after, row.0, row.1);
+                by_searches.entry(searches).or_default().push(row);
+            }
+        }
+        for (searches, rows) in by_searches {
+            let causes = searches.iter().flat_map(|&it| &reached[it].causes).copied();
+            let audience = self.unions.audience(causes.clone());
+            if !self.add_unwritten(topics, (rows, searches.len()), &audience) {
+                self.router.broken.get_mut().extend(causes);
+            }
+        }
+    }
+
+    /// For rows that so many searches have found. Returns false if it took too long.
+    fn add_unwritten(
+        &mut self,
+        topics: &mut Topics,
+        (rows, searches): (Vec<(TableId, &'a [u8])>, usize),
+        audience: &Audience,
     ) -> bool {
         let mut paid_until = self.router.work() + self.router.sure_work(0);
-        for row in rows {
-            if self.known.insert((table, row)) {
-                let change = Change {
-                    table,
-                    old: Some(row),
-                    new: Some(row),
-                    columns: ColumnMask(0),
-                };
-                topics.note(self.router.after, table, row);
-                self.router.uncounted_until = self.router.work() + UNCOUNTED_WORK_PER_ROW;
-                self.add(topics, change);
-                self.router.uncounted_until = 0;
-            }
-            paid_until += SEMI_JOIN_WORK_PER_ROW;
-            if !self
-                .router
-                .draw(self.router.work().saturating_sub(paid_until))
+        for (table, row) in rows {
+            let change = Change {
+                table,
+                old: Some(row),
+                new: Some(row),
+                columns: ColumnMask(0),
+            };
+            let known = self.unwritten.get(&(table, row)).copied();
+            let position = known.unwrap_or(self.rows.len() as u32);
+            if self.add_hits(topics, (position, &change), |it| audience.has(it)) && known.is_none()
             {
+                self.unwritten.insert((table, row), position);
+                self.rows.push(change);
+            }
+            paid_until += searches * SEMI_JOIN_WORK_PER_ROW;
+            if !(self.router).draw(self.router.work().saturating_sub(paid_until)) {
                 return false;
             }
             paid_until = paid_until.max(self.router.work());
@@ -166,15 +232,17 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
     fn rank(&mut self, topics: &mut Topics, limits: &Limits) {
         let mut boundaries_before = Vec::new();
         let work_max = limits.commit_work_max.saturating_mul(LONG_SEARCHES_MAX);
-        for hits in self
-            .ranking_hits(topics)
-            .chunk_by(|left, right| left.topic == right.topic)
-        {
-            if topics[hits[0].topic].listed {
+        let mut moving = self.ranking_hits(topics);
+        // An input may have been asked about such a row for another ranking's sake.
+        moving.retain(|hit| (hit.row as usize) < self.written || hit.sides != Sides::BOTH);
+        for hits in moving.chunk_by(|left, right| left.topic == right.topic) {
+            if topics[hits[0].topic].listed && self.unions.has(WorkCause::Topic(hits[0].topic)) {
                 boundaries_before.extend(self.move_boundary(topics, hits, work_max));
                 self.report(topics);
             }
         }
+        drop(moving);
+        self.add_reached(topics);
         let mut ranked = self.ranking_hits(topics);
         ranked.retain(|hit| !topics[hit.group].form.role.is_count());
         let ranked = ranked.into_iter().map(|hit| {
@@ -274,14 +342,18 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         self.router
             .put_down_to(cause, work + crossed * work::UNWRITTEN_ROW);
         topics.set_row_count(id, limit.min(count + crossed) as u32);
-        let from = moved.and_then(|BoundaryMove { from, crossed }| {
-            self.add_unwritten(topics, table, crossed).then_some(from)
-        });
-        self.router
-            .broken
-            .get_mut()
-            .extend(from.is_none().then_some(cause));
-        Some((id, from??))
+        let Some(BoundaryMove { from, crossed }) = moved else {
+            self.router.broken.get_mut().push(cause);
+            return None;
+        };
+        let reached = |rows| Reached {
+            table,
+            rows,
+            causes: vec![cause],
+        };
+        self.reached
+            .extend((!crossed.is_empty()).then(|| reached(crossed)));
+        Some((id, from?))
     }
 }
 

@@ -6,6 +6,7 @@ mod joining;
 mod keyed;
 mod loads;
 mod matching;
+mod op_order;
 mod operations;
 mod overlaps;
 mod oversized;
@@ -14,6 +15,7 @@ mod routing;
 mod sliding;
 mod subscriber;
 mod subscription;
+mod unions;
 mod view_move;
 
 pub use loads::TIME_SHARE;
@@ -31,11 +33,13 @@ use crate::{ConnectionId, Deltas, Limits};
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use loads::Loads;
+use op_order::OwnOps;
 use routing::Hit;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use subscription::distinct;
-use view_move::ViewMove;
+use unions::Unions;
+use view_move::{Touched, ViewMove};
 use worldkeep_protocol::QueryError;
 use worldkeep_query::Catalog;
 use worldkeep_schema::Principal;
@@ -57,7 +61,7 @@ pub(crate) struct SubscriberSet {
     by_connection: HashMap<ConnectionId, SubscriberId>,
     /// How many of the loads' verdicts have been acted on.
     heeded_verdicts: u64,
-    shuffles: u64,
+    unions: Unions,
     /// Kept for their capacity.
     hits: Vec<Hit>,
     look_ups: Vec<keyed::LookUp>,
@@ -82,7 +86,7 @@ impl SubscriberSet {
             subscribers: Slab::default(),
             by_connection: HashMap::new(),
             heeded_verdicts: 0,
-            shuffles: 0,
+            unions: Unions::default(),
             hits: Vec::new(),
             look_ups: Vec::new(),
             cells: Vec::new(),
@@ -110,24 +114,28 @@ impl SubscriberSet {
         world_at: WorldAt,
         subscriber: &Subscriber,
     ) -> Result<Vec<u8>, QueryError> {
-        let view_move = ViewMove {
-            old: self.staying(subscriber, world_at.catalog),
-            new: self.watched(&subscriber.topics()).collect(),
-            shuffle: self.next_shuffle(world_at),
-            has_all: true,
-        };
+        let old = self.staying(subscriber, world_at.catalog);
+        let view_move = ViewMove::new(
+            &self.topics,
+            old,
+            self.watched(&subscriber.topics()).collect(),
+        );
         let (budget, mut ops) = (world_at.budget, Vec::new());
         budget.spend((view_move.old.len() + view_move.new.len()) * work::HELD_TOPIC);
-        let out = (&mut ops, budget.bytes_max());
-        if !view_move.write_moved_rows(world_at, &mut self.topics, (&[], None), out) {
+        let mut own = OwnOps::new(&mut ops, true);
+        let out = (&mut own, budget.bytes_max());
+        if !view_move.write_moved_rows(world_at, &mut self.topics, (Touched::default(), None), out)
+        {
             budget.spend(budget.left() + 1);
         }
+        budget.check()?;
         counts::write_counts(
             &self.topics,
             [&view_move.old, &view_move.new],
             &[],
-            &mut ops,
+            &mut own,
         );
+        own.finish();
         budget.spend(ops.len() / work::BYTES_PER_ROW);
         budget.check()?;
         self.check_size(subscriber, ops.len())?;
@@ -233,13 +241,6 @@ impl SubscriberSet {
         self.topics.sweep();
     }
 
-    /// See [`ViewMove::shuffle`]. No player knows the checksum, and a simulation can repeat it.
-    fn next_shuffle(&mut self, world_at: WorldAt) -> u64 {
-        self.shuffles += 1;
-        let seed = (self.limits.shuffle_seed).unwrap_or_else(|| world_at.world.checksum());
-        fastrand::Rng::with_seed(seed ^ self.shuffles).u64(..)
-    }
-
     fn subscribers_with(&self, wanted: impl Fn(&Subscriber) -> bool) -> Vec<SubscriberId> {
         let subscribers = self.subscribers.iter();
         let found = subscribers.filter(|(_, w)| !w.evicted && wanted(w));
@@ -271,6 +272,9 @@ impl SubscriberSet {
         (added.iter()).for_each(|&topic| self.topics.hold(topic, id));
         (removed.iter()).for_each(|&topic| self.topics.release(topic, id));
         let (subscriber, topics) = (&self.subscribers[SlotId(id)], &self.topics);
+        if old != new {
+            self.unions.rehold(topics, old, new);
+        }
         if let Some(player) = subscriber.player() {
             for &topic in &added {
                 topics.for_each_cause(topic, |cause| self.loads.hold(cause, player));

@@ -3,10 +3,11 @@
 use super::commit::ViewMoves;
 use super::counts::write_counts;
 use super::matching::Matched;
+use super::op_order::{OwnOps, sort_rows};
 use super::permission_changes::Apart;
 use super::routing::{Hit, merge};
 use super::subscription::distinct;
-use super::view_move::ViewMove;
+use super::view_move::{Touched, ViewMove};
 use super::{Subscriber, SubscriberSet};
 use crate::deltas::{DeltaStep, Sides, Span, TopicId};
 use crate::{Deltas, Eviction};
@@ -18,8 +19,16 @@ use worldkeep_search::{Lapses, WorldAt, work};
 use worldkeep_state::Change;
 use worldkeep_store::SlotId;
 
-/// The rows that the old topics had and that the new ones have.
-fn own_hits(view_move: &ViewMove, subscriber: &Subscriber, by_topic: &[Hit]) -> Vec<Hit> {
+/// The unwritten rows that enter or leave any of a connection's topics, each with that topic's shape. Sorted.
+type Crossing = SmallVec<[(TableId, u32); 4]>;
+
+/// The rows that the old topics had and that the new ones have. It shows `note` every hit on either.
+fn own_hits(
+    view_move: &ViewMove,
+    subscriber: &Subscriber,
+    by_topic: &[Hit],
+    mut note: impl FnMut(&&Hit),
+) -> Vec<Hit> {
     let hits_on = |topic: TopicId| {
         let from = &by_topic[by_topic.partition_point(|hit| hit.topic < topic)..];
         from.iter().take_while(move |hit| hit.topic == topic)
@@ -30,7 +39,9 @@ fn own_hits(view_move: &ViewMove, subscriber: &Subscriber, by_topic: &[Hit]) -> 
         (&view_move.new, Sides::AFTER),
     ] {
         for &topic in topics {
-            let on_side = hits_on(topic).filter(|hit| hit.sides | side == hit.sides);
+            let on_side = hits_on(topic)
+                .inspect(&mut note)
+                .filter(|hit| hit.sides | side == hit.sides);
             own.extend(on_side.map(|hit| Hit {
                 sides: side,
                 ..*hit
@@ -43,7 +54,11 @@ fn own_hits(view_move: &ViewMove, subscriber: &Subscriber, by_topic: &[Hit]) -> 
         .filter(|_| !view_move.has_all)
     {
         for &topic in &subscription.topics {
-            own.extend(hits_on(topic).filter(|_| !view_move.new.contains(&topic)));
+            own.extend(
+                hits_on(topic)
+                    .filter(|_| !view_move.new.contains(&topic))
+                    .inspect(&mut note),
+            );
         }
     }
     own
@@ -59,11 +74,9 @@ impl SubscriberSet {
     ) {
         let mut by_topic = SmallVec::<[Hit; 8]>::from_slice(&matching.hits);
         by_topic.sort_unstable_by_key(|hit| hit.topic);
-        let touched = matching
-            .rows
-            .iter()
-            .filter_map(|row| Some((row.table, row.new?)));
-        let touched: SmallVec<[(TableId, &[u8]); 4]> = distinct(touched.collect());
+        let written = &matching.rows[..matching.written];
+        let written = written.iter().filter_map(|row| Some((row.table, row.new?)));
+        let written: SmallVec<[(TableId, &[u8]); 4]> = distinct(written.collect());
         for &(id, ref view_move, ref movers) in view_moves {
             let subscriber = &self.subscribers[SlotId(id)];
             let (connection, principal) = (subscriber.connection, subscriber.principal);
@@ -76,18 +89,34 @@ impl SubscriberSet {
                 continue;
             }
             let start = deltas.ops.len();
-            let (lapses, mut hits) = (
-                Lapses::new(principal.identity),
-                own_hits(view_move, &self.subscribers[SlotId(id)], &by_topic),
-            );
+            let lapses = Lapses::new(principal.identity);
             let own = after
                 .spending(&budget)
                 .minding(after.lapses.unwrap_or(&lapses));
-            let rows = apart.map(|it| it.read((own, &self.topics), view_move, &mut hits));
+            // Any other unwritten row may have been tried only for another connection's sake.
+            let is_written = |hit: &Hit| (hit.row as usize) < matching.written;
+            let place = |hit: &Hit| (self.topics[hit.group].encoder().output().shape, hit.row);
+            let mut crossing = Crossing::new();
+            let mut hits = own_hits(view_move, &self.subscribers[SlotId(id)], &by_topic, |hit| {
+                crossing.extend((!is_written(hit) && hit.sides != Sides::BOTH).then(|| place(hit)));
+            });
+            let crossing = distinct(crossing);
+            let is_touched =
+                |hit: &Hit| is_written(hit) || crossing.binary_search(&place(hit)).is_ok();
+            hits.retain(is_touched);
+            let rows =
+                apart.map(|it| it.read((own, &self.topics), view_move, (&mut hits, is_touched)));
+            let unwritten = (crossing.iter())
+                .filter_map(|&(shape, row)| Some((shape, matching.rows[row as usize].new?)));
+            let unwritten: SmallVec<[_; 4]> = distinct(unwritten.collect());
+            let touched = Touched {
+                written: &written,
+                unwritten: &unwritten,
+            };
             merge(&mut hits, 0);
-            self.write_touched(after.catalog, &matching.rows, &mut hits, &mut deltas.ops);
-            let mut counts =
-                |held| write_counts(&self.topics, held, &matching.counts, &mut deltas.ops);
+            let mut ops = OwnOps::new(&mut deltas.ops, view_move.has_all);
+            self.write_touched(after.catalog, &matching.rows, &mut hits, &mut ops);
+            let mut counts = |held| write_counts(&self.topics, held, &matching.counts, &mut ops);
             if view_move.has_all {
                 counts([&view_move.old, &view_move.new]);
             } else if !matching.counts.is_empty() {
@@ -97,9 +126,10 @@ impl SubscriberSet {
             let is_begun = view_move.write_moved_rows(
                 own,
                 &mut self.topics,
-                (&touched, rows.as_ref().filter(|it| !it.by_topic.is_empty())),
-                (&mut deltas.ops, SNAPSHOT_BYTES_MAX),
+                (touched, rows.as_ref().filter(|it| !it.by_topic.is_empty())),
+                (&mut ops, SNAPSHOT_BYTES_MAX),
             );
+            ops.finish();
             let bytes = deltas.ops.len() - start;
             self.work += budget.spent();
             self.tried += bytes / work::BYTES_PER_ROW;
@@ -126,17 +156,21 @@ impl SubscriberSet {
         catalog: &Catalog,
         rows: &[Change],
         hits: &mut [Hit],
-        out: &mut Vec<u8>,
+        out: &mut OwnOps,
     ) {
         let place = |hit: &Hit| (hit.row, self.topics[hit.group].form.role.shape());
         hits.sort_unstable_by_key(place);
+        sort_rows(catalog, |row| rows[row], hits);
         for hits in hits.chunk_by(|left, right| place(left) == place(right)) {
             let change = &rows[hits[0].row as usize];
             let sides = hits
                 .iter()
                 .fold(Sides::NEITHER, |sides, hit| sides | hit.sides);
-            let encoder = self.topics[hits[0].group].encoder();
-            encoder.write_change(catalog.table(change.table), change, sides, out);
+            let (group, table) = (&self.topics[hits[0].group], catalog.table(change.table));
+            group
+                .encoder()
+                .write_change(table, change, sides, out.bytes);
+            out.note(group);
         }
     }
 

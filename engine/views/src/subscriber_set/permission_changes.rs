@@ -180,7 +180,7 @@ impl<'a> Apart<'a> {
         &self,
         (after, topics): (WorldAt<'r, '_>, &Topics),
         view_move: &ViewMove,
-        hits: &mut Vec<Hit>,
+        (hits, is_touched): (&mut Vec<Hit>, impl Fn(&Hit) -> bool),
     ) -> RowsApart<'r>
     where
         'a: 'r,
@@ -205,13 +205,14 @@ impl<'a> Apart<'a> {
                 let table = topics[group].form.table;
                 for_each_row(world_at, topics, topic, |value| {
                     *count += 1;
-                    match positions.get(&(table, value)) {
-                        Some(&row) => hits.push(Hit {
-                            row,
-                            topic,
-                            group,
-                            sides,
-                        }),
+                    let hit = |&row: &u32| Hit {
+                        row,
+                        topic,
+                        group,
+                        sides,
+                    };
+                    match positions.get(&(table, value)).map(hit).filter(&is_touched) {
+                        Some(hit) => hits.push(hit),
                         None => {
                             rows.push(value);
                             found

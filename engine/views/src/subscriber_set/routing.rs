@@ -47,8 +47,6 @@ pub(super) struct RowRouter<'a, 'b> {
     /// Of searches, and of all else.
     pub searched: Cell<usize>,
     pub tried: Cell<usize>,
-    /// No work is put down to a cause until so much has been done.
-    pub uncounted_until: usize,
 }
 
 impl<'a, 'b> RowRouter<'a, 'b> {
@@ -63,22 +61,22 @@ impl<'a, 'b> RowRouter<'a, 'b> {
             broken: RefCell::default(),
             searched: Cell::new(0),
             tried: Cell::new(0),
-            uncounted_until: 0,
         }
     }
 
-    /// Appends the topics of a group that have the row, merging those that have it on both sides.
+    /// Appends the `wanted` topics of a group that have the row, merging those that have it on both sides.
     #[inline]
     pub fn find_hits(
         &self,
         (topics, id): (&Topics, TopicGroupId),
         (row, change): (u32, &Change),
+        wanted: impl Fn(TopicId) -> bool,
         hits: &mut Vec<Hit>,
     ) {
         let (group, first) = (&topics[id], hits.len());
         self.count_look_up(topics, id, change.table);
         let mut find = |world_at, value, sides| {
-            self.for_each_topic(world_at, (topics, id), value, |topic| {
+            self.for_each_topic(world_at, (topics, id), value, &wanted, |topic| {
                 hits.push(Hit {
                     row,
                     topic,
@@ -112,6 +110,7 @@ impl<'a, 'b> RowRouter<'a, 'b> {
         world_at: WorldAt<'a, '_>,
         (topics, id): (&Topics, TopicGroupId),
         row: &[u8],
+        wanted: impl Fn(TopicId) -> bool,
         mut visit: impl FnMut(TopicId),
     ) {
         let group = &topics[id];
@@ -123,6 +122,7 @@ impl<'a, 'b> RowRouter<'a, 'b> {
         let mut check = |topic: TopicId, fit: Fit, partner: Option<&[u8]>| {
             let cause = (!search.exact).then_some(WorkCause::Topic(topic));
             let has_row = match fit {
+                _ if !wanted(topic) => return self.count_try(None, work::SEARCH),
                 Fit::No => return self.count_try(cause, work::SEARCH),
                 Fit::Maybe if search.boxed => topics[topic].selection().filter.matches(table, row),
                 Fit::Maybe => {
@@ -303,9 +303,7 @@ impl<'a, 'b> RowRouter<'a, 'b> {
     /// For work that has been counted already.
     #[inline]
     pub fn put_down_to(&self, cause: WorkCause, work: usize) {
-        if self.work() >= self.uncounted_until {
-            self.readings.borrow_mut().push((cause, work));
-        }
+        self.readings.borrow_mut().push((cause, work));
     }
 
     #[inline]

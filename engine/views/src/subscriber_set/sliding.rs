@@ -37,8 +37,10 @@ impl SubscriberSet {
         (self.cells.iter()).for_each(|it| self.topics.foresee(it.role, &it.selection));
         let subscriber = &mut self.subscribers[SlotId(id)];
         let (mut old, mut new) = (TopicIds::new(), TopicIds::new());
-        for cell in self.cells.drain(..) {
+        let mut turns = SmallVec::new();
+        for (turn, cell) in (0..).zip(self.cells.drain(..)) {
             let topic = self.topics.selection(after, cell.role, cell.selection);
+            turns.push((topic, turn));
             let held = &mut subscriber.subscriptions[cell.query].topics;
             match (held.binary_search(&topic), cell.is_added) {
                 (Err(place), true) => {
@@ -51,6 +53,7 @@ impl SubscriberSet {
         }
         old.sort_unstable();
         new.sort_unstable();
+        turns.sort_unstable();
         new.iter().for_each(|&topic| self.topics.hold(topic, id));
         old.iter().for_each(|&topic| self.topics.release(topic, id));
         after
@@ -65,13 +68,12 @@ impl SubscriberSet {
         for (query, window) in windows {
             subscriber.subscriptions[query].window = Some(window);
         }
-        let (shuffle, has_all) = (self.next_shuffle(after), false);
         Some((
             ViewMove {
                 old,
                 new,
-                shuffle,
-                has_all,
+                turns,
+                has_all: false,
             },
             movers,
         ))

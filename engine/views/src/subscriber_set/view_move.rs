@@ -1,11 +1,15 @@
 //! The rows that enter and leave when a connection's topics change.
 
+use super::op_order::OwnOps;
 use super::overlaps::Overlaps;
 use super::permission_changes::RowsApart;
+use super::subscription::distinct;
 use super::{TopicIds, lacking};
 use crate::deltas::TopicId;
 use crate::topics::{ENCODED_BYTES_MAX, RankingReader, Subject, Topics};
+use foldhash::fast::FixedState;
 use smallvec::SmallVec;
+use std::hash::{BuildHasher, Hash, Hasher};
 use worldkeep_schema::TableId;
 use worldkeep_search::{WorldAt, conceal_order, work};
 use worldkeep_state::Rows;
@@ -17,10 +21,20 @@ const PREFETCHED_TOPICS_MAX: usize = 32;
 pub(super) struct ViewMove {
     pub old: TopicIds,
     pub new: TopicIds,
-    /// Draws the order in which topics are written. That of their ids would show which were made.
-    pub shuffle: u64,
-    /// Otherwise it leaves out the topics that stay, of which none has a row of those that move.
+    /// When each topic that comes or goes is read. The order of their ids would show which were made. Sorted.
+    pub turns: SmallVec<[(TopicId, u64); 12]>,
+    /// Otherwise it slides over a public table. It then leaves out the topics that stay, of which none has
+    /// a row of those that move.
     pub has_all: bool,
+}
+
+/// The rows whose operations a commit has written already. Both are sorted.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Touched<'t> {
+    /// By their tables.
+    pub written: &'t [(TableId, &'t [u8])],
+    /// By the connection's shapes.
+    pub unwritten: &'t [(TableId, &'t [u8])],
 }
 
 /// Whether a topic is added, and its turn.
@@ -29,19 +43,42 @@ type Moved = (bool, (u64, TopicId));
 /// What else may have the rows of a topic that moves.
 struct Besides<'a, 'b> {
     overlaps: &'b Overlaps,
-    touched: &'b [(TableId, &'b [u8])],
+    touched: [&'b [(TableId, &'b [u8])]; 2],
     apart: Option<&'b RowsApart<'a>>,
 }
 
 impl ViewMove {
+    pub fn new(topics: &Topics, old: TopicIds, new: TopicIds) -> ViewMove {
+        let turn = |id: TopicId| {
+            let mut hasher = FixedState::default().build_hasher();
+            match &topics[id].subject {
+                Subject::Selection(selection) => selection.hash(&mut hasher),
+                Subject::Ranking(it) => {
+                    (&it.spec.order, it.spec.limit).hash(&mut hasher);
+                    topics.inputs(&it.spec).for_each(|it| it.hash(&mut hasher));
+                }
+            }
+            topics.role(id).hash(&mut hasher);
+            (id, hasher.finish())
+        };
+        let moved = lacking(&old, &new).chain(lacking(&new, &old));
+        let turns = distinct(moved.map(turn).collect());
+        ViewMove {
+            old,
+            new,
+            turns,
+            has_all: true,
+        }
+    }
+
     #[inline]
     fn turn_of(&self, topic: TopicId) -> (u64, TopicId) {
-        let turn = fastrand::Rng::with_seed(self.shuffle ^ u64::from(topic.0)).u64(..);
-        (turn, topic)
+        let position = self.turns.binary_search_by_key(&topic, |it| it.0);
+        (self.turns[position.expect("it moves")].1, topic)
     }
 
     /// Writes deletes and inserts, and counts the rows of the added topics. It leaves out the rows
-    /// of `touched`, which is sorted. Every other row must be in the same topics as it was before,
+    /// of `touched`. Every other row must be in the same topics as it was before,
     /// unless those are `apart`.
     /// It gives up once it has written more than `room` bytes. It returns false, without beginning, if
     /// the budget is sure to run out.
@@ -50,10 +87,10 @@ impl ViewMove {
         &self,
         world_at: WorldAt<'a, '_>,
         topics: &mut Topics,
-        (touched, apart): (&[(TableId, &[u8])], Option<&RowsApart<'a>>),
-        (out, room): (&mut Vec<u8>, usize),
+        (touched, apart): (Touched, Option<&RowsApart<'a>>),
+        (out, room): (&mut OwnOps, usize),
     ) -> bool {
-        let bytes_max = out.len() + room;
+        let bytes_max = out.bytes.len() + room;
         let mut known: SmallVec<[(TableId, Overlaps); 4]> = SmallVec::new();
         let removed = lacking(&self.old, &self.new).map(|topic| (false, self.turn_of(topic)));
         let added = lacking(&self.new, &self.old).map(|topic| (true, self.turn_of(topic)));
@@ -96,12 +133,15 @@ impl ViewMove {
             let overlaps = &known[position].1;
             let is_alone = apart.is_none() && overlaps.are_none();
             if let Some(ops) = topics.encoded(topic, added).filter(|_| is_alone) {
-                out.extend_from_slice(ops);
+                out.bytes.extend_from_slice(ops);
                 topics.note_use_of_encoded(topic);
             } else {
                 let besides = Besides {
                     overlaps,
-                    touched: rows_of(touched, table),
+                    touched: [
+                        rows_of(touched.written, table),
+                        rows_of(touched.unwritten, shape),
+                    ],
                     apart,
                 };
                 self.write_stored_rows(
@@ -109,10 +149,11 @@ impl ViewMove {
                     topics,
                     (topic, added, found),
                     besides,
-                    (out, bytes_max),
+                    (out.bytes, bytes_max),
                 );
             }
-            if world_at.budget.is_exhausted() || out.len() > bytes_max {
+            out.note(topics.group_of(topic));
+            if world_at.budget.is_exhausted() || out.bytes.len() > bytes_max {
                 break;
             }
         }
@@ -146,7 +187,7 @@ impl ViewMove {
         };
         let reports = |other: TopicId| {
             staying.binary_search(&other).is_ok()
-                || self.turn_of(other) < self.turn_of(topic) && moving.binary_search(&other).is_ok()
+                || moving.binary_search(&other).is_ok() && self.turn_of(other) < self.turn_of(topic)
         };
         let (alone, own_group) = (apart.is_none() && overlaps.are_none(), topics[topic].group);
         let is_reported = |row| {
@@ -163,9 +204,8 @@ impl ViewMove {
         let (start, mut count, mut kept) = (out.len(), 0, SmallVec::<[&[u8]; 64]>::new());
         let visit = |row: &'a [u8]| {
             count += 1;
-            let is_touched = touched
-                .binary_search_by(|(_, other)| (*other).cmp(row))
-                .is_ok();
+            let is_touched = (touched.iter())
+                .any(|it| it.binary_search_by(|(_, other)| (*other).cmp(row)).is_ok());
             if !is_touched && (alone || !is_reported(row)) {
                 write(row, added, out);
             }

@@ -50,11 +50,13 @@ struct Joins {
     /// What rules open to the topics' connections, in their own table and in each semi-join's.
     permits: Permits,
     semi_join_permits: Vec<Permits>,
+    /// The permits in their own table of the topics for which a player's semi-join has each cause.
+    permits_by_cause: FixedMap<WorkCause, Counts<u32>>,
 }
 
 type FixedMap<K, V> = HashMap<K, V, FixedState>;
 /// How many topics have each.
-type Counts<K> = FixedMap<K, isize>;
+pub(super) type Counts<K> = FixedMap<K, isize>;
 type SemiJoinFilters = Counts<(Filter, WorkCause)>;
 
 /// Changes the value of `key`, and drops it unless `change` returns true.
@@ -162,7 +164,13 @@ impl TopicGroup {
                 filter.columns() | filter.gate().flag.iter().map(|it| it.columns()).collect();
         }
         self.file(ids, selection, 1);
-        self.for_each_permit(selection, |all, permit| all.insert(world_at, permit, room));
+        self.for_each_permit(selection, |all, permit| {
+            _ = all.insert(world_at, permit, room)
+        });
+        if let Some(permit) = self.own_permit(selection) {
+            let permit = self.joins.permits.insert(world_at, permit, room);
+            self.count_permit(ids, (selection, permit), 1);
+        }
     }
 
     pub fn remove(
@@ -172,7 +180,42 @@ impl TopicGroup {
         room: &mut usize,
     ) {
         self.file(ids, selection, -1);
-        self.for_each_permit(selection, |all, permit| all.remove(&permit, room));
+        self.for_each_permit(selection, |all, permit| _ = all.remove(&permit, room));
+        if let Some(permit) = self.own_permit(selection) {
+            let permit = self.joins.permits.remove(&permit, room);
+            self.count_permit(ids, (selection, permit), -1);
+        }
+    }
+
+    /// The one under which a commit looks for a topic's rows, if the player has joined them to others.
+    fn own_permit(&self, Selection { filter, semi_joins }: &Selection) -> Option<Selection> {
+        let of_remainder =
+            (semi_joins.iter()).filter(|it| filter.turn_of(it) == SemiJoinTurn::First);
+        semi_joins
+            .iter()
+            .any(|it| !it.kind.of_rule)
+            .then(|| Selection {
+                filter: filter.permit(&self.tables[0]),
+                semi_joins: of_remainder.cloned().collect(),
+            })
+    }
+
+    fn count_permit(
+        &mut self,
+        (id, topic): (TopicGroupId, TopicId),
+        (selection, permit): (&Selection, u32),
+        step: isize,
+    ) {
+        let semi_joins = selection.semi_joins.iter().enumerate();
+        for (at, semi_join) in semi_joins.filter(|it| !it.1.kind.of_rule) {
+            let cause = match self.search().driver == Some(at) {
+                true => WorkCause::Topic(topic),
+                false => WorkCause::of_semi_join(id, at, &semi_join.filter),
+            };
+            update(&mut self.joins.permits_by_cause, cause, |it| {
+                count(it, permit, step)
+            });
+        }
     }
 
     /// Visits those under which a commit looks for the rows that one of its topics joins.
@@ -181,26 +224,16 @@ impl TopicGroup {
         selection: &Selection,
         mut visit: impl FnMut(&mut Permits, Selection),
     ) {
-        let Selection {
-            filter: own,
-            semi_joins,
-        } = selection;
-        for at in 0..semi_joins.len() {
+        let semi_joins = &selection.semi_joins;
+        for (at, SemiJoin { filter, kind, .. }) in semi_joins.iter().enumerate() {
             if self.search().driver != Some(at) && !self.joins.semi_join_permits[at].can_list() {
                 continue;
             }
-            let permit = match semi_joins[at].kind.of_rule {
-                true => semi_joins[at].filter.clone(),
-                false => semi_joins[at].filter.permit(&self.tables[1 + at]),
+            let permit = match kind.of_rule {
+                true => filter.clone(),
+                false => filter.permit(&self.tables[1 + at]),
             };
             visit(&mut self.joins.semi_join_permits[at], permit.into());
-        }
-        if semi_joins.iter().any(|semi_join| !semi_join.kind.of_rule) {
-            let semi_joins = semi_joins
-                .iter()
-                .filter(|it| own.turn_of(it) == SemiJoinTurn::First);
-            let (filter, semi_joins) = (own.permit(&self.tables[0]), semi_joins.cloned().collect());
-            visit(&mut self.joins.permits, Selection { filter, semi_joins });
         }
     }
 
@@ -285,18 +318,22 @@ impl TopicGroup {
         keyed.flat_map(HashMap::keys)
     }
 
-    /// Selections that have, of its own table's rows with the key of `joined`, all that its connections may see.
-    pub fn permitted_rows(&self, joined: Filter) -> Vec<Selection> {
-        self.joins.permits.narrow(&self.tables[0], joined, false)
+    /// Selections that have, of its own table's rows with the key of `joined`, all that the holders of
+    /// `cause` may see. They pay for the search, so it passes nobody else's rows.
+    pub fn permitted_rows(&self, joined: Filter, cause: WorkCause) -> Vec<Selection> {
+        let own = &self.joins.permits_by_cause[&cause];
+        self.joins
+            .permits
+            .narrow(&self.tables[0], (joined, false), Some(own))
     }
 
-    /// The same for the table of its driver.
+    /// The same for the table of its driver, and for all its connections.
     pub fn permitted_partners(&self, joined: Filter, far: &Table) -> Vec<Selection> {
         let Search {
             driver, semi_joins, ..
         } = self.search();
         let at = driver.expect("it has one");
-        self.joins.semi_join_permits[at].narrow(far, joined, semi_joins[at].kind.of_rule)
+        self.joins.semi_join_permits[at].narrow(far, (joined, semi_joins[at].kind.of_rule), None)
     }
 
     #[inline]

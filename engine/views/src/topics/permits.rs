@@ -5,6 +5,7 @@
 //! permit would cost as much as there are connections. So each small permit lists the joined values of
 //! its rows, and a join looks only under those that list its value, and under the large ones.
 
+use super::group::Counts;
 use super::index::{FAR, safe_ranges};
 use super::r_tree::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
 use crate::deltas::TopicId;
@@ -117,11 +118,11 @@ impl Permits {
         }
     }
 
-    /// For one more topic. `room` is how many more values all groups together may list.
-    pub fn insert(&mut self, world_at: WorldAt, selection: Selection, room: &mut usize) {
+    /// For one more topic. `room` is how many more values all groups together may list. Returns its id.
+    pub fn insert(&mut self, world_at: WorldAt, selection: Selection, room: &mut usize) -> u32 {
         if let Some(&id) = self.ids.get(&selection) {
             self.all[SlotId(id)].topics += 1;
-            return;
+            return id;
         }
         let Filter {
             equal, key, guard, ..
@@ -157,9 +158,11 @@ impl Permits {
             self.list(&[world_at], id, room);
         }
         self.ids.insert(selection, id);
+        id
     }
 
-    pub fn remove(&mut self, selection: &Selection, room: &mut usize) {
+    /// Returns the id that it had.
+    pub fn remove(&mut self, selection: &Selection, room: &mut usize) -> u32 {
         let id = self.ids[selection];
         self.all[SlotId(id)].topics -= 1;
         if self.all[SlotId(id)].topics == 0 {
@@ -173,6 +176,7 @@ impl Permits {
                 .iter_mut()
                 .for_each(|it| it.boxes.remove(TopicId(id)));
         }
+        id
     }
 
     pub fn can_list(&self) -> bool {
@@ -274,24 +278,45 @@ impl Permits {
     }
 
     /// Selections that have all the permitted rows with the key of `joined`. With `is_open`, its values
-    /// are no player's guess.
-    pub fn narrow(&self, table: &Table, joined: Filter, is_open: bool) -> Vec<Selection> {
+    /// are no player's guess. With `among`, only those permits count.
+    pub fn narrow(
+        &self,
+        table: &Table,
+        (joined, is_open): (Filter, bool),
+        among: Option<&Counts<u32>>,
+    ) -> Vec<Selection> {
         let is_unique = table.is_identified_by(joined.non_null(table));
-        if self.all.len() > FEW_PERMITS
+        if among.map_or(self.all.len(), HashMap::len) > FEW_PERMITS
             && (is_open || is_unique || self.revealed.includes(joined.equal))
         {
             return vec![joined.into()];
         }
         let narrowed = |id| {
+            among.is_none_or(|it| it.contains_key(&id)).then_some(())?;
             let Selection { filter, semi_joins } = &self.all[SlotId(id)].selection;
             let (filter, semi_joins) = (filter.narrowed(&joined, table)?, semi_joins.clone());
             Some(Selection { filter, semi_joins })
         };
-        if !is_open && self.has_keys_in(joined.equal) {
+        let (has_keys, value) = (
+            !is_open && self.has_keys_in(joined.equal),
+            hash(joined.equal, &joined.key),
+        );
+        if let Some(few) = among.filter(|it| it.len() <= FEW_PERMITS) {
+            let may_have = |id: &u32| {
+                has_keys || self.unlisted.contains(id) || self.by_value.contains(&(value, *id))
+            };
+            return few
+                .keys()
+                .copied()
+                .filter(may_have)
+                .filter_map(narrowed)
+                .collect();
+        }
+        if has_keys {
             let key = hash(self.keys, &joined.key_in(self.keys, table));
             return under(&self.by_key, key).filter_map(narrowed).collect();
         }
-        let listed = under(&self.by_value, hash(joined.equal, &joined.key));
+        let listed = under(&self.by_value, value);
         (listed.chain(self.unlisted.iter().copied()))
             .filter_map(narrowed)
             .collect()

@@ -62,6 +62,10 @@ impl MissedEvents {
             (catch_up.offset, self.has_all) = (start, false);
             catch_up.rest();
         }
+        // The next commit may be a publish, before which today's rules would show rows that were hidden.
+        if catch_up.offset == start && start < latest.offset {
+            catch_up.begin_with_next_events(slice.limits);
+        }
         let before = latest.budget.spent();
         let found = catch_up.advance(slice);
         self.work_left = self

@@ -16,6 +16,8 @@ pub struct Cache {
     pub events: Vec<(TableId, Vec<u8>)>,
     /// The latest operations, such as `+item 1 2 3`, sorted.
     pub told: Vec<String>,
+    /// The same as they were sent.
+    pub ops: Vec<u8>,
 }
 
 impl Cache {
@@ -74,6 +76,7 @@ impl Cache {
     pub fn apply(&mut self, ops: &[u8]) {
         self.events.clear();
         self.told.clear();
+        self.ops = ops.to_vec();
         let (mut reader, mut written) = (Reader::new(ops), BTreeSet::new());
         while !reader.is_empty() {
             if let Some(key) = self.apply_one(&mut reader) {

@@ -5,6 +5,7 @@ mod edits;
 mod enum_order;
 mod events;
 mod explain;
+mod guesses;
 mod hidden;
 mod known_issues;
 mod large_ticks;

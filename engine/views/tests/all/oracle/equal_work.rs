@@ -256,10 +256,7 @@ fn play(seed: u64, tally: &mut Tally) {
     let mut rng = Rng::with_seed(seed);
     let permissions_change = rng.bool();
     let (schema, tables) = schema(&mut rng, seed, permissions_change);
-    let mut limits = Limits {
-        shuffle_seed: Some(seed),
-        ..Limits::default()
-    };
+    let mut limits = Limits::default();
     if rng.bool() {
         limits.brief_work = rng.usize(20..400);
         limits.commit_work_max = rng.usize(50..2000);

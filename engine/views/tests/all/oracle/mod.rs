@@ -6,6 +6,7 @@ mod equal_work;
 mod generate;
 mod index_changes;
 mod odd_schemas;
+mod onlookers;
 mod probes;
 mod proportion;
 pub mod sqlite;

@@ -1,0 +1,105 @@
+//! A right guess at a hidden value gets the same refusals and flags as a wrong one.
+
+use crate::row;
+use crate::stage::{Stage, identity};
+use crate::tables::{numbers, schema, table};
+use worldkeep_protocol::{Query, QueryId};
+use worldkeep_schema::Type;
+use worldkeep_state::Migration;
+use worldkeep_views::{Has, Limits, Update};
+
+/// Hidden rows can decide whether a search is finished at once.
+#[test]
+fn followed_rows_count_alike_whether_or_not_they_are_found_at_once() {
+    let [at_once, in_steps] = [1 << 30, 1000].map(|brief_work| {
+        let note = table("note", &[("id", Type::U32), ("likes", Type::U32), ("text", Type::String)]);
+        let limits = Limits { brief_work, commit_work_max: brief_work, ..Limits::default() };
+        let mut stage = Stage::limited(schema([note, numbers("tile", "id place terrain").ordered("place")]), limits);
+        stage.put("note", row![0, 0, "x".repeat(16_000)]);
+        stage.fill("tile", 4000, |n| row![n, n, 1]);
+        let text = "SELECT id FROM note WHERE id = 0 AND 0 NOT IN (SELECT terrain FROM tile WHERE place >= 0) \
+            AND 1 NOT IN (SELECT n.likes FROM tile t JOIN note n ON n.id = t.place * 0 WHERE t.place < :repeats)";
+        let is_answered = |&repeats: &u32| stage.ask(1, Query::new(text).bind("repeats", repeats)).is_ok();
+        Vec::from_iter(0..4000).partition_point(is_answered)
+    });
+    assert!((1..4000).contains(&at_once), "{at_once}");
+    assert_eq!(at_once, in_steps);
+}
+
+#[test]
+fn a_guess_at_a_row_that_only_its_holder_cannot_see_steers_no_search() {
+    let card = table(
+        "card",
+        &[
+            ("id", Type::U32),
+            ("holder", Type::Identity),
+            ("face", Type::U32),
+        ],
+    );
+    let mut stage = Stage::new(schema([card.hashed("face").rule("holder <> :viewer")]));
+    stage.put("card", row![1, identity(1), 7]);
+    let guess = |face: u32| Query::new("SELECT * FROM card WHERE face = :face").bind("face", face);
+    let [right, wrong] = [7, 8].map(|face| stage.real_work(1, guess(face)).unwrap());
+    assert_eq!(right, wrong);
+}
+
+#[test]
+fn a_guess_picks_none_of_the_cells_that_a_remainder_scans() {
+    let unit = numbers("unit", "id x y stealth").hashed("x y").rule(
+        "EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND unit.x BETWEEN me.x - 2 AND me.x + 2 \
+         AND unit.y BETWEEN me.x - 2 AND me.x + 2 AND unit.stealth <= me.x)",
+    );
+    let mut stage = Stage::new(schema([unit, crate::rule_indexes::me()]));
+    stage.put("me", row![identity(1), 10]);
+    stage.put("unit", row![1, 9, 9, 50]);
+    let guess = |x: u32| Query::new("SELECT * FROM unit WHERE x = :x AND y = 9").bind("x", x);
+    let [right, wrong] = [9, 8].map(|x| stage.real_work(1, guess(x)).unwrap());
+    assert_eq!(right, wrong);
+    stage.set(1, 0, guess(9)).unwrap();
+    stage.fill("unit", 4, |n| row![n, 8 + n, 9, 0]);
+    assert_eq!(stage.told(1), "+unit 1 9 9 0");
+    assert_eq!(stage.ask(1, guess(8)).unwrap(), ["unit 0 8 9 0"]);
+}
+
+#[test]
+fn missed_events_are_not_bound_to_rows_that_a_publish_erased() {
+    let game = |bid| schema([bid, numbers("sold", "lot").events()]);
+    let mut stage = Stage::new(game(numbers("bid", "id amount").private()));
+    stage.put("bid", row![2, 500]);
+    let before = stage.world.offset();
+    stage.publish(
+        Migration::new(&game(numbers("bid", "id amount"))),
+        |writes| {
+            writes.delete("bid", 2);
+            writes.put("sold", row![1]);
+        },
+    );
+    stage.put("sold", row![2]);
+    for guess in [400, 600] {
+        let text = "SELECT s.* FROM sold s JOIN bid b ON s.lot = b.id * :big * :big * :big \
+            WHERE b.id = 2 AND b.amount >= :guess";
+        let overflowing = Query::new(text)
+            .bind("big", 1u64 << 62)
+            .bind("guess", guess);
+        let queries = [
+            (QueryId(0), overflowing),
+            (QueryId(1), Query::new("SELECT * FROM sold")),
+        ];
+        stage
+            .arrive(1, &queries, (Has::Cache(before), true))
+            .unwrap();
+        stage.caches.entry(1).or_default();
+        let updates = stage.settle(1, |_| {});
+        assert!(
+            matches!(
+                updates[..],
+                [Update::Snapshot {
+                    has_all_events: true,
+                    ..
+                }]
+            ),
+            "{guess}: {updates:?}"
+        );
+        assert_eq!(stage.disconnect(1).told, ["!sold 1", "!sold 2"]);
+    }
+}

@@ -1,0 +1,188 @@
+//! One player must be sent the same bytes, and be charged the same, in two worlds that differ only in
+//! rows hidden from her, while other players watch those rows.
+
+use super::seeds;
+use super::two_worlds::PLAYER;
+use crate::row;
+use crate::stage::{ADMIN, Stage, Writes, connection, identity};
+use crate::tables::{numbers, schema, table};
+use fastrand::Rng;
+use std::collections::BTreeMap;
+use worldkeep_protocol::{Query, QueryId};
+use worldkeep_schema::{Schema, Type};
+use worldkeep_state::Migration;
+use worldkeep_views::{Has, Limits};
+
+const FACES: u32 = 12;
+const LOTS: u32 = 12;
+/// The lots below this are open for good, so a bid for one shows nothing.
+const OPEN_LOTS: u32 = 6;
+/// Each player has her own `:n`, which changes no row. So she shares groups with others, and only some topics.
+const QUERIES: [&str; 16] = [
+    "SELECT * FROM card",
+    "SELECT * FROM lot",
+    "SELECT * FROM face WHERE id < 5",
+    "SELECT * FROM face WHERE id IN (SELECT face FROM card WHERE id <> :n)",
+    "SELECT * FROM face WHERE id IN (SELECT face FROM token)",
+    "SELECT * FROM face WHERE id NOT IN (SELECT face FROM token)",
+    "SELECT * FROM face WHERE id IN (SELECT face FROM token) ORDER BY worth, id LIMIT 2",
+    "SELECT * FROM face WHERE worth <> :n ORDER BY worth, id LIMIT 4",
+    "SELECT * FROM face WHERE id IN (SELECT face FROM entry WHERE id <> :n)",
+    "SELECT f.* FROM face f JOIN game g ON f.id < g.turn % 2 * 100 WHERE g.id = 1",
+    "SELECT f.* FROM face f JOIN game g ON f.worth BETWEEN g.turn - 1 AND g.turn + 1 WHERE g.id = 1",
+    "SELECT t.* FROM token t JOIN entry e ON e.face = t.face WHERE e.deck = 1 AND e.id <> :n",
+    "SELECT t.* FROM token t JOIN entry e ON e.face = t.face WHERE e.id <> :n",
+    "SELECT l.* FROM lot l JOIN game g ON l.id >= g.turn WHERE g.id = 1",
+    "SELECT COUNT(*) FROM face WHERE worth < 3 AND id <> :n",
+    "SELECT COUNT(*) FROM face WHERE id IN (SELECT face FROM token)",
+];
+
+fn game(rng: &mut Rng) -> Schema {
+    let columns = [
+        ("id", Type::U32),
+        ("owner", Type::Identity),
+        ("face", Type::U32),
+        ("is_up", Type::Bool),
+    ];
+    let held = |name| table(name, &columns).hashed("owner").hashed("face");
+    let face = numbers("face", "id worth").hashed("worth");
+    schema([
+        if rng.bool() {
+            face.ordered("worth")
+        } else {
+            face
+        },
+        numbers("game", "id turn"),
+        numbers("entry", "id deck face")
+            .hashed("deck")
+            .hashed("face"),
+        held("card").rule("owner = :viewer OR is_up"),
+        held("token").rule("owner = :viewer"),
+        numbers("lot", "id open price").rule("open = 1 OR id IN (SELECT lot FROM bid)"),
+        numbers("bid", "id lot").hashed("lot").private(),
+    ])
+}
+
+fn query(rng: &mut Rng, client: u32, id: u32) -> Query {
+    let text = rng.choice(QUERIES).unwrap();
+    let is_list = text.contains("COUNT") || rng.u8(..4) == 0;
+    Query {
+        list: is_list.then_some(id as u16),
+        ..Query::new(text).bind("n", 1000 + client)
+    }
+}
+
+fn write(writes: &mut Writes, [shared, own]: [&mut Rng; 2], others: &[u32]) {
+    for _ in 0..shared.u8(1..8) {
+        let (id, face) = (shared.u32(..4), shared.u32(..FACES));
+        let held = shared.choice(["card", "token"]).unwrap();
+        match shared.u8(..12) {
+            0 => writes.put("face", row![face, shared.u32(..6)]),
+            1 | 2 => writes.put("game", row![1, shared.u32(1..6)]),
+            3 | 4 => writes.put("entry", row![id, shared.u32(..2), face]),
+            5 => writes.put(held, row![id, identity(PLAYER), face, shared.bool()]),
+            6 => writes.put("bid", row![id, shared.u32(OPEN_LOTS..LOTS)]),
+            7 => writes.put("bid", row![10 + id, own.u32(..OPEN_LOTS)]),
+            _ => {
+                let owner = identity(*own.choice(others).unwrap());
+                writes.put(held, row![own.u32(10..30), owner, own.u32(..FACES), false]);
+            }
+        }
+    }
+    // Two lots are shown or hidden together. While they are hidden, either may have another price.
+    if shared.u8(..4) == 0 {
+        let is_shown = shared.bool();
+        for lot in [LOTS, LOTS + 1] {
+            writes.put("bid", row![100 + lot, if is_shown { lot } else { 99 }]);
+            writes.put("lot", row![lot, 0, if is_shown { 0 } else { own.u32(..2) }]);
+        }
+    }
+}
+
+/// All that the player is sent, step by step, and what each commit charges her.
+fn play(seed: u64, hidden_seed: u64, first_other: u32) -> [Vec<String>; 2] {
+    let mut shared = Rng::with_seed(seed);
+    let limits = Limits {
+        paced: false,
+        brief_work: shared.choice([300, 20_000]).unwrap(),
+        ..Limits::default()
+    };
+    let (shared, own) = (&mut shared, &mut Rng::with_seed(hidden_seed));
+    let stage = &mut Stage::limited(game(shared), limits);
+    let others = &Vec::from_iter(first_other..first_other + shared.choice([3, 60]).unwrap());
+    stage.put("game", row![1, 1]);
+    stage.fill("face", FACES, |n| row![n, n % 6]);
+    stage.fill("lot", LOTS + 2, |n| row![n, u32::from(n < OPEN_LOTS), 0]);
+    for (&client, id) in others.iter().flat_map(|it| (0..5).map(move |id| (it, id))) {
+        stage.set(client, id, query(shared, client, id)).unwrap();
+    }
+    let (mut sent, mut charged, mut queries) = (Vec::new(), Vec::new(), BTreeMap::new());
+    stage.connect(PLAYER, &[]);
+    for _ in 0..60 {
+        let work = stage.views.work_for_none_but(connection(PLAYER));
+        let step = match shared.u8(..16) {
+            0..3 => {
+                let id = shared.u32(..3);
+                let query = query(shared, PLAYER, id);
+                queries.insert(QueryId(id), query.clone());
+                format!("{:?}", stage.set(PLAYER, id, query))
+            }
+            3 => {
+                stage.publish(Migration::new(&game(shared)), |it| {
+                    write(it, [shared, own], others)
+                });
+                "a publish".to_owned()
+            }
+            4 if limits.brief_work > 300 => {
+                let (cache, from) = (stage.disconnect(PLAYER), stage.world.offset());
+                (0..3).for_each(|_| stage.commit(|it| write(it, [shared, own], others)));
+                let queries = Vec::from_iter(queries.clone());
+                stage
+                    .arrive(PLAYER, &queries, (Has::Cache(from), true))
+                    .unwrap();
+                stage.caches.insert(PLAYER, cache);
+                format!("{:?}", stage.settle(PLAYER, |_| {}))
+            }
+            _ => {
+                stage.commit(|it| write(it, [shared, own], others));
+                // A rule's own join is work for all its viewers, and bids differ.
+                if queries.values().all(|it| !it.text.contains("lot")) {
+                    let work = stage
+                        .views
+                        .work_for_none_but(connection(PLAYER))
+                        .abs_diff(work);
+                    charged.push(format!("{work} for {queries:?}"));
+                }
+                "a commit".to_owned()
+            }
+        };
+        assert_eq!(stage.evicted, []);
+        let cache = &stage.caches[&PLAYER];
+        sent.push(format!("{step} brings {:?} for {queries:?}", cache.ops));
+        let mut alone = stage.afresh();
+        alone.connect(PLAYER, &Vec::from_iter(queries.clone()));
+        assert_eq!(cache.rows(), alone.caches[&PLAYER].rows(), "seed {seed}");
+    }
+    [sent, charged]
+}
+
+fn compare(part: usize, first_other: u32) {
+    for seed in seeds(100) {
+        let [left, right] = [1, 2].map(|it| play(seed, !seed ^ it << 32, first_other));
+        assert_eq!(left[part].len(), right[part].len());
+        for (left, right) in left[part].iter().zip(&right[part]) {
+            assert_eq!(left, right, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn rows_that_others_watch_change_no_byte_that_a_player_is_sent() {
+    compare(0, ADMIN);
+}
+
+#[test]
+fn rows_that_others_watch_change_nothing_that_a_player_is_charged() {
+    // The loads know no administrator, so they would take a topic that she shares with one for hers alone.
+    compare(1, ADMIN + 1);
+}
