@@ -28,6 +28,8 @@ pub struct Limits {
     pub commit_work_max: usize,
     /// The same for all of a commit's searches together, short ones included.
     pub searches_work_max: usize,
+    /// The pairs of a row and a topic that one commit lists. Past it, those whose topics have most are left behind.
+    pub hits_max: usize,
     /// Whether players are held to their shares of the time. Off only where time is not real.
     pub paced: bool,
     /// Operations that wait in one [`Deltas`](crate::Deltas). Past it, a view that moves is left behind.
@@ -54,6 +56,7 @@ impl Default for Limits {
             brief_work: 20_000,
             commit_work_max: 100_000,
             searches_work_max: usize::MAX,
+            hits_max: 1 << 21,
             paced: true,
             deltas_bytes_max: 64 << 20,
             resumed_transactions_max: 10_000,

@@ -212,6 +212,10 @@ impl SubscriberSet {
                     anchors.extend(disturbing.map(|hit| hit.topic));
                 }
             }
+            // Each of many rows may disturb the same many anchors.
+            if anchors.len() > 2 * self.topics.len() {
+                *anchors = distinct(std::mem::take(anchors));
+            }
             report(router, &mut self.loads, &mut self.topics);
         }
         has_others

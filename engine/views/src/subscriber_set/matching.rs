@@ -16,7 +16,7 @@ use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
 use smallvec::SmallVec;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_search::work;
 use worldkeep_state::Change;
@@ -43,6 +43,9 @@ pub(super) struct Matching<'a, 'b, 'r> {
     unwritten: HashMap<(TableId, &'a [u8]), u32, FixedState>,
     /// They wait until all who reach a row are known, so that it is routed once.
     pub reached: Vec<Reached<'a>>,
+    /// What `hits` come to once each on an input is copied for its rankings, and the limit on that.
+    hit_count: usize,
+    hits_max: usize,
     inputs_hit: bool,
     /// Whether `rows` gets those that no listed topic has, too.
     pub keeps_all: bool,
@@ -79,6 +82,8 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             written: 0,
             unwritten: HashMap::default(),
             reached: Vec::new(),
+            hit_count: 0,
+            hits_max: usize::MAX,
             inputs_hit: false,
             keeps_all: false,
             sort_key: RefCell::default(),
@@ -94,6 +99,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         changes: impl Iterator<Item = Change<'a>> + Clone,
         limits: &Limits,
     ) -> Matched<'a> {
+        self.hits_max = limits.hits_max;
         let mut joined = false;
         for change in changes.clone() {
             joined |= !topics.interest(change.table).joining.is_empty();
@@ -161,10 +167,39 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             let (group, before) = (&topics[id], self.hits.len());
             let wanted = |topic| wanted(WorkCause::Topic(topic));
             (self.router).find_hits((topics, id), row, wanted, &mut self.hits);
+            let new = self.hits[before..].iter();
+            self.hit_count += match group.form.role {
+                Role::Input => new.map(|hit| copies_for(topics, hit.topic)).sum(),
+                _ => new.len(),
+            };
             self.inputs_hit |= self.hits.len() > before && group.form.role == Role::Input;
         }
         self.report(topics);
-        self.hits.len() > first
+        let is_had = self.hits.len() > first;
+        if self.hit_count > self.hits_max {
+            self.break_busiest(topics);
+        }
+        is_had
+    }
+
+    /// Gives up on the topics with most hits, until half the room for hits is free.
+    #[cold]
+    fn break_busiest(&mut self, topics: &mut Topics) {
+        let mut counts = HashMap::<TopicId, usize, FixedState>::default();
+        (self.hits.iter()).for_each(|hit| *counts.entry(hit.topic).or_default() += 1);
+        let counts = counts
+            .into_iter()
+            .map(|(id, count)| (count * copies_for(topics, id), id));
+        let mut busiest = BinaryHeap::from_iter(counts);
+        while self.hit_count > self.hits_max / 2
+            && let Some((count, id)) = busiest.pop()
+        {
+            self.hit_count -= count;
+            topics.unlist(id);
+            self.router.broken.get_mut().push(WorkCause::Topic(id));
+        }
+        let left = HashSet::<_, FixedState>::from_iter(busiest.into_iter().map(|it| it.1));
+        self.hits.retain(|hit| left.contains(&hit.topic));
     }
 
     /// Adds the unwritten rows that have been reached. If that takes too long, it breaks their causes.
@@ -355,6 +390,11 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             .extend((!crossed.is_empty()).then(|| reached(crossed)));
         Some((id, from?))
     }
+}
+
+/// How many hits one on this selection becomes.
+fn copies_for(topics: &Topics, id: TopicId) -> usize {
+    topics[id].dependents.len().max(1)
 }
 
 /// Hands over the router's readings. The rest of the commit does nothing for the topics that only

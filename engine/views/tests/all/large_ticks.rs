@@ -5,6 +5,7 @@ use crate::row;
 use crate::stage::Stage;
 use crate::tables::{numbers, schema};
 use worldkeep_protocol::Query;
+use worldkeep_views::Limits;
 
 const PLOTS: u32 = 50_000;
 const TICKS: usize = 5;
@@ -39,4 +40,38 @@ fn queries_on_other_tables_do_not_slow_the_replay_of_a_tick() {
 #[should_panic(expected = "a scan for each tick")]
 fn a_tick_that_is_too_long_for_one_step_is_replayed_without_a_scan() {
     assert_ticks_are_replayed_without_scans(8000, &[]);
+}
+
+#[test]
+fn a_tick_under_many_views_lists_a_bounded_number_of_hits_and_loses_nothing() {
+    let limits = Limits {
+        hits_max: 5000,
+        paced: false,
+        ..Limits::default()
+    };
+    for text in [
+        "SELECT * FROM orc WHERE x BETWEEN :n AND :n + 1000",
+        "SELECT COUNT(*) FROM orc WHERE x > :n",
+        "SELECT * FROM orc WHERE x > 0 ORDER BY x DESC LIMIT :n",
+        "SELECT COUNT(*) FROM orc o WHERE EXISTS (SELECT 1 FROM orc me WHERE me.id = :n AND o.x > me.x)",
+    ] {
+        let mut stage = Stage::limited(schema([numbers("orc", "id x").ordered("x")]), limits);
+        stage.fill("orc", 500, |n| row![n, 0]);
+        let query = |n: u32| Query {
+            list: Some(0),
+            ..Query::new(text).bind("n", n)
+        };
+        (10..110).for_each(|n| stage.set(n, 0, query(n)).unwrap());
+        stage.set(1, 0, "SELECT * FROM orc WHERE id = 7").unwrap();
+        stage.fill("orc", 500, |n| row![n, 500 + n]);
+        assert_eq!(stage.told(1), "~orc 7 507");
+        // Each has at least 390 hits.
+        assert!(100 - stage.catch_up() <= limits.hits_max / 390, "{text}");
+        assert_eq!(stage.evicted, []);
+        let mut fresh = stage.afresh();
+        for n in 10..110 {
+            fresh.set(n, 0, query(n)).unwrap();
+            assert_eq!(stage.caches[&n].rows(), fresh.caches[&n].rows(), "{text}");
+        }
+    }
 }
