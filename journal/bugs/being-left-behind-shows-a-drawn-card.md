@@ -18,7 +18,7 @@ one of its own topics. All searches come first, so that a row which thousands re
 the row lets one holder of a popular ranking run up everybody's bill.
 
 **What remains.** Work for a topic or a form of query that a player shares with others still comes out of shared allowances. The test compares only what is
-hers alone.
+hers alone. Her charge can also show how many hidden rows a commit wrote. The test's first version let that number differ, and failed by one row of work a search at seed 6.
 
 **Cost.** A few hundred bytes for each distinct set of topics with a join or a `LIMIT`.
 

@@ -1,5 +1,7 @@
 //! One player must be sent the same bytes, and be charged the same, in two worlds that differ only in
 //! rows hidden from her, while other players watch those rows.
+//!
+//! As in the test of equal work, both write as many hidden cards, since a read of the past passes those writes.
 
 use super::seeds;
 use super::two_worlds::PLAYER;
@@ -43,6 +45,7 @@ fn game(rng: &mut Rng) -> Schema {
         ("owner", Type::Identity),
         ("face", Type::U32),
         ("is_up", Type::Bool),
+        ("stamp", Type::U32),
     ];
     let held = |name| table(name, &columns).hashed("owner").hashed("face");
     let face = numbers("face", "id worth").hashed("worth");
@@ -73,19 +76,30 @@ fn query(rng: &mut Rng, client: u32, id: u32) -> Query {
 }
 
 fn write(writes: &mut Writes, [shared, own]: [&mut Rng; 2], others: &[u32]) {
-    for _ in 0..shared.u8(1..8) {
+    // So that every write of a hidden card changes a row, and each of a commit's changes another.
+    let stamp = writes.0.world().offset().0 as u32;
+    for turn in 0..shared.u8(1..8) {
         let (id, face) = (shared.u32(..4), shared.u32(..FACES));
         let held = shared.choice(["card", "token"]).unwrap();
         match shared.u8(..12) {
             0 => writes.put("face", row![face, shared.u32(..6)]),
             1 | 2 => writes.put("game", row![1, shared.u32(1..6)]),
             3 | 4 => writes.put("entry", row![id, shared.u32(..2), face]),
-            5 => writes.put(held, row![id, identity(PLAYER), face, shared.bool()]),
+            5 => writes.put(held, row![id, identity(PLAYER), face, shared.bool(), 0]),
             6 => writes.put("bid", row![id, shared.u32(OPEN_LOTS..LOTS)]),
             7 => writes.put("bid", row![10 + id, own.u32(..OPEN_LOTS)]),
             _ => {
                 let owner = identity(*own.choice(others).unwrap());
-                writes.put(held, row![own.u32(10..30), owner, own.u32(..FACES), false]);
+                writes.put(
+                    held,
+                    row![
+                        10 + 8 * own.u32(..3) + u32::from(turn),
+                        owner,
+                        own.u32(..FACES),
+                        false,
+                        stamp
+                    ],
+                );
             }
         }
     }
