@@ -20,8 +20,8 @@ the row lets one holder of a popular ranking run up everybody's bill.
 **What remains.** Work for a topic or a form of query that a player shares with others still comes out of shared allowances. The test compares only what is
 hers alone. Her charge can also show how many hidden rows a commit wrote. The test's first version let that number differ, and failed by one row of work a search at seed 6.
 
-Seed 39 of the test's 100 still fails, and is marked so. A moving range over a public table is a topic of hers alone in one world and not in the other, which is 2 or 3 rows of
-work in a commit. Why was not traced. Her bytes are equal.
+Seed 39 of the test's 100 still fails, and is marked so. In one world another player is bound again after a publish, and so comes to share her range topic. That is 2 or 3 rows of
+work in a commit. Seeds 1110, 1226 and 1336 differ in their charges too, and were not traced. Her bytes are equal in seeds 0 to 99 and 1000 to 1449.
 
 **Cost.** A few hundred bytes for each distinct set of topics with a join or a `LIMIT`.
 
