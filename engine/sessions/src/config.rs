@@ -12,6 +12,9 @@ const MIB: usize = 1 << 20;
 pub struct Config {
     /// How many the node has.
     pub connection_groups: u16,
+    /// Its part of the node's memory for clients. Queues may take half and pending arguments an
+    /// eighth, where that is less than their own bounds. The rest is for whoever owns the sockets.
+    pub memory_bytes: usize,
     /// So many frames leave at once. More wait for a few milliseconds, and grow.
     pub frames_at_once_per_second: u64,
     /// The packet budget. Above it frames wait for as long as it takes.
@@ -53,6 +56,7 @@ impl Default for Config {
     fn default() -> Self {
         Config {
             connection_groups: 1,
+            memory_bytes: usize::MAX,
             frames_at_once_per_second: 100_000,
             frames_per_second: 100_000,
             hold_max: Duration::from_millis(35),
@@ -91,14 +95,22 @@ impl Config {
         self.piece_bytes / 128
     }
 
+    pub(crate) fn queue_room(&self) -> usize {
+        self.queued_bytes_max.min(self.memory_bytes / 2)
+    }
+
+    pub(crate) fn request_room(&self) -> usize {
+        self.request_bytes_max.min(self.memory_bytes / 8)
+    }
+
     /// So much may be added before it is counted. What would take more to copy is shared.
     pub(crate) fn uncounted_bytes_max(&self) -> usize {
-        self.queued_bytes_max / 32
+        self.queue_room() / 32
     }
 
     /// While more waits for sockets that have room, no transaction is read.
     pub(crate) fn unwritten_bytes_max(&self) -> usize {
-        self.queued_bytes_max / 4
+        self.queue_room() / 4
     }
 
     /// Roughly the bytes that are copied into outboxes between two flushes.

@@ -50,7 +50,7 @@ pub(crate) fn unused_bytes() -> u64 {
     })
 }
 
-/// The memory that a voter may use, and how it is shared out.
+/// The memory that a node may use, and how it is shared out.
 #[derive(Clone, Copy)]
 pub(crate) struct MemoryBudget {
     usable_bytes: u64,
@@ -90,6 +90,12 @@ impl MemoryBudget {
 
     fn world_bytes_max(self) -> u64 {
         self.usable_bytes - self.kept_back_bytes()
+    }
+
+    /// For all session threads together: half of what the world leaves. The other half is for the
+    /// program, the log, the links and the allocator's waste.
+    fn client_bytes(self, world_bytes: u64) -> u64 {
+        (self.usable_bytes - world_bytes.min(self.world_bytes_max())) / 2
     }
 
     /// Logouts and outcomes can each take a world 1/16 past its limit, and its backup must fit the
@@ -206,6 +212,33 @@ impl Node {
                 });
             }
             sleep(CHECK_PERIOD).await;
+        }
+    }
+
+    /// Divides the memory for clients among the session threads, as the world grows and shrinks.
+    pub async fn keep_sharing_memory(self: Arc<Self>) {
+        let groups = &self.router.connection_groups;
+        // Only an edge starts under limits that leave less than the least.
+        let least = MemoryBudget {
+            usable_bytes: USABLE_BYTES_MIN,
+        };
+        let budget = MemoryBudget::new(self.config.memory_mib, groups.len()).unwrap_or(least);
+        // A world's size is counted for a voter, which has two copies where an edge has one.
+        let divisor = if self.config.id.is_some() { 1 } else { 2 };
+        let (mut world_bytes, mut told) = (0, None);
+        loop {
+            let mib = budget.client_bytes(world_bytes) / MIB;
+            if told.replace(mib) != Some(mib) {
+                let each = usize::try_from(mib * MIB).unwrap_or(usize::MAX) / groups.len();
+                for group in groups {
+                    visit(group, move |it| it.sessions.set_memory_bytes(each)).await;
+                }
+            }
+            sleep(CHECK_PERIOD).await;
+            let size = visit(&self.router.committed, |it| {
+                it.world().map(World::memory_bytes)
+            });
+            world_bytes = size.await.map_or(world_bytes, |it| it as u64 / divisor);
         }
     }
 

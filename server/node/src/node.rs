@@ -107,6 +107,7 @@ impl Node {
         tokio::spawn(Arc::clone(&self).keep_watch());
         tokio::spawn(Arc::clone(&self).keep_memory_limit_known());
         tokio::spawn(Arc::clone(&self).keep_reporting_memory());
+        tokio::spawn(Arc::clone(&self).keep_sharing_memory());
         let mut exit = tokio::select! {
             () = stop_signal() => Exit::Stop,
             () = self.restart.notified() => Exit::Restart,

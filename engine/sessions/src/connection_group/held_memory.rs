@@ -13,6 +13,8 @@ use worldkeep_schema::Moment;
 const BEHIND_MIN: Duration = Duration::from_millis(500);
 /// Queries of this size in all come on top of the bound, so that however low it is, a client can ask.
 const ASKED_BYTES_FREE: usize = 64 << 10;
+const INCOMPLETE_BYTES_MAX: usize = 64 << 20;
+const LINGERING_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct HeldMemory {
@@ -45,6 +47,21 @@ impl Connection {
 }
 
 impl ConnectionGroup {
+    /// Changes [`crate::Config::memory_bytes`]. What no longer fits is closed at the next count.
+    pub fn set_memory_bytes(&mut self, bytes: usize) {
+        self.config.memory_bytes = bytes;
+    }
+
+    /// For all messages that have arrived only in part.
+    pub fn incomplete_bytes_max(&self) -> usize {
+        INCOMPLETE_BYTES_MAX.min(self.config.memory_bytes / 4)
+    }
+
+    /// For all that the sockets of closed connections have yet to send.
+    pub fn lingering_bytes_max(&self) -> usize {
+        LINGERING_BYTES_MAX.min(self.config.memory_bytes / 8)
+    }
+
     pub(super) fn has_too_much_to_write(&self) -> bool {
         self.held.is_over || self.held.unwritten > self.config.unwritten_bytes_max()
     }
@@ -74,7 +91,7 @@ impl ConnectionGroup {
 
     /// The bound, less what may be added before the next count.
     fn room(&self) -> usize {
-        self.config.queued_bytes_max - self.config.uncounted_bytes_max()
+        self.config.queue_room() - self.config.uncounted_bytes_max()
     }
 
     fn measure(&self) -> HeldMemory {

@@ -171,7 +171,7 @@ impl ConnectionGroup {
             ClientMessage::Request(mut request) => {
                 // A client with nothing pending always gets one small request in, so that a few
                 // heavy callers cannot shut out the rest.
-                let has_room = self.uplink.pending_bytes < self.config.request_bytes_max
+                let has_room = self.uplink.pending_bytes < self.config.request_room()
                     || (live.requests.is_idle() && bytes <= 1024);
                 request.action = screen(
                     request.action,

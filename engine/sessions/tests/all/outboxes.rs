@@ -234,6 +234,23 @@ fn all_outboxes_together_are_bounded() {
 }
 
 #[test]
+fn outboxes_follow_the_memory_that_the_node_has_for_them() {
+    let mut rig = Rig::new(Config::default());
+    let (author, subscribers) = (rig.join(hello(1, &[])), subscribers(&mut rig, 11));
+    let (calm, stalled) = (subscribers[0], &subscribers[1..]);
+    stalled.iter().for_each(|&it| rig.wire(it).stalled = true);
+    (0..300).for_each(|_| rig.write(author, 1, 1000));
+    for (memory_bytes, fit) in [(16 << 20, 10), (2 << 20, 3), (1 << 20, 1)] {
+        rig.group.set_memory_bytes(memory_bytes);
+        rig.run_ms(300);
+        let kept = stalled.iter().filter(|&&it| !rig.wire(it).closed);
+        assert_eq!(kept.count(), fit, "outboxes of 300 kB in {memory_bytes}");
+    }
+    rig.write(author, 1, 1000);
+    assert_eq!(rig.heard(calm).transactions.len(), 301);
+}
+
+#[test]
 fn a_snapshot_larger_than_an_outbox_arrives_in_pieces_before_later_transactions() {
     let mut rig = Rig::new(Config::default());
     let author = rig.join(hello(1, &[]));

@@ -37,12 +37,12 @@ const LINGER_BLOCKED: Duration = Duration::from_secs(30);
 /// For one whose last frame is in the kernel.
 const LINGER_FLUSHED: Duration = Duration::from_secs(2);
 const LINGER_CHECK_PERIOD: Duration = Duration::from_millis(500);
-/// What all lingering sockets may hold. Past it, a blocked client loses its reason.
-const LINGERING_BYTES_MAX: usize = 32 << 20;
 
 pub(super) struct Clients {
     /// When frames are being written.
     pub now: Moment,
+    /// What all lingering sockets may hold. Past it, a blocked client loses its reason.
+    pub lingering_bytes_max: usize,
     registry: Registry,
     datagrams: Option<Datagrams>,
     sockets: Slab<Socket>,
@@ -98,6 +98,7 @@ impl Clients {
             unread: Vec::new(),
             lingering: HashMap::new(),
             lingering_bytes: 0,
+            lingering_bytes_max: 0,
             linger_check: Moment(0),
             survey: LinkSurvey::default(),
             held_bytes: 0,
@@ -419,7 +420,7 @@ impl Clients {
             .expect("a socket is closed once")
             .end(&mut self.held_bytes);
         if sent.and_then(|()| self.linger(now, key)).is_err()
-            || self.lingering_bytes > LINGERING_BYTES_MAX
+            || self.lingering_bytes > self.lingering_bytes_max
         {
             self.remove(key);
         }

@@ -83,6 +83,7 @@ pub(crate) fn spawn(
         let mut ready = Events::with_capacity(EVENTS_PER_TURN);
         loop {
             let clock = clock::read();
+            clients.lingering_bytes_max = part.sessions.lingering_bytes_max();
             let paths = clients.tend_paths(clock.now, &mut part.sessions);
             let wakes = [
                 paths,

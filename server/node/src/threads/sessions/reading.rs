@@ -12,8 +12,7 @@ use worldkeep_transport::datagram::{PIECE_OVERHEAD_BYTES, Violation};
 
 use super::datagrams::{ClientPath, DatagramPeer};
 
-/// Unfinished messages on one thread. Past it, a player whose own is large is dropped.
-const HELD_BYTES_MAX: usize = 64 << 20;
+/// Once a thread has no room for unfinished messages, a player whose own is larger is dropped.
 const HELD_BYTES_ALWAYS_ALLOWED: usize = 4 << 10;
 /// An SDK sends nothing so long but a module.
 const UPLOAD_BYTES_MIN: usize = 2 << 20;
@@ -105,7 +104,10 @@ impl Inbound {
             None if is_player && self.other_frames > OTHER_FRAMES_MAX => CloseReason::OverLimit(
                 format!("more than {OTHER_FRAMES_MAX} pings or fragments in a second"),
             ),
-            None if is_player && held > HELD_BYTES_ALWAYS_ALLOWED && *all_held > HELD_BYTES_MAX => {
+            None if is_player
+                && held > HELD_BYTES_ALWAYS_ALLOWED
+                && *all_held > group.incomplete_bytes_max() =>
+            {
                 CloseReason::OverLimit("too many large messages are arriving at once".to_owned())
             }
             None if is_upload && self.upload.is_none() => {
