@@ -9,7 +9,7 @@ use crate::system::{COUNTERS, REQUESTS, RUNS, TIMERS};
 use crate::timers::stored;
 use crate::{Cause, Stream, Timer, Transaction, World};
 use std::collections::BTreeMap;
-use worldkeep_schema::{CallId, Codec, TableId};
+use worldkeep_schema::{CallId, Codec, Identity, TableId};
 use worldkeep_store::{Fill, Table};
 
 /// The world is nearly full when less than one part in this many of its limit is left.
@@ -48,6 +48,10 @@ pub fn memory_of_fills(table: &Table, fills: &[Fill]) -> usize {
 /// What indexes of this size in one copy of the world take of a voter's memory.
 pub fn memory_of_indexes(index_bytes: usize) -> usize {
     on_a_voter(index_bytes, 0)
+}
+
+fn memory_of_outcomes(kept_bytes: usize) -> usize {
+    on_a_voter(KEPT_ROOM_FACTOR * kept_bytes, kept_bytes)
 }
 
 /// What is left of a publish's `room` once `what` has taken its part, or the words of the refusal.
@@ -105,6 +109,9 @@ pub struct Ration {
 }
 
 impl Ration {
+    /// Bounds the number of an identity's outcomes, and not their size.
+    pub const BY_COUNT: Ration = Ration { bytes_max: None };
+
     /// The outcomes up to this one must be acknowledged before the stream's next request has room.
     pub fn least_acknowledged(self, world: &World, stream: &Stream) -> u64 {
         if stream.session().admin {
@@ -166,6 +173,16 @@ impl World {
     /// The part of that which is streams, with the outcomes that they keep.
     pub fn stream_memory_bytes(&self) -> usize {
         on_a_voter(self.streams.size_bytes(), self.streams.kept_bytes())
+    }
+
+    /// The part of that which is outcomes.
+    pub fn outcome_memory_bytes(&self) -> usize {
+        memory_of_outcomes(self.streams.kept_bytes())
+    }
+
+    /// The same for one identity, without the first few of each stream.
+    pub fn outcome_memory_of(&self, identity: Identity) -> usize {
+        memory_of_outcomes(self.streams.holder(identity).kept_bytes())
     }
 
     /// How many more streams that keep nothing fit in this much of a voter's memory.

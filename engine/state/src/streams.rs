@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A stream and its holder, their entries in the four indexes, and the least room for outcomes.
 pub(crate) const STREAM_BYTES: usize = 224 + IDLE_BYTES;
 const LIKELY_SLOTS_MAX: usize = 1 << 20;
+/// A holder counts each stream's outcomes in whole units, so that few calls have to look it up.
+const KEPT_UNIT_BYTES: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Streams {
@@ -33,6 +35,14 @@ pub(crate) struct StreamHolder {
     pub(crate) streams: u32,
     /// How many of their sessions keep it online.
     pub(crate) presences: u32,
+    kept_units: usize,
+}
+
+impl StreamHolder {
+    /// Less than one unit short for each of its streams.
+    pub(crate) fn kept_bytes(self) -> usize {
+        self.kept_units * KEPT_UNIT_BYTES
+    }
 }
 
 impl Streams {
@@ -132,14 +142,26 @@ impl Streams {
         let stream = &mut self.slab[slot];
         self.checksum = self.checksum.wrapping_sub(stream.requests_checksum());
         self.kept_bytes -= stream.kept_bytes();
+        let units_before = kept_units(stream);
         let result = change(stream);
         self.kept_bytes += stream.kept_bytes();
         self.checksum = self.checksum.wrapping_add(stream.requests_checksum());
+        let (owner, added_units) = (stream.owner(), kept_units(stream) - units_before);
+        if added_units != 0 {
+            self.count_kept(owner, added_units);
+        }
         result
     }
 
+    #[cold]
+    fn count_kept(&mut self, owner: Identity, added_units: isize) {
+        let slot = self.find_holder(owner).expect("a stream has a holder");
+        let holder = &mut self.holders[slot];
+        holder.kept_units = holder.kept_units.strict_add_signed(added_units);
+    }
+
     pub(crate) fn insert(&mut self, stream: Stream) {
-        let session = stream.session;
+        let (session, units) = (stream.session, kept_units(&stream));
         self.checksum = self.checksum.wrapping_add(whole_checksum(&stream));
         self.kept_bytes += stream.kept_bytes();
         let slot = self.slab.insert(stream);
@@ -149,6 +171,7 @@ impl Streams {
             .insert(&attachment_key(session.attachment), slot);
         self.by_owner.insert((session.owner, session.stream));
         self.count(&session, 1);
+        self.count_kept(session.owner, units);
     }
 
     pub(crate) fn remove(&mut self, id: StreamId) -> Option<Stream> {
@@ -160,6 +183,7 @@ impl Streams {
         self.by_attachment
             .remove(&attachment_key(stream.session.attachment), slot);
         self.by_owner.remove(&(stream.owner(), id));
+        self.count_kept(stream.owner(), -kept_units(&stream));
         self.count(&stream.session, -1);
         self.give_back_slots();
         Some(stream)
@@ -225,6 +249,11 @@ impl World {
         let ids = (self.streams.by_owner).range((owner, first)..=(owner, StreamId(u64::MAX)));
         ids.map(|&(_, id)| self.stream(id).expect("an indexed stream"))
     }
+}
+
+#[inline]
+fn kept_units(stream: &Stream) -> isize {
+    (stream.kept_bytes() / KEPT_UNIT_BYTES) as isize
 }
 
 pub(crate) fn whole_checksum(stream: &Stream) -> u64 {

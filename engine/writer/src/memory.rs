@@ -4,9 +4,12 @@
 //! undone and refused if it did. The last eighth of the room is kept from whatever took the rest,
 //! so that one table that grows without end does not stop the whole game.
 
+mod outcome_share;
+
 use crate::Writer;
 use crate::admission::FEW_STREAMS;
 use crate::calls::{RequestTicket, Sender};
+use outcome_share::OutcomeShare;
 use std::collections::BTreeMap;
 use worldkeep_logic::Failure;
 use worldkeep_schema::{CallId, Principal, Refusal};
@@ -37,6 +40,8 @@ pub(crate) struct Memory {
     large_bytes: usize,
     /// The world is short of room, and its streams are large.
     streams_are_crowded: bool,
+    refuses_streams: bool,
+    outcomes: Option<OutcomeShare>,
     ration: Option<Ration>,
     /// How many streams there would be if they took all the room that they may.
     streams_that_fit: Option<usize>,
@@ -53,14 +58,19 @@ impl Memory {
     pub(crate) fn measure(&mut self, world: &World) {
         let Some(limit) = world.memory_limit() else {
             (self.level, self.streams_are_crowded, self.ration) = (Level::Roomy, false, None);
+            (self.refuses_streams, self.outcomes) = (false, None);
             return self.streams_that_fit = None;
         };
         let (size, of_streams) = (world.memory_bytes(), world.stream_memory_bytes());
         self.large_bytes = limit.large;
         self.streams_are_crowded = size >= limit.nearly_full && of_streams > limit.large;
         self.ration = self.streams_are_crowded.then(|| world.ration()).flatten();
-        let room =
-            (limit.nearly_full.saturating_sub(size)).max(limit.large.saturating_sub(of_streams));
+        self.outcomes = OutcomeShare::measure(world, limit, size);
+        // What others have left unread keeps no player out, as long as the world may grow at all.
+        let bare = of_streams - world.outcome_memory_bytes();
+        self.refuses_streams =
+            self.streams_are_crowded && (bare > limit.large || size >= limit.full);
+        let room = (limit.nearly_full.saturating_sub(size)).max(limit.large.saturating_sub(bare));
         self.streams_that_fit = Some(world.stream_count() + World::streams_in(room));
         self.level = match size {
             size if size >= limit.full + limit.large => Level::Overfull,
@@ -153,7 +163,8 @@ impl Memory {
         stream: &Stream,
         ticket: RequestTicket,
     ) -> bool {
-        self.ration.is_none_or(|ration| {
+        let of_hoarder = || self.outcomes?.ration(world, stream.owner());
+        self.ration.or_else(of_hoarder).is_none_or(|ration| {
             ticket.acknowledged.max(stream.acknowledged())
                 >= ration.least_acknowledged(world, stream)
         })
@@ -167,7 +178,12 @@ impl Memory {
         sender: Sender,
         bytes: usize,
     ) -> Result<(), Refusal> {
-        if !self.is_short() || bytes <= SHORT_REPLY_BYTES {
+        if bytes <= SHORT_REPLY_BYTES {
+            return Ok(());
+        }
+        let is_past_share = (self.outcomes).is_some_and(|it| it.refuses(world, sender, bytes));
+        self.refuse_for_streams(is_past_share)?;
+        if !self.is_short() {
             return Ok(());
         }
         // What each stream may keep has a sum, and that counts once the streams are large.
@@ -185,7 +201,7 @@ impl Memory {
     /// Streams that are not large have their sixteenth however large the tables are, so that
     /// players still get into a world whose limit was lowered, or that an upgrade counts higher.
     pub(crate) fn admit_stream(&mut self) -> Result<(), Refusal> {
-        self.refuse_for_streams(self.streams_are_crowded)
+        self.refuse_for_streams(self.refuses_streams)
     }
 
     fn refuse_for_streams(&mut self, is_refused: bool) -> Result<(), Refusal> {

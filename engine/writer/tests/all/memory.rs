@@ -369,10 +369,54 @@ fn a_player_with_many_streams_cannot_fill_the_world_with_outcomes() {
         (0..99).for_each(|_| _ = rig.start(client, rig.call("echo", 60u32)));
         rig.settle();
     }
-    assert!(rig.committed.memory_bytes() > LIMIT * 7 / 8);
-    assert!(rig.committed.memory_bytes() < LIMIT);
+    let size = rig.committed.memory_bytes();
+    assert!((LIMIT / 8..LIMIT / 4).contains(&size), "{size}");
     let long = rig.ask(&mut bystander, rig.call("echo", 1000u32));
     assert!(is_committed(&long), "{long:?}");
+    rig.open(3, true);
+    fill(&mut rig, &mut bystander);
+    assert!(rig.committed.memory_bytes() > LIMIT * 7 / 8);
+    assert!(rig.committed.memory_bytes() < LIMIT);
+    let mut newcomer = rig.open(4, true);
+    let long = rig.ask(&mut newcomer, rig.call("echo", 1000u32));
+    assert!(is_committed(&long), "{long:?}");
+}
+
+#[test]
+fn no_crowd_that_leaves_its_outcomes_unread_keeps_out_rows_or_players() {
+    const LIMIT: usize = 32 << 20;
+    for (players, streams, calls, bytes) in [
+        (40, 1, 40, 8000u32),
+        (500, 1, 2, 16_000),
+        (1, 16, 40, 16_000),
+        (1, 300, 200, 100),
+        (3, 100, 200, 100),
+    ] {
+        let (mut rig, mut bystander) = limited_to(LIMIT);
+        let mut requests = Vec::new();
+        for number in 0..players * streams {
+            let mut client = rig.open(100 + number % players, false);
+            for _ in 0..calls {
+                let (request, mut input) = client.request(rig.call("echo", bytes));
+                if let Input::Request { acknowledged, .. } = &mut input {
+                    *acknowledged = 0;
+                }
+                rig.send(&input);
+                requests.push(request);
+            }
+            rig.settle();
+        }
+        for id in 0..50 {
+            let outcome = put(&mut rig, &mut bystander, id, 10_000);
+            assert!(is_committed(&outcome), "{players} x {streams}: {outcome:?}");
+            rig.open(1000 + id as u16, true);
+        }
+        for request in requests {
+            let stream = rig.committed.stream(request.stream).unwrap();
+            let kept = stream.outcome(request.sequence);
+            assert_eq!(kept.as_ref(), rig.outcomes.get(&request));
+        }
+    }
 }
 
 #[test]
