@@ -46,7 +46,8 @@ pub struct Change<'a> {
     pub columns: ColumnMask,
 }
 
-/// The old row and then the new one lie side by side. No row is empty, so an empty one is absent.
+/// The old row and then the new one lie side by side. A table's row is absent if it is empty. An event
+/// may have no bytes.
 #[derive(Clone, Debug)]
 pub(crate) struct StoredChange {
     pub(crate) table: TableId,
@@ -80,15 +81,16 @@ impl Applied {
     /// By its position in [`Applied::changes_and_events`].
     #[inline(always)]
     pub fn change(&self, position: usize) -> Change<'_> {
-        let change = match self.changes.get(position) {
-            Some(change) => change,
-            None => &self.events[position - self.changes.len()],
+        let (change, is_event) = match self.changes.get(position) {
+            Some(change) => (change, false),
+            None => (&self.events[position - self.changes.len()], true),
         };
-        let row = |range: Range<usize>| (!range.is_empty()).then(|| &self.bytes[range]);
+        let old = &self.bytes[change.old_start..change.new_start];
+        let new = &self.bytes[change.new_start..change.end];
         Change {
             table: change.table,
-            old: row(change.old_start..change.new_start),
-            new: row(change.new_start..change.end),
+            old: (!old.is_empty()).then_some(old),
+            new: (is_event || !new.is_empty()).then_some(new),
             columns: change.columns,
         }
     }

@@ -304,3 +304,15 @@ fn sweeps_that_overlap_or_meet_moved_rows_change_each_key_once() {
         assert_eq!(keys.len(), applied.changes().len());
     }
 }
+
+#[test]
+fn an_event_without_fields_is_an_insert_of_no_bytes() {
+    let mut schema = schema();
+    let events = schema.tables.iter_mut().find(|it| it.id == EVENTS);
+    events.unwrap().columns.clear();
+    let applied = commit(&mut World::with_schema(schema), |transaction| {
+        transaction.emit(EVENTS, &[]).unwrap();
+    });
+    let rows = Vec::from_iter(applied.changes_and_events().map(|it| (it.old, it.new)));
+    assert_eq!(rows, [(None, Some(&[][..]))]);
+}
