@@ -6,12 +6,12 @@
 
 use crate::system::{FAILURES, RUNS};
 use crate::timers::{self, stored};
-use crate::{JobCursor, Timer, Transaction, TransactionError, World};
+use crate::{JobCursor, Timer, Transaction, TransactionError, World, memory_of};
 use std::ops::Bound;
 use std::time::Duration;
 use worldkeep_schema::{Codec, Field, Timestamp, Type};
 
-/// How many failures are kept for each call. One call's cannot push out another's.
+/// A repeating job leaves no further failures while its call has this many.
 pub const FAILURES_MAX: usize = 1000;
 /// The least time between two steps of one pass.
 const STEP_PAUSE: Duration = Duration::from_millis(1);
@@ -92,6 +92,11 @@ impl World {
         self.rows_in_order(FAILURES).map(stored)
     }
 
+    /// What the failures take of a voter's memory.
+    pub fn failure_memory_bytes(&self) -> usize {
+        memory_of(self.known_table(FAILURES))
+    }
+
     pub fn failure_count(&self) -> usize {
         self.known_table(FAILURES).len()
     }
@@ -108,6 +113,12 @@ impl Transaction<'_> {
     pub fn put_failure(&mut self, run: &Run) -> Result<(), TransactionError> {
         self.take_timer_out(run.timer.id)?;
         self.put_encoded(FAILURES, run)
+    }
+
+    /// Lets a timer wait again, in the place of whatever had its id.
+    pub fn put_timer_back(&mut self, timer: &Timer) -> Result<(), TransactionError> {
+        self.take_timer_out(timer.id)?;
+        self.put_timer(timer)
     }
 
     /// Records a step that visited `rows` more rows. The pass ends if there is no `place` to go on
@@ -147,26 +158,25 @@ impl Transaction<'_> {
     }
 
     /// Keeps a run that has failed. A timer that repeats goes on at its `next` tick, and its failure
-    /// gets an id of its own. Returns the failure's id, and that of the one which made room for it.
+    /// gets an id of its own. Returns the failure's id, or `None` past [`FAILURES_MAX`].
     pub fn fail_run(
         &mut self,
         mut run: Run,
         next: Option<Timestamp>,
-    ) -> Result<(u64, Option<u64>), TransactionError> {
-        // Four rows may be written, each with the largest arguments.
+    ) -> Result<Option<u64>, TransactionError> {
+        // Three rows may be written, each with the largest arguments.
         self.world.pending.size_bytes_max = usize::MAX;
         if next.is_some() {
             self.cancel(run.timer.id)?;
             self.move_timer(&mut run.timer, next)?;
+            let kept = (self.world().known_table(FAILURES)).lookup(0, &run.timer.call.to_bytes());
+            if kept.take(FAILURES_MAX).count() == FAILURES_MAX {
+                return Ok(None);
+            }
             (run.timer.id, run.timer.repeat) = (self.next_timer_id()?, None);
         }
-        let kept = (self.world().known_table(FAILURES)).lookup(0, &run.timer.call.to_bytes());
-        let oldest = (kept.rev().nth(FAILURES_MAX - 1)).map(|row| stored::<Run>(row).timer.id);
-        if let Some(oldest) = oldest {
-            self.cancel(oldest)?;
-        }
         self.put_failure(&run)?;
-        Ok((run.timer.id, oldest))
+        Ok(Some(run.timer.id))
     }
 
     /// Lets a failure go on from where it stopped. Returns whether there was one with this id.

@@ -222,6 +222,11 @@ impl Memory {
         (self.large_bytes / 2048).clamp(1, 10_000)
     }
 
+    /// The failures may have half of what makes a table large, however short the world is.
+    pub(crate) fn has_room_for_failure(&self, world: &World) -> bool {
+        !self.is_short() || world.failure_memory_bytes() <= self.large_bytes / 2
+    }
+
     fn refuse(&mut self, name: String) -> Result<(), Refusal> {
         self.refusals += 1;
         Err(self.last_refusal.insert(Refusal::MemoryFull(name)).clone())

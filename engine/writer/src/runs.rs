@@ -13,7 +13,7 @@ use waiters::Waiters;
 use worldkeep_logic::{Failure, limits};
 use worldkeep_protocol::TimerCommand;
 use worldkeep_schema::{Allowance, Moment, Outcome, Refusal};
-use worldkeep_state::{FAILURES_MAX, Run};
+use worldkeep_state::{FAILURES_MAX, Run, Timer};
 
 /// Steps take one part in this many of the time of the writer, or of the node that is slowest.
 const STEP_SHARE: u32 = 4;
@@ -27,6 +27,8 @@ const RETRY_DELAYS: [Duration; 3] = [
 ];
 /// A try is charged the whole deadline, so this is 100 tries at once, and then 5 in 2 s.
 const RETRIES: Allowance = Allowance::new(Duration::from_secs(2), 20);
+/// How long a failed timer waits for its next try, if there is no room to keep it as a failure.
+const UNKEPT_FAILURE_PAUSE: Duration = Duration::from_secs(60);
 
 pub(crate) struct Runs {
     steps: Allowance,
@@ -157,18 +159,33 @@ impl Writer {
         if delay.is_some() {
             return self.record_timers(call, |change| change.put_run(&run));
         }
+        if !self.memory.has_room_for_failure(self.world()) {
+            if run.timer.repeat.is_none() && run.rows == 0 && run.place.is_none() {
+                return self.keep_as_timer(run.timer);
+            }
+            run.error = None;
+        }
         let next = match failure {
             Failure::Rejected => run.timer.next_tick(run.started),
             _ => self.pause_after_failure(&run.timer, failure),
         };
         // A failure is kept for good, and the last step may have deleted its rows.
         self.leave_erased_row(&mut run);
-        let (id, dropped) = self.record_timers(call, |change| change.fail_run(run, next));
-        let mut text = format!("the failure is kept in $failures with the id {id}");
-        if let Some(dropped) = dropped {
-            text += &format!("; a call keeps {FAILURES_MAX}, so failure {dropped} is dropped");
-        }
+        let text = match self.record_timers(call, |change| change.fail_run(run, next)) {
+            Some(id) => format!("the failure is kept in $failures with the id {id}"),
+            None => format!("the call has {FAILURES_MAX} failures, so this pass is not kept"),
+        };
         self.log_for_call(call, text);
+    }
+
+    /// A failure is larger than its timer, which is all that the world has made room for.
+    fn keep_as_timer(&mut self, mut timer: Timer) {
+        timer.due = self.ledger.time + UNKEPT_FAILURE_PAUSE;
+        self.record_timers(timer.call, |change| change.put_timer_back(&timer));
+        let id = timer.id;
+        let text =
+            format!("$failures has no room, so timer {id} is put off by {UNKEPT_FAILURE_PAUSE:?}");
+        self.log_for_call(timer.call, text);
     }
 
     pub(crate) fn command_timer(

@@ -1,5 +1,6 @@
 //! Overdue timers, passes, failures and retries.
 
+use crate::memory::set_limit;
 use crate::rig::{ADMIN, Client, Rig, millis, publish};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -321,16 +322,48 @@ fn only_an_administrator_runs_a_failure_again_and_it_runs_once() {
 }
 
 #[test]
-fn each_call_keeps_its_newest_failures_and_the_largest_fits_in_an_image() {
+fn every_failed_one_shot_is_kept_and_the_largest_fits_in_an_image() {
     let mut game = Game::new();
     game.begin("panic", 4, None);
     game.rig.run_seconds(1);
     (0..FAILURES_MAX).for_each(|_| game.remind("panic", 0, None));
     game.remind(&format!("panic{}", "!".repeat(65_460)), 0, None);
     let ids = Vec::from_iter(game.rig.committed.failures().map(|run| run.timer.id));
-    assert!(ids.into_iter().eq((3..FAILURES_MAX as u64 + 3).chain([1])));
+    assert!(ids.into_iter().eq((2..FAILURES_MAX as u64 + 3).chain([1])));
     let loaded = ImageLoader::load(game.rig.committed.image()).unwrap();
-    assert_eq!(loaded.failure_count(), FAILURES_MAX + 1);
+    assert_eq!(loaded.failure_count(), FAILURES_MAX + 2);
+}
+
+#[test]
+fn a_repeating_job_leaves_only_so_many_failures_and_pushes_out_none() {
+    let mut game = Game::new();
+    game.begin("panic", 4, None);
+    game.rig.run_seconds(1);
+    game.begin("panic", 4, Some(10));
+    game.rig.run_for(Duration::from_secs(2000), millis(100));
+    assert_eq!(game.rig.committed.failure_count(), FAILURES_MAX);
+    assert_eq!(game.rig.committed.failures().next().unwrap().timer.id, 1);
+    assert_eq!(game.rig.committed.timer_count(), 1);
+}
+
+#[test]
+fn timers_that_fail_in_a_full_world_do_not_grow_it_and_each_runs_once_when_mended() {
+    let mut game = Game::new();
+    (0..3000).for_each(|_| game.remind("panic", 20_000, None));
+    let limit = game.rig.committed.memory_bytes();
+    set_limit(&mut game.rig, 1, limit as _, &[]);
+    game.rig.run_seconds(100);
+    let world = &game.rig.committed;
+    assert_eq!(world.failure_count() + world.timer_count(), 3000);
+    assert!(world.memory_bytes() < limit + limit / 16);
+
+    set_limit(&mut game.rig, 1, 1 << 30, &[]);
+    game.remind("mended", 0, None);
+    for id in Vec::from_iter(game.rig.committed.failures().map(|run| run.timer.id)) {
+        game.commit(Action::Timer(TimerCommand::Retry(id)));
+    }
+    game.rig.run_seconds(100);
+    assert_eq!(game.rig.notes().len(), 3001);
 }
 
 #[test]
