@@ -59,7 +59,7 @@ impl Api {
             _ => return Err(ApiError::Scheme(node.to_owned())),
         };
         let mut tls = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(worldkeep_auth::tls::provider());
+            .unversioned_rustls_crypto_provider(worldkeep_auth::tls::client_provider());
         if let Some(path) = authority.filter(|_| url.starts_with("https:")) {
             let roots = worldkeep_auth::tls::read_certificates(path)?;
             let roots = roots

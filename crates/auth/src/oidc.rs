@@ -146,7 +146,7 @@ fn discover(issuer: &str) -> Result<String, Box<dyn Error>> {
 
 fn fetch<T: DeserializeOwned>(url: &str) -> Result<T, Box<dyn Error>> {
     let tls = ureq::tls::TlsConfig::builder()
-        .unversioned_rustls_crypto_provider(crate::tls::provider())
+        .unversioned_rustls_crypto_provider(crate::tls::client_provider())
         .build();
     let mut config = ureq::Agent::config_builder()
         .tls_config(tls)

@@ -27,7 +27,7 @@ use crate::{AUTHORITY_CERTIFICATE_FILE, KeyError, WorldKeys};
 
 const PEER_NAME: &str = "peer.worldkeep.invalid";
 
-/// The cryptography that every TLS connection uses.
+/// The cryptography of the connections that a node accepts, and of links between nodes.
 #[allow(
     deprecated,
     reason = "ring has no post-quantum key exchange, but builds without CMake"
@@ -39,6 +39,13 @@ pub fn provider() -> Arc<CryptoProvider> {
         kx_groups,
         ..rustls::crypto::ring::default_provider()
     })
+}
+
+/// For connections to a server that may not be a node. Some have only P-384.
+pub fn client_provider() -> Arc<CryptoProvider> {
+    let mut provider = Arc::unwrap_or_clone(provider());
+    provider.kx_groups.push(kx_group::SECP384R1);
+    Arc::new(provider)
 }
 
 /// The time at which nodes judge each other's certificates. Those last from 1975 to 4096, so the real

@@ -43,7 +43,9 @@ impl Object {
         };
         let (bucket, key) = (name.split_once('/').filter(is_whole))
             .context("an object is named as s3://BUCKET/KEY")?;
-        _ = (*worldkeep_auth::tls::provider()).clone().install_default();
+        _ = (*worldkeep_auth::tls::client_provider())
+            .clone()
+            .install_default();
         let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
         let store = AmazonS3Builder::from_env().with_config(timeout, REQUEST_TIME_MAX);
         Ok(Some(Object {

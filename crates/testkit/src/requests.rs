@@ -19,7 +19,9 @@ pub struct TestRequest<'w> {
 impl TestWorld {
     /// The attempts that are under way, oldest first. Each waits until the test ends it.
     pub fn requests(&self) -> Vec<TestRequest<'_>> {
-        let show = |Attempt { id, key, request }: &Attempt| {
+        let show = |Attempt {
+                        id, key, request, ..
+                    }: &Attempt| {
             let Filled { url, headers, body } = Filled::without_secrets(request, key);
             let as_text =
                 |(name, value): (_, Vec<u8>)| (name, String::from_utf8_lossy(&value).into());

@@ -5,7 +5,7 @@
 
 use crate::stream::KEPT_ROOM_FACTOR;
 use crate::streams::STREAM_BYTES;
-use crate::system::{COUNTERS, REQUESTS, RUNS, TIMERS};
+use crate::system::{COUNTERS, RUNS, TIMERS};
 use crate::timers::stored;
 use crate::{Cause, Stream, Timer, Transaction, World};
 use std::collections::BTreeMap;
@@ -298,6 +298,28 @@ impl Transaction<'_> {
         self.world.pending.sizes = sizes;
     }
 
+    /// Makes a write to one table that [`Transaction::growth`] does not see.
+    pub(crate) fn leave_out_of_growth<T>(
+        &mut self,
+        id: TableId,
+        write: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let before = memory_of(self.world.known_table(id));
+        let result = write(self);
+        let after = memory_of(self.world.known_table(id));
+        if let Some((_, bytes, _)) = self
+            .world
+            .pending
+            .sizes
+            .before
+            .iter_mut()
+            .find(|it| it.0 == id)
+        {
+            *bytes = (*bytes + after).saturating_sub(before);
+        }
+        result
+    }
+
     /// For each table that was written since [`Transaction::watch_growth`].
     pub fn growth(&self) -> impl Iterator<Item = Growth<'_>> + Clone {
         let sizes = &self.world.pending.sizes;
@@ -309,12 +331,9 @@ impl Transaction<'_> {
                 _ => (bytes, rows),
             };
             let table = self.world.known_table(id);
-            let bytes = memory_of(table) as isize - bytes as isize;
-            // An answer is stored however full the world is, so it must pay for nothing as it goes.
-            let frees_answer = id == REQUESTS && self.answered.is_some();
             Growth {
                 table,
-                bytes: if frees_answer { bytes.max(0) } else { bytes },
+                bytes: memory_of(table) as isize - bytes as isize,
                 rows: table.len() as isize - rows as isize,
                 timer: sizes.last_timer.filter(|_| id == TIMERS),
             }

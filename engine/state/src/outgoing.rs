@@ -20,8 +20,9 @@ pub struct Outgoing {
     /// `None` once it has been answered or given up.
     pub next_attempt: Option<Timestamp>,
     pub summary: OutgoingSummary,
-    /// Encoded, until there is no next attempt.
+    /// Encoded. It stays after the last attempt, and so keeps its room for the call's writes.
     pub request: Vec<u8>,
+    /// Encoded. While there is a next attempt, it has only the last one's status.
     pub response: Option<Vec<u8>>,
 }
 
@@ -85,16 +86,23 @@ impl World {
         self.known_table(REQUESTS).checksum()
     }
 
+    /// How many of a host's requests are to get an attempt.
     pub fn outgoing_count_for(&self, host: &str) -> usize {
-        (self
-            .known_table(REQUESTS)
-            .lookup(0, &host.to_owned().to_bytes()))
-        .count()
+        let count = |values: &[u8]| self.known_table(REQUESTS).lookup(0, values).count();
+        count(&host.to_owned().to_bytes()) - count(&answered(host))
     }
 
-    /// How many of a host's answers wait for their calls.
-    pub fn answer_count_for(&self, host: &str) -> usize {
-        (self.known_table(REQUESTS).lookup(0, &answered(host))).count()
+    pub fn has_outgoing_for(&self, host: &str) -> bool {
+        let mut rows = self
+            .known_table(REQUESTS)
+            .lookup(0, &host.to_owned().to_bytes());
+        rows.next().is_some()
+    }
+
+    /// The size of a host's answers whose calls wait or have failed. It takes a pass over them.
+    pub fn answer_bytes_for(&self, host: &str) -> usize {
+        let rows = self.known_table(REQUESTS).lookup(0, &answered(host));
+        rows.map(response_bytes).sum()
     }
 
     /// The next host, in order, that has requests.
@@ -125,6 +133,13 @@ impl World {
 
 fn answered(host: &str) -> Vec<u8> {
     (host.to_owned(), None::<Timestamp>).to_bytes()
+}
+
+fn response_bytes(row: &[u8]) -> usize {
+    let mut row = Reader::new(row);
+    let start = <(u64, Option<Timestamp>, OutgoingSummary)>::decode(&mut row);
+    (start.and_then(|_| row.bytes())).expect("a row that the engine wrote");
+    row.rest().len()
 }
 
 fn start_of<T: Codec>(row: &[u8]) -> T {
@@ -176,6 +191,17 @@ impl Transaction<'_> {
         }
         let mut timer = self.world().timer(id).expect("a request has its timer");
         self.move_timer(&mut timer, Some(now))
+    }
+
+    /// An answer is stored however full the world is, so only its request counts as room that is freed.
+    pub(crate) fn remove_outgoing(&mut self, id: u64) -> Result<(), TransactionError> {
+        if self.world.pending.sizes.is_watching
+            && let Some(mut outgoing) = self.world().outgoing(id)
+        {
+            (outgoing.response, outgoing.summary.error) = (None, None);
+            self.leave_out_of_growth(REQUESTS, |this| this.put_encoded(REQUESTS, &outgoing))?;
+        }
+        self.remove_row(REQUESTS, &id.to_bytes()).map(drop)
     }
 
     /// Drops all but the latest `count`.

@@ -170,7 +170,7 @@ impl Transaction<'_> {
             self.cancel(run.timer.id)?;
             self.move_timer(&mut run.timer, next)?;
             let kept = (self.world().known_table(FAILURES)).lookup(0, &run.timer.call.to_bytes());
-            if kept.take(FAILURES_MAX).count() == FAILURES_MAX {
+            if kept.count() >= FAILURES_MAX {
                 return Ok(None);
             }
             (run.timer.id, run.timer.repeat) = (self.next_timer_id()?, None);

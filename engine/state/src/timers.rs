@@ -1,6 +1,6 @@
 //! Timers that are waiting for their time.
 
-use crate::system::{FAILURES, REQUESTS, RUNS, TIMERS};
+use crate::system::{FAILURES, RUNS, TIMERS};
 use crate::{Transaction, TransactionError, World};
 use std::ops::Bound;
 use std::time::Duration;
@@ -204,7 +204,7 @@ impl Transaction<'_> {
     /// it takes. Returns whether it was there.
     pub fn cancel(&mut self, id: u64) -> Result<bool, TransactionError> {
         if self.world().outgoing_count() > 0 {
-            self.remove_row(REQUESTS, &id.to_bytes())?;
+            self.remove_outgoing(id)?;
         }
         self.take_timer_out(id)
     }

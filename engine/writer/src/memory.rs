@@ -88,6 +88,10 @@ impl Memory {
         self.level != Level::Roomy
     }
 
+    pub(crate) fn is_full(&self) -> bool {
+        self.level >= Level::Full
+    }
+
     /// Comes before the first write of a transaction that [`Memory::admit`] is to judge.
     #[inline]
     pub(crate) fn watch(&self, transaction: &mut Transaction<'_>) {

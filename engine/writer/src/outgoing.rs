@@ -2,9 +2,16 @@
 //!
 //! Only the primary knows which attempts are under way, so its successor makes them again. Each
 //! host has places of its own for them, and one that is dead takes nothing from the others.
+//!
+//! A request is sent at least once, is repeated until its deadline, and then gets its last result.
+
+mod ending;
 
 use crate::Writer;
+use crate::ledger::Ledger;
+use crate::memory::Memory;
 use crate::shares::WorkKind;
+use ending::AttemptEnding;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_logic::outgoing::{RESPONSE_BYTES_MAX, Request, Response};
@@ -16,12 +23,11 @@ pub const HOST_ATTEMPTS_MAX: usize = 64;
 /// A place stays empty for this long after an attempt that may be repeated. A host that refuses
 /// connections would otherwise fill the log as fast as the disks allow.
 const PLACE_REST: Duration = Duration::from_secs(1);
-/// It doubles with each failure of a request.
-const FIRST_DELAY: Duration = Duration::from_secs(1);
-const DELAY_MAX: Duration = Duration::from_secs(60);
+/// A retry may leave this long after the deadline, since the last is planned for that very moment.
+const RETRY_SLACK: Duration = Duration::from_secs(2);
+const RECOUNT_PERIOD: Duration = Duration::from_secs(1);
 const POLL_HOSTS_MAX: usize = 32;
 const POLL_ENDINGS_MAX: usize = 64;
-const ERROR_BYTES_MAX: usize = 500;
 
 /// One sending of a request whose call is durable. Answer it with [`Writer::end_attempt`].
 #[derive(Clone, Debug)]
@@ -30,9 +36,11 @@ pub struct Attempt {
     /// The same in every attempt of the request.
     pub key: String,
     pub request: Request,
+    /// How many attempts of the request have failed.
+    pub failures: u32,
 }
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct AttemptId {
     pub host: String,
     term: u64,
@@ -44,13 +52,8 @@ pub enum AttemptError {
     /// Another attempt may do better.
     Passing(String),
     Final(String),
-}
-
-impl AttemptError {
-    pub fn too_large() -> Self {
-        let limit = RESPONSE_BYTES_MAX >> 10;
-        AttemptError::Final(format!("the answer is over the limit of {limit} KiB"))
-    }
+    /// The status and the headers of a response whose body is over the limit.
+    TooLarge(Response),
 }
 
 pub type AttemptResult = Result<Response, AttemptError>;
@@ -58,6 +61,8 @@ pub type AttemptResult = Result<Response, AttemptError>;
 #[derive(Default)]
 pub(crate) struct Attempts {
     hosts: BTreeMap<String, Places>,
+    /// By host, while the world is short of memory.
+    answers: BTreeMap<String, StoredAnswers>,
     /// Each has a place, and leaves once so many bytes of records are durable.
     held: VecDeque<(u64, AttemptId)>,
     ended: VecDeque<(AttemptId, AttemptResult)>,
@@ -75,7 +80,41 @@ struct Places {
     resting_until: VecDeque<Timestamp>,
 }
 
+/// An answer must be stored however full the world is. So near the limit, those whose calls have not
+/// committed take their host's places, by their size.
+struct StoredAnswers {
+    /// Those that have gone since the last count are still in it.
+    bytes: usize,
+    /// The least since the world became short. There was room for that much when it came.
+    least_bytes: usize,
+    recount_at: Timestamp,
+}
+
 impl Attempts {
+    fn places_of_answers(&mut self, host: &str, ledger: &Ledger, memory: &Memory) -> usize {
+        if !memory.is_short() {
+            self.answers.clear();
+            return 0;
+        }
+        let answers = self.answers.entry(host.into()).or_insert(StoredAnswers {
+            bytes: 0,
+            least_bytes: usize::MAX,
+            recount_at: ledger.time,
+        });
+        if answers.recount_at <= ledger.time {
+            answers.bytes = ledger.world.answer_bytes_for(host);
+            answers.least_bytes = answers.least_bytes.min(answers.bytes);
+            answers.recount_at = ledger.time + RECOUNT_PERIOD;
+        }
+        // Each new primary excuses what it finds, so that has to end somewhere.
+        let excused = if memory.is_full() {
+            0
+        } else {
+            answers.least_bytes
+        };
+        (answers.bytes - excused).div_ceil(RESPONSE_BYTES_MAX)
+    }
+
     fn look_by(&mut self, time: Timestamp) {
         self.next_look = Some(self.next_look.map_or(time, |next| next.min(time)));
     }
@@ -94,6 +133,9 @@ impl Attempts {
         if is_due && self.looking_after.is_none() {
             (self.looked_at, self.next_look) = (checksum, None);
             self.looking_after = Some(String::new());
+            // A player may choose the hosts' names.
+            self.answers
+                .retain(|host, it| it.recount_at > now || world.has_outgoing_for(host));
             self.hosts.retain(|_, places| {
                 places.resting_until.retain(|&end| end > now);
                 !(places.under_way.is_empty() && places.resting_until.is_empty())
@@ -109,12 +151,17 @@ impl Writer {
         let (attempts, ledger) = (&mut self.lead.attempts, &self.ledger);
         loop {
             let (_, id) = (attempts.held).pop_front_if(|held| held.0 <= ledger.durable_bytes())?;
-            let Some(outgoing) = ledger.world.outgoing(id.request) else {
+            let outgoing = ledger.world.outgoing(id.request);
+            let Some(outgoing) = outgoing.filter(|it| !is_overdue_retry(it, ledger.time)) else {
                 attempts.free_place(&id, ledger.time);
                 continue;
             };
-            let (request, key) = (request_of(&outgoing), outgoing.summary.key);
-            return Some(Attempt { id, key, request });
+            return Some(Attempt {
+                id,
+                request: request_of(&outgoing),
+                key: outgoing.summary.key,
+                failures: outgoing.summary.attempts,
+            });
         }
     }
 
@@ -169,19 +216,27 @@ impl Writer {
     fn fill_places(&mut self, host: &str) {
         let (attempts, ledger) = (&mut self.lead.attempts, &self.ledger);
         let (term, now) = (self.term.expect("only a primary has turns"), ledger.time);
-        // An answer must be stored however full the world is, so only a few may wait for their calls.
-        let answers = usize::from(self.memory.is_short()) * ledger.world.answer_count_for(host);
+        let answers = attempts.places_of_answers(host, ledger, &self.memory);
         let places = attempts.hosts.entry(host.into()).or_default();
-        let mut next_look = None;
+        let (mut next_look, mut overdue) = (None, Vec::new());
         for (request, due) in ledger.world.next_attempts(host) {
-            if places.under_way.len() + places.resting_until.len() + answers >= HOST_ATTEMPTS_MAX {
-                let rest_end = places.resting_until.front().copied();
-                next_look = rest_end.or((answers > 0).then(|| now + PLACE_REST));
-                break;
-            } else if due > now {
+            if places.under_way.contains(&request) {
+                continue;
+            } else if due > now || overdue.len() == POLL_ENDINGS_MAX {
                 next_look = Some(due);
                 break;
-            } else if places.under_way.insert(request) {
+            } else if let Some(outgoing) = ledger.world.outgoing(request)
+                && is_overdue_retry(&outgoing, now)
+            {
+                overdue.push(outgoing);
+            } else if places.under_way.len() + places.resting_until.len() + answers
+                >= HOST_ATTEMPTS_MAX
+            {
+                let rest_end = places.resting_until.front().copied();
+                next_look = rest_end.or((answers > 0).then(|| now + RECOUNT_PERIOD));
+                break;
+            } else {
+                places.under_way.insert(request);
                 let host = host.into();
                 let id = AttemptId {
                     host,
@@ -192,6 +247,12 @@ impl Writer {
             }
         }
         next_look.inspect(|&time| attempts.look_by(time));
+        for outgoing in overdue {
+            self.record_request(&Outgoing {
+                next_attempt: None,
+                ..outgoing
+            });
+        }
     }
 
     fn record_endings(&mut self) {
@@ -206,72 +267,46 @@ impl Writer {
     }
 
     fn record_ending(&mut self, id: &AttemptId, result: AttemptResult) {
-        let (now, ending) = (self.ledger.time, AttemptEnding::of(result));
+        let now = self.ledger.time;
+        let ending = AttemptEnding::of(result, now);
         let places = self.lead.attempts.free_place(id, now);
-        (places.resting_until).extend(ending.repeat_after.map(|_| now + PLACE_REST));
+        (places.resting_until).extend(ending.may_pass().then(|| now + PLACE_REST));
         let outgoing = self.world().outgoing(id.request);
-        let waiting = outgoing.filter(|it| it.next_attempt.is_some());
-        let Some((mut outgoing, timer)) = waiting.zip(self.world().timer(id.request)) else {
+        let Some(mut outgoing) = outgoing.filter(|it| it.next_attempt.is_some()) else {
             return;
         };
-        let delay = (FIRST_DELAY * (1 << outgoing.summary.attempts.min(16))).min(DELAY_MAX);
-        let next = ending.repeat_after.map(|least| now + delay.max(least));
-        outgoing.next_attempt =
-            next.filter(|&next| next <= outgoing.summary.asked + request_of(&outgoing).retry_for);
-        outgoing.summary.attempts += 1;
-        if outgoing.next_attempt.is_none() {
-            (outgoing.request, outgoing.response) = (Vec::new(), ending.response);
+        ending.apply_to(&mut outgoing, now);
+        if let Some(answers) = self.lead.attempts.answers.get_mut(&id.host) {
+            answers.bytes += outgoing.response.as_ref().map_or(0, Vec::len);
         }
-        let verdict = match (outgoing.next_attempt, outgoing.summary.attempts) {
+        self.record_request(&outgoing);
+    }
+
+    fn record_request(&mut self, outgoing: &Outgoing) {
+        let Outgoing { id, summary, .. } = outgoing;
+        let Some(timer) = self.world().timer(*id) else {
+            return;
+        };
+        let verdict = match (outgoing.next_attempt, summary.attempts) {
             (None, _) => Some("has failed"),
             (Some(_), 1) => Some("will be tried again"),
             (Some(_), _) => None,
         };
-        if let Some((verdict, error)) = verdict.zip(ending.error.as_ref()) {
-            let line = format!("request {} to {} {verdict}: {error}", id.request, id.host);
+        if let Some((verdict, error)) = verdict.zip(summary.error.as_ref()) {
+            let line = format!("request {id} to {} {verdict}: {error}", summary.host);
             self.log_for_call(timer.call, line);
         }
-        outgoing.summary.error = ending.error;
-        self.record_timers(timer.call, |change| change.end_attempt(&outgoing));
+        self.record_timers(timer.call, |change| change.end_attempt(outgoing));
     }
 }
 
-/// What an attempt's result means for its request.
-struct AttemptEnding {
-    response: Option<Vec<u8>>,
-    error: Option<String>,
-    /// The least wait before another attempt, if one may do better.
-    repeat_after: Option<Duration>,
+/// A first attempt is made however late it is.
+fn is_overdue_retry(outgoing: &Outgoing, now: Timestamp) -> bool {
+    outgoing.summary.attempts > 0 && now > deadline_of(outgoing) + RETRY_SLACK
 }
 
-impl AttemptEnding {
-    fn of(result: AttemptResult) -> AttemptEnding {
-        let (mut error, repeat_after) = match result {
-            Ok(response) => return AttemptEnding::of_response(&response),
-            Err(AttemptError::Passing(error)) => (error, Some(Duration::ZERO)),
-            Err(AttemptError::Final(error)) => (error, None),
-        };
-        error.truncate(error.floor_char_boundary(ERROR_BYTES_MAX));
-        AttemptEnding {
-            response: None,
-            error: Some(error),
-            repeat_after,
-        }
-    }
-
-    fn of_response(response: &Response) -> AttemptEnding {
-        let (status, encoded) = (response.status, response.to_bytes());
-        if encoded.len() > RESPONSE_BYTES_MAX {
-            return AttemptEnding::of(Err(AttemptError::too_large()));
-        }
-        let seconds = (response.header("retry-after")).and_then(|it| it.parse::<u32>().ok());
-        AttemptEnding {
-            response: Some(encoded),
-            error: (status >= 400).then(|| format!("status {status}")),
-            repeat_after: matches!(status, 408 | 429 | 500..)
-                .then(|| Duration::from_secs(seconds.unwrap_or(0).into())),
-        }
-    }
+fn deadline_of(outgoing: &Outgoing) -> Timestamp {
+    outgoing.summary.asked + request_of(outgoing).retry_for
 }
 
 fn request_of(outgoing: &Outgoing) -> Request {

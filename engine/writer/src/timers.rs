@@ -237,9 +237,9 @@ impl Writer {
         transaction.hold_answer(timer.id);
         // A run is larger than the timer that it was, and must not pay for more than that would.
         if is_short && job_timer_bytes.is_none() && transaction.world().run(timer.id).is_some() {
-            let restored =
-                (transaction.cancel(timer.id)).and_then(|_| transaction.put_timer(timer));
-            restored.expect("one timer fits in a transaction");
+            transaction
+                .put_timer_back(timer)
+                .expect("one timer fits in a transaction");
         }
         match job_timer_bytes {
             Some(bytes) => transaction.watch_growth_of_step(timer.id, bytes),

@@ -7,6 +7,7 @@ mod memory;
 mod migrations;
 mod outages;
 mod outgoing;
+mod outgoing_endings;
 mod publishing;
 mod purge;
 mod requests;

@@ -1,6 +1,5 @@
 //! HTTP requests leave only when durable, and each is answered once through any failovers.
 
-use crate::memory::set_limit;
 use crate::rig::{ADMIN, Client, Rig, millis, publish};
 use fastrand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -169,32 +168,6 @@ fn a_restored_world_sends_nothing_while_held_then_keeps_old_keys_and_makes_new_o
     rig.send_and_settle(&worldkeep_state::Input::OpenWorld);
     let [old, new] = attempts(&mut rig).try_into().unwrap();
     assert!(old.key == pending[0] && new.key != lost[0]);
-}
-
-#[test]
-fn an_answer_pays_for_no_rows_in_a_full_world() {
-    let (mut rig, mut client) = mailer();
-    rig.ask(&mut client, letters(&rig, "a", 0, 100));
-    set_limit(&mut rig, 1, 1, &[]);
-    let answer_at_length = |rig: &mut Rig| {
-        for _ in 0..10 {
-            for attempt in attempts(rig) {
-                let mut response = echo(&attempt).unwrap();
-                response.body.resize(5000, b'x');
-                rig.primary.end_attempt(attempt.id, Ok(response));
-            }
-            rig.run_for(millis(500), millis(10));
-        }
-        let table = rig.committed.schema().table_named("answer").unwrap().id;
-        rig.committed.table(table).unwrap().len()
-    };
-    let stored = answer_at_length(&mut rig);
-    assert_eq!(stored, 0);
-    assert_eq!(rig.committed.answer_count_for("https://a.example"), 64);
-
-    set_limit(&mut rig, 1, 1 << 30, &[]);
-    assert_eq!(answer_at_length(&mut rig), 100);
-    assert_eq!(rig.committed.outgoing_count(), 0);
 }
 
 #[test]

@@ -180,6 +180,7 @@ impl Rig {
             .with(&third::MODULE)
             .with(&worldkeep_bench_mailer::MODULE)
             .with(&crate::ticks::game::MODULE)
+            .with(&crate::outgoing_endings::game::MODULE)
             .with(&crate::waiters::game::MODULE)
             .with(&crate::memory::game::MODULE)
             .with(&crate::memory::chores::MODULE);

@@ -1,12 +1,21 @@
 //! One host's secrets. They are read for each attempt, so a changed file needs no restart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE, Engine};
 use worldkeep_config::SecretSource;
 use worldkeep_logic::outgoing::stand_in;
 use worldkeep_writer::{AttemptError, AttemptResult};
 
-/// Names and values, the longest value first, since one may begin with another.
+use super::escapes;
+
+/// As in JSON that quotes JSON that quotes a URL.
+const ESCAPE_LAYERS_MAX: usize = 3;
+/// The Base64 or hex of a shorter secret would turn up by chance.
+const ENCODED_BYTES_MIN: usize = 8;
+
+/// Names and values.
 pub(super) struct Secrets(Vec<(String, String)>);
 
 impl Secrets {
@@ -27,7 +36,6 @@ impl Secrets {
                 value => secrets.push((name.clone(), value.to_owned())),
             }
         }
-        secrets.sort_by_key(|(_, value)| std::cmp::Reverse(value.len()));
         Ok(Secrets(secrets))
     }
 
@@ -38,77 +46,131 @@ impl Secrets {
 
     /// Hosts quote keys in their errors and redirects, and the result goes into the log.
     pub fn remove_from(&self, mut result: AttemptResult) -> AttemptResult {
+        let forms = self.forms();
         let clean = |text: &mut String| {
-            *text = String::from_utf8_lossy(&self.cleaned(text.as_bytes())).into();
+            *text = String::from_utf8_lossy(&forms.cleaned(text.as_bytes())).into();
         };
         match &mut result {
             _ if self.0.is_empty() => {}
-            Ok(response) => {
-                response.headers.iter_mut().for_each(|it| clean(&mut it.1));
-                response.body = self.cleaned(&response.body);
+            Ok(response) | Err(AttemptError::TooLarge(response)) => {
+                for (name, value) in &mut response.headers {
+                    clean(name);
+                    clean(value);
+                }
+                response.body = forms.cleaned(&response.body);
             }
             Err(AttemptError::Passing(error) | AttemptError::Final(error)) => clean(error),
         }
         result
     }
 
-    fn cleaned(&self, mut text: &[u8]) -> Vec<u8> {
-        let mut cleaned = Vec::with_capacity(text.len());
-        while let [first, rest @ ..] = text {
-            let mut secrets = self.0.iter();
-            let found = secrets.find_map(|(name, it)| Some((name, after(text, it.as_bytes())?)));
-            match found {
-                Some((name, _)) => cleaned.extend(stand_in(name).bytes()),
-                None => cleaned.push(*first),
+    fn forms(&self) -> Forms<'_> {
+        let forms = self.0.iter().flat_map(|(name, value)| {
+            forms_of(value)
+                .into_iter()
+                .map(|form| (name.as_str(), form))
+        });
+        Forms(forms.collect())
+    }
+}
+
+/// The texts that give a secret away, each with that secret's name.
+struct Forms<'a>(Vec<(&'a str, Vec<u8>)>);
+
+impl Forms<'_> {
+    fn cleaned(&self, text: &[u8]) -> Vec<u8> {
+        let mut found = self.find(text, ESCAPE_LAYERS_MAX);
+        // One secret may begin with another.
+        found.sort_by_key(|(place, _)| (place.start, std::cmp::Reverse(place.end)));
+        let (mut cleaned, mut done) = (Vec::with_capacity(text.len()), 0);
+        for (place, name) in found {
+            if place.start >= done {
+                cleaned.extend(&text[done..place.start]);
+                cleaned.extend(stand_in(name).bytes());
             }
-            text = found.map_or(rest, |(_, rest)| rest);
+            done = done.max(place.end);
         }
+        cleaned.extend(&text[done..]);
         cleaned
     }
+
+    fn find(&self, text: &[u8], layers: usize) -> Vec<(Range<usize>, &str)> {
+        let mut found = Vec::new();
+        for (name, form) in &self.0 {
+            let starts = memchr::memmem::find_iter(text, form);
+            found.extend(starts.map(|start| (start..start + form.len(), *name)));
+        }
+        if layers > 0 {
+            for escapes::Unescaped { text, origins } in escapes::readings(text) {
+                let inner = self.find(&text, layers - 1).into_iter();
+                found.extend(inner.map(|(it, name)| (origins[it.start]..origins[it.end], name)));
+            }
+        }
+        found
+    }
 }
 
-/// What follows the secret, if `text` begins with it. Any of its bytes may be escaped.
-fn after<'a>(text: &'a [u8], secret: &[u8]) -> Option<&'a [u8]> {
-    // A `%` or a backslash may stand for itself or begin an escape, so both readings are followed.
-    let readings = |text, byte| {
-        after_escape(text, byte)
+fn forms_of(secret: &str) -> BTreeSet<Vec<u8>> {
+    let (mut forms, login) = (BTreeSet::<Vec<u8>>::new(), basic_login(secret));
+    let parts = login.iter().flat_map(|it| {
+        it.splitn(2, ':')
+            .filter(|it| !it.is_empty())
+            .last()
             .into_iter()
-            .chain(after_plain(text, byte))
-    };
-    let mut rests: Vec<&[u8]> = readings(text, secret[0]).collect();
-    for &byte in &secret[1..] {
-        if rests.is_empty() {
-            break;
+            .chain([&**it])
+    });
+    for text in parts
+        .filter(|it| it.len() >= ENCODED_BYTES_MIN)
+        .chain([secret])
+    {
+        let bytes = text.as_bytes();
+        // A form spells a space as `+`, and a host may take a `+` for one.
+        forms.extend([
+            text.into(),
+            text.replace(' ', "+").into(),
+            text.replace('+', " ").into(),
+        ]);
+        // What looks like an escape in the secret is undone with those around it.
+        forms.extend(escapes::readings(bytes).map(|it| it.text));
+        // A host may read or write Latin-1.
+        forms.insert(String::from_iter(text.bytes().map(char::from)).into());
+        forms.extend(
+            text.chars()
+                .map(u8::try_from)
+                .collect::<Result<Vec<_>, _>>(),
+        );
+        if bytes.len() >= ENCODED_BYTES_MIN {
+            let texts = [
+                text.to_lowercase(),
+                text.to_uppercase(),
+                hex::encode(text),
+                hex::encode_upper(text),
+            ];
+            forms.extend(texts.map(Vec::from));
+            forms.extend(in_base64(bytes));
         }
-        rests = rests.iter().flat_map(|it| readings(it, byte)).collect();
-        rests.sort_by_key(|it| it.len());
-        rests.dedup_by_key(|it| it.len());
     }
-    rests.first().copied()
+    forms
 }
 
-/// A form spells a space as `+`.
-fn after_plain(text: &[u8], byte: u8) -> Option<&[u8]> {
-    let (&first, rest) = text.split_first()?;
-    (first == byte || (first, byte) == (b'+', b' ')).then_some(rest)
+/// The `user:password` of a secret for Basic authentication. Without a password, the user is the key.
+fn basic_login(secret: &str) -> Option<String> {
+    let login = String::from_utf8(BASE64_STANDARD.decode(secret).ok()?).ok()?;
+    login.contains(':').then_some(login)
 }
 
-/// Takes the escapes of URLs and JSON.
-fn after_escape(text: &[u8], byte: u8) -> Option<&[u8]> {
-    let is_hex_of_byte = |digits: [u8; 2]| hex::decode(digits).is_ok_and(|it| it == [byte]);
-    match *text {
-        [b'%', high, low, ref rest @ ..] | [b'\\', b'u', b'0', b'0', high, low, ref rest @ ..]
-            if is_hex_of_byte([high, low]) =>
-        {
-            Some(rest)
+/// By itself, and as the digits that it alone decides wherever it lies in a longer text.
+fn in_base64(bytes: &[u8]) -> Vec<Vec<u8>> {
+    let mut forms = Vec::new();
+    for alphabet in [BASE64_STANDARD, BASE64_URL_SAFE] {
+        forms.push(alphabet.encode(bytes).into());
+        for before in 0..3 {
+            let shifted = [&[0; 2][..before], bytes].concat();
+            let own = (before * 8).div_ceil(6)..shifted.len() * 8 / 6;
+            forms.push(alphabet.encode(shifted)[own].into());
         }
-        [b'\\', next, ref rest @ ..]
-            if next == byte || matches!((next, byte), (b'n', b'\n') | (b'r', b'\r')) =>
-        {
-            Some(rest)
-        }
-        _ => None,
     }
+    forms
 }
 
 #[cfg(test)]
@@ -125,7 +187,41 @@ mod tests {
             (r#"{"k":"a\/b\u0020c%25"}"#, r#"{"k":"~LONG~"}"#),
             ("a%2Fc a/ a%2", "a%2Fc a/ a%2"),
         ] {
-            assert_eq!(secrets.cleaned(text.as_bytes()), expected.as_bytes());
+            assert_eq!(
+                secrets.forms().cleaned(text.as_bytes()),
+                expected.as_bytes()
+            );
+        }
+    }
+
+    #[test]
+    fn a_secret_is_removed_in_each_common_encoding() {
+        for (secret, text, expected) in [
+            ("päss", r"[p\u00e4ss]", "[~K~]"),
+            ("a\t€😀", r"[a\t\u20AC\ud83d\ude00]", "[~K~]"),
+            (
+                "päss",
+                r"[p\u00c3\u00a4ss p\xc3\xa4ss p%E4ss]",
+                "[~K~ ~K~ ~K~]",
+            ),
+            ("päss", r"[p\\u00e4ss p%25C3%25A4ss]", "[~K~ ~K~]"),
+            (
+                "a&'ä",
+                r"[a&amp;&#x27;&#228; a\u0026amp;'%C3%A4]",
+                "[~K~ ~K~]",
+            ),
+            ("password", "[cGFzc3dvcmQ= 70617373776F7264]", "[~K~ ~K~]"),
+            ("password", "a2V5PXBhc3N3b3JkJg==", "a2V5PX~K~Jg=="),
+            ("YW5uOnBhc3N3b3Jk", "ann has no password", "ann has no ~K~"),
+            (
+                "päss",
+                r"\ud83d \u00 &#99999999; %",
+                r"\ud83d \u00 &#99999999; %",
+            ),
+        ] {
+            let secrets = Secrets(vec![("K".into(), secret.into())]);
+            let cleaned = secrets.forms().cleaned(text.as_bytes());
+            assert_eq!(String::from_utf8_lossy(&cleaned), expected);
         }
     }
 }

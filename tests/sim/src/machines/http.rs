@@ -14,7 +14,9 @@ const FAILURES_MAX: u32 = 2;
 
 impl Simulation {
     pub(super) fn attempt(&mut self, machine: usize, attempt: Attempt) -> Verdict {
-        let Attempt { id, key, request } = attempt;
+        let Attempt {
+            id, key, request, ..
+        } = attempt;
         let filled = Filled::new(&request, &key, |_| Err(())).expect("the game has no secrets");
         let order = u64::from_bytes(&filled.body).expect("the game sends an order's number");
         let count = (self.oracle.shop).receive(order, &key, &self.oracle.model)?;

@@ -1,0 +1,84 @@
+//! What an attempt's result means for its request.
+
+use super::{AttemptError, AttemptResult, deadline_of};
+use std::time::{Duration, UNIX_EPOCH};
+use worldkeep_logic::outgoing::{RESPONSE_BYTES_MAX, Response};
+use worldkeep_schema::{Codec, Timestamp};
+use worldkeep_state::Outgoing;
+
+/// It doubles with each failure of a request.
+const FIRST_DELAY: Duration = Duration::from_secs(1);
+const DELAY_MAX: Duration = Duration::from_secs(60);
+const ERROR_BYTES_MAX: usize = 500;
+
+pub(super) struct AttemptEnding {
+    response: Option<Response>,
+    error: Option<String>,
+    /// The least wait before another attempt, if one may do better.
+    repeat_after: Option<Duration>,
+}
+
+impl AttemptEnding {
+    pub(super) fn of(result: AttemptResult, now: Timestamp) -> AttemptEnding {
+        let (mut error, repeat_after) = match result {
+            Ok(response) if response.to_bytes().len() <= RESPONSE_BYTES_MAX => {
+                return AttemptEnding {
+                    error: (response.status >= 400).then(|| format!("status {}", response.status)),
+                    repeat_after: repeat_after(&response, now),
+                    response: Some(response),
+                };
+            }
+            Ok(response) | Err(AttemptError::TooLarge(response)) => {
+                let (status, limit) = (response.status, RESPONSE_BYTES_MAX >> 10);
+                let error =
+                    format!("the answer, with status {status}, is over the limit of {limit} KiB");
+                (error, repeat_after(&response, now))
+            }
+            Err(AttemptError::Passing(error)) => (error, Some(Duration::ZERO)),
+            Err(AttemptError::Final(error)) => (error, None),
+        };
+        error.truncate(error.floor_char_boundary(ERROR_BYTES_MAX));
+        AttemptEnding {
+            response: None,
+            error: Some(error),
+            repeat_after,
+        }
+    }
+
+    /// Whether it is a failure after which another attempt may do better.
+    pub(super) fn may_pass(&self) -> bool {
+        self.repeat_after.is_some()
+    }
+
+    pub(super) fn apply_to(mut self, outgoing: &mut Outgoing, now: Timestamp) {
+        let delay = (FIRST_DELAY * (1 << outgoing.summary.attempts.min(16))).min(DELAY_MAX);
+        let left = deadline_of(outgoing).since(now);
+        let least = self.repeat_after.filter(|&least| least < left);
+        outgoing.next_attempt = least.map(|least| now + delay.clamp(least, left));
+        // An outage would otherwise store an error page for each request of the backlog.
+        if let Some(response) = outgoing.next_attempt.and(self.response.as_mut()) {
+            (response.headers, response.body) = Default::default();
+        }
+        outgoing.response = self.response.map(|it| it.to_bytes());
+        outgoing.summary.attempts += 1;
+        outgoing.summary.error = self.error;
+    }
+}
+
+fn repeat_after(response: &Response, now: Timestamp) -> Option<Duration> {
+    matches!(response.status, 408 | 429 | 500..)
+        .then(|| retry_after(response, now).unwrap_or_default())
+}
+
+/// A date is compared with the service's own clock, if the response shows that.
+fn retry_after(response: &Response, now: Timestamp) -> Option<Duration> {
+    if let Ok(seconds) = response.header("retry-after")?.parse() {
+        return Some(Duration::from_secs(seconds));
+    }
+    let time_in = |header| {
+        let time = httpdate::parse_http_date(response.header(header)?).ok()?;
+        time.duration_since(UNIX_EPOCH).ok()
+    };
+    let now = time_in("date").unwrap_or(now.since(Timestamp(0)));
+    time_in("retry-after")?.checked_sub(now)
+}

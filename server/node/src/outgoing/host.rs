@@ -1,0 +1,166 @@
+//! One attempt at a request, with its redirects. It only reports what happened: the writer decides
+//! whether there is another.
+
+use std::error::Error;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::Method;
+use hyper::body::Incoming;
+use hyper::header::{ACCEPT, CONTENT_LENGTH, HeaderValue, LOCATION, USER_AGENT};
+use url::Url;
+use worldkeep_config::OutgoingHost;
+use worldkeep_logic::outgoing::{Filled, RESPONSE_BYTES_MAX, Response};
+use worldkeep_writer::{Attempt, AttemptError, AttemptResult};
+
+use super::connections::{Connections, Resolver};
+use super::secrets::Secrets;
+
+const REDIRECTS_MAX: usize = 5;
+
+pub(super) struct Host {
+    pub url: Url,
+    connections: Connections,
+    settings: OutgoingHost,
+}
+
+impl Host {
+    pub fn new(settings: &OutgoingHost, resolver: Resolver) -> Result<Host, String> {
+        let is_bare = |url: &Url| {
+            url.as_str() == format!("{}/", url.origin().ascii_serialization())
+                && !url.as_str().contains('*')
+        };
+        let url = (Url::parse(&settings.host).ok().filter(is_bare)).ok_or(
+            "`host` must be a scheme, one name and perhaps a port, such as https://api.example.com",
+        )?;
+        Secrets::read(&settings.secrets)?;
+        Ok(Host {
+            connections: Connections::new(&url, settings.ca.as_deref(), resolver)?,
+            url,
+            settings: settings.clone(),
+        })
+    }
+
+    pub async fn attempt(&self, attempt: &Attempt) -> AttemptResult {
+        let secrets = Secrets::read(&self.settings.secrets).map_err(AttemptError::Passing)?;
+        let timeout = attempt.request.timeout;
+        let result = tokio::time::timeout(timeout, self.exchange(attempt, &secrets)).await;
+        let late = |_| {
+            Err(AttemptError::Passing(format!(
+                "no answer within {timeout:?}"
+            )))
+        };
+        secrets.remove_from(result.unwrap_or_else(late))
+    }
+
+    async fn exchange(&self, attempt: &Attempt, secrets: &Secrets) -> AttemptResult {
+        let Attempt {
+            id, key, request, ..
+        } = attempt;
+        let filled = Filled::new(request, key, |name| {
+            let unknown = || AttemptError::Final(format!("{} has no secret `{name}`", id.host));
+            secrets.get(name).ok_or_else(unknown)
+        })?;
+        // Another parser chose the host, so this one must agree before a secret goes there.
+        let url = Url::parse(&filled.url).ok().filter(|url| self.has(url));
+        let (mut url, method) = (url.zip(request.method.parse::<Method>().ok()))
+            .ok_or_else(|| AttemptError::Final("the URL is not valid".into()))?;
+        let mut redirects = 0;
+        loop {
+            let message =
+                message(&method, &url, &filled).map_err(|it| AttemptError::Final(in_words(&it)))?;
+            let answer = self
+                .connections
+                .send(message, attempt)
+                .await
+                .map_err(failure)?;
+            match redirect_of(&answer, &method).and_then(|it| url.join(it).ok()) {
+                Some(next) if self.has(&next) && redirects < REDIRECTS_MAX => url = next,
+                _ => return read(answer).await,
+            }
+            redirects += 1;
+        }
+    }
+
+    fn has(&self, url: &Url) -> bool {
+        (url.scheme(), url.authority()) == (self.url.scheme(), self.url.authority())
+    }
+}
+
+fn message(
+    method: &Method,
+    url: &Url,
+    filled: &Filled,
+) -> hyper::http::Result<hyper::Request<Full<Bytes>>> {
+    let mut builder = hyper::Request::builder().method(method).uri(url.as_str());
+    for (name, value) in &filled.headers {
+        builder = builder.header(name, &value[..]);
+    }
+    // Some hosts want the length even of an empty body.
+    if [Method::POST, Method::PUT, Method::PATCH].contains(method) || !filled.body.is_empty() {
+        builder = builder.header(CONTENT_LENGTH, filled.body.len());
+    }
+    let mut message = builder.body(filled.body.clone().into())?;
+    let agent = concat!("worldkeep/", env!("CARGO_PKG_VERSION"));
+    for (name, value) in [(ACCEPT, "*/*"), (USER_AGENT, agent)] {
+        (message.headers_mut().entry(name)).or_insert(HeaderValue::from_static(value));
+    }
+    Ok(message)
+}
+
+/// Where to send the same request instead. A redirect that asks for a GET in its place is not
+/// followed, since the game would take that one's answer for its own.
+fn redirect_of<'a>(answer: &'a hyper::Response<Incoming>, method: &Method) -> Option<&'a str> {
+    let keeps_method = match answer.status().as_u16() {
+        301 | 302 => method != Method::POST,
+        303 => [Method::GET, Method::HEAD].contains(method),
+        307 | 308 => true,
+        _ => false,
+    };
+    let location = answer.headers().get(LOCATION).filter(|_| keeps_method)?;
+    str::from_utf8(location.as_bytes()).ok()
+}
+
+async fn read(answer: hyper::Response<Incoming>) -> AttemptResult {
+    let (head, mut frames) = answer.into_parts();
+    let headers = (head.headers.iter()).map(|(name, value)| (name.to_string(), text_of(value)));
+    let head = Response {
+        status: head.status.as_u16(),
+        headers: headers.collect(),
+        body: Vec::new(),
+    };
+    let mut body = Vec::new();
+    while let Some(frame) = frames.frame().await {
+        let chunk = frame.map_err(failure)?.into_data().unwrap_or_default();
+        if body.len() + chunk.len() > RESPONSE_BYTES_MAX {
+            return Err(AttemptError::TooLarge(head));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(Response { body, ..head })
+}
+
+/// What is not UTF-8 is read as Latin-1. A secret that lost one letter here would not be recognised.
+fn text_of(value: &HeaderValue) -> String {
+    let latin = |_| value.as_bytes().iter().copied().map(char::from).collect();
+    String::from_utf8(value.as_bytes().into()).unwrap_or_else(latin)
+}
+
+fn failure(error: impl Error + 'static) -> AttemptError {
+    let mut causes = causes(&error).filter_map(|it| it.downcast_ref::<hyper::Error>());
+    match causes.any(hyper::Error::is_parse_too_large) {
+        true => AttemptError::Final("the answer's headers are too many or too long".into()),
+        false => AttemptError::Passing(in_words(&error)),
+    }
+}
+
+fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&cause| cause.source())
+}
+
+fn in_words(error: &(dyn Error + 'static)) -> String {
+    format!(
+        "error sending request: {}",
+        causes(error).last().unwrap_or(error)
+    )
+}

@@ -1,0 +1,168 @@
+//! The real sender, against services that the tests script.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+use worldkeep_config::OutgoingHost;
+use worldkeep_logic::outgoing::Request;
+use worldkeep_writer::{Attempt, AttemptError, AttemptId, AttemptResult, HOST_ATTEMPTS_MAX};
+
+use super::{ATTEMPT_SOCKETS_MAX, Host, Resolver};
+
+fn host(url: &str, addresses: Vec<SocketAddr>) -> Host {
+    let settings = OutgoingHost {
+        host: url.into(),
+        ..OutgoingHost::default()
+    };
+    Host::new(&settings, Resolver::new(move |_| Ok(addresses.clone()))).unwrap()
+}
+
+async fn ask(host: &Host, method: &str, path: &str, failures: u32) -> AttemptResult {
+    let attempt = Attempt {
+        id: AttemptId::default(),
+        key: "key".into(),
+        request: Request::new(method, format!("{}{path}", host.url))
+            .timeout(Duration::from_secs(20)),
+        failures,
+    };
+    host.attempt(&attempt).await
+}
+
+fn listen() -> (TcpListener, SocketAddr) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = socket.local_addr().unwrap();
+    (socket.listen(0).unwrap(), address)
+}
+
+/// It accepts only so many connections, and then leaves further ones unanswered.
+fn service(connections: usize) -> SocketAddr {
+    let (listener, address) = listen();
+    tokio::spawn(async move {
+        for _ in 0..connections {
+            tokio::spawn(answer(listener.accept().await.unwrap().0));
+        }
+        std::future::pending::<()>().await;
+    });
+    address
+}
+
+async fn answer(mut stream: TcpStream) -> Option<()> {
+    let (reader, mut writer) = stream.split();
+    let mut lines = BufReader::new(reader).lines();
+    loop {
+        let first = lines.next_line().await.ok()??;
+        while !lines.next_line().await.ok()??.is_empty() {}
+        let (method, rest) = first.split_once(" /")?;
+        let (status, headers, body) = match rest.split_once(' ')?.0 {
+            "" => ("200", String::new(), method.into()),
+            "headers" => (
+                "200",
+                "a: b\r\n".repeat(1000) + " folded\r\n",
+                String::new(),
+            ),
+            "large" => ("503", String::new(), "x".repeat(300_000)),
+            status => (status, "location: /\r\n".into(), String::new()),
+        };
+        let length = body.len();
+        let text =
+            format!("HTTP/1.1 {status} X\r\n{headers}content-length: {length}\r\n\r\n{body}");
+        writer.write_all(text.as_bytes()).await.ok()?;
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_service_that_accepts_no_more_connections_costs_few_sockets() {
+    let address = service(1);
+    let host = Arc::new(host("http://store.test", vec![address]));
+    ask(&host, "POST", "", 0).await.unwrap();
+    let _filler = TcpStream::connect(address).await.unwrap();
+    let files = || std::fs::read_dir("/proc/self/fd").unwrap().count();
+    let (before, mut places) = (files(), JoinSet::new());
+    for _ in 0..HOST_ATTEMPTS_MAX {
+        let host = host.clone();
+        places.spawn(async move {
+            for _ in 0..12 {
+                ask(&host, "POST", "", 0).await.unwrap();
+            }
+        });
+    }
+    places.join_all().await;
+    assert!(files() <= before + HOST_ATTEMPTS_MAX * ATTEMPT_SOCKETS_MAX);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_first_attempt_gets_past_silent_addresses() {
+    let (_listener, silent) = listen();
+    let _filler = TcpStream::connect(silent).await.unwrap();
+    for count in [1, 2] {
+        let host = host(
+            "http://store.test",
+            [vec![silent; count], vec![service(1)]].concat(),
+        );
+        assert_eq!(ask(&host, "POST", "", 0).await.unwrap().status, 200);
+    }
+}
+
+#[tokio::test]
+async fn a_retry_gets_past_an_address_that_accepts_and_never_answers() {
+    let (_listener, stuck) = listen();
+    let host = host("http://store.test", vec![stuck, service(1), service(1)]);
+    assert_eq!(ask(&host, "POST", "", 1).await.unwrap().status, 200);
+}
+
+#[tokio::test]
+async fn a_redirect_is_followed_only_if_it_keeps_the_method() {
+    let host = host("http://store.test", vec![service(100)]);
+    for (method, followed) in [
+        ("GET", &[301, 302, 303, 307, 308][..]),
+        ("PUT", &[301, 302, 307, 308]),
+        ("POST", &[307, 308]),
+    ] {
+        for status in [301, 302, 303, 307, 308] {
+            let response = ask(&host, method, &status.to_string(), 0).await.unwrap();
+            let expected = if followed.contains(&status) {
+                (200, method.into())
+            } else {
+                (status, Vec::new())
+            };
+            assert_eq!((response.status, response.body), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn many_headers_are_read_and_a_page_over_the_limit_keeps_its_status() {
+    let host = host("http://store.test", vec![service(100)]);
+    let response = ask(&host, "POST", "headers", 0).await.unwrap();
+    assert_eq!((response.status, response.headers.len()), (200, 1001));
+    let result = ask(&host, "POST", "large", 0).await;
+    assert!(matches!(result, Err(AttemptError::TooLarge(head)) if head.status == 503));
+}
+
+#[tokio::test]
+async fn the_handshake_offers_p384() {
+    use tokio_rustls::rustls::{NamedGroup, server::Acceptor};
+    let (listener, address) = listen();
+    // With this scheme it needs none of the machine's authorities.
+    let mut host = host("http://store.test", vec![address]);
+    host.url.set_scheme("https").unwrap();
+    tokio::spawn(async move { ask(&host, "GET", "", 0).await });
+    let stream = listener.accept().await.unwrap().0;
+    let start = tokio_rustls::LazyConfigAcceptor::new(Acceptor::default(), stream)
+        .await
+        .unwrap();
+    assert!(
+        start
+            .client_hello()
+            .named_groups()
+            .unwrap()
+            .contains(&NamedGroup::secp384r1)
+    );
+}
