@@ -14,7 +14,16 @@ pub(crate) struct KeySet(Vec<(Option<String>, DecodingKey)>);
 impl KeySet {
     /// A key of a kind that we do not know must not hide the others.
     pub fn new(published: Vec<Value>) -> Self {
-        let usable = published.into_iter().filter_map(|key| {
+        let usable = published.into_iter().filter_map(|mut key| {
+            // Some providers write plain Base64, or pad it.
+            for member in ["n", "e", "x", "y"] {
+                if let Some(Value::String(text)) = key.get_mut(member) {
+                    *text = text
+                        .trim_end_matches('=')
+                        .replace('+', "-")
+                        .replace('/', "_");
+                }
+            }
             let key: Jwk = serde_json::from_value(key).ok().filter(is_for_signatures)?;
             Some((key.common.key_id.clone(), DecodingKey::from_jwk(&key).ok()?))
         });
@@ -130,6 +139,14 @@ mod tests {
     fn a_modulus_may_begin_with_a_zero() {
         let signed = [&[0], &BASE64.decode(MODULUS).unwrap()[..]].concat();
         assert_eq!(verdict(&[rsa(&BASE64.encode(signed))], TOKEN), Ok(()));
+    }
+
+    #[test]
+    fn a_modulus_may_be_in_plain_base64_with_padding() {
+        let plain = MODULUS.replace('-', "+").replace('_', "/");
+        for modulus in [MODULUS, &plain] {
+            assert_eq!(verdict(&[rsa(&format!("{modulus}=="))], TOKEN), Ok(()));
+        }
     }
 
     #[test]

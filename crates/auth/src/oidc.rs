@@ -77,7 +77,14 @@ fn keep_fresh(config: &Oidc, keys: &RwLock<Fetched>, requests: &Receiver<()>) {
     loop {
         let asked_at = Some(Instant::now());
         let wait = match fetch_keys(config) {
-            Ok(set) => {
+            // Its keys are withdrawn. But it will list some again, so no token is refused for good.
+            Ok(published) if published.is_empty() => {
+                tracing::warn!(issuer = config.issuer, "the provider lists no keys");
+                *keys.write().expect("a panic ends the process") = Fetched::default();
+                FETCH_TIMEOUT
+            }
+            Ok(published) => {
+                let set = KeySet::new(published);
                 if set.len() == 0 {
                     tracing::warn!(
                         issuer = config.issuer,
@@ -104,7 +111,7 @@ fn keep_fresh(config: &Oidc, keys: &RwLock<Fetched>, requests: &Receiver<()>) {
     }
 }
 
-fn fetch_keys(config: &Oidc) -> Result<KeySet, Box<dyn Error>> {
+fn fetch_keys(config: &Oidc) -> Result<Vec<serde_json::Value>, Box<dyn Error>> {
     #[derive(Deserialize)]
     struct Published {
         keys: Vec<serde_json::Value>,
@@ -114,11 +121,7 @@ fn fetch_keys(config: &Oidc) -> Result<KeySet, Box<dyn Error>> {
         .clone()
         .map_or_else(|| discover(&config.issuer), Ok)?;
     let Published { keys } = fetch(&url)?;
-    // A provider that works signs with something. Believing this would refuse every player for good.
-    if keys.is_empty() {
-        return Err("the provider lists no keys".into());
-    }
-    Ok(KeySet::new(keys))
+    Ok(keys)
 }
 
 fn discover(issuer: &str) -> Result<String, Box<dyn Error>> {

@@ -1,11 +1,15 @@
 //! Signs the world's own tokens: HS256 JWTs whose secret is the text of a key file.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use jsonwebtoken::{EncodingKey, Header};
 use ring::digest;
-use serde::{Deserialize, Serialize};
+use serde::de::Visitor;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use worldkeep_schema::Identity;
 
@@ -157,22 +161,48 @@ impl Signer {
 }
 
 /// Of a token that has been verified. A string is given as its text, and anything else as JSON.
+///
+/// Verifying skips the claims that it does not need, so those may hold what no `Value` can.
 pub fn claims_of(token: &str) -> Vec<(String, String)> {
-    let claims = jsonwebtoken::dangerous::insecure_decode_claims::<Map<String, Value>>(token);
-    let in_text = |(name, value)| match value {
-        Value::String(text) => (name, text),
-        other => (name, other.to_string()),
-    };
-    claims
-        .unwrap_or_default()
-        .into_iter()
-        .map(in_text)
-        .collect()
+    let payload = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1).unwrap_or_default());
+    let claims: BTreeMap<String, Box<RawValue>> =
+        serde_json::from_str(&String::from_utf8_lossy(&payload.unwrap_or_default()))
+            .unwrap_or_default();
+    Vec::from_iter(
+        claims
+            .into_iter()
+            .map(|(name, json)| (name, text_of(json.get()))),
+    )
+}
+
+fn text_of(json: &str) -> String {
+    match serde_json::from_str(json) {
+        Ok(Value::String(text)) => text,
+        Ok(other) => other.to_string(),
+        Err(_) => (serde_json::Deserializer::from_str(json).deserialize_bytes(BrokenText))
+            .unwrap_or_else(|_| json.into()),
+    }
+}
+
+/// Reads a string that has half of a surrogate pair, as when a name is cut within an emoji.
+struct BrokenText;
+
+impl Visitor<'_> for BrokenText {
+    type Value = String;
+
+    fn expecting(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("a string")
+    }
+
+    /// Each half comes as three invalid bytes.
+    fn visit_bytes<E>(self, bytes: &[u8]) -> Result<String, E> {
+        Ok(String::from_utf8_lossy(bytes).replace("\u{fffd}\u{fffd}\u{fffd}", "\u{fffd}"))
+    }
 }
 
 fn expiry_of(token: &str) -> u64 {
-    let claims = jsonwebtoken::dangerous::insecure_decode_claims::<Value>(token);
-    claims.map_or(0, |claims| claims["exp"].as_u64().unwrap_or(0))
+    let expiry = claims_of(token).into_iter().find(|(name, _)| name == "exp");
+    expiry.and_then(|(_, text)| text.parse().ok()).unwrap_or(0)
 }
 
 /// The identity behind a token from [`Signer::for_players`].
@@ -216,6 +246,27 @@ mod tests {
     fn only_a_services_identity_has_its_mark() {
         assert!(identity_of(SERVICE_ISSUER, "billing").has_service_mark());
         assert!(!identity_of(ADMIN_ISSUER, "billing").has_service_mark());
+    }
+
+    #[test]
+    fn an_odd_claim_hides_no_other() {
+        let deep = "[".repeat(200) + &"]".repeat(200);
+        for (json, text) in [
+            (&br#""Ann\ud83d""#[..], "Ann\u{fffd}"),
+            (br#""\ude00\ud83d\ud83d\ude00\n""#, "\u{fffd}\u{fffd}😀\n"),
+            (b"\"Ren\xe9\"", "Ren\u{fffd}"),
+            (b"1e999", "1e999"),
+            (b"[1, true]", "[1,true]"),
+            (deep.as_bytes(), &deep),
+        ] {
+            let claims = [br#"{"name":"#, json, br#","suspended":true}"#].concat();
+            let token = format!("e30.{}.", BASE64_URL_SAFE_NO_PAD.encode(claims));
+            let expected = [("name", text), ("suspended", "true")];
+            assert_eq!(
+                claims_of(&token),
+                expected.map(|(name, it)| (name.into(), it.into()))
+            );
+        }
     }
 
     #[test]

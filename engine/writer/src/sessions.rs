@@ -4,6 +4,7 @@
 //! time, and works out from their replicated state which are over. So a new primary has nothing to
 //! rebuild, and gives every session a whole grace period from its own start.
 
+mod claims;
 mod endings;
 mod hooks;
 
@@ -12,6 +13,7 @@ use crate::admission::{admit_stream, is_newcomer};
 use crate::payer::Payer;
 use crate::shares::WorkKind;
 use crate::turns::Turn;
+use claims::PassedClaims;
 use endings::Untold;
 use hooks::When;
 use std::collections::BTreeMap;
@@ -48,6 +50,7 @@ pub(crate) struct Sessions {
     /// When each recent backlog of timers ended, and for how long nobody could come back before that.
     backlogs: Vec<(Timestamp, Duration)>,
     untold: BTreeMap<StreamId, Untold>,
+    passed_claims: PassedClaims,
     sweep_position: u32,
     sweep_due: Moment,
 }
@@ -152,6 +155,11 @@ impl Writer {
                 Some(SessionStatus::Ended(_)) | None => identity,
             },
             Input::Detach { stream, .. } => session(stream)?.owner,
+            Input::Claims(attachment, ref claims) => {
+                let session = self.session_attached_as(attachment)?;
+                let have_passed = self.lead.sessions.passed_claims.include(&session, claims);
+                return (!have_passed).then_some(Payer::Recheck(session.owner));
+            }
             _ => return None,
         };
         let is_known = !is_newcomer(player, self.ledger.time);
@@ -189,10 +197,7 @@ impl Writer {
                     stream,
                     seen,
                 ) {
-                    Ok(session) => {
-                        self.change_session(session, claims, when)?;
-                        self.ledger.world.hear_claims(attachment, claims);
-                    }
+                    Ok(session) => self.open_session(session, claims, when)?,
                     Err(reason) => self.ledger.record(&Cause::OpenRefused(attachment, reason)),
                 }
             }
@@ -242,9 +247,7 @@ impl Writer {
                     self.ledger.record(&Cause::Discard(stream, discard.clone()));
                 }
             }
-            Input::Claims(attachment, ref claims) => {
-                self.ledger.world.hear_claims(attachment, claims)
-            }
+            Input::Claims(attachment, ref claims) => self.hear_claims(attachment, claims, when)?,
             Input::OpenWorld => self.lead.opens_world = true,
             Input::SkipStreams => {
                 if is_early_stream(self.world().next_stream()) {

@@ -192,12 +192,17 @@ fn a_providers_tokens_are_checked_and_its_keys_rotate() {
     });
     assert_eq!(buy(&new.sign(&good)).unwrap()["outcome"], "committed");
 
+    // It withdraws its only key. That may be a slip, so no token is refused for good.
     *published.lock().unwrap() = json!([]);
-    eventually("a fetch of no keys", || {
+    eventually("the key to be refused", || {
         buy(&old.sign(&good)).unwrap_err();
-        world.cluster.log(0).contains("no key").then_some(())
+        let schema = (world.stranger(0).with_token(&new.sign(&good))).get::<Value>("/v1/schema");
+        schema.err()
     });
-    buy(&new.sign(&good)).unwrap();
+    assert_eq!(refusal(buy(&new.sign(&good))).0, 503);
+    assert_eq!(refusal(buy(&with("iat", json!(now - 300)))).0, 503);
+    *published.lock().unwrap() = json!([new.published()]);
+    world.connect(0, &new.sign(&good)).unwrap();
 }
 
 #[test]

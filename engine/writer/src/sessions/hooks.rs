@@ -44,6 +44,9 @@ impl Writer {
         when: When,
     ) -> Result<(), NotYet> {
         self.ledger.world.claims().forget(session.stream);
+        if let SessionStatus::Ended(_) = session.status {
+            self.lead.sessions.passed_claims.forget(session.stream);
+        }
         let mut needed = self.needed_for(&session);
         if needed != Needed::default() && matches!(self.modules.active(), Some(Compiled::Failed(_)))
         {
@@ -84,6 +87,31 @@ impl Writer {
             (_, None) => self.ledger.record(&Cause::Session(session)),
         }
         Ok(())
+    }
+
+    /// Returns whether they pass. If the hook cannot run now, the call that needs them asks again.
+    pub(super) fn check_claims(
+        &mut self,
+        session: Session,
+        claims: &[(String, String)],
+        when: When,
+    ) -> Result<bool, NotYet> {
+        match self.modules.logic().map(|it| it.has_hook(Hook::Connect)) {
+            Some(false) => return Ok(true),
+            _ if when == When::Later => return Err(NotYet),
+            None => return Ok(false),
+            Some(true) => {}
+        }
+        let login = Login {
+            also_connects: false,
+            claims: claims.into(),
+        };
+        match self.check(session, &login.to_bytes()) {
+            Ok(()) => return Ok(true),
+            Err(_) if self.timers_wait() => {}
+            Err(failure) => self.deny(&session, failure),
+        }
+        Ok(false)
     }
 
     fn needed_for(&self, session: &Session) -> Needed {

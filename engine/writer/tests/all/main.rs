@@ -1,4 +1,5 @@
 mod admission;
+mod claims;
 mod failover;
 mod games;
 mod hold;

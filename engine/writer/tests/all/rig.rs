@@ -179,6 +179,7 @@ impl Rig {
             .with(&second::MODULE)
             .with(&third::MODULE)
             .with(&worldkeep_bench_mailer::MODULE)
+            .with(&crate::claims::game::MODULE)
             .with(&crate::ticks::game::MODULE)
             .with(&crate::outgoing_endings::game::MODULE)
             .with(&crate::waiters::game::MODULE)
