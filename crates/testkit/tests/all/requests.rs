@@ -105,7 +105,7 @@ fn attempts_come_ever_later_until_the_time_is_up() {
         world.advance(SECOND);
         attempt.is_some()
     });
-    assert_eq!(Vec::from_iter(seconds), [0, 1, 3, 7, 15]);
+    assert_eq!(Vec::from_iter(seconds), [0, 1, 3, 7, 15, 20]);
     assert_eq!(
         log(&world),
         [
