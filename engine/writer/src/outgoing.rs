@@ -275,7 +275,7 @@ impl Writer {
         let Some(mut outgoing) = outgoing.filter(|it| it.next_attempt.is_some()) else {
             return;
         };
-        ending.apply_to(&mut outgoing, now);
+        ending.apply_to(&mut outgoing, now, !self.memory.is_short());
         if let Some(answers) = self.lead.attempts.answers.get_mut(&id.host) {
             answers.bytes += outgoing.response.as_ref().map_or(0, Vec::len);
         }

@@ -10,6 +10,8 @@ use worldkeep_state::Outgoing;
 const FIRST_DELAY: Duration = Duration::from_secs(1);
 const DELAY_MAX: Duration = Duration::from_secs(60);
 const ERROR_BYTES_MAX: usize = 500;
+/// For a response that is kept in case the next attempt comes too late.
+const INTERIM_BYTES_MAX: usize = 1024;
 
 pub(super) struct AttemptEnding {
     response: Option<Response>,
@@ -50,16 +52,15 @@ impl AttemptEnding {
         self.repeat_after.is_some()
     }
 
-    pub(super) fn apply_to(mut self, outgoing: &mut Outgoing, now: Timestamp) {
+    pub(super) fn apply_to(self, outgoing: &mut Outgoing, now: Timestamp, has_room: bool) {
         let delay = (FIRST_DELAY * (1 << outgoing.summary.attempts.min(16))).min(DELAY_MAX);
         let left = deadline_of(outgoing).since(now);
         let least = self.repeat_after.filter(|&least| least < left);
         outgoing.next_attempt = least.map(|least| now + delay.clamp(least, left));
         // An outage would otherwise store an error page for each request of the backlog.
-        if let Some(response) = outgoing.next_attempt.and(self.response.as_mut()) {
-            (response.headers, response.body) = Default::default();
-        }
-        outgoing.response = self.response.map(|it| it.to_bytes());
+        outgoing.response = self.response.map(|it| it.to_bytes()).filter(|it| {
+            outgoing.next_attempt.is_none() || (has_room && it.len() <= INTERIM_BYTES_MAX)
+        });
         outgoing.summary.attempts += 1;
         outgoing.summary.error = self.error;
     }
