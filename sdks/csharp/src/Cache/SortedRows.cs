@@ -27,7 +27,7 @@ namespace Worldkeep
                 {
                     var column = def.Columns[shape.Order[at].Column];
                     column.Write(plain.Clear(), ref entry.Row);
-                    WriteSortKey(column.Type, reader.Over(plain), key, shape.Order[at].Descends ? 0xff : 0);
+                    WriteSortKey(shape.Row.Members[shape.Order[at].Column].Type, reader.Over(plain), key, shape.Order[at].Descends ? 0xff : 0);
                 }
                 entry.Key = key.ToArray();
                 entries.Add(entry);
