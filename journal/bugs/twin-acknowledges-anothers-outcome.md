@@ -25,7 +25,9 @@ that the save counts as settled.
 **Taken back.** In a full world that cost was [a hang](reloaded-client-waits-for-its-own-acknowledgement.md), so the mend and its scenario are gone. A twin may again be told
 that its outcome is unknown.
 
-**Why it stays.** The promise is that an outcome is kept until it is acknowledged, and it is the stream's owner who acknowledges here. No node can tell a twin from a restart: both bring the
+It was later [mended in another way](duplicated-tab-loses-outcomes.md).
+
+**Why it stayed.** The promise is that an outcome is kept until it is acknowledged, and it is the stream's owner who acknowledges here. No node can tell a twin from a restart: both bring the
 same token and the same save, and a crashed client's connection looks alive for as long as a sleeping tab's does. A restarted client must be able to acknowledge what its earlier process never
 saved, or it hangs as above. Had it left for a new stream instead, every reload would leave a stream behind for an hour, and an identity may hold only so many. The other tab's call has run
 once, and "unknown" is no wrong answer.

@@ -13,9 +13,10 @@ mod saving;
 use crate::catalog::Catalog;
 use crate::client::ServerClock;
 use crate::expiry::Expiry;
-use crate::kept_outcomes::{Kept, KeptOutcomes};
+use crate::kept_outcomes::{Kept, KeptOutcomes, WantedBy};
 use crate::prediction::Prediction;
 use crate::queries::Questions;
+use crate::queued_outcome::{OutcomeQueue, QueuedOutcome};
 use crate::token::is_same_player;
 use crate::{Finished, Intent, Reason, Saved, Ticket};
 use pending::PendingCall;
@@ -35,6 +36,10 @@ use worldkeep_schema::{
 const NO_SUCH_CALL: CallId = CallId(u32::MAX);
 /// Stream IDs start at 1.
 const NO_STREAM: StreamId = StreamId(0);
+const NO_REQUEST: RequestId = RequestId {
+    stream: NO_STREAM,
+    sequence: 0,
+};
 /// One eviction may be by a late copy of this client's own Hello. Two mean another client.
 const EVICTIONS_MAX: u8 = 2;
 /// A client without presence cannot take a stream from one that is online. So many attempts outlast
@@ -90,8 +95,8 @@ pub(crate) struct Calls {
     acknowledged: u64,
     /// The `acknowledged` that the node has been told.
     told: u64,
-    /// The outcomes from `acknowledged` up to here are of no call that this process knows. The
-    /// program hears of none, so they are acknowledged for it once they hold a request up.
+    /// The program will not ask for the outcomes from `acknowledged` up to here, though another client
+    /// may. They are acknowledged once a world that is short of memory holds a request up for them.
     forgettable: u64,
     /// The unacknowledged outcomes, if the program acknowledges by hand.
     kept: KeptOutcomes,
@@ -105,6 +110,9 @@ pub(crate) struct Calls {
     /// Finished calls, in order, whose outcomes the program has yet to be handed. Saves keep them,
     /// and they are not acknowledged. It is empty unless the program acknowledges by hand.
     unseen: VecDeque<PendingCall>,
+    /// The last to leave `unseen`, which its handler may yet put back.
+    handed_over: Option<Box<PendingCall>>,
+    queue: OutcomeQueue,
 }
 
 impl Calls {
@@ -138,12 +146,23 @@ impl Calls {
         self.acknowledged
     }
 
-    pub fn acknowledge(&mut self) {
-        self.acknowledged = self.acknowledged.max(self.seen());
-        if self.acknowledged < self.settled {
-            let unseen = BTreeSet::from_iter(self.unseen.iter().flat_map(|call| call.sequence));
-            self.kept.want_only(|sequence| unseen.contains(&sequence));
-        }
+    pub fn acknowledge(&mut self, now: Moment) {
+        self.unseen.retain(|call| !call.is_taken());
+        let unseen = BTreeSet::from_iter(self.unseen.iter().flat_map(|call| call.sequence));
+        self.kept
+            .release(now, |sequence| unseen.contains(&sequence));
+        self.acknowledged = self.acknowledged.max(self.releasable());
+        self.forgettable = self.forgettable.max(self.seen());
+    }
+
+    /// Nobody will ask for the outcomes up to here once the program has recorded those that it has had.
+    fn releasable(&self) -> u64 {
+        self.seen()
+            .min(self.kept.last_before_spared(self.acknowledged))
+    }
+
+    fn untaken(&self) -> impl Iterator<Item = &PendingCall> {
+        self.unseen.iter().filter(|call| !call.is_taken())
     }
 
     /// How long after the last request or acknowledgement an acknowledgement is due.
@@ -167,7 +186,7 @@ impl Calls {
 
     /// The program has had every outcome up to here.
     fn seen(&self) -> u64 {
-        let first = self.unseen.iter().find_map(|call| call.sequence);
+        let first = self.untaken().find_map(|call| call.sequence);
         first.map_or(self.settled, |sequence| sequence - 1)
     }
 
@@ -184,7 +203,23 @@ impl Calls {
     }
 
     pub fn hand_over(&mut self, ticket: Ticket) {
-        self.unseen.retain(|call| call.ticket != ticket);
+        if let Some(at) = self.unseen.iter().rposition(|call| call.ticket == ticket) {
+            self.handed_over = self.unseen.remove(at).map(Box::new);
+        }
+    }
+
+    pub fn queue_outcome(&mut self, finished: &Finished) -> QueuedOutcome {
+        let (outcome, receipt) = self.queue.push(finished.clone());
+        self.unseen.retain(|call| !call.is_taken_for_good());
+        if let Some(mut call) = self
+            .handed_over
+            .take_if(|call| call.ticket == finished.ticket)
+        {
+            call.receipt = Some(receipt);
+            let at = self.unseen.partition_point(|it| it.ticket < call.ticket);
+            self.unseen.insert(at, *call);
+        }
+        outcome
     }
 
     pub fn is_unseen(&self, ticket: Ticket) -> bool {
@@ -214,6 +249,7 @@ impl Calls {
             intent: Intent::Run,
             expiry: Expiry::default(),
             prediction: None,
+            receipt: None,
             work,
         });
     }
@@ -269,10 +305,10 @@ impl Calls {
             .for_each(PendingCall::cancel);
     }
 
-    /// Whether a call waits for a connection that is made with the present token. Nothing more is
-    /// then asked as the last player.
+    /// Whether it needs a connection that is made with the present token. Nothing more is then asked
+    /// as the last player.
     pub fn is_switching(&self) -> bool {
-        self.has_switched && (self.pending.back()).is_some_and(|call| call.sequence.is_none())
+        self.has_switched
     }
 
     /// Whether it is switching, and no outcome is still to come on this connection.
@@ -289,7 +325,8 @@ impl Calls {
         }
         for call in (self.pending.iter_mut()).filter(|call| call.sequence.is_some()) {
             call.may_have_run |= call.saved_since.get().is_some();
-            if call.may_have_run && call.unknown_as().is_none() && !call.id_taken {
+            let has_own_id = matches!(call.intent_in_effect(), Intent::Run | Intent::Cancel);
+            if call.may_have_run && has_own_id && !call.id_taken {
                 call.lookup = Some(Box::new(Lookup::Due { mark: call.mark }));
             }
         }
@@ -343,11 +380,16 @@ impl Calls {
     }
 
     pub fn request_id(&self, ticket: Ticket) -> Option<RequestId> {
-        let sequence = self.pending[self.position(ticket)?].sequence?;
-        Some(RequestId {
-            stream: self.stream?.1,
-            sequence,
-        })
+        let call = &self.pending[self.position(ticket)?];
+        // The number of a cancellation that only keeps a call's place is not the call's.
+        match call.intent_in_effect() {
+            Intent::Run | Intent::Cancel => Some(RequestId {
+                stream: self.stream?.1,
+                sequence: call.sequence?,
+            }),
+            Intent::ReportUnknownAs(request) => Some(request),
+            Intent::ReportUnknown | Intent::ReportOverloaded => None,
+        }
     }
 
     /// Returns whether the call is pending.
@@ -382,13 +424,24 @@ impl Calls {
         self.pending.iter_mut().for_each(PendingCall::cancel);
     }
 
+    /// The rows by which the program chose its calls may have been erased, so none of them is to run.
+    pub fn history_lost(&mut self) {
+        let stream = self.stream.map_or(NO_STREAM, |(_, stream)| stream);
+        for call in &mut self.pending {
+            match call.sequence {
+                Some(_) => call.report_unknown(stream),
+                None => call.cancel(),
+            }
+        }
+    }
+
     fn unfenced_of_hello(&self) -> Option<usize> {
         (self.unfenced.iter()).position(|(token, _)| is_same_player(token, &self.token_sent))
     }
 
     /// The Hello's stream cannot be had. `is_gone` if a node has said so, as it also does to another
-    /// player. It is given up before any call is reported, so that no handler saves it or makes a
-    /// call on it.
+    /// player. Each call that may have run there keeps its place on the next stream by a cancellation,
+    /// so it finishes only once the cache shows what it did.
     pub fn stream_refused(&mut self, now: Moment, is_gone: bool) {
         // Unless the stream has expired, a twin may have run a saved call, however new the save is.
         if let Some((_, stream)) = self.stream
@@ -577,13 +630,9 @@ impl Calls {
         (self.expected, self.settled) = (through + 1, self.settled.max(through));
         let call = (self.pending).pop_front_if(|call| call.sequence == Some(sequence));
         if !self.manual_acknowledge {
-            self.acknowledge();
+            self.acknowledged = self.settled;
         } else if !is_repeat {
-            self.kept.push(Kept {
-                sequence,
-                bytes: outcome.to_bytes().len(),
-                is_wanted: call.as_ref().is_some_and(|call| call.is_wanted.get()),
-            });
+            self.keep(sequence, &outcome, call.as_ref());
         }
         let Some(call) = call else {
             if !is_repeat && sequence == self.forgettable.max(self.acknowledged) + 1 {
@@ -595,11 +644,19 @@ impl Calls {
         Ok(Some(self.finish(call, Some(outcome))))
     }
 
-    /// After [`Calls::stream_refused`]: the next request that may have run on the stream.
-    pub fn next_in_doubt(&mut self) -> Option<Finished> {
-        let call =
-            (self.pending).pop_front_if(|call| call.may_have_run && !call.awaits_lookup())?;
-        Some(self.finish(call, None))
+    fn keep(&mut self, sequence: u64, outcome: &Outcome, call: Option<&PendingCall>) {
+        if matches!(outcome, Outcome::Refused(Refusal::MemoryFull(_))) {
+            self.kept.stop_sparing();
+        }
+        self.kept.push(Kept {
+            sequence,
+            bytes: outcome.to_bytes().len(),
+            wanted_by: match call.filter(|call| !call.id_taken) {
+                None => WantedBy::AnotherClient,
+                Some(call) if call.is_wanted.get() => WantedBy::Program,
+                Some(_) => WantedBy::Nobody,
+            },
+        });
     }
 
     /// Gives the stream up. The requests wait for a new one.
@@ -618,6 +675,7 @@ impl Calls {
             pending,
             unseen,
             withholds: self.withholds,
+            queue: std::mem::take(&mut self.queue),
             identity: self.identity,
             has_switched: self.has_switched,
             unfenced: std::mem::take(&mut self.unfenced),
@@ -641,13 +699,10 @@ impl Calls {
                 Work::Publish(_) => None,
             },
         };
-        // Once it has a number, the log and saves know it as a cancellation under that ID.
-        if let Some(Outcome::Refused(refusal @ Refusal::Cancelled)) = &mut finished.outcome
-            && call.intent == Intent::Run
-            && call.barred_by_limit.get()
-            && call.sequence.is_none()
-        {
-            *refusal = Refusal::Overloaded;
+        // It was never sent. Any number that it has is that of the cancellation which kept its place.
+        if call.intent_in_effect() == Intent::ReportOverloaded {
+            finished.outcome = Some(Outcome::Refused(Refusal::Overloaded));
+            (finished.request, finished.id_taken) = (NO_REQUEST, false);
         }
         if let Some(request) = call.unknown_as() {
             let found = match call.lookup.as_deref() {

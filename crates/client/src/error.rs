@@ -58,6 +58,9 @@ pub enum Error {
     /// Holds the last failure to connect, if the client is offline.
     #[error("timed out{}", .0.as_ref().map_or(String::new(), |last| format!(": {last}")))]
     TimedOut(Option<String>),
+    /// A blocking call ran out of time while it read what the node had sent before. It is safe to repeat.
+    #[error("the call was not made, since the node did not answer in time{}", .0.as_ref().map_or(String::new(), |last| format!(": {last}")))]
+    NotMade(Option<String>),
     #[error(transparent)]
     Io(#[from] std::io::Error),
 }

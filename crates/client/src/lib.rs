@@ -24,6 +24,7 @@ mod net;
 mod prediction;
 mod publish;
 mod queries;
+mod queued_outcome;
 mod saved;
 mod token;
 
@@ -37,6 +38,7 @@ pub use interpolator::Interpolator;
 pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Traffic, Trust, Waker};
 pub use prediction::Predicted;
 pub use publish::Publish;
+pub use queued_outcome::QueuedOutcome;
 pub use saved::{Intent, Saved, SavedCall, SavedRequest};
 pub use token::TokenRequest;
 pub use worldkeep_protocol as protocol;

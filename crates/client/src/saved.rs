@@ -77,6 +77,8 @@ pub enum Intent {
     ReportUnknown,
     /// The same for one that had this ID on a stream that is gone. It finishes under that ID.
     ReportUnknownAs(RequestId),
+    /// Its node's limit on calls kept it from an ID. It is cancelled, and finishes as `Overloaded`.
+    ReportOverloaded,
 }
 
 impl Codec for Saved {

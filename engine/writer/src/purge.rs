@@ -6,6 +6,7 @@
 use crate::Writer;
 use crate::calls::{RequestTicket, Sender};
 use std::collections::BTreeMap;
+use worldkeep_protocol::Discard;
 use worldkeep_schema::{CallId, Outcome, Refusal, RequestId, StreamId};
 use worldkeep_state::{Cause, Run, Stream, World};
 
@@ -59,26 +60,28 @@ impl Writer {
         transaction.record(&Cause::Time(time), batch);
     }
 
-    /// A node acknowledges such an outcome by itself, unless it stops or loses its link first.
+    /// A node discards such an outcome by itself, unless it stops or loses its link first.
     fn purge_failed_publishes(&mut self) {
-        let found = streams(self.world()).filter_map(last_failed_publish);
-        for (stream, sequence) in Vec::from_iter(found) {
-            self.ledger.record(&Cause::Acknowledge(stream, sequence));
+        let found = streams(self.world()).filter_map(failed_publishes);
+        for (stream, discard) in Vec::from_iter(found) {
+            self.ledger.record(&Cause::Discard(stream, discard));
         }
     }
 }
 
-/// Its refusal may name a row. The outcomes before it must go with it, so it counts only if the
-/// calls among them came over HTTP, whose marks have the top bit set.
-fn last_failed_publish(stream: &Stream) -> Option<(StreamId, u64)> {
+/// Their refusals may name rows.
+fn failed_publishes(stream: &Stream) -> Option<(StreamId, Discard)> {
     if !stream.session().admin {
         return None;
     }
-    let (sequence, ..) = (stream.outcomes_with_origins())
-        .take_while(|(_, (_, origin))| origin.call.is_none() || origin.mark >> 63 == 1)
-        .filter(|(_, (outcome, _))| matches!(outcome, Outcome::Refused(Refusal::BadModule(_))))
-        .last()?;
-    Some((stream.session().stream, sequence))
+    let mut discard = Discard::default();
+    for (sequence, (outcome, _)) in stream.outcomes_with_origins() {
+        match outcome {
+            Outcome::Refused(Refusal::BadModule(_)) => discard.through = sequence,
+            _ => discard.except.push(sequence),
+        }
+    }
+    (discard.through > 0).then_some((stream.session().stream, discard))
 }
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]

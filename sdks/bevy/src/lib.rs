@@ -8,7 +8,7 @@ use bevy_ecs::prelude::{Message, Mut, Resource, World};
 pub use worldkeep_client as client;
 use worldkeep_client::schema::Row;
 use worldkeep_client::{
-    Change, Changes, Client, Config, Connection, Error, Event, Finished, QueryError, QueryRows,
+    Change, Changes, Client, Config, Connection, Error, Event, QueryError, QueryRows, QueuedOutcome,
     Reason, SocketOptions, Ticket,
 };
 
@@ -51,9 +51,9 @@ pub struct RowChanged<R: Send + Sync + 'static>(pub Change<R>);
 #[derive(Message)]
 pub struct Emitted<R: Send + Sync + 'static>(pub R);
 
-/// Comes once for each call, in their order.
+/// Comes once for each call, in their order. The call stays in saves until a system has read this.
 #[derive(Message)]
-pub struct CallFinished(pub Finished);
+pub struct CallFinished(pub QueuedOutcome);
 
 /// As the [`Event`]s of the same names. [`Connection::on_event`] gives all the others.
 #[derive(Debug, Message)]
@@ -113,7 +113,7 @@ impl WorldkeepPlugin {
     /// Without a budget it only sends.
     fn drive(&self, world: &mut World, budget: Option<Duration>) {
         world.try_resource_scope(|world, mut keep: Mut<Worldkeep>| {
-            let report = |_: &mut Client, event: Event<'_>| self.report(event, world);
+            let report = |client: &mut Client, event: Event<'_>| self.report(client, event, world);
             // Either fails once the client has stopped, which a notice has said.
             _ = match budget {
                 Some(budget) => keep.connection().poll_within(budget, report).map(drop),
@@ -122,14 +122,14 @@ impl WorldkeepPlugin {
         });
     }
 
-    fn report(&self, event: Event<'_>, world: &mut World) {
+    fn report(&self, client: &mut Client, event: Event<'_>, world: &mut World) {
         let notice = match event {
             Event::Update(update) => {
                 return (self.tables.iter())
                     .for_each(|table| (table.report)(update.changes, world));
             }
             Event::Finished(call) => {
-                world.write_message(CallFinished(call.clone()));
+                world.write_message(CallFinished(client.queue_outcome(call)));
                 return;
             }
             Event::Connected { .. } => Notice::Connected,

@@ -114,6 +114,12 @@ impl wk_client {
         self.read_link();
         let listener = Listener::new(handler, context, self);
         let result = turn(&mut self.pool.borrow_mut(), &mut |_, client, event| {
+            if let Event::Finished(call) = &event
+                && handler.is_none()
+            {
+                // Nobody reads it, so a labelled call stays in saves.
+                drop(client.queue_outcome(call));
+            }
             let _loan = Loan(&self.lent);
             self.lent.set(client);
             listener.tell(event);
@@ -236,7 +242,11 @@ unsafe fn configure(options: &wk_options, bindings: &Bindings) -> Fallible<Confi
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wk_free(client: *const wk_client) {
     if !client.is_null() {
-        enter_and_hold(client, |it| Ok(it.is_freed.replace(true)));
+        enter_and_hold(client, |it| {
+            // The poll that has called the handler goes on, and must send no more calls.
+            it.lent.get().as_mut().into_iter().for_each(Client::close);
+            Ok(it.is_freed.replace(true))
+        });
     }
 }
 

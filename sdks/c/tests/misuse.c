@@ -11,7 +11,15 @@ static int events;
 
 static void free_in_handler(void *client, const wk_event *event) {
     FAILS(wk_poll(client, 0, NULL, NULL), "inside its own callback");
+    wk_reconnect(client);
+    assert(wk_call_json(client, "open", "{\"id\": 4, \"gold\": 5, \"zone\": 6}", NULL));
+    uint8_t before[1024];
+    const wk_bytes save = wk_save(client);
+    assert(save.size <= sizeof before);
+    memcpy(before, save.data, save.size);
     wk_free(client);
+    // The client lasts until its handler returns, and its save shows that the call is cancelled by then.
+    assert(memcmp(before, wk_save(client).data, save.size) != 0);
     assert(event->kind == WK_FINISHED || event->kind == WK_STOPPED);
     events++;
 }

@@ -55,7 +55,7 @@ namespace Worldkeep.Tests
             Check.Equal("1 0-0 Unknown", Finished(node));
         }
 
-        public static void WhenTheWorldGoesBackOnlyCallsThatWereSentAreUnknown()
+        public static void WhenTheWorldGoesBackPendingCallsAreUnknownAfterTheNewRows()
         {
             var node = new FakeNode().Live();
             Transfer(node, 1);
@@ -66,9 +66,11 @@ namespace Worldkeep.Tests
             node.Poll();
             node.Offset = 1;
             node.Close(EndReason.OtherWorld);
-            Check.Equal(("1 7-1 Unknown", 0UL), (Finished(node), node.Client.Cache.Offset));
+            Check.Equal(("", 0UL), (Finished(node), node.Client.Cache.Offset));
             node.Live();
-            Check.Equal("1:5(020000)", node.TakeRequests());
+            Check.Equal("1:Cancelled 2:Cancelled", node.TakeRequests());
+            for (ulong at = 1; at <= 2; at++) node.Give(node.Outcome(at, OutcomeKind.Refused).Count((int)Refusal.Cancelled).End());
+            Check.Equal("1 7-1 Unknown; 2 7-2 Unknown", string.Join("; ", node.Finished));
         }
 
         public static void ACallIsSentInTheWorldsWiderTypesOrRefusedByIt()
@@ -245,7 +247,7 @@ namespace Worldkeep.Tests
             Check.Equal("", SavedRequests(node));
         }
 
-        public static void ACallThatWasOnItsWayAtASaveNeedsNoAcknowledgement()
+        public static void ACallThatWasOnItsWayAtASaveKeepsItsOutcomeUntilAnAcknowledgement()
         {
             var node = Awaiting();
             for (int made = 0; made < 257; made++) Transfer(node, 0);
@@ -253,7 +255,28 @@ namespace Worldkeep.Tests
             node.TakeRequests();
             node.Client.Save();
             node.Commit(1, 0);
+            Check.Equal("", node.TakeRequests());
+            node.Client.Acknowledge();
+            node.Poll();
             Check.Equal("257:5(000000)", node.TakeRequests());
+        }
+
+        public static void ALabelledOutcomeThatWasCancelledTooLateOutlastsLaterCalls()
+        {
+            var node = Awaiting();
+            var purchase = Transfer(node, 7);
+            node.Poll();
+            purchase.Cancel();
+            var acknowledged = new System.Collections.Generic.List<ulong>();
+            for (ulong sequence = 1; sequence <= 300; sequence++)
+            {
+                node.Commit(sequence, 0);
+                node.Client.Acknowledge();
+                Transfer(node, 0);
+                node.Poll();
+            }
+            node.TakeRequests(acknowledged);
+            Check.Equal((301, true), (acknowledged.Count, acknowledged.TrueForAll(through => through == 0)));
         }
 
         public static void AnInfiniteTimeoutNeverRunsOut()

@@ -16,14 +16,13 @@ import * as c from "./codec.js";
 import { Deferred } from "./deferred.js";
 import { CallDef } from "./definitions.js";
 import { broken, CallError, type ConnectionError, type Outcome } from "./errors.js";
-import { KeptOutcomes } from "./kept.js";
+import { KeptOutcomes, type WantedBy } from "./kept.js";
 import type { Prediction } from "./predicted.js";
 import type * as wire from "./protocol.js";
 import { CLIENT_HEARTBEAT_MS, REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 import { type Intent, type Saved, writeSave } from "./saved.js";
 import type { Answer, Questions, Subscriptions } from "./subscriptions.js";
 import { isSamePlayer } from "./token.js";
-import { Watched } from "./watched.js";
 
 /** No module has this call, so the world refuses it, and that refusal is the request's fence. */
 const NO_SUCH_CALL = 0xffff_ffff;
@@ -87,7 +86,8 @@ export type Work = { readonly arguments: Uint8Array } | wire.Publish | null;
 
 class Pending implements PendingCall {
   sequence: number | null = null;
-  request: wire.RequestId | null = null;
+  /** That of `sequence`. */
+  id: wire.RequestId | null = null;
   /** Release 0.1.0 saved none, which is 0 here. */
   mark = 0n;
   /** The only identity that it may run under, once that is known. */
@@ -95,16 +95,9 @@ class Pending implements PendingCall {
   mayHaveRun = false;
   /** When a save first had it under its number. Its version must stay that of the save. */
   savedOn: number | null = null;
-  wasSavedUnsent = false;
-  /**
-   * The node's limit kept it from a number when it was saved. It was cancelled for that, since a restart
-   * could not find its outcome.
-   */
-  barredByLimit = false;
+  wasSaved = false;
   /** It comes from a save, so nobody holds its promise. */
   restored = false;
-  /** Its promise has passed the outcome on, though perhaps only to another promise. */
-  awaited = false;
   /** `null` if the world has no version that it fits. */
   target: Target | null = null;
   /** In the world's time, in microseconds. It holds even if `performance.now()` stops in a sleep. */
@@ -135,6 +128,15 @@ class Pending implements PendingCall {
     readonly label: number,
   ) {}
 
+  /** False if its number is that of a cancellation which only keeps its place among the calls. */
+  get hasOwnId(): boolean {
+    return this.intent === "Run" || this.intent === "Cancel";
+  }
+
+  get request(): wire.RequestId | null {
+    return this.hasOwnId ? this.id : this.formerId;
+  }
+
   /** Whether it may have run on a stream that is now gone. */
   get isInDoubt(): boolean {
     return (
@@ -162,21 +164,14 @@ class Pending implements PendingCall {
     return this.deadline !== null && clock.isVague && this.deadline > performance.now();
   }
 
-  get wasSaved(): boolean {
-    return this.savedOn !== null || this.restored;
-  }
-
-  /**
-   * Whether its outcome waits for the program's acknowledgement. A save after it was sent does not
-   * count: that of a purchase holds the moves on their way.
-   */
-  get isWanted(): boolean {
-    return this.label !== 0 || this.wasSavedUnsent || this.restored;
+  get wantedBy(): WantedBy {
+    if (this.idTaken) return "another client";
+    return this.label !== 0 || this.wasSaved ? "program" : "nobody";
   }
 
   /** Whether the program has shown that it will ask for the outcome, however late. */
   get mustBeTaken(): boolean {
-    return this.label !== 0 && !this.restored && !this.awaited && this.intent === "Run";
+    return this.label !== 0;
   }
 
   cancel(): void {
@@ -185,15 +180,17 @@ class Pending implements PendingCall {
 
   /** Its stream is gone. It keeps its ID there, in saves too, unless that is another request's. */
   reportUnknown(): void {
+    this.prediction = undefined;
+    if (!this.hasOwnId) return;
     const isAnothers = this.idTaken && this.mark !== 0n;
-    if (this.intent !== "ReportUnknown" && !isAnothers) this.formerId = this.request;
+    if (!isAnothers) this.formerId = this.id;
     this.intent = "ReportUnknown";
   }
 
   assign(stream: bigint, sequence: number, mark: bigint): void {
     this.sequence = sequence;
     this.mark = mark;
-    this.request = `${stream}-${sequence}`;
+    this.id = `${stream}-${sequence}`;
   }
 
   finish(outcome: Outcome): Finished {
@@ -209,8 +206,7 @@ class Pending implements PendingCall {
         label,
         outcome: found ? decodeOutcome(found, this.readers) : { kind: "unknown" },
       };
-    } else if (this.barredByLimit && isCancelled && this.sequence === null) {
-      // Once it has a number, the log and saves know it as a cancellation under that ID.
+    } else if (this.intent === "ReportOverloaded") {
       const refusal = { tag: "Overloaded" } as const;
       finished = { request: "0-0", label, outcome: { kind: "refused", refusal, temporary: true } };
     } else if (this.idTaken && !isCancelled) {
@@ -314,7 +310,7 @@ export class Calls {
     for (const call of this.pending) {
       const { request, mark } = call;
       call.mayHaveRun ||= call.savedOn !== null;
-      if (request && call.mayHaveRun && call.intent !== "ReportUnknown" && !call.idTaken) {
+      if (request && call.mayHaveRun && call.hasOwnId && !call.idTaken) {
         call.lookup = { request, mark, isAsked: false };
       }
     }
@@ -377,11 +373,11 @@ export class Calls {
   }
 
   /**
-   * Whether a call waits for a connection that is made with the present token. Nothing more is then
+   * Whether it needs a connection that is made with the present token. Nothing more is then
    * asked as the last player.
    */
   get isSwitching(): boolean {
-    return this.hasSwitched && this.pending.at(-1)?.sequence === null;
+    return this.hasSwitched;
   }
 
   /** Whether it is switching, and no outcome is still to come on this connection. */
@@ -390,12 +386,16 @@ export class Calls {
   }
 
   acknowledge(): void {
-    const isKept = (call: Pending) => (call.sequence ?? 0) > this.acknowledged;
-    this.acknowledged = Math.max(this.acknowledged, this.lastBeforeUnseen(isKept));
-    this.forgettable = this.lastBeforeUnseen((call) => call.mustBeTaken);
-    if (this.acknowledged === this.settled) return;
     const untaken = [...this.unseen.values()].filter((call) => call.mustBeTaken);
-    this.kept.wantOnly(new Set(untaken.map((call) => call.sequence)));
+    this.kept.release(new Set(untaken.map((call) => call.sequence)));
+    const isKept = (call: Pending) => (call.sequence ?? 0) > this.acknowledged;
+    this.acknowledged = Math.max(this.acknowledged, this.releasable(isKept));
+    this.forgettable = this.lastBeforeUnseen((call) => call.mustBeTaken);
+  }
+
+  /** Nobody will ask for the outcomes up to here once the program has recorded those that it has had. */
+  private releasable(counts?: (call: Pending) => boolean): number {
+    return Math.min(this.lastBeforeUnseen(counts), this.kept.lastBeforeSpared(this.acknowledged));
   }
 
   /** How long after the last request or acknowledgement an acknowledgement is due. */
@@ -470,9 +470,7 @@ export class Calls {
     }));
     // Nobody has to wait for it.
     watched.catch(() => {});
-    return new Watched(watched, () => {
-      call.awaited = true;
-    });
+    return watched;
   }
 
   push(definition: CallDef, work: Work, options: CallOptions, changesBefore: number): PendingCall {
@@ -526,19 +524,16 @@ export class Calls {
   nextRefused(): Finished | undefined {
     if (!this.hasOneToRefuse) return undefined;
     const call = this.pending[0] as Pending;
-    const tag = call.intent === "Run" ? "Overloaded" : "Cancelled";
-    call.cancel();
-    return this.finishOldest(decodeOutcome({ tag: "Refused", value: { tag } }, call.readers));
+    if (call.intent === "Run") call.intent = "ReportOverloaded";
+    return this.finishOldest({ kind: "refused", refusal: { tag: "Cancelled" }, temporary: false });
   }
 
   save(history: wire.HistoryMark | null): string {
     for (const call of this.pending) {
-      call.wasSavedUnsent ||= !call.mayHaveRun;
+      call.wasSaved = true;
       if (call.sequence) call.savedOn ??= Date.now();
-      else if (this.isLimited && call.intent === "Run") {
-        call.cancel();
-        call.barredByLimit = true;
-      }
+      // A restart could not find its outcome, so it must not run.
+      else if (this.isLimited && call.intent === "Run") call.intent = "ReportOverloaded";
     }
     const calls = [...this.unseen.values(), ...this.pending];
     calls.sort((left, right) => Number(!left.sequence) - Number(!right.sequence));
@@ -552,7 +547,7 @@ export class Calls {
     });
     // The next number of a stream that is being left may be that of a call which ended as unknown.
     const stream = this.isLeaving && !calls[0]?.sequence ? null : this.stream;
-    const settled = stream ? this.lastBeforeUnseen() : 0;
+    const settled = stream ? this.releasable() : 0;
     return writeSave({ ...(stream ?? NO_STREAM), settled, history, requests });
   }
 
@@ -571,7 +566,7 @@ export class Calls {
       }
       if (sequence) pending.assign(stream, sequence, mark);
       pending.mayHaveRun = sequence > 0;
-      pending.restored = true;
+      pending.restored = pending.wasSaved = true;
       if (intent.tag === "ReportUnknownAs") {
         pending.intent = "ReportUnknown";
         pending.formerId = intent.value;
@@ -594,7 +589,8 @@ export class Calls {
 
   /**
    * The Hello's stream cannot be had. `isGone` if a node has said so, as it also does to another player.
-   * It is given up before any call is reported, so that no listener saves it or makes a call on it.
+   * Each call that may have run there keeps its place on the next stream by a cancellation, so it
+   * finishes only once the cache shows what it did.
    */
   streamRefused(isGone: boolean): void {
     // Unless the stream has expired, a twin may have run a saved call, however new the save is.
@@ -741,7 +737,7 @@ export class Calls {
     this.settled = Math.max(this.settled, through);
     const call = this.pending[0]?.sequence === sequence ? this.pending[0] : undefined;
     if (!this.manualAcknowledge) this.acknowledged = this.settled;
-    else if (!isRepeat) this.kept.push(sequence, outcome, call?.isWanted ?? false);
+    else if (!isRepeat) this.kept.push(sequence, outcome, call?.wantedBy ?? "another client");
     if (!call) {
       const isNext = sequence === Math.max(this.forgettable, this.acknowledged) + 1;
       if (isNext && !isRepeat) this.forgettable = through;
@@ -751,19 +747,17 @@ export class Calls {
     return this.finishOldest(decodeOutcome(outcome, call.readers));
   }
 
-  /** After `streamRefused`: the requests that may have run on the stream. */
-  *inDoubt(): Generator<Finished> {
-    while (this.pending[0]?.mayHaveRun && !this.pending[0].lookup) {
-      yield this.finishOldest({ kind: "unknown" });
+  /** The rows by which the program chose its calls may have been erased, so none of them is to run. */
+  historyLost(): void {
+    for (const call of this.pending) {
+      if (call.sequence) call.reportUnknown();
+      else call.cancel();
     }
   }
 
   /** Gives the stream up. The requests wait for a new one. */
   loseStream(): void {
-    for (const call of this.pending) {
-      call.sequence = null;
-      if (!call.mayHaveRun) call.request = call.savedOn = null;
-    }
+    for (const call of this.pending) call.sequence = call.id = call.savedOn = null;
     for (const call of this.unseen.values()) {
       call.reportUnknown();
       call.sequence = null;

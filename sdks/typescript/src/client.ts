@@ -155,8 +155,8 @@ export class Client {
 
   /**
    * A call runs only as the player whose token the client had when it was made. So if this one is
-   * another player's, the next call makes a new connection, on which the earlier calls that have not
-   * been sent are cancelled.
+   * another player's, the client asks nothing more as the last one, and connects again once the sent
+   * calls have finished. Unsent ones are cancelled.
    */
   set token(token: string) {
     this.session.setToken(token);

@@ -7,12 +7,19 @@ import { REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 const BYTES_MAX = 256 << 10;
 /** A `Discard` is a record in the world's log, so each makes room for this many further requests. */
 const ROOM_AFTER_DISCARD = 64;
+/** As long as the world would keep another client's outcomes if this one had not come. */
+const SPARING_MS = 60 * 60_000;
+
+/**
+ * Who may still ask for an outcome. The program's goes only by its acknowledgement. That of another
+ * client, which shares a save with this one, goes only if nothing else makes room.
+ */
+export type WantedBy = "nobody" | "program" | "another client";
 
 interface Kept {
   readonly sequence: number;
   readonly bytes: number;
-  /** Only the program may let it go. */
-  isWanted: boolean;
+  wantedBy: WantedBy;
 }
 
 export class KeptOutcomes {
@@ -21,6 +28,8 @@ export class KeptOutcomes {
   owesDiscard = false;
   private readonly outcomes: Kept[] = [];
   private lastDiscarded = 0;
+  /** The first acknowledgement since another client's latest outcome. */
+  private sparedSince: number | null = null;
 
   hasRoomFor(requests: number): boolean {
     return this.outcomes.length + requests <= REQUESTS_IN_FLIGHT_MAX;
@@ -34,14 +43,31 @@ export class KeptOutcomes {
     return this.outcomes.find((it) => it.sequence >= sequence)?.sequence === sequence;
   }
 
-  push(sequence: number, outcome: wire.WireOutcome, isWanted: boolean): void {
+  push(sequence: number, outcome: wire.WireOutcome, wantedBy: WantedBy): void {
+    if (outcome.tag === "Refused" && outcome.value.tag === "MemoryFull") this.stopSparing();
+    if (wantedBy === "another client") this.sparedSince = null;
     const bytes = bytesOf(outcome);
-    this.outcomes.push({ sequence, bytes, isWanted });
+    this.outcomes.push({ sequence, bytes, wantedBy });
     this.bytes += bytes;
   }
 
-  wantOnly(sequences: ReadonlySet<number | null>): void {
-    for (const outcome of this.outcomes) outcome.isWanted &&= sequences.has(outcome.sequence);
+  /** The program has acknowledged all its outcomes but these. */
+  release(untaken: ReadonlySet<number | null>): void {
+    for (const it of this.outcomes) {
+      if (it.wantedBy === "program" && !untaken.has(it.sequence)) it.wantedBy = "nobody";
+    }
+    this.sparedSince ??= performance.now();
+    if (performance.now() - this.sparedSince > SPARING_MS) this.stopSparing();
+  }
+
+  private stopSparing(): void {
+    for (const it of this.outcomes) if (it.wantedBy === "another client") it.wantedBy = "nobody";
+  }
+
+  /** How far an acknowledgement may go without covering another client's outcome. */
+  lastBeforeSpared(acknowledged: number): number {
+    const isSpared = (it: Kept) => it.wantedBy === "another client" && it.sequence > acknowledged;
+    return (this.outcomes.find(isSpared)?.sequence ?? Number.POSITIVE_INFINITY) - 1;
   }
 
   /**
@@ -51,15 +77,22 @@ export class KeptOutcomes {
   makeRoomFor(requests: number, acknowledged: number): number {
     let through = acknowledged;
     for (let oldest = this.outcomes[0]; oldest; oldest = this.outcomes[0]) {
-      if (oldest.sequence > through && (oldest.isWanted || !this.isCrowded(requests))) break;
+      if (oldest.sequence > through && (oldest.wantedBy !== "nobody" || !this.isCrowded(requests)))
+        break;
       through = Math.max(through, this.remove(0));
     }
     if (!this.isCrowded(requests)) return through;
-    for (let at = 0; at < this.outcomes.length && this.isCrowded(requests + ROOM_AFTER_DISCARD); ) {
-      if (this.outcomes[at]?.isWanted) at++;
-      else {
-        this.lastDiscarded = Math.max(this.lastDiscarded, this.remove(at));
-        this.owesDiscard = true;
+    for (const wantedBy of ["nobody", "another client"]) {
+      for (
+        let at = 0;
+        at < this.outcomes.length && this.isCrowded(requests + ROOM_AFTER_DISCARD);
+      ) {
+        if (this.outcomes[at]?.wantedBy !== wantedBy) at++;
+        else if (at === 0) through = Math.max(through, this.remove(0));
+        else {
+          this.lastDiscarded = Math.max(this.lastDiscarded, this.remove(at));
+          this.owesDiscard = true;
+        }
       }
     }
     return through;

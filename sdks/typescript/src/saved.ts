@@ -32,13 +32,15 @@ const request = {
  * What is to become of a request that has no outcome yet. `ReportUnknown`: it may have run under
  * another ID, as when it was saved before it had one. It is cancelled, which keeps its place among
  * the calls, and finishes as unknown. `ReportUnknownAs`: the same for one that had this ID on a
- * stream that is gone. It finishes under that ID.
+ * stream that is gone. It finishes under that ID. `ReportOverloaded`: its node's limit on calls kept
+ * it from an ID. It is cancelled, and finishes as `Overloaded`.
  */
 const intent = c.variants({
   Run: c.unit,
   Cancel: c.unit,
   ReportUnknown: c.unit,
   ReportUnknownAs: requestId,
+  ReportOverloaded: c.unit,
 });
 const saved = c.struct({
   ...place,

@@ -88,12 +88,14 @@ export class Session {
     if (this.stopReason) return "stopped";
     if (!this.socket) return "offline";
     if (this.closing) return "closing";
+    // The cache is still the last player's.
+    if (this.state.calls.isSwitching) return "connecting";
     return this.frames?.phase === "live" || this.frames?.hasMoved ? "live" : "connecting";
   }
 
-  /** Unlike `status`, it is false in the middle of a move. */
+  /** Unlike `status`, it is false in the middle of a move, and true until a switch of players drops the connection. */
   private get isLive(): boolean {
-    return this.frames?.phase === "live" && this.status === "live";
+    return this.frames?.phase === "live" && !this.closing && !this.stopReason;
   }
 
   get usesDatagrams(): boolean {
@@ -114,7 +116,10 @@ export class Session {
   setToken(token: string): void {
     const { state } = this;
     if (token === state.token) return;
-    if (!isSamePlayer(token, state.token)) state.calls.switchPlayer();
+    if (!isSamePlayer(token, state.token)) {
+      state.calls.switchPlayer();
+      this.flushSoon();
+    }
     state.token = token;
     if (this.refusal) this.stopWaitingForToken();
   }
@@ -576,7 +581,6 @@ export class Session {
     const { state } = this;
     state.resumable = false;
     state.calls.streamRefused(isGone);
-    for (const call of state.calls.inDoubt()) report(state, call);
   }
 
   /** `here` means that the node was not at fault. */
@@ -601,6 +605,7 @@ export class Session {
       case "OtherWorld":
       case "StreamGone":
         if (close?.tag === "OtherWorld") {
+          if (state.cache.offset > 0) state.calls.historyLost();
           state.cache.offset = 0;
           state.history.forget();
         }

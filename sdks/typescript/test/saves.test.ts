@@ -42,6 +42,17 @@ async function actions(socket: FakeSocket): Promise<string[]> {
     .flatMap((sent) => (sent.tag === "Request" ? sent.value.action.tag : []));
 }
 
+/** Gives the client a new stream, and answers its cancellations. Returns what it has sent. */
+async function startAfresh(node: Scripted): Promise<string[]> {
+  const socket = await connect(node, 1n);
+  const sent = await actions(socket);
+  const cancelled = { tag: "Refused", value: { tag: "Cancelled" } } as const;
+  for (const [at, action] of sent.entries()) {
+    if (action === "Refuse") socket.receive(new Frame(10).outcome(at + 1, cancelled));
+  }
+  return sent;
+}
+
 /** What each request that has been sent acknowledges, and each `Discard` among them. */
 async function released(socket: FakeSocket): Promise<unknown[]> {
   await new Promise(setImmediate);
@@ -112,30 +123,31 @@ test("a call that is reported lost leaves the next one pending, to be saved", as
   const pending: number[] = [];
   client.on("finished", () => pending.push(client.pendingCalls));
   socket.receive(new Frame(10).message({ tag: "Close", value: { tag: "StreamGone" } }));
+  assert.deepEqual(pending, []);
+  await startAfresh(node);
   assert.deepEqual(pending, [1, 0]);
 });
 
-test("a listener that hears of a lost call neither saves nor calls on its stream", async (context) => {
+test("a listener that hears of a lost stream neither saves nor calls on it", async (context) => {
   const { node, client } = start(context);
   const socket = await connect(node, 1n);
   for (const label of [1, 2]) client.send(pay, { amount: 1 }, label);
   await actions(socket);
   let heard: { saved: string; request: string | null } | undefined;
-  client.on("finished", () => {
+  client.on("disconnected", () => {
     heard ??= { saved: client.save(), request: client.send(pay, { amount: 1 }).request };
   });
   socket.receive(new Frame(10).message({ tag: "Close", value: { tag: "OtherWorld" } }));
   assert.equal(heard?.request, null);
   const reloaded = start(context, heard?.saved);
-  const next = await connect(reloaded.node, 1n);
-  assert.deepEqual(await actions(next), ["Refuse"]);
-  next.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Cancelled" } }));
-  assert.deepEqual(reloaded.finished, [{ request: "1-2", label: 2, outcome: { kind: "unknown" } }]);
+  assert.deepEqual(await startAfresh(reloaded.node), ["Refuse", "Refuse"]);
+  const lost = (label: number) => ({ request: `1-${label}`, label, outcome: { kind: "unknown" } });
+  assert.deepEqual(reloaded.finished, [lost(1), lost(2)]);
 });
 
 for (const [minutes, sent, finished] of [
   [1, ["Call"], []],
-  [61, [], [[9, "unknown"]]],
+  [61, ["Refuse"], [[9, "unknown"]]],
 ] as const) {
   test(`a call that was saved ${minutes} minutes before its stream was gone`, async (context) => {
     const { node, client, results } = start(context);
@@ -147,7 +159,7 @@ for (const [minutes, sent, finished] of [
     context.mock.method(Date, "now", () => later);
     const gone = new Frame(10).message({ tag: "Close", value: { tag: "StreamGone" } });
     (await node.accept()).receive(gone);
-    assert.deepEqual([await actions(await connect(node, 1n)), results()], [sent, finished]);
+    assert.deepEqual([await startAfresh(node), results()], [sent, finished]);
   });
 }
 
@@ -265,7 +277,7 @@ test("a new player's call holds back all that is unsent, and waits for what was 
   client.send(pay, { amount: 3 }, 3);
   client.query("SELECT * FROM secret").catch(() => {});
   await new Promise(setImmediate);
-  assert.deepEqual([socket.sent, client.status], [[], "live"]);
+  assert.deepEqual([socket.sent, client.status], [[], "connecting"]);
   const value = { offset: 5, value: new Uint8Array() };
   socket.receive(new Frame(10).outcome(1, { tag: "Committed", value }));
   await new Promise(setImmediate);
@@ -296,10 +308,11 @@ for (const [outcome, most] of [
   [{ tag: "Failed", value: "x".repeat(4096) }, 64],
   [{ tag: "Refused", value: { tag: "MemoryFull", value: "the streams of requests" } }, 0],
 ] as const) {
-  test(`unread outcomes are acknowledged before they get calls refused: ${outcome.tag}`, async (context) => {
+  test(`unread outcomes without labels are acknowledged before they get calls refused: ${outcome.tag}`, async (context) => {
     const { client, socket, saved } = await awaiting(context);
     for (let sequence = 1; sequence <= 300; sequence++) {
-      const { finished } = client.send(pay, { amount: 1 }, sequence);
+      const { finished } = client.send(pay, { amount: 1 });
+      client.save();
       await new Promise(setImmediate);
       const request = socket.sent.findLast((sent) => sent.tag === "Request");
       assert.equal(request?.value.acknowledged, Math.max(0, sequence - 1 - most));
@@ -357,12 +370,13 @@ for (const [mark, kind] of [
   });
 }
 
-test("an unread outcome is acknowledged once a call has waited 15 s", async (context) => {
+test("an unread outcome without a label is acknowledged once a call has waited 15 s", async (context) => {
   let now = Math.ceil(performance.now());
   context.mock.method(performance, "now", () => now);
   const { client, socket, commit, saved } = await awaiting(context);
-  const { finished } = client.send(pay, { amount: 1 }, 1);
+  const { finished } = client.send(pay, { amount: 1 });
   client.send(pay, { amount: 2 }, 2);
+  client.save();
   await commit(1);
   await finished;
   client.acknowledge();
@@ -572,12 +586,14 @@ for (const kind of ["labelled", "saved"]) {
   });
 }
 
-test("a call that was on its way at a save needs no acknowledgement", async (context) => {
+test("a call that was on its way at a save keeps its outcome until an acknowledgement", async (context) => {
   const { client, socket, commit } = await awaiting(context);
   for (let made = 0; made < 257; made++) client.send(pay, { amount: 1 });
   assert.equal((await actions(socket)).length, 256);
   client.save();
   await commit(1);
+  assert.deepEqual(await actions(socket), []);
+  client.acknowledge();
   assert.deepEqual(await actions(socket), ["Call"]);
 });
 
@@ -650,4 +666,28 @@ test("a variant that the world lacks is neither sent nor read", async (context) 
   const value = { offset: 5, value: Uint8Array.of(1) };
   socket.receive(new Frame(10).outcome(1, { tag: "Committed", value }));
   assert.deepEqual(results(), [[0, "undecodable"]]);
+});
+
+for (const way of ["awaited", "cancelled too late"]) {
+  test(`a labelled outcome that was only ${way} outlasts 300 later calls`, async (context) => {
+    const { client, socket, commit, saved } = await awaiting(context);
+    const purchase = client.send(pay, { amount: 1 }, 7);
+    await actions(socket);
+    if (way === "awaited") await Promise.race([purchase.finished, "the timeout"]);
+    else purchase.cancel();
+    for (let sequence = 1; sequence <= 300; sequence++) {
+      await commit(sequence);
+      client.acknowledge();
+      client.send(pay, { amount: 1 });
+    }
+    assert.deepEqual([await released(socket), saved()], [[0], 2]);
+  });
+}
+
+test("a call that was chosen by rows of a lost history does not run", async (context) => {
+  const { node, client, results } = start(context);
+  const socket = await connect(node, 1n);
+  client.send(pay, { amount: 1 }, 9);
+  socket.receive(new Frame(10).message({ tag: "Close", value: { tag: "OtherWorld" } }));
+  assert.deepEqual([await startAfresh(node), results()], [["Refuse"], [[9, "unknown"]]]);
 });

@@ -141,6 +141,18 @@ fn a_purge_names_the_outcomes_and_timers_that_it_must_leave_as_they_are() {
 }
 
 #[test]
+fn a_failed_publish_takes_no_earlier_outcome_along() {
+    let (world, next) = with_loan();
+    let admin = world.cluster.admin(0);
+    let answer = admin.call("remind_later", json!(["kept"])).unwrap();
+    let error = admin.publish(&next, Default::default()).unwrap_err();
+    assert!(error.to_string().contains("not published"), "{error}");
+    let request = answer["request_id"].as_str().unwrap();
+    let path = format!("/v1/requests/{request}?call=remind_later");
+    assert_eq!(admin.get::<Value>(&path).unwrap()["outcome"], "committed");
+}
+
+#[test]
 fn a_failed_publish_or_pass_leaves_no_erased_row_for_a_backup() {
     let (world, next) = with_loan();
     fail_to_publish(&world, &next);

@@ -1,10 +1,11 @@
 //! One request that has no outcome yet.
 
-use super::{Lookup, NO_STREAM, SAVE_AGE_MAX};
+use super::{Lookup, NO_REQUEST, SAVE_AGE_MAX};
 use crate::catalog::{Catalog, Target};
 use crate::client::ServerClock;
 use crate::expiry::Expiry;
 use crate::prediction::Prediction;
+use crate::queued_outcome::Receipt;
 use crate::{Intent, SavedCall, SavedRequest, Ticket};
 use std::cell::Cell;
 use worldkeep_protocol::Action;
@@ -29,8 +30,7 @@ pub(super) struct PendingCall {
     pub may_have_run: bool,
     /// A save has it under its number, so the types of its result must stay those of the save.
     pub saved: Cell<bool>,
-    /// It has a label, or was saved before it was sent, so its outcome waits for the program's
-    /// acknowledgement. A later save does not count: that of a purchase holds the moves on their way.
+    /// It has a label, or is in a save, so its outcome waits for the program's acknowledgement.
     pub is_wanted: Cell<bool>,
     /// No save from before this has its number.
     pub saved_since: Cell<Option<Moment>>,
@@ -44,12 +44,24 @@ pub(super) struct PendingCall {
     pub intent: Intent,
     pub expiry: Expiry,
     pub prediction: Option<Prediction>,
+    /// Set once it has finished, if its handler has only put the outcome in a queue.
+    pub receipt: Option<Receipt>,
     pub work: Work,
 }
 
 impl PendingCall {
+    pub fn is_taken(&self) -> bool {
+        self.is_taken_for_good() || self.receipt.as_ref().is_some_and(Receipt::is_passed)
+    }
+
+    /// A labelled outcome that left its queue unread stays in saves, for the next process to report.
+    pub fn is_taken_for_good(&self) -> bool {
+        (self.receipt.as_ref())
+            .is_some_and(|it| it.is_dropped() && (it.was_read() || self.label == 0))
+    }
+
     pub fn cancel(&mut self) {
-        if self.intent == Intent::Run {
+        if self.intent_in_effect() == Intent::Run {
             self.intent = Intent::Cancel;
         }
     }
@@ -71,7 +83,8 @@ impl PendingCall {
 
     /// `stream` is gone. The call keeps its ID there, in saves too, unless that is another request's.
     pub fn report_unknown(&mut self, stream: StreamId) {
-        if self.unknown_as().is_none() {
+        self.prediction = None;
+        if matches!(self.intent_in_effect(), Intent::Run | Intent::Cancel) {
             let own = self.sequence.filter(|_| !self.id_taken || self.mark == 0);
             self.intent = own.map_or(Intent::ReportUnknown, |sequence| {
                 Intent::ReportUnknownAs(RequestId { stream, sequence })
@@ -82,18 +95,15 @@ impl PendingCall {
     /// The ID to report, if it is to finish as unknown whatever its outcome.
     pub fn unknown_as(&self) -> Option<RequestId> {
         match self.intent {
-            Intent::Run | Intent::Cancel => None,
-            Intent::ReportUnknown => Some(RequestId {
-                stream: NO_STREAM,
-                sequence: 0,
-            }),
+            Intent::Run | Intent::Cancel | Intent::ReportOverloaded => None,
+            Intent::ReportUnknown => Some(NO_REQUEST),
             Intent::ReportUnknownAs(request) => Some(request),
         }
     }
 
     pub fn intent_in_effect(&self) -> Intent {
         match self.intent {
-            Intent::Run if self.barred_by_limit.get() => Intent::Cancel,
+            Intent::Run if self.barred_by_limit.get() => Intent::ReportOverloaded,
             intent => intent,
         }
     }
@@ -145,6 +155,7 @@ impl PendingCall {
             },
             expiry: expires.map(Expiry::at).unwrap_or_default(),
             prediction: None,
+            receipt: None,
             work,
         }
     }

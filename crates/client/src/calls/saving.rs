@@ -10,13 +10,13 @@ impl Calls {
     /// `now` may be earlier than the true time, which only makes a call doubtful sooner.
     pub fn save(&self, now: Moment, clock: &ServerClock, history: Option<HistoryMark>) -> Saved {
         for call in &self.pending {
-            call.is_wanted.update(|was| was || !call.may_have_run);
+            call.is_wanted.set(true);
             match call.sequence {
                 Some(_) => call.saved_since.update(|since| since.or(Some(now))),
                 None => (call.barred_by_limit).update(|was| was || self.is_limited()),
             }
         }
-        let calls = self.unseen.iter().chain(&self.pending);
+        let calls = self.untaken().chain(&self.pending);
         let mut requests = Vec::from_iter(calls.map(|call| call.save(now, clock)));
         requests.sort_by_key(|call| call.sequence == 0);
         // The next number of a stream that is being left may be that of a call which ended as unknown.
@@ -26,7 +26,7 @@ impl Calls {
         Saved {
             world,
             stream,
-            settled: kept.map_or(0, |_| self.seen()),
+            settled: kept.map_or(0, |_| self.releasable()),
             history,
             requests,
         }

@@ -477,7 +477,7 @@ impl Client {
         }
 
         let node = self.node();
-        match self.recover(now, &reason, handler) {
+        match self.recover(now, &reason) {
             Recovery::Stop => {
                 self.session.phase = Phase::Stopped;
                 self.rest.reason = reason.clone();
@@ -499,15 +499,12 @@ impl Client {
         }
     }
 
-    fn give_up_stream(&mut self, now: Moment, is_gone: bool, handler: &mut impl Handler) {
+    fn give_up_stream(&mut self, now: Moment, is_gone: bool) {
         self.rest.resumable = false;
         self.rest.calls.stream_refused(now, is_gone);
-        while let Some(lost) = self.rest.calls.next_in_doubt() {
-            self.report(&lost, handler);
-        }
     }
 
-    fn recover(&mut self, now: Moment, reason: &Reason, handler: &mut impl Handler) -> Recovery {
+    fn recover(&mut self, now: Moment, reason: &Reason) -> Recovery {
         match reason {
             Reason::Network(_) | Reason::Silent => Recovery::Elsewhere,
             Reason::Protocol(_) => {
@@ -520,9 +517,12 @@ impl Client {
             Reason::Node(close @ (CloseReason::StreamGone | CloseReason::OtherWorld)) => {
                 let is_same_world = *close == CloseReason::StreamGone;
                 if !is_same_world {
+                    if self.cache.offset > Offset(0) {
+                        self.rest.calls.history_lost();
+                    }
                     (self.cache.offset, self.rest.history) = (Offset(0), None);
                 }
-                self.give_up_stream(now, is_same_world, handler);
+                self.give_up_stream(now, is_same_world);
                 Recovery::Here
             }
             Reason::Node(CloseReason::BadQuery(_)) if self.rest.queries.blame_hello() => {
@@ -530,7 +530,7 @@ impl Client {
             }
             Reason::Node(CloseReason::Superseded) => {
                 if self.rest.calls.evicted() {
-                    self.give_up_stream(now, false, handler);
+                    self.give_up_stream(now, false);
                 }
                 Recovery::Elsewhere
             }

@@ -26,7 +26,10 @@ use crate::dialer::Dialer;
 use crate::expiry::Expiry;
 use crate::queries::{Queries, Questions, check_depth};
 use crate::token::{Renewal, is_same_player};
-use crate::{Cache, Changes, Config, Error, Event, Predicted, Publish, Reason, Saved, Ticket};
+use crate::{
+    Cache, Changes, Config, Error, Event, Finished, Predicted, Publish, QueuedOutcome, Reason,
+    Saved, Ticket,
+};
 use drive::{Phase, Session};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -172,6 +175,12 @@ impl Client {
     pub fn status(&self) -> Status {
         match self.session.phase {
             Phase::Offline => Status::Offline,
+            // The cache is still the last player's.
+            Phase::Opened | Phase::Greeting | Phase::Syncing | Phase::Live
+                if self.rest.calls.is_switching() =>
+            {
+                Status::Connecting
+            }
             Phase::Opened | Phase::Greeting | Phase::Syncing if self.session.is_arriving => {
                 Status::Live
             }
@@ -249,12 +258,13 @@ impl Client {
     }
 
     /// Sets the token for later connections. A call runs only as the player whose token the client
-    /// had when it was made. So if this one is another player's, the next call makes a new
-    /// connection, on which the earlier calls that have not been sent are cancelled.
+    /// had when it was made. So if this one is another player's, the client asks nothing more as
+    /// the last one, and connects again once the sent calls have finished. Unsent ones are cancelled.
     pub fn set_token(&mut self, token: impl Into<String>) {
         let token = token.into();
         if !is_same_player(&token, &self.rest.token) {
             self.rest.calls.switch_player();
+            self.session.has_work = true;
         }
         if token != self.rest.token {
             self.rest.token_is_new = true;
@@ -563,8 +573,15 @@ impl Client {
     /// With [`Config::manual_acknowledge`], lets the world forget the outcomes reported so far.
     /// A stream stalls at 256 requests that are not acknowledged.
     pub fn acknowledge(&mut self) {
-        self.rest.calls.acknowledge();
+        let now = self.now();
+        self.rest.calls.acknowledge(now);
         self.session.has_work = true;
+    }
+
+    /// For a handler that only passes the outcome at hand on, as an engine's plugin does. The outcome
+    /// then counts as reported when the game reads it.
+    pub fn queue_outcome(&mut self, call: &Finished) -> QueuedOutcome {
+        self.rest.calls.queue_outcome(call)
     }
 
     fn next_ticket(&mut self) -> Ticket {

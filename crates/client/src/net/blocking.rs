@@ -183,6 +183,10 @@ impl Connection {
             self.lookup(RequestId {
                 stream: StreamId(0),
                 sequence: 0,
+            })
+            .map_err(|error| match error {
+                Error::TimedOut(last_failure) => Error::NotMade(last_failure),
+                error => error,
             })?;
         }
         Ok(())

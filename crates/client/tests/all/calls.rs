@@ -3,9 +3,7 @@
 use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, heroes, schema};
 use worldkeep_client::protocol::{Action, ClientMessage, Request, ServerMessage};
-use worldkeep_client::schema::{
-    Call, CallId, Codec, Offset, Outcome, Refusal, StreamId, Type, Typed,
-};
+use worldkeep_client::schema::{Call, CallId, Codec, Offset, Outcome, Refusal, Type, Typed};
 use worldkeep_client::{CallError, CloseReason, Error, Reason, Saved, Ticket};
 
 fn pay(harness: &mut Harness, count: u32) -> Vec<Ticket> {
@@ -129,7 +127,7 @@ fn the_window_and_the_backlog_are_bounded() {
 }
 
 #[test]
-fn a_call_that_was_on_its_way_at_a_save_needs_no_acknowledgement() {
+fn a_call_that_was_on_its_way_at_a_save_keeps_its_outcome_until_an_acknowledgement() {
     let mut config = config();
     config.manual_acknowledge = true;
     let mut harness = Harness::live(config);
@@ -137,6 +135,8 @@ fn a_call_that_was_on_its_way_at_a_save_needs_no_acknowledgement() {
     assert_eq!(sequences(&mut harness), Vec::from_iter(1..=256));
     harness.client.save().unwrap();
     harness.receive(Frame::from(10).transaction(1, &[]).committed());
+    assert_eq!(harness.sent(), []);
+    harness.client.acknowledge();
     assert_eq!(sequences(&mut harness), [257]);
 }
 
@@ -181,8 +181,11 @@ fn a_new_call_never_takes_the_outcome_of_one_made_after_the_save() {
 }
 
 #[test]
-fn a_lost_stream_leaves_sent_calls_unknown_and_moves_the_rest() {
-    for reason in [CloseReason::StreamGone, CloseReason::OtherWorld] {
+fn a_lost_stream_leaves_sent_calls_unknown_and_moves_the_rest_unless_history_is_lost() {
+    for (reason, id) in [
+        (CloseReason::StreamGone, "2-2"),
+        (CloseReason::OtherWorld, "1-2"),
+    ] {
         let mut harness = Harness::live(config());
         pay(&mut harness, 1);
         harness.sent();
@@ -190,7 +193,7 @@ fn a_lost_stream_leaves_sent_calls_unknown_and_moves_the_rest() {
         let unsent = pay(&mut harness, 1)[0];
         harness.greet();
         harness.receive(Frame::from(10).message(ServerMessage::Close(reason)));
-        assert_eq!(harness.seen.finished[0].outcome, None);
+        assert_eq!(harness.seen.finished, []);
 
         assert_eq!(harness.greet().resume, None);
         harness.receive(Frame::from(0).message(welcome(2, 1, 0)).block(
@@ -199,11 +202,15 @@ fn a_lost_stream_leaves_sent_calls_unknown_and_moves_the_rest() {
             &[],
             Frame::default(),
         ));
+        assert_eq!(harness.client.request_id(unsent).unwrap().to_string(), id);
+        let runs = |message| matches!(message, ClientMessage::Request(it) if matches!(it.action, Action::Call { .. }));
         assert_eq!(
-            harness.client.request_id(unsent).unwrap().stream,
-            StreamId(2)
+            Vec::from_iter(harness.sent().into_iter().map(runs)),
+            [false, id == "2-2"]
         );
-        assert_eq!(sequences(&mut harness), [1]);
+        harness.receive(Frame::from(10).outcome(1, Outcome::Refused(Refusal::Cancelled)));
+        let lost = &harness.seen.finished[0];
+        assert_eq!((&*lost.request.to_string(), &lost.outcome), ("1-1", &None));
     }
 }
 

@@ -88,6 +88,25 @@ fn actions(harness: &mut Harness) -> Vec<Action> {
     harness.sent().into_iter().map(action).collect()
 }
 
+/// Answers the cancellations with these numbers.
+fn cancelled(sequences: &[u64]) -> Frame {
+    (sequences.iter()).fold(Frame::from(10), |frame, &sequence| {
+        frame.outcome(sequence, Outcome::Refused(Refusal::Cancelled))
+    })
+}
+
+fn check_doubt(harness: &mut Harness, is_in_doubt: bool) {
+    let sent = actions(harness);
+    if is_in_doubt {
+        assert_eq!(sent, [CANCEL]);
+        harness.receive(cancelled(&[1]));
+        assert!(matches!(only_result(harness), Err(CallError::Unknown(_))));
+    } else {
+        assert!(matches!(sent[..], [Action::Call { .. }]));
+        assert_eq!(harness.seen.finished, []);
+    }
+}
+
 fn close_with(harness: &mut Harness, reason: CloseReason) {
     harness.receive(Frame::from(10).message(ServerMessage::Close(reason)));
 }
@@ -187,7 +206,12 @@ fn outcomes_that_are_newer_than_the_save_get_no_calls_refused() {
         assert_ne!(sent, []);
         for message in sent {
             let ClientMessage::Request(request) = message else {
-                panic!("unexpected {message:?}");
+                let ClientMessage::Discard(discard) = message else {
+                    panic!("unexpected {message:?}");
+                };
+                let discarded = sizes.iter_mut().zip(1..).filter(|it| discard.covers(it.1));
+                discarded.for_each(|(size, _)| *size = 0);
+                continue;
             };
             assert!(sizes[request.acknowledged as usize..].iter().sum::<usize>() <= 512 << 10);
             sizes.push(16_000);
@@ -414,14 +438,18 @@ fn a_save_on_hearing_of_one_lost_call_still_holds_the_next() {
     let mut harness = paying();
     harness.client.call(&Pay { amount: 2 }).unwrap();
     harness.sent();
-    let gone = Frame::from(10).message(ServerMessage::Close(CloseReason::StreamGone));
+    close_with(&mut harness, CloseReason::StreamGone);
+    epoch(1).meet(&mut harness);
+    assert_eq!(actions(&mut harness), [CANCEL, CANCEL]);
     let mut saved = Vec::new();
     let mut save = |client: &mut Client, event: Event<'_>| {
         if let Event::Finished(_) = event {
             saved.push(client.save().unwrap().requests.len());
         }
     };
-    harness.client.received(harness.now, &gone.0, &mut save);
+    harness
+        .client
+        .received(harness.now, &cancelled(&[1, 2]).0, &mut save);
     assert_eq!(saved, [1, 0]);
 }
 
@@ -437,8 +465,7 @@ fn a_saved_call_that_a_twin_had_time_to_run_is_not_made_again() {
         let mut greeting = epoch(1);
         greeting.stream = 2;
         greeting.meet(&mut harness);
-        assert_eq!(actions(&mut harness).is_empty(), is_in_doubt);
-        assert_eq!(harness.seen.finished.len(), usize::from(is_in_doubt));
+        check_doubt(&mut harness, is_in_doubt);
     }
 }
 
@@ -472,8 +499,7 @@ fn a_save_is_as_old_as_its_making_however_long_the_process_was_frozen() {
         let mut greeting = epoch(1);
         greeting.stream = 2;
         greeting.meet(&mut harness);
-        assert_eq!(actions(&mut harness).is_empty(), saves_first);
-        assert_eq!(harness.seen.finished.len(), usize::from(saves_first));
+        check_doubt(&mut harness, saves_first);
     }
 }
 
@@ -495,8 +521,8 @@ fn a_call_that_is_saved_in_a_pause_never_runs_and_the_save_says_so() {
         assert_eq!(actions(harness), [CANCEL]);
         harness.receive(Frame::from(10).outcome(1, Outcome::Refused(Refusal::Cancelled)));
         let outcome = &harness.seen.finished[0].outcome;
-        assert_eq!(*outcome, Some(Outcome::Refused(Refusal::Cancelled)));
-        assert_eq!(harness.seen.finished[0].request.sequence, 1);
+        assert_eq!(*outcome, Some(Outcome::Refused(Refusal::Overloaded)));
+        assert_eq!(harness.seen.finished[0].request.to_string(), "0-0");
     }
 }
 
@@ -526,4 +552,54 @@ fn a_pause_that_is_over_or_whose_connection_is_lost_keeps_no_call_from_its_id() 
         let ticket = harness.client.call(&Pay { amount: 1 }).unwrap();
         assert!(harness.client.request_id(ticket).is_some());
     }
+}
+
+fn by_hand() -> Harness {
+    let mut config = config();
+    config.manual_acknowledge = true;
+    Harness::new(config)
+}
+
+#[test]
+fn another_clients_outcome_is_spared_for_an_hour() {
+    let mut harness = by_hand();
+    epoch(2).keeping(1, &[]).meet(&mut harness);
+    for (minutes, settled) in [(0, 0), (59, 0), (61, 1)] {
+        (harness.client).note_time(harness.now + Duration::from_mins(minutes));
+        harness.client.acknowledge();
+        assert_eq!(harness.client.save().unwrap().settled, settled);
+    }
+}
+
+#[test]
+fn a_queued_outcome_stays_in_saves_until_the_latest_reader_has_come_to_it() {
+    let mut harness = by_hand();
+    epoch(1).meet(&mut harness);
+    for label in [1, 2, 0, 4] {
+        (harness.client.call_labelled(&Pay { amount: 1 }, label)).unwrap();
+    }
+    harness.sent();
+    let (client, mut queue) = (&mut harness.client, Vec::new());
+    let mut pass_on = |client: &mut Client, event: Event<'_>| {
+        if let Event::Finished(call) = event {
+            queue.push(client.queue_outcome(call));
+        }
+    };
+    client.received(harness.now, &cancelled(&[1, 2, 3, 4]).0, &mut pass_on);
+    let saved = |client: &Client| {
+        let saved = client.save().unwrap();
+        (
+            saved.settled,
+            Vec::from_iter(saved.requests.iter().map(|it| it.label)),
+        )
+    };
+    client.acknowledge();
+    assert_eq!(saved(client), (0, vec![1, 2, 0, 4]));
+    for _reader in 0..2 {
+        assert_eq!((queue[0].label, saved(client)), (1, (1, vec![2, 0, 4])));
+        assert_eq!((queue[1].label, saved(client)), (2, (2, vec![0, 4])));
+    }
+    drop(queue);
+    client.acknowledge();
+    assert_eq!(saved(client), (3, vec![4]));
 }

@@ -15,7 +15,14 @@ fn an_administrators_purge_drops_a_failed_publish_but_no_outcome_of_an_sdks_call
     let (mut rig, mut admin) = Rig::new();
     let mut player = rig.open(1, false);
     let stream = admin.stream;
-    let acknowledged = |rig: &Rig| rig.committed.stream(stream).unwrap().acknowledged();
+    let kept = |rig: &Rig| {
+        let outcomes = rig
+            .committed
+            .stream(stream)
+            .unwrap()
+            .outcomes_with_origins();
+        Vec::from_iter(outcomes.map(|it| it.0))
+    };
     fail_to_publish(&mut rig, &mut admin);
     let first = admin.next_sequence - 1;
     rig.ask(&mut admin, rig.say("kept"));
@@ -25,7 +32,8 @@ fn an_administrators_purge_drops_a_failed_publish_but_no_outcome_of_an_sdks_call
         rig.ask(&mut player, Action::Purge),
         Outcome::Refused(Refusal::Forbidden)
     );
-    assert_eq!(acknowledged(&rig), 0);
+    assert_eq!(kept(&rig), Vec::from_iter(1..=first + 2));
     rig.ask(&mut admin, Action::Purge);
-    assert_eq!(acknowledged(&rig), first);
+    // The last is the purge's own.
+    assert_eq!(kept(&rig), [first - 1, first + 1, first + 3]);
 }

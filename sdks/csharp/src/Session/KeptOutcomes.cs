@@ -4,6 +4,16 @@ using System.Linq;
 
 namespace Worldkeep
 {
+    /// <summary>Who may still ask for an outcome.</summary>
+    internal enum WantedBy
+    {
+        Nobody,
+        /// <summary>Only its acknowledgement lets the outcome go.</summary>
+        Game,
+        /// <summary>One that shares a save with this one. The outcome goes only if nothing else makes room.</summary>
+        AnotherClient,
+    }
+
     /// <summary>The outcomes that the world keeps for a game that acknowledges by hand.</summary>
     internal sealed class KeptOutcomes
     {
@@ -11,9 +21,12 @@ namespace Worldkeep
         private const int BytesMax = 256 << 10;
         /// <summary>A `Discard` is a record in the world's log, so each makes room for this many further requests.</summary>
         private const int RoomAfterDiscard = 64;
+        /// <summary>In milliseconds: as long as the world would keep another client's outcomes if this one had not come.</summary>
+        private const double Sparing = 60 * 60_000;
 
-        /// <summary>Only the game may let a wanted one go.</summary>
-        private readonly List<(ulong Sequence, int Bytes, bool IsWanted)> outcomes = new();
+        private readonly List<(ulong Sequence, int Bytes, WantedBy WantedBy)> outcomes = new();
+        /// <summary>The first acknowledgement since another client's latest outcome.</summary>
+        private double? sparedSince;
         private ulong lastDiscarded;
 
         /// <summary>Whether this connection has yet to carry the latest `Discard`.</summary>
@@ -27,22 +40,40 @@ namespace Worldkeep
 
         public bool Contains(ulong sequence) => outcomes.Exists(outcome => outcome.Sequence == sequence);
 
-        public void Add(ulong sequence, WireOutcome outcome, bool isWanted)
+        public void Add(ulong sequence, WireOutcome outcome, WantedBy wantedBy)
         {
+            if (outcome.Refusal == Refusal.MemoryFull) Release(WantedBy.AnotherClient);
+            if (wantedBy == WantedBy.AnotherClient) sparedSince = null;
             // A full world has room for far less, so its refusal counts as more than may be kept.
             int bytes = outcome.Refusal == Refusal.MemoryFull ? BytesMax + 1 : outcome.Result?.Length ?? outcome.Message.Length;
-            outcomes.Add((sequence, bytes, isWanted));
+            outcomes.Add((sequence, bytes, wantedBy));
             Bytes += bytes;
         }
 
-        public void WantOnly(IEnumerable<ulong> sequences)
+        /// <summary>The game has acknowledged all its outcomes but the untaken ones, which may be null for none.</summary>
+        public void Release(HashSet<ulong> untaken)
         {
-            var wanted = new HashSet<ulong>(sequences);
+            Release(WantedBy.Game, untaken);
+            if (Clock.Now - (sparedSince ??= Clock.Now) > Sparing) Release(WantedBy.AnotherClient);
+        }
+
+        private void Release(WantedBy owner, HashSet<ulong> except = null)
+        {
             for (int at = 0; at < outcomes.Count; at++)
             {
-                var (sequence, bytes, isWanted) = outcomes[at];
-                outcomes[at] = (sequence, bytes, isWanted && wanted.Contains(sequence));
+                var (sequence, bytes, wantedBy) = outcomes[at];
+                if (wantedBy == owner && except?.Contains(sequence) != true) outcomes[at] = (sequence, bytes, WantedBy.Nobody);
             }
+        }
+
+        /// <summary>How far an acknowledgement may go without covering another client's outcome.</summary>
+        public ulong LastBeforeSpared(ulong acknowledged)
+        {
+            foreach (var (sequence, _, wantedBy) in outcomes)
+            {
+                if (wantedBy == WantedBy.AnotherClient && sequence > acknowledged) return sequence - 1;
+            }
+            return ulong.MaxValue;
         }
 
         /// <summary>
@@ -51,12 +82,20 @@ namespace Worldkeep
         /// </summary>
         public ulong MakeRoomFor(long requests, ulong acknowledged)
         {
-            while (outcomes.Count > 0 && (outcomes[0].Sequence <= acknowledged || !outcomes[0].IsWanted && IsCrowded(requests)))
+            while (outcomes.Count > 0
+                && (outcomes[0].Sequence <= acknowledged || outcomes[0].WantedBy == WantedBy.Nobody && IsCrowded(requests)))
                 acknowledged = Math.Max(acknowledged, Remove(0));
             if (!IsCrowded(requests)) return acknowledged;
-            for (int at = 0; at < outcomes.Count && IsCrowded(requests + RoomAfterDiscard);)
+            acknowledged = Free(WantedBy.Nobody, requests + RoomAfterDiscard, acknowledged);
+            return Free(WantedBy.AnotherClient, requests + RoomAfterDiscard, acknowledged);
+        }
+
+        private ulong Free(WantedBy wantedBy, long requests, ulong acknowledged)
+        {
+            for (int at = 0; at < outcomes.Count && IsCrowded(requests);)
             {
-                if (outcomes[at].IsWanted) at++;
+                if (outcomes[at].WantedBy != wantedBy) at++;
+                else if (at == 0) acknowledged = Math.Max(acknowledged, Remove(0));
                 else (lastDiscarded, OwesDiscard) = (Math.Max(lastDiscarded, Remove(at)), true);
             }
             return acknowledged;

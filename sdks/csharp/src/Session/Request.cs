@@ -14,6 +14,8 @@ namespace Worldkeep
         ReportUnknown,
         /// <summary>Only in a save: the same, followed by the ID that it had on a stream that is gone.</summary>
         ReportUnknownAs,
+        /// <summary>Its node's limit on calls kept it from an ID. It is cancelled, and finishes as `Overloaded`.</summary>
+        ReportOverloaded,
     }
 
     /// <summary>A call or a publish without an outcome.</summary>
@@ -53,12 +55,7 @@ namespace Worldkeep
         public bool HasReadAhead;
         /// <summary>When a save first had it under its number. Its version must stay that of the save.</summary>
         public DateTime? SavedOn;
-        public bool WasSavedUnsent;
-        /// <summary>
-        /// The node's limit kept it from a number when it was saved. It was cancelled for that, since a restart could not
-        /// find its outcome.
-        /// </summary>
-        public bool IsBarredByLimit;
+        public bool WasSaved;
         /// <summary>The outcome under its number is another request's, or may be if it has no mark.</summary>
         public bool IsIdTaken;
         /// <summary>The ID under which a twin may have run it, on a stream that is gone.</summary>
@@ -81,14 +78,16 @@ namespace Worldkeep
         /// <summary>Whether it may have run on a stream that is now gone.</summary>
         public bool IsInDoubt => MayHaveRun || DateTime.UtcNow - SavedOn > SaveAgeMax;
 
-        /// <summary>
-        /// Whether its outcome waits for the game's acknowledgement. A save after it was sent does not count: that of a purchase
-        /// holds the moves on their way.
-        /// </summary>
-        public bool IsWanted => Label != 0 || WasSavedUnsent || Settle == null;
+        /// <summary>False if its number is that of a cancellation which only keeps its place among the calls.</summary>
+        public bool HasOwnId => Intent is Intent.Run or Intent.Cancel;
+
+        /// <summary>The ID by which the game knows it, or `0-0`.</summary>
+        public RequestId ReportedId => HasOwnId ? Id : FormerId;
+
+        public WantedBy WantedBy => IsIdTaken ? WantedBy.AnotherClient : Label != 0 || WasSaved ? WantedBy.Game : WantedBy.Nobody;
 
         /// <summary>Whether the game has shown that it will ask for the outcome, however late.</summary>
-        public bool MustBeTaken => Label != 0 && Settle != null && Intent == Intent.Run;
+        public bool MustBeTaken => Label != 0;
 
         /// <summary>In microseconds.</summary>
         public long? Expires(ServerClock clock) => Deadline is double deadline && clock.Expiry(Clock.Now, deadline) is Timestamp time
@@ -106,7 +105,8 @@ namespace Worldkeep
         /// <summary>Its stream is gone. It keeps its ID there, in saves too, unless that is another request's.</summary>
         public void ReportUnknown()
         {
-            if (Intent != Intent.ReportUnknown) (Intent, FormerId) = (Intent.ReportUnknown, IsIdTaken && Mark != 0 ? default : Id);
+            Prediction = null;
+            if (HasOwnId) (Intent, FormerId) = (Intent.ReportUnknown, IsIdTaken && Mark != 0 ? default : Id);
         }
 
         public Outcome Finish(WireOutcome wire)
@@ -114,11 +114,10 @@ namespace Worldkeep
             // A cancellation is of the ID, whoever sent it.
             bool isCancelled = wire.Refusal == Refusal.Cancelled;
             // If this stream is gone too, the world may have been rolled back since the look-up.
-            if (Intent == Intent.ReportUnknown) (Id, wire) = (default, wire == WireOutcome.Unknown ? wire : Found ?? WireOutcome.Unknown);
-            // Once it has a number, the log and saves know it as a cancellation under that ID.
-            else if (IsBarredByLimit && isCancelled && !HasNumber) wire = WireOutcome.Refused(Refusal.Overloaded);
+            if (Intent == Intent.ReportUnknown) wire = wire == WireOutcome.Unknown ? wire : Found ?? WireOutcome.Unknown;
+            else if (Intent == Intent.ReportOverloaded) wire = WireOutcome.Refused(Refusal.Overloaded);
             else if (IsIdTaken && !isCancelled) wire = Mark == 0 ? WireOutcome.Unknown : WireOutcome.IdTaken;
-            var outcome = new Outcome(HasNumber ? Id : FormerId, Label, Target?.Types ?? Signature, wire);
+            var outcome = new Outcome(ReportedId, Label, Target?.Types ?? Signature, wire);
             Settle?.Invoke(outcome, null);
             return outcome;
         }
@@ -159,7 +158,7 @@ namespace Worldkeep
         public static Request Restore(Reader reader, ulong stream)
         {
             ulong sequence = reader.Varint();
-            var request = new Request { Label = reader.Varint(), Signature = Publish.Signature, MayHaveRun = sequence != 0 };
+            var request = new Request { Label = reader.Varint(), Signature = Publish.Signature, MayHaveRun = sequence != 0, WasSaved = true };
             if (sequence != 0) request.Id = new RequestId(stream, sequence);
             if (reader.Bool())
             {
@@ -167,7 +166,7 @@ namespace Worldkeep
                     new Signature(reader.String(), WireType.Read(reader), WireType.Read(reader), WireType.Read(reader));
                 request.Body = reader.Bytes();
             }
-            (request.Mark, request.Intent) = (reader.Varint(), (Intent)reader.Variant(4));
+            (request.Mark, request.Intent) = (reader.Varint(), (Intent)reader.Variant(5));
             if (request.Intent == Intent.ReportUnknownAs)
                 (request.Intent, request.FormerId) = (Intent.ReportUnknown, new RequestId(reader.Varint(), reader.Varint()));
             if (sequence == 0 && request.Intent == Intent.Run) request.Intent = Intent.ReportUnknown;
@@ -186,8 +185,7 @@ namespace Worldkeep
         internal PendingCall(Callbacks callbacks, Request request) : base(callbacks) => this.request = request;
 
         /// <summary>Known at once, or when the client is welcomed on a stream or its node's limit on calls has room.</summary>
-        public RequestId? Request =>
-            request.HasNumber ? request.Id : request.MayHaveRun && request.FormerId.Sequence != 0 ? request.FormerId : (RequestId?)null;
+        public RequestId? Request => request.ReportedId.Sequence != 0 ? request.ReportedId : (RequestId?)null;
 
         /// <summary>Stops it from being sent, or sent again. It finishes as refused unless a copy got through.</summary>
         public void Cancel() => request.Cancel();

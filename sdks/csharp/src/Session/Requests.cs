@@ -113,7 +113,7 @@ namespace Worldkeep
             foreach (var request in pending.Where(request => request.HasNumber))
             {
                 request.MayHaveRun |= request.SavedOn != null;
-                if (request.MayHaveRun && request.Intent != Intent.ReportUnknown && !request.IsIdTaken)
+                if (request.MayHaveRun && request.HasOwnId && !request.IsIdTaken)
                     request.MarkToLookUp = request.Mark;
             }
             return true;
@@ -143,9 +143,9 @@ namespace Worldkeep
         public bool MustLeaveNow => IsLeaving && Oldest?.HasNumber != true;
 
         /// <summary>
-        /// Whether a call waits for a connection that is made with the present token. Nothing more is then asked as the last player.
+        /// Whether it needs a connection that is made with the present token. Nothing more is then asked as the last player.
         /// </summary>
-        public bool IsSwitching => hasSwitched && pending.Count > 0 && !pending[pending.Count - 1].HasNumber;
+        public bool IsSwitching => hasSwitched;
 
         /// <summary>Whether it is switching, and no outcome is still to come on this connection.</summary>
         public bool MustSwitchNow => IsSwitching && sent == 0;
@@ -169,10 +169,13 @@ namespace Worldkeep
         public void Acknowledge()
         {
             DropTaken();
-            Acknowledged = Math.Max(Acknowledged, LastBeforeUnseen(request => request.Id.Sequence > Acknowledged));
+            kept.Release(unseen.Count == 0 ? null : new(unseen.Where(it => it.MustBeTaken).Select(it => it.Id.Sequence)));
+            Acknowledged = Math.Max(Acknowledged, Releasable(request => request.Id.Sequence > Acknowledged));
             forgettable = LastBeforeUnseen(request => request.MustBeTaken);
-            if (Acknowledged < Settled) kept.WantOnly(unseen.Where(request => request.MustBeTaken).Select(request => request.Id.Sequence));
         }
+
+        /// <summary>Nobody will ask for the outcomes up to here once the game has recorded those that it has had.</summary>
+        private ulong Releasable(Predicate<Request> counts) => Math.Min(LastBeforeUnseen(counts), kept.LastBeforeSpared(Acknowledged));
 
         /// <summary>How many milliseconds after the last request or acknowledgement an acknowledgement is due.</summary>
         public double AcknowledgementDelay => Acknowledged > told
@@ -245,26 +248,25 @@ namespace Worldkeep
         public Outcome NextRefused()
         {
             if (!HasOneToRefuse) return null;
-            var refusal = Oldest.Intent == Intent.Run ? Refusal.Overloaded : Refusal.Cancelled;
-            Oldest.Cancel();
-            return FinishOldest(WireOutcome.Refused(refusal));
+            if (Oldest.Intent == Intent.Run) Oldest.Intent = Intent.ReportOverloaded;
+            return FinishOldest(WireOutcome.Refused(Refusal.Cancelled));
         }
 
         public byte[] Save(HistoryMark? history)
         {
             foreach (var request in pending)
             {
-                request.WasSavedUnsent |= !request.MayHaveRun;
+                request.WasSaved = true;
                 if (request.HasNumber) request.SavedOn ??= DateTime.UtcNow;
-                else if (IsLimited && request.Intent == Intent.Run)
-                    (request.Intent, request.IsBarredByLimit) = (Intent.Cancel, true);
+                // A restart could not find its outcome, so it must not run.
+                else if (IsLimited && request.Intent == Intent.Run) request.Intent = Intent.ReportOverloaded;
             }
             DropTaken();
             var requests = unseen.Concat(pending).OrderBy(request => !request.HasNumber).ToArray();
             var writer = new Writer().Raw(SaveSignature);
             // The next number of a stream that is being left may be that of a call which ended as unknown.
             if (IsLeaving && !requests.Any(request => request.HasNumber)) default(Identity).Write(writer).Varint(0).Varint(0);
-            else world.Write(writer).Varint(stream).Varint(LastBeforeUnseen(_ => true));
+            else world.Write(writer).Varint(stream).Varint(Releasable(_ => true));
             HistoryMark.Write(writer, history).List(requests, request => request.Save(writer));
             foreach (var call in requests.Where(request => !request.IsPublish)) call.SaveLaterPart(writer, clock);
             return writer.ToArray();
@@ -300,8 +302,9 @@ namespace Worldkeep
         private bool EndFencing() => unfenced.RemoveAll(left => left.Stream == fencing.Stream && left.World == fencing.World) > 0;
 
         /// <summary>
-        /// The Hello's stream cannot be had. `isGone` if a node has said so, as it also does to another player. It is given up
-        /// before any call is reported, so that no handler saves it or makes a call on it.
+        /// The Hello's stream cannot be had. `isGone` if a node has said so, as it also does to another player. Each call that
+        /// may have run there keeps its place on the next stream by a cancellation, so it finishes only once the cache shows
+        /// what it did.
         /// </summary>
         public void StreamRefused(bool isGone)
         {
@@ -410,9 +413,6 @@ namespace Worldkeep
             return true;
         }
 
-        /// <summary>Only a request that comes from a save has nobody to settle.</summary>
-        private static bool WasSaved(Request request) => request.SavedOn != null || request.Settle == null;
-
         private void DropUnseen(ulong last) =>
             unseen.RemoveAll(request => !request.MustBeTaken && request.Id.Sequence <= last && !kept.Contains(request.Id.Sequence));
 
@@ -437,7 +437,7 @@ namespace Worldkeep
             (Expected, Settled) = (through + 1, Math.Max(Settled, through));
             bool isOwn = Oldest?.Id.Sequence == sequence;
             if (!manualAcknowledge) Acknowledged = Settled;
-            else if (!isRepeat) kept.Add(sequence, outcome, isOwn && Oldest.IsWanted);
+            else if (!isRepeat) kept.Add(sequence, outcome, isOwn ? Oldest.WantedBy : WantedBy.AnotherClient);
             if (!isOwn)
             {
                 if (!isRepeat && sequence == Math.Max(forgettable, Acknowledged) + 1) forgettable = through;
@@ -447,14 +447,20 @@ namespace Worldkeep
             return FinishOldest(outcome);
         }
 
-        /// <summary>After `StreamRefused`: the next request that may have run on the stream.</summary>
-        public Outcome NextInDoubt() =>
-            Oldest?.MayHaveRun == true && Oldest.MarkToLookUp == null ? FinishOldest(WireOutcome.Unknown) : null;
+        /// <summary>The rows by which the game chose its calls may have been erased, so none of them is to run.</summary>
+        public void HistoryLost()
+        {
+            foreach (var request in pending)
+            {
+                if (request.HasNumber) request.ReportUnknown();
+                else request.Cancel();
+            }
+        }
 
         /// <summary>Gives the stream up. The requests wait for a new one.</summary>
         public void LoseStream()
         {
-            foreach (var request in pending) (request.Id, request.SavedOn) = (default, request.MayHaveRun ? request.SavedOn : null);
+            foreach (var request in pending) (request.Id, request.SavedOn) = (default, null);
             foreach (var request in unseen)
             {
                 request.ReportUnknown();
@@ -468,7 +474,7 @@ namespace Worldkeep
         {
             var request = lastFinished = pending[0];
             pending.RemoveAt(0);
-            if (manualAcknowledge && (request.Label != 0 || WasSaved(request))) unseen.Add(request);
+            if (manualAcknowledge && (request.Label != 0 || request.WasSaved)) unseen.Add(request);
             return request.Finish(outcome);
         }
 

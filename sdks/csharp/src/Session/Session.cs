@@ -93,8 +93,10 @@ namespace Worldkeep
         public Status Status => StopReason != null ? Status.Stopped : phase switch
         {
             Phase.Offline => Status.Offline,
-            Phase.Live => Status.Live,
             Phase.Closing => Status.Closing,
+            // The cache is still the last player's.
+            _ when Requests.IsSwitching => Status.Connecting,
+            Phase.Live => Status.Live,
             _ => isArriving ? Status.Live : Status.Connecting,
         };
 
@@ -411,7 +413,6 @@ namespace Worldkeep
         {
             isResumable = false;
             Requests.StreamRefused(isGone);
-            while (Report(Requests.NextInDoubt())) { }
         }
 
         /// <summary>`Here` means that the node was not at fault.</summary>
@@ -431,6 +432,7 @@ namespace Worldkeep
                 case EndReason.BadQuery when Subscriptions.BlameHello():
                     return Recovery.Here;
                 case EndReason.OtherWorld or EndReason.StreamGone:
+                    if (reason == EndReason.OtherWorld && Cache.Offset > 0) Requests.HistoryLost();
                     if (reason == EndReason.OtherWorld) (Cache.Offset, history) = (0, null);
                     GiveUpStream(reason == EndReason.StreamGone);
                     return Recovery.Here;

@@ -128,7 +128,7 @@ async fn send_publish(
     let outcome = outcome.map_err(|error| unknown_until_cancelled(id, &error))?;
     let is_reusable = match outcome {
         // It may name a row, which the operator is then likely to erase.
-        Outcome::Refused(Refusal::BadModule(_)) => session.acknowledge_all().await.is_ok(),
+        Outcome::Refused(Refusal::BadModule(_)) => session.discard_last_outcome().await.is_ok(),
         // A long plan would leave the stream no room for the outcomes of later calls.
         _ => outcome.to_bytes().len() <= RESULT_BYTES_MAX,
     };

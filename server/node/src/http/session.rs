@@ -10,8 +10,8 @@ use tokio::sync::mpsc::{self, UnboundedReceiver};
 use worldkeep_parts::{CommittedPart, ConnectionGroupPart};
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{
-    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Found, Gap, Hello, Origin, Parts,
-    Query, Request, Resume, Rows, ServerMessage,
+    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Discard, Found, Gap, Hello,
+    Origin, Parts, Query, Request, Resume, Rows, ServerMessage,
 };
 use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
@@ -82,6 +82,7 @@ pub(super) enum Wait {
 }
 
 struct KeptOutcome {
+    sequence: u64,
     /// Its sequence number, or the last of the gap after it.
     through: u64,
     bytes: usize,
@@ -218,12 +219,18 @@ impl HttpSession {
         Ok(())
     }
 
-    /// Takes the outcomes so far out of the world, up to any that is an SDK's.
-    pub async fn acknowledge_all(&mut self) -> Result<(), HttpError> {
-        while let Some(oldest) = self.kept.pop_front_if(|kept| !kept.is_an_sdks) {
-            self.acknowledged = oldest.through;
+    /// Takes the latest outcome out of the world, and leaves the earlier ones open to look-up.
+    pub async fn discard_last_outcome(&mut self) -> Result<(), HttpError> {
+        let through = self.settled;
+        self.kept.pop_back();
+        if let Some(earlier) = self.kept.back_mut() {
+            earlier.through = through;
+            let except = self.kept.iter().map(|kept| kept.sequence).collect();
+            self.send(ClientMessage::Discard(Discard { through, except }));
+        } else {
+            self.acknowledged = through;
         }
-        // Only a request tells when its acknowledgement has been committed.
+        // Only a request tells when that has been committed.
         let cancel = Action::Refuse(Refusal::Cancelled);
         self.request(cancel, PATIENCE).await.map(drop)
     }
@@ -450,8 +457,10 @@ impl HttpSession {
         let mark = self.earlier_marks.pop_front().unwrap_or(0);
         let has_sdks_mark = (1..1 << 32).contains(&mark);
         let gap = self.gaps.pop_front_if(|gap| gap.first == self.settled + 2);
-        self.settled = gap.map_or(self.settled + 1, |gap| gap.last);
+        let next = self.settled + 1;
+        self.settled = gap.map_or(next, |gap| gap.last);
         self.kept.push_back(KeptOutcome {
+            sequence: next,
             through: self.settled,
             bytes: outcome.to_bytes().len(),
             is_an_sdks: has_sdks_mark && outcome != Outcome::Refused(Refusal::Cancelled),

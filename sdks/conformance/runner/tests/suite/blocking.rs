@@ -6,7 +6,7 @@ use worldkeep_client::schema::Outcome;
 use worldkeep_client::{
     CallError, Config, Connection, Error, Event, Found, Publish, SocketOptions,
 };
-use worldkeep_conformance_module::{Account, Denial, Open, Transfer};
+use worldkeep_conformance_module::{Account, Denial, Open, Transfer, WriteNote};
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -141,5 +141,33 @@ fn an_outcome_that_waits_for_a_poll_is_still_saved_and_is_not_acknowledged() {
     polled.unwrap();
     assert_eq!(finished, [(9, true)]);
     let saved = next.client().save().unwrap();
-    assert_eq!((saved.settled, saved.requests.len()), (4, 0));
+    // This process neither made nor restored request 3, so it spares that outcome.
+    assert_eq!((saved.settled, saved.requests.len()), (2, 0));
+}
+
+#[test]
+fn a_call_that_runs_out_of_time_behind_many_updates_is_pending_or_says_that_it_was_not_made() {
+    let (mut cluster, mut world) = published();
+    world.subscribe("SELECT * FROM note").unwrap();
+    let node = world.client().nodes()[world.client().node()].clone();
+    let config = Config::new([node]).token(cluster.admin_token());
+    let mut other = Connection::connect_with(config, SocketOptions::default(), PATIENCE).unwrap();
+    let owner = world.client().identity().unwrap();
+    let note = |id| {
+        let text = String::from_iter(std::iter::repeat_with(fastrand::alphanumeric).take(2000));
+        WriteNote { id, owner, text }
+    };
+    (0..40).for_each(|id| other.call(&note(id)).unwrap());
+    // A connection reads ahead only after a pause.
+    std::thread::sleep(Duration::from_millis(200));
+
+    (0..3).for_each(|node| cluster.pause(node));
+    world.set_timeout(Duration::from_millis(100));
+    let result = world.call(&note(99));
+    (0..3).for_each(|node| cluster.resume(node));
+    match (result, world.client().pending_calls()) {
+        (Err(CallError::Client(Error::NotMade(_))), 0) => {}
+        (Err(CallError::Client(Error::TimedOut(_))), 1) => {}
+        other => panic!("{other:?}"),
+    }
 }
