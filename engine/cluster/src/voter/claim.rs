@@ -42,7 +42,6 @@ pub(super) struct SeatClaims {
     /// disk's. One that lacks them, and has no others yet, shows nothing.
     contradicts: BTreeMap<VoterId, bool>,
     banned_at: Option<Moment>,
-    has_run_unbanned: bool,
 }
 
 enum ClaimStage {
@@ -72,7 +71,6 @@ impl SeatClaims {
             rival_heard_at: None,
             contradicts: BTreeMap::new(),
             banned_at: None,
-            has_run_unbanned: false,
         }
     }
 
@@ -291,29 +289,17 @@ impl Voter {
             .then(|| self.describe_unanswered(cx, self.undecided()))
     }
 
-    /// Ends this run, and later ones on this disk. A supervisor would start it again.
+    /// Ends this run, and every later one on this disk. A supervisor would start it again.
     pub(super) fn ban(&mut self, cx: &mut Context, ban: Ban) {
         self.recover_again(cx);
         self.store.set_ban(cx, ban);
     }
 
-    pub(super) fn lift_ban(&mut self, cx: &mut Context) {
-        self.claims.banned_at = None;
-        self.store.clear_ban(cx);
-    }
-
     /// Returns whether this disk is banned. The process ends once that is synced, or the disk hangs.
     pub(super) fn enforce_ban(&mut self, cx: &mut Context) -> bool {
         let Some(ban) = self.store.ban() else {
-            self.claims.has_run_unbanned = true;
             return false;
         };
-        if matches!(ban, Ban::OtherHistory)
-            && !self.claims.has_run_unbanned
-            && !cx.is_due(self.started_at + cx.tuning.redial_max + cx.tuning.patience())
-        {
-            return true;
-        }
         self.store.flush(cx);
         let since = *self.claims.banned_at.get_or_insert(cx.now);
         if self.store.is_all_synced() || cx.is_due(since + cx.tuning.disk_stall_max) {

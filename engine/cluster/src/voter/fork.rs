@@ -119,7 +119,7 @@ impl Fork {
             ),
             Fork::RunsAlone(voter) => (
                 format!("{voter} is running, and has commits that both other disks lack"),
-                "both of those",
+                "each of those two",
             ),
             Fork::Undecided { best, other } => (
                 format!("{best} and {other} hold different histories"),
@@ -129,12 +129,12 @@ impl Fork {
                 format!(
                     "{best} is too many terms ahead to show that it has the history of {other}"
                 ),
-                "the one whose disk was put back last, or else the latter",
+                "the one whose disk was put back last, or else of the latter,",
             ),
         };
         format!(
-            "an operator: {finding}; put the right disks back, or give up one history: stop {whom}, \
-             move each one's data directory aside, and only then start any of them again"
+            "an operator: {finding}; put the right disks back, or give up one history: move the data \
+             directory of {whom} aside, and restart it"
         )
     }
 }

@@ -23,12 +23,6 @@ impl Voter {
         received: Received,
     ) -> Result<(), DecodeError> {
         match from {
-            Peer::Voter(voter)
-                if voter != self.store.id()
-                    && matches!(self.store.ban(), Some(Ban::OtherHistory)) =>
-            {
-                self.hear_while_banned(cx, voter, &received)
-            }
             _ if self.store.ban().is_some() => {}
             Peer::Voter(voter) if voter != self.store.id() => {
                 if !self.screen_while_empty(cx, voter, is_dialled, &received) {

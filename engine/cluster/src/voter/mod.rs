@@ -47,7 +47,7 @@ mod stranded;
 mod sync_gap;
 mod unapplied;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use worldkeep_log::{Position, Recovered};
 use worldkeep_schema::Moment;
@@ -115,8 +115,6 @@ pub(crate) struct Voter {
     commit_times: CommitTimes,
     placement: Placement,
     denials: other_history::Denials,
-    /// While this disk is banned for its history: the voters that have none, or the same.
-    without_other_history: BTreeSet<VoterId>,
     reported_commit: reported_commit::ReportedCommit,
     joining: joining::Joining,
     started_at: Moment,
@@ -239,7 +237,6 @@ impl Voter {
             commit_times: CommitTimes::default(),
             placement: Placement::default(),
             denials: BTreeMap::new(),
-            without_other_history: BTreeSet::new(),
             reported_commit: Default::default(),
             joining: Default::default(),
             started_at: cx.now,

@@ -14,7 +14,7 @@ use super::store::VoterStore;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::Stamp;
-use crate::wire::{Message, Raft, Received};
+use crate::wire::{Message, Raft};
 use crate::{VOTERS, VoterId};
 
 /// The term in this voter's log that each other voter has said it never reached.
@@ -49,35 +49,6 @@ impl Voter {
         tracing::error!("the primary, {primary}, is not shown to have this voter's commits");
         self.store.record_committed(cx);
         self.recover_again(cx);
-    }
-
-    /// A banned disk answers nobody, or it would hold up the others' restarts. But it listens at each
-    /// start, since an operator may have chosen its history by emptying theirs or putting theirs back.
-    pub(super) fn hear_while_banned(
-        &mut self,
-        cx: &mut Context,
-        from: VoterId,
-        received: &Received,
-    ) {
-        let Message::Query { commits, .. } = &received.message else {
-            return;
-        };
-        let own = self.store.log.end().term;
-        let is_member = self.contacts.members().iter().any(|it| it.id == from);
-        if is_member
-            && (received.world.is_none() || commits.last().is_some_and(|it| it.0.term == own))
-        {
-            self.without_other_history.insert(from);
-        } else {
-            self.without_other_history.remove(&from);
-        }
-        if self.without_other_history.len() == VOTERS - 1 {
-            tracing::warn!(
-                "neither other voter holds another history now, so this disk takes part again"
-            );
-            self.without_other_history.clear();
-            self.lift_ban(cx);
-        }
     }
 
     /// The term that this voter's log ends in, until the restart rule has checked it.

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use worldkeep_log::{Job, Position, Recovered};
 use worldkeep_schema::Moment;
 
-use super::{Phase, Voter};
+use super::Voter;
 use crate::Fatal;
 use crate::context::Context;
 
@@ -112,15 +112,6 @@ impl Voter {
             || self.gate.released().is_none()
             || self.store.is_in_doubt()
         {
-            return;
-        }
-        // An operator may have moved the directory aside, to be rid of the history that is in memory.
-        let is_disowned = match &self.phase {
-            Phase::Recovering(recovery) => recovery.has_found_fork(),
-            Phase::Spare(spare) => spare.awaits_operator(&self.store).is_some(),
-            Phase::Running(_) => false,
-        };
-        if is_disowned {
             return;
         }
         let saved = (self.checkpoints.manifest(cx)).map(|manifest| manifest.position.0.index);

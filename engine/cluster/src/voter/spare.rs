@@ -151,8 +151,8 @@ impl Spare {
 
     pub fn awaits_operator(&self, store: &VoterStore) -> Option<String> {
         if self.has_heard_other_world {
-            let words = "an operator: the voters hold another world; stop this spare, move its data \
-                         directory aside, and start it again";
+            let words = "an operator: the voters hold another world; move this spare's data \
+                         directory aside, and restart it";
             return Some(words.into());
         }
         (self.foreign_term).map(|_| Fork::LesserIsForeign(store.id()).describe())

@@ -354,11 +354,6 @@ impl VoterStore {
         self.write_metadata(cx);
     }
 
-    pub fn clear_ban(&mut self, cx: &mut Context) {
-        self.metadata.ban = None;
-        self.write_metadata(cx);
-    }
-
     pub fn set_vote(&mut self, cx: &mut Context, term: u64, vote: u64) {
         assert!(term >= self.term(), "a term never falls");
         if (term, vote) != (self.term(), self.vote()) {

@@ -5,7 +5,7 @@ use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, Referee, errors_logged_during, ms, tiny};
 use crate::links::give_clients;
-use crate::losses::{accept_loss, assert_waits_for_operator, copies, empty, restart_from};
+use crate::losses::{accept_loss, assert_waits_for_operator};
 
 const VOTERS: [u32; 3] = [1, 2, 3];
 
@@ -649,37 +649,4 @@ fn a_voter_feeds_no_edge_until_its_log_is_checked() {
     cluster.start(source);
     cluster.run(ms(2_000));
     assert_eq!(cluster.status(FIRST_EDGE).released, released);
-}
-
-#[test]
-fn a_disk_that_was_kept_out_serves_once_its_history_is_chosen() {
-    for are_others_emptied in [true, false] {
-        let mut cluster = Cluster::new(1, Tuning::default(), 0);
-        let put_back = snapshot_all(&mut cluster);
-        pass_terms(&mut cluster, 5);
-        cluster.run(ms(1_000));
-        let (chosen, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
-        restart_voters_on_new_links(&mut cluster, put_back);
-        cluster.settle();
-        cluster.kill(3);
-        cluster.round_trip(1);
-        let [first, second, (_, third)] = chosen;
-        cluster.machine(3).disk = third;
-        assert_is_kept_out(&mut cluster);
-
-        cluster.referee = referee;
-        restart_from(
-            &mut cluster,
-            if are_others_emptied {
-                [empty(1), empty(2)]
-            } else {
-                [first, second]
-            },
-        );
-        cluster.start(3);
-        if are_others_emptied {
-            consent(&mut cluster);
-        }
-        cluster.settle();
-    }
 }
