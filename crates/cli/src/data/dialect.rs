@@ -73,7 +73,9 @@ impl Dialect {
             None => headings.iter().any(|it| it.text.trim() == GUARD_HEADING),
             Some(origin) => origin == Origin::Export,
         };
-        let is_typed = headings.iter().any(Cell::is_padded)
+        let has_padded_heading = headings.iter().any(Cell::is_padded);
+        let is_typed = headings.iter().any(|it| it.is_indented)
+            || has_padded_heading && signs.is_laid_out
             || signs.has_typed_row && !signs.has_padding_in_other_row;
         let padding = match origin {
             Some(Origin::Typed) => Present,
@@ -81,9 +83,12 @@ impl Dialect {
             _ if is_export => Absent,
             _ if is_typed => Present,
             Some(_) => Absent,
-            None => open_if(signs.has_typed_row || signs.is_laid_out),
+            None => open_if(has_padded_heading || signs.has_typed_row || signs.is_laid_out),
         };
         let null_words = match origin {
+            Some(Origin::Database) if signs.empty_cells == [true; 2] && !signs.has_null_word => {
+                Open
+            }
             Some(Origin::Database | Origin::CopyText) => Present,
             None if !is_export && signs.has_null_word_as_text => Open,
             _ => open_if(signs.has_null_word),
@@ -104,7 +109,8 @@ impl Dialect {
             has_null_word: signs.has_null_word
                 || null_words == Present && signs.has_null_word_as_text,
             is_named: is_export || origin.is_some(),
-            quotes_null_word: signs.quotes_null_word && (origin.is_none() || null_words == Present),
+            quotes_null_word: signs.quotes_null_word
+                && matches!(origin, None | Some(Origin::Database)),
             is_export,
         }
     }
@@ -123,6 +129,8 @@ struct Signs {
     has_null_word: bool,
     quotes_null_word: bool,
     has_null_word_as_text: bool,
+    /// Whether optional texts are empty without quotes, and with them. With both, the first is `None`.
+    empty_cells: [bool; 2],
 }
 
 impl Signs {
@@ -144,6 +152,8 @@ impl Signs {
                     signs.quotes_null_word |= is_null && cell.is_quoted;
                     continue;
                 }
+                signs.empty_cells[usize::from(cell.is_quoted)] |=
+                    cell.text.is_empty() && **ty != Type::String;
                 signs.has_guard |= spreadsheet_text::is_guarded(cell.text.trim_ascii_start());
                 if cell.is_quoted {
                     is_typed |= cell.is_padded();

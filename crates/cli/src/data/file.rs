@@ -47,8 +47,9 @@ pub fn read(
     origin: Option<Origin>,
 ) -> Result<Vec<Numbered>> {
     let rows = read_from(bytes, table, spelling, origin);
+    let has_escapes = bytes.windows(2).any(|it| it[0] == b'\\' && it[1] != b'N');
     let has_tabs = matches!(Format::of(bytes, splitting(table, origin)), Format::Csv(csv) if csv.delimiter == b'\t');
-    if (origin.is_none() || origin == Some(Origin::Database) && has_tabs)
+    if (origin.is_none() || origin == Some(Origin::Database) && has_tabs && has_escapes)
         && (copy_text::is_suggested_by(bytes, has_tabs) || has_tabs && rows.is_err())
         && let Ok(copied) = read_from(bytes, table, spelling, Some(Origin::CopyText))
     {

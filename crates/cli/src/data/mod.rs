@@ -80,12 +80,8 @@ impl FileOptions {
         table: &TableDef,
         replaces: bool,
     ) -> Result<Vec<file::Numbered>> {
-        // That is an empty table in JSON Lines, but CSV has a header.
-        let is_json = |ending| ["jsonl", "ndjson", "json"].iter().any(|it| ending == *it);
-        if text.is_empty()
-            && (path.extension().is_some_and(is_json)
-                || self.origin == Some(dialect::Origin::Export))
-        {
+        // An empty table has no JSON Lines, but an export that failed leaves the same file.
+        if text.is_empty() && self.origin == Some(dialect::Origin::Export) {
             return Ok(Vec::new());
         }
         // A default would overwrite what the table holds in a column that an older file lacks.

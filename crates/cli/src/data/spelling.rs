@@ -116,7 +116,7 @@ fn check_microseconds(json: &Json) -> Result<()> {
     match number {
         Some(number) if times::is_doubtful(number.into()) => bail!(
             "{number} may be a date, or count days, seconds or another unit; write the time as \
-             2027-01-31T18:00:00Z, or give --origin export if it is microseconds since 1970"
+             2027-01-31T18:00:00Z, or give --origin export if Worldkeep exported the file"
         ),
         _ => Ok(()),
     }

@@ -121,9 +121,13 @@ impl<'a> Selection<'a> {
             return Ok(next);
         };
         if let Some(followed) = renamed.filter(|it| has_begun && it.id != table.id) {
+            // A feed that starts before this publish would take a name that was in use for its old table.
+            let selection = match table_named(&self.schema, &followed.name) {
+                Ok(_) => "all tables".into(),
+                Err(_) => format!("`{}`", followed.name),
+            };
             bail!(
-                "from offset {offset} on, `{name}` is another table; go on with `{}` and --after {}",
-                followed.name,
+                "from offset {offset} on, `{name}` is another table; go on with {selection} and --after {}",
                 offset.0 - 1
             );
         }
@@ -180,10 +184,13 @@ impl<'a> Selection<'a> {
             return Ok(());
         };
         let Ok(key) = request.key_in(former) else {
-            // No row can have had a number that did not fit.
+            // No row can have had a number that did not fit, or a new variant.
             let (old, new) = (key_columns(former), key_columns(table));
             let is_widened = |(old, new): (&Field, &Field)| {
-                old.name == new.name && old.ty.is_integer() && new.ty.is_integer()
+                let has_rename = |it: &Type| matches!(it, Type::Struct(inner) | Type::Enum(inner) if inner.fields.iter().any(|it| it.was.is_some()));
+                old.name == new.name
+                    && (old.ty.is_integer() && new.ty.is_integer()
+                        || new.ty.reads(&old.ty) && !new.ty.contains(&has_rename))
             };
             ensure!(
                 old.len() == new.len() && old.iter().zip(&new).all(is_widened),

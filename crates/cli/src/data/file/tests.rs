@@ -192,6 +192,17 @@ fn an_apostrophe_or_empty_quotes_are_refused_if_they_can_be_read_in_two_ways() {
         ),
         (with_cell("'tis"), None, Some(json!(["'tis"]))),
         (edited.clone(), None, None),
+        ("id,the_value \n1,Sir \n2,Mc\n3,O\n".into(), None, None),
+        (
+            "id,the_value\n1,\n2,\"\"\n3,null\n".into(),
+            Some(Origin::Database),
+            None,
+        ),
+        (
+            "id\tthe_value\n1\t\"a b\"\n2\tNULL\n".into(),
+            Some(Origin::Database),
+            Some(json!(["a b", null])),
+        ),
         (edited, Some(Origin::Export), Some(json!(["Bond"]))),
         (with_cell("\"\""), None, Some(json!([""]))),
         (with_cell("\"\""), Some(Origin::Export), Some(json!([null]))),
