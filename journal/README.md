@@ -124,6 +124,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 
 ## Clients
 
+- [Who releases an outcome](who-releases-an-outcome.md)
 - [When a client numbers a call, and when it gives a node up](client-requests.md)
 - [Whose outcome is it?](whose-outcome.md)
 - [Predictions, expiry and snapshots in slices](predictions-and-expiry.md)
@@ -135,6 +136,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 
 ## Operating a world
 
+- [Import's dialects](import-dialects.md)
 - [Metrics and the console](metrics-and-console.md)
 - [Containers, certificates and proxies](deploying.md)
 - [When a backup starts, and when it is whole](backup-ends.md)
