@@ -4,4 +4,4 @@
 
 Every cell of `COPY` counts as quoted, so a JSON `null` passed for a sign that the file quotes its word for `None`. That sign no longer counts there.
 
-**Checked by** the finder's script.
+**Test.** None yet.

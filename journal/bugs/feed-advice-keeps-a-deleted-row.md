@@ -4,4 +4,4 @@
 
 When a table's name passed on, the feed advised its new name. If that had been another table's, the next feed began with that table: it missed a deletion, or gave the first advice again (`feed-advice-goes-in-a-circle`). It now advises the feed of all tables there.
 
-**Checked by** copies of the finder's scripts that follow the new advice.
+**Test.** None yet.

@@ -4,4 +4,4 @@
 
 The mend for renamed keys refused any key that an older schema could not read. No row can have had a new variant, so it is exempt like a wider integer.
 
-**Checked by** the finder's script.
+**Test.** None yet.

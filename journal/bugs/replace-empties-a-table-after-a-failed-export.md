@@ -4,4 +4,4 @@
 
 An empty table's export was refused. The first mend took any `.jsonl` file of no bytes for an empty table, but a failed export leaves one too, so `replace` deleted every row. Such a file now needs `--origin export`, which the error names.
 
-**Checked by** the finder's script.
+**Test.** None yet.
