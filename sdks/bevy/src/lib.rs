@@ -8,8 +8,8 @@ use bevy_ecs::prelude::{Message, Mut, Resource, World};
 pub use worldkeep_client as client;
 use worldkeep_client::schema::Row;
 use worldkeep_client::{
-    Change, Changes, Client, Config, Connection, Error, Event, QueryError, QueryRows, QueuedOutcome,
-    Reason, SocketOptions, Ticket,
+    Change, Changes, Client, Config, Connection, Error, Event, QueryError, QueryRows,
+    QueuedOutcome, Reason, SocketOptions, Ticket,
 };
 
 /// Insert it to connect, and remove it to log out. The cache moves only in `PreUpdate` and `Last`.

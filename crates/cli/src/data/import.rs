@@ -95,8 +95,7 @@ impl Import {
             ),
             None => refusal(),
         };
-        let rows =
-            (self.options.rows((&self.file, &text), table, self.replace)).with_context(refusal)?;
+        let rows = (self.options.rows(&text, table, self.replace)).with_context(refusal)?;
         let splitting = super::file::splitting(table, self.options.origin);
         let (sizes, cut) = (row_sizes(&text, splitting)?, Cut::of(&text, splitting));
         drop(text);

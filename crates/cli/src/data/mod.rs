@@ -24,7 +24,6 @@ pub use import::Import;
 pub use replace::Replace;
 pub use rollback::Rollback;
 
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -74,12 +73,7 @@ struct FileOptions {
 }
 
 impl FileOptions {
-    fn rows(
-        &self,
-        (path, text): (&Path, &[u8]),
-        table: &TableDef,
-        replaces: bool,
-    ) -> Result<Vec<file::Numbered>> {
+    fn rows(&self, text: &[u8], table: &TableDef, replaces: bool) -> Result<Vec<file::Numbered>> {
         // An empty table has no JSON Lines, but an export that failed leaves the same file.
         if text.is_empty() && self.origin == Some(dialect::Origin::Export) {
             return Ok(Vec::new());

@@ -78,7 +78,7 @@ impl Replace {
         };
         let rows = self
             .options
-            .rows((&path, &crate::files::read(&path)?), table, true)?;
+            .rows(&crate::files::read(&path)?, table, true)?;
         Ok(TableRows {
             table: table.name.clone(),
             columns: table.columns.clone(),
