@@ -43,7 +43,7 @@ fn the_backup_restores_to_before_its_migration_which_then_runs_as_it_did() {
     let cluster = restore(&directory.path().join("world.backup"), &extra);
     let admin = cluster.admin(0);
     assert_eq!(rows(&admin, "gear")[0]["name"], "crown");
-    publish_second(&admin, directory.path());
+    publish_last(&admin, &directory.path().join("second.wasm"));
     let recorded = sorted(&recorded_rows(directory.path())["admin"]["gear"]);
     assert_eq!(sorted(&rows(&admin, "gear")), recorded[..2]);
 }
@@ -78,18 +78,18 @@ fn the_streams_in_the_backup_keep_outcomes_of_every_kind() {
     }
 }
 
-fn recorded_rows(directory: &Path) -> Value {
+pub fn recorded_rows(directory: &Path) -> Value {
     serde_json::from_slice(&std::fs::read(directory.join("rows.json")).unwrap()).unwrap()
 }
 
-fn sorted(rows: &Value) -> Vec<Value> {
+pub fn sorted(rows: &Value) -> Vec<Value> {
     let mut rows = rows.as_array().unwrap().clone();
     rows.sort_by_cached_key(|row| (row["id"].as_u64(), row.to_string()));
     rows
 }
 
-fn publish_second(admin: &Api, directory: &Path) {
-    let module = std::fs::read(directory.join("second.wasm")).unwrap();
+pub fn publish_last(admin: &Api, module: &Path) {
+    let module = std::fs::read(module).unwrap();
     // It renames an indexed column, which older clients' queries may name.
     let options = PublishOptions {
         consent: vec!["clients:gear".into()],
@@ -98,7 +98,7 @@ fn publish_second(admin: &Api, directory: &Path) {
     admin.publish(&module, options).unwrap();
 }
 
-fn check_rows(cluster: &LocalCluster, node: usize, directory: &Path) {
+pub fn check_rows(cluster: &LocalCluster, node: usize, directory: &Path) {
     for (viewer, tables) in recorded_rows(directory).as_object().unwrap() {
         let api = match viewer.as_str() {
             "admin" => cluster.admin(node),
@@ -112,10 +112,15 @@ fn check_rows(cluster: &LocalCluster, node: usize, directory: &Path) {
 }
 
 fn check(mut cluster: LocalCluster, directory: &Path) {
-    cluster.wait_until_serving().unwrap();
-    (0..3).for_each(|node| check_rows(&cluster, node, directory));
+    check_and_play(&mut cluster, directory, "second.wasm");
+}
 
-    let (admin, ann) = (cluster.admin(0), player(&cluster, 0, "ann"));
+/// Release a7d56ffb's world has all of this too.
+pub fn check_and_play(cluster: &mut LocalCluster, directory: &Path, last_module: &str) {
+    cluster.wait_until_serving().unwrap();
+    (0..3).for_each(|node| check_rows(cluster, node, directory));
+
+    let (admin, ann) = (cluster.admin(0), player(cluster, 0, "ann"));
     let realm = |column: &str| rows(&admin, "realm")[0][column].as_u64().unwrap();
     eventually("the pass to end", || realm("passes") == 1);
     let fed_once = admin.query("SELECT COUNT(*) FROM hero WHERE meals = 1", json!({}));
@@ -123,8 +128,8 @@ fn check(mut cluster: LocalCluster, directory: &Path) {
     let beats = realm("beats");
     eventually("the repeating timer", || realm("beats") > beats);
 
-    publish_second(&admin, directory);
-    check_rows(&cluster, 0, directory);
+    publish_last(&admin, &directory.join(last_module));
+    check_rows(cluster, 0, directory);
     for gear in 1..=3 {
         assert_eq!(commit(&ann, "oil", json!([gear]))["value"], true);
     }

@@ -115,7 +115,11 @@ pub fn backup(cluster: &LocalCluster, file: &Path) -> Command {
 
 /// New voters, founded by `worldkeep restore`.
 pub fn restore(file: &Path, extra: &[&str]) -> LocalCluster {
-    let mut cluster = LocalCluster::start(LocalOptions::for_tests().unfounded()).unwrap();
+    restore_with(LocalOptions::for_tests(), file, extra)
+}
+
+pub fn restore_with(options: LocalOptions, file: &Path, extra: &[&str]) -> LocalCluster {
+    let mut cluster = LocalCluster::start(options.unfounded()).unwrap();
     let mut command = Command::new(workspace_binary());
     command.env_clear().arg("restore").arg(file).args(extra);
     command.args(["--node", cluster.admin(0).url()]);
