@@ -1,11 +1,12 @@
 //! A schema, prepared for planning: its tables' layouts, indexes and rules.
 
 use crate::error::Result;
+use crate::field_path::FieldPath;
 use crate::rule::{Rule, WantedIndex};
 use crate::scalar::{integer_limits, is_float, present_type};
 use crate::{Flag, Guard, Hint, Key, Plan, Scalar, contain_panic, parse, plan};
 use smallvec::SmallVec;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::limits::FIRST_ADDED_INDEX;
 use worldkeep_schema::{
@@ -26,6 +27,8 @@ pub struct Catalog {
 pub struct Table {
     definition: TableDef,
     layout: RowLayout,
+    /// By column, once a query has named it.
+    shared_types: Box<[OnceLock<Arc<Type>>]>,
     /// The declared ones, those for rules' partners, and then the added ones.
     paths: Vec<IndexPath>,
     declared_paths: usize,
@@ -180,11 +183,17 @@ impl Table {
         Table {
             definition: definition.clone(),
             layout: definition.layout(),
+            shared_types: vec![OnceLock::new(); definition.columns.len()].into(),
             declared_paths: paths.len(),
             first_added_path: paths.len(),
             paths,
             rule: None,
         }
+    }
+
+    pub(crate) fn path_to(&self, column: usize) -> FieldPath {
+        let copy = || Arc::new(self.column_type(column).clone());
+        FieldPath::new(self.shared_types[column].get_or_init(copy).clone())
     }
 
     fn add_partner_index(&mut self, mask: ColumnMask) {

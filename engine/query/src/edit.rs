@@ -322,9 +322,9 @@ impl Assignment {
             Term::Parameter(position) => self.arguments[*position].clone(),
             Term::Column(named) => column(named.position),
             Term::Field(named, path) => path.of(&column(named.position)),
-            Term::Arithmetic(parts, _) => {
+            Term::Arithmetic(it) => {
                 let side = |term| self.evaluate(term, is_exact, column);
-                return side(&parts.0)?.apply(parts.1, side(&parts.2)?);
+                return side(&it.left)?.apply(it.operator, side(&it.right)?);
             }
             Term::Viewer => unreachable!("it was refused, and is no number"),
         };

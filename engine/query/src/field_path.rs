@@ -2,13 +2,41 @@
 
 use crate::Scalar;
 use crate::scalar::present_type;
+use std::hash::{Hash, Hasher};
+use std::ops::Deref;
+use std::sync::Arc;
 use worldkeep_schema::{Field, Reader, Type};
 
-#[derive(Clone, Debug, Eq, Hash, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq)]
 pub struct FieldPath {
-    column_type: Type,
+    /// Shared, since a type can be large and a query can name it a thousand times.
+    column_type: Arc<Type>,
     /// A field's position in each struct on the way.
     pub(crate) steps: Vec<usize>,
+}
+
+/// The type of the values at a path's end, unless they are NULL.
+#[derive(Clone, Debug)]
+pub(crate) struct TypeAt(pub FieldPath);
+
+impl Hash for FieldPath {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.steps.hash(state);
+    }
+}
+
+impl Deref for TypeAt {
+    type Target = Type;
+
+    fn deref(&self) -> &Type {
+        present_type(self.0.ty())
+    }
+}
+
+impl PartialEq for TypeAt {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(&**self, &**other) || **self == **other
+    }
 }
 
 /// None unless it is a struct, or an optional one.
@@ -21,20 +49,20 @@ pub(crate) fn fields_of(ty: &Type) -> &[Field] {
 
 impl FieldPath {
     /// To the column itself.
-    pub(crate) fn new(column_type: &Type) -> FieldPath {
+    pub(crate) fn new(column_type: Arc<Type>) -> FieldPath {
         FieldPath {
-            column_type: column_type.clone(),
+            column_type,
             steps: Vec::new(),
         }
     }
 
     pub(crate) fn ty(&self) -> &Type {
-        (self.steps.iter()).fold(&self.column_type, |ty, &step| &fields_of(ty)[step].ty)
+        (self.steps.iter()).fold(&*self.column_type, |ty, &step| &fields_of(ty)[step].ty)
     }
 
     /// From the column's encoding. Every field of a missing struct is NULL.
     pub(crate) fn read(&self, column: &[u8]) -> Scalar {
-        let (mut ty, mut reader) = (&self.column_type, Reader::new(column));
+        let (mut ty, mut reader) = (&*self.column_type, Reader::new(column));
         for &step in &self.steps {
             if matches!(ty, Type::Option(_)) && reader.byte() == Ok(0) {
                 return Scalar::Null;

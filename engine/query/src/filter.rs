@@ -4,7 +4,7 @@
 
 use crate::field_path::FieldPath;
 use crate::pattern::Pattern;
-use crate::{Comparison, Flag, Guard, Scalar, Table};
+use crate::{Comparison, Flag, Guard, Scalar, SharedTests, Table};
 use smallvec::SmallVec;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
@@ -44,7 +44,7 @@ pub struct Filter {
     /// These columns must hold `key`.
     pub equal: ColumnMask,
     pub key: Key,
-    pub tests: Box<[Test]>,
+    pub tests: SharedTests,
     /// Which of those conditions a rule wrote, if any.
     pub guard: Option<Arc<Guard>>,
 }
@@ -185,7 +185,7 @@ impl Filter {
             table,
             equal: ColumnMask(0),
             key: Key::new(),
-            tests: Box::default(),
+            tests: SharedTests::default(),
             guard: None,
         }
     }
@@ -205,9 +205,9 @@ impl Filter {
     /// No row of `table`, since its rule shows none.
     pub(crate) fn none(table: TableId) -> Filter {
         let (column, values, hints) = (0, Box::default(), Box::default());
-        let tests = Box::from([Test::OneOf { column, values }]);
+        let tests = Box::<[Test]>::from([Test::OneOf { column, values }]);
         let (mut filter, mut guard) = (Filter::all(table), Guard::default());
-        filter.tests.clone_from(&tests);
+        filter.tests = tests.iter().cloned().collect();
         guard.gate.flag = Some(Arc::new(Flag { tests, hints }));
         filter.guard = Some(Arc::new(guard));
         filter
@@ -364,7 +364,7 @@ impl Filter {
             table: table.id(),
             equal: ColumnMask(equal),
             key: Key::from_slice(&key),
-            tests: Box::default(),
+            tests: SharedTests::default(),
             guard: None,
         })
     }

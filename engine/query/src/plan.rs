@@ -11,7 +11,10 @@
 //! Visibility rules are planned apart, and binding narrows each step by its table's rule. So a step
 //! yields only rows that the viewer may see, and nothing that the player wrote follows from any other.
 
+mod bytes;
 mod planner;
+
+pub(crate) use bytes::PlanBytes;
 
 use crate::conjunction::{ATOMS_MAX, multiply_out, size};
 use crate::error::Result;
@@ -34,7 +37,7 @@ pub struct Plan {
     tables_read: Vec<TableId>,
     order: Option<Order>,
     count: Option<String>,
-    atoms: usize,
+    bytes: usize,
     reader: Reader,
     hides_rows: bool,
     /// Of the tables that it names. A rule has none, and nor has an administrator's query.
@@ -121,11 +124,22 @@ impl Plan {
                 rules.push((id, rule));
             }
         }
-        let mut atoms_left = ATOMS_MAX;
+        let (mut atoms_left, mut bytes) = (ATOMS_MAX, statement.bytes);
+        let names = statement
+            .parameters
+            .iter()
+            .map(|it| &it.name)
+            .chain(&statement.quoted_names);
+        bytes.add(names.map(|it| size_of::<Parameter>() + it.len()).sum())?;
         let mut plan = |body: &Body, target: Option<usize>, output| {
             let conjunctions = multiply_out(&body.predicate, atoms_left, work);
             let conjunctions = conjunctions.inspect_err(|_| *work += atoms_left * WORK_PER_ATOM)?;
             atoms_left -= size(&conjunctions);
+            for conjunction in &conjunctions {
+                let tables = conjunction.joined.count_ones() as usize;
+                let atoms: usize = conjunction.atoms.iter().map(|it| it.bytes()).sum();
+                bytes.add(size_of::<Branch>() + tables * size_of::<Anchor>() + atoms)?;
+            }
             // Each branch looks at all its other tables to choose each next one.
             let choices = conjunctions
                 .iter()
@@ -158,7 +172,7 @@ impl Plan {
             table,
             columns: statement.columns,
             tables_read,
-            atoms: ATOMS_MAX - atoms_left,
+            bytes: bytes.count,
             reader,
             hides_rows: false,
             rules,
@@ -272,10 +286,9 @@ impl Plan {
         self.count.as_deref()
     }
 
-    /// Roughly the memory that it takes, if its text was `text_length` bytes long.
-    pub fn bytes(&self, text_length: usize) -> usize {
-        // A list such as `1,2,3` makes a term of every two bytes.
-        self.atoms * size_of::<Branch>() + text_length / 2 * size_of::<Term>()
+    /// Roughly the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 }
 

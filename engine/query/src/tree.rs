@@ -1,6 +1,7 @@
 //! A query after its names and types are resolved and its `NOT`s pushed down.
 
-use crate::field_path::FieldPath;
+use crate::field_path::{FieldPath, TypeAt};
+use crate::plan::PlanBytes;
 use crate::scalar::{Operator, is_float, present_type};
 use crate::{Comparison, Scalar, SortColumn};
 use std::collections::BTreeSet;
@@ -22,6 +23,7 @@ pub(crate) struct Statement {
     pub parameters: Vec<Parameter>,
     /// The names that follow a colon inside a string, and are not parameters elsewhere.
     pub quoted_names: BTreeSet<String>,
+    pub bytes: PlanBytes,
 }
 
 /// `FROM`, with every `ON` and `WHERE` in one predicate.
@@ -50,7 +52,7 @@ pub(crate) struct Parameter {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum ValueKind {
     Number,
-    Typed(Type),
+    Typed(TypeAt),
     /// Only tested for NULL.
     Any,
 }
@@ -105,7 +107,17 @@ pub(crate) enum Term {
     Viewer,
     Column(Column),
     Field(Column, Arc<FieldPath>),
-    Arithmetic(Arc<(Term, Operator, Term)>, Overflow),
+    Arithmetic(Arc<Arithmetic>),
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct Arithmetic {
+    pub left: Term,
+    pub operator: Operator,
+    pub right: Term,
+    pub overflow: Overflow,
+    /// See [`Term::sources`], which the planner asks for again and again.
+    pub sources: u32,
 }
 
 /// What arithmetic does with a result that no number can hold.
@@ -128,10 +140,14 @@ pub(crate) struct Column {
 
 impl ValueKind {
     pub fn of(ty: &Type) -> ValueKind {
-        match present_type(ty) {
+        ValueKind::at(FieldPath::new(Arc::new(ty.clone())))
+    }
+
+    pub fn at(path: FieldPath) -> ValueKind {
+        match present_type(path.ty()) {
             Type::Timestamp | Type::Duration => ValueKind::Number,
             number if number.is_integer() || is_float(number) => ValueKind::Number,
-            other => ValueKind::Typed(other.clone()),
+            _ => ValueKind::Typed(TypeAt(path)),
         }
     }
 }
@@ -160,9 +176,9 @@ impl Term {
     pub fn for_each_column(&self, each: &mut impl FnMut(Column)) {
         match self {
             Term::Column(column) | Term::Field(column, _) => each(*column),
-            Term::Arithmetic(parts, _) => {
-                parts.0.for_each_column(each);
-                parts.2.for_each_column(each);
+            Term::Arithmetic(it) if it.sources != 0 => {
+                it.left.for_each_column(each);
+                it.right.for_each_column(each);
             }
             _ => {}
         }
@@ -180,16 +196,26 @@ impl Term {
     pub fn is_constant(&self) -> bool {
         match self {
             Term::Constant(_) => true,
-            Term::Arithmetic(parts, _) => parts.0.is_constant() && parts.2.is_constant(),
+            Term::Arithmetic(it) => it.left.is_constant() && it.right.is_constant(),
             _ => false,
         }
     }
 
     /// The sources that it mentions, one bit each.
     pub fn sources(&self) -> u32 {
-        let mut sources = 0;
-        self.for_each_column(&mut |column| sources |= 1 << column.source);
-        sources
+        match self {
+            Term::Column(column) | Term::Field(column, _) => 1 << column.source,
+            Term::Arithmetic(it) => it.sources,
+            _ => 0,
+        }
+    }
+
+    /// The memory that a copy takes, which shares any arithmetic.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Term::Constant(it) => size_of::<Term>() - size_of::<Scalar>() + it.0.bytes(),
+            _ => size_of::<Term>(),
+        }
     }
 }
 
@@ -249,6 +275,11 @@ impl Atom {
 
     pub fn sources(&self) -> u32 {
         self.terms().fold(0, |all, term| all | term.sources())
+    }
+
+    /// The memory that a copy takes, which shares any list.
+    pub fn bytes(&self) -> usize {
+        size_of::<Atom>() + self.terms().map(Term::bytes).sum::<usize>()
     }
 
     /// This atom as a condition on a column of `source`, if one stands alone on either side.

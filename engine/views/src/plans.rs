@@ -27,7 +27,7 @@ pub(crate) struct Plans {
 
 impl Prepared {
     pub fn bytes(&self) -> usize {
-        self.plan.bytes(self.text.len())
+        self.plan.bytes() + self.text.len()
     }
 }
 

@@ -134,7 +134,7 @@ fn is_given_by_position(value: &Value, ty: &Type) -> bool {
 /// Whether these are the elements of one value, and not values of their own.
 fn is_one_list(items: &[Value], kind: &ValueKind) -> bool {
     let is_value = |item| !matches!(scalar_of(item, kind), None | Some(Scalar::Null));
-    matches!(kind, ValueKind::Typed(ty) if matches!(ty, Type::List(_)) || ty.as_array().is_some())
+    matches!(kind, ValueKind::Typed(ty) if matches!(**ty, Type::List(_)) || ty.as_array().is_some())
         && !items.iter().all(is_value)
 }
 

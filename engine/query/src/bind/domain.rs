@@ -82,6 +82,15 @@ impl Domain {
         );
     }
 
+    /// Each listed value is tried against each of these.
+    pub fn test_count(&self) -> usize {
+        self.tests.len()
+    }
+
+    pub fn listed(&self) -> &[Scalar] {
+        self.listed.as_deref().unwrap_or_default()
+    }
+
     fn test_bytes(&self) -> usize {
         self.tests.iter().map(Test::bytes).sum()
     }
@@ -398,7 +407,7 @@ impl Domains<'_> {
                 table: self.table.id(),
                 equal,
                 key: Key::from_slice(key),
-                tests: tests[..].into(),
+                tests: tests.iter().cloned().collect(),
                 guard: None,
             });
         };

@@ -38,6 +38,8 @@ const STEPS_PER_ANCHOR_ROW: usize = 3;
 const SORTED_BYTES_PER_STEP: usize = 64;
 /// Selections are compared in pairs, to drop those within another, only if they are this few.
 const PRUNED_MAX: usize = 32;
+/// So are their filters and tests, if there are this few in all.
+const PRUNED_CONDITIONS_MAX: usize = 256;
 /// A cell and its neighbours.
 const SELECTIONS_EXPECTED: usize = 9;
 
@@ -141,7 +143,7 @@ impl Plan {
         })?;
         let rule = self.rule(self.table());
         let may_overlap = self.branches.len() > 1 || rule.is_some_and(|r| r.shapes.len() > 1);
-        if may_overlap && selections.len() <= PRUNED_MAX {
+        if may_overlap {
             prune(&mut selections, table);
         }
         Ok(Bound {
@@ -154,6 +156,11 @@ impl Plan {
 
 /// A rule's `OR` often yields a selection within another, which would only cost time.
 fn prune(selections: &mut Vec<Selection>, table: &Table) {
+    let filters = selections.iter().flat_map(Selection::filters);
+    let conditions = filters.map(|filter| 1 + filter.tests.len());
+    if selections.len() > PRUNED_MAX || conditions.sum::<usize>() > PRUNED_CONDITIONS_MAX {
+        return;
+    }
     for n in (0..selections.len()).rev() {
         let mut others = selections.iter().enumerate().filter(|&(m, _)| m != n);
         if others.any(|(_, other)| selections[n].is_within(other, table)) {
@@ -374,6 +381,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
                 escape,
                 negated,
             } => {
+                handled += weight(domain.listed());
                 let parts = self.list(parts)?;
                 let text: Option<String> = parts.iter().map(Scalar::as_text).collect();
                 domain.like(
@@ -382,6 +390,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
                 );
             }
             Condition::Inside(path, inner) => {
+                handled += weight(domain.listed());
                 let mut field = domain.for_field();
                 self.narrow(&mut field, inner)?;
                 domain.narrow_field(path, &field);
@@ -398,8 +407,11 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
                         &listed
                     }
                 };
-                handled += weight(values);
+                let trials = if *negated { 0 } else { domain.test_count() };
+                handled += weight(values) * (1 + trials);
                 match negated {
+                    // It is refused below.
+                    _ if handled > STEPS_MAX => {}
                     true => domain.outside(values),
                     false => domain.inside(values),
                 }
@@ -434,10 +446,10 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
                 table.value(row, column.position)
             }
             Term::Field(column, path) => path.of(&self.value(&Term::Column(*column))?),
-            Term::Arithmetic(parts, overflow) => {
-                let (left, right) = (self.value(&parts.0)?, self.value(&parts.2)?);
-                (left.apply(parts.1, &right))
-                    .or((*overflow == Overflow::Null).then_some(Scalar::Null))
+            Term::Arithmetic(it) => {
+                let (left, right) = (self.value(&it.left)?, self.value(&it.right)?);
+                (left.apply(it.operator, &right))
+                    .or((it.overflow == Overflow::Null).then_some(Scalar::Null))
                     .ok_or_else(|| invalid("the query's arithmetic overflows"))?
             }
         };

@@ -147,7 +147,7 @@ impl Binder<'_, '_, '_> {
     fn as_distance(&mut self, term: &Term) -> Option<(usize, i128)> {
         let parts = match term {
             Term::Column(column) => return Some((column.position, 0)),
-            Term::Arithmetic(parts, _) => &**parts,
+            Term::Arithmetic(it) => (&it.left, it.operator, &it.right),
             _ => return None,
         };
         let (Term::Column(column), operator, amount @ (Term::Constant(_) | Term::Parameter(_))) =

@@ -15,6 +15,7 @@ pub(crate) use term::VIEWER;
 pub(crate) use tokens::check_comments;
 
 use crate::error::{Result, invalid, too_large, unsupported};
+use crate::plan::PlanBytes;
 use crate::tree::{Body, Parameter, Predicate, Statement, Subquery, Term, ValueKind};
 use crate::{Catalog, Table};
 use scope::{Author, Scope, Source};
@@ -35,12 +36,13 @@ struct Resolver<'c> {
     joined: Vec<TableId>,
     depth: usize,
     patterns: usize,
+    bytes: PlanBytes,
 }
 
 pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statement> {
     check_comments(text)?;
     let (query, count) = tokens::parse_query(text)?;
-    let mut resolver = Resolver::new(catalog);
+    let mut resolver = Resolver::new(catalog, PlanBytes::OF_QUERY);
     let select = select_of(&query)?;
     let (scope, body) = resolver.body(
         select,
@@ -69,6 +71,7 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
         subqueries: resolver.subqueries,
         parameters: resolver.parameters,
         quoted_names: resolver.quoted_names,
+        bytes: resolver.bytes,
     })
 }
 
@@ -98,7 +101,7 @@ pub(crate) fn rule(
         let column = scope.column(&Expr::Identifier(name))?.expect("a name");
         revealed |= ColumnMask(1 << column.position);
     }
-    let mut resolver = Resolver::new(catalog);
+    let mut resolver = Resolver::new(catalog, PlanBytes::OF_RULE);
     resolver.joined.push(table.id());
     let predicate = resolver.predicate(&rule, false, &scope)?;
     let statement = Statement {
@@ -114,6 +117,7 @@ pub(crate) fn rule(
         subqueries: resolver.subqueries,
         parameters: Vec::new(),
         quoted_names: BTreeSet::new(),
+        bytes: resolver.bytes,
     };
     Ok((statement, revealed))
 }
@@ -137,7 +141,7 @@ pub(crate) fn value(
     ty: &Type,
 ) -> Result<(Term, Vec<Parameter>, BTreeSet<String>)> {
     let value = tokens::parse(text, |parser| parser.parse_expr())?;
-    let mut resolver = Resolver::new(catalog);
+    let mut resolver = Resolver::new(catalog, PlanBytes::OF_QUERY);
     let term = resolver.term(&value, &ValueKind::of(ty), &scope_of(table, Author::Admin))?;
     Ok((term, resolver.parameters, resolver.quoted_names))
 }
@@ -184,7 +188,7 @@ fn join_condition(join: &ast::Join) -> Result<Option<&Expr>> {
 }
 
 impl<'c> Resolver<'c> {
-    fn new(catalog: &'c Catalog) -> Self {
+    fn new(catalog: &'c Catalog, bytes: PlanBytes) -> Self {
         Resolver {
             catalog,
             subqueries: Vec::new(),
@@ -193,6 +197,7 @@ impl<'c> Resolver<'c> {
             joined: Vec::new(),
             depth: 0,
             patterns: 0,
+            bytes,
         }
     }
 

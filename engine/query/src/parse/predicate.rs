@@ -137,7 +137,7 @@ impl<'c> Resolver<'c> {
                 Ok(atom(one(), Condition::In { set, negated: true }))
             }
             flag => {
-                let flag = self.term(flag, &ValueKind::Typed(Type::Bool), scope)?;
+                let flag = self.term(flag, &ValueKind::of(&Type::Bool), scope)?;
                 let wanted = Term::constant(Scalar::Integer((!negate).into()));
                 Ok(atom(flag, Condition::Compare(Comparison::Equal, wanted)))
             }
@@ -226,7 +226,7 @@ impl<'c> Resolver<'c> {
             }
             _ => return Err(invalid("ESCAPE takes one character in quotes")),
         };
-        let text = ValueKind::Typed(Type::String);
+        let text = ValueKind::of(&Type::String);
         let parts = chain(unnested(pattern), &BinaryOperator::StringConcat).into_iter();
         let parts: Vec<Term> = parts
             .map(|it| self.term(it, &text, scope))
@@ -277,7 +277,10 @@ impl<'c> Resolver<'c> {
         for item in items {
             match self.list_item(item, &kind, items.len() == 1, scope)? {
                 item if item.sources() == 0 => constants.push(item),
-                item => parts.push(atom(subject.clone(), Condition::Compare(comparison, item))),
+                item => {
+                    self.bytes.add(subject.bytes())?;
+                    parts.push(atom(subject.clone(), Condition::Compare(comparison, item)));
+                }
             }
         }
         if !constants.is_empty() {

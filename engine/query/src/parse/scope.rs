@@ -7,7 +7,7 @@ use crate::field_path::{FieldPath, fields_of};
 use crate::tree::{Column, Term};
 use crate::{Catalog, SortColumn, Table};
 use sqlparser::ast::{self, Expr, Ident, SelectItem};
-use worldkeep_schema::{ColumnMask, TableId, Type, Visibility};
+use worldkeep_schema::{ColumnMask, TableId, Visibility};
 
 const SOURCES_MAX: usize = 16;
 const ONE_TABLE: &str = "a query returns columns of one table; write `SELECT alias.*`";
@@ -56,16 +56,16 @@ fn single_name(name: &ast::ObjectName) -> Result<&Ident> {
     }
 }
 
-fn column_among<'c>(sources: &[Source<'c>], name: &Ident) -> Option<Result<(Column, &'c Type)>> {
+fn column_among(sources: &[Source], name: &Ident) -> Option<Result<(Column, FieldPath)>> {
     let mut found = sources.iter().filter_map(|source| {
         let columns = source.table.definition().columns.iter().enumerate();
-        let (position, field) = find_named(name, columns, |(_, field)| &field.name)?;
+        let (position, _) = find_named(name, columns, |(_, field)| &field.name)?;
         Some((
             Column {
                 source: source.position,
                 position,
             },
-            &field.ty,
+            source.table.path_to(position),
         ))
     });
     let first = found.next()?;
@@ -174,8 +174,8 @@ impl<'c> Scope<'c> {
         }
     }
 
-    /// The same for a column or a field, with its type.
-    pub fn named(&self, expression: &Expr) -> Result<Option<(Term, Type)>> {
+    /// The same for a column or a field, with the way to it.
+    pub fn named(&self, expression: &Expr) -> Result<Option<(Term, FieldPath)>> {
         let names = match expression {
             Expr::Identifier(name) => std::slice::from_ref(name),
             Expr::CompoundIdentifier(names) => &names[..],
@@ -194,7 +194,7 @@ impl<'c> Scope<'c> {
             ),
         };
         let missing = || invalid(format!("there is no column `{expression}`"));
-        let (column, ty) = found.ok_or_else(missing)??;
+        let (column, mut path) = found.ok_or_else(missing)??;
         let unreachable = self.outward().flat_map(|it| &it.unreachable);
         if let (None, [name, _, ..]) = (aliased, names)
             && find_named(name, unreachable, |it| it).is_some()
@@ -204,7 +204,6 @@ impl<'c> Scope<'c> {
                  cannot name, or a column; for the column, write `alias.{expression}`"
             )));
         }
-        let mut path = FieldPath::new(ty);
         for name in fields {
             let found = find_named(name, fields_of(path.ty()).iter().enumerate(), |it| {
                 &it.1.name
@@ -218,10 +217,9 @@ impl<'c> Scope<'c> {
             let (step, _) = found.ok_or_else(missing)?;
             path.steps.push(step);
         }
-        let ty = path.ty().clone();
         Ok(Some(match fields {
-            [] => (Term::Column(column), ty),
-            _ => (Term::Field(column, path.into()), ty),
+            [] => (Term::Column(column), path),
+            _ => (Term::Field(column, path.clone().into()), path),
         }))
     }
 

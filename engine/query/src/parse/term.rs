@@ -4,8 +4,9 @@ use super::{Author, Resolver, Scope, position_or_push};
 use crate::Scalar;
 use crate::bind::scalar_of;
 use crate::error::{Result, invalid, too_large, unsupported};
+use crate::field_path::FieldPath;
 use crate::scalar::{Operator, is_float};
-use crate::tree::{Overflow, Parameter, Term, ValueKind};
+use crate::tree::{Arithmetic, Overflow, Parameter, Term, ValueKind};
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 use std::sync::Arc;
 use worldkeep_schema::{Type, Value};
@@ -71,12 +72,12 @@ impl Scope<'_> {
     ) -> Result<Option<ValueKind>> {
         let mut suggested = None;
         for expression in expressions.into_iter().map(unnested) {
-            if let Some((_, ty)) = self.named(expression)? {
-                return Ok(Some(ValueKind::of(&ty)));
+            if let Some((_, path)) = self.named(expression)? {
+                return Ok(Some(ValueKind::at(path)));
             }
             let ty = match literal_of(expression) {
                 Some(ast::Value::Placeholder(name)) if name == VIEWER => {
-                    return Ok(Some(ValueKind::Typed(Type::Identity)));
+                    return Ok(Some(ValueKind::of(&Type::Identity)));
                 }
                 Some(ast::Value::Placeholder(_) | ast::Value::Null) => continue,
                 Some(ast::Value::Boolean(_)) => Type::Bool,
@@ -84,7 +85,7 @@ impl Scope<'_> {
                 Some(ast::Value::HexStringLiteral(_)) => Type::Bytes,
                 _ => Type::I64,
             };
-            suggested.get_or_insert(ValueKind::of(&ty));
+            suggested.get_or_insert_with(|| ValueKind::of(&ty));
         }
         Ok(suggested)
     }
@@ -97,9 +98,26 @@ impl<'c> Resolver<'c> {
         kind: &ValueKind,
         scope: &Scope<'c>,
     ) -> Result<Term> {
-        let expression = unnested(expression);
-        if let Some((named, ty)) = scope.named(expression)? {
-            let found = ValueKind::of(&ty);
+        let term = self.uncounted_term(unnested(expression), kind, scope)?;
+        let shared = match &term {
+            Term::Field(_, path) => {
+                size_of::<FieldPath>() + path.steps.capacity() * size_of::<usize>()
+            }
+            Term::Arithmetic(_) => size_of::<Term>(),
+            _ => 0,
+        };
+        self.bytes.add(term.bytes() + shared)?;
+        Ok(term)
+    }
+
+    fn uncounted_term(
+        &mut self,
+        expression: &Expr,
+        kind: &ValueKind,
+        scope: &Scope<'c>,
+    ) -> Result<Term> {
+        if let Some((named, path)) = scope.named(expression)? {
+            let found = ValueKind::at(path);
             if matches!(&found, ValueKind::Typed(ty) if ty.contains(&is_float)) {
                 return Err(unsupported(format!(
                     "`{expression}` has floats inside it, so it cannot be tested; test its fields"
@@ -143,9 +161,13 @@ impl<'c> Resolver<'c> {
         scope: &Scope<'c>,
     ) -> Result<Term> {
         // An empty list could be one value of a column of lists, or none. Beside others it is one.
-        let spreads = is_alone || !matches!(kind, ValueKind::Typed(Type::List(_)));
+        let spreads =
+            is_alone || !matches!(kind, ValueKind::Typed(ty) if matches!(**ty, Type::List(_)));
         match literal_of(item) {
-            Some(ast::Value::Placeholder(name)) => self.parameter(name, kind, spreads, scope),
+            Some(ast::Value::Placeholder(name)) => {
+                self.bytes.add(size_of::<Term>())?;
+                self.parameter(name, kind, spreads, scope)
+            }
             _ => self.term(item, kind, scope),
         }
     }
@@ -172,10 +194,13 @@ impl<'c> Resolver<'c> {
             Author::Rule => Overflow::Null,
             Author::Player | Author::Admin => Overflow::Refuse,
         };
-        Ok(Term::Arithmetic(
-            Arc::new((left, operator, right)),
+        Ok(Term::Arithmetic(Arc::new(Arithmetic {
+            sources: left.sources() | right.sources(),
+            left,
+            operator,
+            right,
             overflow,
-        ))
+        })))
     }
 
     fn parameter(
@@ -186,7 +211,7 @@ impl<'c> Resolver<'c> {
         scope: &Scope,
     ) -> Result<Term> {
         if name == VIEWER {
-            expect(kind, &ValueKind::Typed(Type::Identity), &":viewer")?;
+            expect(kind, &ValueKind::of(&Type::Identity), &":viewer")?;
             return Ok(Term::Viewer);
         }
         if scope.author == Author::Rule {

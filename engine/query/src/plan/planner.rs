@@ -2,7 +2,6 @@
 
 use super::{Anchor, Branch, PlanStep, SemiJoinStep, rule_of};
 use crate::error::{Result, unsupported};
-use crate::field_path::FieldPath;
 use crate::rule::Rule;
 use crate::scalar::{is_float, present_type};
 use crate::tree::{Atom, Condition, Term};
@@ -206,10 +205,7 @@ impl<'a> Planner<'a> {
             let column = term.column_in(source)?;
             Some(match term {
                 Term::Field(_, path) => (column, path.clone()),
-                _ => (
-                    column,
-                    FieldPath::new(self.tables[source].column_type(column)).into(),
-                ),
+                _ => (column, self.tables[source].path_to(column).into()),
             })
         };
         Some(Test::Fields {
