@@ -2,6 +2,7 @@
 //! the [`Edit`] from its answer.
 
 mod number;
+mod unit;
 
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::parse::{self, Clause, check_comments, find_named, tokens_of};
@@ -10,6 +11,7 @@ use crate::tree::{Parameter, Term};
 use crate::{Catalog, Scalar, Table};
 use number::{Number, Problem};
 use sqlparser::tokenizer::Token;
+use unit::Unit;
 use worldkeep_protocol::{Edit, EditError, Query, RowEdit, Rows, TableShape};
 use worldkeep_schema::limits::QUERY_BYTES_MAX;
 use worldkeep_schema::{Reader, Type, Value};
@@ -283,6 +285,14 @@ fn assignments(
         // A value that is nothing but a quoted name is a mistake even if the name is used elsewhere.
         quoted.retain(|name| !given.used.contains(&&**name) || text == format!("':{name}'"));
         let arguments = Parameter::values((&parameters, &quoted), given.values)?;
+        let unit_of = |position: usize| {
+            let value = given
+                .values
+                .iter()
+                .find(|it| it.0 == parameters[position].name);
+            Unit::of_value(&value.expect("it was just read").1)
+        };
+        Unit::of(&value, table, &unit_of).check_fits(field, &text)?;
         assignments.push(Assignment {
             column,
             value,

@@ -64,6 +64,33 @@ fn number_of(digits: &str) -> Result<Scalar> {
     number.ok_or_else(|| invalid(format!("the number `{digits}` is out of range")))
 }
 
+/// As in `2027-01-31` or `1/31/2027`.
+fn is_date(expression: &Expr) -> bool {
+    let number = |part: &Expr| match literal_of(part).filter(|_| matches!(part, Expr::Value(_))) {
+        Some(ast::Value::Number(digits, _)) => digits.parse().unwrap_or(0),
+        _ => 0,
+    };
+    if let Expr::BinaryOp {
+        left,
+        op: op @ (BinaryOperator::Minus | BinaryOperator::Divide),
+        right: last,
+    } = expression
+        && let Expr::BinaryOp {
+            left: first,
+            op: other,
+            right: middle,
+        } = &**left
+    {
+        op == other
+            && matches!(
+                [first, middle, last].map(|it| number(it)),
+                [1970..=2199 | 9999, 1..=12, 1..=31] | [1..=31, 1..=31, 1970..=2199]
+            )
+    } else {
+        false
+    }
+}
+
 impl Scope<'_> {
     /// The kind in which to compare `expressions`. A column decides it; else a literal does.
     pub(super) fn kind<'e>(
@@ -139,6 +166,10 @@ impl<'c> Resolver<'c> {
                 literal => (scalar_of(&value_of(literal)?, kind).map(Term::constant))
                     .ok_or_else(|| invalid(format!("`{literal}` is not of type {kind}"))),
             },
+            // A stored rule must keep its meaning.
+            _ if scope.author != Author::Rule && is_date(expression) => Err(invalid(format!(
+                "`{expression}` looks like a date, but would be computed; give a time as a parameter"
+            ))),
             Expr::BinaryOp { left, op, right } if let Some(operator) = operator_of(op) => {
                 self.arithmetic((Some(left), operator, right), kind, scope)
             }

@@ -79,6 +79,42 @@ fn a_whole_number_is_never_rounded() {
 }
 
 #[test]
+fn times_durations_and_amounts_are_not_stored_as_each_other() {
+    let (now, week) = (
+        Value::Timestamp(Timestamp(100)),
+        Value::Duration(Duration::from_micros(14)),
+    );
+    let columns = [
+        (Type::Timestamp, now.clone()),
+        (Type::Duration, week.clone()),
+        (Type::U64, 0_u64.into()),
+    ];
+    for (value, fits) in [
+        ("5", [true, true, true]),
+        (":now", [true, false, false]),
+        (":now + 2 * :week", [true, false, false]),
+        (":week", [false, true, false]),
+        ("2 * :week", [false, true, false]),
+        (":now - :now", [false, true, false]),
+        (":week / 7", [false, true, true]),
+        ("2027-01-31", [false, false, false]),
+        ("1/31/2027", [false, false, false]),
+    ] {
+        let is_stored = columns.clone().map(|(ty, old)| {
+            edited(
+                ty,
+                old,
+                set(value)
+                    .bind("now", now.clone())
+                    .bind("week", week.clone()),
+            )
+            .is_ok()
+        });
+        assert_eq!(is_stored, fits, "{value}");
+    }
+}
+
+#[test]
 fn a_quoted_parameter_is_not_written() {
     let titled = |text: &str| {
         let query = Query::new(text).bind("title", "Dame").bind("id", 1_u32);
