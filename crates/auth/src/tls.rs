@@ -3,12 +3,15 @@
 //! Founding makes a certificate authority. Each node issues its own certificates from it when it
 //! starts, so there is nothing to renew or to hand out when a node is added.
 
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use rcgen::{CertificateParams, ExtendedKeyUsagePurpose, Issuer, KeyPair};
-use rustls::CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
+use rustls::CertificateError::{
+    Expired, ExpiredContext, NotValidForNameContext, NotValidYet, NotValidYetContext,
+};
 use rustls::Error::InvalidCertificate;
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::CryptoProvider;
@@ -139,7 +142,7 @@ impl ClientTls {
         let all_names = [&names[..], &local].concat();
         let issued = issue(
             &keys.authority_key,
-            all_names,
+            all_names.clone(),
             vec![ExtendedKeyUsagePurpose::ServerAuth],
         )?;
         let certify = |(chain, key)| CertifiedKey::from_der(chain, key, &provider()).map(Arc::new);
@@ -162,7 +165,7 @@ impl ClientTls {
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_cert_resolver(Arc::new(ByName::new(usual, issued, names)?));
+            .with_cert_resolver(Arc::new(ByName::new(usual, issued, all_names)?));
         // A client that reconnects usually lands on another node, where a ticket is of no use.
         config.send_tls13_tickets = 0;
         // A browser sees nothing of a record until it is whole, and 16 KiB take 2 s at 64 kbit/s. The
@@ -206,6 +209,8 @@ struct ByName {
     issued: Arc<CertifiedKey>,
     /// Those of the node's names that the usual one lacks.
     names: Vec<String>,
+    /// A client that dials an address sends no name, and refuses a certificate that has no address.
+    usual_has_address: bool,
 }
 
 impl ByName {
@@ -217,7 +222,14 @@ impl ByName {
         let first = ParsedCertificate::try_from(usual.end_entity_cert()?)?;
         let is_in_usual = |name| verify_server_name(&first, &name).is_ok();
         names.retain(|name| !ServerName::try_from(name.clone()).is_ok_and(is_in_usual));
+        // The error is the only way in which rustls tells a certificate's names.
+        let usual_has_address = matches!(
+            verify_server_name(&first, &Ipv4Addr::BROADCAST.into()),
+            Err(InvalidCertificate(NotValidForNameContext { presented, .. }))
+                if presented.iter().any(|it| it.starts_with("IpAddress"))
+        );
         Ok(Self {
+            usual_has_address,
             usual,
             issued,
             names,
@@ -227,8 +239,10 @@ impl ByName {
 
 impl ResolvesServerCert for ByName {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let asked = hello.server_name().unwrap_or_default();
-        let is_own = self.names.iter().any(|it| it.eq_ignore_ascii_case(asked));
+        let is_own = match hello.server_name() {
+            Some(asked) => self.names.iter().any(|it| it.eq_ignore_ascii_case(asked)),
+            None => !self.usual_has_address,
+        };
         Some(Arc::clone(if is_own { &self.issued } else { &self.usual }))
     }
 }

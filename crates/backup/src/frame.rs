@@ -16,7 +16,7 @@ const READ_BYTES: usize = 256 << 10;
 pub(crate) const IMAGE: u8 = 1;
 pub(crate) const CHUNK: u8 = 2;
 pub(crate) const RECORDS: u8 = 3;
-/// The recording was ended on purpose.
+/// The recording was ended on purpose. The payload is empty, or the time until which it has every commit.
 pub(crate) const END: u8 = 4;
 
 fn header(kind: u8, length: u32, chain: u64) -> [u8; HEADER_BYTES] {

@@ -69,13 +69,13 @@ pub struct Gap {
 }
 
 impl Gap {
-    /// What lies between the last record of `old` and the image `new`.
+    /// The commits that lie between the last record of `old` and the image `new`.
     pub fn between(old: &World, new: &World) -> Result<Option<Gap>, BackupError> {
         let (after, resumes) = (old.offset(), new.offset());
         if resumes < after || new.has_passed(old.history_mark()) == Some(false) {
             return Err(BackupError::OtherHistory { after });
         }
-        Ok((old.checksum() != new.checksum()).then_some(Gap { after, resumes }))
+        Ok((resumes > after).then_some(Gap { after, resumes }))
     }
 }
 

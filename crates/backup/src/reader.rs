@@ -32,6 +32,8 @@ pub struct Reader<R> {
     records: Range<usize>,
     applied: Applied,
     finished: bool,
+    /// From the end mark. A quiet world's last record can be much older.
+    pub(crate) covered_until: Option<Timestamp>,
 }
 
 impl<R: Read> Reader<R> {
@@ -46,6 +48,7 @@ impl<R: Read> Reader<R> {
             records: 0..0,
             applied: Applied::default(),
             finished: false,
+            covered_until: None,
         };
         while reader.world_id.is_none() {
             if !reader.read_frame()? {
@@ -156,7 +159,10 @@ impl<R: Read> Reader<R> {
             }
             (CHUNK, Some((_, loader))) => loader.push(payload)?,
             (RECORDS, None) if self.world_id.is_some() => self.records = place,
-            (END, _) => self.finished = true,
+            (END, _) => {
+                self.finished = true;
+                self.covered_until = Timestamp::from_bytes(payload).ok();
+            }
             _ => return Err(damaged()),
         }
         if let Some((id, loader)) = self.loading.take_if(|(_, loader)| loader.is_complete()) {

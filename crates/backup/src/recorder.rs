@@ -4,7 +4,7 @@ use crate::frame::{CHUNK, END, FrameWriter, IMAGE, RECORDS};
 use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
-use worldkeep_schema::WorldId;
+use worldkeep_schema::{Codec, Timestamp, WorldId};
 use worldkeep_system::{FileId, OwnerOnly, is_deleted, sync_directory};
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -15,6 +15,7 @@ pub struct Recorder {
     frames: FrameWriter<BufWriter<File>>,
     /// Only of a file that it has created.
     path: Option<PathBuf>,
+    covered_until: Option<Timestamp>,
 }
 
 impl Recorder {
@@ -47,7 +48,11 @@ impl Recorder {
             let _ = stream.lock();
         }
         let frames = FrameWriter::new(BufWriter::with_capacity(BUFFER_BYTES, stream))?;
-        Ok(Recorder { frames, path: None })
+        Ok(Recorder {
+            frames,
+            path: None,
+            covered_until: None,
+        })
     }
 
     /// Tells a file that has no end mark yet from one that will never have it.
@@ -67,6 +72,11 @@ impl Recorder {
     /// The next durable batch after the image.
     pub fn records(&mut self, records: &[u8]) -> io::Result<()> {
         self.frames.write(RECORDS, records)
+    }
+
+    /// Notes for the end mark that it has been given all that was confirmed before `time`.
+    pub fn cover_until(&mut self, time: Timestamp) {
+        self.covered_until = Some(time);
     }
 
     /// Lets readers see all so far.
@@ -97,7 +107,8 @@ impl Recorder {
 
     /// Marks the backup as holding all that was confirmed before it was ended, and syncs it.
     pub fn finish(mut self) -> io::Result<()> {
-        self.frames.write(END, &[])?;
+        let time = self.covered_until.map(|it| it.to_bytes());
+        self.frames.write(END, &time.unwrap_or_default())?;
         self.sync()?;
         match self.path.as_ref().is_none_or(|path| self.is_at(path)) {
             true => Ok(()),

@@ -125,6 +125,11 @@ fn advance_to(
             (Ok(true), Point::Time(wanted)) if reader.next_time() > Some(wanted) => {
                 return Ok(time);
             }
+            // A later image has taken the world's place, with no commit between them.
+            (Ok(_), Point::Time(_)) if has_passed(reader) => return Ok(time),
+            (Ok(false), Point::Time(wanted)) if reader.covered_until >= Some(wanted) => {
+                return Ok(time);
+            }
             (Ok(true), _) => reader.advance(),
             (other, _) => other,
         };

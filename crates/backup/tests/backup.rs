@@ -260,6 +260,33 @@ fn a_second_image_leaves_a_gap_that_matters_only_inside_it() {
 }
 
 #[test]
+fn a_second_image_with_no_commit_before_it_leaves_no_gap() {
+    let mut source = Source::new();
+    let (mut undo, mut batch) = (Undo::default(), Vec::new());
+    (source.world).record(&Cause::Time(second(9)), &mut undo, &mut Vec::new());
+    source.record_image();
+    // This commit runs at the image's time, so no record of the time precedes it.
+    let mut transaction = source.world.begin(&mut undo);
+    transaction.upsert(TABLE, &(9u64, 9u64).to_bytes()).unwrap();
+    transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
+    source.recorder.records(&batch).unwrap();
+    let (file, _) = source.finish();
+    assert_eq!(restore(&file[..], Point::End).unwrap().gaps, []);
+    let at = |time| restore(&file[..], Point::Time(second(time))).unwrap();
+    assert_eq!([at(8).offset, at(9).offset], [Offset(3), Offset(4)]);
+}
+
+#[test]
+fn a_moment_after_the_last_commit_is_restored_if_the_backup_covers_it() {
+    let mut source = Source::new();
+    source.recorder.cover_until(second(9));
+    let (file, _) = source.finish();
+    let at = |time| restore(&file[..], Point::Time(second(time)));
+    assert_eq!(at(9).unwrap().offset, Offset(3));
+    assert!(matches!(at(10), Err(BackupError::TooLate { .. })));
+}
+
+#[test]
 fn an_existing_file_is_never_overwritten() {
     let source = Source::new();
     let error = Recorder::create(&source.directory.path().join("backup")).unwrap_err();

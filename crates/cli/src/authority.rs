@@ -4,8 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
+use worldkeep_admin::LocalCluster;
 use worldkeep_auth::AuthorityStep;
 
+use crate::outcome::in_doubt;
 use crate::target::DEFAULT_KEYS;
 
 #[derive(Args)]
@@ -36,7 +38,11 @@ impl Authority {
             RotationStep::Switch => (AuthorityStep::Switch, "Then go on with `finish`."),
             RotationStep::Finish => (AuthorityStep::Finish, "The old authority is then shut out."),
         };
-        if !step.take(&self.keys)? {
+        let has_changed = step.take(&self.keys)?;
+        LocalCluster::follow_authority(&self.keys).map_err(|error| {
+            in_doubt(format!("the local cluster's copy of ca.pem cannot be written: {error}; take this step again"))
+        })?;
+        if !has_changed {
             show!(
                 "Nothing was changed, since the files are already as this step leaves them. A change begins with `add`, and ends with `finish`."
             );

@@ -10,6 +10,7 @@ use worldkeep_backup::{BackupError, Recorder, Recording};
 use worldkeep_cluster::Restore as ImageStep;
 use worldkeep_config::Log;
 use worldkeep_node::{LogTail, TailItem};
+use worldkeep_schema::Timestamp;
 
 use crate::node::{load_config, start_logging};
 use crate::target::NodeFile;
@@ -171,6 +172,7 @@ impl Backup {
 impl Transfer {
     /// Takes in all that was confirmed before this call.
     fn catch_up(&mut self, stop: Option<&AtomicBool>) -> Result<()> {
+        let began = Timestamp(jiff::Timestamp::now().as_microsecond());
         self.tail.catch_up();
         self.is_caught_up = false;
         while !self.is_caught_up {
@@ -181,6 +183,7 @@ impl Transfer {
             );
             self.turn()?;
         }
+        self.recording.recorder().cover_until(began);
         Ok(())
     }
 

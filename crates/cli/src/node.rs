@@ -38,6 +38,13 @@ pub struct Node {
 
 impl Node {
     pub fn run(self) -> Result<()> {
+        // Tools send this after renewing a certificate, which the node finds by itself. Unlike a
+        // handler, this lasts through a restart.
+        #[cfg(unix)]
+        // SAFETY: no handler is installed.
+        unsafe {
+            libc::signal(libc::SIGHUP, libc::SIG_IGN)
+        };
         let variables = Variables::among(std::env::vars_os());
         ensure!(
             self.file.is_some() || !variables.is_empty(),

@@ -1,5 +1,6 @@
 //! Backups in S3-compatible storage. To the commands an object is a pipe, with a thread at its far end.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
@@ -8,19 +9,30 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::{ClientConfigKey, MultipartUpload, ObjectStoreExt};
+use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
+use object_store::multipart::{MultipartStore, PartId};
+use object_store::{
+    Attribute, Attributes, ClientConfigKey, ClientOptions, GetOptions, HeaderMap, HeaderValue,
+    MultipartId, ObjectStore, ObjectStoreExt,
+};
 use tokio::runtime::Runtime;
 use worldkeep_system::OwnedHandle;
 
+use crate::outcome::in_doubt;
 use crate::terminal::{error_line, progress};
 
 /// An object has at most 10,000 parts, which some servers want to be of one size.
 const PART_BYTES: u64 = 32 << 20;
 /// Enough for a part at 1 Mbit/s.
 const REQUEST_TIME_MAX: &str = "300s";
+/// A random value, by which an upload knows its own object.
+const MARK: Attribute = Attribute::Metadata(Cow::Borrowed("worldkeep-upload"));
+const EXISTS: &str = "it exists, and a backup is never overwritten";
 
 pub struct Object {
     store: AmazonS3,
+    /// Its requests fail if the object exists. The library has no other way to complete an upload so.
+    creating_store: AmazonS3,
     key: object_store::path::Path,
     runtime: Runtime,
     has_access_key: bool,
@@ -30,6 +42,22 @@ pub struct Object {
 pub struct Upload {
     keep: mpsc::Sender<bool>,
     thread: Option<JoinHandle<Result<()>>>,
+}
+
+#[derive(Debug)]
+struct OnlyIfAbsent;
+
+impl HttpConnector for OnlyIfAbsent {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let condition = (
+            reqwest::header::IF_NONE_MATCH,
+            HeaderValue::from_static("*"),
+        );
+        let options = options
+            .clone()
+            .with_default_headers(HeaderMap::from_iter([condition]));
+        ReqwestConnector::default().connect(&options)
+    }
 }
 
 impl Object {
@@ -52,6 +80,9 @@ impl Object {
             has_access_key: store
                 .get_config_value(&AmazonS3ConfigKey::AccessKeyId)
                 .is_some(),
+            creating_store: (store.clone().with_http_connector(OnlyIfAbsent))
+                .with_bucket_name(bucket)
+                .build()?,
             store: store.with_bucket_name(bucket).build()?,
             key: object_store::path::Path::parse(key)?,
             runtime: (tokio::runtime::Builder::new_current_thread().enable_all()).build()?,
@@ -79,20 +110,16 @@ impl Object {
 
     pub fn upload(self) -> Result<(Upload, File)> {
         self.check_absent()?;
-        let mut parts = self.wait_for(self.store.put_multipart(&self.key))?;
+        let mark = format!("{:x}", u128::from_le_bytes(worldkeep_auth::random_bytes()));
+        let options = Attributes::from_iter([(MARK, mark.clone())]).into();
+        let id = self.wait_for(self.store.create_multipart_opts(&self.key, options))?;
         let ((reader, writer), (keep, is_kept)) = (io::pipe()?, mpsc::channel());
-        let thread = Some(thread::spawn(move || {
-            let mut result = self.send_parts(reader, &mut *parts);
-            if result.is_ok() && is_kept.recv() == Ok(true) {
-                // Another backup of this name may have ended meanwhile.
-                result =
-                    (self.check_absent()).and_then(|()| self.wait_for(parts.complete()).map(drop));
-                if result.is_ok() {
-                    return result;
-                }
+        let thread = Some(thread::spawn(move || match self.send_parts(reader, &id) {
+            Ok(parts) if is_kept.recv() == Ok(true) => self.complete(&id, parts, &mark),
+            result => {
+                _ = self.wait_for(self.store.abort_multipart(&self.key, &id));
+                result.map(drop)
             }
-            _ = self.wait_for(parts.abort());
-            result
         }));
         Ok((Upload { keep, thread }, OwnedHandle::from(writer).into()))
     }
@@ -110,20 +137,51 @@ impl Object {
     }
 
     fn check_absent(&self) -> Result<()> {
-        ensure!(
-            self.size()?.is_none(),
-            "it exists, and a backup is never overwritten"
-        );
+        ensure!(self.size()?.is_none(), EXISTS);
         Ok(())
     }
 
-    fn send_parts(&self, mut pipe: impl Read, parts: &mut dyn MultipartUpload) -> Result<()> {
+    fn send_parts(&self, mut pipe: impl Read, id: &MultipartId) -> Result<Vec<PartId>> {
+        let mut parts = Vec::new();
         loop {
             let mut part = Vec::new();
             if pipe.by_ref().take(PART_BYTES).read_to_end(&mut part)? == 0 {
-                return Ok(());
+                return Ok(parts);
             }
-            self.wait_for(parts.put_part(part.into()))?;
+            parts.push(self.wait_for(self.store.put_part(
+                &self.key,
+                id,
+                parts.len(),
+                part.into(),
+            ))?);
+        }
+    }
+
+    /// After an error, only the object itself tells whether it was stored.
+    fn complete(&self, id: &MultipartId, parts: Vec<PartId>, mark: &str) -> Result<()> {
+        let completing = self.creating_store.complete_multipart(&self.key, id, parts);
+        // Some servers ignore the condition.
+        let Err(error) = self.check_absent().and_then(|()| self.wait_for(completing)) else {
+            return Ok(());
+        };
+        let aborted = self.wait_for(self.store.abort_multipart(&self.key, id));
+        let head = self
+            .store
+            .get_opts(&self.key, GetOptions::new().with_head(true));
+        match self.runtime.block_on(head) {
+            Ok(found)
+                if found
+                    .attributes
+                    .get(&MARK)
+                    .is_some_and(|it| it.as_ref() == mark) =>
+            {
+                Ok(())
+            }
+            Ok(_) => bail!(EXISTS),
+            Err(object_store::Error::NotFound { .. }) if aborted.is_ok() => Err(error),
+            Err(_) => Err(in_doubt(format!(
+                "{error}; `restore --check` shows whether it was stored"
+            ))),
         }
     }
 

@@ -2,10 +2,11 @@
 
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::flag;
+use signal_hook::{flag, low_level};
 
 /// What a shell reports for a program that Ctrl-C ended.
 const INTERRUPTED: i32 = 130;
@@ -107,8 +108,18 @@ pub fn print_table(rows: &[Vec<String>]) {
 /// Set by the first SIGINT or SIGTERM. A second ends the program at once.
 pub fn stop_flag() -> io::Result<Arc<AtomicBool>> {
     let stop = Arc::new(AtomicBool::new(false));
+    let (began, first) = (Instant::now(), Arc::new(AtomicU64::new(u64::MAX)));
     for signal in [SIGINT, SIGTERM] {
-        flag::register_conditional_shutdown(signal, INTERRUPTED, Arc::clone(&stop))?;
+        let first = Arc::clone(&first);
+        let end_if_second = move || {
+            let now = began.elapsed().as_millis() as u64;
+            let since_first = now.saturating_sub(first.fetch_min(now, Ordering::Relaxed));
+            if Duration::from_millis(since_first) >= worldkeep_node::SAME_STOP_REQUEST {
+                low_level::exit(INTERRUPTED);
+            }
+        };
+        // SAFETY: a handler may read the clock, use an atomic and call `_exit`.
+        unsafe { low_level::register(signal, end_if_second) }?;
         flag::register(signal, Arc::clone(&stop))?;
     }
     Ok(stop)

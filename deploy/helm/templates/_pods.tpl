@@ -65,7 +65,7 @@ containers:
       timeoutSeconds: 12
       periodSeconds: 15
     readinessProbe:
-      httpGet: { scheme: HTTPS, port: clients, path: /ready }
+      httpGet: { scheme: HTTPS, port: clients, path: /readable }
       timeoutSeconds: 3
       periodSeconds: 2
     env:

@@ -144,6 +144,17 @@ pub enum ConfigError {
 }
 
 impl Config {
+    /// `founded` is `None` for an empty disk.
+    pub(crate) fn check_voter_count(&self, founded: Option<usize>) -> Result<(), ConfigError> {
+        let listed = self.voters.len();
+        match founded {
+            Some(founded) if founded != listed => {
+                Err(ConfigError::OtherVoterCount { founded, listed })
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn new(boot: u64, voters: Vec<Member>) -> Self {
         Self {
             boot,

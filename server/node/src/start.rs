@@ -128,7 +128,7 @@ pub fn check_files(
         MemoryBudget::new(config.memory_mib, session_threads(config))?;
         RealDisk::check(data)?;
         if let Some(metadata) = worldkeep_log::peek_at_metadata(data) {
-            worldkeep_cluster::check_owner(&metadata, VoterId(id))?;
+            worldkeep_cluster::check_metadata(&metadata, VoterId(id), &cluster_config(config))?;
         }
     }
     Ok(())

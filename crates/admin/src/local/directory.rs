@@ -45,16 +45,35 @@ pub(super) fn provide_keys(keys: &Path) -> Result<(), LocalError> {
     Ok(())
 }
 
+/// The authorities of two steps in a row have a certificate in common.
+fn are_own(keys: &Path) -> bool {
+    let [now, copied] = [
+        keys.join(AUTHORITY_CERTIFICATE_FILE),
+        keys.with_file_name(OWN_AUTHORITY_FILE),
+    ]
+    .map(|file| worldkeep_auth::tls::read_certificates(&file).unwrap_or_default());
+    now.iter().any(|certificate| copied.contains(certificate))
+}
+
 impl LocalCluster {
+    /// After each step of a change of authority, so that a local cluster's keys stay known as its own.
+    pub fn follow_authority(keys: &Path) -> io::Result<()> {
+        let keys = keys.canonicalize()?;
+        if keys.ends_with("keys") && are_own(&keys) {
+            let draft = keys.join(OWN_AUTHORITY_FILE);
+            fs::copy(keys.join(AUTHORITY_CERTIFICATE_FILE), &draft)?;
+            fs::rename(draft, keys.with_file_name(OWN_AUTHORITY_FILE))?;
+        }
+        Ok(())
+    }
+
     /// Fails if `directory` holds a world's files that no local cluster put there.
     pub fn check_directory(directory: &Path) -> Result<(), LocalError> {
         let (keys, own) = (directory.join("keys"), directory.join(OWN_AUTHORITY_FILE));
-        let is_local = match fs::read(own) {
-            Ok(own) => {
-                !keys.exists() || fs::read(keys.join(AUTHORITY_CERTIFICATE_FILE)).ok() == Some(own)
-            }
+        let is_local = match own.exists() {
+            true => !keys.exists() || are_own(&keys),
             // The clusters of 0.1.0 kept no such copy.
-            Err(_) => Self::has_run_in(directory) && lists_only_own_nodes(directory)?,
+            false => Self::has_run_in(directory) && lists_only_own_nodes(directory)?,
         };
         let is_foreign = |name: &String| match name.strip_suffix(".toml") {
             // Only `worldkeep init` writes these.

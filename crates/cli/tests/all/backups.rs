@@ -449,3 +449,32 @@ fn no_world_is_founded_on_a_machine_of_one_whose_dials_hang() {
     let cluster = LocalCluster::start(reusing.directory(directory.path()).unfounded()).unwrap();
     fails(&mut at(&cluster, &["found"]), "another world still serves");
 }
+
+#[test]
+fn two_signals_at_once_end_a_followed_backup_like_one() {
+    let world = World::start(options().voters(1));
+    let (_directory, file) = backup_place();
+    let mut command = backup(&world, &file);
+    let mut recorder = command
+        .arg("--follow")
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    BufReader::new(recorder.stdout.as_mut().unwrap())
+        .lines()
+        .next()
+        .unwrap()
+        .unwrap();
+    // Stopping it makes the two arrive together, however busy the machine is.
+    for signal in [libc::SIGSTOP, libc::SIGINT, libc::SIGTERM, libc::SIGCONT] {
+        // SAFETY: it only signals and waits for a child.
+        unsafe {
+            libc::kill(recorder.id() as i32, signal);
+            if signal == libc::SIGSTOP {
+                libc::waitpid(recorder.id() as i32, &mut 0, libc::WUNTRACED);
+            }
+        }
+    }
+    assert!(recorder.wait().unwrap().success());
+    succeeds(&mut program(&["restore", "--check", &file]));
+}

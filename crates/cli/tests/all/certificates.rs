@@ -3,10 +3,10 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use worldkeep_admin::Api;
+use worldkeep_admin::{Api, LocalCluster};
 use worldkeep_config::Encryption;
 
-use crate::world::{World, eventually, options};
+use crate::world::{World, eventually, options, program, succeeds};
 
 #[test]
 fn a_renewed_certificate_is_taken_up_once_it_is_whole_and_in_date() {
@@ -55,6 +55,38 @@ fn a_renewed_certificate_is_taken_up_once_it_is_whole_and_in_date() {
 }
 
 #[test]
+fn a_node_with_a_public_certificate_is_still_reached_by_its_address_and_as_localhost() {
+    let mut world = World::without_module(options().voters(1));
+    let [chain, private] =
+        ["chain.pem", "key.pem"].map(|it| world.cluster.node_directory(0).join(it));
+    let public = rcgen::generate_simple_self_signed(["game.example".to_owned()]).unwrap();
+    fs::write(&chain, public.cert.pem()).unwrap();
+    fs::write(&private, public.signing_key.serialize_pem()).unwrap();
+    let clients = &mut world.cluster.config_mut(0).clients;
+    (clients.certificate, clients.private_key) = (Some(chain), Some(private));
+    world.cluster.restart(0).unwrap();
+    for host in ["127.0.0.1", "localhost"] {
+        let url = format!("https://{host}:{}", world.cluster.address(0).port());
+        let api = Api::admin(&url, &world.cluster.keys()).unwrap();
+        eventually(host, || api.status().ok());
+    }
+}
+
+#[test]
+fn a_node_that_is_still_starting_ignores_sighup() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = directory.path().join("node.toml");
+    succeeds(std::process::Command::new("mkfifo").arg(&file));
+    let mut node = program(&["node"]).arg(&file).spawn().unwrap();
+    // This opens once the node reads it.
+    let writer = fs::File::create(&file).unwrap();
+    // SAFETY: it only signals a child.
+    unsafe { libc::kill(node.id() as i32, libc::SIGHUP) };
+    drop(writer);
+    assert_eq!(node.wait().unwrap().code(), Some(1), "the file is empty");
+}
+
+#[test]
 fn the_authority_changes_in_rolling_restarts() {
     let world = World::start(options().configure(|_, config| {
         (config.peers.tls, config.clients.tls) = (Encryption::On, Encryption::On);
@@ -64,6 +96,7 @@ fn the_authority_changes_in_rolling_restarts() {
         world.run(&["authority", step]);
         // It goes on only while every node serves, and so knows the others.
         world.run(&["rolling-restart"]);
+        LocalCluster::check_directory(&world.cluster.keys().with_file_name(".")).unwrap();
     }
     let player = (world.stranger(0)).with_token(&world.cluster.player_token("ann"));
     assert_eq!(player.call("buy", json!(["stall"])).unwrap()["value"], 1);

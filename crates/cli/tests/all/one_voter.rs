@@ -46,6 +46,11 @@ fn it_serves_an_edge_and_survives_a_crash_and_a_restart() {
     world.cluster.restart(0).unwrap();
     assert!(!world.cluster.wait_for_exit(0).unwrap().success());
     assert!(world.cluster.log(0).contains("number of voters is 1"));
+    let file = world.cluster.node_directory(0).join("node.toml");
+    fails(
+        program(&["node", "--check"]).arg(file),
+        "number of voters is 1",
+    );
 }
 
 #[test]

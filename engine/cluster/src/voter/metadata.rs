@@ -143,6 +143,12 @@ pub fn commit_of_log(metadata: &[u8]) -> Option<Position> {
 }
 
 /// Refuses a log's metadata that the voter `id` could not start from.
-pub fn check_owner(metadata: &[u8], id: VoterId) -> Result<(), ConfigError> {
-    Metadata::read(metadata)?.check_owner(id)
+pub fn check_metadata(
+    metadata: &[u8],
+    id: VoterId,
+    config: &crate::Config,
+) -> Result<(), ConfigError> {
+    let metadata = Metadata::read(metadata)?;
+    metadata.check_owner(id)?;
+    config.check_voter_count(metadata.lineage.map(|it| it.roster.seat_count()))
 }

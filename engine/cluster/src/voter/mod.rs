@@ -75,7 +75,7 @@ use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
 use copy_requests::CopyRequest;
 use metadata::Lineage;
-pub use metadata::{check_owner, commit_of_log, world_of_checkpoint, world_of_log};
+pub use metadata::{check_metadata, commit_of_log, world_of_checkpoint, world_of_log};
 use placement::Placement;
 use primary::Primary;
 use purge::Purges;
@@ -199,10 +199,7 @@ impl Voter {
             return Err(ConfigError::NotListed(id));
         }
         let store = VoterStore::open(cx, id, &disk)?;
-        let listed = config.voters.len();
-        if let Some(founded) = (store.roster().map(Roster::seat_count)).filter(|it| *it != listed) {
-            return Err(ConfigError::OtherVoterCount { founded, listed });
-        }
+        config.check_voter_count(store.roster().map(Roster::seat_count))?;
         let repairs = Repairs::new(cx, &disk);
         let checkpoints = Checkpoints::new(disk.checkpoint, disk.older_checkpoint);
         let mut gate = ApplyGate::default();

@@ -1,4 +1,4 @@
-//! Whether to restart this node, and whether to send it clients. Both are open to anyone.
+//! Whether to restart this node, and whether to send it clients. All are open to anyone.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -87,8 +87,18 @@ async fn answer_or_work(answer: impl Future<Output = ()>, thread: &str, silence:
     {}
 }
 
-/// Ready: a request from this node has just been through the writer and two disks, and come back.
-pub(super) async fn ready(State(gateway): Shared) -> Answer {
+/// Ready: it is readable, and the disks have room for calls.
+pub(super) async fn ready(gateway: Shared) -> Answer {
+    let answer = readable(gateway.clone()).await?;
+    match gateway.node.replica_status().await.disks_full {
+        true => Err(HttpError::unavailable("the voters' disks are full").with("commits", true)),
+        false => Ok(answer),
+    }
+}
+
+/// Readable: a request from this node has just been through the writer and two disks, and come back.
+/// Balancers ask this, since on full disks all nodes would otherwise leave together.
+pub(super) async fn readable(State(gateway): Shared) -> Answer {
     if gateway.node.is_draining() {
         return Err(HttpError::unavailable("this node is being drained"));
     }

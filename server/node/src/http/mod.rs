@@ -166,6 +166,7 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/found", post(founding::found))
         .route("/health", get(health::health).options(health::health))
         .route("/ready", get(health::ready).options(health::ready))
+        .route("/readable", get(health::readable).options(health::readable))
         .route("/metrics", get(metrics::metrics))
         .fallback(async || {
             HttpError::new(StatusCode::NOT_FOUND, "not_found", "there is no such path")
@@ -278,7 +279,7 @@ async fn demand_tls() -> impl IntoResponse {
 /// Pages from anywhere may call, since nothing here trusts a cookie or the caller's address.
 async fn allow_any_origin(request: Request, next: Next) -> Response {
     // HAProxy checks a server with `OPTIONS` too, but only a browser names the method to follow.
-    let is_check = matches!(request.uri().path(), "/health" | "/ready")
+    let is_check = matches!(request.uri().path(), "/health" | "/ready" | "/readable")
         && !(request.headers()).contains_key(header::ACCESS_CONTROL_REQUEST_METHOD);
     let mut response = if request.method() == Method::OPTIONS && !is_check {
         let allowed = [

@@ -14,6 +14,7 @@ use super::escapes;
 const ESCAPE_LAYERS_MAX: usize = 3;
 /// The Base64 or hex of a shorter secret would turn up by chance.
 const ENCODED_BYTES_MIN: usize = 8;
+const KEY_BYTES_MIN: usize = 16;
 
 /// Names and values.
 pub(super) struct Secrets(Vec<(String, String)>);
@@ -112,13 +113,7 @@ impl Forms<'_> {
 
 fn forms_of(secret: &str) -> BTreeSet<Vec<u8>> {
     let (mut forms, login) = (BTreeSet::<Vec<u8>>::new(), basic_login(secret));
-    let parts = login.iter().flat_map(|it| {
-        it.splitn(2, ':')
-            .filter(|it| !it.is_empty())
-            .last()
-            .into_iter()
-            .chain([&**it])
-    });
+    let parts = login.iter().flat_map(|it| [secret_half(it), it]);
     for text in parts
         .filter(|it| it.len() >= ENCODED_BYTES_MIN)
         .chain([secret])
@@ -153,10 +148,23 @@ fn forms_of(secret: &str) -> BTreeSet<Vec<u8>> {
     forms
 }
 
-/// The `user:password` of a secret for Basic authentication. Without a password, the user is the key.
+/// The `user:password` of a secret for Basic authentication.
 fn basic_login(secret: &str) -> Option<String> {
     let login = String::from_utf8(BASE64_STANDARD.decode(secret).ok()?).ok()?;
     login.contains(':').then_some(login)
+}
+
+/// Many services take a generated key as the user, and a fixed word or nothing as the password.
+/// Honest answers have the other half, so it must stay.
+fn secret_half(login: &str) -> &str {
+    let (user, password) = login.split_once(':').expect("a login");
+    let has_digit = |text: &str| text.contains(|it: char| it.is_ascii_digit());
+    let is_key =
+        user.len() >= KEY_BYTES_MIN.max(password.len()) && has_digit(user) && !user.contains('@');
+    match password.is_empty() || is_key && !has_digit(password) {
+        true => user,
+        false => password,
+    }
 }
 
 /// By itself, and as the digits that it alone decides wherever it lies in a longer text.
@@ -190,6 +198,28 @@ mod tests {
             assert_eq!(
                 secrets.forms().cleaned(text.as_bytes()),
                 expected.as_bytes()
+            );
+        }
+    }
+
+    #[test]
+    fn only_the_secret_half_of_a_login_is_removed() {
+        let key = "1971800d4d82861d8f2c";
+        for login in [
+            "KEY:",
+            "KEY:X",
+            "KEY:api_token",
+            "KEY:x-oauth-basic",
+            "api:KEY",
+            "AC0123456789abcdef0123456789:KEY",
+        ] {
+            let secret = BASE64_STANDARD.encode(login.replace("KEY", key));
+            let secrets = Secrets(vec![("K".into(), secret)]);
+            let text = login.replace(':', " and ");
+            let cleaned = secrets.forms().cleaned(text.replace("KEY", key).as_bytes());
+            assert_eq!(
+                String::from_utf8_lossy(&cleaned),
+                text.replace("KEY", "~K~")
             );
         }
     }

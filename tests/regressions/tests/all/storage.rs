@@ -107,8 +107,12 @@ fn the_status_of_any_one_node_shows_that_full_disks_refuse_calls() {
         eventually("a complaint", || {
             status_complaint(&cluster, [node]).is_some_and(|it| it.contains("disks are full"))
         });
-        eventually("readiness", || {
-            cluster.admin(node).get_bytes("/ready").is_ok()
+        eventually("reads", || {
+            cluster.admin(node).get_bytes("/readable").is_ok()
+        });
+        eventually("a node that says why it is not ready", || {
+            let ready = cluster.admin(node).get_bytes("/ready");
+            ready.is_err_and(|it| it.to_string().contains("disks are full"))
         });
     }
     std::fs::remove_file(&ballast).unwrap();
