@@ -83,6 +83,12 @@ impl Field {
     }
 }
 
+/// That of the field with this name, or else of one that had it.
+pub fn position_known_as(fields: &[Field], name: &str) -> Option<usize> {
+    let former = || fields.iter().position(|it| it.answers_to(name));
+    (fields.iter().position(|it| it.name == name)).or_else(former)
+}
+
 impl Composite {
     /// The numbers that the game gives this enum's variants, as in `Iron = 2`. They are for generated
     /// code only: a value holds its variant's position.
@@ -93,10 +99,8 @@ impl Composite {
         })
     }
 
-    /// That of the field with this name, or else of one that had it.
     pub fn position_known_as(&self, name: &str) -> Option<usize> {
-        let former = || self.fields.iter().position(|it| it.answers_to(name));
-        (self.fields.iter().position(|it| it.name == name)).or_else(former)
+        position_known_as(&self.fields, name)
     }
 
     /// Whether any variant's number is not its position.

@@ -94,8 +94,11 @@ impl Crossing<'_> {
             let stand_in = unknown.map(|at| (at as u64, Recode::Unknown(variant.ty.clone())));
             (variant.name.clone(), stand_in)
         }));
-        for ((number, variant), found) in (0..).zip(to).zip(self.matches(from, to)?) {
-            if let Some(at) = found {
+        let matches = self.matches(from, to)?;
+        // A client's `#[unknown]` may stand for any variant that it lacks, and must not replace that.
+        let may_stand_in = matches!(self, Self::Sending(_)) && matches.contains(&None);
+        for ((number, variant), found) in (0..).zip(to).zip(matches) {
+            if let Some(at) = found.filter(|&at| !(may_stand_in && from[at].is_unknown)) {
                 variants[at].1 = Some((number, self.part(&from[at], variant)?));
             }
         }
@@ -110,10 +113,16 @@ impl Crossing<'_> {
         if let Crossing::Migrating(match_names) = self {
             return match_names(from, to);
         }
-        match reused_name(from, to).or_else(|| reused_name(to, from)) {
-            Some(name) => Err(format!("the name `{name}` has passed to something else")),
-            None => Ok(to.iter().map(|it| counterpart(it, to, from)).collect()),
-        }
+        check_reused_names(from, to)?;
+        Ok(to.iter().map(|it| counterpart(it, to, from)).collect())
+    }
+}
+
+/// Fails if a name means one thing to a client and another to the world.
+pub fn check_reused_names(one: &[Field], other: &[Field]) -> Result<(), String> {
+    match reused_name(one, other).or_else(|| reused_name(other, one)) {
+        Some(name) => Err(format!("the name `{name}` has passed to something else")),
+        None => Ok(()),
     }
 }
 
@@ -131,10 +140,18 @@ fn check_unmatched(clients: &[Field], worlds: &[Field], gone: &[String]) -> Resu
     if let Some(field) = clients.iter().find(is_gone) {
         return Err(format!("the field `{}` is gone", field.name));
     }
+    // The payload of `Loot(Reward)` is the reward itself, and that of `Loot(Reward, bool)` a tuple.
+    let [is_tuple, worlds_is_tuple] = [clients, worlds].map(|it| Some(it.first()?.name == "0"));
+    if is_tuple
+        .zip(worlds_is_tuple)
+        .is_some_and(|(ours, theirs)| ours != theirs)
+        && (clients.iter()).all(|it| counterpart(it, clients, worlds).is_none())
+    {
+        return Err("a tuple does not match named fields".into());
+    }
     // Only a default shows that a tuple's last parts are the new ones.
-    let is_tuple = clients.first().is_some_and(|it| it.name == "0");
     let mut extra = worlds.iter().skip(clients.len());
-    match is_tuple && extra.any(|it| it.stand_in().is_none()) {
+    match is_tuple == Some(true) && extra.any(|it| it.stand_in().is_none()) {
         true => Err("a tuple has grown, and its last part has no default".into()),
         false => Ok(()),
     }

@@ -18,7 +18,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use worldkeep_logic::migration::{self, Plan, Preparation};
 use worldkeep_logic::{CompileError, Context, Logic};
-use worldkeep_protocol::{Origin, Publish, consent};
+use worldkeep_protocol::{Origin, Publish, QueryError, consent};
+use worldkeep_query::contain_panic;
 use worldkeep_schema::limits::{MODULE_BYTES_MAX, PLAN_BYTES_MAX};
 use worldkeep_schema::{Codec, Outcome, Principal, Refusal, StreamId};
 use worldkeep_state::{Cause, Module, PIECE_BYTES_MAX, Undo, write_kept};
@@ -255,7 +256,7 @@ impl Writer {
         let report = publishing.approve(&plan)?;
         let logic = ready(&mut self.modules, publishing)?;
         match prepared {
-            Some(prepared) => prepared.hand_over(&mut plan),
+            Some(prepared) => prepared.hand_over(&mut plan).map_err(bad_module)?,
             None => match Preparation::begin(
                 plan,
                 self.config.migration_step_rows,
@@ -324,7 +325,10 @@ impl Writer {
             return Err(Refusal::Overloaded);
         }
         let module_bytes = publishing.module.bytes().len();
-        let plan = migration::plan(&self.ledger.world, &running, &module, module_bytes);
+        // Planning changes nothing, and a publish that ended this primary would be sent to the next.
+        let world = &self.ledger.world;
+        let plan = contain_panic(|| Ok(migration::plan(world, &running, &module, module_bytes)));
+        let plan = plan.unwrap_or_else(|bug: QueryError| Err(bug.to_string()));
         let plan = plan.map_err(bad_module)?;
         worldkeep_query::check_rules(&plan.schema).map_err(|error| bad_module(error.0))?;
         Ok(plan)

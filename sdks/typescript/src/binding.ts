@@ -15,6 +15,7 @@ import { spliceToPatch } from "./splice.js";
 import { codecFor, type Field } from "./types.js";
 import {
   Crossing,
+  checkReusedNames,
   convert,
   counterpart,
   ifMatching,
@@ -82,6 +83,7 @@ export class Binding {
     for (const field of fields.filter((_, at) => places[at] === -1)) {
       this.empty[field[0]] = valueWithoutColumn(shape, field);
     }
+    explaining(`\`${shape.name}\``, () => checkReusedNames(shape.columns, fields));
     this.columns = shape.columns.map((it, at) => bindColumn(shape, it, fields[places.indexOf(at)]));
     this.trimmedColumns = this.columns.filter((column) => column.originals);
     this.rowType = JSON.stringify(fields);

@@ -197,6 +197,11 @@ export class Crossing {
   private checkUnmatched(ours: readonly Field[], worlds: readonly Field[]): void {
     const gone = ours.find((it) => isAmong(it, this.gone) && counterpart(it, ours, worlds) < 0);
     if (gone) throw new Mismatch(`the field \`${gone[0]}\` is gone`);
+    // The payload of `Loot(Reward)` is the reward itself, and that of `Loot(Reward, bool)` a tuple.
+    const isOneATuple = ours[0] && worlds[0] && (ours[0][0] === "0") !== (worlds[0][0] === "0");
+    if (isOneATuple && ours.every((it) => counterpart(it, ours, worlds) < 0)) {
+      throw new Mismatch("a tuple does not match named fields");
+    }
     // Only a default shows that a tuple's last parts are the new ones.
     if (ours[0]?.[0] === "0" && !worlds.slice(ours.length).every(standIn)) {
       throw new Mismatch("a tuple has grown, and its last part has no default");
@@ -210,10 +215,15 @@ function has(fields: readonly Field[], name: string | undefined): boolean {
 
 /** For each of `to`, its position in `from`. */
 function matches(from: readonly Field[], to: readonly Field[]): number[] {
+  checkReusedNames(from, to);
+  return to.map((field) => counterpart(field, to, from));
+}
+
+/** Throws a `Mismatch` if a name means one thing to the program and another to the world. */
+export function checkReusedNames(from: readonly Field[], to: readonly Field[]): void {
   const isInBoth = (name: string | undefined) => has(from, name) && has(to, name);
   const renamed = [...from, ...to].find((it) => isInBoth(it.was) && !isInBoth(it[0]));
   if (renamed) throw new Mismatch(`the name \`${renamed.was}\` has passed to something else`);
-  return to.map((field) => counterpart(field, to, from));
 }
 
 function isEmpty(type: Type): boolean {

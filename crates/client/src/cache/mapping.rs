@@ -5,7 +5,7 @@ use std::cell::Cell;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::{
     Crossing, DecodeError, Field, KeyRecodes, Reader, Recode, RecodeError, RowLayout, Source,
-    counterpart,
+    check_reused_names, counterpart,
 };
 
 pub(super) struct Mapping {
@@ -49,6 +49,8 @@ impl Mapping {
             is_same &= matches!(source, Source::Old(column, Recode::Copy(_)) if column == at);
             sources.push(source);
         }
+        check_reused_names(&shape.columns, fields)
+            .map_err(|problem| Reason::Incompatible(format!("`{}`: {problem}", shape.name)))?;
         let row = Recode::Struct {
             old: shape.columns.clone(),
             new: sources,
@@ -203,4 +205,34 @@ fn find_source(shape: &TableShape, field: &Field, fields: &[Field]) -> Result<So
 /// For bytes that are valid in the world's types but not in the program's.
 pub(super) fn does_not_fit(table: &str, error: impl std::fmt::Display) -> Reason {
     Reason::Incompatible(format!("a value in `{table}` does not fit: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use worldkeep_schema::{TableId, TableKind, Type};
+
+    #[test]
+    fn a_column_whose_name_has_passed_to_another_is_not_read() {
+        let gold = Field::new("gold", Type::U64);
+        let coins = Field {
+            was: Some("gold".into()),
+            ..Field::new("coins", Type::U64)
+        };
+        let shape = TableShape {
+            table: TableId(0),
+            name: "hero".into(),
+            kind: TableKind::Events,
+            columns: vec![coins, gold.clone()],
+            key: Vec::new(),
+            gone: Vec::new(),
+            order: Vec::new(),
+            source: String::new(),
+        };
+        assert!(matches!(
+            Mapping::new(&shape, &[gold], None),
+            Err(Reason::Incompatible(_))
+        ));
+        assert!(Mapping::new(&shape, &shape.columns, None).is_ok());
+    }
 }

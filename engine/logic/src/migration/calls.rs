@@ -1,8 +1,9 @@
 //! Gives calls their ids, and works out what becomes of their arguments. A call keeps its id while
 //! requests, outcomes and timers that were made for the old one still mean the same.
 
+use super::correspondence::Correspondence;
 use super::names::{Name, NameScope};
-use super::recode::{Recode, Source, between};
+use super::recode::{Recode, Source, between, changes_nothing};
 use super::timers::{self, Successor};
 use super::{Plan, clients};
 use crate::Description;
@@ -33,7 +34,7 @@ pub(super) fn plan(
     let matches = (plan.match_names(world, NameScope::Calls, &old_names, &new_names))
         .map_err(|problem| format!("the call {problem}"))?;
 
-    let mut successors = BTreeMap::new();
+    let (mut successors, mut kept) = (BTreeMap::new(), BTreeMap::new());
     for (position, (new, found)) in module.schema.calls.iter().zip(matches).enumerate() {
         let (name, hints) = (&new.name, hints_of(new));
         let (scope, new_names) = (
@@ -45,6 +46,8 @@ pub(super) fn plan(
             plan.note(format!("add call `{name}`"));
             plan.schema.calls[position].id = new_id(plan)?;
             plan.remember_renames(scope, &new_names);
+            let names = Correspondence::of_new(&new.parameters);
+            plan.ask_about_inner_names(world, (None, name), false, &names);
             continue;
         };
         if old.name != new.name {
@@ -68,6 +71,14 @@ pub(super) fn plan(
             false => new_id(plan)?,
         };
         plan.schema.calls[position].id = id;
+        let arguments = Correspondence::new(parameters, &new.parameters, sources.clone());
+        // Timers may be many, so they are searched only if there is something to ask.
+        let has_values = arguments.may_be_reordered() && timers::exist(world, old.id);
+        plan.ask_about_inner_names(world, (None, name), has_values, &arguments);
+        kept.insert(
+            old.id,
+            clients::KeptCall::new(position, arguments, old, new),
+        );
         let successor = Successor {
             id,
             name,
@@ -81,8 +92,7 @@ pub(super) fn plan(
     }
     timers::plan(world, &successors, plan)?;
     for old in old_calls {
-        let successor = successors.get(&old.id).map(|it| it.id);
-        clients::plan_call(world, old, successor, plan);
+        clients::plan_call(world, old, kept.get(&old.id), plan);
     }
     Ok(())
 }
@@ -118,9 +128,8 @@ fn is_compatible(old: &CallDef, new: &CallDef, sources: &[Option<usize>]) -> boo
             .iter()
             .copied()
             .eq((0..old.parameters.len()).map(Some))
-        && (old.signature().iter().zip(&new.signature())).all(|(old, new)| {
-            new.reads(old) && between(old, new, &mut Vec::new()).is_ok_and(|it| it.is_copy())
-        })
+        && (old.signature().iter().zip(&new.signature()))
+            .all(|(old, new)| changes_nothing(old, new))
 }
 
 /// Also returns the names of the parameters and of their fields that are gone.

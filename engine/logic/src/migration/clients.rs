@@ -5,30 +5,28 @@
 //! signatures under which their requests may be on their way.
 
 use super::Plan;
+use super::correspondence::{Correspondence, Kind, Level};
 use super::earlier_publishes::Fact;
-use std::collections::{BTreeMap, BTreeSet};
+use super::tables::KeptTables;
+use std::collections::BTreeSet;
 use worldkeep_schema::{
-    Access, CallDef, CallId, Crossing, Field, KeyRecodes, Recode, TableDef, TableKind, Type,
-    Visibility,
+    Access, CallDef, Crossing, Field, KeyRecodes, Recode, TableDef, TableKind, Type, Visibility,
+    position_known_as,
 };
 use worldkeep_state::World;
 
 /// Every client is sent these. A request outlives a signature only while it has no outcome, or is in a save.
 const FORMER_SIGNATURES_MAX: usize = 4;
+const ARGUMENTS: &str = ".arguments";
 
-pub(super) fn plan_tables(world: &World, plan: &mut Plan) {
+pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan) {
     for old in &world.schema().tables {
         let found = plan.schema.tables.iter().position(|it| it.id == old.id);
+        let owner = format!("table {}", old.id);
         if let Some(at) = found {
-            let is_converted =
-                (plan.rewrites.get(&old.id)).is_some_and(|it| it.source(0).is_none());
-            let rows = [old.row_type(), plan.schema.tables[at].row_type()];
-            let owner = format!("table {}", old.id);
-            let gone = names_gone(world, plan, &owner, &rows, is_converted);
+            let table = &kept[&old.id];
+            let gone = names_gone(world, plan, &owner, &table.names, table.is_converted);
             plan.schema.tables[at].gone = merged(&old.gone, gone);
-            if old.visibility != Visibility::Private {
-                note_forgotten(world, plan, (&owner, &old.name), &rows);
-            }
         }
         if old.visibility == Visibility::Private {
             continue;
@@ -37,7 +35,11 @@ pub(super) fn plan_tables(world: &World, plan: &mut Plan) {
         let checked = match new.filter(|new| new.name == *name) {
             None => Err("it is gone or has another name".into()),
             Some(new) if new.visibility == Visibility::Private => Err("it is private".into()),
-            Some(new) => check_table(old, &new, plan),
+            Some(new) => {
+                let names = &kept[&old.id].names;
+                plan_for_still_older(world, plan, (&owner, name), names);
+                check_table(old, &new, plan).and_then(|()| check_meanings(names))
+            }
         };
         if let Err(problem) = checked {
             plan.stop_clients(
@@ -102,35 +104,72 @@ fn marks_unknown(ty: &Type, name: &str) -> bool {
         || (ty.children().into_iter()).any(|inner| marks_unknown(inner, name))
 }
 
-/// `successor` is the id of what the call becomes.
-pub(super) fn plan_call(world: &World, old: &CallDef, successor: Option<CallId>, plan: &mut Plan) {
-    let name = &old.name;
-    if let Some(at) = (plan.schema.calls.iter()).position(|it| Some(it.id) == successor) {
-        let whole = |call: &CallDef| {
-            let parts = ["arguments", "value", "error"]
-                .into_iter()
-                .zip(call.signature());
-            Type::enumeration("", parts.map(|(name, ty)| Field::new(name, ty)).collect())
-        };
-        let types = [old, &plan.schema.calls[at]].map(whole);
-        let owner = format!("call {name}");
-        let gone = names_gone(world, plan, &owner, &types, false);
-        if old.access == Access::Anyone {
-            note_forgotten(world, plan, (&owner, name), &types);
-        }
-        let new = &mut plan.schema.calls[at];
-        new.gone = merged(&old.gone, gone);
-        new.former = former_signatures(old, new);
+/// What a call becomes.
+pub(super) struct KeptCall<'a> {
+    /// In the new schema.
+    position: usize,
+    parts: [(&'static str, Correspondence<'a>); 3],
+}
+
+impl<'a> KeptCall<'a> {
+    pub fn new(
+        position: usize,
+        arguments: Correspondence<'a>,
+        old: &'a CallDef,
+        new: &'a CallDef,
+    ) -> Self {
+        let parts = [
+            (ARGUMENTS, arguments),
+            (".value", Correspondence::of_types(&old.value, &new.value)),
+            (".error", Correspondence::of_types(&old.error, &new.error)),
+        ];
+        KeptCall { position, parts }
     }
+}
+
+pub(super) fn plan_call(
+    world: &World,
+    old: &CallDef,
+    kept: Option<&KeptCall<'_>>,
+    plan: &mut Plan,
+) {
+    let name = &old.name;
+    let parts = (kept.iter().flat_map(|it| &it.parts))
+        .map(|(part, names)| (format!("call {name}{part}"), names));
+    let parts = Vec::from_iter(parts);
+    let successor = kept.map(|kept| {
+        let gone =
+            (parts.iter()).flat_map(|(owner, names)| names_gone(world, plan, owner, names, false));
+        let gone = merged(&old.gone, gone.collect());
+        let new = &mut plan.schema.calls[kept.position];
+        new.gone = gone;
+        new.former = former_signatures(old, new);
+        new.id
+    });
     if old.access != Access::Anyone {
         return;
+    }
+    for (owner, names) in &parts {
+        plan_for_still_older(world, plan, (owner, name), names);
+    }
+    let has_reached_it =
+        |was: &&String| (world.schema().call_known_as(was)).is_some_and(|it| it.id == old.id);
+    if let Some(was) = old.was.as_ref().filter(has_reached_it) {
+        match plan.schema.call_known_as(was).map(|it| it.id) {
+            reached if reached == successor => {}
+            None => note_forgotten(plan, name, name, "renamed"),
+            Some(_) => ask_about_reuse(plan, name, name, was),
+        }
     }
     let reached = plan.schema.call_known_as(name);
     let checked = match reached.filter(|new| Some(new.id) == successor) {
         None => Err("it is gone".into()),
         Some(new) if new.access != Access::Anyone => Err("it is not for players".into()),
         Some(new) => (new.recodes_for(&old.signature())).and_then(|recodes| {
-            (recodes.iter().try_for_each(check_usual_values_fit)).map(|()| recodes)
+            recodes.iter().try_for_each(check_usual_values_fit)?;
+            (parts.iter()).try_for_each(|(_, names)| check_meanings(names))?;
+            check_option_stays(&old.value, &new.value)?;
+            check_option_stays(&old.error, &new.error).map(|()| recodes)
         }),
     };
     match checked {
@@ -157,32 +196,101 @@ fn dropped_field(recode: &Recode) -> Option<&Field> {
     recode.dropped_fields().pop().or_else(inner)
 }
 
-/// Clients of the releases before the running one go by the former names and the defaults that it has.
-/// The world cannot tell whether any of them still play, so this needs no consent.
-fn note_forgotten(world: &World, plan: &mut Plan, (owner, name): (&str, &str), types: &[Type; 2]) {
-    let [old, new] = types.each_ref().map(|ty| fields_by_path(ty, owner));
-    for (path, field) in &old {
-        let parent = path.strip_suffix(&field.name).unwrap_or_default();
-        let is_heir = |(at, it): &(&String, &&Field)| {
-            at.strip_suffix(&it.name) == Some(parent) && it.answers_to(&field.name)
-        };
-        let Some((_, heir)) = new.get_key_value(path).or_else(|| new.iter().find(is_heir)) else {
-            continue;
-        };
-        let is_sent = path.starts_with(&format!("call {name}.arguments."));
-        let has_lost_default = field.stand_in().is_some() && heir.stand_in().is_none();
-        let event = if field.was.as_ref().is_some_and(|was| !heir.answers_to(was)) {
-            "renamed"
-        } else if is_sent && has_lost_default && added(path).is_remembered(world) {
-            "added"
-        } else {
-            continue;
-        };
-        plan.note(format!(
-            "clients from before `{}` was {event} can no longer use `{name}`",
-            field.name
-        ));
+/// Finds what a client would match without a complaint, and then misunderstand.
+fn check_meanings(names: &Correspondence<'_>) -> Result<(), String> {
+    if names.may_be_reordered() {
+        return Err("the types of unnamed fields have changed places".into());
     }
+    let mut kept = names.0.iter().flat_map(Level::kept);
+    kept.try_for_each(|(old, new)| check_option_stays(&old.ty, &new.ty))
+}
+
+fn check_option_stays(old: &Type, new: &Type) -> Result<(), String> {
+    match matches!(old, Type::Option(_)) && new.is_empty() {
+        true => Err(format!("their {old} would always be `None`")),
+        false => Ok(()),
+    }
+}
+
+/// Clients of the releases before the running one go by the former names and the defaults that it has.
+fn plan_for_still_older(
+    world: &World,
+    plan: &mut Plan,
+    (owner, subject): (&str, &str),
+    names: &Correspondence<'_>,
+) {
+    for level in &names.0 {
+        for (at, field) in level.old.iter().enumerate() {
+            let heir = level.matches.iter().position(|&it| it == Some(at));
+            let is_freed = heir.is_none_or(|it| level.new[it].name != field.name);
+            if is_freed && in_former_rename(owner, &field.name).is_remembered(world) {
+                plan_freed_name(world, plan, (owner, subject), level, &field.name);
+            }
+            let Some(was) = &field.was else { continue };
+            if heir.is_none_or(|it| level.new[it].was != field.was) {
+                let names = [&field.name, was, &format!("{was} {}", field.name)];
+                (plan.to_remember).extend(names.map(|it| in_former_rename(owner, it)));
+            }
+            let is_taken = |fields: &[Field]| fields.iter().any(|it| it.name == *was);
+            let still_answers = heir.is_some_and(|it| level.new[it].answers_to(was));
+            if is_taken(level.old) || still_answers && !is_taken(level.new) {
+                continue;
+            }
+            match position_known_as(level.new, was) {
+                reached @ Some(_) if reached == heir => {}
+                None => note_forgotten(plan, subject, &field.name, "renamed"),
+                Some(_) => ask_about_reuse(plan, subject, &field.name, was),
+            }
+        }
+        for (field, heir) in level.kept().filter(|_| owner.ends_with(ARGUMENTS)) {
+            let has_lost_default = field.stand_in().is_some() && heir.stand_in().is_none();
+            if has_lost_default && added(owner, &level.old_path, field).is_remembered(world) {
+                note_forgotten(plan, subject, &field.name, "added");
+            }
+        }
+    }
+}
+
+/// Of a `was` that only shipped clients still have: either name, or the former and the later one.
+fn in_former_rename(owner: &str, names: &str) -> Fact {
+    Fact::new("in a former rename ", format!("{owner} {names}").as_bytes())
+}
+
+/// A client that misses a name falls back on its own `was`, which is gone or is another field's by now.
+fn plan_freed_name(
+    world: &World,
+    plan: &mut Plan,
+    (owner, subject): (&str, &str),
+    level: &Level<'_>,
+    name: &str,
+) {
+    let was_it =
+        |it: &&Field| in_former_rename(owner, &format!("{} {name}", it.name)).is_remembered(world);
+    match level.kept().map(|(_, new)| new).find(was_it) {
+        Some(Field { name: was, .. }) => plan.stop_clients(
+            subject,
+            format!("clients in which `{name}` was `{was}` may take the new `{was}` of `{subject}` for it"),
+        ),
+        None => plan.note(format!(
+            "clients that have an earlier rename to or from `{name}` may be unable to use `{subject}`"
+        )),
+    }
+}
+
+/// Such clients get an error, and the world cannot tell whether any still play. So this needs no consent.
+fn note_forgotten(plan: &mut Plan, subject: &str, name: &str, event: &str) {
+    plan.note(format!(
+        "clients from before `{name}` was {event} can no longer use `{subject}`"
+    ));
+}
+
+/// A client prefers a present name to a former one, so it may get no error.
+fn ask_about_reuse(plan: &mut Plan, subject: &str, name: &str, was: &str) {
+    let text = format!(
+        "clients from before `{was}` was renamed to `{name}` cannot use `{subject}`, and may take \
+         the new `{was}` for it"
+    );
+    plan.stop_clients(subject, text);
 }
 
 fn former_signatures(old: &CallDef, new: &CallDef) -> Vec<CallDef> {
@@ -196,7 +304,11 @@ fn former_signatures(old: &CallDef, new: &CallDef) -> Vec<CallDef> {
             ..CallDef::new(it.id, &it.name, it.parameters.clone(), value, error)
         }
     });
-    (former.filter(|it| new.recodes_for(&it.signature()).is_ok()))
+    let means_the_same = |it: &CallDef| {
+        let mut types = it.signature().into_iter().zip(new.signature());
+        types.all(|(old, new)| !Correspondence::of_types(&old, &new).may_be_reordered())
+    };
+    (former.filter(|it| new.recodes_for(&it.signature()).is_ok() && means_the_same(it)))
         .take(FORMER_SIGNATURES_MAX)
         .collect()
 }
@@ -222,42 +334,29 @@ fn names_gone(
     world: &World,
     plan: &mut Plan,
     owner: &str,
-    types: &[Type; 2],
+    names: &Correspondence<'_>,
     is_converted: bool,
 ) -> Vec<String> {
-    let [old, new] = types.each_ref().map(|ty| fields_by_path(ty, owner));
-    let additions = new.keys().filter(|path| !old.contains_key(*path));
-    plan.to_remember.extend(additions.map(|path| added(path)));
-    let lost = old.iter().filter(|(path, field)| {
-        let is_renamed = || (new.values()).any(|it| it.was.as_ref() == Some(&field.name));
-        let is_original = || field.default.is_none() && !added(path).is_remembered(world);
-        !new.contains_key(*path) && (is_converted || is_renamed() || is_original())
-    });
-    lost.map(|(_, field)| field.name.clone()).collect()
-}
+    let mut gone = Vec::new();
+    for level in names.0.iter().filter(|it| it.kind != Kind::Enum) {
+        let was_added = |old: &Field| added(owner, &level.old_path, old).is_remembered(world);
+        let still_added = level.kept().filter(|(old, _)| was_added(old));
+        let additions = still_added.map(|(_, new)| new).chain(level.added());
+        (plan.to_remember).extend(additions.map(|new| added(owner, &level.path, new)));
 
-fn added(path: &str) -> Fact {
-    Fact::new("added ", path.as_bytes())
-}
-
-/// The fields of structs at any depth.
-fn fields_by_path<'a>(ty: &'a Type, owner: &str) -> BTreeMap<String, &'a Field> {
-    let mut fields = BTreeMap::new();
-    list_fields(ty, owner, &mut fields);
-    fields
-}
-
-fn list_fields<'a>(ty: &'a Type, path: &str, fields: &mut BTreeMap<String, &'a Field>) {
-    let (Type::Struct(inner) | Type::Enum(inner)) = ty else {
-        return (ty.children().into_iter()).for_each(|child| list_fields(child, path, fields));
-    };
-    for field in &inner.fields {
-        let path = format!("{path}.{}", field.name);
-        list_fields(&field.ty, &path, fields);
-        if matches!(ty, Type::Struct(_)) {
-            fields.insert(path, field);
-        }
+        let has_moved = is_converted || level.changes_depth();
+        let lost = (level.lost().into_iter())
+            .filter(|old| has_moved || old.default.is_none() && !was_added(old));
+        let renamed = level.kept().filter(|(old, new)| old.name != new.name);
+        let freed = (lost.chain(renamed.map(|(old, _)| old)))
+            .filter(|old| level.new.iter().all(|new| new.name != old.name));
+        gone.extend(freed.map(|old| old.name.clone()));
     }
+    gone
+}
+
+fn added(owner: &str, path: &str, field: &Field) -> Fact {
+    Fact::new("added ", format!("{owner}{path}.{}", field.name).as_bytes())
 }
 
 fn merged(earlier: &[String], names: Vec<String>) -> Vec<String> {

@@ -86,77 +86,74 @@ fn is_same(left: &Type, right: &Type) -> bool {
 }
 
 /// What one publish has to go by for one table.
-struct Choice<'a> {
+pub(super) struct Choice<'a> {
     world: &'a World,
     running: &'a Description,
     module: &'a Description,
     old: &'a TableDef,
     stored: Type,
+    /// The table's conversions, with their positions in the module.
+    own: Vec<(u32, &'a Conversion)>,
+    columns_change: bool,
 }
 
-/// Returns the conversion's position in the module.
-pub(super) fn choose(
-    world: &World,
-    (running, module): (&Description, &Description),
-    (old, new): (&TableDef, &TableDef),
-    plan: &mut Plan,
-) -> Result<Option<u32>, String> {
-    let choice = Choice {
-        world,
-        running,
-        module,
-        old,
-        stored: old.row_type(),
-    };
-    let own = Vec::from_iter(((0..).zip(&module.conversions)).filter(|it| it.1.table == new.name));
-    let columns_change = !is_same(&choice.stored, &new.row_type());
-    let chosen = match columns_change {
-        true => choice.narrowest_new(&own)?,
-        false => None,
-    };
-    for &(position, conversion) in &own {
-        let (table, function) = (&new.name, &conversion.function);
-        match chosen {
-            Some(chosen) if chosen == position => ask_if_it_may_have_run(old, conversion, plan),
-            Some(_) => plan.note(format!(
-                "do not run `{function}`, since another conversion of `{table}` runs"
-            )),
-            None if columns_change => {
-                choice.may_skip_in_a_change(conversion)?;
-                plan.note(format!(
-                    "do not run `{function}`, since it was in an earlier publish"
-                ));
-            }
-            None if choice.is_unchanged(conversion) => {}
-            None if takes(conversion).reads(&choice.stored) => {
-                return Err(format!(
-                    "the conversion `{function}` cannot run, since the columns do not change; \
-                     remove it, and change the values in the migrate hook"
-                ));
-            }
-            None => plan.note(format!(
-                "do not run `{function}`, since the columns of `{table}` do not change"
-            )),
+impl<'a> Choice<'a> {
+    pub fn new(
+        world: &'a World,
+        (running, module): (&'a Description, &'a Description),
+        (old, new): (&'a TableDef, &TableDef),
+    ) -> Self {
+        let stored = old.row_type();
+        Choice {
+            world,
+            running,
+            module,
+            old,
+            own: Vec::from_iter(
+                ((0..).zip(&module.conversions)).filter(|it| it.1.table == new.name),
+            ),
+            columns_change: !is_same(&stored, &new.row_type()),
+            stored,
         }
     }
-    Ok(chosen)
-}
 
-fn ask_if_it_may_have_run(old: &TableDef, conversion: &Conversion, plan: &mut Plan) {
-    if u64::from(old.id.0) < plan.first_named_table {
-        let (table, function) = (&conversion.table, name(conversion));
-        // Consent is given in ASCII, and a function's name may have other characters.
-        let is_plain = |c: &char| c.is_ascii_alphanumeric() || *c == '_';
-        let plain = String::from_iter(function.chars().filter(is_plain));
-        let text = format!(
-            "run `{function}` on `{table}`, although an earlier version of Worldkeep kept no sure \
-             record of whether it has run; if it has, this converts the values twice"
-        );
-        plan.add_loss(format!("convert:{table}.{plain}"), text);
+    pub fn has_one_to_run(&self) -> bool {
+        matches!(self.narrowest_new(), Ok(Some(_)))
     }
-}
 
-impl Choice<'_> {
+    /// Returns the conversion's position in the module.
+    pub fn make(&self, plan: &mut Plan) -> Result<Option<u32>, String> {
+        let chosen = self.narrowest_new()?;
+        for &(position, conversion) in &self.own {
+            let (table, function) = (&conversion.table, &conversion.function);
+            match chosen {
+                Some(chosen) if chosen == position => {
+                    ask_if_it_may_have_run(self.old, conversion, plan)
+                }
+                Some(_) => plan.note(format!(
+                    "do not run `{function}`, since another conversion of `{table}` runs"
+                )),
+                None if self.columns_change => {
+                    self.may_skip_in_a_change(conversion)?;
+                    plan.note(format!(
+                        "do not run `{function}`, since it was in an earlier publish"
+                    ));
+                }
+                None if self.is_unchanged(conversion) => {}
+                None if takes(conversion).reads(&self.stored) => {
+                    return Err(format!(
+                        "the conversion `{function}` cannot run, since the columns do not change; \
+                     remove it, and change the values in the migrate hook"
+                    ));
+                }
+                None => plan.note(format!(
+                    "do not run `{function}`, since the columns of `{table}` do not change"
+                )),
+            }
+        }
+        Ok(chosen)
+    }
+
     fn namesakes_running(&self, conversion: &Conversion) -> impl Iterator<Item = &Conversion> {
         let conversions = self.running.conversions.iter();
         conversions.filter(move |it| it.table == self.old.name && name(it) == name(conversion))
@@ -182,9 +179,12 @@ impl Choice<'_> {
     }
 
     /// Of the new conversions that read the stored rows, the one that all the others would read too.
-    fn narrowest_new(&self, own: &[(u32, &Conversion)]) -> Result<Option<u32>, String> {
+    fn narrowest_new(&self) -> Result<Option<u32>, String> {
+        if !self.columns_change {
+            return Ok(None);
+        }
         let is_able = |it: &Conversion| self.is_new(it) && takes(it).reads(&self.stored);
-        let able = Vec::from_iter(own.iter().filter(|(_, it)| is_able(it)));
+        let able = Vec::from_iter(self.own.iter().filter(|(_, it)| is_able(it)));
         let is_narrowest = |it| able.iter().all(|(_, other)| takes(other).reads(&takes(it)));
         let narrowest = Vec::from_iter(able.iter().filter(|(_, it)| is_narrowest(it)));
         match (&narrowest[..], &able[..]) {
@@ -251,5 +251,19 @@ impl Choice<'_> {
             }
             _ => old == new,
         }
+    }
+}
+
+fn ask_if_it_may_have_run(old: &TableDef, conversion: &Conversion, plan: &mut Plan) {
+    if u64::from(old.id.0) < plan.first_named_table {
+        let (table, function) = (&conversion.table, name(conversion));
+        // Consent is given in ASCII, and a function's name may have other characters.
+        let is_plain = |c: &char| c.is_ascii_alphanumeric() || *c == '_';
+        let plain = String::from_iter(function.chars().filter(is_plain));
+        let text = format!(
+            "run `{function}` on `{table}`, although an earlier version of Worldkeep kept no sure \
+             record of whether it has run; if it has, this converts the values twice"
+        );
+        plan.add_loss(format!("convert:{table}.{plain}"), text);
     }
 }

@@ -40,7 +40,8 @@ fn memory_for(table: &Table, new: &TableDef, plan: &Plan) -> usize {
     let Some(rewrite) = rewrite else {
         let mut both = old.clone();
         both.indexes.extend(added.cloned());
-        return scaled(&both, &sample) - scaled(old, &sample);
+        // Rows that clash in a new unique index are left out, so the difference may be negative.
+        return scaled(&both, &sample).saturating_sub(scaled(old, &sample));
     };
     let recoded = sample.iter().map(|row| rewrite.recoded(row));
     match recoded.collect::<Option<Vec<_>>>() {

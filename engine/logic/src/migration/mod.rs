@@ -11,10 +11,12 @@ mod calls;
 mod chained_jobs;
 mod clients;
 mod conversions;
+mod correspondence;
 mod earlier_publishes;
 mod memory;
 mod names;
 mod preparation;
+mod queries;
 mod recode;
 mod report;
 mod tables;
@@ -101,9 +103,13 @@ pub fn plan(
         rule_indexes: RuleIndexes::default(),
         room_bytes: world.room_for_publish(module_bytes)?,
     };
-    tables::plan(world, running, module, &mut plan)?;
+    if world.module().is_none() {
+        plan.begin_remembering_renames();
+    }
+    let kept = tables::plan(world, running, module, &mut plan)?;
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
-    clients::plan_tables(world, &mut plan);
+    clients::plan_tables(world, &kept, &mut plan);
+    queries::plan(world.schema(), &mut plan);
     calls::plan(world, running, module, &mut plan)?;
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
     visibility::note_searches(world.schema(), &mut plan);
@@ -172,7 +178,9 @@ impl Plan {
             .iter()
             .filter(|id| !self.rewrites.contains_key(id))
         {
-            assert!(world.table(id).is_some_and(|table| table.is_empty()));
+            if !world.table(id).is_some_and(|table| table.is_empty()) {
+                return Err(preparation::OUTDATED.into());
+            }
             migration.rewrite(id, 0);
         }
         for (&id, (fills, kept)) in &self.added_columns {

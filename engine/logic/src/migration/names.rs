@@ -1,19 +1,27 @@
-//! Matches the names of a new module's tables, columns, calls or parameters with the world's.
+//! Matches the names of a new module's tables, columns, calls, parameters, fields and variants with the world's.
 //!
 //! A `was` stays in the source after it has done its work, and the name that it freed may come
 //! into use again. It is never ignored for that reason alone: it is followed, or known to have been
 //! followed, or the publish is refused. Nor is it followed a second time unasked, as by a rollback.
 
 use super::Plan;
+use super::correspondence::Correspondence;
 use super::earlier_publishes::Fact;
 use std::collections::BTreeMap;
-use worldkeep_schema::TableId;
+use worldkeep_schema::{Field, TableId};
 use worldkeep_state::World;
 
 #[derive(Clone, Copy)]
 pub(super) struct Name<'a> {
     pub current: &'a str,
     pub was: Option<&'a str>,
+}
+
+pub(super) fn field_names(fields: &[Field]) -> Vec<Name<'_>> {
+    Vec::from_iter(fields.iter().map(|field| Name {
+        current: &field.name,
+        was: field.was.as_deref(),
+    }))
 }
 
 /// Whose names these are.
@@ -23,6 +31,9 @@ pub(super) enum NameScope<'a> {
     Columns(TableId, &'a str),
     Calls,
     Parameters(&'a str),
+    /// Fields or variants at this path inside a table, or else inside a call. The world remembers their
+    /// renames without the path, every part of which may be renamed in its turn.
+    Inner(Option<TableId>, &'a str),
 }
 
 impl NameScope<'_> {
@@ -32,15 +43,27 @@ impl NameScope<'_> {
             NameScope::Columns(table, _) => format!("columns of {table}"),
             NameScope::Calls => "calls".into(),
             NameScope::Parameters(call) => format!("parameters of {call}"),
+            NameScope::Inner(Some(table), _) => format!("inside {table}"),
+            NameScope::Inner(None, _) => "inside calls".into(),
         };
         let text = format!("{scope} {} {}", name.was?, name.current);
         Some(Fact::new("renamed ", text.as_bytes()))
     }
 
+    /// Holds in a world that has remembered such renames since its first publish.
+    fn all_remembered(self) -> Fact {
+        match self {
+            NameScope::Inner(..) => Fact::new("renames inside types from the start ", &[]),
+            _ => Fact::new("renames from the start ", &[]),
+        }
+    }
+
     fn qualify(self, name: &str) -> String {
         match self {
             NameScope::Tables | NameScope::Calls => name.into(),
-            NameScope::Columns(_, owner) | NameScope::Parameters(owner) => {
+            NameScope::Columns(_, owner)
+            | NameScope::Parameters(owner)
+            | NameScope::Inner(_, owner) => {
                 format!("{owner}.{name}")
             }
         }
@@ -57,16 +80,52 @@ impl Plan {
         new: &[Name<'_>],
     ) -> Result<Vec<Option<usize>>, String> {
         let matches = match_names(old, new)?;
-        let began_here = Fact::new("renames from the start ", &[]);
-        let knows_all = began_here.is_remembered(world);
-        if world.module().is_none() {
-            self.to_remember.insert(began_here);
+        self.ask_about_renames(world, scope, [old, new], &matches);
+        Ok(matches)
+    }
+
+    /// Asks wherever the fields or variants inside the columns or parameters of `owner` may be meant
+    /// otherwise than they are matched.
+    pub(super) fn ask_about_inner_names(
+        &mut self,
+        world: &World,
+        (table, owner): (Option<TableId>, &str),
+        has_values: bool,
+        names: &Correspondence<'_>,
+    ) {
+        for level in &names.0[1..] {
+            let path = format!("{owner}{}", level.path);
+            let [old, new] = [level.old, level.new].map(field_names);
+            let scope = NameScope::Inner(table, &path);
+            self.ask_about_renames(world, scope, [&old, &new], &level.matches);
+            if has_values && level.may_be_reordered() {
+                let text = format!(
+                    "keep each value of `{path}` in its position, although the types there have \
+                     changed places; to move the values, name the fields, as in #[was(\"0\")]"
+                );
+                self.add_loss(format!("positions:{path}"), text);
+            }
         }
+    }
+
+    pub(super) fn begin_remembering_renames(&mut self) {
+        let scopes = [NameScope::Tables, NameScope::Inner(None, "")];
+        (self.to_remember).extend(scopes.map(NameScope::all_remembered));
+    }
+
+    fn ask_about_renames(
+        &mut self,
+        world: &World,
+        scope: NameScope<'_>,
+        [old, new]: [&[Name<'_>]; 2],
+        matches: &[Option<usize>],
+    ) {
+        let knows_all = scope.all_remembered().is_remembered(world);
         // Earlier versions of Worldkeep remembered no renames.
         let is_remembered = |name: &Name<'_>| {
             (scope.rename(name)).is_some_and(|it| !knows_all || it.is_remembered(world))
         };
-        for (name, was) in repeated_renames(old, new, &matches, is_remembered) {
+        for (name, was) in repeated_renames(old, new, matches, is_remembered) {
             let (name, was) = (scope.qualify(name), scope.qualify(was));
             let text = format!(
                 "rename `{was}` to `{name}` although an earlier publish may have, and begin a new \
@@ -76,7 +135,6 @@ impl Plan {
         }
         self.remember_renames(scope, old);
         self.remember_renames(scope, new);
-        Ok(matches)
     }
 
     pub(super) fn remember_renames(&mut self, scope: NameScope<'_>, names: &[Name<'_>]) {

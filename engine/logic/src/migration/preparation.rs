@@ -8,6 +8,11 @@ use worldkeep_state::{Cause, SlotId, Table, Transaction, TransactionError, World
 /// A record of a draft's rows ends once it has this size.
 const RECORD_BYTES: usize = 64 << 10;
 
+/// A schema depends on no row, so no call can cause this. It is a refusal and no assertion, because a
+/// publish that ends one primary is sent to the next.
+pub(super) const OUTDATED: &str =
+    "its plan changed while it was prepared, which is a bug in Worldkeep; please report it";
+
 /// Where a preparation's records go.
 pub trait Records {
     fn world(&mut self) -> &mut World;
@@ -97,9 +102,12 @@ impl Preparation {
     }
 
     /// Readies the plan that was made afresh, which timers and emptied tables may have changed.
-    pub fn hand_over(self, plan: &mut Plan) {
-        assert!(self.is_done() && plan.schema == self.plan.schema);
+    pub fn hand_over(self, plan: &mut Plan) -> Result<(), String> {
+        if !self.is_done() || plan.schema != self.plan.schema {
+            return Err(OUTDATED.into());
+        }
         plan.drafts_given_up = self.plan.drafts_given_up;
+        Ok(())
     }
 
     /// From 0 to 1.

@@ -1,6 +1,6 @@
 //! The conversions that follow from two types alone.
 
-use super::names::{Name, match_names};
+use super::names::{field_names, match_names};
 use worldkeep_schema::{Crossing, Field, Matches, Reader, Type};
 pub(super) use worldkeep_schema::{Recode, Source};
 
@@ -27,14 +27,14 @@ pub(super) fn between(old: &Type, new: &Type, dropped: &mut Vec<String>) -> Resu
     Ok(recode)
 }
 
-fn match_fields(old: &[Field], new: &[Field]) -> Result<Matches, String> {
-    let [old, new] = [old, new].map(|fields| {
-        Vec::from_iter(fields.iter().map(|field| Name {
-            current: &field.name,
-            was: field.was.as_deref(),
-        }))
-    });
-    match_names(&old, &new)
+/// Whether each value keeps its bytes, and each of its parts its name. [`Type::reads`] alone does not
+/// see that a `was` has given a variant's name to another.
+pub(super) fn changes_nothing(old: &Type, new: &Type) -> bool {
+    new.reads(old) && between(old, new, &mut Vec::new()).is_ok_and(|it| it.is_copy())
+}
+
+pub(super) fn match_fields(old: &[Field], new: &[Field]) -> Result<Matches, String> {
+    match_names(&field_names(old), &field_names(new))
 }
 
 fn list_dropped(recode: &Recode, dropped: &mut Vec<String>) {

@@ -51,7 +51,10 @@ impl Plan {
     }
 
     pub(super) fn add_loss(&mut self, name: String, text: String) {
-        self.add_step(text, true, Some(name));
+        // A column and a conversion's parameter may raise the same question.
+        if !self.steps.iter().any(|step| step.text == text) {
+            self.add_step(text, true, Some(name));
+        }
     }
 
     pub(super) fn add_disclosure(&mut self, name: String, text: String) {

@@ -1,20 +1,32 @@
 //! Matches new tables with old ones, and works out what becomes of their rows.
 
+use super::correspondence::Correspondence;
 use super::names::{Name, NameScope, match_names};
 use super::recode::{self, Recode, Source};
 use super::{Plan, conversions, visibility};
 use crate::{Description, Logic};
+use std::collections::BTreeMap;
 use worldkeep_module::abi::Hint;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TABLE_IDS_MAX};
 use worldkeep_schema::{Field, IndexDef, Reader, RowLayout, TableDef, TableId, TableKind, Value};
 use worldkeep_state::World;
 
-pub(super) fn plan(
-    world: &World,
-    running: &Description,
-    module: &Description,
+/// The tables that are on both sides.
+pub(super) type KeptTables<'a> = BTreeMap<TableId, KeptTable<'a>>;
+
+/// It goes into the new schema, so none of it may depend on the table's rows.
+pub(super) struct KeptTable<'a> {
+    pub names: Correspondence<'a>,
+    /// Whether rows go through the module's code, if there are any.
+    pub is_converted: bool,
+}
+
+pub(super) fn plan<'a>(
+    world: &'a World,
+    running: &'a Description,
+    module: &'a Description,
     plan: &mut Plan,
-) -> Result<(), String> {
+) -> Result<KeptTables<'a>, String> {
     let old_tables = &world.schema().tables;
     let old_names = table_names(running, old_tables);
     let new_names = table_names(module, &module.schema.tables);
@@ -22,7 +34,7 @@ pub(super) fn plan(
         .map_err(|problem| format!("the table {problem}"))?;
     let rows_of = |table: &TableDef| world.table(table.id).map_or(0, |table| table.len());
 
-    let mut columns = visibility::ColumnMatches::new();
+    let mut kept = KeptTables::new();
     for (position, (new, found)) in module.schema.tables.iter().zip(matches).enumerate() {
         let old = found
             .map(|found| &old_tables[found])
@@ -37,10 +49,10 @@ pub(super) fn plan(
                     running,
                     module,
                 };
-                let matches = change
+                let table = change
                     .plan(world, plan)
                     .map_err(|problem| format!("table `{}`: {problem}", new.name))?;
-                columns.insert(old.id, matches);
+                kept.insert(old.id, table);
                 old.id
             }
             None => {
@@ -53,11 +65,13 @@ pub(super) fn plan(
                     NameScope::Columns(id, &new.name),
                     &column_names(module, new),
                 );
+                let names = Correspondence::of_new(&new.columns);
+                plan.ask_about_inner_names(world, (Some(id), &new.name), false, &names);
                 id
             }
         };
     }
-    visibility::plan(world.schema(), &columns, plan);
+    visibility::plan(world.schema(), &kept, plan);
     for old in old_tables {
         if plan.schema.table(old.id).is_none() {
             let rows = rows_of(old);
@@ -72,7 +86,7 @@ pub(super) fn plan(
             }
         }
     }
-    Ok(())
+    Ok(kept)
 }
 
 /// The position that each of a table's columns had before a publish, as its plan matched them.
@@ -150,21 +164,24 @@ struct TableChange<'a> {
     module: &'a Description,
 }
 
-impl TableChange<'_> {
-    /// Returns the position that each new column had.
-    fn plan(&self, world: &World, plan: &mut Plan) -> Result<Vec<Option<usize>>, String> {
+impl<'a> TableChange<'a> {
+    fn plan(&self, world: &World, plan: &mut Plan) -> Result<KeptTable<'a>, String> {
         let TableChange { old, new, rows, .. } = *self;
         let name = &new.name;
         if old.name != new.name {
             plan.note(format!("rename table `{}` to `{name}`", old.name));
         }
         let matches = self.match_columns(world, plan)?;
+        let choice = conversions::Choice::new(world, (self.running, self.module), (old, new));
         let conversion = match rows {
             0 => None,
-            _ => conversions::choose(world, (self.running, self.module), (old, new), plan)?,
+            _ => choice.make(plan)?,
         };
+        let names = Correspondence::new(&old.columns, &new.columns, matches.clone());
+        let is_recoded = rows > 0 && conversion.is_none();
+        plan.ask_about_inner_names(world, (Some(old.id), name), is_recoded, &names);
         let method = match conversion {
-            Some(conversion) => Method::Code(conversion),
+            Some(conversion) => self.plan_conversion(world, conversion, plan)?,
             None => Method::Recode(self.plan_columns(&matches, plan)?),
         };
         for (position, column) in old.columns.iter().enumerate() {
@@ -188,7 +205,7 @@ impl TableChange<'_> {
         let rows_stay = same_key && method.keeps_bytes(&new.columns);
         if !rows_stay && old.kind == TableKind::Rows {
             plan.note(match method {
-                Method::Code(conversion) => {
+                Method::Code(conversion, _) => {
                     let function = &self.module.conversions[conversion as usize].function;
                     format!("convert the {rows} rows of `{name}` with `{function}`")
                 }
@@ -201,7 +218,43 @@ impl TableChange<'_> {
             };
             plan.rewrites.insert(old.id, rewrite);
         }
-        Ok(matches)
+        Ok(KeptTable {
+            names,
+            is_converted: choice.has_one_to_run(),
+        })
+    }
+
+    /// The parameter has the stored names, but it is written in the new module, whose `was` may have
+    /// given some of them to other variants.
+    fn plan_conversion(
+        &self,
+        world: &World,
+        position: u32,
+        plan: &mut Plan,
+    ) -> Result<Method, String> {
+        let (stored, conversion) = (
+            &self.old.columns,
+            &self.module.conversions[position as usize],
+        );
+        let names = Correspondence::new(
+            stored,
+            &conversion.from,
+            (0..stored.len()).map(Some).collect(),
+        );
+        plan.ask_about_inner_names(world, (Some(self.old.id), &self.new.name), false, &names);
+        let mut sources = Vec::new();
+        for (at, field) in conversion.from.iter().enumerate() {
+            sources.push(self.recode_column(at, field, plan).map_err(|problem| {
+                let (function, column) = (&conversion.function, &field.name);
+                format!("the conversion `{function}` cannot take `{column}`: {problem}")
+            })?);
+        }
+        let is_copy = (sources.iter()).all(|it| matches!(it, Source::Old(_, Recode::Copy(_))));
+        let input = (!is_copy).then(|| Recode::Struct {
+            old: stored.clone(),
+            new: sources,
+        });
+        Ok(Method::Code(position, input))
     }
 
     fn match_columns(&self, world: &World, plan: &mut Plan) -> Result<Vec<Option<usize>>, String> {
@@ -251,13 +304,22 @@ impl TableChange<'_> {
                 (from, to) => format!("retype column `{name}` from {from} to {to}"),
             });
         }
-        let mut dropped = Vec::new();
-        let recode = recode::between(&old.ty, &new.ty, &mut dropped).map_err(|problem| {
+        self.recode_column(position, new, plan).map_err(|problem| {
             format!(
                 "column `{}`: {problem}; add a conversion for the table",
                 new.name
             )
-        })?;
+        })
+    }
+
+    fn recode_column(
+        &self,
+        position: usize,
+        new: &Field,
+        plan: &mut Plan,
+    ) -> Result<Source, String> {
+        let (name, mut dropped) = (format!("{}.{}", self.new.name, new.name), Vec::new());
+        let recode = recode::between(&self.old.columns[position].ty, &new.ty, &mut dropped)?;
         for field in dropped {
             let text = format!("drop the field `{field}` inside `{name}`");
             plan.add_drop(self.rows, format!("{name}.{field}"), text);
@@ -317,8 +379,9 @@ impl TableChange<'_> {
 #[derive(Debug)]
 enum Method {
     Recode(Recode),
-    /// The position of one of the module's conversions.
-    Code(u32),
+    /// The position of one of the module's conversions, and what makes its parameter of a stored row,
+    /// unless the bytes are the same.
+    Code(u32, Option<Recode>),
 }
 
 impl Method {
@@ -383,7 +446,9 @@ impl Rewrite {
             Method::Recode(recode) => {
                 (recode.apply(&mut Reader::new(old_row), out)).map_err(String::from)
             }
-            Method::Code(conversion) => logic.convert(*conversion, old_row, out),
+            Method::Code(conversion, None) => logic.convert(*conversion, old_row, out),
+            Method::Code(conversion, Some(input)) => (input.convert(old_row).map_err(String::from))
+                .and_then(|row| logic.convert(*conversion, &row, out)),
         };
         let checked = converted.and_then(|()| self.check(out));
         checked.map_err(|problem| {

@@ -100,6 +100,12 @@ pub(super) fn plan(
     Ok(())
 }
 
+/// Whether the world holds any arguments of this call.
+pub(super) fn exist(world: &World, call: CallId) -> bool {
+    (world.runs().chain(world.failures())).any(|run| run.timer.call == call)
+        || world.timers_of(|it| it == call).next().is_some()
+}
+
 fn describe(old: &CallDef, new: Option<&Successor<'_>>, counts: &Counts, plan: &mut Plan) {
     let Counts { all, without_place } = *counts;
     let Some(new) = new else {

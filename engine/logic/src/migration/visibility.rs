@@ -2,14 +2,12 @@
 //! since it will have rows.
 
 use super::Plan;
-use std::collections::BTreeMap;
-use worldkeep_schema::{Field, Schema, TableDef, TableId, Visibility};
+use super::recode::changes_nothing;
+use super::tables::KeptTables;
+use worldkeep_schema::{Field, Schema, TableDef, Type, Visibility};
 use worldkeep_state::RuleIndexes;
 
-/// For each table that is kept, the positions that its new columns had.
-pub(super) type ColumnMatches = BTreeMap<TableId, Vec<Option<usize>>>;
-
-pub(super) fn plan(old_schema: &Schema, matches: &ColumnMatches, plan: &mut Plan) {
+pub(super) fn plan(old_schema: &Schema, tables: &KeptTables<'_>, plan: &mut Plan) {
     let new_schema = plan.schema.clone();
     for new in &new_schema.tables {
         let Some(old) = old_schema.table(new.id) else {
@@ -22,7 +20,7 @@ pub(super) fn plan(old_schema: &Schema, matches: &ColumnMatches, plan: &mut Plan
         );
         match (&old.visibility, &new.visibility) {
             (Visibility::Rule(before), Visibility::Rule(rule)) if before == rule => {
-                if let Some(word) = changed_word(rule, new, (old_schema, &new_schema), matches) {
+                if let Some(word) = changed_word(rule, new, (old_schema, &new_schema), tables) {
                     let text = format!("change what `{word}` means in the rule of `{name}`");
                     plan.add_disclosure(rule_consent, text);
                 }
@@ -51,7 +49,7 @@ fn changed_word<'a>(
     rule: &'a str,
     ruled: &TableDef,
     (old_schema, new_schema): (&Schema, &Schema),
-    matches: &ColumnMatches,
+    tables: &KeptTables<'_>,
 ) -> Option<&'a str> {
     let mut words = rule.split(|c: char| !c.is_alphanumeric() && c != '_');
     let is_named = |name: &str| words.clone().any(|word| word.eq_ignore_ascii_case(name));
@@ -64,11 +62,9 @@ fn changed_word<'a>(
             continue;
         };
         if new.id == ruled.id || is_named(&new.name) {
-            let pairs = new.columns.iter().zip(&matches[&new.id]);
-            let kept = pairs.filter(|(new, found)| {
-                found.is_some_and(|position| means_the_same(&old.columns[position], new))
-            });
-            let kept = Vec::from_iter(kept.map(|(column, _)| &column.name));
+            let kept = tables[&new.id].names.0[0].kept();
+            let kept = kept.filter(|(old, new)| means_the_same(old, new));
+            let kept = Vec::from_iter(kept.map(|(_, column)| &column.name));
             // A column that comes or goes in a subquery's table hides or uncovers an outer one.
             let all = (old.columns.iter().chain(&new.columns)).map(|column| &column.name);
             changed.extend(all.filter(|name| !kept.contains(name)));
@@ -77,9 +73,25 @@ fn changed_word<'a>(
     words.find(|word| changed.iter().any(|name| name.eq_ignore_ascii_case(word)))
 }
 
-/// An enum whose variants have moved compares otherwise.
+/// An enum whose variants have moved, or whose numbers have changed their order, compares otherwise.
 fn means_the_same(old: &Field, new: &Field) -> bool {
-    old.name == new.name && (new.ty.reads(&old.ty) || old.ty.is_integer() && new.ty.is_integer())
+    let (before, now) = (&old.ty, &new.ty);
+    old.name == new.name
+        && (changes_nothing(before, now) && numbers_keep_their_order(before, now)
+            || before.is_integer() && now.is_integer())
+}
+
+/// For a type that has only grown.
+fn numbers_keep_their_order(old: &Type, new: &Type) -> bool {
+    if let (Type::Enum(old), Type::Enum(new)) = (old, new) {
+        let mut numbers = Vec::from_iter(old.numbers().zip(new.numbers()));
+        numbers.sort_unstable();
+        if !numbers.is_sorted_by_key(|&(_, new)| new) {
+            return false;
+        }
+    }
+    let mut inner = old.children().into_iter().zip(new.children());
+    inner.all(|(old, new)| numbers_keep_their_order(old, new))
 }
 
 fn audience(visibility: &Visibility) -> String {

@@ -165,3 +165,54 @@ fn on_a_table_of_the_first_release_it_needs_consent_even_after_other_publishes()
         rig.publish(native(&gold::MODULE)).unwrap();
     }
 }
+
+mod two_coins {
+    use worldkeep_module::prelude::*;
+    #[table]
+    pub struct Trade {
+        #[key]
+        pub id: u32,
+        pub gold: u32,
+        #[default]
+        pub silver: u32,
+    }
+    module! { tables: [Trade] }
+}
+
+mod one_coin {
+    use worldkeep_module::prelude::*;
+    #[table]
+    pub struct Trade {
+        #[key]
+        pub id: u32,
+        pub gold: u32,
+    }
+    #[data]
+    pub struct OldTrade {
+        id: u32,
+        gold: u32,
+        silver: u32,
+    }
+    fn melt(OldTrade { id, gold, silver }: OldTrade) -> Trade {
+        Trade {
+            id,
+            gold: gold + silver / 100,
+        }
+    }
+    module! { tables: [Trade], conversions: [melt] }
+}
+
+/// A publish is planned again once it is prepared, and players may have emptied the table by then.
+#[test]
+fn the_new_schema_is_the_same_with_and_without_rows() {
+    let mut rig = Rig::new(native(&two_coins::MODULE));
+    let empty = rig.plan(&*native(&one_coin::MODULE)).unwrap();
+    rig.insert([two_coins::Trade {
+        id: 1,
+        gold: 1,
+        silver: 2,
+    }]);
+    let filled = rig.plan(&*native(&one_coin::MODULE)).unwrap();
+    assert_eq!(filled.schema.tables[0].gone, ["silver"]);
+    assert_eq!(empty.schema, filled.schema);
+}

@@ -4,6 +4,8 @@ mod derived;
 mod hostile;
 mod known_issues;
 mod migrations;
+mod older_clients;
+mod random_names;
 mod random_releases;
 mod renames;
 mod rig;

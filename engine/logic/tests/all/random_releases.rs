@@ -49,10 +49,10 @@ struct Source {
     functions: Vec<Function>,
 }
 
-struct Built {
-    description: Description,
-    serials: Vec<usize>,
-    runs: Arc<Mutex<Vec<usize>>>,
+/// A module that has only conversions. They get their position and the old row.
+pub struct Built<F> {
+    pub description: Description,
+    pub convert: F,
 }
 
 impl Source {
@@ -74,22 +74,24 @@ impl Source {
             from: self.shared.columns("OldPurse", &function.old_gold),
         });
         description.conversions = conversions.collect();
+        let (functions, runs) = (self.functions.clone(), runs.clone());
         Box::new(Built {
             description,
-            serials: self.functions.iter().map(|it| it.serial).collect(),
-            runs: runs.clone(),
+            convert: move |position: usize, _: &[u8]| {
+                runs.lock().unwrap().push(functions[position].serial);
+                ROW.to_vec()
+            },
         })
     }
 }
 
-impl Logic for Built {
+impl<F: Fn(usize, &[u8]) -> Vec<u8> + Send> Logic for Built<F> {
     fn description(&self) -> &Description {
         &self.description
     }
 
-    fn convert(&mut self, conversion: u32, _: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
-        (self.runs.lock().unwrap()).push(self.serials[conversion as usize]);
-        out.extend(ROW);
+    fn convert(&mut self, conversion: u32, row: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
+        out.extend((self.convert)(conversion as usize, row));
         Ok(())
     }
 

@@ -99,6 +99,140 @@ fn a_name_may_go_back_and_forth_unasked() {
     assert_eq!(rig.rows::<coins::Hero>()[0].coins, 7);
 }
 
+macro_rules! purse {
+    ($name:ident, $(#[$was:meta])? $column:ident, $($fields:tt)*) => {
+        mod $name {
+            use worldkeep_module::prelude::*;
+            #[data] pub struct Purse { $($fields)* }
+            #[table] pub struct Bank { #[key] pub id: u32, $(#[$was])? pub $column: Purse }
+            module! { tables: [Bank] }
+        }
+    };
+}
+
+purse!(purse, purse, pub gold: u32);
+purse!(archived, purse, #[was("gold")] pub old_gold: u32, #[default] pub gold: u32);
+purse!(wallet, #[was("purse")] wallet, #[was("gold")] pub old_gold: u32, #[default] pub gold: u32);
+
+#[test]
+fn a_fields_rename_is_remembered_although_its_column_is_renamed() {
+    let mut rig = Rig::new(native(&purse::MODULE));
+    let first = rig.publish(native(&archived::MODULE)).unwrap();
+    assert!(first.consent_needed().is_empty());
+    rig.publish(native(&purse::MODULE)).unwrap();
+    let plan = rig.plan(&*native(&wallet::MODULE)).unwrap();
+    assert_eq!(plan.consent_needed(), ["rename:bank.wallet.old_gold"]);
+}
+
+#[test]
+fn a_world_that_remembered_only_columns_may_have_renamed_any_field() {
+    let mut rig = Rig::new(native(&purse::MODULE));
+    let marker = rig
+        .world
+        .counter_names()
+        .find(|it| it.starts_with(b"renames from the start"));
+    rig.replace_record(&[&marker.unwrap()]);
+    let plan = rig.plan(&*native(&archived::MODULE)).unwrap();
+    assert_eq!(plan.consent_needed(), ["rename:bank.purse.old_gold"]);
+}
+
+macro_rules! stalls {
+    ($name:ident, $($offer:tt)*) => {
+        mod $name {
+            use worldkeep_module::prelude::*;
+            #[data] pub enum Stall { Offer $($offer)* }
+            #[table] pub struct Shop { #[key] pub id: u32, pub stall: Stall }
+            module! { tables: [Shop] }
+        }
+    };
+}
+
+stalls!(item_first, (u32, u64));
+stalls!(price_first, (u64, u32));
+stalls!(wider_item, (u64, u64));
+stalls!(named, { #[was("1")] price: u64, #[was("0")] item: u32 });
+
+#[test]
+fn unnamed_fields_whose_types_change_places_need_consent_or_names() {
+    let mut rig = Rig::new(native(&item_first::MODULE));
+    let stall = item_first::Stall::Offer(7, 900);
+    rig.insert([item_first::Shop { id: 1, stall }]);
+    let plan = rig.plan(&*native(&price_first::MODULE)).unwrap();
+    assert_eq!(plan.consent_needed(), ["positions:shop.stall.Offer"]);
+    let plan = rig.plan(&*native(&wider_item::MODULE)).unwrap();
+    assert!(plan.consent_needed().is_empty());
+
+    let plan = rig.publish(native(&named::MODULE)).unwrap();
+    assert!(plan.consent_needed().is_empty());
+    let named::Stall::Offer { price, item } = rig.rows::<named::Shop>()[0].stall;
+    assert_eq!((item, price), (7, 900));
+}
+
+macro_rules! secrets {
+    ($name:ident, $($variants:tt)*) => {
+        mod $name {
+            use worldkeep_module::prelude::*;
+            #[data] pub enum State { $($variants)* }
+            #[table(rule = "state <> 'Hidden'")] pub struct Chest { #[key] pub id: u32, pub state: State }
+            module! { tables: [Chest] }
+        }
+    };
+}
+
+secrets!(hidden, Shown, Hidden);
+secrets!(
+    buried,
+    Shown,
+    Hidden,
+    #[was("Hidden")]
+    Buried
+);
+
+#[test]
+fn a_rule_changes_when_its_variants_name_passes_to_another() {
+    let mut rig = Rig::new(native(&hidden::MODULE));
+    let plan = rig.plan(&*native(&buried::MODULE)).unwrap();
+    assert!(plan.consent_needed().contains(&"rule:chest"));
+}
+
+secrets!(spread, Shown = 5, Hidden = 9);
+secrets!(reversed, Shown = 9, Hidden = 5);
+
+#[test]
+fn a_rule_changes_when_its_variants_numbers_change_their_order() {
+    let mut rig = Rig::new(native(&hidden::MODULE));
+    let plan = rig.plan(&*native(&spread::MODULE)).unwrap();
+    assert!(plan.consent_needed().is_empty());
+    let plan = rig.plan(&*native(&reversed::MODULE)).unwrap();
+    assert_eq!(plan.consent_needed(), ["rule:chest"]);
+}
+
+columns!(blocks, pub blocks: [[u8; 32]; 32]);
+columns!(voxels, #[was("blocks")] pub voxels: [[u8; 32]; 32]);
+
+#[test]
+fn an_arrays_elements_are_planned_as_one() {
+    let mut rig = Rig::new(native(&blocks::MODULE));
+    let counters = rig.world.counter_names().count();
+    let plan = rig.publish(native(&voxels::MODULE)).unwrap();
+    assert_eq!(plan.schema.tables[0].gone, ["blocks"]);
+    assert_eq!(rig.world.counter_names().count(), counters + 1);
+}
+
+columns!(lit, pub tiles: [(u8, bool); 32]);
+columns!(unlit, pub tiles: [(u8,); 32]);
+
+#[test]
+fn dropping_a_field_of_an_arrays_elements_is_one_loss() {
+    let mut rig = Rig::new(native(&lit::MODULE));
+    rig.insert([lit::Hero {
+        id: 1,
+        tiles: [(1, true); 32],
+    }]);
+    let plan = rig.publish(native(&unlit::MODULE)).unwrap();
+    assert_eq!(plan.steps.iter().filter(|it| it.destroys_data).count(), 1);
+}
+
 mod offers {
     use worldkeep_module::prelude::*;
     #[table]

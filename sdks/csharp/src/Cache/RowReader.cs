@@ -46,6 +46,8 @@ namespace Worldkeep
                 else if (field.Member.StandIn is byte[] bytes && !field.Member.IsAmong(shape.Gone)) field.Read(new Reader(bytes), ref blank);
                 else throw Ending.Incompatible($"`{shape.Name}` has no column `{field.Name}`, or the queries do not select it");
             }
+            if (Crossing.ReusedNameProblem(shape.Row.Members, table.Row.Type.Members) is string problem)
+                throw Ending.Incompatible($"`{shape.Name}`: {problem}");
         }
 
         private int PlaceOf(int own) => table.Columns[own].Member.Counterpart(table.Row.Type.Members, shape.Row.Members);

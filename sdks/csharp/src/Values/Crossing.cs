@@ -146,6 +146,10 @@ namespace Worldkeep
         {
             if (Array.Find(ours, it => it.IsAmong(gone) && it.Counterpart(ours, worlds) < 0) is Member lost)
                 throw new MismatchException($"the field `{lost.Name}` is gone");
+            // The payload of `Loot(Reward)` is the reward itself, and that of `Loot(Reward, bool)` a tuple.
+            bool isOneATuple = ours.Length > 0 && worlds.Length > 0 && (ours[0].Name == "0") != (worlds[0].Name == "0");
+            if (isOneATuple && ours.All(it => it.Counterpart(ours, worlds) < 0))
+                throw new MismatchException("a tuple does not match named fields");
             // Only a default shows that a tuple's last parts are the new ones.
             if (Member.Find(ours, "0") == 0 && worlds.Skip(ours.Length).Any(it => it.StandIn == null))
                 throw new MismatchException("a tuple has grown, and its last part has no default");
@@ -154,10 +158,16 @@ namespace Worldkeep
         /// <summary>For each of `to`, its position in `from`.</summary>
         private static int[] Matches(Member[] from, Member[] to)
         {
-            bool IsInBoth(string name) => Member.Find(from, name) >= 0 && Member.Find(to, name) >= 0;
-            if (from.Concat(to).FirstOrDefault(it => IsInBoth(it.Was) && !IsInBoth(it.Name)) is Member renamed)
-                throw new MismatchException($"the name `{renamed.Was}` has passed to something else");
+            if (ReusedNameProblem(from, to) is string problem) throw new MismatchException(problem);
             return Array.ConvertAll(to, field => field.Counterpart(to, from));
+        }
+
+        /// <summary>Null unless a name means one thing to the game and another to the world.</summary>
+        public static string ReusedNameProblem(Member[] from, Member[] to)
+        {
+            bool IsInBoth(string name) => Member.Find(from, name) >= 0 && Member.Find(to, name) >= 0;
+            var renamed = from.Concat(to).FirstOrDefault(it => IsInBoth(it.Was) && !IsInBoth(it.Name));
+            return renamed == null ? null : $"the name `{renamed.Was}` has passed to something else";
         }
 
         private static Recode StandIn(Member field) => field.StandIn is byte[] bytes

@@ -1,0 +1,129 @@
+//! The plan asks before a shipped client would misunderstand the world.
+
+use crate::rig::{Rig, assert_mentions, native};
+use worldkeep_logic::Module;
+use worldkeep_logic::migration::Plan;
+
+macro_rules! release {
+    ($name:ident, [$($table:ident),*], [$($call:ident),*], $($source:tt)*) => {
+        #[allow(unused_variables)]
+        mod $name {
+            use worldkeep_module::prelude::*;
+            $($source)*
+            module! { tables: [$($table),*], calls: [$($call),*] }
+        }
+    };
+}
+
+/// Publishes each in turn, and returns the last plan.
+fn plan_of(releases: &[&'static Module]) -> Plan {
+    let mut rig = Rig::new(native(releases[0]));
+    let plans = releases[1..]
+        .iter()
+        .map(|it| rig.publish(native(it)).unwrap());
+    Vec::from_iter(plans).pop().unwrap()
+}
+
+release! { buy, [], [Buy], #[call] pub fn buy(cx: &Context) {} }
+release! { renamed, [], [Pay], #[call(was = "buy")] pub fn pay(cx: &Context) {} }
+release! { tidied, [], [Pay], #[call] pub fn pay(cx: &Context) {} }
+release! { reused, [], [Pay, Buy],
+    #[call(was = "buy")] pub fn pay(cx: &Context) {}
+    #[call] pub fn buy(cx: &Context) {}
+}
+
+#[test]
+fn a_calls_former_name_is_reused_only_with_consent() {
+    let releases = [
+        &buy::MODULE,
+        &renamed::MODULE,
+        &reused::MODULE,
+        &reused::MODULE,
+    ];
+    assert_eq!(plan_of(&releases[..3]).consent_needed(), ["clients:pay"]);
+    assert!(plan_of(&releases).steps.is_empty());
+}
+
+#[test]
+fn the_plan_mentions_a_calls_was_that_is_removed() {
+    let plan = plan_of(&[&buy::MODULE, &renamed::MODULE, &tidied::MODULE]);
+    assert_mentions(&plan.to_string(), "clients from before `pay` was renamed");
+    assert!(plan.consent_needed().is_empty());
+}
+
+macro_rules! chests {
+    ($name:ident, $($loot:tt)*) => {
+        release! { $name, [Opened], [Open],
+            #[data] pub struct Reward { #[default] pub gold: u32 }
+            #[data] pub enum Chest { Empty(Reward), Loot $($loot)* }
+            #[event(public)] pub struct Opened { pub chest: Chest }
+            #[call] pub fn open(cx: &Context) -> Result<Chest> { Ok(Chest::Empty(Reward { gold: 0 })) }
+        }
+    };
+}
+
+chests!(reward, (Reward));
+chests!(
+    pair,
+    (
+        Reward,
+        #[default]
+        bool
+    )
+);
+chests!(named, { reward: Reward, #[default] is_rare: bool });
+chests!(optional, (Option<u64>));
+chests!(nothing,);
+chests!(item_first, (u32, u64));
+chests!(price_first, (u64, u32));
+
+#[test]
+fn a_payload_that_would_be_read_as_another_value_needs_consent() {
+    for releases in [
+        [&reward::MODULE, &pair::MODULE],
+        [&reward::MODULE, &named::MODULE],
+        [&optional::MODULE, &nothing::MODULE],
+        [&item_first::MODULE, &price_first::MODULE],
+    ] {
+        assert_eq!(
+            plan_of(&releases).consent_needed(),
+            ["clients:open", "clients:opened"]
+        );
+    }
+}
+
+#[test]
+fn no_default_stands_for_a_field_that_has_moved_inward() {
+    let schema = plan_of(&[&reward::MODULE, &named::MODULE]).schema;
+    assert_eq!(schema.calls[0].gone, ["gold"]);
+    assert_eq!(schema.tables[0].gone, ["gold"]);
+}
+
+macro_rules! guilds {
+    ($name:ident, $($columns:tt)*) => {
+        release! { $name, [Guild, Member, Secret], [],
+            #[table(public)] pub struct Guild { #[key] pub id: u32 }
+            #[table(public)] pub struct Member { #[key] pub who: u32, pub guild: u32, $($columns)* }
+            #[table] pub struct Secret { #[key] pub rank: u32 }
+        }
+    };
+}
+
+guilds!(members,);
+guilds!(with_id, #[default] pub id: u32);
+guilds!(with_rank, #[default] pub rank: u32);
+
+#[test]
+fn a_column_that_hides_or_uncovers_another_tables_needs_consent() {
+    for releases in [
+        [&members::MODULE, &with_id::MODULE],
+        [&with_id::MODULE, &members::MODULE],
+    ] {
+        assert_eq!(plan_of(&releases).consent_needed(), ["clients:member"]);
+    }
+    assert!(
+        plan_of(&[&members::MODULE, &with_rank::MODULE])
+            .consent_needed()
+            .is_empty()
+    );
+}
