@@ -72,10 +72,11 @@ impl Memory {
             self.streams_are_crowded && (bare > limit.large || size >= limit.full);
         let room = (limit.nearly_full.saturating_sub(size)).max(limit.large.saturating_sub(bare));
         self.streams_that_fit = Some(world.stream_count() + World::streams_in(room));
+        let excess = self.outcomes.map_or(0, |it| it.excess);
         self.level = match size {
             size if size >= limit.full + limit.large => Level::Overfull,
             size if size >= limit.full => Level::Full,
-            size if size >= limit.nearly_full => Level::NearlyFull,
+            size if size >= limit.nearly_full + excess => Level::NearlyFull,
             _ => {
                 self.last_refusal = None;
                 Level::Roomy

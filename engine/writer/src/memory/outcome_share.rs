@@ -9,14 +9,18 @@ use crate::calls::Sender;
 use worldkeep_schema::Identity;
 use worldkeep_state::{MemoryLimit, Ration, World};
 
+const SHRINKING_STEPS: usize = 6;
+
 #[derive(Clone, Copy)]
 pub(super) struct OutcomeShare {
     /// What outcomes take.
     taken: usize,
     /// Past this, a stream that keeps much gets no long reply.
     crowded: usize,
-    /// Past this, no stream may come to keep much.
-    spent: usize,
+    /// What they take beyond their share. Tables may grow by as much past the mark of a nearly full world.
+    pub excess: usize,
+    /// What a stream may come to keep. It shrinks past that mark, so that the longest replies end first.
+    kept_bytes_max: usize,
     /// For one identity with many streams. Few streams are bounded by what each may keep.
     of_identity: usize,
 }
@@ -26,10 +30,19 @@ impl OutcomeShare {
     pub fn measure(world: &World, limit: MemoryLimit, world_bytes: usize) -> Option<Self> {
         let taken = world.outcome_memory_bytes();
         let room = limit.nearly_full.saturating_sub(world_bytes - taken);
+        let excess = taken.saturating_sub((room / 4 * 3).max(limit.large / 2 * 3));
         (taken > limit.large).then(|| OutcomeShare {
             taken,
             crowded: room / 2,
-            spent: (room / 4 * 3).max(limit.large / 2 * 3),
+            excess,
+            kept_bytes_max: match world_bytes.checked_sub(limit.nearly_full) {
+                Some(past) if excess > 0 => {
+                    KEPT_BYTES_MIN
+                        * (1 + SHRINKING_STEPS * limit.large.saturating_sub(past)
+                            / limit.large.max(1))
+                }
+                _ => usize::MAX,
+            },
             of_identity: limit.large,
         })
     }
@@ -39,7 +52,7 @@ impl OutcomeShare {
     pub fn refuses(self, world: &World, sender: Sender, reply_bytes: usize) -> bool {
         !sender.principal.admin
             && ((self.taken > self.crowded && sender.kept_bytes > KEPT_BYTES_MIN)
-                || (self.taken > self.spent && sender.kept_bytes + reply_bytes > KEPT_BYTES_MIN)
+                || sender.kept_bytes + reply_bytes > self.kept_bytes_max
                 || hoarded_bytes(world, sender.principal.identity) > self.of_identity)
     }
 

@@ -420,6 +420,23 @@ fn no_crowd_that_leaves_its_outcomes_unread_keeps_out_rows_or_players() {
 }
 
 #[test]
+fn outcomes_that_others_left_refuse_no_lone_reply_while_the_world_has_room() {
+    const LIMIT: usize = 32 << 20;
+    let (mut rig, _) = limited_to(LIMIT);
+    for player in 100.. {
+        let mut leaver = rig.open(player, false);
+        let outcome = rig.ask(&mut leaver, rig.call("echo", 16_000u32));
+        if !is_committed(&outcome) {
+            break;
+        }
+    }
+    assert!(rig.committed.memory_bytes() > LIMIT * 7 / 8);
+    let mut newcomer = rig.open(3, true);
+    let shorter = rig.ask(&mut newcomer, rig.call("echo", 5000u32));
+    assert!(is_committed(&shorter), "{shorter:?}");
+}
+
+#[test]
 fn a_request_with_no_room_for_its_outcome_runs_once_the_earlier_ones_are_acknowledged() {
     let (mut rig, mut player) = limited_to(LIMIT);
     for _ in 0..20 {
