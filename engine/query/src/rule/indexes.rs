@@ -152,8 +152,9 @@ impl Rule {
     /// What the game's programmer should know of searches under it.
     pub fn notes(&self, table: &Table) -> Vec<String> {
         let (name, mut notes) = (table.name(), Vec::new());
-        if !self.revealed.is_empty() {
-            let columns = table.names_of(self.revealed);
+        let revealed = self.revealed | self.parts.iter().map(|it| it.guard.revealed).collect();
+        if !revealed.is_empty() {
+            let columns = table.names_of(revealed);
             notes.push(format!(
                 "let a player who times queries on `{name}` try values of ({columns}) in rows that its rule hides"
             ));
@@ -176,7 +177,7 @@ impl Rule {
                 .iter()
                 .filter(|it| self.is_worth_copying(parts, it));
             let indexed = ColumnMask::from_iter(indexes.map(|path| path.mask));
-            let unused = indexed & !(guard.leading | ranged | self.revealed);
+            let unused = indexed & !(guard.leading | ranged | guard.revealed);
             let rows = match guard.leading | guard.compared {
                 ColumnMask(0) => "the whole table".to_owned(),
                 keys => format!(

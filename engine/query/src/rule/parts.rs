@@ -77,9 +77,26 @@ impl Parts {
             guard.leading |= columns;
             looked_up.push(keys_of(catalog, &semi_join.step));
         }
-        // Where the viewer decides nothing else, a new account could read what a block list hides.
         let has_checks = !(branch.anchors.is_empty() && branch.checks.is_empty());
-        if has_own_keys || has_checks || guard.has_remainder() {
+        // Every other account can read what `<> :viewer` alone hides, which is not worth a scan for each query.
+        let is_not_viewer =
+            |it: &Condition| *it == Condition::Compare(Comparison::NotEqual, Term::Viewer);
+        let mut compared = step
+            .conditions
+            .iter()
+            .filter(|it| guard.compared.contains(it.0));
+        let is_open_to_others = !(has_own_keys || has_checks || guard.compared.is_empty())
+            && guard.joined.is_empty()
+            && compared
+                .all(|it| is_not_viewer(&it.1) || it.1.is_constant() || is_block_list(plan, &it.1));
+        guard.revealed = revealed;
+        if is_open_to_others && revealed.is_empty() {
+            let indexes = table.definition().indexes.iter();
+            guard.revealed =
+                table.key_columns() | indexes.map(|it| ColumnMask::of(&it.columns)).collect();
+        }
+        // Where the viewer decides nothing else, a new account could read what a block list hides.
+        if has_own_keys || has_checks || guard.has_remainder() && !is_open_to_others {
             for (column, is_semi_join) in block_lists {
                 match is_semi_join {
                     true => guard.joined |= column,
@@ -92,7 +109,6 @@ impl Parts {
         tested.retain(|(column, _)| !keys.contains(*column));
         guard.compared = guard.compared & !keys;
         guard.leading |= keys;
-        guard.revealed = revealed;
         let is_looked_up = |(column, condition): &(usize, Condition)| {
             condition.has_subquery() && (keys | guard.compared).contains(*column)
         };

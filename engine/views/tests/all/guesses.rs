@@ -2,7 +2,7 @@
 
 use crate::row;
 use crate::stage::{Stage, identity};
-use crate::tables::{numbers, schema, table};
+use crate::tables::{Table, numbers, schema, table};
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::Type;
 use worldkeep_state::Migration;
@@ -26,8 +26,7 @@ fn followed_rows_count_alike_whether_or_not_they_are_found_at_once() {
     assert_eq!(at_once, in_steps);
 }
 
-#[test]
-fn a_guess_at_a_row_that_only_its_holder_cannot_see_steers_no_search() {
+fn assert_her_own_card_costs_no_work(declare: fn(Table) -> Table) {
     let card = table(
         "card",
         &[
@@ -36,11 +35,47 @@ fn a_guess_at_a_row_that_only_its_holder_cannot_see_steers_no_search() {
             ("face", Type::U32),
         ],
     );
-    let mut stage = Stage::new(schema([card.hashed("face").rule("holder <> :viewer")]));
+    let mut stage = Stage::new(schema([declare(card)]));
     stage.put("card", row![1, identity(1), 7]);
     let guess = |face: u32| Query::new("SELECT * FROM card WHERE face = :face").bind("face", face);
     let [right, wrong] = [7, 8].map(|face| stage.real_work(1, guess(face)).unwrap());
-    assert_eq!(right, wrong);
+    assert!(right == wrong, "a right guess costs {} more", right - wrong);
+}
+
+#[test]
+fn a_guess_at_a_row_that_only_its_holder_cannot_see_steers_no_search() {
+    assert_her_own_card_costs_no_work(|it| it.rule("holder <> :viewer"));
+    assert_her_own_card_costs_no_work(|it| {
+        it.hashed("face").rule("holder <> :viewer REVEALING id")
+    });
+}
+
+/// An open bug: see journal/bugs/not-the-viewer-rule-stalls-logins.md.
+#[test]
+#[should_panic(expected = "a right guess costs 1 more")]
+fn a_guess_at_an_indexed_value_that_only_its_holder_cannot_see_costs_no_work() {
+    assert_her_own_card_costs_no_work(|it| it.hashed("face").rule("holder <> :viewer"));
+}
+
+#[test]
+fn the_offers_of_others_are_found_by_their_indexes() {
+    let columns = [
+        ("id", Type::U32),
+        ("seller", Type::Identity),
+        ("item", Type::U32),
+        ("price", Type::U32),
+    ];
+    let offer = table("offer", &columns).hashed("item").ordered("price");
+    let mut stage = Stage::new(schema([offer.rule("seller <> :viewer")]));
+    stage.fill("offer", 20_000, |n| row![n, identity(n % 4), n / 4, n]);
+    for (id, text, rows) in [
+        (0, "SELECT * FROM offer WHERE item = 70", 3),
+        (1, "SELECT * FROM offer ORDER BY price LIMIT 10", 10),
+    ] {
+        let work = stage.work(|it| it.set(1, id, text).unwrap());
+        assert_eq!(stage.caches[&1].told.len(), rows);
+        assert!(work < 2000, "{work} for {text}");
+    }
 }
 
 #[test]
