@@ -78,6 +78,11 @@ impl CommittedPart {
         self.committed.status()
     }
 
+    /// See [`CommittedState::limit_subscriptions`].
+    pub fn limit_subscriptions(&mut self, bytes: usize) -> usize {
+        self.committed.limit_subscriptions(bytes)
+    }
+
     pub fn costliest_queries(&mut self) -> Vec<worldkeep_sessions::QueryCost> {
         self.committed.costliest_queries()
     }

@@ -22,6 +22,8 @@ pub struct Limits {
     pub topics_max: usize,
     /// One client's plans, parameters and topics, counted as if it shared none.
     pub held_bytes_max: usize,
+    /// Those of all clients together, with what they share counted once.
+    pub subscription_bytes_max: usize,
     /// A request that needs more is read in slices.
     pub brief_work: usize,
     /// For one search in a commit. Past it, those who need the search are left behind.
@@ -53,6 +55,7 @@ impl Default for Limits {
             player_rows_max: 300_000,
             topics_max: 8192,
             held_bytes_max: 4 << 20,
+            subscription_bytes_max: usize::MAX,
             brief_work: 20_000,
             commit_work_max: 100_000,
             searches_work_max: usize::MAX,

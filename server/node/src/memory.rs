@@ -92,8 +92,8 @@ impl MemoryBudget {
         self.usable_bytes - self.kept_back_bytes()
     }
 
-    /// For all session threads together: half of what the world leaves. The other half is for the
-    /// program, the log, the links and the allocator's waste.
+    /// For subscriptions and session threads together: half of what the world leaves. The other half
+    /// is for the program, the log, the links and the allocator's waste.
     fn client_bytes(self, world_bytes: u64) -> u64 {
         (self.usable_bytes - world_bytes.min(self.world_bytes_max())) / 2
     }
@@ -215,7 +215,8 @@ impl Node {
         }
     }
 
-    /// Divides the memory for clients among the session threads, as the world grows and shrinks.
+    /// Divides the memory for clients, as the world grows and shrinks. Subscriptions may take half, and the
+    /// session threads have what those leave.
     pub async fn keep_sharing_memory(self: Arc<Self>) {
         let groups = &self.router.connection_groups;
         // Only an edge starts under limits that leave less than the least.
@@ -227,7 +228,12 @@ impl Node {
         let divisor = if self.config.id.is_some() { 1 } else { 2 };
         let (mut world_bytes, mut told) = (0, None);
         loop {
-            let mib = budget.client_bytes(world_bytes) / MIB;
+            let client_bytes = budget.client_bytes(world_bytes);
+            let half = usize::try_from(client_bytes / 2).unwrap_or(usize::MAX);
+            let taken = visit(&self.router.committed, move |it| {
+                it.limit_subscriptions(half)
+            });
+            let mib = client_bytes.saturating_sub(taken.await as u64) / MIB;
             if told.replace(mib) != Some(mib) {
                 let each = usize::try_from(mib * MIB).unwrap_or(usize::MAX) / groups.len();
                 for group in groups {

@@ -127,6 +127,7 @@ impl CommittedState {
         for (connection, _) in evicted {
             self.fall_behind(connection, offset);
         }
+        self.shed_subscriptions();
     }
 
     fn act_on(&mut self, receipt: Receipt) {

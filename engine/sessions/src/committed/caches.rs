@@ -20,6 +20,10 @@ impl CommittedState {
             &mut updates,
         );
         (delta_batch.entries).extend((!steps.is_empty()).then_some(BatchEntry::Watching(steps)));
+        if self.shed_subscriptions().contains(&connection) {
+            return Need::Nothing;
+        }
+        let Loaded { world, views, .. } = self.loaded.as_ref().expect("logins need a world");
         let (latest, is_behind, reached) = (
             world.offset(),
             views.is_behind(connection),
@@ -52,6 +56,41 @@ impl CommittedState {
         }
         self.behind.insert(connection, behind);
         need
+    }
+
+    /// Closes those who hold most, until the rest fit the node's memory. Returns them.
+    #[inline]
+    pub(super) fn shed_subscriptions(&mut self) -> Vec<ConnectionId> {
+        let mut closed = Vec::new();
+        while let Some(connection) = self
+            .loaded
+            .as_ref()
+            .and_then(|it| it.views.connection_to_shed())
+        {
+            let greeting = self
+                .behind
+                .get_mut(&connection)
+                .and_then(|it| it.greeting.take());
+            let failure = greeting.and_then(|it| self.welcome(connection, &it).err());
+            let reason = "this node's memory for subscriptions is spent, and this player's are among the largest";
+            self.close(
+                connection,
+                failure.unwrap_or(CloseReason::OverLimit(reason.into())),
+            );
+            closed.push(connection);
+        }
+        closed
+    }
+
+    /// Gives all subscriptions together their part of the node's memory. Returns how much of it they take.
+    pub fn limit_subscriptions(&mut self, bytes: usize) -> usize {
+        self.views_config.subscription_bytes_max = bytes;
+        let Some(loaded) = &mut self.loaded else {
+            return 0;
+        };
+        loaded.views.set_subscription_bytes_max(bytes);
+        self.shed_subscriptions();
+        self.views().subscription_bytes()
     }
 
     fn send(

@@ -265,3 +265,50 @@ fn a_player_who_keeps_asking_for_a_large_snapshot_gets_it_each_time() {
         }
     }
 }
+
+fn watching_keys(player: u32, keys: u32) -> Hello {
+    let own = Vec::from_iter((0..keys).map(|key| (player * 1000 + key).to_string()));
+    hello(
+        player,
+        &[&format!(
+            "SELECT * FROM note WHERE id IN ({})",
+            own.join(",")
+        )],
+    )
+}
+
+#[test]
+fn subscriptions_keep_to_their_share_of_memory_at_the_cost_of_the_largest() {
+    const SHARE: usize = 4 << 20;
+    let mut rig = Rig::new(Config::default());
+    rig.committed.limit_subscriptions(SHARE);
+    let mut join = |player, keys| {
+        let peer = rig.join(watching_keys(player, keys));
+        rig.run_ms(10);
+        peer
+    };
+    let large = Vec::from_iter((1..=20).map(|player| join(player, 1000)));
+    let calm = Vec::from_iter((21..200).map(|player| join(player, 10)));
+    let open = |rig: &Rig, peers: &[Peer]| {
+        let is_open = |&peer: &Peer| match rig.heard(peer).close_reason() {
+            None => true,
+            Some(CloseReason::OverLimit(_)) => false,
+            Some(other) => panic!("{other}"),
+        };
+        let count = peers.iter().take_while(|it| is_open(it)).count();
+        assert!(
+            !peers[count..].iter().any(is_open),
+            "a newcomer took the place of its like"
+        );
+        count
+    };
+    assert!((1..8).contains(&open(&rig, &large)));
+    assert_eq!(open(&rig, &calm), calm.len());
+    let refused = rig.heard(large[19]);
+    assert!(refused.welcome().next_sequence == 1 && !refused.has_block());
+
+    assert!(rig.committed.limit_subscriptions(SHARE / 8) <= SHARE / 8);
+    rig.run_ms(10);
+    assert_eq!(open(&rig, &large), 0);
+    assert!((20..calm.len()).contains(&open(&rig, &calm)));
+}

@@ -57,6 +57,7 @@ impl BoundSet {
     /// Returns the operations that `change` has for the connection.
     pub fn change(&mut self, change: impl FnOnce(&mut SubscriberSet, &mut Deltas)) -> Vec<u8> {
         self.deltas.clear();
+        self.subscriber_set.resized.clear();
         let (steps, ()) = (self.deltas).record(|deltas| change(&mut self.subscriber_set, deltas));
         let mut ops = Vec::new();
         (self.fanout).run(&self.deltas, steps, |_, more| ops.extend_from_slice(more));

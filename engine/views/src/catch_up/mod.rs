@@ -150,6 +150,25 @@ impl CatchUp {
         self.progress.as_ref().expect("it is bound").0.subscriber()
     }
 
+    /// The one that is bound, and the one that is being bound.
+    pub fn subscribers(&self) -> impl Iterator<Item = &Subscriber> {
+        let bound = (self.progress.as_ref()).and_then(|it| it.0.subscriber_set.get(CONNECTION));
+        let coming = self.stage().and_then(|stage| match stage {
+            Stage::Binding(binding) => Some(&binding.subscriber),
+            Stage::ReadingCommit(read) | Stage::ReadingRequest(read) => {
+                Some(&read.binding.subscriber)
+            }
+            Stage::HistoryWalk(_) => None,
+        });
+        bound.into_iter().chain(coming)
+    }
+
+    /// It shares no topic.
+    pub fn topic_bytes(&self) -> usize {
+        (self.progress.as_deref())
+            .map_or(0, |it| size_of_val(it) + it.0.subscriber_set.topics.bytes())
+    }
+
     /// Whether its queries are bound at `offset`, with nothing under way.
     pub fn has_reached(&self, offset: Offset) -> bool {
         self.offset == offset && matches!(self.stage(), Some(Stage::HistoryWalk(_)))

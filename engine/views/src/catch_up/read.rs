@@ -21,7 +21,7 @@ pub(super) struct ViewRead {
     untried: TopicIds,
     touched: BTreeSet<TopicId>,
     /// Of the second.
-    binding: Binding,
+    pub binding: Binding,
     comparison: Option<Box<Comparison>>,
 }
 

@@ -133,7 +133,8 @@ impl SubscriberSet {
         self.topics.sweep();
     }
 
-    /// Evicts the subscriber if its player is heavy, or once this commit's moves have taken the work up to `until`.
+    /// Evicts the subscriber if its player is heavy, or once this commit's moves have taken the work up to `until`
+    /// or all the memory for subscriptions.
     #[inline]
     pub(super) fn has_time_for(
         &mut self,
@@ -143,7 +144,9 @@ impl SubscriberSet {
     ) -> bool {
         let subscriber = &self.subscribers[SlotId(id)];
         if !subscriber.evicted
-            && (self.commit_work() > until || self.loads.is_heavy(subscriber.player()))
+            && (self.commit_work() > until
+                || self.topics.bytes() > self.limits.subscription_bytes_max
+                || self.loads.is_heavy(subscriber.player()))
         {
             self.evict(id, Eviction::TooLong, deltas);
         }
@@ -293,8 +296,10 @@ impl SubscriberSet {
         for (position, subscription) in subscriber.subscriptions.iter_mut().enumerate() {
             let is_disturbed = |&topic: &TopicId| anchors.binary_search(&(id, topic)).is_ok();
             if subscription.topics.iter().any(is_disturbed) && bound.is_ok() {
-                let connection = subscriber.principal.identity;
-                bound = subscription.bind(after.spending(&budget), &mut self.topics, connection);
+                let (viewer, bytes) = (subscriber.principal.identity, subscription.topic_bytes);
+                bound = subscription.bind(after.spending(&budget), &mut self.topics, viewer);
+                self.resized
+                    .extend((subscription.topic_bytes != bytes).then_some(subscriber.connection));
                 movers.push(position);
             }
         }

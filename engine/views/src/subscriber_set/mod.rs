@@ -51,12 +51,14 @@ pub(crate) struct SubscriberSet {
     pub topics: Topics,
     /// Those whom the latest commit has left behind. They must be removed before the next.
     pub evicted: Vec<(ConnectionId, Eviction)>,
+    /// Those whose topics it has made take more memory, or less.
+    pub resized: Vec<ConnectionId>,
     pub loads: Loads,
     /// Of commits: the rows read, all other work, and the views bound again.
     pub work: usize,
     pub tried: usize,
     pub bindings: usize,
-    limits: Limits,
+    pub limits: Limits,
     subscribers: Slab<Subscriber>,
     by_connection: HashMap<ConnectionId, SubscriberId>,
     /// How many of the loads' verdicts have been acted on.
@@ -78,6 +80,7 @@ impl SubscriberSet {
         SubscriberSet {
             topics: Topics::new(&limits),
             evicted: Vec::new(),
+            resized: Vec::new(),
             loads: Loads::new(limits.paced),
             work: 0,
             tried: 0,
@@ -101,6 +104,10 @@ impl SubscriberSet {
 
     pub fn len(&self) -> usize {
         self.subscribers.len()
+    }
+
+    pub fn get(&self, connection: ConnectionId) -> Option<&Subscriber> {
+        Some(&self.subscribers[SlotId(*self.by_connection.get(&connection)?)])
     }
 
     pub fn subscriber(&self, connection: ConnectionId) -> &Subscriber {

@@ -46,7 +46,7 @@ pub(crate) struct Subscription {
     pub topics: SmallVec<[TopicId; 10]>,
     /// What those count as. Under a rule that is their worst case, since they are hidden.
     topic_count: u32,
-    topic_bytes: u32,
+    pub(super) topic_bytes: u32,
     pub(super) move_work: usize,
     /// Set if its topics are that window's cells, each known by its key alone, and the one row that it follows.
     pub(super) window: Option<Window>,

@@ -86,7 +86,7 @@ pub(crate) fn sole_code(selection: &Selection) -> Option<u64> {
 }
 
 #[inline]
-fn is_exact(selection: &Selection) -> bool {
+pub(super) fn is_exact(selection: &Selection) -> bool {
     let filter = &selection.filter;
     selection.semi_joins.is_empty()
         && filter.tests.is_empty()

@@ -33,6 +33,15 @@ use worldkeep_schema::{Offset, TableId};
 use worldkeep_search::{WorldAt, work};
 use worldkeep_store::{Slab, SlotId, SlotIndex};
 
+/// These figures include the slack of hash tables. `tests/subscription_memory.rs` compares them with an
+/// allocator's. The first is for a topic's entries in its group's index, in the loads and in a fanout.
+const TOPIC_BYTES: usize = size_of::<Topic>() + 128;
+/// One that its key does not decide has an account of its own, and may have a tree or a permit.
+const TRIED_FILTER_BYTES: usize = 1536;
+const GROUP_BYTES: usize = 3072;
+const HOLD_BYTES: usize = 16;
+const TRIED_HOLD_BYTES: usize = 96;
+
 #[derive(Default)]
 pub(crate) struct Topics {
     topics: Slab<Topic>,
@@ -52,6 +61,7 @@ pub(crate) struct Topics {
     ordered_room: usize,
     /// How many more joined values permits may list.
     joined_room: usize,
+    bytes: usize,
 }
 
 type TopicHash = [u8; 8];
@@ -109,6 +119,28 @@ impl Interest {
     }
 }
 
+impl Subject {
+    fn bytes(&self) -> usize {
+        TOPIC_BYTES
+            + match self {
+                Subject::Selection(it) if form::is_exact(it) => it.bytes(),
+                Subject::Selection(it) => {
+                    2 * it.bytes() + it.filters().count() * TRIED_FILTER_BYTES
+                }
+                Subject::Ranking(it) => size_of_val(&it.spec.inputs[..]) * 4 + TRIED_FILTER_BYTES,
+            }
+    }
+}
+
+#[inline]
+fn hold_bytes(form: &Form) -> usize {
+    match &form.search {
+        Some(search) if search.exact => HOLD_BYTES,
+        Some(search) => (1 + search.semi_joins.len()) * TRIED_HOLD_BYTES,
+        None => TRIED_HOLD_BYTES,
+    }
+}
+
 impl TopicGroupId {
     #[inline]
     fn slot(self) -> SlotId {
@@ -155,6 +187,12 @@ impl Topics {
 
     pub fn len(&self) -> usize {
         self.topics.len()
+    }
+
+    /// Without the rows and values that have limits of their own.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.groups.len() * GROUP_BYTES
     }
 
     #[inline]
@@ -289,7 +327,9 @@ impl Topics {
     pub fn hold(&mut self, id: TopicId, subscriber: u32) {
         let topic = &mut self.topics[id.slot()];
         topic.holders += 1;
-        if let Role::Anchor { .. } = self.groups[topic.group.slot()].form.role {
+        let form = &self.groups[topic.group.slot()].form;
+        self.bytes += hold_bytes(form);
+        if let Role::Anchor { .. } = form.role {
             topic.dependents.push(subscriber);
         }
     }
@@ -297,7 +337,9 @@ impl Topics {
     pub fn release(&mut self, id: TopicId, subscriber: u32) {
         let topic = &mut self.topics[id.slot()];
         topic.holders -= 1;
-        if let Role::Anchor { .. } = self.groups[topic.group.slot()].form.role {
+        let form = &self.groups[topic.group.slot()].form;
+        self.bytes -= hold_bytes(form);
+        if let Role::Anchor { .. } = form.role {
             topic.remove_dependent(subscriber);
         }
         if topic.holders == 0 {
@@ -379,6 +421,7 @@ impl Topics {
 
     fn add(&mut self, world_at: WorldAt, group: TopicGroupId, subject: Subject) -> TopicId {
         world_at.budget.spend(work::TOPIC);
+        self.bytes += subject.bytes();
         self.groups[group.slot()].topic_count += 1;
         let topic = TopicId(
             self.topics
@@ -442,6 +485,7 @@ impl Topics {
         self.unlist(id);
         self.drop_encoded(id);
         let topic = self.topics.remove(id.slot());
+        self.bytes -= topic.subject.bytes();
         self.ordered_room += topic.ranking().map_or(0, |r| r.state.capacity());
         for &input in topic.ranking().iter().flat_map(|r| &r.spec.inputs) {
             self[input].remove_dependent(id.0);

@@ -4,6 +4,7 @@ mod answers;
 mod arrivals;
 mod behind;
 mod edits;
+mod holdings;
 mod missed_events;
 mod requests;
 mod turn;
@@ -37,6 +38,7 @@ pub struct Views {
     resuming: HashSet<ConnectionId>,
     event_bytes: usize,
     arrivals: arrivals::Arrivals,
+    holdings: holdings::Holdings,
     evicted: Vec<(ConnectionId, Eviction)>,
     changes: HashMap<ConnectionId, VecDeque<requests::Change>>,
     answers: HashMap<ConnectionId, SlicedAnswer>,
@@ -100,6 +102,7 @@ impl Views {
             resuming: HashSet::new(),
             event_bytes: 0,
             arrivals: Default::default(),
+            holdings: Default::default(),
             evicted: Vec::new(),
             changes: HashMap::new(),
             answers: HashMap::new(),
@@ -118,6 +121,9 @@ impl Views {
             }
             if !self.subscriber_set.evicted.is_empty() {
                 self.leave_behind(world.offset(), deltas);
+            }
+            while let Some(connection) = self.subscriber_set.resized.pop() {
+                self.count_holding(connection);
             }
         });
         steps
@@ -251,9 +257,9 @@ impl Views {
         self.take_behind(connection);
         self.changes.remove(&connection);
         self.answers.remove(&connection);
-        deltas
-            .record(|deltas| self.subscriber_set.remove(connection, deltas))
-            .0
+        let (steps, _) = deltas.record(|deltas| self.subscriber_set.remove(connection, deltas));
+        self.count_holding(connection);
+        steps
     }
 
     /// The connections that did not get the latest commit. They get no more until [`Views::advance`] has

@@ -183,7 +183,10 @@ impl Views {
             .count(awaited, budget.spent(), behind.as_deref_mut());
         self.changes
             .extend((!changes.is_empty()).then_some((connection, changes)));
-        behind.into_iter().for_each(|it| self.keep_behind(it));
+        match behind {
+            Some(behind) => self.keep_behind(behind),
+            None => self.count_holding(connection),
+        }
         (steps, need)
     }
 
@@ -231,6 +234,7 @@ impl Views {
             (Need::CatchingUp, false, _) => catch_up.rest_unless_following(),
             _ => {}
         }
+        self.count_holding(connection);
     }
 
     /// Gives a connection that does not catch up a snapshot instead. If that `is_repeated` and its own
@@ -281,5 +285,6 @@ impl Views {
             }
         }
         self.behind.insert(connection, behind);
+        self.count_holding(connection);
     }
 }

@@ -392,6 +392,12 @@ impl Stage {
         count - self.evicted.len()
     }
 
+    /// Frees what only the clients would hold. They stay connected.
+    #[allow(dead_code, reason = "only a test with its own program uses it")]
+    pub fn forget_clients(&mut self) {
+        (self.caches, self.queries) = Default::default();
+    }
+
     pub fn disconnect(&mut self, client: u32) -> Cache {
         let steps = self.views.remove(connection(client), &mut self.deltas);
         assert!(self.run(steps).is_empty());
