@@ -299,7 +299,7 @@ fn spell(names: &Names, ty: &Type) -> String {
         Type::Timestamp | Type::Duration | Type::Identity => format!("Sdk::{ty:?}"),
         Type::Option(inner) => format!("Sdk::Option<{}>", spell(names, inner)),
         Type::List(inner) => format!("{}[]", spell(names, inner)),
-        _ if let Some((element, _)) = ty.as_array() => format!("{}[]", spell(names, element)),
+        Type::Array(element, _) => format!("{}[]", spell(names, element)),
         Type::Struct(inner) => spell_tuple(names, &inner.fields),
         Type::Enum(_) => unreachable!("every enum has a name"),
     }

@@ -92,10 +92,8 @@ impl Edit {
         };
         let mut ty = &self.shape.columns[usize::from(column)].ty;
         // A wrapper, such as `ItemId(u64)`, is encoded as what it wraps.
-        while let Type::Struct(wrapper) = ty
-            && let [only] = &wrapper.fields[..]
-        {
-            ty = &only.ty;
+        while let (Some(only), None) = (ty.part(0), ty.part(1)) {
+            ty = only;
         }
         let greatest = match ty {
             Type::U8 => u8::MAX.into(),

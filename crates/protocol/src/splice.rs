@@ -122,6 +122,11 @@ fn holds_nan(ty: &Type, value: &mut Reader<'_>) -> Result<bool, DecodeError> {
                 found |= holds_nan(element, value)?;
             }
         }
+        Type::Array(element, length) => {
+            for _ in 0..*length {
+                found |= holds_nan(element, value)?;
+            }
+        }
         Type::Struct(fields) => {
             for field in &fields.fields {
                 found |= holds_nan(&field.ty, value)?;

@@ -9,15 +9,22 @@
 //! | struct | an object; an array in field order is read too. Fields with defaults may be left out |
 //! | enum | `"Variant"`, or `{"Variant": payload}` |
 
-use crate::{Composite, Reader, Timestamp, Type, Value};
+use crate::limits::{ARGUMENT_BYTES_MAX, ROW_BYTES_MAX};
+use crate::{Composite, Reader, StandIns, Timestamp, Type, Value};
 use serde_json::{Value as Json, json};
 use std::time::Duration;
 
 const EXACT_IN_JAVASCRIPT: u128 = (1 << 53) - 1;
 
 #[derive(Clone, Debug, Eq, PartialEq, thiserror::Error)]
-#[error("{0}")]
-pub struct JsonError(pub String);
+pub enum JsonError {
+    #[error("{0}")]
+    Mismatch(String),
+    #[error(
+        "with the defaults of what is left out, it takes {0} bytes or more, which is too large"
+    )]
+    TooLarge(usize),
+}
 
 impl Type {
     /// Panics unless `encoded` starts with a value of this type, as a stored row or column does.
@@ -50,7 +57,7 @@ impl Value {
             (Value::List(values), Type::List(element)) => {
                 values.iter().map(|value| value.to_json(element)).collect()
             }
-            (Value::Struct(values), _) if let Some((element, _)) = ty.as_array() => {
+            (Value::Struct(values), Type::Array(element, _)) => {
                 values.iter().map(|value| value.to_json(element)).collect()
             }
             (Value::Struct(values), Type::Struct(inner)) => (inner.fields.iter().zip(values))
@@ -69,41 +76,10 @@ impl Value {
 
     /// The result can always be written as `ty`.
     pub fn from_json(json: &Json, ty: &Type) -> Result<Value, JsonError> {
-        let mismatch = || {
-            let found: String = json.to_string().chars().take(80).collect();
-            JsonError(format!("expected {ty}, found {found}"))
-        };
-        match (ty, json) {
-            (Type::Option(_), Json::Null) => Ok(Value::NONE),
-            (Type::Option(inner), _) => {
-                let json = match (&**inner, json.as_array().map(Vec::as_slice)) {
-                    (Type::Option(_), Some([wrapped])) => wrapped,
-                    (Type::Option(_), _) => return Err(mismatch()),
-                    _ => json,
-                };
-                Ok(Some(Value::from_json(json, inner)?).into())
-            }
-            (Type::List(element), Json::Array(items)) => (items.iter().enumerate())
-                .map(|(position, item)| part_from_json(position, item, element))
-                .collect::<Result<_, _>>()
-                .map(Value::List),
-            (_, Json::Array(items)) if ty.as_array().is_some_and(|it| it.1 != items.len()) => {
-                Err(mismatch())
-            }
-            (Type::Struct(inner), Json::Array(items))
-                if let Some(rest) = inner.fields.get(items.len()..)
-                    && rest.iter().all(|field| field.stand_in().is_some()) =>
-            {
-                fields_from_json(inner, (0..).map(|at| items.get(at)))
-            }
-            (Type::Struct(inner), Json::Object(object)) => struct_from_json(inner, object),
-            (Type::Enum(inner), Json::String(name)) => variant_from_json(inner, name, &json!({})),
-            (Type::Enum(inner), Json::Object(object)) => match Vec::from_iter(object)[..] {
-                [(name, payload)] => variant_from_json(inner, name, payload),
-                _ => Err(mismatch()),
-            },
-            _ => scalar_from_json(json, ty).ok_or_else(mismatch),
-        }
+        let mut stand_ins = StandIns::new(ARGUMENT_BYTES_MAX.max(ROW_BYTES_MAX));
+        value_from_json(json, ty, &mut stand_ins).map_err(|problem| {
+            (stand_ins.excess()).map_or(JsonError::Mismatch(problem), JsonError::TooLarge)
+        })
     }
 
     /// A query's parameter, whose type the JSON itself must tell.
@@ -141,7 +117,7 @@ impl Value {
                 }
             },
         };
-        Value::from_json(json, &ty).map_err(|error| error.0)
+        Value::from_json(json, &ty).map_err(|error| error.to_string())
     }
 }
 
@@ -164,48 +140,111 @@ fn integer_json(value: i128) -> Json {
     }
 }
 
+fn value_from_json(json: &Json, ty: &Type, stand_ins: &mut StandIns) -> Result<Value, String> {
+    let mismatch = || {
+        let found: String = json.to_string().chars().take(80).collect();
+        format!("expected {ty}, found {found}")
+    };
+    let mut each = |items: &[Json], element| {
+        let items = items.iter().enumerate();
+        Result::from_iter(items.map(|(at, item)| part_from_json(at, item, element, stand_ins)))
+    };
+    match (ty, json) {
+        (Type::Option(_), Json::Null) => Ok(Value::NONE),
+        (Type::Option(inner), _) => {
+            let json = match (&**inner, json.as_array().map(Vec::as_slice)) {
+                (Type::Option(_), Some([wrapped])) => wrapped,
+                (Type::Option(_), _) => return Err(mismatch()),
+                _ => json,
+            };
+            Ok(Some(value_from_json(json, inner, stand_ins)?).into())
+        }
+        (Type::List(element), Json::Array(items)) => each(items, element).map(Value::List),
+        (Type::Array(element, length), Json::Array(items)) if *length == items.len() => {
+            each(items, element).map(Value::Struct)
+        }
+        (Type::Array(..), Json::Object(object)) => elements_from_json(ty, object, stand_ins),
+        (Type::Struct(inner), Json::Array(items))
+            if let Some(rest) = inner.fields.get(items.len()..)
+                && rest.iter().all(|field| field.stand_in().is_some()) =>
+        {
+            fields_from_json(inner, (0..).map(|at| items.get(at)), stand_ins)
+        }
+        (Type::Struct(inner), Json::Object(object)) => struct_from_json(inner, object, stand_ins),
+        (Type::Enum(inner), Json::String(name)) => {
+            variant_from_json(inner, name, &json!({}), stand_ins)
+        }
+        (Type::Enum(inner), Json::Object(object)) => match Vec::from_iter(object)[..] {
+            [(name, payload)] => variant_from_json(inner, name, payload, stand_ins),
+            _ => Err(mismatch()),
+        },
+        _ => scalar_from_json(json, ty).ok_or_else(mismatch),
+    }
+}
+
 fn part_from_json(
     name: impl std::fmt::Display,
     json: &Json,
     ty: &Type,
-) -> Result<Value, JsonError> {
-    Value::from_json(json, ty).map_err(|error| JsonError(format!("in `{name}`: {error}")))
+    stand_ins: &mut StandIns,
+) -> Result<Value, String> {
+    value_from_json(json, ty, stand_ins).map_err(|error| format!("in `{name}`: {error}"))
+}
+
+/// The caller may know the array as a tuple.
+fn elements_from_json(
+    array: &Type,
+    object: &serde_json::Map<String, Json>,
+    stand_ins: &mut StandIns,
+) -> Result<Value, String> {
+    if let Some(name) = object.keys().find(|it| array.element_named(it).is_none()) {
+        return Err(format!("there is no field {name:?}"));
+    }
+    let elements = (0..).map_while(|at| Some((at, array.part(at)?)));
+    let values = elements.map(|(at, element)| match object.get(&at.to_string()) {
+        Some(json) => part_from_json(at, json, element, stand_ins),
+        None => (stand_ins.for_element(element)).ok_or_else(|| format!("`{at}` is missing")),
+    });
+    values.collect::<Result<_, _>>().map(Value::Struct)
 }
 
 fn struct_from_json(
     ty: &Composite,
     object: &serde_json::Map<String, Json>,
-) -> Result<Value, JsonError> {
+    stand_ins: &mut StandIns,
+) -> Result<Value, String> {
     let mut given = vec![None; ty.fields.len()];
     for (name, json) in object {
         let found = ty.position_known_as(name);
-        let at = found.ok_or_else(|| JsonError(format!("there is no field {name:?}")))?;
+        let at = found.ok_or_else(|| format!("there is no field {name:?}"))?;
         if given[at].replace(json).is_some() {
-            return Err(JsonError(format!(
-                "`{}` is given twice",
-                ty.fields[at].name
-            )));
+            return Err(format!("`{}` is given twice", ty.fields[at].name));
         }
     }
-    fields_from_json(ty, given)
+    fields_from_json(ty, given, stand_ins)
 }
 
 fn fields_from_json<'a>(
     ty: &Composite,
     given: impl IntoIterator<Item = Option<&'a Json>>,
-) -> Result<Value, JsonError> {
+    stand_ins: &mut StandIns,
+) -> Result<Value, String> {
     let fields = ty.fields.iter().zip(given).map(|(field, json)| match json {
-        Some(json) => part_from_json(&field.name, json, &field.ty),
-        None => Value::stand_in_for(field)
-            .ok_or_else(|| JsonError(format!("`{}` is missing", field.name))),
+        Some(json) => part_from_json(&field.name, json, &field.ty, stand_ins),
+        None => (stand_ins.for_field(field)).ok_or_else(|| format!("`{}` is missing", field.name)),
     });
     fields.collect::<Result<_, _>>().map(Value::Struct)
 }
 
-fn variant_from_json(ty: &Composite, name: &str, payload: &Json) -> Result<Value, JsonError> {
+fn variant_from_json(
+    ty: &Composite,
+    name: &str,
+    payload: &Json,
+    stand_ins: &mut StandIns,
+) -> Result<Value, String> {
     let index = ty.position_known_as(name);
-    let index = index.ok_or_else(|| JsonError(format!("{} has no variant {name:?}", ty.name)))?;
-    let payload = part_from_json(name, payload, &ty.fields[index].ty)?;
+    let index = index.ok_or_else(|| format!("{} has no variant {name:?}", ty.name))?;
+    let payload = part_from_json(name, payload, &ty.fields[index].ty, stand_ins)?;
     Ok(Value::Enum(index as u32, Box::new(payload)))
 }
 
@@ -235,7 +274,9 @@ fn scalar_from_json(json: &Json, ty: &Type) -> Option<Value> {
         Type::Timestamp => Value::Timestamp(Timestamp(signed()?)),
         Type::Duration => Value::Duration(Duration::from_micros(unsigned()?)),
         Type::Identity => Value::Identity(json.as_str()?.parse().ok()?),
-        Type::Option(_) | Type::List(_) | Type::Struct(_) | Type::Enum(_) => return None,
+        Type::Option(_) | Type::List(_) | Type::Struct(_) | Type::Enum(_) | Type::Array(..) => {
+            return None;
+        }
     };
     value.write(ty, &mut Vec::new()).ok().map(|()| value)
 }

@@ -2,7 +2,7 @@
 
 /// How deeply structs, enums, options and lists may nest.
 pub const TYPE_DEPTH_MAX: usize = 16;
-/// A schema lists each element.
+/// An encoded schema lists each element.
 pub const ARRAY_LENGTH_MAX: usize = 1024;
 pub const COLUMNS_MAX: usize = 128;
 pub const INDEXES_MAX: usize = 16;
@@ -43,6 +43,8 @@ pub const OUTBOX_BYTES_MAX: usize = 1 << 20;
 pub const KEPT_OUTCOME_BYTES_MAX: usize = OUTBOX_BYTES_MAX / 2;
 /// One snapshot, query change or one-off result.
 pub const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
+/// Encoded, as every client is sent it in one frame.
+pub const SCHEMA_BYTES_MAX: usize = SNAPSHOT_BYTES_MAX;
 pub const QUERIES_MAX: usize = 512;
 pub const QUERY_BYTES_MAX: usize = 8 << 10;
 

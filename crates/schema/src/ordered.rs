@@ -64,6 +64,11 @@ impl Type {
                 }
                 out.push(0);
             }
+            Type::Array(element, length) => {
+                for _ in 0..*length {
+                    element.write_sort_key::<BY_NUMBER>(reader, out)?;
+                }
+            }
             Type::Struct(inner) => {
                 for field in &inner.fields {
                     field.ty.write_sort_key::<BY_NUMBER>(reader, out)?;

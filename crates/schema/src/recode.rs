@@ -1,6 +1,10 @@
 //! Converts values between two versions of a type. [`Crossing`](crate::Crossing) works out how.
 
+use crate::limits::ROW_BYTES_MAX;
 use crate::{Codec, DecodeError, Field, Reader, Type, Value, short, write_varint};
+
+/// Each element may gain a default of any size. No row, argument or result comes near this.
+const ELEMENTS_BYTES_MAX: usize = 16 * ROW_BYTES_MAX;
 
 /// Turns an encoded value of one type into the same value of another.
 #[derive(Debug)]
@@ -19,6 +23,8 @@ pub enum Recode {
     Unwrap(Box<Recode>),
     Option(Box<Recode>),
     List(Box<Recode>),
+    /// For arrays of this length.
+    Array(Box<Recode>, usize),
     Struct {
         old: Vec<Field>,
         new: Vec<Source>,
@@ -74,7 +80,12 @@ impl Recode {
         use Recode::*;
         match self {
             Copy(_) | Number { .. } | Unknown(_) => Vec::new(),
-            Wrap(inner) | Unwrap(inner) | Option(inner) | List(inner) | DropsDefaults(inner) => {
+            Wrap(inner)
+            | Unwrap(inner)
+            | Option(inner)
+            | List(inner)
+            | Array(inner, _)
+            | DropsDefaults(inner) => {
                 vec![inner]
             }
             Struct { new, .. } => Vec::from_iter(new.iter().filter_map(|source| match source {
@@ -150,8 +161,9 @@ impl Recode {
             Recode::List(inner) => {
                 let length = old.length()?;
                 write_varint(out, length as u64);
-                (0..length).try_for_each(|_| inner.apply(old, out))?;
+                inner.apply_to_each(length, old, out)?;
             }
+            Recode::Array(inner, length) => inner.apply_to_each(*length, old, out)?,
             Recode::Struct { old: fields, new } => recode_struct(fields, new, old, out)?,
             Recode::Enum(variants) => {
                 let position = u32::decode(old)?;
@@ -166,6 +178,24 @@ impl Recode {
             Recode::DropsDefaults(inner) => {
                 inner.check_dropped(old.clone())?;
                 inner.apply(old, out)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_to_each(
+        &self,
+        count: usize,
+        old: &mut Reader<'_>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), RecodeError> {
+        let end = out.len() + ELEMENTS_BYTES_MAX;
+        for _ in 0..count {
+            self.apply(old, out)?;
+            if out.len() > end {
+                return Err(RecodeError::DoesNotFit(format!(
+                    "its {count} elements grow to over {ELEMENTS_BYTES_MAX} bytes"
+                )));
             }
         }
         Ok(())

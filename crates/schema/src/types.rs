@@ -1,9 +1,9 @@
 //! The types that a column, an argument or a result can have.
 
-use crate::{Codec, DecodeError, Reader};
+use crate::{Codec, DecodeError, Reader, arrays, write_varint};
 use std::fmt;
 
-#[derive(Clone, Debug, Codec, Eq, Hash, PartialEq)]
+#[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub enum Type {
     Bool,
     U8,
@@ -26,6 +26,55 @@ pub enum Type {
     Struct(Composite),
     /// Each field is a variant and its payload, which is [`Type::unit`] if it has none.
     Enum(Composite),
+    /// With its length.
+    Array(Box<Type>, usize),
+}
+
+/// In the order of their tags.
+static SCALARS: [Type; 16] = {
+    use Type::*;
+    [
+        Bool, U8, U16, U32, U64, I8, I16, I32, I64, F32, F64, String, Bytes, Timestamp, Duration,
+        Identity,
+    ]
+};
+const OPTION_TAG: u64 = 16;
+const LIST_TAG: u64 = 17;
+const STRUCT_TAG: u64 = 18;
+const ENUM_TAG: u64 = 19;
+
+impl Codec for Type {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let tag = match self {
+            Type::Option(_) => OPTION_TAG,
+            Type::List(_) => LIST_TAG,
+            Type::Struct(_) | Type::Array(..) => STRUCT_TAG,
+            Type::Enum(_) => ENUM_TAG,
+            _ => SCALARS.iter().position(|it| it == self).expect("a scalar") as u64,
+        };
+        write_varint(out, tag);
+        match self {
+            Type::Option(inner) | Type::List(inner) => inner.encode(out),
+            Type::Struct(inner) | Type::Enum(inner) => inner.encode(out),
+            Type::Array(element, length) => arrays::encode_as_struct(element, *length, out),
+            _ => {}
+        }
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        match reader.varint()? {
+            tag @ ..OPTION_TAG => Ok(SCALARS[tag as usize].clone()),
+            OPTION_TAG => Codec::decode(reader).map(Type::Option),
+            LIST_TAG => Codec::decode(reader).map(Type::List),
+            STRUCT_TAG => arrays::decode_struct_or_array(reader),
+            ENUM_TAG => Codec::decode(reader).map(Type::Enum),
+            tag => Err(DecodeError::UnknownVariant(tag)),
+        }
+    }
+
+    fn is_exact() -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Debug, Codec, Eq, Hash, PartialEq)]
@@ -163,7 +212,9 @@ impl Type {
     /// Reaches variants too, at any depth.
     pub fn change_fields(&mut self, change: fn(&mut Field)) {
         match self {
-            Type::Option(inner) | Type::List(inner) => inner.change_fields(change),
+            Type::Option(inner) | Type::List(inner) | Type::Array(inner, _) => {
+                inner.change_fields(change)
+            }
             Type::Struct(inner) | Type::Enum(inner) => {
                 for field in &mut inner.fields {
                     change(field);
@@ -176,7 +227,11 @@ impl Type {
 
     /// Whether values of this type take no bytes.
     pub fn is_empty(&self) -> bool {
-        matches!(self, Type::Struct(inner) if inner.fields.iter().all(|field| field.ty.is_empty()))
+        match self {
+            Type::Struct(inner) => inner.fields.iter().all(|field| field.ty.is_empty()),
+            Type::Array(element, length) => *length == 0 || element.is_empty(),
+            _ => false,
+        }
     }
 
     pub fn is_integer(&self) -> bool {
@@ -200,7 +255,7 @@ impl Type {
     /// The types directly inside this one.
     pub fn children(&self) -> Vec<&Type> {
         match self {
-            Type::Option(inner) | Type::List(inner) => vec![inner],
+            Type::Option(inner) | Type::List(inner) | Type::Array(inner, _) => vec![inner],
             Type::Struct(inner) | Type::Enum(inner) => inner.fields.iter().map(|f| &f.ty).collect(),
             _ => Vec::new(),
         }
@@ -238,6 +293,7 @@ impl Type {
                 false => Ok(()),
             },
             Type::List(element) => (0..reader.length()?).try_for_each(|_| element.skip(reader)),
+            Type::Array(element, length) => (0..*length).try_for_each(|_| element.skip(reader)),
             Type::Struct(inner) => inner.fields.iter().try_for_each(|f| f.ty.skip(reader)),
             Type::Enum(inner) => inner.read_variant(reader)?.1.skip(reader),
             _ => unreachable!("{self} is a scalar"),
@@ -263,7 +319,7 @@ impl fmt::Display for Type {
         };
         match self {
             Type::Option(inner) => write!(f, "option<{}>", shown(inner)),
-            _ if let Some((element, length)) = self.as_array() => {
+            Type::Array(element, length) => {
                 write!(f, "[{}; {length}]", shown(element))
             }
             Type::List(inner) => write!(f, "list<{}>", shown(inner)),

@@ -107,14 +107,9 @@ fn check_type(ty: &Type, depth: usize) -> Checked {
     at_most("levels of nesting", depth, TYPE_DEPTH_MAX)?;
     match ty {
         Type::List(element) => require(!element.is_empty(), "a list's elements must hold data")?,
-        _ if let Some((element, length)) = ty.as_array() => {
-            at_most("elements of an array", length, ARRAY_LENGTH_MAX)?;
-            require(!element.is_empty(), "an array's elements must hold data")?;
-            require(
-                *ty == Type::array(element, length),
-                "an array's elements must be alike",
-            )?;
-            return check_type(element, depth + 1);
+        Type::Array(_, length) => {
+            at_most("elements of an array", *length, ARRAY_LENGTH_MAX)?;
+            require(!ty.is_empty(), "an array's elements must hold data")?;
         }
         Type::Struct(inner) | Type::Enum(inner) => {
             if !inner.name.is_empty() {

@@ -23,6 +23,7 @@ pub enum Value {
     Identity(Identity),
     Option(Option<Box<Value>>),
     List(Vec<Value>),
+    /// Or an array.
     Struct(Vec<Value>),
     /// A variant's number and its payload.
     Enum(u32, Box<Value>),
@@ -69,6 +70,10 @@ impl Value {
             Type::List(element) => {
                 read_list(reader, |reader| Value::read(element, reader)).map(Value::List)
             }
+            Type::Array(element, length) => {
+                let elements = (0..*length).map(|_| Value::read(element, reader));
+                elements.collect::<Result<_, _>>().map(Value::Struct)
+            }
             Type::Struct(inner) => {
                 let fields = inner.fields.iter().map(|f| Value::read(&f.ty, reader));
                 fields.collect::<Result<_, _>>().map(Value::Struct)
@@ -78,11 +83,6 @@ impl Value {
                 Ok(Value::Enum(index, Box::new(Value::read(payload, reader)?)))
             }
         }
-    }
-
-    /// See [`Field::stand_in`].
-    pub fn stand_in_for(field: &Field) -> Option<Value> {
-        Value::read(&field.ty, &mut Reader::new(&field.stand_in()?)).ok()
     }
 
     /// Encodes this value as `ty`. An integer fits any integer type that has room for it, a float
@@ -125,6 +125,9 @@ impl Value {
                 let mut pairs = inner.fields.iter().zip(values);
                 pairs.try_for_each(|(field, value)| value.write(&field.ty, out))?;
             }
+            (Type::Array(element, length), Value::Struct(values)) if *length == values.len() => {
+                (values.iter()).try_for_each(|value| value.write(element, out))?;
+            }
             (Type::Enum(inner), Value::Enum(index, payload)) => {
                 let variant = inner.fields.get(*index as usize).ok_or_else(mismatch)?;
                 index.encode(out);
@@ -143,7 +146,7 @@ impl Value {
     pub fn with_names(&self, ty: &Type) -> Value {
         let named =
             |(field, value): (&Field, &Value)| (field.name.clone(), value.with_names(&field.ty));
-        let each = |values: &[Value], ty| values.iter().map(|value| value.with_names(ty)).collect();
+        let each = |values: &[Value], ty| Vec::from_iter(values.iter().map(|it| it.with_names(ty)));
         match (self, ty) {
             (Value::Option(Some(value)), _) => Some(value.with_names(ty)).into(),
             (_, Type::Option(inner)) => self.with_names(inner),
@@ -151,6 +154,10 @@ impl Value {
             (Value::List(values), _) => Value::List(each(values, ty)),
             (Value::Struct(values), Type::Struct(inner)) if inner.fields.len() == values.len() => {
                 Value::Named(inner.fields.iter().zip(values).map(named).collect())
+            }
+            (Value::Struct(values), Type::Array(element, length)) if *length == values.len() => {
+                let names = (0..*length).map(|at| at.to_string());
+                Value::Named(names.zip(each(values, element)).collect())
             }
             (Value::Enum(index, payload), Type::Enum(inner))
                 if let Some(variant) = inner.fields.get(*index as usize) =>

@@ -1,6 +1,7 @@
 //! Matches two versions of a type, part by part. `docs/internals/protocol.md` states a client's rules.
 
 use crate::{Codec, Field, Recode, Source, Type};
+use std::borrow::Cow;
 
 /// For each field of the second version, its position in the first.
 pub type Matches = Vec<Option<usize>>;
@@ -37,7 +38,14 @@ impl Crossing<'_> {
         let inner = |from, to| self.recode(from, to).map(Box::new);
         let is_client = !matches!(self, Crossing::Migrating(_));
         let recode = match (from, to) {
-            (Type::Struct(from), Type::Struct(to)) => self.fields(&from.fields, &to.fields)?,
+            (Type::Array(from, length), Type::Array(to, new_length)) if length == new_length => {
+                Recode::Array(inner(from, to)?, *length)
+            }
+            _ if let (Some(from), Some(to)) =
+                (fields_beside(from, to), fields_beside(to, from)) =>
+            {
+                self.fields(&from, &to)?
+            }
             (Type::Enum(from), Type::Enum(to)) => self.variants(&from.fields, &to.fields)?,
             (Type::Option(from), Type::Option(to)) => Recode::Option(inner(from, to)?),
             _ if is_client && to.is_empty() => pass_over(from),
@@ -157,6 +165,14 @@ fn check_unmatched(clients: &[Field], worlds: &[Field], gone: &[String]) -> Resu
     }
 }
 
+fn fields_beside<'a>(ty: &'a Type, other: &Type) -> Option<Cow<'a, [Field]>> {
+    match ty {
+        Type::Struct(inner) => Some(Cow::Borrowed(&inner.fields)),
+        Type::Array(..) => Some(Cow::Owned(ty.elements_beside(other))),
+        _ => None,
+    }
+}
+
 fn pass_over(ty: &Type) -> Recode {
     Recode::Struct {
         old: vec![Field::new("0", ty.clone())],
@@ -166,7 +182,7 @@ fn pass_over(ty: &Type) -> Recode {
 
 fn keeps_bytes(recode: &Recode) -> bool {
     match recode {
-        Recode::Option(inner) | Recode::List(inner) => inner.is_copy(),
+        Recode::Option(inner) | Recode::List(inner) | Recode::Array(inner, _) => inner.is_copy(),
         Recode::Struct { old, new } => {
             let stays = |(at, source): (usize, &Source)| match source {
                 Source::Old(from, inner) => *from == at && inner.is_copy(),

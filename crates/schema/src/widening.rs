@@ -18,6 +18,9 @@ impl Type {
                 new.fields.len() == old.fields.len() && fields_grew(new, old)
             }
             (Enum(new), Enum(old)) => new.fields.len() >= old.fields.len() && fields_grew(new, old),
+            (Array(new, length), Array(old, old_length)) => length == old_length && new.reads(old),
+            (Array(new, length), Struct(old)) => is_tuple_of(old, *length, |old| new.reads(old)),
+            (Struct(new), Array(old, length)) => is_tuple_of(new, *length, |new| new.reads(old)),
             _ => self == older,
         }
     }
@@ -28,7 +31,9 @@ impl Type {
         use Type::*;
         let is_enum = matches!(self, Enum(_));
         match (self, other) {
-            (Option(ours), Option(theirs)) | (List(ours), List(theirs)) => {
+            (Option(ours), Option(theirs))
+            | (List(ours), List(theirs))
+            | (Array(ours, _), Array(theirs, _)) => {
                 ours.grow_towards(theirs);
             }
             (Struct(ours), Struct(theirs)) | (Enum(ours), Enum(theirs)) => {
@@ -43,4 +48,9 @@ impl Type {
             _ => {}
         }
     }
+}
+
+fn is_tuple_of(tuple: &Composite, length: usize, test: impl Fn(&Type) -> bool) -> bool {
+    let mut fields = tuple.fields.iter().enumerate();
+    fields.len() == length && fields.all(|(at, it)| it.name == at.to_string() && test(&it.ty))
 }

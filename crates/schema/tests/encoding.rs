@@ -237,7 +237,10 @@ fn json_round_trips_and_names_the_bad_field() {
     }
     let json = serde_json::json!({"Item": {"kind": 70_000, "name": ""}});
     let error = Value::from_json(&json, &Slot::ty()).unwrap_err();
-    assert_eq!(error.0, "in `Item`: in `kind`: expected u16, found 70000");
+    assert_eq!(
+        error.to_string(),
+        "in `Item`: in `kind`: expected u16, found 70000"
+    );
 }
 
 #[cfg(feature = "json")]

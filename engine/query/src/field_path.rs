@@ -11,7 +11,7 @@ use worldkeep_schema::{Field, Reader, Type};
 pub struct FieldPath {
     /// Shared, since a type can be large and a query can name it a thousand times.
     column_type: Arc<Type>,
-    /// A field's position in each struct on the way.
+    /// A field's position in each struct or array on the way.
     pub(crate) steps: Vec<usize>,
 }
 
@@ -47,6 +47,10 @@ pub(crate) fn fields_of(ty: &Type) -> &[Field] {
     }
 }
 
+fn part_of(ty: &Type, step: usize) -> &Type {
+    present_type(ty).part(step).expect("a step that was found")
+}
+
 impl FieldPath {
     /// To the column itself.
     pub(crate) fn new(column_type: Arc<Type>) -> FieldPath {
@@ -57,7 +61,7 @@ impl FieldPath {
     }
 
     pub(crate) fn ty(&self) -> &Type {
-        (self.steps.iter()).fold(&*self.column_type, |ty, &step| &fields_of(ty)[step].ty)
+        (self.steps.iter()).fold(&*self.column_type, |ty, &step| part_of(ty, step))
     }
 
     /// From the column's encoding. Every field of a missing struct is NULL.
@@ -67,10 +71,12 @@ impl FieldPath {
             if matches!(ty, Type::Option(_)) && reader.byte() == Ok(0) {
                 return Scalar::Null;
             }
-            for earlier in &fields_of(ty)[..step] {
-                earlier.ty.skip(&mut reader).expect("a valid value");
+            for earlier in 0..step {
+                part_of(ty, earlier)
+                    .skip(&mut reader)
+                    .expect("a valid value");
             }
-            ty = &fields_of(ty)[step].ty;
+            ty = part_of(ty, step);
         }
         Scalar::read(ty, reader.span(|it| ty.skip(it)).expect("a valid value"))
     }

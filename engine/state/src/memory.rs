@@ -231,6 +231,16 @@ impl World {
         (self.memory_limit()).map_or(Ok(()), |it| it.check_module(module_bytes, data_bytes))
     }
 
+    /// Whether the voters can hold a schema of this size, of which they have as many copies as of a module.
+    pub fn admit_schema(&self, schema_bytes: usize) -> Result<(), String> {
+        self.memory_limit().map_or(Ok(()), |limit| {
+            let left = limit.full.saturating_sub(self.memory_bytes());
+            let room = left.saturating_add(limit.kept_back() / 2);
+            let what = || format!("a schema of {} KiB", schema_bytes >> 10);
+            room_after(room, schema_bytes * MODULE_COPIES, what).map(drop)
+        })
+    }
+
     pub(crate) fn module_bytes(&self) -> usize {
         self.module.as_ref().map_or(0, |it| it.bytes().len())
     }

@@ -156,7 +156,7 @@ fn json_of(cell: &str, ty: &Type, spelling: Spelling<'_>) -> Result<Json> {
                 .map_or(plain, |position| &variants.fields[position].name)
                 .into()
         }
-        Type::Option(_) | Type::List(_) | Type::Struct(_) | Type::Enum(_) => {
+        Type::Option(_) | Type::List(_) | Type::Struct(_) | Type::Enum(_) | Type::Array(..) => {
             worldkeep_admin::read_json(plain.as_bytes())
                 .with_context(|| format!("expected {ty} as JSON"))?
         }

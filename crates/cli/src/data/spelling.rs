@@ -41,9 +41,15 @@ impl Spelling<'_> {
                     .try_for_each(|it| self.rewrite(it, inner))
             }
             (Type::Option(inner), json) => self.rewrite(json, inner),
-            (Type::List(element), Json::Array(items)) => items
+            (Type::List(element) | Type::Array(element, _), Json::Array(items)) => items
                 .iter_mut()
                 .try_for_each(|it| self.rewrite(it, element)),
+            (Type::Array(element, length), Json::Object(parts)) => {
+                (0..*length).try_for_each(|at| {
+                    let field = Field::new(at.to_string(), (**element).clone());
+                    rewrite_field(parts.get_mut(&field.name), &field)
+                })
+            }
             (Type::Struct(inner), Json::Array(parts)) => (inner.fields.iter().enumerate())
                 .try_for_each(|(at, field)| rewrite_field(parts.get_mut(at), field)),
             (Type::Struct(inner), Json::Object(parts)) => {

@@ -233,10 +233,10 @@ fn plan_for_still_older(
             }
             let is_taken = |fields: &[Field]| fields.iter().any(|it| it.name == *was);
             let still_answers = heir.is_some_and(|it| level.new[it].answers_to(was));
-            if is_taken(level.old) || still_answers && !is_taken(level.new) {
+            if is_taken(&level.old) || still_answers && !is_taken(&level.new) {
                 continue;
             }
-            match position_known_as(level.new, was) {
+            match position_known_as(&level.new, was) {
                 reached @ Some(_) if reached == heir => {}
                 None => note_forgotten(plan, subject, &field.name, "renamed"),
                 Some(_) => ask_about_reuse(plan, subject, &field.name, was),

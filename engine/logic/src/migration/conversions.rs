@@ -249,6 +249,9 @@ impl<'a> Choice<'a> {
                     && is_in(&self.module.schema, new);
                 is_shared || self.fields_correspond(&before.fields, &now.fields)
             }
+            (Type::Array(old, before), Type::Array(new, length)) => {
+                before == length && self.corresponds(old, new)
+            }
             _ => old == new,
         }
     }

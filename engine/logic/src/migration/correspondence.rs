@@ -4,6 +4,7 @@
 //! asks or tells about a name is about the very value that the migration puts under it.
 
 use super::recode::match_fields;
+use std::borrow::Cow;
 use worldkeep_schema::{Field, Matches, Type};
 
 /// Each level comes before those inside it.
@@ -12,8 +13,9 @@ pub(super) struct Correspondence<'a>(pub Vec<Level<'a>>);
 /// Two versions of one struct, enum or array. A version that lacks it has no fields.
 pub(super) struct Level<'a> {
     pub kind: Kind,
-    pub old: &'a [Field],
-    pub new: &'a [Field],
+    /// For an array, as [`Type::elements_beside`] gives them.
+    pub old: Cow<'a, [Field]>,
+    pub new: Cow<'a, [Field]>,
     pub matches: Matches,
     /// The names that lead here, each after a dot. An array's first element stands for all.
     pub old_path: String,
@@ -31,14 +33,15 @@ impl<'a> Correspondence<'a> {
     /// For columns or parameters, which the plan has matched.
     pub fn new(old: &'a [Field], new: &'a [Field], matches: Matches) -> Self {
         let mut all = Correspondence(Vec::new());
-        all.add(Level {
+        let level = Level {
             kind: Kind::Struct,
-            old,
-            new,
+            old: old.into(),
+            new: new.into(),
             matches,
             old_path: String::new(),
             path: String::new(),
-        });
+        };
+        all.add(level, [None; 2]);
         all
     }
 
@@ -57,18 +60,24 @@ impl<'a> Correspondence<'a> {
         self.0.iter().any(Level::may_be_reordered)
     }
 
-    fn add(&mut self, level: Level<'a>) {
-        let kept = level.kept().map(|(old, new)| (Some(old), Some(new)));
-        let lost = level.lost().into_iter().map(|old| (Some(old), None));
-        let added = level.added().into_iter().map(|new| (None, Some(new)));
-        let side = |field: Option<&'a Field>, path: &str| {
-            let path = field.map(|it| format!("{path}.{}", it.name));
-            (field.map(|it| &it.ty), path.unwrap_or_default())
+    /// `types` are those whose members the level has.
+    fn add(&mut self, level: Level<'a>, [old_type, new_type]: [Option<&'a Type>; 2]) {
+        let side = |ty: Option<&'a Type>, fields: &Cow<'a, [Field]>, path, at: Option<usize>| {
+            let inner = at.and_then(|at| match fields {
+                Cow::Borrowed(fields) => Some(&fields[at].ty),
+                Cow::Owned(_) => ty?.part(0),
+            });
+            let path = at.map(|at| format!("{path}.{}", fields[at].name));
+            (inner, path.unwrap_or_default())
         };
-        let inner = (kept.chain(lost).chain(added))
-            .take(level.distinct_max())
-            .map(|(old, new)| (side(old, &level.old_path), side(new, &level.path)));
-        let inner = Vec::from_iter(inner);
+        let present = (level.matches.iter().enumerate()).map(|(at, &found)| (found, Some(at)));
+        let lost = level.lost_positions().map(|at| (Some(at), None));
+        let inner = Vec::from_iter(present.chain(lost).map(|(old, new)| {
+            (
+                side(old_type, &level.old, &level.old_path, old),
+                side(new_type, &level.new, &level.path, new),
+            )
+        }));
         self.0.push(level);
         (inner.into_iter()).for_each(|(old, new)| self.add_types(old, new));
     }
@@ -78,75 +87,82 @@ impl<'a> Correspondence<'a> {
         (old_type, old_path): (Option<&'a Type>, String),
         (new_type, path): (Option<&'a Type>, String),
     ) {
-        let (kind, old, new) = match (old_type.and_then(members), new_type.and_then(members)) {
+        let [before, now] = [old_type, new_type].map(|it| it.and_then(with_members));
+        let kind = match (before, now) {
             (None, None) => return,
-            (Some((kind, old)), None) => (kind, old, &[][..]),
-            (None, Some((kind, new))) => (kind, &[][..], new),
-            (Some((before, old)), Some((kind, new))) if before == kind => (kind, old, new),
+            (Some((kind, _)), None) | (None, Some((kind, _))) => kind,
+            (Some((before, _)), Some((kind, _))) if before == kind => kind,
             (Some((Kind::Enum, _)), _) | (_, Some((Kind::Enum, _))) => {
                 self.add_types((old_type, old_path), (None, String::new()));
                 return self.add_types((None, String::new()), (new_type, path));
             }
-            (Some((_, old)), Some((_, new))) => (Kind::Struct, old, new),
+            _ => Kind::Struct,
         };
+        let [before, now] = [before, now].map(|it| it.map(|(_, ty)| ty));
+        let (old, new) = (members(before, now), members(now, before));
         // No value can be converted then, so only an empty table or a conversion gets this far.
         let by_name = |_| {
             let namesake = |new: &Field| old.iter().position(|old| old.name == new.name);
             new.iter().map(namesake).collect()
         };
-        self.add(Level {
+        let level = Level {
             kind,
+            matches: match_fields(&old, &new).unwrap_or_else(by_name),
             old,
             new,
-            matches: match_fields(old, new).unwrap_or_else(by_name),
             old_path,
             path,
-        });
+        };
+        self.add(level, [before, now]);
     }
 }
 
 /// Looks through options and lists, which have no names of their own.
-fn members(ty: &Type) -> Option<(Kind, &[Field])> {
+fn with_members(ty: &Type) -> Option<(Kind, &Type)> {
     match ty {
-        Type::Option(inner) | Type::List(inner) => members(inner),
-        Type::Struct(inner) if ty.as_array().is_some() => Some((Kind::Array, &inner.fields)),
-        Type::Struct(inner) => Some((Kind::Struct, &inner.fields)),
-        Type::Enum(inner) => Some((Kind::Enum, &inner.fields)),
+        Type::Option(inner) | Type::List(inner) => with_members(inner),
+        Type::Array(..) => Some((Kind::Array, ty)),
+        Type::Struct(_) => Some((Kind::Struct, ty)),
+        Type::Enum(_) => Some((Kind::Enum, ty)),
         _ => None,
     }
 }
 
-impl<'a> Level<'a> {
+fn members<'a>(ty: Option<&'a Type>, other: Option<&Type>) -> Cow<'a, [Field]> {
+    match ty {
+        None => Cow::Borrowed(&[]),
+        Some(Type::Struct(inner) | Type::Enum(inner)) => Cow::Borrowed(&inner.fields),
+        Some(array) => Cow::Owned(array.elements_beside(other.unwrap_or(array))),
+    }
+}
+
+impl Level<'_> {
     /// Each as it was and as it is.
-    pub fn kept(&self) -> impl Iterator<Item = (&'a Field, &'a Field)> {
-        let pairs = self.matches.iter().zip(self.new);
-        (pairs.filter_map(|(&found, new)| Some((&self.old[found?], new)))).take(self.distinct_max())
+    pub fn kept(&self) -> impl Iterator<Item = (&Field, &Field)> {
+        let pairs = self.matches.iter().zip(&*self.new);
+        pairs.filter_map(|(&found, new)| Some((&self.old[found?], new)))
     }
 
-    pub fn lost(&self) -> Vec<&'a Field> {
-        let mut lost = Vec::from_iter(self.old.iter().map(Some));
-        (self.matches.iter().flatten()).for_each(|&at| lost[at] = None);
-        Vec::from_iter(lost.into_iter().flatten().take(self.distinct_max()))
+    pub fn lost(&self) -> Vec<&Field> {
+        self.lost_positions().map(|at| &self.old[at]).collect()
     }
 
-    pub fn added(&self) -> Vec<&'a Field> {
+    pub fn added(&self) -> Vec<&Field> {
         let added = (self.new.iter().zip(&self.matches)).filter(|(_, found)| found.is_none());
-        Vec::from_iter(added.map(|(new, _)| new).take(self.distinct_max()))
+        added.map(|(new, _)| new).collect()
     }
 
-    /// Of an array's elements that are kept, lost or added, the first stands for the others.
-    fn distinct_max(&self) -> usize {
-        match self.kind {
-            Kind::Array => 1,
-            _ => usize::MAX,
-        }
+    fn lost_positions(&self) -> impl Iterator<Item = usize> + use<> {
+        let mut lost = Vec::from_iter((0..self.old.len()).map(Some));
+        (self.matches.iter().flatten()).for_each(|&at| lost[at] = None);
+        lost.into_iter().flatten()
     }
 
     /// Whether an unnamed field has the type that another has given up. Such fields are matched by
     /// position, and a wrapper leaves no name in a type, so they may well have changed places.
     pub fn may_be_reordered(&self) -> bool {
         let is_tuple = |fields: &[Field]| fields.first().is_some_and(|it| it.name == "0");
-        if self.kind != Kind::Struct || !is_tuple(self.old) || !is_tuple(self.new) {
+        if self.kind != Kind::Struct || !is_tuple(&self.old) || !is_tuple(&self.new) {
             return false;
         }
         let shown = |field: &Field| field.ty.to_string();
@@ -162,12 +178,12 @@ impl<'a> Level<'a> {
     /// how `Loot(Reward, bool)` differs from `Loot(Reward)`, whose payload is the reward itself.
     pub fn changes_depth(&self) -> bool {
         let holds = |outer: &[Field], moved: &[Field]| {
-            let inner = outer.iter().filter_map(|it| members(&it.ty));
-            (inner.flat_map(|(_, fields)| fields))
-                .any(|field| moved.iter().any(|it| field.answers_to(&it.name)))
+            let inner = outer.iter().filter_map(|it| with_members(&it.ty));
+            let has_moved = |field: &Field| moved.iter().any(|it| field.answers_to(&it.name));
+            { inner }.any(|(_, ty)| members(Some(ty), None).iter().any(has_moved))
         };
         self.kind == Kind::Struct
             && self.kept().next().is_none()
-            && (holds(self.new, self.old) || holds(self.old, self.new))
+            && (holds(&self.new, &self.old) || holds(&self.old, &self.new))
     }
 }

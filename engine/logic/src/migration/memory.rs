@@ -1,7 +1,8 @@
 //! Refuses a plan for which the voters lack the memory, before any of it is carried out.
 
 use super::Plan;
-use worldkeep_schema::TableDef;
+use worldkeep_schema::limits::SCHEMA_BYTES_MAX;
+use worldkeep_schema::{CallDef, Codec, Field, Schema, TableDef, Type};
 use worldkeep_state::{SlotId, Table, World, memory_of, memory_of_fills, room_after};
 
 /// A sample is this many runs of as many neighbours, since neighbours often share an index's keys.
@@ -20,6 +21,32 @@ pub(super) fn check(world: &World, plan: &Plan) -> Result<(), String> {
         }
     }
     Ok(())
+}
+
+/// One that is no larger than the running one always passes, so that any world can be patched.
+pub(super) fn check_schema(world: &World, schema: &Schema) -> Result<(), String> {
+    let [old_bytes, bytes] = [world.schema(), schema].map(|it| it.to_bytes().len());
+    if bytes > SCHEMA_BYTES_MAX.max(old_bytes) {
+        return Err(format!(
+            "the schema takes {bytes} bytes, and a client can be sent {SCHEMA_BYTES_MAX}; it repeats \
+             an array's type for each element, so use a `Vec` for the largest"
+        ));
+    }
+    match bytes + decoded_bytes(schema) {
+        both if both > old_bytes + decoded_bytes(world.schema()) => world.admit_schema(both),
+        _ => Ok(()),
+    }
+}
+
+fn decoded_bytes(schema: &Schema) -> usize {
+    fn count(ty: &Type) -> usize {
+        1 + ty.children().into_iter().map(count).sum::<usize>()
+    }
+    let calls = schema.calls.iter().flat_map(CallDef::versions);
+    let columns = schema.tables.iter().flat_map(|it| &it.columns);
+    let fields = columns.chain(calls.clone().flat_map(|it| &it.parameters));
+    let types = (fields.map(|it| &it.ty)).chain(calls.flat_map(|it| [&it.value, &it.error]));
+    types.map(count).sum::<usize>() * size_of::<Field>()
 }
 
 /// The old table and indexes stay until the new ones take over.

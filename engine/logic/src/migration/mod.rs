@@ -87,6 +87,7 @@ pub fn plan(
     module: &Description,
     module_bytes: usize,
 ) -> Result<Plan, String> {
+    memory::check_schema(world, &module.schema)?;
     let tables_numbered = world.counter(TABLES_NUMBERED);
     let mut plan = Plan {
         schema: module.schema.clone(),
@@ -114,6 +115,7 @@ pub fn plan(
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
     visibility::note_searches(world.schema(), &mut plan);
     added_columns::plan(world, &mut plan);
+    memory::check_schema(world, &plan.schema)?;
     memory::check(world, &plan)?;
     Ok(plan)
 }

@@ -95,7 +95,7 @@ impl Plan {
     ) {
         for level in &names.0[1..] {
             let path = format!("{owner}{}", level.path);
-            let [old, new] = [level.old, level.new].map(field_names);
+            let [old, new] = [&*level.old, &*level.new].map(field_names);
             let scope = NameScope::Inner(table, &path);
             self.ask_about_renames(world, scope, [&old, &new], &level.matches);
             if has_values && level.may_be_reordered() {

@@ -260,7 +260,8 @@ fn keeps_order(recode: &Recode) -> bool {
         Recode::Wrap(inner)
         | Recode::Unwrap(inner)
         | Recode::Option(inner)
-        | Recode::List(inner) => keeps_order(inner),
+        | Recode::List(inner)
+        | Recode::Array(inner, _) => keeps_order(inner),
         Recode::Struct { old, new } => {
             let kept = new.iter().filter_map(|source| match source {
                 Source::Old(position, recode) => Some(keeps_order(recode).then_some(*position)),

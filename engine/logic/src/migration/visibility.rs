@@ -90,7 +90,14 @@ fn numbers_keep_their_order(old: &Type, new: &Type) -> bool {
             return false;
         }
     }
-    let mut inner = old.children().into_iter().zip(new.children());
+    // An array has one child, and the tuple that it is or was has one for each element.
+    let [before, now] = [old, new].map(Type::children);
+    let count = if old.as_array().is_some() {
+        now.len()
+    } else {
+        before.len()
+    };
+    let mut inner = before.iter().cycle().zip(now.iter().cycle()).take(count);
     inner.all(|(old, new)| numbers_keep_their_order(old, new))
 }
 

@@ -3,6 +3,7 @@ mod conversions;
 mod derived;
 mod hostile;
 mod known_issues;
+mod large_schemas;
 mod migrations;
 mod older_clients;
 mod random_names;

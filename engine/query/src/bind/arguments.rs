@@ -9,7 +9,8 @@ use crate::{Plan, Scalar};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use worldkeep_schema::{Composite, Identity, Timestamp, Type, Value};
+use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, TRANSACTION_BYTES_MAX};
+use worldkeep_schema::{Composite, Identity, StandIns, Timestamp, Type, Value};
 
 /// A plan's parameters, as the kinds that it uses them as.
 #[derive(Clone, Debug)]
@@ -32,7 +33,8 @@ impl Argument {
 
 impl Plan {
     pub(super) fn arguments(&self, given: &[(impl AsRef<str>, Value)]) -> Result<Arguments> {
-        Arguments::new((&self.parameters, &self.quoted_names), given)
+        let stand_ins = StandIns::new(ARGUMENT_BYTES_MAX);
+        Arguments::new((&self.parameters, &self.quoted_names), given, stand_ins)
     }
 }
 
@@ -42,7 +44,8 @@ impl Parameter {
         named: (&[Parameter], &BTreeSet<String>),
         given: &[(String, Value)],
     ) -> Result<Vec<Scalar>> {
-        let Arguments(arguments) = Arguments::new(named, given)?;
+        let Arguments(arguments) =
+            Arguments::new(named, given, StandIns::new(TRANSACTION_BYTES_MAX))?;
         Ok(arguments.iter().map(|it| it.values()[0].clone()).collect())
     }
 }
@@ -52,6 +55,7 @@ impl Arguments {
     fn new(
         (parameters, quoted_names): (&[Parameter], &BTreeSet<String>),
         given: &[(impl AsRef<str>, Value)],
+        mut stand_ins: StandIns,
     ) -> Result<Arguments> {
         let named = given.iter().map(|(name, value)| (name.as_ref(), value));
         let mut by_name: SmallVec<[_; 4]> = named.collect();
@@ -71,13 +75,17 @@ impl Arguments {
         by_name.sort_unstable_by_key(|&(name, _)| name);
         let mut arguments = SmallVec::with_capacity(parameters.len());
         for parameter in parameters {
-            arguments.push(argument(parameter, &by_name)?);
+            arguments.push(argument(parameter, &by_name, &mut stand_ins)?);
         }
         Ok(Arguments(arguments))
     }
 }
 
-fn argument(parameter: &Parameter, by_name: &[(&str, &Value)]) -> Result<Argument> {
+fn argument(
+    parameter: &Parameter,
+    by_name: &[(&str, &Value)],
+    stand_ins: &mut StandIns,
+) -> Result<Argument> {
     let Parameter { name, kind, .. } = parameter;
     let first = by_name.partition_point(|&(given, _)| given < name.as_str());
     let mut values = by_name[first..]
@@ -93,8 +101,13 @@ fn argument(parameter: &Parameter, by_name: &[(&str, &Value)]) -> Result<Argumen
             "`:{name}` is given by position, which a publish can change; give its fields or its variant by name, as `Query::bind_typed` and `Value::with_names` do"
         )));
     }
-    let convert = |value| {
-        scalar_of(value, kind).ok_or_else(|| invalid(format!("`:{name}` must be of type {kind}")))
+    let mut convert = |value| {
+        scalar_with(value, kind, stand_ins).ok_or_else(|| match stand_ins.excess() {
+            Some(bytes) => too_large(format!(
+                "the fields that `:{name}` leaves out bring the query's defaults to {bytes} bytes"
+            )),
+            None => invalid(format!("`:{name}` must be of type {kind}")),
+        })
     };
     match value {
         Value::List(items) if parameter.spreads && !is_one_list(items, kind) => {
@@ -116,6 +129,12 @@ fn is_given_by_position(value: &Value, ty: &Type) -> bool {
         (_, Type::Option(inner) | Type::List(inner)) => is_given_by_position(value, inner),
         (Value::List(values), _) => values.iter().any(|value| is_given_by_position(value, ty)),
         (Value::Enum(..), Type::Enum(_)) => true,
+        (Value::Struct(parts), Type::Array(element, _)) => {
+            parts.iter().any(|part| is_given_by_position(part, element))
+        }
+        (Value::Named(parts), Type::Array(element, _)) => {
+            (parts.iter()).any(|(_, part)| is_given_by_position(part, element))
+        }
         (Value::Struct(parts), Type::Struct(within)) => {
             (parts.iter().zip(&within.fields).enumerate()).any(|(number, (part, field))| {
                 field.name != number.to_string() || is_given_by_position(part, &field.ty)
@@ -123,8 +142,8 @@ fn is_given_by_position(value: &Value, ty: &Type) -> bool {
         }
         (Value::Named(parts), Type::Struct(within) | Type::Enum(within)) => {
             parts.iter().any(|(name, part)| {
-                let field = within.fields.iter().find(|field| field.name == *name);
-                field.is_some_and(|field| is_given_by_position(part, &field.ty))
+                let found = within.position_known_as(name);
+                found.is_some_and(|at| is_given_by_position(part, &within.fields[at].ty))
             })
         }
         _ => false,
@@ -133,13 +152,23 @@ fn is_given_by_position(value: &Value, ty: &Type) -> bool {
 
 /// Whether these are the elements of one value, and not values of their own.
 fn is_one_list(items: &[Value], kind: &ValueKind) -> bool {
-    let is_value = |item| !matches!(scalar_of(item, kind), None | Some(Scalar::Null));
+    let stand_ins = &mut StandIns::new(ARGUMENT_BYTES_MAX);
+    let is_value = |item| {
+        !matches!(
+            scalar_with(item, kind, stand_ins),
+            None | Some(Scalar::Null)
+        )
+    };
     matches!(kind, ValueKind::Typed(ty) if matches!(**ty, Type::List(_)) || ty.as_array().is_some())
         && !items.iter().all(is_value)
 }
 
 /// Strings also stand for identities, in hexadecimal, and for enum variants without a payload.
 pub(crate) fn scalar_of(value: &Value, kind: &ValueKind) -> Option<Scalar> {
+    scalar_with(value, kind, &mut StandIns::new(ARGUMENT_BYTES_MAX))
+}
+
+fn scalar_with(value: &Value, kind: &ValueKind, stand_ins: &mut StandIns) -> Option<Scalar> {
     match (value, kind) {
         (Value::Option(None), _) => Some(Scalar::Null),
         (_, ValueKind::Any) => Some(Scalar::Integer(0)),
@@ -150,27 +179,29 @@ pub(crate) fn scalar_of(value: &Value, kind: &ValueKind) -> Option<Scalar> {
             Some(Scalar::Integer(time.as_micros() as i128))
         }
         (value, ValueKind::Number) => value.as_integer().map(Scalar::Integer),
-        (Value::Option(Some(value)), ValueKind::Typed(ty)) => typed(value, ty),
-        (value, ValueKind::Typed(ty)) => typed(value, ty),
+        (Value::Option(Some(value)), ValueKind::Typed(ty)) => typed(value, ty, stand_ins),
+        (value, ValueKind::Typed(ty)) => typed(value, ty, stand_ins),
     }
 }
 
-fn typed(value: &Value, ty: &Type) -> Option<Scalar> {
+fn typed(value: &Value, ty: &Type, stand_ins: &mut StandIns) -> Option<Scalar> {
     let mut bytes = Vec::new();
-    resolved(value, ty)?.write(ty, &mut bytes).ok()?;
+    resolved(value, ty, stand_ins)?.write(ty, &mut bytes).ok()?;
     Some(Scalar::read_present(ty, &bytes))
 }
 
 /// `value` with its names and strings replaced by what they stand for in `ty`.
-fn resolved(value: &Value, ty: &Type) -> Option<Value> {
-    let variant = |variants: &Composite, name: &str, payload: &Value| {
-        let index = variants.fields.iter().position(|f| f.name == name)?;
-        let payload = resolved_part(payload, &variants.fields[index].ty)?;
+fn resolved(value: &Value, ty: &Type, stand_ins: &mut StandIns) -> Option<Value> {
+    let mut variant = |variants: &Composite, name: &str, payload: &Value| {
+        let index = variants.position_known_as(name)?;
+        let payload = resolved_part(payload, &variants.fields[index].ty, stand_ins)?;
         Some(Value::Enum(index as u32, Box::new(payload)))
     };
     Some(match (value, ty) {
-        (Value::Option(Some(value)), Type::Option(inner)) => Some(resolved(value, inner)?).into(),
-        (_, Type::Option(inner)) => resolved(value, inner)?,
+        (Value::Option(Some(value)), Type::Option(inner)) => {
+            Some(resolved(value, inner, stand_ins)?).into()
+        }
+        (_, Type::Option(inner)) => resolved(value, inner, stand_ins)?,
         (Value::String(text), Type::Identity) => Value::Identity(text.parse().ok()?),
         (Value::Bytes(bytes), Type::Identity) => {
             Value::Identity(Identity(bytes[..].try_into().ok()?))
@@ -189,10 +220,23 @@ fn resolved(value: &Value, ty: &Type) -> Option<Value> {
                 .iter()
                 .zip(given)
                 .map(|(field, part)| match part {
-                    Some(part) => resolved_part(part, &field.ty),
-                    None => Value::stand_in_for(field),
+                    Some(part) => resolved_part(part, &field.ty, stand_ins),
+                    None => stand_ins.for_field(field),
                 });
             Value::Struct(fields.collect::<Option<_>>()?)
+        }
+        (Value::Named(parts), Type::Array(element, length)) => {
+            let mut given = vec![None; *length];
+            for (name, part) in parts {
+                if given[ty.element_named(name)?].replace(part).is_some() {
+                    return None;
+                }
+            }
+            let elements = given.into_iter().map(|part| match part {
+                Some(part) => resolved_part(part, element, stand_ins),
+                None => stand_ins.for_element(element),
+            });
+            Value::Struct(elements.collect::<Option<_>>()?)
         }
         // The client's bindings may be from before or after a publish that widened the bytes.
         (Value::Bytes(bytes), Type::List(element))
@@ -201,8 +245,10 @@ fn resolved(value: &Value, ty: &Type) -> Option<Value> {
             let items = bytes.iter().map(|&byte| Value::Unsigned(byte.into()));
             Value::List(items.collect())
         }
-        (Value::List(items), _) if let Some((element, _)) = ty.as_array() => {
-            let parts = items.iter().map(|item| resolved_part(item, element));
+        (Value::List(items), Type::Array(element, _)) => {
+            let parts = items
+                .iter()
+                .map(|item| resolved_part(item, element, stand_ins));
             Value::Struct(parts.collect::<Option<_>>()?)
         }
         (Value::List(items), Type::Bytes) => {
@@ -212,14 +258,14 @@ fn resolved(value: &Value, ty: &Type) -> Option<Value> {
         (Value::List(items), Type::List(element)) => Value::List(
             items
                 .iter()
-                .map(|item| resolved_part(item, element))
+                .map(|item| resolved_part(item, element, stand_ins))
                 .collect::<Option<_>>()?,
         ),
         (_, Type::Struct(inner))
             if let [only] = &inner.fields[..]
                 && let Some(part) = untagged(value, &only.name) =>
         {
-            Value::Struct(vec![resolved_part(&part, &only.ty)?])
+            Value::Struct(vec![resolved_part(&part, &only.ty, stand_ins)?])
         }
         _ => value.clone(),
     })
@@ -236,7 +282,7 @@ fn untagged(value: &Value, field: &str) -> Option<Value> {
 }
 
 /// Inside a list, a struct or a variant, a value may also be as an answer over HTTP has it.
-fn resolved_part(value: &Value, ty: &Type) -> Option<Value> {
+fn resolved_part(value: &Value, ty: &Type, stand_ins: &mut StandIns) -> Option<Value> {
     let whole = match value {
         Value::String(digits) => digits.parse().ok(),
         _ => value.as_integer(),
@@ -250,7 +296,7 @@ fn resolved_part(value: &Value, ty: &Type) -> Option<Value> {
         }
         (_, Type::U64, Some(whole)) => Value::Unsigned(whole.try_into().ok()?),
         (_, Type::I64, Some(whole)) => Value::Signed(whole.try_into().ok()?),
-        _ => return resolved(value, ty),
+        _ => return resolved(value, ty, stand_ins),
     })
 }
 

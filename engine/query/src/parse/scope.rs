@@ -4,6 +4,7 @@
 
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::field_path::{FieldPath, fields_of};
+use crate::scalar::present_type;
 use crate::tree::{Column, Term};
 use crate::{Catalog, SortColumn, Table};
 use sqlparser::ast::{self, Expr, Ident, SelectItem};
@@ -205,16 +206,18 @@ impl<'c> Scope<'c> {
             )));
         }
         for name in fields {
-            let found = find_named(name, fields_of(path.ty()).iter().enumerate(), |it| {
-                &it.1.name
-            });
+            let fields = fields_of(path.ty()).iter().enumerate();
+            let former = (fields.clone()).filter_map(|(at, it)| Some((at, it.was.as_ref()?)));
+            let found = (find_named(name, fields, |it| &it.1.name).map(|it| it.0))
+                .or_else(|| find_named(name, former, |it| it.1).map(|it| it.0))
+                .or_else(|| present_type(path.ty()).element_named(&name.value));
             let missing = || {
                 invalid(format!(
                     "in `{expression}`, {} has no field `{name}`",
                     path.ty()
                 ))
             };
-            let (step, _) = found.ok_or_else(missing)?;
+            let step = found.ok_or_else(missing)?;
             path.steps.push(step);
         }
         Ok(Some(match fields {

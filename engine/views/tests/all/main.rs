@@ -14,6 +14,7 @@ mod lists;
 mod loads;
 mod long_reads;
 mod oracle;
+mod parts;
 mod publishing;
 mod rankings;
 mod refusals;

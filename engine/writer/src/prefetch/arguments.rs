@@ -129,6 +129,9 @@ impl<Visit: FnMut(Path, &[u8])> Walk<'_, Visit> {
                 fields => (fields.iter().zip(0..))
                     .try_for_each(|(field, part)| self.value(&field.ty, path.to(part)))?,
             },
+            Type::Array(element, length) => {
+                (0..*length as u32).try_for_each(|part| self.value(element, path.to(part)))?;
+            }
             // Checking that it is UTF-8 would take as long as the caller likes.
             Type::String => _ = self.reader.bytes().ok()?,
             _ => ty.skip(&mut self.reader).ok()?,

@@ -75,6 +75,22 @@ pub fn change(random: &mut Rng, ty: &mut Type, is_harmless: bool) {
     }
 }
 
+/// Makes each the element of an array, mostly of one length, or else of a tuple that is like one.
+pub fn put_in_arrays(random: &mut Rng, types: &mut [Type]) {
+    let (usual, are_options) = (random.usize(1..5), random.bool());
+    for ty in types {
+        let length = [usual, usual, random.usize(1..5)][random.usize(..3)];
+        if are_options {
+            *ty = Type::Option(ty.clone().into());
+        }
+        let fields = (0..length).map(|at| Field::new(at.to_string(), ty.clone()));
+        *ty = match random.u8(..4) {
+            0 => Type::structure("", fields.collect()),
+            _ => Type::array(ty, length),
+        };
+    }
+}
+
 fn addition(random: &mut Rng, name: &str) -> Field {
     let mut field = Field::new(name, any_type(random, 1));
     if field.stand_in().is_none() {
@@ -95,6 +111,9 @@ pub fn value(random: &mut Rng, ty: &Type) -> Vec<u8> {
             let count = random.u8(..if matches!(ty, Type::List(_)) { 4 } else { 2 });
             out.push(count);
             (0..count).for_each(|_| out.extend(value(random, inner)));
+        }
+        Type::Array(element, length) => {
+            (0..*length).for_each(|_| out.extend(value(random, element)));
         }
         Type::Struct(inner) => {
             (inner.fields.iter()).for_each(|it| out.extend(value(random, &it.ty)))

@@ -3,7 +3,7 @@
 //! A line has `reading` or `sending`, a name that is gone, the two types, and `mismatch`, `copy`,
 //! `lossy` or `exact`. Values follow as `FROM>TO`, where `!` is a failure. All bytes are hexadecimal.
 
-use crate::random_types::{any_type, change, name, value};
+use crate::random_types::{any_type, change, name, put_in_arrays, value};
 use fastrand::Rng;
 use worldkeep_schema::{Codec, Crossing, Field, Recode, Source, Type};
 
@@ -11,15 +11,21 @@ const PAIRS: u64 = 10_000;
 
 pub fn print() {
     for seed in 0..PAIRS {
-        println!("{}", line(&mut Rng::with_seed(seed)).join(" "));
+        println!("{}", line(&mut Rng::with_seed(seed), false).join(" "));
+    }
+    for seed in 0..PAIRS / 4 {
+        println!("{}", line(&mut Rng::with_seed(seed), true).join(" "));
     }
 }
 
-fn line(random: &mut Rng) -> Vec<String> {
+fn line(random: &mut Rng, in_arrays: bool) -> Vec<String> {
     let mut types = vec![any_type(random, 3); 2];
     for _ in 0..random.u32(1..3) {
         let is_harmless = random.bool();
         change(random, &mut types[1], is_harmless);
+    }
+    if in_arrays {
+        put_in_arrays(random, &mut types);
     }
     random.shuffle(&mut types);
     let (from, to, gone) = (&types[0], &types[1], [name(random).to_owned()]);
@@ -53,7 +59,10 @@ fn name_unknown_variants(recode: &mut Recode, from: &Type) {
     match recode {
         Recode::Copy(_) | Recode::Number { .. } | Recode::Unknown(_) => {}
         Recode::Wrap(inner) | Recode::DropsDefaults(inner) => name_unknown_variants(inner, from),
-        Recode::Unwrap(inner) | Recode::Option(inner) | Recode::List(inner) => {
+        Recode::Unwrap(inner)
+        | Recode::Option(inner)
+        | Recode::List(inner)
+        | Recode::Array(inner, _) => {
             (parts.into_iter()).for_each(|part| name_unknown_variants(inner, part));
         }
         Recode::Struct { old, new } => {

@@ -9,7 +9,9 @@ use serde_json::{Value as JsonValue, json};
 use worldkeep_parts::SignedIn;
 use worldkeep_protocol::{Action, Origin};
 use worldkeep_schema::limits::ARGUMENT_BYTES_MAX;
-use worldkeep_schema::{CallDef, Codec, Outcome, Reader, Refusal, RequestId, Schema, Type, Value};
+use worldkeep_schema::{
+    CallDef, Codec, JsonError, Outcome, Reader, Refusal, RequestId, Schema, Type, Value,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::{Answer, Json};
@@ -200,16 +202,21 @@ fn encode_call(schema: &Schema, name: &str, json: &JsonValue) -> Result<Action, 
     };
     let call = schema.call_known_as(name).ok_or_else(missing)?;
     let (ty, mut arguments) = (call.arguments_type(), Vec::new());
-    let value = Value::from_json(json, &ty)
-        .map_err(|error| refusal_error(&Refusal::BadArguments(error.0)))?;
+    let too_large = |bytes: usize| {
+        refusal_error(&Refusal::TooLarge {
+            bytes: bytes as u64,
+            limit: ARGUMENT_BYTES_MAX as u64,
+        })
+    };
+    let value = Value::from_json(json, &ty).map_err(|error| match error {
+        JsonError::Mismatch(problem) => refusal_error(&Refusal::BadArguments(problem)),
+        JsonError::TooLarge(bytes) => too_large(bytes),
+    })?;
     value
         .write(&ty, &mut arguments)
         .expect("it was read as this type");
     if arguments.len() > ARGUMENT_BYTES_MAX {
-        return Err(refusal_error(&Refusal::TooLarge {
-            bytes: arguments.len() as u64,
-            limit: ARGUMENT_BYTES_MAX as u64,
-        }));
+        return Err(too_large(arguments.len()));
     }
     Ok(Action::Call {
         call: call.id,

@@ -28,6 +28,7 @@ mod restart;
 mod round_trip;
 mod scans;
 mod session;
+mod shared_schemas;
 mod timers;
 mod unread_body;
 mod upgrade;

@@ -291,7 +291,7 @@ fn type_json(ty: &Type) -> JsonValue {
     match ty {
         Type::Option(inner) => json!({ "option": type_json(inner) }),
         Type::List(element) => json!({ "list": type_json(element) }),
-        _ if let Some((element, length)) = ty.as_array() => {
+        Type::Array(element, length) => {
             json!({ "array": type_json(element), "length": length })
         }
         Type::Struct(inner) => json!({ "struct": fields_json(&inner.fields) }),

@@ -20,6 +20,7 @@ use worldkeep_schema::{
 use worldkeep_state::Stream;
 
 use super::HttpError;
+use super::shared_schemas;
 use crate::node::Node;
 use crate::threads::sessions::ToSessions;
 use crate::threads::{Address, Envelope, visit};
@@ -162,8 +163,11 @@ impl HttpSession {
             acknowledged: 0,
             offset: None,
         });
+        let schema_hash;
+        (schema_hash, session.schema) = shared_schemas::latest().unwrap_or_default();
         session.send(ClientMessage::Hello(Hello {
             resume,
+            schema_hash,
             ..Hello::new(token)
         }));
         session
@@ -481,7 +485,9 @@ impl HttpSession {
                 (self.acknowledged, self.settled) = (welcome.acknowledged, welcome.acknowledged);
                 self.gaps = welcome.gaps.into();
             }
-            ServerMessage::Schema { schema, .. } => self.schema = Arc::new(schema),
+            ServerMessage::Schema { hash, schema } => {
+                self.schema = shared_schemas::share(hash, schema)
+            }
             ServerMessage::Progress(progress) => *offset = progress,
             ServerMessage::Block(ref block, _) => {
                 *offset = block.offset;

@@ -306,7 +306,7 @@ fn an_array_is_read_as_it_is_exported_and_only_at_its_own_length() {
     assert_eq!(exported.to_string(), "[1,-2,3]");
     assert_eq!(read("[1, -2.0, 3]"), Ok(exported));
     assert_eq!(
-        read("[1, 2]").unwrap_err().0,
+        read("[1, 2]").unwrap_err().to_string(),
         "expected [i32; 3], found [1,2]"
     );
 }
