@@ -127,6 +127,16 @@ impl<'a, 'w> Bridge<'a, 'w> {
         }
     }
 
+    /// Counts an instance that is about to hold this much. One of the usual size is never refused.
+    #[cfg(feature = "wasm")]
+    pub fn hold_for_module(&mut self, bytes: usize, is_usual: bool) -> Result<(), Fault> {
+        let Some(tx) = &mut self.transaction else {
+            return Ok(());
+        };
+        tx.set_module_bytes(bytes);
+        Ok(if is_usual { Ok(()) } else { tx.check_memory() }?)
+    }
+
     /// Serves [`Op::Get`] without a copy.
     #[inline(always)]
     pub fn get(&mut self, subject: Subject, key: &[u8]) -> Result<Option<&[u8]>, Fault> {

@@ -84,11 +84,18 @@ impl Derivations {
         (self.builds_freely, self.sources) = (true, Some(Vec::new()));
     }
 
-    /// Returns only a fault of the machine. The call meets any other when it asks again.
-    pub fn end_build(&mut self, kind: &DerivedKind, built: Result<(), Fault>) -> Result<(), Fault> {
+    /// Returns only a fault for which the voters' memory is to blame. The call meets any other when
+    /// it asks again.
+    pub fn end_build(
+        &mut self,
+        kind: &DerivedKind,
+        built: Result<(), Fault>,
+        has_lacked_memory: bool,
+    ) -> Result<(), Fault> {
         let sources = self.sources.take().unwrap_or_default();
         let fault = match built {
             Ok(()) | Err(Fault::Host(_)) => return built,
+            Err(_) if has_lacked_memory => return built,
             Err(Fault::Other(problem)) => {
                 Fault::Other(format!("`{}` could not be built: {problem}", kind.name))
             }

@@ -27,6 +27,11 @@ pub(crate) trait Runtime: Send + 'static {
 
     /// Undoes what has not been made final.
     fn undo(&mut self);
+
+    /// As [`Logic::memory_bytes`].
+    fn memory_bytes(&self) -> usize {
+        0
+    }
 }
 
 pub(crate) struct Hosted<R> {
@@ -120,7 +125,7 @@ impl<R: Runtime> Hosted<R> {
             (self.log).write_failure(fault.to_string(), transaction.world().time());
         }
         self.log.end_entry(|| &kind.name);
-        self.derivations.end_build(kind, built)
+        (self.derivations).end_build(kind, built, transaction.has_lacked_memory())
     }
 
     #[cold]
@@ -180,6 +185,10 @@ impl<R: Runtime> Logic for Hosted<R> {
 
     fn time_allowed(&self) -> Duration {
         self.last_deadline + self.limits.deriving.time * self.derivations.builds_for_call()
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.runtime.memory_bytes()
     }
 
     fn take_back(&mut self) {

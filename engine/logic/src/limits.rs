@@ -101,6 +101,8 @@ pub const DESCRIPTION: Limits = Limits {
 
 /// How the failure of an entry that ran out of time begins.
 pub const PAST_DEADLINE: &str = "the module ran past its deadline";
+/// And that of one that ran out of memory.
+pub const PAST_MEMORY: &str = "the module asked for more than";
 
 /// A longer line is cut.
 pub const LOG_LINE_BYTES_MAX: usize = 4 << 10;

@@ -6,6 +6,9 @@ use std::ops::Range;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{CallId, ColumnMask, Offset, TableId};
 
+/// The room that a larger record took is given back, since the world may grow into it.
+const KEPT_BYTES_MAX: usize = 8 << 20;
+
 #[derive(Clone, Debug, Default)]
 pub struct Applied {
     /// Set for a committed call, timer, hook or publish. Other records change no table of the game.
@@ -105,9 +108,12 @@ impl Applied {
 
     #[inline]
     pub(crate) fn clear(&mut self) {
+        let notes = self.changes.len() + self.events.len();
         if self.published.is_some() {
             // A migration may have left the buffers very large.
             *self = Applied::default();
+        } else if self.bytes.len() + notes * size_of::<StoredChange>() > KEPT_BYTES_MAX {
+            (self.changes, self.events, self.bytes) = Default::default();
         }
         (self.offset, self.call, self.receipt, self.tag) = (None, None, None, 0..0);
         (self.term, self.changes_runs) = (None, false);

@@ -92,6 +92,12 @@ impl MemoryLimit {
         OTHER_USES_BYTES.clamp(self.full / 7, self.full)
     }
 
+    /// For the module and one transaction, in a world of this size. The other half of what the world
+    /// leaves is the clients'.
+    pub fn room_for_transaction(self, world_bytes: usize) -> usize {
+        self.full.saturating_sub(world_bytes) / 2 + self.kept_back() / 4
+    }
+
     /// The copies of a module on its way may take what the world's rows and streams leave of the
     /// limit, and half of what is kept back.
     pub fn check_module(self, module_bytes: usize, data_bytes: usize) -> Result<(), String> {

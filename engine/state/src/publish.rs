@@ -198,6 +198,8 @@ impl World {
         let room = self.room_for_publish(module.map_or(0, |it| it.bytes().len()))?;
         let room = room
             .saturating_sub(memory_to_write(migration.rows, bytes.len()) + migration.fill_bytes);
+        let (added_before, size_max) =
+            (self.added_bytes(), self.memory_bytes().saturating_add(room));
         let mut transaction = self.begin(undo);
         transaction.world.pending.size_bytes_max = usize::MAX;
         let installed = transaction
@@ -209,10 +211,18 @@ impl World {
         })?;
         let room = transaction.world.build_indexes_within(room)?;
         transaction.world.define_tables().map_or(Ok(()), Err)?;
+        let added = transaction.world.added_bytes().saturating_sub(added_before);
+        // They are built only once the tables that were replaced are gone.
+        let left = size_max.saturating_sub(transaction.world.memory_bytes() - added);
+        let room = room.min(room_after(left, added, || "indexing for the rules".into())?);
         transaction.world.pending.room_bytes = Some(room);
         hook(&mut transaction)?;
         transaction.keep_changes(&mut bytes);
         Ok(bytes)
+    }
+
+    fn added_bytes(&self) -> usize {
+        self.store.tables().map(Table::added_bytes).sum()
     }
 
     pub(crate) fn replay_migration(&mut self, applied: &mut Applied) -> Result<(), RecordError> {
@@ -381,7 +391,7 @@ impl World {
                 continue;
             }
             (rule_indexes.on(def)).for_each(|index| table.add_extra_index(index));
-            table.count_added_indexes(rule_indexes.added_to(def));
+            table.count_added_indexes(rule_indexes.added_to(def), &rule_indexes.tallies_of(def));
         }
         problem
     }

@@ -7,6 +7,7 @@
 //! They follow from the schema, so neither the log nor an image has them. The tables keep them, so
 //! they count toward the world's size, and a publish prepares and keeps them like any other.
 
+use hashbrown::HashSet;
 use worldkeep_query::{Catalog, IndexPath};
 use worldkeep_schema::{IndexDef, IndexKind, Schema, TableDef, TableId};
 use worldkeep_store::Table;
@@ -36,9 +37,21 @@ impl RuleIndexes {
             .map(IndexPath::definition)
     }
 
+    /// The columns by which each [`HintLog`](crate::HintLog) counts its partners in `table`.
+    pub(crate) fn tallies_of(&self, table: &TableDef) -> Vec<IndexDef> {
+        let hints = self.0.tables().flat_map(|near| {
+            let hints = near.flags().flat_map(|flag| &flag.hints);
+            hints
+                .filter(|hint| hint.far == table.id)
+                .collect::<HashSet<_>>()
+        });
+        let columns = hints.map(|it| it.on.iter().map(|on| on.1 as u16).collect());
+        columns.map(index_on).collect()
+    }
+
     /// How much more of a voter's memory they take once `table` has the definition `new`.
     pub fn added_growth(&self, table: &Table, new: &TableDef) -> usize {
-        let bytes = table.len() * Table::bytes_per_row_in(self.added_to(new));
+        let bytes = table.added_bytes_under(new, self.added_to(new));
         bytes.saturating_sub(table.added_bytes())
     }
 

@@ -3,8 +3,10 @@
 use crate::memory::TableSizes;
 use crate::record::{op, write_op};
 use crate::system::is_system;
+use crate::transaction_room::TransactionRoom;
 use crate::{RowFinder, SessionEnding, TransactionError, Undo, memory_of_indexes, memory_to_write};
 use hashbrown::{DefaultHashBuilder, HashTable};
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
 use worldkeep_schema::limits::whole_rows_bytes_max;
@@ -39,6 +41,7 @@ pub(crate) struct PendingWrites {
     is_tangled: bool,
     /// Encoded as operations.
     events: Vec<u8>,
+    event_count: usize,
     pub(crate) tag: Vec<u8>,
     pub(crate) found: RowFinder,
     pub(crate) sizes: TableSizes,
@@ -47,7 +50,8 @@ pub(crate) struct PendingWrites {
     pub(crate) committed_endings: Vec<SessionEnding>,
     /// Where a draft begins in `operations`.
     draft_start: usize,
-    size: Size,
+    pub(crate) size: Size,
+    pub(crate) room: TransactionRoom,
     /// Of [`Size::changed`].
     pub(crate) size_bytes_max: usize,
     /// For a migration, whose size is bounded by memory alone: how much it may take.
@@ -73,10 +77,10 @@ struct Touched {
 
 /// In bytes.
 #[derive(Clone, Copy, Debug, Default)]
-struct Size {
+pub(crate) struct Size {
     /// As in the log, where an update has only its key and the columns that differ.
-    changed: usize,
-    whole: usize,
+    pub(crate) changed: usize,
+    pub(crate) whole: usize,
 }
 
 impl Size {
@@ -104,7 +108,7 @@ impl PendingWrites {
     }
 
     pub(crate) fn reset(&mut self, size_bytes_max: usize) {
-        if self.touched.capacity() > KEPT_KEYS_MAX {
+        if self.touched.capacity() > KEPT_KEYS_MAX || self.room.spent_room.is_some() {
             *self = PendingWrites {
                 committed_endings: std::mem::take(&mut self.committed_endings),
                 ..PendingWrites::default()
@@ -117,6 +121,7 @@ impl PendingWrites {
         (self.is_tangled, self.draft_start, self.key_bits) = (false, 0, 0);
         self.unwritten_from = [0; SWEEPS];
         self.events.clear();
+        (self.event_count, self.room) = (0, TransactionRoom::default());
         self.tag.clear();
         self.found.clear();
         self.sizes.is_watching = false;
@@ -269,18 +274,31 @@ impl PendingWrites {
         self.grow(Size::of(usize::MAX, row.len()))?;
         write_op(op::EVENT, table, &mut self.events);
         self.events.extend_from_slice(row);
+        self.event_count += 1;
         Ok(())
+    }
+
+    /// With the events.
+    pub(crate) fn change_count(&self) -> usize {
+        self.touched.len() + self.event_count
+    }
+
+    pub(crate) fn most_written_table(&self) -> Option<TableId> {
+        let mut bytes = BTreeMap::<TableId, usize>::new();
+        (self.touched.iter()).for_each(|it| *bytes.entry(it.table).or_default() += it.size.changed);
+        Some(bytes.into_iter().max_by_key(|it| it.1)?.0)
     }
 
     /// Makes a write that [`PendingWrites::touch`] has allowed. What it does to the indexes of a
     /// migration is known only afterwards, and so counts against the next write.
     #[inline]
     pub(crate) fn write(&mut self, table: &mut Table, write: impl FnOnce(&mut Table)) {
-        let before = self.room_bytes.map(|_| table.index_bytes());
+        let of_indexes = |it: &Table| memory_of_indexes(it.index_bytes()) + it.added_bytes();
+        let before = self.room_bytes.map(|_| of_indexes(table));
         write(table);
         if let Some(before) = before {
             let (now, most) = &mut self.index_growth;
-            *now += table.index_bytes() as isize - before as isize;
+            *now += of_indexes(table) as isize - before as isize;
             *most = (*most as isize).max(*now) as usize;
         }
     }
@@ -299,9 +317,7 @@ impl PendingWrites {
             return Err(TransactionError::TooManyWholeRows { limit });
         }
         if let Some(room) = self.room_bytes
-            && memory_to_write(self.touched.len(), size.whole)
-                + memory_of_indexes(self.index_growth.1)
-                > room
+            && memory_to_write(self.touched.len(), size.whole) + self.index_growth.1 > room
         {
             return Err(TransactionError::NoMemory {
                 room_mib: room >> 20,

@@ -157,6 +157,7 @@ impl Transaction<'_> {
 
     pub fn emit(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
         check_row(self.table(table)?, TableKind::Events, row)?;
+        self.before_write()?;
         self.world.pending.push_event(table, row)
     }
 
@@ -240,6 +241,7 @@ impl Transaction<'_> {
         row: &[u8],
         exists: Option<bool>,
     ) -> Result<(), TransactionError> {
+        self.before_write()?;
         let World {
             store,
             pending,
@@ -272,6 +274,7 @@ impl Transaction<'_> {
 
     #[inline]
     pub(crate) fn remove_row(&mut self, id: TableId, key: &[u8]) -> Result<bool, TransactionError> {
+        self.before_write()?;
         let World {
             store,
             pending,
@@ -307,6 +310,9 @@ impl Drop for Transaction<'_> {
         if let Some((steps, bytes)) = self.rollback {
             self.world.undo_steps(self.undo, steps);
             self.undo.bytes.truncate(bytes);
+            if self.has_lacked_memory() {
+                self.world.pending.reset(TRANSACTION_BYTES_MAX);
+            }
         }
     }
 }

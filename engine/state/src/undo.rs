@@ -65,6 +65,12 @@ impl Undo {
         self.bytes.len() + size_of_val(&self.steps[..])
     }
 
+    /// Gives back the room that a large transaction took before it was undone.
+    pub fn shrink_to(&mut self, bytes: usize) {
+        self.bytes.shrink_to(bytes);
+        self.steps.shrink_to(bytes / size_of::<UndoOp>());
+    }
+
     pub(crate) fn push_rare(&mut self, step: RareUndoOp) {
         self.steps.push(UndoOp::Rare);
         self.rare_steps.push(step);

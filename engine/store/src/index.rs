@@ -172,10 +172,10 @@ impl Index {
         }
     }
 
-    /// For a hash index, if two rows have each key.
-    pub(crate) fn typical_bytes_per_row(kind: IndexKind) -> usize {
+    /// The most that a row with a short key takes in an index that is not unique.
+    pub(crate) fn entry_bytes_max(kind: IndexKind) -> usize {
         match kind {
-            IndexKind::Hash => MEMBER_BYTES + group_bytes(&[]) / 2,
+            IndexKind::Hash => MEMBER_BYTES + group_bytes(&[]),
             IndexKind::Ordered => TREE_ENTRY_BYTES,
         }
     }

@@ -210,6 +210,7 @@ impl Writer {
         transaction.session = Some(call.stream);
         transaction.hint(self.lead.call_prefetch.hints(call));
         self.memory.watch(&mut transaction);
+        self.memory.limit(&mut transaction);
         let ran = logic.invoke(
             entry,
             &context,

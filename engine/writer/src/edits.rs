@@ -3,6 +3,7 @@
 
 use crate::Writer;
 use crate::calls::{RequestTicket, Sender, check_size, request_cause};
+use std::borrow::Borrow;
 use worldkeep_protocol::{Edit, EditEffect, EditError, Query, RowEdit, TableShape};
 use worldkeep_schema::{Codec, Outcome, Refusal, RowLayout, TableId, TableKind};
 use worldkeep_state::{Transaction, TransactionError};
@@ -73,8 +74,10 @@ impl Writer {
         let room_bytes = table.map_or(0, |table| self.world().room_for_table(table)) as i64;
         let (mut transaction, batch) = self.ledger.begin();
         transaction.watch_growth();
-        let highest_new_id =
-            apply(&mut transaction, edit).map_err(|error| Outcome::Rejected(error.to_bytes()))?;
+        self.memory.limit(&mut transaction);
+        let applied = apply(&mut transaction, edit, edit.rows.iter());
+        (self.memory.admit_failure(&transaction)).map_err(Outcome::Refused)?;
+        let highest_new_id = applied.map_err(|error| Outcome::Rejected(error.to_bytes()))?;
         self.memory.admit(&transaction).map_err(Outcome::Refused)?;
         if edit.dry_run {
             let added_bytes = transaction.growth().map(|each| each.bytes as i64).sum();
@@ -106,8 +109,12 @@ impl Writer {
     }
 }
 
-/// Returns the highest id of a new row, or 0.
-pub(crate) fn apply(transaction: &mut Transaction<'_>, edit: &Edit) -> Result<u64, EditError> {
+/// Makes `rows` as if they were the edit's own. Returns the highest id of a new row, or 0.
+pub(crate) fn apply(
+    transaction: &mut Transaction<'_>,
+    edit: &Edit,
+    rows: impl Iterator<Item = impl Borrow<RowEdit>>,
+) -> Result<u64, EditError> {
     let id = edit.shape.table;
     let table = transaction
         .world()
@@ -119,7 +126,8 @@ pub(crate) fn apply(transaction: &mut Transaction<'_>, edit: &Edit) -> Result<u6
     }
     let layout = edit.shape.layout();
     let (mut highest_new_id, mut put_off, mut scratch) = (0, Vec::new(), Vec::new());
-    for (position, change) in edit.rows.iter().enumerate() {
+    for (position, change) in rows.enumerate() {
+        let change = change.borrow();
         let mut make = || -> Result<(), Problem> {
             let Some((row, is_new)) = prepare(transaction, (id, &layout), &edit.compared, change)?
             else {
@@ -152,7 +160,7 @@ pub(crate) fn apply(transaction: &mut Transaction<'_>, edit: &Edit) -> Result<u6
     Ok(highest_new_id)
 }
 
-fn error_at(position: usize, problem: Problem) -> EditError {
+pub(crate) fn error_at(position: usize, problem: Problem) -> EditError {
     match problem.downcast() {
         Ok(own) => *own,
         Err(other)

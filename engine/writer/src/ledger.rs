@@ -8,6 +8,8 @@ use worldkeep_state::{Cause, RecordError, Transaction, Undo, World};
 
 /// A batch is closed once it has this size, so it is seldom more than one record larger.
 const BATCH_BYTES: usize = 128 << 10;
+/// The room that a larger transaction took is given back, since the world may grow into it.
+const KEPT_BYTES_MAX: usize = 1 << 20;
 const SPARE_UNDOS_MAX: usize = 32;
 const SPARE_UNDO_BYTES_MAX: usize = 256 << 10;
 
@@ -89,11 +91,13 @@ impl Ledger {
     }
 
     pub(crate) fn close(&mut self) {
+        self.undo.shrink_to(KEPT_BYTES_MAX);
         if self.batch.is_empty() {
             return;
         }
         let batch = Bytes::copy_from_slice(&self.batch);
         self.batch.clear();
+        self.batch.shrink_to(KEPT_BYTES_MAX);
         self.closed_bytes += batch.len() as u64;
         self.proposals.push_back(batch.clone());
         let undo = std::mem::replace(&mut self.undo, self.spare_undos.pop().unwrap_or_default());

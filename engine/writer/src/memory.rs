@@ -4,6 +4,7 @@
 //! undone and refused if it did. The last eighth of the room is kept from whatever took the rest,
 //! so that one table that grows without end does not stop the whole game.
 
+mod large_transactions;
 mod outcome_share;
 
 use crate::Writer;
@@ -11,9 +12,9 @@ use crate::admission::FEW_STREAMS;
 use crate::calls::{RequestTicket, Sender};
 use outcome_share::OutcomeShare;
 use std::collections::BTreeMap;
-use worldkeep_logic::Failure;
+use worldkeep_logic::{Failure, limits};
 use worldkeep_schema::{CallId, Principal, Refusal};
-use worldkeep_state::{Growth, Ration, Stream, Timer, Transaction, World, memory_of};
+use worldkeep_state::{Growth, MemoryLimit, Ration, Stream, Timer, Transaction, World, memory_of};
 
 /// Rows grow by less than this in the course of play, as when a number gains a digit.
 const SLIGHT_BYTES: isize = 1024;
@@ -37,6 +38,9 @@ enum Level {
 #[derive(Default)]
 pub(crate) struct Memory {
     level: Level,
+    limit: Option<MemoryLimit>,
+    /// What the instance of the module holds.
+    module_bytes: usize,
     large_bytes: usize,
     /// The world is short of room, and its streams are large.
     streams_are_crowded: bool,
@@ -54,9 +58,10 @@ pub(crate) struct Memory {
 }
 
 impl Memory {
-    /// Once in a slice is enough, since a slice adds a few megabytes at most.
-    pub(crate) fn measure(&mut self, world: &World) {
-        let Some(limit) = world.memory_limit() else {
+    /// Once in a slice is enough, since a [large transaction](large_transactions) measures for itself.
+    pub(crate) fn measure(&mut self, world: &World, module_bytes: usize) {
+        (self.limit, self.module_bytes) = (world.memory_limit(), module_bytes);
+        let Some(limit) = self.limit else {
             (self.level, self.streams_are_crowded, self.ration) = (Level::Roomy, false, None);
             (self.refuses_streams, self.outcomes) = (false, None);
             return self.streams_that_fit = None;
@@ -73,10 +78,13 @@ impl Memory {
         let room = (limit.nearly_full.saturating_sub(size)).max(limit.large.saturating_sub(bare));
         self.streams_that_fit = Some(world.stream_count() + World::streams_in(room));
         let excess = self.outcomes.map_or(0, |it| it.excess);
+        // A module's memory never shrinks, so the world must not grow into it.
+        let module_share = (limit.kept_back() / 4).max(limits::CALL.memory_bytes);
+        let of_module = module_bytes.saturating_sub(module_share);
         self.level = match size {
             size if size >= limit.full + limit.large => Level::Overfull,
             size if size >= limit.full => Level::Full,
-            size if size >= limit.nearly_full + excess => Level::NearlyFull,
+            size if size + of_module >= limit.nearly_full + excess => Level::NearlyFull,
             _ => {
                 self.last_refusal = None;
                 Level::Roomy
@@ -103,6 +111,7 @@ impl Memory {
 
     #[inline]
     pub(crate) fn admit(&mut self, transaction: &Transaction<'_>) -> Result<(), Refusal> {
+        self.admit_size(transaction, self.size_max())?;
         match self.is_short() {
             true => self.admit_growth(transaction),
             false => Ok(()),
@@ -121,7 +130,9 @@ impl Memory {
         let reply_bytes = match ran {
             Ok(()) => self.admit(transaction).map(|()| reply.len())?,
             Err(Failure::Rejected) => reply.len(),
-            Err(Failure::Failed(problem)) => problem.len(),
+            Err(Failure::Failed(problem)) => {
+                self.admit_failure(transaction).map(|()| problem.len())?
+            }
             Err(Failure::Host(_)) => return Err(self.refuse_for_host()),
             Err(Failure::Restart) => return Ok(()),
         };

@@ -3,12 +3,42 @@
 
 use crate::Writer;
 use crate::calls::{RequestTicket, Sender, request_cause};
-use crate::edits::apply;
+use crate::edits::{apply, error_at};
 use std::collections::HashSet;
 use worldkeep_protocol::{Edit, EditError, Replacement, RowEdit, TableRows, TableShape};
 use worldkeep_schema::limits::whole_rows_bytes_max;
-use worldkeep_schema::{Codec, Outcome, Reader, Refusal, TableKind};
-use worldkeep_state::{Table, World};
+use worldkeep_schema::{Codec, Outcome, Reader, Refusal, TableKind, write_bytes};
+use worldkeep_state::{Table, Transaction, World};
+
+/// It copies no row, since its memory is counted only once it is complete.
+struct Difference<'a> {
+    /// Without rows.
+    edit: Edit,
+    /// Each preceded by its length.
+    deleted_keys: Vec<u8>,
+    written: Vec<&'a [u8]>,
+}
+
+impl Difference<'_> {
+    fn size_bytes(&self) -> usize {
+        self.deleted_keys.capacity() + self.written.capacity() * size_of::<&[u8]>()
+    }
+
+    /// Deletions come first, since a new row may take the unique value of one that goes.
+    fn apply(self, transaction: &mut Transaction<'_>) -> Result<(), EditError> {
+        for key in keys_in(&self.deleted_keys) {
+            let deleted = transaction.delete(self.edit.shape.table, key);
+            deleted.map_err(|error| error_at(0, error.into()))?;
+        }
+        let rows = self.written.iter().map(|&row| RowEdit::Upsert(row.into()));
+        apply(transaction, &self.edit, rows).map(drop)
+    }
+}
+
+fn keys_in(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut reader = Reader::new(bytes);
+    std::iter::from_fn(move || reader.bytes().ok())
+}
 
 impl Writer {
     pub(crate) fn replace_tables(
@@ -38,8 +68,13 @@ impl Writer {
         let (mut transaction, batch) = self.ledger.begin();
         transaction.allow_bytes(Replacement::BYTES_MAX);
         transaction.watch_growth();
-        for (edit, TableRows { table, .. }) in edits.iter().zip(tables) {
-            apply(&mut transaction, edit).map_err(|error| match error {
+        self.memory.limit(&mut transaction);
+        transaction.count_held(tables.iter().map(|it| it.rows.len()).sum());
+        transaction.count_held(edits.iter().map(Difference::size_bytes).sum());
+        for (edit, TableRows { table, .. }) in edits.into_iter().zip(tables) {
+            let applied = edit.apply(&mut transaction);
+            (self.memory.admit_failure(&transaction)).map_err(Outcome::Refused)?;
+            applied.map_err(|error| match error {
                 EditError::TooLarge => reject(too_large()),
                 error => reject(format!("`{table}`: {error}")),
             })?;
@@ -59,8 +94,11 @@ impl Writer {
 }
 
 /// Also returns a line for each table.
-fn differences(world: &World, tables: &[TableRows]) -> Result<(Vec<Edit>, String), String> {
-    let (mut edits, mut report) = (Vec::<Edit>::new(), String::new());
+fn differences<'a>(
+    world: &World,
+    tables: &'a [TableRows],
+) -> Result<(Vec<Difference<'a>>, String), String> {
+    let (mut edits, mut report) = (Vec::<Difference>::new(), String::new());
     let (mut old_rows, mut old_bytes, mut new_rows) = (0, 0, 0);
     for TableRows {
         table: name,
@@ -75,7 +113,7 @@ fn differences(world: &World, tables: &[TableRows]) -> Result<(Vec<Edit>, String
         if table.def().columns != *columns {
             return Err(format!("`{name}`: {}", EditError::OtherShape));
         }
-        if edits.iter().any(|edit| edit.shape.table == table.def().id) {
+        if edits.iter().any(|it| it.edit.shape.table == table.def().id) {
             return Err(format!("`{name}` is given twice"));
         }
         (old_rows, old_bytes) = (old_rows + table.len(), old_bytes + table.row_bytes());
@@ -91,33 +129,43 @@ fn differences(world: &World, tables: &[TableRows]) -> Result<(Vec<Edit>, String
         {
             return Err(too_large());
         }
-        let (edit, [added, changed, deleted]) = difference(table, &rows)?;
+        let (edit, [added, changed, deleted]) = difference(table, rows)?;
         report += &format!("{name}: {added} added, {changed} changed, {deleted} deleted\n");
         edits.push(edit);
     }
     Ok((edits, report))
 }
 
-fn difference(table: &Table, rows: &[&[u8]]) -> Result<(Edit, [usize; 3]), String> {
-    let (mut keys, mut scratch) = (HashSet::with_capacity(rows.len()), Vec::new());
-    let (mut writes, mut added) = (Vec::new(), 0);
-    for &row in rows {
+fn difference<'a>(
+    table: &Table,
+    mut rows: Vec<&'a [u8]>,
+) -> Result<(Difference<'a>, [usize; 3]), String> {
+    let (mut key_bytes, mut scratch, mut added) = (Vec::new(), Vec::new(), 0);
+    rows.retain(|&row| {
         let key = table.layout().key(row, &mut scratch);
-        if !keys.insert(key.to_vec()) {
-            return Err(format!("two rows of `{}` have one key", table.def().name));
-        }
+        write_bytes(&mut key_bytes, key);
         let old = table.get(key);
         added += usize::from(old.is_none());
-        writes.extend((old != Some(row)).then(|| RowEdit::Upsert(row.into())));
+        old != Some(row)
+    });
+    let mut keys = HashSet::new();
+    if !keys_in(&key_bytes).all(|key| keys.insert(key)) {
+        return Err(format!("two rows of `{}` have one key", table.def().name));
     }
-    // Deletions come first, since a new row may take the unique value of one that goes.
-    let mut edit = Edit::of(TableShape::whole(table.def()));
-    let gone = (table.rows()).filter(|row| !keys.contains(table.layout().key(row, &mut scratch)));
-    edit.rows
-        .extend(gone.map(|row| RowEdit::Delete(row.into())));
-    let counts = [added, writes.len() - added, edit.rows.len()];
-    edit.rows.extend(writes);
-    Ok((edit, counts))
+    let mut deleted_keys = Vec::new();
+    for row in table.rows() {
+        let key = table.layout().key(row, &mut scratch);
+        if !keys.contains(key) {
+            write_bytes(&mut deleted_keys, key);
+        }
+    }
+    let counts = [added, rows.len() - added, keys_in(&deleted_keys).count()];
+    let difference = Difference {
+        edit: Edit::of(TableShape::whole(table.def())),
+        deleted_keys,
+        written: rows,
+    };
+    Ok((difference, counts))
 }
 
 fn too_large() -> String {

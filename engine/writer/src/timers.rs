@@ -249,7 +249,12 @@ impl Writer {
         let entry = Entry::Call(timer.call);
         prepare(&mut transaction, timer).expect("one timer fits in a transaction");
         let reply = &mut self.reply;
-        match logic.invoke(entry, &context, &timer.arguments, &mut transaction, reply) {
+        self.memory.limit(&mut transaction);
+        let ran = logic.invoke(entry, &context, &timer.arguments, &mut transaction, reply);
+        if ran.is_err() {
+            (self.memory.admit_failure(&transaction)).map_err(Undone::Refused)?;
+        }
+        match ran {
             Ok(()) => {}
             Err(Failure::Restart) => {
                 drop(transaction);

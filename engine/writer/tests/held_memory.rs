@@ -6,7 +6,7 @@ use std::alloc::System;
 use std::cell::Cell;
 use std::time::Duration;
 use worldkeep_logic::{Compiler, NativeCompiler, native_module};
-use worldkeep_protocol::{Action, Publish};
+use worldkeep_protocol::{Action, Publish, Replacement, TableRows};
 use worldkeep_schema::{Clock, Codec, Identity, Moment, Reader, StreamId, Timestamp};
 use worldkeep_state::{Applied, Attachment, Input, Receipt, Seen, World};
 use worldkeep_writer::{Effect, Writer, WriterConfig};
@@ -62,6 +62,59 @@ mod game {
         }
     }
 
+    #[table(rule = "first = :viewer OR second = :viewer OR third = :viewer OR fourth = :viewer")]
+    pub struct Letter {
+        #[key]
+        pub id: u32,
+        #[index(ordered)]
+        pub text: String,
+        pub first: Identity,
+        pub second: Identity,
+        pub third: Identity,
+        pub fourth: Identity,
+    }
+
+    #[table]
+    pub struct Region {
+        #[key]
+        pub id: u32,
+        pub weather: u8,
+        pub terrain: Vec<u8>,
+    }
+
+    #[event(public)]
+    pub struct Spark {
+        pub is_bright: bool,
+    }
+
+    /// Each letter begins short.
+    #[call]
+    pub fn write(cx: &Context, count: u32, width: u32) {
+        let (from, me) = (cx.count::<Letter>() as u32, cx.caller());
+        for (id, width) in (from..from + count).flat_map(|id| [(id, 0), (id, width)]) {
+            let text = format!("{id:0$}", width as usize);
+            cx.upsert(&Letter {
+                id,
+                text,
+                first: me,
+                second: me,
+                third: me,
+                fourth: me,
+            });
+        }
+    }
+
+    #[call(timer, deadline_ms = 1000, writes_mib = 8)]
+    fn tick(cx: &Context, ranks: u32, sparks: u32) {
+        put(cx, ranks, 0);
+        (0..sparks).for_each(|_| cx.emit(&Spark { is_bright: true }));
+    }
+
+    #[call]
+    pub fn start(cx: &Context, ranks: u32, sparks: u32) {
+        cx.at(cx.now(), &Tick { ranks, sparks });
+    }
+
     #[call]
     pub fn reject(_cx: &Context, bytes: u32) -> Result<()> {
         Err("x".repeat(bytes as usize))
@@ -73,7 +126,11 @@ mod game {
         Ok(())
     }
 
-    module! { tables: [Rank], calls: [Put, Reject], migrate: fill }
+    module! {
+        tables: [Rank, Letter, Region, Spark],
+        calls: [Put, Reject, Write, Tick, Start],
+        migrate: fill,
+    }
 }
 
 fn allocated() -> usize {
@@ -108,6 +165,7 @@ impl Voter {
             opened: None,
             allocated_most: 0,
         };
+        voter.committed.keep_added_indexes();
         voter.writer.lead(voter.clock, 1);
         voter.send([Input::MemoryLimit {
             voter: 1,
@@ -189,6 +247,24 @@ impl Voter {
         }
     }
 
+    fn replacement(&self, ids: std::ops::Range<u32>, dry_run: bool) -> Action {
+        let table = self.committed.schema().table_named("region").unwrap();
+        let rows = ids.flat_map(|id| (id, 0u8, Vec::<u8>::new()).to_bytes());
+        let tables = vec![TableRows {
+            table: table.name.clone(),
+            columns: table.columns.clone(),
+            rows: rows.collect(),
+        }];
+        Action::Replace(
+            Replacement {
+                tables,
+                by: String::new(),
+                dry_run,
+            }
+            .into(),
+        )
+    }
+
     fn publish(&mut self, admin: StreamId) {
         let publish = Publish::new(native_module(&game::MODULE));
         self.ask(admin, &Action::Publish(publish), 1, true);
@@ -203,6 +279,11 @@ enum Load {
     ShortRejections,
     /// They leave nothing behind but the room that they took.
     AcknowledgedRejections,
+    /// Their rule has a copy of a long index for each branch.
+    Letters,
+    LargeTicks,
+    ManyEvents,
+    Replacements,
 }
 
 fn held_under(loads: &[Load], players: u32, random: &mut Rng) -> usize {
@@ -223,7 +304,32 @@ fn held_under(loads: &[Load], players: u32, random: &mut Rng) -> usize {
                 HOOK.set((random.u32(..60_000), width));
                 voter.publish(admin);
             }
-            Load::Hooks => {}
+            Load::Letters => {
+                let write = voter.call("write", (random.u32(..10), 20 * width));
+                voter.ask(stream, &write, 1, true);
+            }
+            Load::LargeTicks if random.u8(..) == 0 => {
+                voter.ask(
+                    stream,
+                    &voter.call("start", (random.u32(..60_000), 0u32)),
+                    1,
+                    true,
+                );
+            }
+            Load::ManyEvents if random.u8(..) == 0 => {
+                voter.ask(
+                    stream,
+                    &voter.call("start", (0u32, random.u32(..2_000_000))),
+                    1,
+                    true,
+                );
+            }
+            Load::Replacements if random.u8(..) == 0 => {
+                let first = random.u32(..1_000_000);
+                let ids = first..first + random.u32(..250_000);
+                voter.ask(admin, &voter.replacement(ids, random.u8(..4) == 0), 1, true);
+            }
+            Load::Hooks | Load::LargeTicks | Load::ManyEvents | Load::Replacements => {}
             Load::LongRejections => voter.ask(
                 stream,
                 &voter.call("reject", random.u32(..16_000)),
@@ -264,7 +370,9 @@ fn no_mix_of_writes_hooks_and_rejections_holds_more_than_the_limit() {
         ShortRejections,
         AcknowledgedRejections,
     ];
+    let large = [Letters, LargeTicks, ManyEvents, Replacements];
     let mixes = all.chunks(1).chain([&all[..2], &all[..]]);
+    let mixes = mixes.chain(large.chunks(1)).chain([&large[..]]);
     let mut too_large = Vec::new();
     for (loads, seed) in mixes.zip(0..) {
         for players in [10, 4000] {

@@ -4,10 +4,13 @@ use super::journal::{self, Journal};
 use super::meter::Meter;
 use crate::bridge::Bridge;
 use crate::fault::Fault;
+use crate::limits;
 use std::ptr::NonNull;
-use wasmtime::{Caller, Engine, Linker, Memory};
+use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter};
 use worldkeep_module::abi::{Op, Subject, names};
 use worldkeep_schema::short;
+
+const TABLE_ELEMENTS_MAX: usize = 1 << 20;
 
 /// What the imports of one instance share.
 pub(super) struct Guest {
@@ -44,6 +47,52 @@ impl Guest {
     pub fn end(&mut self) {
         self.meter.end();
         self.bridge = None;
+    }
+
+    /// The module's memory, with the host's buffers that grow as it does.
+    pub fn held_bytes(&self) -> usize {
+        let saved = self.journal.as_ref().map_or(0, |it| it.held_bytes());
+        self.meter.memory_bytes() + self.output.capacity() + saved
+    }
+}
+
+impl ResourceLimiter for Guest {
+    fn memory_growing(
+        &mut self,
+        _: usize,
+        desired: usize,
+        _: Option<usize>,
+    ) -> wasmtime::Result<bool> {
+        self.meter.check_memory(desired)?;
+        let held = self.held_bytes() + desired.saturating_sub(self.meter.memory_bytes());
+        if let Some(mut bridge) = self.bridge {
+            // SAFETY: as in `request`, which grows no memory while it holds the bridge.
+            unsafe { bridge.as_mut() }
+                .hold_for_module(held, desired <= limits::CALL.memory_bytes)?;
+        }
+        self.meter.grant_memory(desired);
+        Ok(true)
+    }
+
+    /// The module would take a denial by the machine for its own limit, and abort.
+    fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
+        match super::is_of_host(&error) {
+            true => Err(error),
+            false => Ok(()),
+        }
+    }
+
+    fn table_growing(
+        &mut self,
+        _: usize,
+        desired: usize,
+        _: Option<usize>,
+    ) -> wasmtime::Result<bool> {
+        Ok(desired <= TABLE_ELEMENTS_MAX)
+    }
+
+    fn tables(&self) -> usize {
+        1
     }
 }
 

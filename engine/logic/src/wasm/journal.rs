@@ -81,6 +81,10 @@ impl Journal {
         }
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.capacity()
+    }
+
     /// Returns the pages that the module had.
     pub fn grow(&mut self, mut store: Context<'_>, pages: u32) -> wasmtime::Result<u64> {
         let wanted = self.size_bytes + pages as usize * PAGE_BYTES;

@@ -9,12 +9,11 @@
 
 use super::ticker::{Demand, Ticker};
 use crate::fault::Fault;
-use crate::limits::{Limits, PAST_DEADLINE};
+use crate::limits::{Limits, PAST_DEADLINE, PAST_MEMORY};
 use std::time::Duration;
-use wasmtime::{ResourceLimiter, UpdateDeadline};
+use wasmtime::UpdateDeadline;
 use worldkeep_system::thread_cpu_time;
 
-const TABLE_ELEMENTS_MAX: usize = 1 << 20;
 /// It takes at least this many gaps to pass a deadline. More would let a loop run on for longer when
 /// the ticker is starved.
 const GAPS_MIN: u32 = 4;
@@ -78,46 +77,22 @@ impl Meter {
         }
         Ok(UpdateDeadline::Continue(1))
     }
-}
 
-impl ResourceLimiter for Meter {
-    fn memory_growing(
-        &mut self,
-        _: usize,
-        desired: usize,
-        _: Option<usize>,
-    ) -> wasmtime::Result<bool> {
+    /// The size of the larger of its memories. The journal's marks are a second, small one.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    pub fn check_memory(&self, desired: usize) -> Result<(), Fault> {
         if desired > self.limits.memory_bytes {
             let limit = self.limits.memory_bytes >> 20;
-            return Err(Fault::Other(format!(
-                "the module asked for more than {limit} MiB of memory"
-            ))
-            .into());
+            return Err(Fault::Other(format!("{PAST_MEMORY} {limit} MiB of memory")));
         }
-        // The journal's marks are a second, small memory.
+        Ok(())
+    }
+
+    pub fn grant_memory(&mut self, desired: usize) {
         self.memory_bytes = self.memory_bytes.max(desired);
-        Ok(true)
-    }
-
-    /// The module would take a denial by the machine for its own limit, and abort.
-    fn memory_grow_failed(&mut self, error: wasmtime::Error) -> wasmtime::Result<()> {
-        match super::is_of_host(&error) {
-            true => Err(error),
-            false => Ok(()),
-        }
-    }
-
-    fn table_growing(
-        &mut self,
-        _: usize,
-        desired: usize,
-        _: Option<usize>,
-    ) -> wasmtime::Result<bool> {
-        Ok(desired <= TABLE_ELEMENTS_MAX)
-    }
-
-    fn tables(&self) -> usize {
-        1
     }
 }
 

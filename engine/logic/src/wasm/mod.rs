@@ -194,6 +194,10 @@ impl Runtime for Wasm {
         }
     }
 
+    fn memory_bytes(&self) -> usize {
+        (self.instance.as_ref()).map_or(0, |it| it.store.data().held_bytes())
+    }
+
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
         let reply = self.run(input, bridge).map_err(|error| {
             (self.instance).take_if(|it| journal::with(&mut it.store, Journal::undo).is_none());
@@ -241,7 +245,7 @@ impl Instance {
         const STARTING: &Limits = &limits::DESCRIPTION;
         let meter = Meter::new(ticker.clone(), STARTING);
         let mut store = Store::new(linked.module().engine(), Guest::new(meter));
-        store.limiter(|guest| &mut guest.meter);
+        store.limiter(|guest| guest);
         store.epoch_deadline_callback(|mut store| store.data_mut().meter.on_tick());
         store.set_epoch_deadline(0);
         let instance = linked.instantiate(&mut store)?;

@@ -213,6 +213,7 @@ impl Table {
         self.def.columns.clone_from(&def.columns);
         self.def.key.clone_from(&def.key);
         (self.layout, self.key_mask) = (def.layout(), ColumnMask::of(&def.key));
+        self.added_sizes.move_columns(&follow);
         let follow = |index: &mut Index| {
             let is_kept = follow(&mut index.def.columns);
             index.mask = ColumnMask::of(&index.def.columns);

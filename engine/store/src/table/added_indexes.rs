@@ -117,21 +117,6 @@ impl Table {
         added.is_none_or(|n| self.added.get(n).is_some_and(|it| it.is_complete))
     }
 
-    /// Has [`Table::added_bytes`] count these, whether or not this copy keeps them.
-    pub fn count_added_indexes(&mut self, defs: impl Iterator<Item = IndexDef>) {
-        self.added_bytes_per_row = Table::bytes_per_row_in(defs);
-    }
-
-    /// About what these indexes take for each row.
-    pub fn bytes_per_row_in(defs: impl Iterator<Item = IndexDef>) -> usize {
-        defs.map(|def| Index::typical_bytes_per_row(def.kind)).sum()
-    }
-
-    /// About what its added indexes take in the copy that keeps them, if they have every row.
-    pub fn added_bytes(&self) -> usize {
-        self.len() * self.added_bytes_per_row
-    }
-
     #[inline]
     pub(super) fn index(&self, index: usize) -> &Index {
         (self.indexes.get(index)).unwrap_or_else(|| &self.added[index - FIRST_ADDED_INDEX].index)

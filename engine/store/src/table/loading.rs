@@ -84,6 +84,7 @@ impl Table {
             |a: SlotId, b: SlotId| !layout.changed(&rows[a], &rows[b]).intersects(self.key_mask);
         let by_key = self.by_key.with_items(rows, hash, &agree);
         self.by_key = by_key.ok_or(LoadError::DuplicateKey)?;
+        self.measure_loaded_rows();
         Ok(())
     }
 

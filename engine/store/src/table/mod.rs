@@ -2,6 +2,7 @@
 
 mod added_columns;
 mod added_indexes;
+mod added_sizes;
 mod lengths;
 mod loading;
 mod redefinition;
@@ -18,6 +19,7 @@ use crate::spare_index::SpareIndex;
 use crate::{CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
 use added_columns::Fills;
 use added_indexes::AddedIndex;
+use added_sizes::AddedSizes;
 use lengths::Lengths;
 use std::ops::Bound;
 use worldkeep_schema::{
@@ -39,7 +41,7 @@ pub struct Table {
     indexes: Vec<Index>,
     spares: Vec<SpareIndex>,
     added: Vec<AddedIndex>,
-    added_bytes_per_row: usize,
+    added_sizes: AddedSizes,
     /// Each preceded by its length.
     written_keys: Option<Vec<u8>>,
     /// The sum of the hashes of the rows and the fills.
@@ -65,7 +67,7 @@ impl Table {
             indexes: def.indexes.iter().cloned().map(Index::new).collect(),
             spares: Vec::new(),
             added: Vec::new(),
-            added_bytes_per_row: 0,
+            added_sizes: AddedSizes::default(),
             written_keys: None,
             row_sum: 0,
             fills: Fills::default(),
@@ -348,6 +350,7 @@ impl Table {
     pub fn replace(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
         let mut added = self.added.iter();
         let is_plain = !changed.intersects(self.indexed_mask)
+            && !changed.intersects(self.added_sizes.mask)
             && self.spares.is_empty()
             && self.written_keys.is_none()
             && !added.any(|it| it.index.mask.intersects(changed));
@@ -455,11 +458,21 @@ impl Table {
     #[inline]
     fn file(&mut self, slot: SlotId, changed: ColumnMask) {
         self.update_indexes(slot, changed, Index::insert, SpareIndex::insert);
+        self.count_keys(slot, changed, usize::wrapping_add);
     }
 
     #[inline]
     fn unfile(&mut self, slot: SlotId, changed: ColumnMask) {
         self.update_indexes(slot, changed, Index::remove, SpareIndex::remove);
+        self.count_keys(slot, changed, usize::wrapping_sub);
+    }
+
+    #[inline]
+    fn count_keys(&mut self, slot: SlotId, changed: ColumnMask, step: fn(usize, usize) -> usize) {
+        if changed.intersects(self.added_sizes.mask) {
+            let row = (&self.layout, &self.rows[slot][..]);
+            (self.added_sizes).count(row, changed, step, &mut self.scratch);
+        }
     }
 
     #[inline]

@@ -77,6 +77,21 @@ pub mod game {
         }
     }
 
+    #[call(admin, deadline_ms = 1000, writes_mib = 8)]
+    pub fn put_many(cx: &Context, count: u64) {
+        (0..count).for_each(|id| put(cx, 10_000 + id, 1000));
+    }
+
+    #[call]
+    pub fn put_many_soon(cx: &Context, count: u64) {
+        cx.after(Duration::from_millis(10), &PutMany { count });
+    }
+
+    #[call(admin, deadline_ms = 1000)]
+    pub fn clear(cx: &Context) {
+        cx.all::<Upload>().for_each(|it| remove(cx, it.id));
+    }
+
     fn visit(cx: &Context) -> Result<()> {
         cx.insert(&Visit {
             id: cx.next_id::<Visit>(),
@@ -91,7 +106,7 @@ pub mod game {
 
     module! {
         tables: [Upload, Visit],
-        calls: [Put, Remove, Echo, PutSoon, Breed, Ban, Collect, StartCollecting],
+        calls: [Put, Remove, Echo, PutSoon, Breed, Ban, Collect, StartCollecting, PutMany, PutManySoon, Clear],
         connect: visit,
         disconnect: visit,
     }
@@ -253,6 +268,32 @@ fn a_timer_that_finds_no_memory_waits_for_it() {
         rig.committed.timer_count() + rig.committed.failure_count(),
         0
     );
+}
+
+#[test]
+fn a_large_tick_waits_until_every_voter_has_room_for_it() {
+    let (mut rig, mut player) = limited_to(LIMIT);
+    let rows = rig.committed.row_count();
+    rig.ask(&mut player, rig.call("put_many_soon", 8000u64));
+    rig.run_seconds(3);
+    let world = &rig.committed;
+    assert_eq!((world.row_count(), world.failure_count()), (rows, 0));
+    // As on voters of 512 MiB.
+    set_limit(&mut rig, 1, 256 << 20, &[]);
+    rig.run_seconds(2);
+    assert_eq!(rig.committed.row_count(), rows + 8000);
+}
+
+#[test]
+fn one_call_does_not_take_the_reserve_and_one_can_empty_a_full_world() {
+    let (mut rig, mut player) = limited_to(LIMIT);
+    let mut admin = rig.open(ADMIN, false);
+    fill(&mut rig, &mut player);
+    rig.ask(&mut admin, rig.call("remove", 0u64));
+    let outcome = rig.ask(&mut admin, rig.call("put_many", 200u64));
+    assert_eq!(outcome, full("the table `upload`"));
+    set_limit(&mut rig, 1, LIMIT / 2, &[]);
+    assert!(is_committed(&rig.ask(&mut admin, rig.call("clear", ()))));
 }
 
 /// The world is nearly full for 10 s. In a world of this size 192 one-shot timers may wait as runs.

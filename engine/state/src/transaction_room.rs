@@ -1,0 +1,131 @@
+//! Stops a transaction before it takes more memory than every voter has for it.
+//!
+//! It takes what it adds to the world, and for a while also the means to undo it, its record, and
+//! each row before and after. Most transactions end before they are measured for the first time.
+
+use crate::{Table, Transaction, TransactionError};
+use worldkeep_schema::limits::{TRANSACTION_BYTES_MAX, whole_rows_bytes_max};
+
+/// A transaction is measured whenever it has written this many more bytes of rows.
+const STEP_BYTES: usize = 8 << 10;
+/// The note of a change or an event in the transaction, in its undo and in both copies' replay.
+const CHANGE_BYTES: usize = 256;
+/// Both copies of a standby's world hold a changed row as it was and as it is.
+const ROW_COPIES: usize = 4;
+/// In the transaction, its batch, its proposal, the log and the links.
+const RECORD_COPIES: usize = 6;
+
+/// Why a transaction must not commit.
+#[derive(Clone, Copy, Debug)]
+pub enum Shortage<'a> {
+    /// It would make the world too large. This is the table that it wrote most.
+    ForGrowth(&'a Table),
+    /// It needs more than this many bytes while it runs and is applied.
+    ForWork(usize),
+}
+
+#[derive(Debug)]
+pub(crate) struct TransactionRoom {
+    /// The size of the rows written at which it is measured next.
+    next_measure: usize,
+    /// By the module, or by whatever else makes its writes.
+    held_bytes: usize,
+    /// The world's size at the first measure.
+    world_bytes: Option<usize>,
+    pub(crate) spent_room: Option<usize>,
+}
+
+impl Default for TransactionRoom {
+    #[inline]
+    fn default() -> Self {
+        TransactionRoom {
+            next_measure: usize::MAX,
+            held_bytes: 0,
+            world_bytes: None,
+            spent_room: None,
+        }
+    }
+}
+
+impl Transaction<'_> {
+    /// From now on a write may fail for want of memory, beside a module that holds this much.
+    /// [`Transaction::shortage`] must then be asked before it commits.
+    #[inline]
+    pub fn limit_memory(&mut self, module_bytes: usize) {
+        let room = &mut self.world.pending.room;
+        (room.next_measure, room.held_bytes) = (STEP_BYTES, module_bytes);
+    }
+
+    /// Counts the module at this size from now on.
+    pub fn set_module_bytes(&mut self, bytes: usize) {
+        self.world.pending.room.held_bytes = bytes;
+    }
+
+    /// Counts what its caller holds for it.
+    pub fn count_held(&mut self, bytes: usize) {
+        self.world.pending.room.held_bytes += bytes;
+    }
+
+    /// Fails if all that it holds, the module included, is too much.
+    pub fn check_memory(&mut self) -> Result<(), TransactionError> {
+        match self.world.pending.room.next_measure {
+            usize::MAX => Ok(()),
+            _ => self.measure(true),
+        }
+    }
+
+    /// What a transaction of the usual size holds for a while is always there for it, so that rows
+    /// can be deleted however full the world is.
+    #[inline]
+    pub(crate) fn before_write(&mut self) -> Result<(), TransactionError> {
+        let size = self.world.pending.size;
+        if size.whole < self.world.pending.room.next_measure {
+            return Ok(());
+        }
+        let usual = TRANSACTION_BYTES_MAX;
+        self.measure(size.changed > usual || size.whole > whole_rows_bytes_max(usual))
+    }
+
+    #[cold]
+    fn measure(&mut self, counts_work: bool) -> Result<(), TransactionError> {
+        let size = self.world.pending.size;
+        self.world.pending.room.next_measure = size.whole + STEP_BYTES;
+        let Some(limit) = self.world.memory_limit() else {
+            return Ok(());
+        };
+        let (now, pending) = (self.world.memory_bytes(), &mut self.world.pending);
+        let before = *pending.room.world_bytes.get_or_insert(now);
+        let work = pending.room.held_bytes
+            + pending.change_count() * CHANGE_BYTES
+            + size.whole * ROW_COPIES
+            + size.changed * RECORD_COPIES;
+        let room = limit.room_for_transaction(before);
+        if now.saturating_sub(before) + if counts_work { work } else { 0 } <= room {
+            return Ok(());
+        }
+        pending.room.spent_room = Some(room);
+        Err(TransactionError::NoMemory {
+            room_mib: room >> 20,
+        })
+    }
+
+    /// Whether a write or the module has been denied memory. Whatever failed then is no verdict
+    /// of the game's.
+    #[inline]
+    pub fn has_lacked_memory(&self) -> bool {
+        self.world.pending.room.spent_room.is_some()
+    }
+
+    /// It may have grown the world to `size_max` at most.
+    #[inline]
+    pub fn shortage(&self, size_max: usize) -> Option<Shortage<'_>> {
+        let room = &self.world.pending.room;
+        let before = room.world_bytes?;
+        if let Some(bytes) = room.spent_room {
+            return Some(Shortage::ForWork(bytes));
+        }
+        let has_outgrown = self.world.memory_bytes() > size_max.max(before);
+        let table = has_outgrown.then(|| self.world.pending.most_written_table());
+        Some(Shortage::ForGrowth(self.world.known_table(table??)))
+    }
+}
