@@ -42,6 +42,9 @@ const NO_REQUEST: RequestId = RequestId {
 };
 /// One eviction may be by a late copy of this client's own Hello. Two mean another client.
 const EVICTIONS_MAX: u8 = 2;
+/// Whoever leaves starts a session, which a game takes for the latest sign-in. So the client that
+/// signed in first waits this long for the other to leave.
+const OLDER_EVICTIONS_MAX: u8 = 8;
 /// A client without presence cannot take a stream from one that is online. So many attempts outlast
 /// a holder whose socket has closed. After them its calls can only be looked up, from another stream.
 const SHUT_OUTS_MAX: u8 = 16;
@@ -81,6 +84,10 @@ pub(crate) struct Calls {
     unfenced: Vec<(String, (WorldId, StreamId))>,
     /// How often another connection has taken the stream over.
     evictions: u8,
+    /// The `sign_ins` of this client's first Welcome on the stream since it was made or had stopped.
+    sign_in: Option<u64>,
+    /// Whether another client has signed in on the stream since.
+    is_older: bool,
     /// The evictions since the last Welcome.
     shut_outs: u8,
     /// While so many calls are pending, new ones get no number.
@@ -298,7 +305,7 @@ impl Calls {
 
     /// The token is now another player's, or may be.
     pub fn switch_player(&mut self) {
-        (self.identity, self.has_switched) = (None, true);
+        (self.identity, self.sign_in, self.has_switched) = (None, None, true);
         // No node has said whose these are, and none will.
         (self.pending.iter_mut())
             .filter(|call| call.owner.is_none() && call.sequence.is_none())
@@ -361,7 +368,22 @@ impl Calls {
 
     /// Whether the stream is to be left to another client, so that new calls wait for a new one.
     fn is_leaving(&self) -> bool {
-        self.evictions >= EVICTIONS_MAX
+        self.evictions
+            >= if self.is_older {
+                OLDER_EVICTIONS_MAX
+            } else {
+                EVICTIONS_MAX
+            }
+    }
+
+    /// Whether the next Hello goes on with a session, and is no sign-in.
+    pub fn continues_session(&self) -> bool {
+        self.sign_in.is_some()
+    }
+
+    /// Only the program can start the client again, and that is a sign-in.
+    pub fn stopped(&mut self) {
+        self.sign_in = None;
     }
 
     /// Whether it is leaving, and no call depends on the stream any more.
@@ -485,6 +507,8 @@ impl Calls {
             self.evictions = EVICTIONS_MAX;
         }
         self.shut_outs = 0;
+        let own_sign_in = *self.sign_in.get_or_insert(welcome.sign_ins);
+        self.is_older = !self.is_leaving() && own_sign_in < welcome.sign_ins;
         self.token_welcomed = welcome.token.as_ref().unwrap_or(&self.token_sent).clone();
         self.settled = settled;
         self.acknowledged = self.acknowledged.max(welcome.acknowledged);

@@ -2,8 +2,8 @@
 
 use crate::{Features, Gap, Millis, QueryError, QueryId, Rows, TableShape};
 use worldkeep_schema::{
-    CallId, Codec, Identity, Offset, OtherReason, Outcome, RequestId, Schema, StreamId, Timestamp,
-    WorldId,
+    CallId, Codec, DecodeError, Identity, Offset, OtherReason, Outcome, Reader, RequestId, Schema,
+    StreamId, Timestamp, WorldId,
 };
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -60,7 +60,7 @@ pub struct Move {
     pub is_urgent: bool,
 }
 
-#[derive(Clone, Debug, Codec, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Welcome {
     /// Those that the node offers.
     pub features: Features,
@@ -89,6 +89,47 @@ pub struct Welcome {
     pub build: u64,
     /// Those among the outcomes that are about to be sent again, in order. Each follows an outcome.
     pub gaps: Vec<Gap>,
+    /// Grows whenever a client signs in on this stream. So of two that share it, the older can tell
+    /// that it is. It is 0, and not sent, without [`Features::SIGN_INS`].
+    pub sign_ins: u64,
+}
+
+impl Codec for Welcome {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.features, self.world, self.identity, self.stream).encode(out);
+        (self.next_sequence, self.acknowledged).encode(out);
+        self.token.encode(out);
+        self.mark.encode(out);
+        self.marks.encode(out);
+        (self.term, self.time, self.build).encode(out);
+        self.gaps.encode(out);
+        if self.features.has(Features::SIGN_INS) {
+            self.sign_ins.encode(out);
+        }
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let features = Features::decode(reader)?;
+        Ok(Welcome {
+            features,
+            world: Codec::decode(reader)?,
+            identity: Codec::decode(reader)?,
+            stream: Codec::decode(reader)?,
+            next_sequence: Codec::decode(reader)?,
+            acknowledged: Codec::decode(reader)?,
+            token: Codec::decode(reader)?,
+            mark: Codec::decode(reader)?,
+            marks: Codec::decode(reader)?,
+            term: Codec::decode(reader)?,
+            time: Codec::decode(reader)?,
+            build: Codec::decode(reader)?,
+            gaps: Codec::decode(reader)?,
+            sign_ins: match features.has(Features::SIGN_INS) {
+                true => reader.varint()?,
+                false => 0,
+            },
+        })
+    }
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]

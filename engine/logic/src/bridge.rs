@@ -278,7 +278,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                     output,
                 )
             }
-            Op::Session => answer(tx.session, output),
+            Op::Session => answer(tx.session.map(|it| tx.world().session_id(it)), output),
             // A session may end long after its node has, and its token with it.
             Op::Claim if self.is_hook && tx.session.is_some() => Err(Fault::Other(
                 "the `disconnect` hook has no claims; keep what it needs in a table".into(),

@@ -6,9 +6,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
-use worldkeep_protocol::{Block, CloseReason, Hello, Millis, Query, QueryChange, Welcome};
+use worldkeep_protocol::{
+    Block, CloseReason, Features, Hello, Millis, Query, QueryChange, Welcome,
+};
 use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId, Timestamp, WorldId};
 use worldkeep_state::MemoryLimit;
+use worldkeep_state::{Purpose, World};
 use worldkeep_views::{ConnectionId, DeltaSteps, Deltas};
 
 /// From a connection group. A connection's id is not reused until its `Leave` has been answered.
@@ -42,8 +45,32 @@ pub(crate) struct Greeting {
     pub came_after: Duration,
     /// Its client has just left another node, and may have missed that one's last words.
     pub is_moving: bool,
-    /// Set by committed state, if the Hello was slow and its player has logged in meanwhile.
-    pub needs_player_online: bool,
+}
+
+impl Greeting {
+    /// Whether it names a stream whose session still keeps the player online.
+    pub fn resumes_session(&self, world: &World) -> bool {
+        (self.hello.resume.as_ref())
+            .and_then(|resume| world.stream(resume.stream))
+            .is_some_and(|stream| stream.session().keeps_online())
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        let Hello {
+            features,
+            presence,
+            build,
+            ..
+        } = self.hello;
+        if features.has(Features::CONTINUES) || self.is_moving {
+            Purpose::Continue
+        } else if features.has(Features::SIGN_INS) || presence && build == 0 {
+            // A client that knows no build has never been welcomed.
+            Purpose::SignIn
+        } else {
+            Purpose::Unknown
+        }
+    }
 }
 
 #[derive(Debug)]

@@ -17,7 +17,7 @@ use worldkeep_store::{CaptureId, Store, Table};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Covers the records too. Each version only adds to the one before, so all are read alike.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 const HEADER: u8 = 1;
 const PIECE: u8 = 2;

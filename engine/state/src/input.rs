@@ -26,15 +26,18 @@ pub struct Seen {
     next_stream: StreamId,
     /// Of the stream to attach, or 0.
     epoch: u64,
-    /// The client comes straight from another node, so it takes its session to be running.
-    pub is_move: bool,
-    /// Its client may have given up, logged in elsewhere and left, so it must not bring its player online.
-    pub needs_player_online: bool,
+    pub purpose: Purpose,
 }
 
-/// For a Hello whose client has probably given it up.
-pub fn overtaken_hello() -> CloseReason {
-    CloseReason::Unavailable("the Hello was held up, and a later login came first".into())
+/// Why a client connects.
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub enum Purpose {
+    /// It does not say, so it may be either of the others.
+    Unknown,
+    /// Its program has just made it, or has started it again after a stop.
+    SignIn,
+    /// It has lost or left a connection, and takes its session to be running.
+    Continue,
 }
 
 /// Far less than a stream is kept for, so the stream that an earlier copy opened is still there.
@@ -46,8 +49,7 @@ impl Seen {
             time: world.time(),
             next_stream: world.next_stream(),
             epoch: (stream.and_then(|id| world.stream(id))).map_or(0, Stream::epoch),
-            is_move: false,
-            needs_player_online: false,
+            purpose: Purpose::Unknown,
         }
     }
 

@@ -41,6 +41,8 @@ pub enum Cause<'a> {
     Timer(CallId),
     /// Issues a stream, or changes its session. The rows are those that a hook wrote.
     Session(Session),
+    /// Uses up the next stream ID, as that of a new session on an old stream.
+    SessionId,
     OpenRefused(Attachment, CloseReason),
     Acknowledge(StreamId, u64),
     Discard(StreamId, Discard),
@@ -91,6 +93,7 @@ const UNBROKEN_TERM: u8 = 17;
 const DRAFT: u8 = 20;
 const INDEX: u8 = 21;
 const DISCARD: u8 = 22;
+const SESSION_ID: u8 = 23;
 /// Plus the number of terms since the request's stream was issued.
 const SHORT_REQUEST: u8 = 0x40;
 const TAKES_OFFSET: u8 = 0x80;
@@ -147,6 +150,7 @@ impl<'a> Cause<'a> {
                 (INDEX, *table, *steps_left).encode(out);
                 index.encode(out);
             }
+            Cause::SessionId => out.push(SESSION_ID),
             Cause::Stage => out.push(STAGE),
             Cause::Unstage => out.push(UNSTAGE),
             &Cause::Publish {
@@ -212,6 +216,7 @@ impl<'a> Cause<'a> {
             }
             TIMER => Cause::Timer(Codec::decode(reader)?),
             SESSION => Cause::Session(Codec::decode(reader)?),
+            SESSION_ID => Cause::SessionId,
             OPEN_REFUSED => Cause::OpenRefused(Codec::decode(reader)?, Codec::decode(reader)?),
             ACKNOWLEDGE => Cause::Acknowledge(Codec::decode(reader)?, reader.varint()?),
             DISCARD => Cause::Discard(Codec::decode(reader)?, Codec::decode(reader)?),

@@ -18,20 +18,23 @@ pub struct SessionEnding {
 }
 
 impl Transaction<'_> {
-    /// Those that keep the player online, but for [`Transaction::session`].
-    pub fn other_sessions(&self, player: Identity) -> Vec<StreamId> {
+    /// The IDs of those that keep the player online, oldest first, but for [`Transaction::session`].
+    pub fn other_sessions(&self, player: Identity) -> Vec<u64> {
         let sessions = (self.world.streams_of(player, StreamId(0))).map(|stream| stream.session());
         let others = sessions.filter(|it| it.keeps_online() && Some(it.stream) != self.session);
-        others.map(|session| session.stream).collect()
+        let mut ids = Vec::from_iter(others.map(|it| self.world.session_id(it.stream)));
+        ids.sort_unstable();
+        ids
     }
 
     pub fn end_sessions(&mut self, player: Identity, reason: &str) -> Result<(), TransactionError> {
         self.end(player, None, reason)
     }
 
-    pub fn end_session(&mut self, session: StreamId, reason: &str) -> Result<(), TransactionError> {
-        match self.world.stream(session) {
-            Some(stream) => self.end(stream.owner(), Some(session), reason),
+    pub fn end_session(&mut self, id: u64, reason: &str) -> Result<(), TransactionError> {
+        let only = self.world.stream_of_session(id);
+        match only.and_then(|it| self.world.stream(it)) {
+            Some(stream) => self.end(stream.owner(), only, reason),
             None => Ok(()),
         }
     }

@@ -13,6 +13,8 @@ pub(crate) const RUNS: TableId = TableId(TABLE_IDS_MAX as u16 + 2);
 pub(crate) const FAILURES: TableId = TableId(TABLE_IDS_MAX as u16 + 3);
 pub(crate) const REQUESTS: TableId = TableId(TABLE_IDS_MAX as u16 + 4);
 pub(crate) const FAILED_REQUESTS: TableId = TableId(TABLE_IDS_MAX as u16 + 5);
+pub(crate) const SESSION_DETAILS: TableId = TableId(TABLE_IDS_MAX as u16 + 6);
+pub(crate) const SESSION_STREAMS: TableId = TableId(TABLE_IDS_MAX as u16 + 7);
 
 #[inline]
 pub(crate) fn is_system(table: TableId) -> bool {
@@ -28,7 +30,19 @@ pub(crate) fn tables() -> Vec<TableDef> {
     let [timers, runs, failures] = timer_tables();
     let counters = table(COUNTERS, "$counters", counters, vec![0, 1]);
     let [requests, failed_requests] = crate::outgoing_tables();
-    vec![timers, counters, runs, failures, requests, failed_requests]
+    let stream = || Field::new("stream", Type::U64);
+    let details = vec![stream(), Field::new("details", Type::Bytes)];
+    let streams = vec![Field::new("session", Type::U64), stream()];
+    vec![
+        timers,
+        counters,
+        runs,
+        failures,
+        requests,
+        failed_requests,
+        table(SESSION_DETAILS, "$session_details", details, vec![0]),
+        table(SESSION_STREAMS, "$session_streams", streams, vec![0]),
+    ]
 }
 
 /// The tables of scheduled work. Each row starts with the columns of a [`Timer`](crate::Timer).

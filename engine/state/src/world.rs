@@ -302,6 +302,10 @@ impl World {
                 return Ok(());
             }
             Cause::Timer(_) | Cause::OpenRefused(..) => return Ok(()),
+            Cause::SessionId => {
+                self.position.last_stream = self.next_stream();
+                return Ok(());
+            }
             Cause::Session(session) => {
                 if self.stream(session.stream).is_none() {
                     if session.stream != self.next_stream() {

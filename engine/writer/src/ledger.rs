@@ -58,10 +58,15 @@ impl Ledger {
     }
 
     #[inline(always)]
-    fn before_record(&mut self) {
+    pub(crate) fn close_if_full(&mut self) {
         if self.batch.len() >= BATCH_BYTES && !self.keeps_batch_open && !self.world.has_endings() {
             self.close();
         }
+    }
+
+    #[inline(always)]
+    fn before_record(&mut self) {
+        self.close_if_full();
         if self.world.time() != self.time {
             self.record_time();
         }

@@ -5,6 +5,7 @@
 //! rebuild, and gives every session a whole grace period from its own start.
 
 mod claims;
+mod details;
 mod endings;
 mod hooks;
 
@@ -13,16 +14,14 @@ use crate::admission::{admit_stream, is_newcomer};
 use crate::payer::Payer;
 use crate::shares::WorkKind;
 use crate::turns::Turn;
-use claims::PassedClaims;
-use endings::Untold;
 use hooks::When;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Principal, Refusal, StreamId, Timestamp};
 use worldkeep_state::{
-    Attachment, Cause, Input, Seen, Session, SessionStatus, Stream, is_early_stream,
-    overtaken_hello,
+    Attachment, Cause, Input, Purpose, Seen, Session, SessionDetails, SessionStatus, Stream,
+    is_early_stream,
 };
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
@@ -49,8 +48,6 @@ pub(crate) struct Sessions {
     hearing: (Timestamp, u64),
     /// When each recent backlog of timers ended, and for how long nobody could come back before that.
     backlogs: Vec<(Timestamp, Duration)>,
-    untold: BTreeMap<StreamId, Untold>,
-    passed_claims: PassedClaims,
     sweep_position: u32,
     sweep_due: Moment,
 }
@@ -157,7 +154,7 @@ impl Writer {
             Input::Detach { stream, .. } => session(stream)?.owner,
             Input::Claims(attachment, ref claims) => {
                 let session = self.session_attached_as(attachment)?;
-                let have_passed = self.lead.sessions.passed_claims.include(&session, claims);
+                let have_passed = self.have_passed(&session, claims);
                 return (!have_passed).then_some(Payer::Recheck(session.owner));
             }
             _ => return None,
@@ -197,7 +194,7 @@ impl Writer {
                     stream,
                     seen,
                 ) {
-                    Ok(session) => self.open_session(session, claims, when)?,
+                    Ok(session) => self.open_session(session, seen.purpose, claims, when)?,
                     Err(reason) => self.ledger.record(&Cause::OpenRefused(attachment, reason)),
                 }
             }
@@ -209,10 +206,6 @@ impl Writer {
                 let Some(mut session) = self.session_at(stream, epoch) else {
                     return Ok(());
                 };
-                // Its node held it after all, and has passed the reason on.
-                if let Some(untold) = self.lead.sessions.untold.get_mut(&stream) {
-                    untold.was_sent = true;
-                }
                 session.status = match session.status {
                     SessionStatus::Attached if !clean => SessionStatus::Lingering(self.ledger.time),
                     SessionStatus::Attached | SessionStatus::Lingering(_) if clean => {
@@ -293,17 +286,14 @@ impl Writer {
             let reason = "the world is held after a restore, until an administrator opens it";
             return Err(CloseReason::Unavailable(reason.into()));
         }
-        if presence
-            && let Some(reason) = stream.and_then(|id| {
-                let has_ended =
-                    |it: &Stream| matches!(it.session().status, SessionStatus::Ended(_));
-                let has_missed_ending = seen.is_move && world.stream(id).is_some_and(has_ended);
-                let sessions = &mut self.lead.sessions;
-                sessions.take_reason(id, principal.identity, attachment, has_missed_ending)
-            })
+        if let Some(stream) = stream
+            && (presence || seen.purpose == Purpose::Continue)
+            && let Some(reason) =
+                self.missed_ending(stream, principal.identity, attachment, seen.purpose)
         {
             return Err(CloseReason::Denied(reason));
         }
+        let world = &self.ledger.world;
         if let Some(repeated) = world.stream_attached_as(attachment) {
             // Recording it again changes nothing, and repeats a receipt that may have been missed.
             return Ok(*repeated.session());
@@ -316,9 +306,6 @@ impl Writer {
         let stream = stream.map(owned).transpose()?;
         if seen.is_outdated(world, principal.identity, stream) {
             return Err(CloseReason::Superseded);
-        }
-        if seen.needs_player_online && world.presences(principal.identity) == 0 {
-            return Err(overtaken_hello());
         }
         let (stream, epoch) = match stream.map(Stream::session) {
             Some(before) => {
@@ -409,7 +396,6 @@ impl Writer {
         if finished {
             let clock = sessions.lease_clock;
             sessions.leases.retain(|_, heard| clock - *heard < grace);
-            sessions.forget_reasons(grace);
         }
     }
 
@@ -427,7 +413,10 @@ impl Writer {
 
     fn expire(&mut self, session: Session) {
         if let SessionStatus::Ended(_) = session.status {
-            return self.ledger.record(&Cause::Forget(session.stream));
+            return self.in_one_batch(|this| {
+                this.change_details(session.stream, |it| *it = SessionDetails::default());
+                this.ledger.record(&Cause::Forget(session.stream));
+            });
         }
         let status = SessionStatus::Ended(self.ledger.time);
         let ended = self.change_session(Session { status, ..session }, &[], When::IfThereIsRoom);

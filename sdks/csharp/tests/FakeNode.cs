@@ -80,7 +80,7 @@ namespace Worldkeep.Tests
         public void Welcome(ulong stream = Stream, ulong nextSequence = 1, Signature call = null)
         {
             Give(Message(ServerMessage.Welcome).Varint(Features).Raw(new byte[32]).Varint(stream).Varint(nextSequence).Varint(0)
-                .Bool(false).Varint(1).Count(0).Varint(1).Zigzag(0).Varint(Build).Count(0));
+                .Bool(false).Varint(1).Count(0).Varint(1).Zigzag(0).Varint(Build).Count(0).Varint(0));
             Give(Schema(call ?? Calls.Transfer.Signature, id: 5));
         }
 

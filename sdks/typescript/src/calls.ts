@@ -31,6 +31,11 @@ const NO_STREAM = { world: "00".repeat(16), stream: 0n };
 /** One eviction may be by a late copy of this client's own Hello. Two mean another client. */
 const EVICTIONS_MAX = 2;
 /**
+ * Whoever leaves starts a session, which a game takes for the latest sign-in. So the client that
+ * signed in first waits this long for the other to leave.
+ */
+const OLDER_EVICTIONS_MAX = 8;
+/**
  * A client without presence cannot take a stream from one that is online. So many attempts outlast a
  * holder whose socket has closed. After them its calls can only be looked up, from another stream.
  */
@@ -232,6 +237,10 @@ export class Calls {
   stream: Stream | null = null;
   /** How often another connection has taken the stream over. */
   private evictions = 0;
+  /** The `signIns` of this client's first Welcome on the stream since it was made or had stopped. */
+  private signIn: number | null = null;
+  /** Whether another client has signed in on the stream since. */
+  private isOlder = false;
   /** The evictions since the last Welcome. */
   private shutOuts = 0;
   /**
@@ -337,7 +346,12 @@ export class Calls {
 
   /** Whether the stream is to be left to another client, so that new calls wait for a new one. */
   private get isLeaving(): boolean {
-    return this.evictions >= EVICTIONS_MAX;
+    return this.evictions >= (this.isOlder ? OLDER_EVICTIONS_MAX : EVICTIONS_MAX);
+  }
+
+  /** Whether the next Hello goes on with a session, and is no sign-in. */
+  get continuesSession(): boolean {
+    return this.signIn !== null;
   }
 
   /** Whether it is leaving, and no call depends on the stream any more. */
@@ -366,7 +380,7 @@ export class Calls {
 
   /** The token is now another player's, or may be. */
   switchPlayer(): void {
-    this.identity = null;
+    this.identity = this.signIn = null;
     this.hasSwitched = true;
     // No node has said whose these are, and none will.
     for (const call of this.pending) if (call.owner === null && !call.sequence) call.cancel();
@@ -623,6 +637,8 @@ export class Calls {
     }
     if (this.fencing && this.unfenced.delete(this.fencing)) this.evictions = EVICTIONS_MAX;
     this.shutOuts = 0;
+    this.signIn ??= welcome.signIns;
+    this.isOlder = !this.isLeaving && this.signIn < welcome.signIns;
     this.tokenWelcomed = welcome.token ?? this.tokenSent;
     this.settled = settled;
     this.acknowledged = Math.max(this.acknowledged, acknowledged);
@@ -762,7 +778,8 @@ export class Calls {
       call.reportUnknown();
       call.sequence = null;
     }
-    this.stream = this.nextSequence = null;
+    this.stream = this.nextSequence = this.signIn = null;
+    this.isOlder = false;
     this.sent = this.settled = this.acknowledged = this.forgettable = this.evictions = 0;
     this.kept = new KeptOutcomes();
   }
@@ -784,6 +801,7 @@ export class Calls {
    * stays pending, for a save or a reconnect to tell whether a copy had got through.
    */
   stop(error: ConnectionError): void {
+    this.signIn = null;
     for (const call of this.pending) {
       if (!call.restored || error.kind === "closed") call.cancel();
       call.wasStopped = true;

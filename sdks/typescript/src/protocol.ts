@@ -23,6 +23,8 @@ export const Feature = {
   Moves: 16n,
   Packed: 32n,
   HoldHello: 64n,
+  SignIns: 128n,
+  Continues: 256n,
 } as const;
 
 /** The low three bits of an item's header. */
@@ -268,7 +270,7 @@ const closeReason = c.variants({
   Other: otherReason,
 });
 
-const welcome = c.struct({
+const welcomeStart = c.struct({
   features: c.u64,
   world: c.opaqueId,
   identity: c.opaqueId,
@@ -283,6 +285,16 @@ const welcome = c.struct({
   build: c.u64,
   gaps: c.list(c.struct({ first: c.counter, last: c.counter })),
 });
+const welcome: c.Codec<c.ValueOf<typeof welcomeStart> & { readonly signIns: number }> = {
+  read(reader) {
+    const start = welcomeStart.read(reader);
+    return { ...start, signIns: start.features & Feature.SignIns ? c.counter.read(reader) : 0 };
+  },
+  write(writer, { signIns, ...start }) {
+    welcomeStart.write(writer, start);
+    if (start.features & Feature.SignIns) c.counter.write(writer, signIns);
+  },
+};
 const block = c.struct({
   offset: c.counter,
   timeMs: c.counter,

@@ -290,6 +290,8 @@ export class Session {
         wire.Feature.Clock |
         wire.Feature.Packed |
         wire.Feature.Moves |
+        wire.Feature.SignIns |
+        (calls.continuesSession ? wire.Feature.Continues : 0n) |
         (this.dialer.mayHoldHello ? wire.Feature.HoldHello : 0n),
       token,
       presence: this.options.presence,

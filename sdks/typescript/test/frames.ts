@@ -92,6 +92,7 @@ export class Frame {
       time: 0n,
       build: 0n,
       gaps: [],
+      signIns: 0,
     };
     return this.message({ tag: "Welcome", value: { ...value, ...fields } });
   }

@@ -480,6 +480,7 @@ impl Client {
         match self.recover(now, &reason) {
             Recovery::Stop => {
                 self.session.phase = Phase::Stopped;
+                self.rest.calls.stopped();
                 self.rest.reason = reason.clone();
                 self.tell(handler, Event::Stopped(&reason));
             }

@@ -23,7 +23,7 @@ impl Client {
         rest.questions.ask_again();
         rest.token_is_new = false;
         let mut hello = Hello {
-            features: Features(Features::CLOCK.0 | Features::PACKED.0),
+            features: Features(Features::CLOCK.0 | Features::PACKED.0 | Features::SIGN_INS.0),
             presence: rest.presence,
             resume: rest.calls.resume(offset, &rest.token),
             schema_hash: rest.catalog.as_ref().map_or(0, |catalog| catalog.hash),
@@ -33,6 +33,7 @@ impl Client {
             ..Hello::new(rest.token.clone())
         };
         hello.features.0 |= Features::MOVES.0 * u64::from(rest.allows_moves);
+        hello.features.0 |= Features::CONTINUES.0 * u64::from(rest.calls.continues_session());
         if may_hold {
             hello.features.0 |= Features::HOLD_HELLO.0;
             self.session.patience = self.session.patience.saturating_add(HELLO_HOLD);

@@ -174,16 +174,12 @@ impl CommittedState {
                 let world = &self.loaded.as_ref().expect("a record was applied").world;
                 if let Some((connection, greeting)) = self.logins.opener(attachment) {
                     let reason = match reason {
-                        CloseReason::Superseded => match self.recent_logins.judge(greeting) {
-                            Ok(needs_player_online) => {
-                                return self.logins.open_again(
-                                    attachment,
-                                    world,
-                                    needs_player_online,
-                                );
+                        CloseReason::Superseded => {
+                            match self.recent_logins.judge(greeting, world) {
+                                Ok(()) => return self.logins.open_again(attachment, world),
+                                Err(reason) => reason,
                             }
-                            Err(reason) => reason,
-                        },
+                        }
                         CloseReason::Unavailable(_) if is_shut_out(world, greeting) => {
                             CloseReason::Superseded
                         }

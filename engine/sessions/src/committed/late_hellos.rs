@@ -1,20 +1,19 @@
 //! Tells a Hello that was held up on its way from one whose client still waits for the answer.
 //!
 //! A client has one connection at a time. So if it has logged in since this connection was accepted,
-//! it has given this one up. But a login on another stream may be another device's. Such a Hello then
-//! gets in if its player is still online, which only the writer knows.
+//! it has given this one up. A login on another stream may be another device's, whose session this
+//! Hello must not end. So it is refused too if it would start one, and a client that still waits
+//! connects again.
 
 use crate::messages::Greeting;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, Moment, StreamId};
-use worldkeep_state::{Session, overtaken_hello};
+use worldkeep_state::{Session, World};
 
 /// A Hello that comes sooner is never late, so that a player's clients can log in side by side.
 pub(super) const PROMPT: Duration = Duration::from_millis(250);
-/// A client with the default patience has given up a Hello that took this long.
-const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum LoginKey {
@@ -66,8 +65,7 @@ impl RecentLogins {
         }
     }
 
-    /// Returns whether it may log in only while its player is online.
-    pub fn judge(&self, greeting: &Greeting) -> Result<bool, CloseReason> {
+    pub fn judge(&self, greeting: &Greeting, world: &World) -> Result<(), CloseReason> {
         let came_first = |login| {
             let is_since = |&at: &Moment| at >= greeting.accepted_at;
             greeting.came_after >= PROMPT
@@ -76,11 +74,14 @@ impl RecentLogins {
         let hello = &greeting.hello;
         let on_stream =
             (hello.resume.as_ref()).is_some_and(|it| came_first(LoginKey::OfStream(it.stream)));
-        let of_player =
-            hello.presence && came_first(LoginKey::OfPlayer(greeting.principal.identity));
-        match on_stream || of_player && greeting.came_after >= GIVEN_UP_AFTER {
-            true => Err(overtaken_hello()),
-            false => Ok(of_player),
+        let of_player = hello.presence
+            && !greeting.resumes_session(world)
+            && came_first(LoginKey::OfPlayer(greeting.principal.identity));
+        match on_stream || of_player {
+            true => Err(CloseReason::Unavailable(
+                "the Hello was held up, and a later login came first".into(),
+            )),
+            false => Ok(()),
         }
     }
 }

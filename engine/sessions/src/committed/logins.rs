@@ -66,8 +66,7 @@ impl Opening {
         } = &*self.greeting;
         let stream = hello.resume.as_ref().map(|resume| resume.stream);
         let mut seen = Seen::of(world, stream).after_idling(idle);
-        seen.is_move = self.greeting.is_moving;
-        seen.needs_player_online = self.greeting.needs_player_online;
+        seen.purpose = self.greeting.purpose();
         Input::Open {
             attachment: Attachment {
                 node_boot,
@@ -157,11 +156,8 @@ impl Logins {
             self.logins.insert(connection, login).is_none(),
             "a connection's id was reused early"
         );
-        let has_session = (greeting.hello.resume.as_ref())
-            .and_then(|resume| world.stream(resume.stream))
-            .is_some_and(|stream| stream.session().keeps_online());
         let opening = Opening {
-            may_be_given_up: greeting.came_after >= PROMPT && !has_session,
+            may_be_given_up: greeting.came_after >= PROMPT && !greeting.resumes_session(world),
             connection,
             greeting,
             since: now,
@@ -181,11 +177,10 @@ impl Logins {
     }
 
     /// The writer took this `Open` for a late copy. If its connection still waits, it was none.
-    pub fn open_again(&mut self, attachment: Attachment, world: &World, needs_player_online: bool) {
-        if let Some(opening) = self.opening.get_mut(&attachment.connection)
+    pub fn open_again(&mut self, attachment: Attachment, world: &World) {
+        if let Some(opening) = self.opening.get(&attachment.connection)
             && attachment.node_boot == self.node_boot
         {
-            opening.greeting.needs_player_online = needs_player_online;
             let Attachment {
                 node_boot,
                 connection: serial,

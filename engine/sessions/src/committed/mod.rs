@@ -316,10 +316,9 @@ impl CommittedState {
         }
     }
 
-    fn begin_login(&mut self, connection: ConnectionId, mut greeting: Box<Greeting>) {
+    fn begin_login(&mut self, connection: ConnectionId, greeting: Box<Greeting>) {
         match self.admit(&greeting) {
-            Ok(needs_player_online) => {
-                greeting.needs_player_online = needs_player_online;
+            Ok(()) => {
                 let loaded = self.loaded.as_ref().expect("only a world admits");
                 let idle = self.idle_for(&loaded.world);
                 (self.logins).open(self.now, connection, greeting, &loaded.world, idle);
@@ -328,8 +327,7 @@ impl CommittedState {
         }
     }
 
-    /// Returns whether it may log in only while its player is online.
-    fn admit(&mut self, greeting: &Greeting) -> Result<bool, CloseReason> {
+    fn admit(&mut self, greeting: &Greeting) -> Result<(), CloseReason> {
         let loaded = (self.loaded.as_ref().filter(|_| self.serving)).ok_or_else(not_serving)?;
         if (greeting.hello.resume.as_ref()).is_some_and(|resume| resume.world != loaded.id) {
             return Err(CloseReason::OtherWorld);
@@ -338,14 +336,14 @@ impl CommittedState {
             let queries = greeting.hello.queries.iter().map(|(_, query)| query);
             grant.check(queries, loaded.world.schema())?;
         }
-        let needs_player_online = self.recent_logins.judge(greeting)?;
+        self.recent_logins.judge(greeting, &loaded.world)?;
         if !self.players.admit(self.now, greeting) {
             return Err(CloseReason::OverLimit(format!(
                 "a player may connect to a node {LOGINS_AT_ONCE} times at once, \
                  then {LOGINS_PER_SECOND} times a second"
             )));
         }
-        Ok(needs_player_online)
+        Ok(())
     }
 
     fn close(&mut self, connection: ConnectionId, reason: CloseReason) {

@@ -124,6 +124,7 @@ impl CommittedState {
             time: world.time(),
             build: self.config.build,
             gaps,
+            sign_ins: world.session_details(stream_id).sign_ins,
         };
         let schema = match principal.admin {
             true => &schemas.admins,

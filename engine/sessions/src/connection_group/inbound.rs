@@ -129,7 +129,6 @@ impl ConnectionGroup {
             accepted_at: connection.heard_at,
             came_after: clock.now.since(connection.heard_at),
             is_moving,
-            needs_player_online: false,
         };
         self.tell_committed(slot, Intent::Open(Box::new(greeting)));
         Ok(())

@@ -86,10 +86,8 @@ pub trait Sockets {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Sent {
     Done,
-    /// Some of the frame is still buffered. Only a connection's last frames follow before [`ConnectionGroup::writable`].
+    /// Some of the frame is still buffered, or the socket has broken. Only a connection's last frames follow before [`ConnectionGroup::writable`].
     Blocked,
-    /// The connection is gone, as if by [`ConnectionGroup::disconnected`].
-    Broken,
 }
 
 pub trait Authenticator: Send + Sync {

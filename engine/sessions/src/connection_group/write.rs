@@ -32,9 +32,8 @@ impl ConnectionGroup {
         self.write_long_frames(now, sockets);
         self.close_some_thinned();
         for slot in std::mem::take(&mut self.closing) {
-            if self.write_last_frames(slot, sockets) != Sent::Broken {
-                sockets.close(ConnectionSlot(slot));
-            }
+            self.write_last_frames(slot, sockets);
+            sockets.close(ConnectionSlot(slot));
             self.forget_socket(slot);
         }
     }
@@ -151,7 +150,7 @@ impl ConnectionGroup {
     }
 
     /// Gives the socket all that waits, whether or not it has room.
-    fn write_last_frames(&mut self, slot: u32, sockets: &mut impl Sockets) -> Sent {
+    fn write_last_frames(&mut self, slot: u32, sockets: &mut impl Sockets) {
         let part_bytes = self.part_bytes(slot);
         let sealed = &mut self.connections[slot as usize].sealed;
         if self.frames[slot as usize].len() > 0 {
@@ -159,11 +158,8 @@ impl ConnectionGroup {
         }
         while let Some(frame) = sealed.pop(part_bytes) {
             let bytes = SharedFrame::new(frame.bytes.into(), &frame.portions).into_bytes();
-            if sockets.send(ConnectionSlot(slot), &bytes) == Sent::Broken {
-                return Sent::Broken;
-            }
+            sockets.send(ConnectionSlot(slot), &bytes);
         }
-        Sent::Done
     }
 
     fn write_short_frame(&mut self, now: Moment, slot: u32, sockets: &mut impl Sockets) {
@@ -283,7 +279,6 @@ impl ConnectionGroup {
         self.held.note_written(own_bytes);
         connection.written_at = now;
         match sent {
-            Sent::Broken => self.disconnected(ConnectionSlot(slot)),
             Sent::Blocked => {
                 let frame = &mut self.frames[slot as usize];
                 (self.held).note_written(frame.own_bytes() + connection.sealed.own_bytes());

@@ -98,7 +98,12 @@ fn a_players_far_clients_come_back_side_by_side() {
 /// The logout may be confirmed already, and have yet to reach this node.
 #[test]
 fn a_slow_hello_is_turned_away_after_a_later_logout_even_if_only_the_login_shows() {
-    for (held_ms, has_left, lags) in [(300, true, true), (300, true, false), (3000, false, false)] {
+    for (held_ms, has_left, lags) in [
+        (300, true, true),
+        (300, true, false),
+        (300, false, false),
+        (3000, false, false),
+    ] {
         for has_stream in [false, true] {
             let mut rig = Rig::new(Config::default());
             let mut again = hello(1, &[]);

@@ -1,64 +1,50 @@
 //! Ends the sessions that game logic has asked to end.
 
-use super::Sessions;
 use super::hooks::When;
 use crate::Writer;
 use crate::shares::WorkKind;
-use std::time::Duration;
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::{Identity, StreamId, Timestamp};
-use worldkeep_state::{Attachment, Cause, Session, SessionEnding, SessionStatus};
+use worldkeep_schema::{Identity, StreamId};
+use worldkeep_state::{Attachment, Cause, Ending, Purpose, Session, SessionEnding, SessionStatus};
 
-/// Why a session was ended, for a client that was between connections, or leaving its node for another.
-/// Otherwise the client would start it anew by itself, and the game would take that for a new sign-in.
-pub(super) struct Untold {
-    owner: Identity,
-    reason: String,
-    since: Timestamp,
-    told: Option<Attachment>,
-    /// Its node has sent the reason, so only a client that was moving can have missed it.
-    pub was_sent: bool,
-}
-
-impl Sessions {
-    /// One connection is told, however often its node asks. If the client then makes another, its
-    /// program has asked it to.
-    pub(super) fn take_reason(
+impl Writer {
+    /// Why game logic ended this stream's session, if the client must hear that. Otherwise it would
+    /// start another by itself, and the game would take that for a new sign-in.
+    pub(super) fn missed_ending(
         &mut self,
         stream: StreamId,
         asker: Identity,
         attachment: Attachment,
-        has_missed_ending: bool,
+        purpose: Purpose,
     ) -> Option<String> {
-        let untold = (self.untold.get_mut(&stream))
-            .filter(|it| it.owner == asker && (has_missed_ending || !it.was_sent))?;
-        (*untold.told.get_or_insert(attachment) == attachment).then(|| untold.reason.clone())
+        self.world()
+            .stream(stream)
+            .filter(|it| it.owner() == asker)?;
+        let mut ending = self.world().session_details(stream).ending?;
+        let is_first = *ending.sent_to.get_or_insert(attachment) == attachment;
+        match purpose {
+            Purpose::SignIn => return None,
+            // One connection is told, however often its node asks. If the client then makes another,
+            // its program has probably asked it to.
+            Purpose::Unknown if !is_first => return None,
+            Purpose::Unknown | Purpose::Continue => {}
+        }
+        let reason = ending.reason.clone();
+        self.change_details(stream, |it| it.ending = Some(ending));
+        Some(reason)
     }
 
-    pub(super) fn forget_reasons(&mut self, grace: Duration) {
-        let mut untold = std::mem::take(&mut self.untold);
-        untold.retain(|_, it| self.time_to_return(it.since) < grace);
-        self.untold = untold;
-    }
-
-    fn keep_reason(&mut self, session: &Session, reason: &str, now: Timestamp) {
+    fn keep_reason(&mut self, session: &Session, reason: &str) {
         // After a failover, the sessions of the node that died still count as attached.
         let is_connected = session.status == SessionStatus::Attached
-            && self.leases.contains_key(&session.attachment.node_boot);
-        if session.presence {
-            let untold = Untold {
-                owner: session.owner,
-                reason: reason.into(),
-                since: now,
-                told: None,
-                was_sent: is_connected,
-            };
-            self.untold.insert(session.stream, untold);
-        }
+            && (self.lead.sessions.leases).contains_key(&session.attachment.node_boot);
+        let ending = Ending {
+            reason: reason.into(),
+            sent_to: is_connected.then_some(session.attachment),
+        };
+        self.change_details(session.stream, |it| it.ending = Some(ending));
     }
-}
 
-impl Writer {
     /// Must follow any logic before the next call runs, and before the batch is closed. So the
     /// player gets no further call in, and a failover cannot part a ban from its effect.
     #[inline]
@@ -90,7 +76,7 @@ impl Writer {
             let denial = CloseReason::Denied(reason.clone());
             self.ledger
                 .record(&Cause::OpenRefused(session.attachment, denial));
-            (self.lead.sessions).keep_reason(&session, &reason, self.ledger.time);
+            self.keep_reason(&session, &reason);
             let status = SessionStatus::Ended(self.ledger.time);
             let ended = self.change_session(Session { status, ..session }, &[], When::Now);
             assert!(ended.is_ok(), "a hook may run");

@@ -44,23 +44,20 @@ impl Writer {
         when: When,
     ) -> Result<(), NotYet> {
         self.ledger.world.claims().forget(session.stream);
-        if let SessionStatus::Ended(_) = session.status {
-            self.lead.sessions.passed_claims.forget(session.stream);
+        if let SessionStatus::Ended(_) = session.status
+            && (when != When::Later || !self.runs_logic(&session))
+        {
+            self.change_details(session.stream, |it| it.passed_claims = None);
         }
-        let mut needed = self.needed_for(&session);
-        if needed != Needed::default() && matches!(self.modules.active(), Some(Compiled::Failed(_)))
+        if self.needed_for(&session) != Needed::default()
+            && matches!(self.modules.active(), Some(Compiled::Failed(_)))
         {
             self.put_off_hook(session, "the primary could not compile the module");
             return Ok(());
         }
         // An administrator must be able to get in, and mend what keeps the timers waiting.
         let timers_go_first = self.timers_wait() && when != When::Now && !session.admin;
-        let logic = self.modules.logic();
-        let has = |hook| logic.as_ref().is_some_and(|logic| logic.has_hook(hook));
-        let also_connects = needed.hook == Some(Hook::Connect) && has(Hook::StartSession);
-        needed.check &= has(Hook::Connect);
-        needed.hook =
-            (also_connects.then_some(Hook::StartSession)).or(needed.hook.filter(|&hook| has(hook)));
+        let (needed, also_connects) = self.needed_of_module(&session);
         if needed == Needed::default() {
             self.ledger.record(&Cause::Session(session));
             return Ok(());
@@ -112,6 +109,22 @@ impl Writer {
             Err(failure) => self.deny(&session, failure),
         }
         Ok(false)
+    }
+
+    pub(super) fn runs_logic(&mut self, session: &Session) -> bool {
+        self.needed_of_module(session).0 != Needed::default()
+    }
+
+    /// Only the hooks that the module has, and whether `start_session` is to run `connect` first.
+    fn needed_of_module(&mut self, session: &Session) -> (Needed, bool) {
+        let mut needed = self.needed_for(session);
+        let logic = self.modules.logic();
+        let has = |hook| logic.as_ref().is_some_and(|logic| logic.has_hook(hook));
+        let also_connects = needed.hook == Some(Hook::Connect) && has(Hook::StartSession);
+        needed.check &= has(Hook::Connect);
+        needed.hook =
+            (also_connects.then_some(Hook::StartSession)).or(needed.hook.filter(|&hook| has(hook)));
+        (needed, also_connects)
     }
 
     fn needed_for(&self, session: &Session) -> Needed {

@@ -107,4 +107,6 @@ fn a_resume_with_a_renewed_token_is_no_new_login() {
     let close = player.rig.call("close", ());
     player.rig.ask(player.client.as_mut().unwrap(), close);
     assert_eq!(player.call_as("bob").unwrap(), "bob");
+    player.rig.fail_over(0);
+    assert_eq!(player.call_as("bob").unwrap(), "bob");
 }

@@ -1,5 +1,6 @@
 mod admission;
 mod claims;
+mod devices;
 mod failover;
 mod games;
 mod hold;

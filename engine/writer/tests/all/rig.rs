@@ -180,6 +180,7 @@ impl Rig {
             .with(&third::MODULE)
             .with(&worldkeep_bench_mailer::MODULE)
             .with(&crate::claims::game::MODULE)
+            .with(&crate::devices::game::MODULE)
             .with(&crate::ticks::game::MODULE)
             .with(&crate::outgoing_endings::game::MODULE)
             .with(&crate::waiters::game::MODULE)
@@ -312,6 +313,10 @@ impl Rig {
 
     pub fn try_open(&mut self, input: &Input) -> Result<Client, CloseReason> {
         self.send_and_settle(input);
+        // Its hook may have ended other sessions.
+        while let [.., Receipt::OpenRefused { .. }, Receipt::Detached { .. }] = self.receipts[..] {
+            self.receipts.truncate(self.receipts.len() - 2);
+        }
         match self.receipts.pop() {
             Some(Receipt::Opened {
                 stream,

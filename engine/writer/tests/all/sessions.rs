@@ -196,8 +196,8 @@ fn a_call_that_commits_ends_all_of_a_players_sessions_before_their_next_call() {
 }
 
 #[test]
-fn a_client_whose_session_was_ended_during_a_failover_is_told_once_if_it_is_soon_back() {
-    for (seconds_away, is_told) in [(5, true), (15, false)] {
+fn a_client_that_gives_no_purpose_is_told_once_of_an_ending_during_a_failover() {
+    for seconds_away in [5, 15] {
         let (mut rig, mut admin) = Rig::new();
         let away = rig.open(1, true);
         rig.node_lives = false;
@@ -207,12 +207,10 @@ fn a_client_whose_session_was_ended_during_a_failover_is_told_once_if_it_is_soon
         rig.run_seconds(seconds_away);
         let to_stranger = rig.reopen(2, true, &away).err();
         assert_eq!(to_stranger, Some(CloseReason::StreamGone));
-        if is_told {
-            let open = rig.open_input(1, true, Some(away.stream));
-            for _copy in 0..2 {
-                let denial = CloseReason::Denied("cheating".into());
-                assert_eq!(rig.try_open(&open).err(), Some(denial));
-            }
+        let open = rig.open_input(1, true, Some(away.stream));
+        for _copy in 0..2 {
+            let denial = CloseReason::Denied("cheating".into());
+            assert_eq!(rig.try_open(&open).err(), Some(denial));
         }
         rig.reopen(1, true, &away).unwrap();
     }
@@ -225,7 +223,7 @@ fn a_move_does_not_start_a_session_again_that_the_game_has_just_ended() {
     let arrive = |rig: &mut Rig, stream| {
         let mut open = rig.open_input(1, true, Some(stream));
         if let Input::Open { seen, .. } = &mut open {
-            seen.is_move = true;
+            seen.purpose = worldkeep_state::Purpose::Continue;
         }
         rig.try_open(&open)
     };

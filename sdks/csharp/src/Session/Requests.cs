@@ -18,6 +18,11 @@ namespace Worldkeep
         /// <summary>One eviction may be by a late copy of this client's own Hello. Two mean another client.</summary>
         private const int EvictionsMax = 2;
         /// <summary>
+        /// Whoever leaves starts a session, which a game takes for the latest sign-in. So the client that signed in first waits
+        /// this long for the other to leave.
+        /// </summary>
+        private const int OlderEvictionsMax = 8;
+        /// <summary>
         /// A client without presence cannot take a stream from one that is online. So many attempts outlast a holder whose
         /// socket has closed. After them its calls can only be looked up, from another stream.
         /// </summary>
@@ -31,6 +36,10 @@ namespace Worldkeep
 
         /// <summary>How often another connection has taken the stream over.</summary>
         private int evictions;
+        /// <summary>The `SignIns` of this client's first Welcome on the stream since it was made or had stopped.</summary>
+        private ulong? signIn;
+        /// <summary>Whether another client has signed in on the stream since.</summary>
+        private bool isOlder;
         /// <summary>The evictions since the last Welcome.</summary>
         private int shutOuts;
         private readonly bool manualAcknowledge;
@@ -133,7 +142,10 @@ namespace Worldkeep
         }
 
         /// <summary>Whether the stream is to be left to another client, so that new calls wait for a new one.</summary>
-        private bool IsLeaving => evictions >= EvictionsMax;
+        private bool IsLeaving => evictions >= (isOlder ? OlderEvictionsMax : EvictionsMax);
+
+        /// <summary>Whether the next Hello goes on with a session, and is no sign-in.</summary>
+        public bool ContinuesSession => signIn != null;
 
         public bool MayNumber => nextSequence != 0 && identity != null && !IsLeaving;
 
@@ -161,7 +173,7 @@ namespace Worldkeep
         /// <summary>The token is now another player's, or may be.</summary>
         public void SwitchPlayer()
         {
-            (identity, hasSwitched) = (null, true);
+            (identity, signIn, hasSwitched) = (null, null, true);
             // No node has said whose these are, and none will.
             foreach (var request in pending.Where(request => request.Owner == null && !request.HasNumber)) request.Cancel();
         }
@@ -332,6 +344,8 @@ namespace Worldkeep
             if (world != welcome.World || stream != welcome.Stream || welcome.NextSequence <= settled || !hasSoundGaps)
                 throw Ending.Broken("the Welcome is for another stream, or has forgotten outcomes");
             if (EndFencing()) evictions = EvictionsMax;
+            signIn ??= welcome.SignIns;
+            isOlder = !IsLeaving && signIn < welcome.SignIns;
             (tokenWelcomed, shutOuts) = (welcome.Token ?? tokenSent, 0);
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
             (told, gaps, kept.OwesDiscard) = (welcome.Acknowledged, new(welcome.Gaps), true);
@@ -466,7 +480,7 @@ namespace Worldkeep
                 request.ReportUnknown();
                 request.Id = default;
             }
-            kept = new KeptOutcomes();
+            (kept, signIn, isOlder) = (new KeptOutcomes(), null, false);
             (world, stream, nextSequence, sent, Settled, Acknowledged, forgettable, evictions) = (default, 0, 0, 0, 0, 0, 0, 0);
         }
 
@@ -488,6 +502,7 @@ namespace Worldkeep
         /// </summary>
         public void Stop(ConnectionException error)
         {
+            signIn = null;
             foreach (var request in pending)
             {
                 if (request.Settle != null || error.Reason == EndReason.Closed) request.Cancel();

@@ -223,6 +223,7 @@ namespace Worldkeep
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
             Dialer.Opened(Clock.Now);
             ulong features = Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature | (Dialer.MayHoldHello ? Wire.HoldHelloFeature : 0);
+            features |= Wire.SignInsFeature | (Requests.ContinuesSession ? Wire.ContinuesFeature : 0);
             outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(features);
             outgoing.String(token).Bool(options.Presence);
             Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);

@@ -24,6 +24,7 @@ namespace Worldkeep
         public const ulong ClockFeature = 2, MovesFeature = 16, PackedFeature = 32, HoldHelloFeature = 64;
         /// <summary>For how many milliseconds a node that does not serve may keep a Hello that has the last of those.</summary>
         public const double HelloHold = 1500;
+        public const ulong SignInsFeature = 128, ContinuesFeature = 256;
         public const string Path = "/v1/connect";
         public const int MessageBytesMax = 256 << 10;
         /// <summary>All queries must fit in one Hello, beside a token.</summary>
@@ -59,6 +60,8 @@ namespace Worldkeep
         public readonly string Token;
         public readonly ulong[] Marks;
         public readonly (ulong First, ulong Last)[] Gaps;
+        /// <summary>Grows whenever a client signs in on the stream.</summary>
+        public readonly ulong SignIns;
 
         public Welcome(Reader reader)
         {
@@ -68,6 +71,7 @@ namespace Worldkeep
             (Mark, Marks, Term) = (reader.Varint(), reader.List(r => r.Varint()), reader.Varint());
             (Time, Build) = (reader.Zigzag(ulong.MaxValue), reader.Varint());
             Gaps = reader.List(r => (r.Varint(), r.Varint()));
+            SignIns = (Features & Wire.SignInsFeature) != 0 ? reader.Varint() : 0;
         }
 
         /// <summary>Null unless the outcome is about to be sent again.</summary>

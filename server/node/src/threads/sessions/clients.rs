@@ -75,6 +75,8 @@ struct Socket {
     /// `None` while the socket lingers.
     inbound: Option<Inbound>,
     queued_for_read: bool,
+    /// A write has failed, so it is dropped once what it had received is read.
+    is_broken: bool,
     _ticket: Arc<AdmissionTicket>,
     /// Counts it among the node's clients, for whom a drain waits.
     seat: Option<LiveCount>,
@@ -177,6 +179,7 @@ impl Clients {
             wire,
             inbound: Some(inbound),
             queued_for_read: true,
+            is_broken: false,
             _ticket: ticket,
             seat: Some(seat),
         });
@@ -217,7 +220,7 @@ impl Clients {
                 && socket.wire.unsent_bytes() > 0
                 && self.flush(clock.now, key, group).is_err()
             {
-                self.disconnect(key, group);
+                self.write_failed(key);
             }
         }
         let any = self.have_unread();
@@ -298,7 +301,7 @@ impl Clients {
         {
             datagrams.heard(client, from);
             if let Some(Err(_)) = self.drive_path(clock.now, key, |_, _| {}) {
-                self.disconnect(key, group);
+                self.write_failed(key);
             }
         }
     }
@@ -316,7 +319,7 @@ impl Clients {
                 if self.sockets.contains(key)
                     && let Some(Err(_)) = self.drive_path(now, key, |_, _| {})
                 {
-                    self.disconnect(key, group);
+                    self.write_failed(key);
                 }
             }
         }
@@ -367,9 +370,13 @@ impl Clients {
             return Ok(false);
         };
         let received = socket.wire.read(&mut self.scratch)?;
-        socket.queued_for_read = received.more;
+        if socket.is_broken && !received.is_sign_of_life {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        let more = received.more || socket.is_broken;
+        socket.queued_for_read = more;
         let Some(inbound) = &mut socket.inbound else {
-            return Ok(received.more);
+            return Ok(more);
         };
         let heard = inbound.feed(clock, received.bytes, &mut self.held_bytes, group);
         if heard.closed {
@@ -381,11 +388,24 @@ impl Clients {
         if let Some(ping) = heard.ping.filter(|_| socket.wire.unsent_bytes() == 0) {
             self.frame.clear();
             websocket::write_pong(&mut self.frame, &ping);
-            socket.wire.send(&self.frame, &mut self.scratch)?;
+            socket.is_broken |= socket.wire.send(&self.frame, &mut self.scratch).is_err();
         }
-        let more = socket.queued_for_read;
-        self.drive_path(clock.now, key, |_, _| {}).transpose()?;
-        Ok(more)
+        let sent = self.drive_path(clock.now, key, |_, _| {});
+        let socket = &mut self.sockets[key];
+        socket.is_broken |= matches!(sent, Some(Err(_)));
+        socket.queued_for_read |= socket.is_broken;
+        Ok(socket.queued_for_read)
+    }
+
+    /// A client that closes its socket right after its Goodbye resets it if a frame is on its way.
+    /// The Goodbye can still be read.
+    #[cold]
+    fn write_failed(&mut self, key: usize) {
+        let socket = &mut self.sockets[key];
+        socket.is_broken = true;
+        if !std::mem::replace(&mut socket.queued_for_read, true) {
+            self.unread.push(key);
+        }
     }
 
     fn disconnect(&mut self, key: usize, group: &mut ConnectionGroup) {
@@ -455,8 +475,8 @@ impl Clients {
             Ok(()) if self.sockets[key].wire.unsent_bytes() == 0 => Sent::Done,
             Ok(()) => Sent::Blocked,
             Err(_) => {
-                self.remove(key);
-                Sent::Broken
+                self.write_failed(key);
+                Sent::Blocked
             }
         }
     }
@@ -536,3 +556,6 @@ impl Sockets for Clients {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

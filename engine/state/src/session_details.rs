@@ -1,0 +1,77 @@
+//! What a world keeps of a stream's session beyond its [`Session`](crate::Session), in two of the
+//! engine's tables. Most streams of HTTP requests have no row in either.
+
+use crate::system::{SESSION_DETAILS, SESSION_STREAMS};
+use crate::timers::stored;
+use crate::{Attachment, Cause, Transaction, World};
+use worldkeep_schema::{Codec, StreamId};
+
+#[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
+pub struct SessionDetails {
+    /// `None` for a stream's first session, whose ID is the stream's.
+    pub id: Option<u64>,
+    /// How many clients have signed in on the stream since the one that it was issued to.
+    pub sign_ins: u64,
+    /// A digest of the claims that the connect hook has passed, unless there were none.
+    pub passed_claims: Option<[u8; 16]>,
+    /// Set from when game logic ends the session until another starts.
+    pub ending: Option<Ending>,
+}
+
+#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+pub struct Ending {
+    pub reason: String,
+    /// The first connection that the reason was sent to. It may not have arrived.
+    pub sent_to: Option<Attachment>,
+}
+
+impl World {
+    pub fn session_details(&self, stream: StreamId) -> SessionDetails {
+        let row = self.known_table(SESSION_DETAILS).get(&stream.to_bytes());
+        let details = row.map(stored::<(u64, Vec<u8>)>);
+        (details.and_then(|(_, details)| Codec::from_bytes(&details).ok())).unwrap_or_default()
+    }
+
+    /// That of the stream's latest session. Later sessions have higher ones.
+    pub fn session_id(&self, stream: StreamId) -> u64 {
+        self.session_details(stream).id.unwrap_or(stream.0)
+    }
+
+    /// `None` if its stream has had another session since.
+    pub(crate) fn stream_of_session(&self, id: u64) -> Option<StreamId> {
+        let row = self.known_table(SESSION_STREAMS).get(&id.to_bytes());
+        let stream = StreamId(row.map_or(id, |row| stored::<(u64, u64)>(row).1));
+        (self.session_id(stream) == id).then_some(stream)
+    }
+}
+
+impl Transaction<'_> {
+    /// In a record that takes no offset. A new ID must be that of [`World::next_stream`].
+    pub fn record_session_details(
+        mut self,
+        stream: StreamId,
+        details: &SessionDetails,
+        out: &mut Vec<u8>,
+    ) {
+        const FITS: &str = "a few small rows fit in a transaction";
+        let mut cause = Cause::Time(self.world().time());
+        let old_id = self.world().session_details(stream).id;
+        if old_id != details.id {
+            if let Some(id) = old_id {
+                (self.remove_row(SESSION_STREAMS, &id.to_bytes())).expect(FITS);
+            }
+            if let Some(id) = details.id {
+                assert_eq!(id, self.world().next_stream().0);
+                (self.put_row(SESSION_STREAMS, &(id, stream).to_bytes(), None)).expect(FITS);
+                cause = Cause::SessionId;
+            }
+        }
+        if *details == SessionDetails::default() {
+            (self.remove_row(SESSION_DETAILS, &stream.to_bytes())).expect(FITS);
+        } else {
+            let row = (stream, details.to_bytes()).to_bytes();
+            self.put_row(SESSION_DETAILS, &row, None).expect(FITS);
+        }
+        self.record(&cause, out);
+    }
+}

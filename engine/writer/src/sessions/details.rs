@@ -1,0 +1,72 @@
+//! Keeps a session's [`SessionDetails`] in step with it.
+
+use super::NotYet;
+use super::hooks::When;
+use crate::Writer;
+use worldkeep_schema::StreamId;
+use worldkeep_state::{Purpose, Session, SessionDetails, SessionStatus};
+
+impl Writer {
+    pub(super) fn open_session(
+        &mut self,
+        session: Session,
+        purpose: Purpose,
+        claims: &Vec<(String, String)>,
+        when: When,
+    ) -> Result<(), NotYet> {
+        if when == When::Later && self.runs_logic(&session) {
+            return Err(NotYet);
+        }
+        let before = self.world().stream(session.stream).map(|it| *it.session());
+        self.in_one_batch(|this| {
+            // The hook reads the ID. If it turns the client away, that names no session.
+            if let Some(before) = before.filter(|it| it.epoch != session.epoch) {
+                this.note_return(&before, &session, purpose);
+            }
+            this.change_session(session, claims, when)?;
+            if this.session_attached_as(session.attachment).is_some() {
+                this.change_details(session.stream, |it| it.ending = None);
+                let is_resume = before.is_some_and(|it| it.keeps_online());
+                if !is_resume || this.have_passed(&session, claims) {
+                    this.keep_claims(&session, claims);
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn note_return(&mut self, before: &Session, session: &Session, purpose: Purpose) {
+        let has_ended = matches!(before.status, SessionStatus::Ended(_));
+        // HTTP requests take turns on a stream, and share one ID.
+        let is_client = session.presence || before.presence || purpose != Purpose::Unknown;
+        let is_new = is_client && (has_ended || session.presence != before.presence);
+        let id = is_new.then(|| self.world().next_stream().0);
+        self.change_details(session.stream, |details| {
+            details.id = id.or(details.id);
+            details.sign_ins += u64::from(purpose == Purpose::SignIn);
+        });
+    }
+
+    pub(super) fn change_details(
+        &mut self,
+        stream: StreamId,
+        change: impl FnOnce(&mut SessionDetails),
+    ) {
+        let before = self.world().session_details(stream);
+        let mut details = before.clone();
+        change(&mut details);
+        if details != before {
+            let (transaction, batch) = self.ledger.begin();
+            transaction.record_session_details(stream, &details, batch);
+        }
+    }
+
+    /// So that a failover keeps all of the work's records, or none.
+    pub(super) fn in_one_batch<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        self.ledger.close_if_full();
+        let was_kept_open = std::mem::replace(&mut self.ledger.keeps_batch_open, true);
+        let result = work(self);
+        self.ledger.keeps_batch_open = was_kept_open;
+        result
+    }
+}

@@ -1,0 +1,125 @@
+//! One player's devices under the hook that lets only the newest play.
+
+use crate::rig::{ADMIN, Client, Rig, publish};
+use std::collections::BTreeSet;
+use worldkeep_protocol::{Action, CloseReason};
+use worldkeep_schema::{Codec, Outcome, StreamId};
+use worldkeep_state::{Input, Purpose};
+use worldkeep_writer::WriterConfig;
+
+const REASON: &str = "you signed in on another device";
+
+pub mod game {
+    use worldkeep_module::prelude::*;
+
+    #[call]
+    pub fn session(cx: &Context) -> Result<u64> {
+        Ok(cx.session().unwrap().0)
+    }
+
+    #[call]
+    pub fn end(cx: &Context, session: u64) {
+        cx.end_session(SessionId(session), super::REASON);
+    }
+
+    fn start_session(cx: &Context) -> Result<()> {
+        for older in cx.other_sessions(cx.caller()) {
+            cx.end_session(older, super::REASON);
+        }
+        Ok(())
+    }
+
+    module! { calls: [Session, End], start_session: start_session }
+}
+
+fn open(rig: &mut Rig, stream: Option<StreamId>, purpose: Purpose) -> Result<Client, CloseReason> {
+    let mut open = rig.open_input(1, true, stream);
+    if let Input::Open { seen, .. } = &mut open {
+        seen.purpose = purpose;
+    }
+    rig.try_open(&open)
+}
+
+fn session_of(rig: &mut Rig, client: &mut Client) -> u64 {
+    match rig.ask(client, rig.call("session", ())) {
+        Outcome::Committed { value, .. } => u64::from_bytes(&value).unwrap(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn the_last_sign_in_plays_under_an_id_of_its_own() {
+    for seed in 0..30 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut rig = Rig::without_module(WriterConfig::default());
+        let mut admin = rig.open(ADMIN, false);
+        rig.ask(&mut admin, Action::Publish(publish(&game::MODULE)));
+        let mut devices = [(); 3].map(|()| open(&mut rig, None, Purpose::SignIn).unwrap());
+        let mut playing = Some((2, session_of(&mut rig, &mut devices[2])));
+        let mut ids = BTreeSet::from_iter(devices.iter().map(|it| it.stream.0));
+        for _ in 0..60 {
+            let at = random.usize(..devices.len());
+            let (device, own_id) = (
+                &mut devices[at],
+                playing.filter(|it| it.0 == at).map(|it| it.1),
+            );
+            match random.u8(..6) {
+                0 => {
+                    let saved = random.bool().then_some(device.stream);
+                    *device = open(&mut rig, saved, Purpose::SignIn).unwrap();
+                    let id = session_of(&mut rig, device);
+                    match saved.and(own_id) {
+                        Some(reloaded) => assert_eq!(id, reloaded, "seed {seed}"),
+                        None => assert!(Some(&id) > ids.last(), "seed {seed}"),
+                    }
+                    ids.insert(id);
+                    playing = Some((at, id));
+                }
+                1 | 2 => match open(&mut rig, Some(device.stream), Purpose::Continue) {
+                    Ok(back) => {
+                        *device = back;
+                        assert_eq!(Some(session_of(&mut rig, device)), own_id, "seed {seed}");
+                    }
+                    Err(reason) => {
+                        let denied = CloseReason::Denied(REASON.into());
+                        assert_eq!((reason, own_id), (denied, None), "seed {seed}");
+                    }
+                },
+                3 => {
+                    rig.send_and_settle(&device.detach(false));
+                    rig.fail_over(0);
+                }
+                4 if playing.is_none() => rig.run_seconds(15),
+                4 => rig.fail_over(0),
+                _ => {
+                    let id = *random.choice(&ids).unwrap();
+                    rig.ask(&mut admin, rig.call("end", id));
+                    playing.take_if(|it| it.1 == id);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn nothing_is_left_of_a_forgotten_stream() {
+    let config = WriterConfig::default();
+    let retention = config.retention;
+    let mut rig = Rig::without_module(config);
+    let mut admin = rig.open(ADMIN, false);
+    rig.ask(&mut admin, Action::Publish(publish(&game::MODULE)));
+    let rows = |rig: &Rig| {
+        rig.committed
+            .store()
+            .tables()
+            .map(|it| it.len())
+            .sum::<usize>()
+    };
+    let before = rows(&rig);
+    let [first, _] = [(); 2].map(|()| open(&mut rig, None, Purpose::SignIn).unwrap());
+    let again = open(&mut rig, Some(first.stream), Purpose::SignIn).unwrap();
+    rig.send_and_settle(&again.detach(true));
+    assert!(rows(&rig) > before);
+    rig.run_seconds(retention.as_secs() + 2);
+    assert_eq!(rows(&rig), before);
+}
