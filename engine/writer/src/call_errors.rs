@@ -53,6 +53,16 @@ fn reason_for_failure(problem: &str) -> &'static str {
     }
 }
 
+fn place_of_panic(outcome: &Outcome) -> Option<&str> {
+    let Outcome::Failed(problem) = outcome else {
+        return None;
+    };
+    problem
+        .strip_prefix("panicked at ")?
+        .split_whitespace()
+        .next()
+}
+
 impl Writer {
     pub(crate) fn count_error(&mut self, call: Option<CallId>, outcome: &Outcome) {
         // A client can name any id.
@@ -80,7 +90,9 @@ impl Writer {
             }
         }
         let is_same = |it: &&mut Count| {
-            it.reason == reason && (reason != Reason::Text || it.example == *outcome)
+            it.reason == reason
+                && (reason != Reason::Text || it.example == *outcome)
+                && place_of_panic(&it.example) == place_of_panic(outcome)
         };
         let Some(known) = counts.iter_mut().find(is_same) else {
             counts.push(Count {

@@ -261,8 +261,9 @@ impl Writer {
     }
 
     pub(crate) fn refuse(&mut self, ticket: RequestTicket, call: Option<CallId>, refusal: Refusal) {
-        // A node probes the writer by cancelling a request, and no player is turned away by that.
-        self.stats.refused += u64::from(refusal != Refusal::Cancelled);
+        // A node probes the writer by cancelling a request, and an import makes dry runs. Neither turns a player away.
+        self.stats.refused +=
+            u64::from(!matches!(refusal, Refusal::Cancelled | Refusal::DryRun(_)));
         self.end_without_offset(ticket, call, &Outcome::Refused(refusal));
     }
 

@@ -46,11 +46,13 @@ function showRows(state, columns = [], rows = []) {
 /** An edge or a standby takes the query if there is one, to spare the primary. */
 async function runQuery(nodes) {
   const serving = nodes.filter(({ status }) => status?.serving && !status.draining);
-  const node = serving.findLast(({ status }) => status.role !== "primary") ?? serving[0] ?? nodes[0];
+  const node = serving.findLast(({ status }) => status.role !== "primary") ?? serving[0] ?? answering(nodes)[0] ?? nodes[0];
   const { query } = session;
   const { offset, columns, rows, error } = await node.askBriefly("/v1/query", { query }).catch((error) => ({ error }));
   if (query !== session.query) return;
-  if (error) return showRows(error.message);
+  if (error?.refusal) return showRows(error.message);
+  if (error?.name === "TimeoutError") return showRows(`${node.url} has not answered in time. If the result is large, add a LIMIT.`);
+  if (error) return showRows(`${node.url} does not answer.`);
   const shown = rows.slice(0, ROWS_SHOWN);
   showRows(`${shown.length} of ${count(rows.length)} rows at offset ${count(offset)}`, columns, shown);
 }

@@ -29,10 +29,9 @@ const nameOf = ({ url, id }) => (id ? `voter ${id}` : new URL(url).host);
 export function showHealth(nodes) {
   const newest = newestOf(nodes)?.status;
   const voters = unaskedVoters(nodes);
-  showText(element("summary"), newest ? `world ${newest.world?.slice(0, 8) ?? "not founded"} · term ${newest.term} · offset ${count(newest.offset)}` : "no node answers");
+  showText(element("summary"), newest ? `world ${newest.world?.slice(0, 8) ?? "not founded"} · term ${newest.term} (${newest.full_term} in full) · offset ${count(newest.offset)}` : "no node answers");
   const [rate, rateNow] = [commitRate(nodes), element("rate-now")];
   if (!isSelected(rateNow)) rateNow.textContent = rate === undefined ? "unknown" : count(rate);
-  showTable("nodes", COLUMNS, [...nodes.map((node) => nodeRow(node, newest)), ...voters.map(voterRow)]);
 
   const problems = new Set([
     ...nodes.flatMap((node) => troublesOf(node).map((trouble) => `${nameOf(node)}: ${trouble}`)),
@@ -44,6 +43,10 @@ export function showHealth(nodes) {
     : unheard
       ? ["unknown", "These nodes serve, but none of them is a voter, so the voters' state is not known."]
       : ["well", voters.length ? "These nodes serve, and they hear the other voters." : "Every node serves."];
+  // Selected text is left alone, but it must not hide a change of health.
+  const isHeld = isSelected(element("verdict")) || isSelected(element("nodes"));
+  if (isHeld && !element("verdict").classList.contains(tone)) getSelection().removeAllRanges();
+  showTable("nodes", COLUMNS, [...nodes.map((node) => nodeRow(node, newest)), ...voters.map(voterRow)]);
   element("verdict").className = `whole ${tone}`;
   const hasOneVoter = answering(nodes).some(({ status }) => status.has_one_voter);
   showText(element("verdict"), hasOneVoter && !problems.size ? `${verdict} ${ONE_VOTER}` : verdict);

@@ -17,6 +17,7 @@ export class Node {
   #token;
   /** When its history was last read. */
   #readAt;
+  #reading;
 
   constructor(url, token) {
     this.url = url;
@@ -40,13 +41,23 @@ export class Node {
   }
 
   async refresh() {
+    const askedAt = now();
     const [status, ready] = await Promise.allSettled([this.askBriefly("/v1/admin/status"), this.askBriefly("/ready")]);
     // Rates need two samples of one process. Without them they are unknown, which is not 0.
     this.before = status.value && this.status?.boot === status.value.boot && this.status.serving ? this.status : undefined;
+    // The voters tell of each other, but no node tells of an edge.
+    if (this.status?.role === "edge" && !status.value) {
+      this.events.push({ at: askedAt, time: askedAt, kind: "trouble", text: `edge ${new URL(this.url).host} stopped answering`, boot: this.status.boot });
+    }
     Object.assign(this, { status: status.value, error: status.reason, unready: ready.reason });
     // A voter keeps its name while it does not answer.
     if (this.status) this.id = this.status.id;
-    if (this.status) await Promise.allSettled([this.#readHistory(), this.status.id && this.#readLog()]);
+    if (!this.status) return;
+    this.#reading ??= Promise.allSettled([this.#readHistory(), this.status.id && this.#readLog()]).then(() => {
+      this.#reading = undefined;
+    });
+    // A node that freezes now must not hold up the verdict.
+    await Promise.race([this.#reading, new Promise((resume) => setTimeout(resume, TIMEOUT_MS))]);
   }
 
   /** How fast the total that `read` finds in a status rises. */

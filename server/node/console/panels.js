@@ -58,7 +58,7 @@ const largestFirst = (field) => (a, b) => b.sum(field) - a.sum(field);
 const shareOfThread = (seconds) => percent(Math.round(seconds * 1000) / 1000);
 
 function showErrors(nodes) {
-  const keyOf = ({ call, outcome, reason, example }) => JSON.stringify([call, outcome, reason, reason === "error" && example]);
+  const keyOf = ({ call, outcome, reason, example }) => JSON.stringify([call, outcome, reason, reason === "error" ? example : /^panicked at \S*/.exec(example)]);
   // A game says no all day, so what is the operator's business comes first.
   const errors = addUp(nodes, "call_errors", keyOf)
     .sort(largestFirst("count"))
@@ -68,8 +68,15 @@ function showErrors(nodes) {
     cells: [call || "(any)", outcome, example, count(rate("count"), 1), count(sum("count"))],
     tone: outcome !== "rejected" && "trouble",
   });
+  const timerRows = addUp(nodes, "timer_errors", ({ name }) => name).flatMap(({ name, sum, rate }) =>
+    ["failed", "rejected"].filter(sum).map((outcome) => ({
+      key: `${name} ${outcome}`,
+      cells: [name, outcome, "with no caller to tell; see the module's log", count(rate(outcome), 1), count(sum(outcome))],
+      tone: "trouble",
+    })),
+  );
   showText(element("errors-note"), primaryOf(nodes) ? "since the voters started" : NO_PRIMARY);
-  showTable("errors", [["Call"], ["Outcome"], ["Reason", "prose"], ...numbers("A second", "In all")], errors.map(row), "None is known.");
+  showTable("errors", [["Call"], ["Outcome"], ["Reason", "prose"], ...numbers("A second", "In all")], [...timerRows, ...errors.map(row)], "None is known.");
 }
 
 function showCalls(primary) {

@@ -273,7 +273,10 @@ impl Writer {
             Failure::Rejected => {
                 String::from_bytes(&self.reply).expect("a hook's error was checked")
             }
-            Failure::Failed(problem) => problem,
+            Failure::Failed(problem) => {
+                self.count_error(None, &worldkeep_schema::Outcome::Failed(problem.clone()));
+                problem
+            }
             Failure::Restart => unreachable!("the hook has run again"),
             // A client takes a denial for final, and the game has said nothing.
             Failure::Host(problem) => {

@@ -1,6 +1,6 @@
 /** The cluster's panel: each node's role, this page's link, and the button that kills the primary. */
 
-import { byId, make, setText } from "./dom.js";
+import { byId, ignoreRepeats, make, setText } from "./dom.js";
 import type { Game } from "./game.js";
 import { type ClusterNode, killPrimary, listNodes } from "./host.js";
 
@@ -8,6 +8,7 @@ const REFRESH_MS = 400;
 
 export async function showCluster(game: Game): Promise<never> {
   tellOfReconnects(game);
+  ignoreRepeats(byId("kill"));
   byId("kill").addEventListener("click", () => {
     killPrimary().then(showNodes, (error) => game.tell(`Cannot kill it: ${error.message}.`));
   });

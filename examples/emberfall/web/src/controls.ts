@@ -30,7 +30,7 @@ export class Controls {
 
   constructor(
     private readonly game: Game,
-    scene: Scene,
+    private readonly scene: Scene,
   ) {
     addEventListener("keydown", (event) => this.press(event));
     addEventListener("keyup", ({ code }) => this.held.delete(code));
@@ -70,14 +70,14 @@ export class Controls {
   }
 
   private click(point: Point): void {
-    const { game } = this;
-    const clicked = <R extends Avatar | Node>(rows: Iterable<R>) => {
-      const row = nearest(rows, point);
-      return row && distance(pointOf(row), point) < REACH ? row : undefined;
+    const { game, scene } = this;
+    const clicked = <R extends Avatar | Node>(rows: Iterable<R>, placeOf: (row: R) => Point) => {
+      const row = nearest(rows, point, placeOf);
+      return row && distance(placeOf(row), point) < REACH ? row : undefined;
     };
-    const monster = clicked(game.rows(tables.monster));
-    const hero = clicked(game.rows(tables.avatar));
-    const node = clicked(game.rows(tables.node));
+    const monster = clicked(game.rows(tables.monster), (it) => scene.drawnAt(tables.monster, it));
+    const hero = clicked(game.rows(tables.avatar), (it) => scene.drawnAt(tables.avatar, it));
+    const node = clicked(game.rows(tables.node), pointOf);
     if (monster) game.attack(monster.id);
     else if (hero) game.pick(hero.id);
     else if (node) game.gather(node);

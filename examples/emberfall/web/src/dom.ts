@@ -35,6 +35,20 @@ export function setText(element: HTMLElement, ...text: Phrase): void {
   if (element.textContent !== make("span", ...text).textContent) element.replaceChildren(...text);
 }
 
+/** Makes a double click on it, or Enter pressed twice in its form, count once. */
+export function ignoreRepeats(target: HTMLElement): void {
+  const REPEAT_MS = 400;
+  let last = Number.NEGATIVE_INFINITY;
+  const judge = (event: MouseEvent) => {
+    if (event.detail > 1 || (event.detail === 0 && event.timeStamp - last < REPEAT_MS)) {
+      event.preventDefault();
+      event.stopImmediatePropagation();
+    }
+    last = event.timeStamp;
+  };
+  target.addEventListener("click", judge, { capture: true });
+}
+
 export function onSubmit(form: HTMLFormElement, act: (fields: FormData) => unknown): void {
   form.addEventListener("submit", (event) => {
     event.preventDefault();

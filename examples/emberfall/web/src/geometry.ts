@@ -43,7 +43,11 @@ export function moved(avatar: Avatar, east: number, south: number): Partial<Avat
   };
 }
 
-export function nearest<R extends Avatar | Node>(rows: Iterable<R>, to: Point): R | undefined {
-  const byDistance = (a: R, b: R) => distance(pointOf(a), to) - distance(pointOf(b), to);
+export function nearest<R extends Avatar | Node>(
+  rows: Iterable<R>,
+  to: Point,
+  placeOf: (row: R) => Point = pointOf,
+): R | undefined {
+  const byDistance = (a: R, b: R) => distance(placeOf(a), to) - distance(placeOf(b), to);
   return [...rows].sort(byDistance)[0];
 }

@@ -1,7 +1,7 @@
 /** The list of offers. A click must buy what the player was looking at, though offers come and go. */
 
 import { type Offer, tables } from "./bindings.js";
-import { button, byId, make } from "./dom.js";
+import { button, byId, ignoreRepeats, make } from "./dom.js";
 import type { Game } from "./game.js";
 import { goodOf } from "./goods.js";
 
@@ -45,6 +45,7 @@ class OfferRow {
     const goods = `${offer.quantity} ${goodOf(offer.kind).name}`;
     const price = `for ${offer.price} gold`;
     this.accept = button("Accept", () => game.accept(offer));
+    ignoreRepeats(this.accept);
     this.element =
       offer.seller === game.me
         ? make("li", make("span", `Offering ${goods} to `, game.tagOf(offer.buyer), ` ${price}…`))

@@ -2,7 +2,7 @@
 
 import type { TableDef, Update } from "worldkeep";
 import { tables } from "./bindings.js";
-import { byId, make, nameTag, onSubmit, type Phrase, setText } from "./dom.js";
+import { byId, ignoreRepeats, make, nameTag, onSubmit, type Phrase, setText } from "./dom.js";
 import type { Game } from "./game.js";
 import { STEPS_PER_CELL } from "./geometry.js";
 import { GOODS, goodOf } from "./goods.js";
@@ -36,10 +36,7 @@ export function showPanels(game: Game): void {
   form
     .querySelector("select")
     ?.append(...GOODS.map(({ name }, kind) => new Option(name, `${kind}`)));
-  form.querySelector("button")?.addEventListener("click", (event) => {
-    const isSecondClick = event.detail > 1;
-    if (isSecondClick) event.preventDefault();
-  });
+  form.querySelectorAll("button").forEach(ignoreRepeats);
   onSubmit(form, (fields) => {
     const field = (name: string) => Number(fields.get(name));
     return game.propose(goodOf(field("good")), field("quantity"), field("price"));

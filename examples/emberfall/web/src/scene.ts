@@ -56,6 +56,11 @@ export class Scene {
     };
   }
 
+  /** Others are drawn a little in the past, and a click aims at that. */
+  drawnAt(table: { name: string }, row: Avatar): Point {
+    return this.drawn.get(table.name + row.id) ?? pointOf(row);
+  }
+
   private noteWounds({ changes }: Update): void {
     const at = performance.now();
     for (const table of [tables.avatar, tables.monster]) {

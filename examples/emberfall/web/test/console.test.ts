@@ -185,6 +185,57 @@ test("the module's log stays text", async () => {
   assert.equal(await page.locator("img").count(), 0);
 });
 
+/** A console whose nodes give a real status with these `changes`, or none if there are none. */
+async function withStatus(changes: () => object | undefined): Promise<Page> {
+  const link = await worldkeep("console");
+  const fields = new URLSearchParams(new URL(link).hash.slice(1));
+  const headers = { authorization: `Bearer ${fields.get("token")}` };
+  const status = await (await fetch(`${fields.get("node")}/v1/admin/status`, { headers })).json();
+  const page = await open("about:blank");
+  await standIn(
+    page,
+    "/v1/admin/status",
+    () => changes() && { ...status, serving: true, voters: [], ...changes() },
+  );
+  await page.goto(link);
+  return page;
+}
+
+test("neither a selection nor a history that never comes hides that an edge has frozen", async () => {
+  let isFrozen = false;
+  const page = await withStatus(() => (isFrozen ? undefined : { role: "edge", id: null }));
+  await page.locator("#verdict.well").waitFor();
+  await page.evaluate(() => {
+    getSelection()?.selectAllChildren(document.body);
+    AbortSignal.timeout = () => new AbortController().signal;
+  });
+  await page.route("**/v1/admin/history*", () => {
+    isFrozen = true;
+  });
+  await page.locator("#verdict", { hasText: "no answer" }).waitFor();
+  await page.locator("#timeline").getByText("stopped answering").first().waitFor();
+});
+
+test("errors show each place of a panic, and timers that failed", async () => {
+  const panic = { call: "boom", outcome: "failed", reason: "panic", count: 1 };
+  const page = await withStatus(() => ({
+    call_errors: ["a.rs", "b.rs"].map((file) => ({
+      ...panic,
+      example: `panicked at ${file}:1:1: no`,
+    })),
+    timer_errors: [{ name: "raid", failed: 1, rejected: 0 }],
+  }));
+  for (const text of ["a.rs", "b.rs", "raid"])
+    await page.locator("#errors").getByText(text).waitFor();
+});
+
+test("a query that gets no answer names its node", async () => {
+  const page = await open(await worldkeep("console"));
+  await standIn(page, "/v1/query", () => undefined);
+  await watch(page, "SELECT price FROM market");
+  await page.locator("#query-state", { hasText: /http\S+ does not answer/ }).waitFor();
+});
+
 test("signed in to one standby, it shows that another voter is frozen", async () => {
   const [, standby, frozen] = await world().nodes();
   assert.ok(standby && frozen);

@@ -162,6 +162,37 @@ test("a double click makes one offer, and the highest price shows whole", async 
   assert.equal(await offers.evaluate(({ length }) => length), 1);
 });
 
+test("Enter pressed twice makes one offer", async () => {
+  const page = await visit("Ivo");
+  const offers = await page.locator("#trade").evaluate((form) => {
+    let offers = 0;
+    form.addEventListener("submit", () => offers++);
+    // This is what Enter does, and no load on the machine can come between the two.
+    for (const _ of [1, 2]) form.querySelector("button")?.click();
+    return offers;
+  });
+  assert.equal(offers, 1);
+});
+
+test("a click picks the hero who is drawn there, though it has walked on", async () => {
+  const picked = await (await open()).evaluate(async () => {
+    const { Controls } = await import("/controls.js" as string);
+    const heroes = [0, 20].map((x, id) => ({ id, cell_x: 0, cell_y: 0, x, y: 0 }));
+    const picked: number[] = [];
+    const game = {
+      rows: ({ name }: { name: string }) => (name === "avatar" ? heroes : []),
+      pick: (id: number) => picked.push(id),
+    };
+    new Controls(game, {
+      pointAt: () => ({ x: 0, y: 0 }),
+      drawnAt: (_: object, { x }: { x: number }) => ({ x: x - 20, y: 0 }),
+    });
+    document.getElementById("map")?.click();
+    return picked;
+  });
+  assert.deepEqual(picked, [1]);
+});
+
 const UNRULY_NAMES = {
   "an override of direction": "Eve\u202e",
   "the end of an isolate, then an override": "Eve\u2069\u202e",

@@ -1,4 +1,4 @@
-//! The saves that the three SDKs of release afed090d left, loaded beside the world that it wrote.
+//! The saves that the three SDKs of earlier releases left, loaded beside the worlds that those wrote.
 //!
 //! All SDKs write one format, so an adapter is given all three saves. Each has the same nine calls:
 //! five whose outcomes its client never heard, three that no node got, and one without a number.
@@ -11,18 +11,24 @@ use std::path::Path;
 use std::process::Command;
 use worldkeep_admin::{LocalCluster, LocalOptions};
 
-const ARCHIVE: &str = "../../../tests/regressions/fixtures/afed090d.tar.gz";
+const FIXTURES: &str = "../../../tests/regressions/fixtures";
 /// Each is also its player's name. The number is the account that its transfers are from.
 const WRITERS: [(&str, u32); 3] = [("rust", 10), ("typescript", 20), ("csharp", 30)];
 
 pub fn play(command: &[String]) -> Result<()> {
+    (["afed090d", "a7d56ffb"].into_iter())
+        .try_for_each(|release| play_release(command, release).context(release))
+}
+
+fn play_release(command: &[String], release: &str) -> Result<()> {
+    let archive = format!("{FIXTURES}/{release}.tar.gz");
     let directory = tempfile::tempdir()?;
     let mut tar = Command::new("tar");
     tar.arg("-xzf")
-        .arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(ARCHIVE));
+        .arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(&archive));
     ensure!(
         tar.current_dir(&directory).status()?.success(),
-        "cannot unpack {ARCHIVE}"
+        "cannot unpack {archive}"
     );
     let mut cluster = LocalCluster::start(LocalOptions::for_tests().directory(directory.path()))?;
     cluster.wait_until_compiled()?;

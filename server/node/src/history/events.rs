@@ -10,9 +10,16 @@ use worldkeep_schema::Moment;
 /// When the node last applied a publish, if it has, and the digest of the world's module.
 type Published = Option<(Option<Moment>, [u8; 16])>;
 
+/// Looks are a second apart.
+const STANDSTILL_SECONDS: f64 = 3.0;
+/// How often a node must have served after a standstill, before what it finds counts as new again.
+const LOOKS_TO_CATCH_UP: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct Witness {
     name: String,
+    last_look: f64,
+    looks_to_catch_up: u32,
     term: Option<u64>,
     published: Published,
     has_served: bool,
@@ -75,11 +82,22 @@ impl Witness {
         for voter in status.voters.iter().filter(|it| Some(it.id) != status.id) {
             events.extend(self.voters.entry(voter.id).or_default().see(at, voter));
         }
+        let last_look = replace(&mut self.last_look, at);
+        if at - last_look > STANDSTILL_SECONDS {
+            self.looks_to_catch_up = LOOKS_TO_CATCH_UP;
+            events.extend(replace(&mut self.serving, false).then(|| Event {
+                at: last_look,
+                kind: EventKind::Trouble,
+                text: format!("{name} stopped serving"),
+            }));
+        }
+        let is_current = self.has_served && self.looks_to_catch_up == 0;
+        self.looks_to_catch_up = self.looks_to_catch_up.saturating_sub(status.serving.into());
         let mut tell = |kind, text| events.push(Event { at, kind, text });
-        // What a node finds as it starts has happened at some earlier time, unless it took part.
+        // What a node finds as it starts or wakes has happened at some earlier time, unless it took part.
         if let Some(primary) = status.primary
             && self.term.replace(status.term) != Some(status.term)
-            && (self.has_served || status.id == Some(primary))
+            && (is_current || status.id == Some(primary))
         {
             let text = format!("voter {primary} became the primary in term {}", status.term);
             tell(EventKind::Election, text);
@@ -87,14 +105,14 @@ impl Witness {
         let spare = status.spares.first().map(|spare| spare.id);
         if let (Some(old), Some(new)) = (replace(&mut self.spare, spare), spare)
             && old != new
-            && self.has_served
+            && is_current
         {
             let text = format!("voter {old} took the seat of voter {new}");
             tell(EventKind::Recovery, text);
         }
         if let Some((applied_at, digest)) = published {
             let (known_at, known) = self.published.replace((applied_at, digest)).unzip();
-            if self.has_served && (known != Some(digest) || known_at.flatten() < applied_at) {
+            if is_current && (known != Some(digest) || known_at.flatten() < applied_at) {
                 let text = format!("module {} was published", hex::encode(&digest[..4]));
                 tell(EventKind::Publish, text);
             }
@@ -122,6 +140,33 @@ impl Witness {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_wakes_tells_when_it_stopped_and_nothing_that_it_missed() {
+        let mut witness = Witness::new(&NodeConfig::voter(1, "", ""));
+        let looks = [
+            (1.0, 4),
+            (2.0, 4),
+            (20.0, 4),
+            (21.0, 5),
+            (22.0, 5),
+            (23.0, 5),
+        ];
+        let told = looks.into_iter().flat_map(|(uptime_seconds, term)| {
+            let status = Status {
+                serving: true,
+                uptime_seconds,
+                term,
+                primary: Some(2),
+                ..Status::default()
+            };
+            witness.see(&status, Some((None, [term as u8; 16])))
+        });
+        assert_eq!(
+            Vec::from_iter(told.map(|it| format!("{}: {}", it.at, it.text))),
+            ["2: voter 1 stopped serving", "20: voter 1 serves again"]
+        );
+    }
 
     #[test]
     fn a_standby_tells_each_change_once_and_nothing_that_it_only_found() {

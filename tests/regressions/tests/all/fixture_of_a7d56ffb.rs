@@ -8,6 +8,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::{Mutex, Once};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 use worldkeep_admin::{Api, LocalCluster, LocalOptions, ReservedPort, workspace_binary};
@@ -21,6 +22,8 @@ const RELEASE: &str = "a7d56ffb";
 const BEFORE_LAST_MIGRATION: &str = "45";
 /// The stored requests name it. It is below the ports that the system gives out.
 const STORE: &str = "127.0.0.1:27563";
+/// A week after the first was made.
+const REQUESTS_EXPIRE: Duration = Duration::from_secs(1_799_456_351 + 7 * 86_400);
 
 /// The header lines and the body of each request that the store got.
 static RECEIVED: Mutex<Vec<(Vec<String>, String)>> = Mutex::new(Vec::new());
@@ -156,11 +159,24 @@ fn check(mut cluster: LocalCluster, directory: &Path, secret: &str) {
     assert_eq!(ids(&newcomer, by_text), [2, 1, 6]);
 }
 
-/// Each release left four requests: one answered, one failed, and two pending.
+/// Each release left four requests: one answered, one failed, and two pending. One of those had
+/// been tried, so after its time it gets its last answer, and is not sent.
 fn check_requests(admin: &Api, keys: &Value, secret: &str) {
     eventually("the responses", || rows(admin, "$requests") == json!([]));
+    let failed = sorted(&rows(admin, "$failed_requests"));
+    let has_expired = |id: u32| {
+        failed
+            .iter()
+            .any(|it| it["request_key"] == keys[format!("order={id}")])
+    };
+    let is_late = SystemTime::now() > UNIX_EPOCH + REQUESTS_EXPIRE;
     let purchases = (1..=3).flat_map(|release| {
-        (10 * release..).zip(["200", "none", "201", "201"]).map(move |(id, answer)| {
+        let tried = if is_late && has_expired(10 * release + 2) {
+            "503"
+        } else {
+            "201"
+        };
+        (10 * release..).zip(["200", "none", tried, "201"]).map(move |(id, answer)| {
             json!({"id": id, "traits": traits(release), "answers": 1, "answer": answer})
         })
     });
@@ -177,7 +193,8 @@ fn check_requests(admin: &Api, keys: &Value, secret: &str) {
     }
     for pending in keys.as_object().unwrap().keys() {
         assert!(
-            received.iter().any(|(_, body)| body == pending),
+            received.iter().any(|(_, body)| body == pending)
+                || failed.iter().any(|it| it["request_key"] == keys[pending]),
             "{pending}"
         );
     }

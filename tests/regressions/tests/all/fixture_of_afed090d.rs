@@ -105,8 +105,10 @@ pub fn check_rows(cluster: &LocalCluster, node: usize, directory: &Path) {
             name => player(cluster, node, name),
         };
         for (table, recorded) in tables.as_object().unwrap() {
-            let found = rows(&api, table);
-            assert_eq!(sorted(&found), sorted(recorded), "{table} for {viewer}");
+            let mut found = sorted(&rows(&api, table));
+            // These were pending, and fail once their time is up.
+            found.retain(|row| !row["url"].as_str().is_some_and(|it| it.ends_with("/503")));
+            assert_eq!(found, sorted(recorded), "{table} for {viewer}");
         }
     }
 }
