@@ -72,6 +72,8 @@ pub(crate) struct Attempts {
     looked_at: u64,
     /// When to look again though no request has changed.
     next_look: Option<Timestamp>,
+    /// An earlier primary may have made the attempts that were due by then.
+    first_look: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -133,6 +135,7 @@ impl Attempts {
         if is_due && self.looking_after.is_none() {
             (self.looked_at, self.next_look) = (checksum, None);
             self.looking_after = Some(String::new());
+            self.first_look.get_or_insert(now);
             // A player may choose the hosts' names.
             self.answers
                 .retain(|host, it| it.recount_at > now || world.has_outgoing_for(host));
@@ -247,7 +250,14 @@ impl Writer {
             }
         }
         next_look.inspect(|&time| attempts.look_by(time));
-        for outgoing in overdue {
+        let first_look = attempts.first_look;
+        for mut outgoing in overdue {
+            // The stored response may say that the service did nothing, when it has acted since.
+            if outgoing.next_attempt <= first_look {
+                outgoing.response = None;
+                *outgoing.summary.error.get_or_insert_default() +=
+                    "; the result of any later attempt was lost with its primary";
+            }
             self.record_request(&Outgoing {
                 next_attempt: None,
                 ..outgoing

@@ -84,6 +84,9 @@ fn text_of(cell: &Cell<'_>, is_optional: bool, dialect: Dialect) -> Result<Json>
     let may_be_none = !cell.is_quoted || dialect.quotes_null_word;
     if may_be_none && is_null_word(text) {
         match dialect.null_words {
+            Habit::Present if dialect.mixes_null_words => bail!(
+                "{text} may be None or a text, since the file has another word for None too; quotes make it a text"
+            ),
             Habit::Present => return Ok(Json::Null),
             Habit::Absent => {}
             Habit::Open if dialect.is_export => {
@@ -103,6 +106,10 @@ fn text_of(cell: &Cell<'_>, is_optional: bool, dialect: Dialect) -> Result<Json>
     if is_optional && text.is_empty() {
         return match (dialect.null_words, dialect.quoted_none) {
             (Habit::Present, _) if dialect.has_null_word => Ok("".into()),
+            (Habit::Present, _) if !cell.is_quoted => bail!(
+                "in a file that has no word for None, an empty cell may be None or an empty text; \
+                 --origin elsewhere reads it as None, and quotes make it a text"
+            ),
             _ if may_be_none && dialect.has_null_word && !dialect.is_named => bail!(
                 "in a file that has a word for None, an empty cell may be an empty text; \
                  --origin database reads it so, and --origin elsewhere as None"
@@ -183,6 +190,7 @@ mod tests {
         quoted_none: Habit::Present,
         has_null_word: false,
         quotes_null_word: false,
+        mixes_null_words: false,
         is_named: true,
         is_export: true,
     };

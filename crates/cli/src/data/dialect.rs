@@ -3,7 +3,7 @@
 //! Programs differ in four habits. The file shows each to be there or absent, or leaves it open. A
 //! cell is refused if its value depends on a habit that is open.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use clap::ValueEnum;
 use worldkeep_schema::Type;
@@ -47,6 +47,8 @@ pub struct Dialect {
     pub has_null_word: bool,
     /// Whether it has one in quotes, so that quotes do not mark a text.
     pub quotes_null_word: bool,
+    /// A program has one word for `None`, so the others are texts.
+    pub mixes_null_words: bool,
     /// Whether its origin is known, which settles what an empty cell is.
     pub is_named: bool,
     /// An export guards a text that starts with a space, so any other space there was typed.
@@ -108,6 +110,7 @@ impl Dialect {
             },
             has_null_word: signs.has_null_word
                 || null_words == Present && signs.has_null_word_as_text,
+            mixes_null_words: signs.null_words.len() > 1,
             is_named: is_export || origin.is_some(),
             quotes_null_word: signs.quotes_null_word
                 && matches!(origin, None | Some(Origin::Database)),
@@ -129,6 +132,8 @@ struct Signs {
     has_null_word: bool,
     quotes_null_word: bool,
     has_null_word_as_text: bool,
+    /// Without quotes, in any column.
+    null_words: HashSet<String>,
     /// Whether optional texts are empty without quotes, and with them. With both, the first is `None`.
     empty_cells: [bool; 2],
 }
@@ -145,6 +150,9 @@ impl Signs {
                 let (Some(ty), word) = (ty, cell.text.trim_ascii()) else {
                     continue;
                 };
+                if !cell.is_quoted && is_null_word(word) && !signs.null_words.contains(word) {
+                    signs.null_words.insert(word.to_owned());
+                }
                 if !holds_text(ty) {
                     is_typed |= cell.is_padded() && !word.is_empty();
                     let is_null = matches!(ty, Type::Option(inner) if means_null(word, inner));

@@ -271,7 +271,10 @@ fn a_row_is_followed_to_a_new_form_of_its_key_or_the_feed_says_where_to_go_on() 
     let notes = String::from_utf8(renamed.unwrap().stderr).unwrap();
     assert!(notes.contains(r#"key is {"bag":1,"place":2}"#), "{notes}");
     let mut reordered = following(&world, &["changes", "cell", "[1, 2]"]);
-    fails(&mut reordered, "give it as an object");
+    fails(
+        &mut reordered,
+        "give it as an object, and go on with --after 7",
+    );
     assert_eq!(
         items(&["cell", r#"{"x": 1, "y": 2}"#]),
         json!(["sword", "blunt"])

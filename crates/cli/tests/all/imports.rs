@@ -30,11 +30,22 @@ fn export(world: &World, arguments: &[&str]) -> String {
 
 #[test]
 fn a_spreadsheets_file_reads_like_a_clean_one_and_exports_come_back_the_same() {
-    let world = guild::start();
+    let mut world = guild::start();
+    let primary = world.cluster.primary().unwrap();
     let saved = "\u{feff};;\r\nName; ID ;GOLD;Steps;Luck;Active;Rank;Friends;Motto;\r\n\r\n\
         \"=1+1\";2;5;'18446744073709551615;0,25;TRUE;novice;[1, 3];\"a;\"\"b\"\"\r\nc\";\r\n\
         ;;;;;;;;;\r\nZoë;1; 7 ;0;-1;0;\"{\"\"Master\"\": 2}\";[];;\r\n";
     succeeds(&mut import(&world, "Member", &file(saved)));
+    let primary = world.cluster.admin(primary).status().unwrap();
+    let refused = primary
+        .call_errors
+        .iter()
+        .filter(|it| it.outcome == "refused");
+    assert_eq!(
+        primary.calls_refused,
+        refused.map(|it| it.count).sum::<u64>(),
+        "dry runs"
+    );
     let clean = format!(
         "\u{feff}{},(an apostrophe guards text)\n1,Zoë,7,0,-1.0,false,\"{{\"\"Master\"\":2}}\",,[],\n\
         2,'=1+1,5,'18446744073709551615,0.25,true,Novice,{},\"[1,3]\",\n",

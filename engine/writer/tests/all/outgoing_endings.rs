@@ -143,6 +143,19 @@ fn in_a_backlog_each_request_is_sent_once_and_none_again_after_its_time() {
 }
 
 #[test]
+fn a_last_attempt_that_is_lost_with_its_primary_gives_no_earlier_response() {
+    let mut shop = Shop::new();
+    shop.buy(1, 0, 5);
+    shop.serve(4, &response(429, &[], 0));
+    shop.rig.run_seconds(2);
+    shop.rig.primary.next_attempt().expect("the last attempt");
+    shop.rig.run_seconds(3);
+    shop.rig.fail_over(0);
+    shop.rig.run_seconds(2);
+    assert!(shop.results()[0].contains("lost with its primary"));
+}
+
+#[test]
 fn a_backlog_that_has_filled_the_world_drains() {
     for percent in [90, 100] {
         let mut shop = Shop::new();

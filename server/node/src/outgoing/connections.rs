@@ -2,7 +2,8 @@
 //!
 //! The pool starts a connection for a request, but serves it on a kept one if that comes free first.
 //! Left alone, the new one would go on connecting, so a host that accepts no more would cost a socket
-//! for every request that it answers.
+//! for every request that it answers. One that is still sending a body outlasts an attempt that was
+//! answered early, so all of a host's sockets are counted too.
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -20,7 +21,7 @@ use hyper_util::client::legacy::{self, Client};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::net::TcpStream;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Semaphore, watch};
 use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tower::util::BoxCloneSyncService;
@@ -28,6 +29,8 @@ use tower::{BoxError, Service, service_fn};
 use url::Url;
 use worldkeep_logic::outgoing::RESPONSE_BYTES_MAX;
 use worldkeep_writer::{Attempt, HOST_ATTEMPTS_MAX};
+
+use super::counted_stream::CountedStream;
 
 /// So many addresses are tried at once, each with a head start on the next.
 const RACING_ADDRESSES: usize = 2;
@@ -54,18 +57,30 @@ struct Owner {
     waiting: watch::Sender<()>,
 }
 
-pub(super) struct Connections(Client<BoxCloneSyncService<Uri, Stream, BoxError>, Full<Bytes>>);
+pub(super) struct Connections(
+    Client<BoxCloneSyncService<Uri, CountedStream<Stream>, BoxError>, Full<Bytes>>,
+);
 
 impl Connections {
     pub fn new(url: &Url, ca: Option<&Path>, resolver: Resolver) -> Result<Self, String> {
         let tls = Arc::new(tls_for(url, ca)?);
+        let sockets = Arc::new(Semaphore::new(HOST_ATTEMPTS_MAX * ATTEMPT_SOCKETS_MAX));
         let connector = service_fn(move |uri| {
+            let sockets = Arc::clone(&sockets);
             let (owner, resolver, tls) =
                 (OWNER.try_with(Owner::clone), resolver.clone(), tls.clone());
             async move {
                 let owner = owner?;
+                let connecting = async {
+                    let mut racing = sockets.acquire_many_owned(RACING_ADDRESSES as u32).await?;
+                    let stream = connect(uri, &owner, resolver, tls).await?;
+                    Ok(CountedStream {
+                        stream,
+                        _socket: racing.split(1).expect("one has won"),
+                    })
+                };
                 tokio::select! {
-                    stream = connect(uri, &owner, resolver, tls) => stream,
+                    stream = connecting => stream,
                     () = owner.waiting.closed() => Err("the attempt has ended".into()),
                 }
             }

@@ -3,6 +3,7 @@
 //! Secrets exist only here. They join a request as it leaves, and are taken out of all that returns.
 
 mod connections;
+mod counted_stream;
 mod escapes;
 mod host;
 mod secrets;

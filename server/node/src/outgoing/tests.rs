@@ -98,6 +98,42 @@ async fn a_service_that_accepts_no_more_connections_costs_few_sockets() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
+async fn a_service_that_answers_before_it_reads_costs_few_sockets() {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    // The buffers that go with loopback's segments would swallow the body.
+    socket2::SockRef::from(&socket).set_tcp_mss(536).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let host = host("http://store.test", vec![socket.local_addr().unwrap()]);
+    let listener = socket.listen(16).unwrap();
+    let (mut unread, sockets_max) = (Vec::new(), HOST_ATTEMPTS_MAX * ATTEMPT_SOCKETS_MAX);
+    let serving = async {
+        while unread.len() <= sockets_max {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            stream.readable().await.unwrap();
+            stream
+                .write_all(b"HTTP/1.1 202 X\r\ncontent-length: 0\r\n\r\n")
+                .await
+                .unwrap();
+            unread.push(stream);
+        }
+    };
+    let attempt = Attempt {
+        id: AttemptId::default(),
+        key: "key".into(),
+        request: Request::post("http://store.test")
+            .body(vec![0; 250_000])
+            .timeout(Duration::from_secs(3)),
+        failures: 0,
+    };
+    tokio::select! {
+        () = serving => panic!("over {sockets_max} connections are open"),
+        () = async { while host.attempt(&attempt).await.is_ok() {} } => {}
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
 async fn the_first_attempt_gets_past_silent_addresses() {
     let (_listener, silent) = listen();
     let _filler = TcpStream::connect(silent).await.unwrap();

@@ -160,7 +160,7 @@ fn check(mut cluster: LocalCluster, directory: &Path, secret: &str) {
 }
 
 /// Each release left four requests: one answered, one failed, and two pending. One of those had
-/// been tried, so after its time it gets its last answer, and is not sent.
+/// been tried, so after its time it gets an error, and is not sent.
 fn check_requests(admin: &Api, keys: &Value, secret: &str) {
     eventually("the responses", || rows(admin, "$requests") == json!([]));
     let failed = sorted(&rows(admin, "$failed_requests"));
@@ -172,7 +172,7 @@ fn check_requests(admin: &Api, keys: &Value, secret: &str) {
     let is_late = SystemTime::now() > UNIX_EPOCH + REQUESTS_EXPIRE;
     let purchases = (1..=3).flat_map(|release| {
         let tried = if is_late && has_expired(10 * release + 2) {
-            "503"
+            "none"
         } else {
             "201"
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value as Json, json};
-use worldkeep_schema::{Field, Reader, RowLayout, Schema, TableDef, TableId, Type, Value};
+use worldkeep_schema::{Field, Offset, Reader, RowLayout, Schema, TableDef, TableId, Type, Value};
 use worldkeep_state::{Applied, Module, Published, World};
 
 use super::key_change::{KeyChange, LoggedPublish, key_columns};
@@ -94,7 +94,7 @@ impl<'a> Selection<'a> {
     ) -> Result<Self> {
         let has_begun = old_rows.is_some();
         let (request, schema, offset) = (self.request, world.schema(), world.offset());
-        if let (Some(old_rows), Some(_)) = (old_rows, &self.problem) {
+        if let Some(old_rows) = old_rows.filter(|_| self.tables.is_empty()) {
             self.trace_back(world, old_rows)?;
         }
         let modules = self.module.as_ref().zip(world.module());
@@ -139,11 +139,14 @@ impl<'a> Selection<'a> {
             (Ok(read), _) if !has_begun || same.is_none() => Ok(read),
             (Ok(Some(read)), Some(carried)) if read != carried => bail!(
                 "from offset {offset} on, that key names another row, and the one that it named has the key {}; \
-                 go on with the key that you mean and --after {offset}{}",
+                 {}",
                 key_text(table, &carried)?,
                 match table.key.len() {
-                    1 => "",
-                    _ => ", or give it as an object for its whole history",
+                    1 => past_a_new_key(&table.name, offset),
+                    _ => format!(
+                        "give it as an object, and go on with --after {}",
+                        offset.0 - 1
+                    ),
                 }
             ),
             (read, Some(carried)) => {
@@ -159,9 +162,9 @@ impl<'a> Selection<'a> {
             }
             (Err(problem), None) if !has_begun || self.problem.is_some() => Err(problem),
             (_, None) => bail!(
-                "the publish at offset {offset} gave `{}` another key; \
-                 go on with the row's new key and --after {offset}",
-                table.name
+                "the publish at offset {offset} gave `{}` another key; {}",
+                table.name,
+                past_a_new_key(&table.name, offset)
             ),
         };
         let shown = key.map(|key| {
@@ -173,7 +176,7 @@ impl<'a> Selection<'a> {
         Ok(Self::of(request, world, shown))
     }
 
-    /// For a request that meant nothing so far. If it names what the publish has only renamed, this
+    /// For a request that means nothing now. If it names what the publish has only renamed, this
     /// selects that, or fails since the feed has passed over its commits.
     fn trace_back(&mut self, world: &World, old_rows: &OldRows) -> Result<()> {
         let (request, offset) = (self.request, world.offset());
@@ -218,7 +221,7 @@ impl<'a> Selection<'a> {
             (shown.rows(world)).for_each(|row| bytes.extend_from_slice(row));
             (shown.def.id, bytes)
         };
-        let tables = match is_at_start && self.problem.is_some() {
+        let tables = match is_at_start && self.tables.is_empty() {
             // Any of them may get the name that is asked for.
             true => (self.schema.tables.iter())
                 .filter_map(|table| {
@@ -365,6 +368,14 @@ impl OldRows {
     }
 }
 
+/// No key selects the row on both sides of that publish, whose changes must not be skipped.
+fn past_a_new_key(table: &str, offset: Offset) -> String {
+    format!(
+        "go on with all of `{table}` and --after {}, or query the row again and go on with the row's new key and --after {offset}",
+        offset.0 - 1
+    )
+}
+
 fn key_type(table: &TableDef) -> Result<Type> {
     Ok(match &key_columns(table)[..] {
         [] => bail!("`{}` holds events, which have no key", table.name),
@@ -379,4 +390,45 @@ fn key_text(table: &TableDef, key: &[u8]) -> Result<String> {
 
 fn change_json(table: &TableDef, before: Option<Json>, after: Option<Json>) -> Json {
     json!({ "table": table.name, "before": before, "after": after })
+}
+
+#[cfg(test)]
+mod tests {
+    use worldkeep_schema::{TableKind, Visibility};
+
+    use super::*;
+
+    fn world(tables: &[(u16, &str)]) -> World {
+        let tables = tables.iter().map(|&(id, name)| TableDef {
+            id: TableId(id),
+            name: name.into(),
+            kind: TableKind::Rows,
+            visibility: Visibility::Public,
+            columns: vec![Field::new("id", Type::U32)],
+            key: vec![0],
+            indexes: Vec::new(),
+            gone: Vec::new(),
+        });
+        World::with_schema(Schema {
+            tables: tables.collect(),
+            calls: Vec::new(),
+        })
+    }
+
+    #[test]
+    fn a_dropped_tables_feed_does_not_pass_to_an_older_table_that_takes_its_name() {
+        let before = world(&[(0, "item"), (1, "item2")]);
+        let (dropped, renamed) = (world(&[(1, "item2")]), world(&[(1, "item")]));
+        let publish = |mut selection: Selection<'static>, old: &World, new: &World| {
+            let rows = selection.copy_rows(old, false);
+            selection.after_publish(new, &Published::default(), Some(&rows))
+        };
+        let request = Request {
+            table: Some("item"),
+            key: None,
+        };
+        let selection = publish(Selection::new(request, &before), &before, &dropped).unwrap();
+        let error = publish(selection, &dropped, &renamed).err().unwrap();
+        assert!(error.to_string().contains("`item` was `item2`"), "{error}");
+    }
 }

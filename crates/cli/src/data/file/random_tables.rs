@@ -184,3 +184,24 @@ fn a_table_is_read_exactly_or_refused_with_advice_that_works() {
         assert!(refusals <= refusals_max, "{writer:?}: {refusals}");
     }
 }
+
+#[test]
+fn a_databases_text_is_never_taken_for_none() {
+    let (mut table, _) = random_table(&mut Rng::with_seed(0));
+    let optional = |name| Field::new(name, Type::Option(Box::new(Type::String)));
+    table.columns = vec![
+        Field::new("key", Type::String),
+        optional("a"),
+        optional("b"),
+    ];
+    for file in ["key,a,b\nk,,x\n", "key,a,b\nk,null,NULL\n"] {
+        let read = read(
+            file.as_bytes(),
+            &table,
+            Default::default(),
+            Some(Origin::Database),
+        );
+        let error = format!("{:#}", read.map(drop).unwrap_err());
+        assert!(error.contains("quotes make it a text"), "{error}");
+    }
+}
