@@ -35,7 +35,9 @@ fn main() -> Result<()> {
     let only = std::env::var("CONFORMANCE_ONLY").unwrap_or_default();
     let suite = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let mut paths = Vec::new();
-    for entry in std::fs::read_dir(suite.join("scenarios"))? {
+    let scenarios =
+        std::env::var_os("CONFORMANCE_SCENARIOS").map_or(suite.join("scenarios"), Into::into);
+    for entry in std::fs::read_dir(scenarios)? {
         paths.push(entry?.path());
     }
     paths.retain(|path| {
