@@ -70,7 +70,7 @@ fn key_bytes_max(ty: &Type) -> Option<usize> {
         Type::U32 | Type::I32 => 5,
         Type::U64 | Type::I64 | Type::F32 | Type::F64 | Type::Timestamp | Type::Duration => 9,
         Type::Identity => 16,
-        Type::Array(element, length) => key_bytes_max(element)? * *length as usize,
+        Type::Array(element, length) => key_bytes_max(element)? * *length,
         Type::Struct(_) => parts()?.into_iter().sum(),
         Type::Option(_) | Type::Enum(_) => 2 + parts()?.into_iter().max().unwrap_or(0),
         _ => return None,
