@@ -1,8 +1,9 @@
 //! The sizes and periods of sessions. Tests shrink them.
 
+use crate::Loans;
 use std::time::Duration;
 use worldkeep_metrics::Metrics;
-use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
+use worldkeep_schema::limits::{OUTBOX_BYTES_MAX, SNAPSHOT_BYTES_MAX};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -15,6 +16,8 @@ pub struct Config {
     /// Its part of the node's memory for clients. Queues may take half and pending arguments an
     /// eighth, where that is less than their own bounds. The rest is for whoever owns the sockets.
     pub memory_bytes: usize,
+    /// For the node: what large readers hold beyond that.
+    pub loans: Loans,
     /// So many frames leave at once. More wait for a few milliseconds, and grow.
     pub frames_at_once_per_second: u64,
     /// The packet budget. Above it frames wait for as long as it takes.
@@ -57,6 +60,7 @@ impl Default for Config {
         Config {
             connection_groups: 1,
             memory_bytes: usize::MAX,
+            loans: Loans::default(),
             frames_at_once_per_second: 100_000,
             frames_per_second: 100_000,
             hold_max: Duration::from_millis(35),
@@ -97,6 +101,13 @@ impl Config {
 
     pub(crate) fn queue_room(&self) -> usize {
         self.queued_bytes_max.min(self.memory_bytes / 2)
+    }
+
+    /// For the node. A snapshot with its events always fits.
+    pub(crate) fn loan_room(&self) -> usize {
+        (self.memory_bytes / 4)
+            .saturating_mul(self.connection_groups.into())
+            .max(2 * SNAPSHOT_BYTES_MAX)
     }
 
     pub(crate) fn request_room(&self) -> usize {

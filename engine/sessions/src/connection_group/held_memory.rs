@@ -28,6 +28,7 @@ pub(super) struct HeldMemory {
     asked: usize,
     /// Whether those that were spared keep the group past its bound.
     is_over: bool,
+    has_loans: bool,
 }
 
 impl HeldMemory {
@@ -78,15 +79,39 @@ impl ConnectionGroup {
     /// May close connections.
     pub(super) fn count_all(&mut self, now: Moment) {
         self.held = self.measure();
-        let bytes_max = self.room() + self.held.asked.min(ASKED_BYTES_FREE);
+        let mut bytes_max = self.room() + self.held.asked.min(ASKED_BYTES_FREE);
+        if self.held.bytes > bytes_max || self.held.has_loans {
+            bytes_max += self.lend_to_large_readers();
+        }
         if self.held.bytes > bytes_max {
             self.frames.iter_mut().for_each(|frame| frame.shrink());
-            self.close_furthest_behind(now, bytes_max);
+            let largest_reader = self.close_furthest_behind(now, bytes_max);
             self.held = self.measure();
-            self.held.is_over = self.held.bytes > bytes_max;
+            // The others must not wait for a reader that alone is more than the bound.
+            self.held.is_over =
+                self.held.bytes > bytes_max + largest_reader.saturating_sub(self.room() / 8 * 7);
         }
         self.shared.forget_unused();
         self.known_layouts.forget_unused();
+    }
+
+    /// Makes each loan what its connection holds, if that is more than live traffic can come to. Returns their sum.
+    fn lend_to_large_readers(&mut self) -> usize {
+        let (config, mut lent) = (&self.config, 0);
+        let lent_max = config.queued_bytes_max - config.queue_room();
+        for slot in 0..self.connections.len() {
+            let held = self.own_bytes(slot) + self.share_of_buffers(slot)
+                - self.connections[slot].asked_bytes();
+            let loan = &mut self.connections[slot].loan;
+            if held <= 2 * config.outbox_bytes_max {
+                *loan = None;
+                continue;
+            }
+            let loan = loan.get_or_insert_with(|| config.loans.begin());
+            loan.resize(held.min(lent_max - lent), config.loan_room());
+            lent += loan.bytes();
+        }
+        lent
     }
 
     /// The bound, less what may be added before the next count.
@@ -99,6 +124,7 @@ impl ConnectionGroup {
         for (slot, connection) in self.connections.iter().enumerate() {
             held.bytes += self.own_bytes(slot);
             held.asked += connection.asked_bytes();
+            held.has_loans |= connection.loan.is_some();
             if matches!(connection.phase, Phase::Live(_)) && connection.blocked.is_none() {
                 held.unwritten += self.frames[slot].own_bytes() + connection.sealed.own_bytes();
             }
@@ -138,11 +164,15 @@ impl ConnectionGroup {
 
     /// Outboxes that wait only for their turn to be written are spared, and the others make room.
     /// Among those that are not behind, or whose end would free little, the largest holders go first.
-    fn close_furthest_behind(&mut self, now: Moment, bytes_max: usize) {
-        let little = bytes_max / self.status.connections.max(1) / 2;
+    /// Returns what the largest reader holds.
+    fn close_furthest_behind(&mut self, now: Moment, bytes_max: usize) -> usize {
+        let little = self.room() / self.status.connections.max(1) / 2;
         let (mut holders, mut spared, mut largest_reader) = (Vec::new(), 0, 0);
         for (slot, connection) in self.connections.iter().enumerate() {
-            let mut bytes = self.own_bytes(slot) + self.share_of_buffers(slot);
+            let lent = connection.loan.as_ref().map_or(0, |it| it.bytes());
+            let mut bytes = (self.own_bytes(slot) + self.share_of_buffers(slot))
+                .saturating_sub(lent)
+                .max(connection.asked_bytes());
             let behind = Some(self.time_behind(now, slot)).filter(|&it| it >= BEHIND_MIN);
             let is_stalled = connection.blocked.is_some();
             if behind.is_none() && !is_stalled {
@@ -167,5 +197,6 @@ impl ConnectionGroup {
             own_bytes -= self.own_bytes(slot);
             self.close(ConnectionSlot(slot as u32), CloseReason::Lagging);
         }
+        largest_reader
     }
 }

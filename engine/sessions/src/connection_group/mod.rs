@@ -7,6 +7,7 @@ mod discards;
 mod held_memory;
 mod inbound;
 mod lag;
+mod loans;
 mod moves;
 mod outbox;
 mod overdue;
@@ -36,6 +37,7 @@ use crate::messages::{FromConnection, Intent};
 use backlog::Backlog;
 use bytes::Bytes;
 use held_memory::HeldMemory;
+pub use loans::Loans;
 use moves::{Mobility, Moves};
 use outbox::OpenFrame;
 use pacer::Pacer;
@@ -186,6 +188,7 @@ struct Connection {
     blocked: Option<Blocked>,
     is_in_long_writes: bool,
     is_in_thinned: bool,
+    loan: Option<loans::Loan>,
     /// Since when more live traffic has waited than an outbox holds.
     burst_since: Option<Moment>,
     heard_at: Moment,
@@ -398,6 +401,7 @@ impl ConnectionGroup {
         let connection = &mut self.connections[slot as usize];
         assert!(connection.has_socket, "connection {slot} ended twice");
         (connection.has_socket, connection.is_in_thinned) = (false, false);
+        connection.loan = None;
         connection.sealed = SealedFrames::default();
         let frame = &mut self.frames[slot as usize];
         *frame = OpenFrame::new(0, frame.ticket.wrapping_add(1));

@@ -251,6 +251,43 @@ fn outboxes_follow_the_memory_that_the_node_has_for_them() {
 }
 
 #[test]
+fn downloads_past_a_groups_memory_borrow_the_nodes_and_hold_up_nobody() {
+    let mut rig = Rig::new(Config::default());
+    let author = rig.join(hello(0, &[]));
+    for id in 0..240u32 {
+        // Equal bytes would be held once.
+        let text = (id * 12_500..(id + 1) * 12_500).flat_map(u32::to_le_bytes);
+        rig.request(author, rig.writing(id, text.collect()));
+        rig.write(author, 0xffff, 1);
+    }
+
+    rig.group.set_memory_bytes(8 << 20);
+    let download = |rig: &mut Rig, player| {
+        let reader = rig.connect();
+        rig.wire(reader).stalled = true;
+        rig.send(
+            reader,
+            &ClientMessage::Hello(hello(player, &[&format!("{NOTES} WHERE id > {player}")])),
+        );
+        for _ in 0..10 {
+            rig.run_ms(100);
+            let outcomes = rig.heard(author).outcomes.len();
+            rig.write(author, 1000, 8);
+            rig.run_ms(5);
+            assert_eq!(rig.heard(author).outcomes.len(), outcomes + 1);
+        }
+        reader
+    };
+    let readers = [2, 3, 4].map(|player| download(&mut rig, player));
+    assert_eq!(readers.map(|it| rig.wire(it).closed), [false, false, true]);
+    rig.unstall(readers[0]);
+    rig.run_ms(200);
+    assert!(rig.heard(readers[0]).has_block());
+    let again = download(&mut rig, 4);
+    assert!(!rig.wire(again).closed);
+}
+
+#[test]
 fn a_snapshot_larger_than_an_outbox_arrives_in_pieces_before_later_transactions() {
     let mut rig = Rig::new(Config::default());
     let author = rig.join(hello(1, &[]));
