@@ -7,7 +7,7 @@ mod scope;
 mod term;
 mod tokens;
 
-pub use tokens::{has_engine_name, possible_event_sources};
+pub use tokens::{has_engine_name, named_tables, possible_event_sources};
 
 pub(crate) use clauses::{Clause, tokens_of};
 pub(crate) use scope::find_named;

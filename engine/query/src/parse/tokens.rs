@@ -153,33 +153,54 @@ pub fn has_engine_name(text: &str) -> bool {
 
 /// The names that stand where a table does, so among them is any event table that the query reads.
 pub fn possible_event_sources(text: &str) -> Vec<String> {
+    names_of_tables(tokens(text).unwrap_or_default()).0
+}
+
+/// All the tables that the query could read under any schema. `None` if its text does not tell.
+pub fn named_tables(text: &str) -> Option<Vec<String>> {
+    let (names, has_all) = names_of_tables(
+        (text.len() <= QUERY_BYTES_MAX)
+            .then(|| tokens(text))?
+            .ok()?,
+    );
+    has_all.then_some(names)
+}
+
+/// With whether nothing but a plain name stands where a table does.
+fn names_of_tables(tokens: Vec<TokenWithSpan>) -> (Vec<String>, bool) {
     // Each pair of parentheses has clauses of its own, and a comma precedes a table only in `FROM`.
     let (mut is_in_from, mut outer) = (false, Vec::new());
-    let (mut names, mut is_table, mut follows_order) = (Vec::new(), false, false);
-    for next in tokens(text).unwrap_or_default() {
+    let (mut names, mut is_table, mut last_keyword) = (Vec::new(), false, Keyword::NoKeyword);
+    let (mut has_all, mut follows_table) = (true, false);
+    for next in tokens {
         let keyword = match &next.token {
             Token::Word(word) => word.keyword,
             _ => Keyword::NoKeyword,
         };
-        let was_order = std::mem::replace(&mut follows_order, keyword == Keyword::ORDER);
+        let before = std::mem::replace(&mut last_keyword, keyword);
         let was_table = std::mem::take(&mut is_table);
+        has_all &=
+            !(std::mem::replace(&mut follows_table, was_table) && next.token == Token::Period);
         match (next.token, keyword) {
             (Token::Word(Word { value, .. }) | Token::SingleQuotedString(value), _)
                 if was_table =>
             {
                 names.push(value);
+                continue;
             }
             (Token::LParen, _) => outer.push(std::mem::take(&mut is_in_from)),
             (Token::RParen, _) => is_in_from = outer.pop().unwrap_or_default(),
             (Token::Comma, _) => is_table = is_in_from,
-            // A second one belongs to `IS DISTINCT FROM`.
-            (_, Keyword::FROM) => is_table = !std::mem::replace(&mut is_in_from, true),
+            (_, Keyword::FROM) if before != Keyword::DISTINCT => {
+                (is_table, is_in_from) = (true, true)
+            }
             (_, Keyword::JOIN) => is_table = true,
-            (_, Keyword::BY) if was_order => is_in_from = false,
+            (_, Keyword::BY) if before == Keyword::ORDER => is_in_from = false,
             _ => {}
         }
+        has_all &= !was_table;
     }
-    names
+    (names, has_all)
 }
 
 pub(super) fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
