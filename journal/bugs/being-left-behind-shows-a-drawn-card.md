@@ -18,10 +18,13 @@ one of its own topics. All searches come first, so that a row which thousands re
 the row lets one holder of a popular ranking run up everybody's bill.
 
 **What remains.** Work for a topic or a form of query that a player shares with others still comes out of shared allowances. The test compares only what is
-hers alone. Her charge can also show how many hidden rows a commit wrote. The test's first version let that number differ, and failed by one row of work a search at seed 6.
+hers alone.
 
-Seed 39 of the test's 100 still fails, and is marked so. In one world another player is bound again after a publish, and so comes to share her range topic. That is 2 or 3 rows of
-work in a commit. Seeds 1110, 1226 and 1336 differ in their charges too, and were not traced. Her bytes are equal in seeds 0 to 99 and 1000 to 1449.
+Seed 6 failed because a read of the past counted every write to its table in a small commit. The workload was narrowed for that. Such writes now count for nothing, and the test plays both workloads.
+
+Seeds 39, 1110, 1226 and 1336 of the narrower one are an expected failure, with their exact charges. In one world of each, another player holds one of her public topics, as when two hidden hands come to the
+same list of faces. The topic's work then comes out of the common allowance. So a player could test a guess at what another watches by whether she is left behind.
+Charging every holder in full would leave a crowd behind that shares one ranking. Going by who shares a query's text would let anyone claim the common allowance. Neither was built.
 
 **Cost.** A few hundred bytes for each distinct set of topics with a join or a `LIMIT`.
 

@@ -155,9 +155,10 @@ impl Filter {
     #[inline]
     pub fn permits(&self, table: &Table, row: &[u8]) -> bool {
         self.guard.as_ref().is_none_or(|guard| {
-            self.matches_key_in(guard.gate.keys, table, row)
-                && guard.gate.passes_tests(table, row)
+            // The keys come last, since the player picks among those that the rule opens.
+            guard.gate.passes_tests(table, row)
                 && guard.tests.iter().all(|test| test.passes(table, row))
+                && self.matches_key_in(guard.gate.keys, table, row)
         })
     }
 
@@ -175,12 +176,20 @@ impl Filter {
             .then_some(rows)
     }
 
+    /// It reads all of `columns`. To stop at the first that differs would show how many guesses held.
     #[inline]
     fn matches_key_in(&self, columns: ColumnMask, table: &Table, row: &[u8]) -> bool {
-        if columns == self.equal {
-            return self.matches_key(table, row);
+        match columns.count() {
+            0 => true,
+            1 if columns == self.equal => self.matches_key(table, row),
+            _ => {
+                self.values_in(columns, table)
+                    .zip(table.values(row, columns))
+                    .filter(|(key, value)| key != value)
+                    .count()
+                    == 0
+            }
         }
-        columns.is_empty() || (self.values_in(columns, table)).eq(table.values(row, columns))
     }
 
     fn values_in(&self, columns: ColumnMask, table: &Table) -> impl Iterator<Item = &[u8]> {

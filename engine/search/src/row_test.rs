@@ -101,8 +101,9 @@ impl WorldAt<'_, '_> {
     pub fn permits(self, filter: &Filter, row: &[u8]) -> bool {
         filter.guard.as_deref().is_none_or(|guard| {
             let table = self.catalog.table(filter.table);
-            filter.permits(table, row)
-                && (guard.gate.lists_hints || self.passes_hints(&guard.gate, (table, row)))
+            // Hints come before the keys, which a guess has narrowed.
+            (guard.gate.lists_hints || self.passes_hints(&guard.gate, (table, row)))
+                && filter.permits(table, row)
         })
     }
 

@@ -221,9 +221,15 @@ impl<'a> Binder<'a, '_, '_> {
             let give = &mut |selection: Selection| {
                 made += 1;
                 // A float that is listed is held twice, as both ends of a range.
-                debug_assert!(
-                    selection.bytes() <= 2 * (selected.bytes + BYTES_PER_PERMIT * selected.most)
-                );
+                debug_assert!({
+                    let joined = own
+                        .joins
+                        .iter()
+                        .map(|it| it.selected)
+                        .filter(|it| it.is_hidden);
+                    let permits = selected.most + joined.map(|it| it.most).sum::<usize>();
+                    selection.bytes() <= 2 * (selected.bytes + BYTES_PER_PERMIT * permits)
+                });
                 give(selection);
             };
             permits.retain(|_| selected.most > 0);

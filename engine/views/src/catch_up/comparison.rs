@@ -1,7 +1,8 @@
 //! Works out the operations between two views, in short steps.
 //!
 //! It gathers the rows of each by their keys, and then goes through both in that order, which shows
-//! nothing of where rows are stored. A topic that has the same rows in both is *steady*, and is not read.
+//! nothing of where rows are stored. A topic that has the same rows in both is *steady*, and is read
+//! only if it must be counted.
 
 use super::Slice;
 use crate::deltas::{Sides, TopicId};
@@ -9,7 +10,7 @@ use crate::encoder::Encoder;
 use crate::gathered_rows::GatheredRows;
 use crate::limits::{KEPT_BYTES_MAX, at_most};
 use crate::subscriber_set::{
-    Overlaps, Subscriber, SubscriberSet, Subscription, TopicIds, for_each_row,
+    Overlaps, Subscriber, SubscriberSet, Subscription, TopicIds, for_each_row, topics_to_count,
 };
 use crate::topics::{Role, Subject, Topics};
 use std::cmp::Ordering;
@@ -59,7 +60,7 @@ struct Unread {
     side: usize,
     topic: TopicId,
     query: QueryId,
-    /// The rows that it has added so far.
+    /// The rows that it has given so far, even if other topics have them too.
     row_count: u32,
 }
 
@@ -81,6 +82,9 @@ impl Comparison {
         steady.retain(|id| {
             is_on_events(*id) || old.binary_search(id).is_ok() && !touched.contains(id)
         });
+        let uncounted =
+            topics_to_count(slice.latest, topics, subscriber, slice.limits).unwrap_or_default();
+        let is_uncounted = |id: &TopicId| uncounted.binary_search(id).is_ok();
         let mut unread = Vec::new();
         let earlier = (!old.is_empty()).then(|| {
             (
@@ -90,7 +94,10 @@ impl Comparison {
             )
         });
         for (side, subscriber, ids) in earlier.into_iter().chain([(AFTER, subscriber, new)]) {
-            let is_unread = |id: &TopicId| !is_on_events(*id) && steady.binary_search(id).is_err();
+            let is_unread = |id: &TopicId| {
+                !is_on_events(*id) && steady.binary_search(id).is_err()
+                    || side == AFTER && is_uncounted(id)
+            };
             let mut ids = BTreeSet::from_iter(ids.into_iter().filter(is_unread));
             for it in &subscriber.subscriptions {
                 let own = it.topics.iter().filter(|id| ids.remove(id));
@@ -134,6 +141,7 @@ impl Comparison {
             |it: &TableId| offsets[BEFORE] < offsets[AFTER] && catalog.table(*it).holds_events();
         let counted = steady
             .iter()
+            .filter(|id| !is_uncounted(id))
             .map(|&id| subscriber_set.counted_rows(subscriber.principal, id));
         Comparison {
             offsets,
@@ -287,6 +295,7 @@ impl Comparison {
         } = self.unread.last().expect("one is under way");
         let table = latest.catalog.table(topics.group_of(topic).form.table);
         let shape = topics.role(topic).shape().expect("it is watched");
+        self.unread.last_mut().expect("one is under way").row_count += 1;
         if self.is_steady(latest.at(self.offsets[AFTER]), topics, (shape, row)) {
             return;
         }
@@ -296,7 +305,6 @@ impl Comparison {
         (latest.budget).spend(work::GATHERED_ROW + row.len() / work::BYTES_PER_ROW);
         if self.rows[side].insert(&key, &row) {
             *self.bytes_by_query.entry(query).or_default() += row.len();
-            self.unread.last_mut().expect("one is under way").row_count += 1;
         }
     }
 

@@ -300,6 +300,7 @@ impl CatchUp {
                 binding.step(slice, self.offset, &mut bound.subscriber_set.topics)?;
             }
             Stage::Binding(binding) => {
+                binding.subscriber.may_be_uncounted = true;
                 bound.install(binding.subscriber.clone());
                 self.tables = tables_of(bound.subscriber());
                 *stage = match self.long_commit == Some(self.offset.next()) {

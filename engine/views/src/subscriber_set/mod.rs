@@ -12,6 +12,7 @@ mod overlaps;
 mod oversized;
 mod permission_changes;
 mod routing;
+mod row_counts;
 mod sliding;
 mod subscriber;
 mod subscription;
@@ -20,6 +21,7 @@ mod view_move;
 
 pub use loads::TIME_SHARE;
 pub(crate) use overlaps::Overlaps;
+pub(crate) use row_counts::topics_to_count;
 pub(crate) use subscriber::{Subscriber, check_ids};
 pub(crate) use subscription::{SubscribedQuery, Subscription, blame};
 pub(crate) use view_move::for_each_row;
@@ -119,7 +121,7 @@ impl SubscriberSet {
     pub fn rows_for(
         &mut self,
         world_at: WorldAt,
-        subscriber: &Subscriber,
+        subscriber: &mut Subscriber,
     ) -> Result<Vec<u8>, QueryError> {
         let old = self.staying(subscriber, world_at.catalog);
         let view_move = ViewMove::new(
@@ -144,6 +146,7 @@ impl SubscriberSet {
         );
         own.finish();
         budget.spend(ops.len() / work::BYTES_PER_ROW);
+        row_counts::complete(world_at, &mut self.topics, subscriber, &self.limits);
         budget.check()?;
         self.check_size(subscriber, ops.len())?;
         Ok(ops)

@@ -8,7 +8,7 @@ use super::permission_changes::Apart;
 use super::routing::{Hit, merge};
 use super::subscription::distinct;
 use super::view_move::{Touched, ViewMove};
-use super::{Subscriber, SubscriberSet};
+use super::{Subscriber, SubscriberSet, row_counts};
 use crate::deltas::{DeltaStep, Sides, Span, TopicId};
 use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
@@ -130,6 +130,12 @@ impl SubscriberSet {
                 (&mut ops, SNAPSHOT_BYTES_MAX),
             );
             ops.finish();
+            row_counts::complete(
+                own,
+                &mut self.topics,
+                &mut self.subscribers[SlotId(id)],
+                &self.limits,
+            );
             let bytes = deltas.ops.len() - start;
             self.work += budget.spent();
             self.tried += bytes / work::BYTES_PER_ROW;

@@ -21,6 +21,8 @@ pub(crate) struct Subscriber {
     pub suspended: Vec<SubscribedQuery>,
     /// The present commit has left it behind, so it holds no topics.
     pub evicted: bool,
+    /// It was bound without reading its rows, as in a resume, so some of its topics may have no row count.
+    pub may_be_uncounted: bool,
 }
 
 impl Subscriber {
@@ -35,6 +37,7 @@ impl Subscriber {
             subscriptions: Vec::new(),
             suspended,
             evicted: false,
+            may_be_uncounted: false,
         }
     }
 

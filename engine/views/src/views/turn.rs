@@ -116,7 +116,7 @@ impl Turn<'_> {
             subscriber.add(subscription, latest.catalog, limits)
         });
         let rows = bound
-            .and_then(|()| self.live.rows_for(latest, &subscriber))
+            .and_then(|()| self.live.rows_for(latest, &mut subscriber))
             .map(|ops| {
                 let (offset, shapes) = (latest.offset, subscriber.shapes(latest.catalog));
                 self.live.install(subscriber, self.deltas);

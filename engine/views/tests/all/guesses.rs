@@ -2,9 +2,11 @@
 
 use crate::row;
 use crate::stage::{Stage, identity};
-use crate::tables::{Table, numbers, schema, table};
+use crate::tables::{Table, encode, numbers, schema, table};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use worldkeep_protocol::{Query, QueryId};
-use worldkeep_schema::Type;
+use worldkeep_query::{Catalog, Filter, Guard};
+use worldkeep_schema::{ColumnMask, Type};
 use worldkeep_state::Migration;
 use worldkeep_views::{Has, Limits, Update};
 
@@ -137,4 +139,26 @@ fn missed_events_are_not_bound_to_rows_that_a_publish_erased() {
         );
         assert_eq!(stage.disconnect(1).told, ["!sold 1", "!sold 2"]);
     }
+}
+
+/// The shortest start of the row that does not make it panic shows how far it reads.
+#[test]
+fn a_hidden_row_is_read_as_far_for_every_guess() {
+    let catalog = Catalog::new(&schema([numbers("unit", "id x y")]));
+    let unit = catalog.tables().next().unwrap();
+    let (row, keys) = (encode(unit.definition(), &row![1, 7, 9]), ColumnMask(0b110));
+    let [right, wrong] = [7, 8].map(|x| {
+        let mut guard = Guard::default();
+        guard.gate.keys = keys;
+        let guess = Filter {
+            equal: keys,
+            key: unit.key_of(&encode(unit.definition(), &row![1, x, 0]), keys),
+            guard: Some(guard.into()),
+            ..Filter::all(unit.id())
+        };
+        let decides =
+            |length| catch_unwind(AssertUnwindSafe(|| guess.permits(unit, &row[..length]))).is_ok();
+        (0..=row.len()).find(|&it| decides(it)).unwrap()
+    });
+    assert_eq!(right, wrong);
 }

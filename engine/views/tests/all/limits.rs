@@ -372,3 +372,44 @@ fn an_edit_that_the_writer_rejects_quotes_no_row() {
     let text = error.to_string();
     assert!(text.contains("`gold`") && !text.contains("987"), "{text}");
 }
+
+#[test]
+fn the_rows_that_a_client_resumed_with_count_toward_its_limit() {
+    for brief_work in [100, 20_000] {
+        let limits = Limits {
+            player_rows_max: 1000,
+            brief_work,
+            ..Limits::default()
+        };
+        let mut stage = Stage::limited(schema([numbers("tile", "id zone").hashed("zone")]), limits);
+        stage.fill("tile", 1200, |n| row![n, n / 400]);
+        let zone = |n: u32| Query::new("SELECT * FROM tile WHERE zone = :n").bind("n", n);
+        stage.set(1, 0, zone(0)).unwrap();
+        let cache = stage.disconnect(1);
+        stage
+            .resume(1, &[(QueryId(0), zone(0))], stage.world.offset())
+            .unwrap()
+            .unwrap();
+        stage.caches.insert(1, cache);
+        stage.set(1, 1, zone(1)).unwrap();
+        let refusal = stage.set(1, 2, zone(2)).unwrap_err();
+        assert!(refusal.reason.contains("over 1000 rows"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_query_may_join_many_times_to_a_table_whose_rule_lists_values() {
+    let post = numbers("post", "id author zone")
+        .hashed("zone")
+        .rule("author NOT IN (0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30) AND author < 50 AND id > author");
+    let mut stage = Stage::new(schema([post, numbers("zone", "id").rule("id < 9")]));
+
+    stage.fill("zone", 2, |id| row![id]);
+    stage.fill("post", 2, |n| row![100 + n, n, n]);
+    let joins = (0..8).map(|n| format!("id NOT IN (SELECT zone FROM post WHERE id <> {n})"));
+    let text = format!(
+        "SELECT * FROM zone z WHERE {}",
+        Vec::from_iter(joins).join(" AND ")
+    );
+    assert_eq!(stage.ask(1, &*text).unwrap(), ["zone 0"]);
+}

@@ -1,7 +1,5 @@
 //! One player must be sent the same bytes, and be charged the same, in two worlds that differ only in
 //! rows hidden from her, while other players watch those rows.
-//!
-//! As in the test of equal work, both write as many hidden cards, since a read of the past passes those writes.
 
 use super::seeds;
 use super::two_worlds::PLAYER;
@@ -11,12 +9,10 @@ use crate::tables::{numbers, schema, table};
 use fastrand::Rng;
 use std::collections::BTreeMap;
 use worldkeep_protocol::{Query, QueryId};
-use worldkeep_schema::{Schema, Type};
+use worldkeep_schema::{Schema, Type, Value};
 use worldkeep_state::Migration;
 use worldkeep_views::{Has, Limits};
 
-/// Its charges still differ, which a test of its own shows.
-const OPEN_SEED: u64 = 39;
 const FACES: u32 = 12;
 const LOTS: u32 = 12;
 /// The lots below this are open for good, so a bid for one shows nothing.
@@ -41,14 +37,21 @@ const QUERIES: [&str; 16] = [
     "SELECT COUNT(*) FROM face WHERE id IN (SELECT face FROM token)",
 ];
 
-fn game(rng: &mut Rng) -> Schema {
-    let columns = [
+/// How many hidden cards the two worlds write.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum HiddenWrites {
+    AnyNumber,
+    AsMany,
+}
+
+fn game(rng: &mut Rng, hidden: HiddenWrites) -> Schema {
+    let mut columns = vec![
         ("id", Type::U32),
         ("owner", Type::Identity),
         ("face", Type::U32),
         ("is_up", Type::Bool),
-        ("stamp", Type::U32),
     ];
+    columns.extend((hidden == HiddenWrites::AsMany).then_some(("stamp", Type::U32)));
     let held = |name| table(name, &columns).hashed("owner").hashed("face");
     let face = numbers("face", "id worth").hashed("worth");
     schema([
@@ -77,9 +80,16 @@ fn query(rng: &mut Rng, client: u32, id: u32) -> Query {
     }
 }
 
-fn write(writes: &mut Writes, [shared, own]: [&mut Rng; 2], others: &[u32]) {
-    // So that every write of a hidden card changes a row, and each of a commit's changes another.
-    let stamp = writes.0.world().offset().0 as u32;
+fn write(
+    writes: &mut Writes,
+    [shared, own]: [&mut Rng; 2],
+    (others, hidden): (&[u32], HiddenWrites),
+) {
+    let offset = writes.0.world().offset().0 as u32;
+    let stamped = |row: Vec<Value>, stamp: u32| match hidden {
+        HiddenWrites::AnyNumber => row,
+        HiddenWrites::AsMany => [row, row![stamp]].concat(),
+    };
     for turn in 0..shared.u8(1..8) {
         let (id, face) = (shared.u32(..4), shared.u32(..FACES));
         let held = shared.choice(["card", "token"]).unwrap();
@@ -87,20 +97,21 @@ fn write(writes: &mut Writes, [shared, own]: [&mut Rng; 2], others: &[u32]) {
             0 => writes.put("face", row![face, shared.u32(..6)]),
             1 | 2 => writes.put("game", row![1, shared.u32(1..6)]),
             3 | 4 => writes.put("entry", row![id, shared.u32(..2), face]),
-            5 => writes.put(held, row![id, identity(PLAYER), face, shared.bool(), 0]),
+            5 => writes.put(
+                held,
+                stamped(row![id, identity(PLAYER), face, shared.bool()], 0),
+            ),
             6 => writes.put("bid", row![id, shared.u32(OPEN_LOTS..LOTS)]),
             7 => writes.put("bid", row![10 + id, own.u32(..OPEN_LOTS)]),
             _ => {
                 let owner = identity(*own.choice(others).unwrap());
+                let id = match hidden {
+                    HiddenWrites::AnyNumber => own.u32(10..30),
+                    HiddenWrites::AsMany => 10 + 8 * own.u32(..3) + u32::from(turn),
+                };
                 writes.put(
                     held,
-                    row![
-                        10 + 8 * own.u32(..3) + u32::from(turn),
-                        owner,
-                        own.u32(..FACES),
-                        false,
-                        stamp
-                    ],
+                    stamped(row![id, owner, own.u32(..FACES), false], offset),
                 );
             }
         }
@@ -116,7 +127,7 @@ fn write(writes: &mut Writes, [shared, own]: [&mut Rng; 2], others: &[u32]) {
 }
 
 /// All that the player is sent, step by step, and what each commit charges her.
-fn play(seed: u64, hidden_seed: u64, first_other: u32) -> [Vec<String>; 2] {
+fn play(seed: u64, hidden_seed: u64, first_other: u32, hidden: HiddenWrites) -> [Vec<String>; 2] {
     let mut shared = Rng::with_seed(seed);
     let limits = Limits {
         paced: false,
@@ -124,7 +135,7 @@ fn play(seed: u64, hidden_seed: u64, first_other: u32) -> [Vec<String>; 2] {
         ..Limits::default()
     };
     let (shared, own) = (&mut shared, &mut Rng::with_seed(hidden_seed));
-    let stage = &mut Stage::limited(game(shared), limits);
+    let stage = &mut Stage::limited(game(shared, hidden), limits);
     let others = &Vec::from_iter(first_other..first_other + shared.choice([3, 60]).unwrap());
     stage.put("game", row![1, 1]);
     stage.fill("face", FACES, |n| row![n, n % 6]);
@@ -144,14 +155,14 @@ fn play(seed: u64, hidden_seed: u64, first_other: u32) -> [Vec<String>; 2] {
                 format!("{:?}", stage.set(PLAYER, id, query))
             }
             3 => {
-                stage.publish(Migration::new(&game(shared)), |it| {
-                    write(it, [shared, own], others)
+                stage.publish(Migration::new(&game(shared, hidden)), |it| {
+                    write(it, [shared, own], (others, hidden))
                 });
                 "a publish".to_owned()
             }
             4 if limits.brief_work > 300 => {
                 let (cache, from) = (stage.disconnect(PLAYER), stage.world.offset());
-                (0..3).for_each(|_| stage.commit(|it| write(it, [shared, own], others)));
+                (0..3).for_each(|_| stage.commit(|it| write(it, [shared, own], (others, hidden))));
                 let queries = Vec::from_iter(queries.clone());
                 stage
                     .arrive(PLAYER, &queries, (Has::Cache(from), true))
@@ -160,7 +171,7 @@ fn play(seed: u64, hidden_seed: u64, first_other: u32) -> [Vec<String>; 2] {
                 format!("{:?}", stage.settle(PLAYER, |_| {}))
             }
             _ => {
-                stage.commit(|it| write(it, [shared, own], others));
+                stage.commit(|it| write(it, [shared, own], (others, hidden)));
                 // A rule's own join is work for all its viewers, and bids differ.
                 if queries.values().all(|it| !it.text.contains("lot")) {
                     let work = stage
@@ -182,30 +193,63 @@ fn play(seed: u64, hidden_seed: u64, first_other: u32) -> [Vec<String>; 2] {
     [sent, charged]
 }
 
-fn compare(seeds: impl Iterator<Item = u64>, part: usize, first_other: u32) {
-    for seed in seeds {
-        let [left, right] = [1, 2].map(|it| play(seed, !seed ^ it << 32, first_other));
-        assert_eq!(left[part].len(), right[part].len());
-        for (left, right) in left[part].iter().zip(&right[part]) {
-            assert_eq!(left, right, "seed {seed}");
-        }
-    }
+/// The first step at which the two worlds differ.
+fn difference(
+    (seed, hidden): (u64, HiddenWrites),
+    part: usize,
+    first_other: u32,
+) -> Option<(String, String)> {
+    let [left, right] =
+        [1, 2].map(|it| play(seed, !seed ^ it << 32, first_other, hidden)[part].clone());
+    assert_eq!(left.len(), right.len());
+    left.into_iter()
+        .zip(right)
+        .find(|(left, right)| left != right)
+}
+
+fn plays() -> impl Iterator<Item = (u64, HiddenWrites)> {
+    seeds(100).flat_map(|it| [(it, HiddenWrites::AnyNumber), (it, HiddenWrites::AsMany)])
 }
 
 #[test]
 fn rows_that_others_watch_change_no_byte_that_a_player_is_sent() {
-    compare(seeds(100), 0, ADMIN);
+    for play in plays() {
+        assert_eq!(difference(play, 0, ADMIN), None, "{play:?}");
+    }
 }
+
+fn different_charges(play: (u64, HiddenWrites)) -> Option<[u32; 2]> {
+    // The loads know no administrator, so they would take a topic that she shares with one for hers alone.
+    let (left, right) = difference(play, 1, ADMIN + 1)?;
+    println!("{left}");
+    Some([left, right].map(|it| it.split(' ').next().unwrap().parse().unwrap()))
+}
+
+/// An open bug: see journal/bugs/being-left-behind-shows-a-drawn-card.md. In one world of each of these,
+/// another player comes to share one of her topics. Each has her first two charges that differ.
+const SHARED_IN_ONE_WORLD: [(u64, [u32; 2]); 4] = [
+    (39, [2, 0]),
+    (1110, [0, 1]),
+    (1226, [0, 3]),
+    (1336, [169, 181]),
+];
 
 #[test]
 fn rows_that_others_watch_change_nothing_that_a_player_is_charged() {
-    // The loads know no administrator, so they would take a topic that she shares with one for hers alone.
-    compare(seeds(100).filter(|&it| it != OPEN_SEED), 1, ADMIN + 1);
+    let open = SHARED_IN_ONE_WORLD.map(|it| (it.0, HiddenWrites::AsMany));
+    for play in plays().filter(|it| !open.contains(it)) {
+        assert_eq!(different_charges(play), None, "{play:?}");
+    }
 }
 
-/// An open bug: see journal/bugs/being-left-behind-shows-a-drawn-card.md.
 #[test]
-#[should_panic(expected = "seed 39")]
-fn a_moving_range_is_charged_alike_in_both_worlds() {
-    compare([OPEN_SEED].into_iter(), 1, ADMIN + 1);
+#[should_panic(expected = "exactly the known charges differ")]
+fn sharing_a_topic_in_one_world_changes_no_charge() {
+    let found = SHARED_IN_ONE_WORLD.map(|it| different_charges((it.0, HiddenWrites::AsMany)));
+    assert_ne!(
+        found,
+        SHARED_IN_ONE_WORLD.map(|it| Some(it.1)),
+        "exactly the known charges differ"
+    );
+    assert_eq!(found, [None; 4]);
 }

@@ -37,6 +37,7 @@ fn play(seed: u64, tally: &mut Tally) {
     if rng.bool() {
         limits.brief_work = rng.usize(100..2000);
         limits.topics_max = rng.usize(1..10);
+        limits.player_rows_max = rng.usize(2..20);
     }
     let mut stages = [(); 2].map(|()| Stage::limited(schema.clone(), limits));
     let mut sqlites = [(); 2].map(|()| Sqlite::new(&schema));
