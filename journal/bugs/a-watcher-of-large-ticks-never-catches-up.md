@@ -20,4 +20,5 @@ A table that a subquery reads is still charged for all groups, since its rows br
 **What is left.** A tick of more than 5,000 rows is still too long, and so is a smaller one for a client with several queries on its table. An index on the query's columns makes both reads shorter.
 It was not enough in [two records](../last-check.md) on a busy machine. In one, the client had five queries on that table, with nearly 9,000 rows.
 
-**Tests.** `engine/views/tests/all/large_ticks.rs` has one for the mend, and one for what is left that is expected to fail.
+**Tests.** `engine/views/tests/all/large_ticks.rs` has one for the mend, and one for what was left. That passes since a catch-up
+[follows only its own changes](login-wave-beside-events-never-clears.md).

@@ -41,12 +41,12 @@ pub(crate) struct Chains {
 impl<'a> WorldAt<'a, '_> {
     /// Visits, newest first, the changes in `(after, until]` whose old or new row passes `filter`,
     /// and some others to the same table. `after` is not before this offset, and `semi_joins`
-    /// are those of the filter's selection.
+    /// are those of the filter's selection. Each comes with its position in its commit.
     pub fn changes(
         self,
         (filter, semi_joins): (&Filter, &[SemiJoin]),
         (after, until): (Offset, Offset),
-        visit: impl FnMut(Offset, RowVersions<'a>),
+        visit: impl FnMut((Offset, usize), RowVersions<'a>),
     ) {
         // A semi-join that hides all its rows now may show them later.
         let sought = self

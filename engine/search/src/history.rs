@@ -214,6 +214,23 @@ impl History {
             .map(|entry| block.change(entry, catalog))
     }
 
+    /// Only those at some positions among all its changes.
+    pub fn changes_at<'a>(
+        &'a self,
+        offset: Offset,
+        catalog: &'a Catalog,
+        positions: impl Iterator<Item = usize>,
+    ) -> impl Iterator<Item = Change<'a>> {
+        let block = &self.blocks[self.place_of(offset)];
+        let entries = block.entries_of(offset);
+        positions.map(move |it| block.change(&entries[it], catalog))
+    }
+
+    /// How many changes a commit has.
+    pub fn change_count(&self, offset: Offset) -> usize {
+        self.blocks[self.place_of(offset)].entries_of(offset).len()
+    }
+
     /// The last offset of the block that has the commit after `offset`.
     pub fn end_of_block(&self, offset: Offset) -> Offset {
         Offset(self.blocks[self.place_of(offset.next())].end().0 - 1)
@@ -247,13 +264,13 @@ impl History {
     }
 
     /// Visits, newest first, the changes after `offset` and up to `until` whose old or new row is
-    /// filed under `key`, and perhaps a few others to the same table.
+    /// filed under `key`, and perhaps a few others to the same table. Each comes with its position in its commit.
     pub(crate) fn changes_between<'a>(
         &'a self,
         (offset, until): (Offset, Offset),
         key: &ChainKey,
         budget: &Budget,
-        mut visit: impl FnMut(Offset, RowVersions<'a>),
+        mut visit: impl FnMut((Offset, usize), RowVersions<'a>),
     ) {
         let start = self.start_of([&key.table.id()]);
         assert!(offset >= start, "offset {offset} is forgotten");
@@ -265,17 +282,27 @@ impl History {
                 return;
             }
             let entries = block.first_entry(from)..block.entries.len();
-            let is_chained = entries.len() > UNCHAINED_MAX;
-            let mut found = |entry: &Entry| {
-                let (offset, images) = (block.offset_of(entry), block.images(entry));
-                if offset <= until && (is_chained || key.has(offset, images)) {
-                    visit(offset, images);
+            let mut found = |position: usize| {
+                let entry = &block.entries[position];
+                let offset = block.offset_of(entry);
+                if offset <= until {
+                    visit(
+                        (offset, position - block.first_entry(offset)),
+                        block.images(entry),
+                    );
                 }
                 budget.spend(1)
             };
-            if !is_chained {
-                let recent = block.entries[entries].iter().rev();
-                recent.filter(|e| e.table == key.table.id()).all(&mut found);
+            if entries.len() <= UNCHAINED_MAX {
+                // As in a chain, the others count for nothing. They may be hidden.
+                let is_filed = |entry: &Entry| {
+                    entry.table == key.table.id()
+                        && key.has(block.offset_of(entry), block.images(entry))
+                };
+                entries
+                    .rev()
+                    .filter(|&it| is_filed(&block.entries[it]))
+                    .all(&mut found);
             } else {
                 block.follow_chain(key, entries.start, budget, found);
             }
@@ -342,7 +369,7 @@ impl Block {
         key: &ChainKey,
         first: usize,
         budget: &Budget,
-        mut found: impl FnMut(&Entry) -> bool,
+        found: impl FnMut(usize) -> bool,
     ) {
         let mut all = self.chains.borrow_mut();
         let position = all.iter().position(|it| it.serves(key));
@@ -356,7 +383,7 @@ impl Block {
             budget.spend(1);
         }
         chains.entries_seen = self.entries.len();
-        chains.follow(key, first, |entry| found(&self.entries[entry]));
+        chains.follow(key, first, found);
         let mut all = self.chains.borrow_mut();
         all.truncate(CHAINS_MAX - 1);
         all.push(chains);

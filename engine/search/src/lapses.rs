@@ -121,7 +121,7 @@ impl Permissions {
             let values = |row: Option<&[u8]>| {
                 Some(other.key_of(row.filter(|it| filter.matches(other, it))?, *used))
             };
-            world_at.changes((filter, &[]), block, |offset, images| {
+            world_at.changes((filter, &[]), block, |(offset, _), images| {
                 let [old, new] = images.map(values);
                 if old != new {
                     self.offsets.end = self.offsets.end.min(offset);

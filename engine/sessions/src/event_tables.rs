@@ -41,6 +41,14 @@ impl EventTables {
         })
     }
 
+    /// Whether a name that `earlier` had for rows may now be one of events.
+    pub fn may_have_replaced_rows_of(&self, earlier: &EventTables) -> bool {
+        earlier
+            .kinds
+            .iter()
+            .any(|(name, kind)| *kind != TableKind::Events && self.may_be_events(name, true))
+    }
+
     /// An unknown table counts too, since a publish may add it before the query's turn.
     fn may_be_events(&self, name: &str, is_table: bool) -> bool {
         (self.kinds.get(name)).map_or(is_table, |kind| *kind == TableKind::Events)

@@ -1,6 +1,7 @@
 //! Accepts a client from another node only once this one can serve it at once: it has come as far as
 //! the client's cache, and has few others to resume. Until then the client plays on where it is.
 
+use super::behind::CATCHING_UP_MAX;
 use super::{CommittedState, not_serving};
 use crate::messages::ToConnection;
 use std::collections::{BTreeMap, VecDeque};
@@ -16,7 +17,7 @@ const WINDOW_MAX: usize = 224;
 /// The window narrows while so many tasks wait for the thread, and widens four times as slowly.
 const BACKLOG: usize = 16;
 const STEPS_PER_PLACE: usize = 4;
-/// One who has not been welcomed by then gives up its place.
+/// One who has not logged in by then gives up its place. The others keep theirs while they resume.
 const PLACE_KEPT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -47,7 +48,13 @@ impl CommittedState {
         if movers.waiting.is_empty() {
             return;
         }
-        movers.accepted.retain(|_, at| now.since(*at) < PLACE_KEPT);
+        movers.accepted.retain(|&connection, at| {
+            now.since(*at)
+                < self
+                    .logins
+                    .principal_of(connection)
+                    .map_or(PLACE_KEPT, |_| CATCHING_UP_MAX)
+        });
         let mut places = movers.places();
         let loaded = self.loaded.as_ref().filter(|_| self.serving);
         movers.waiting.retain(|&(connection, world, offset)| {

@@ -96,6 +96,12 @@ impl ConnectionGroup {
             let kind = usize::from(self.connections[slot].admin);
             let (_, event_tables) = &schemas[kind];
             if let Phase::Live(live) = &mut self.connections[slot].phase {
+                if live.reads.held_bytes() > 0
+                    && event_tables.may_have_replaced_rows_of(&live.event_tables)
+                    && live.reads.await_all_changes()
+                {
+                    live.requests.await_change();
+                }
                 live.event_tables = event_tables.clone();
             }
             self.add_message(now, slot as u32, |group| {

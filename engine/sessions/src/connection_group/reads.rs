@@ -15,7 +15,8 @@ pub(super) struct Reads {
     held_bytes: usize,
     /// Its part of `held_bytes`.
     under_way: Option<usize>,
-    /// Whether later requests wait for that one.
+    /// Whether that one sets queries, and whether later requests wait for it.
+    sets_queries: bool,
     is_awaited: bool,
 }
 
@@ -66,8 +67,20 @@ impl Reads {
             is_awaited,
         } = self.waiting.pop_front()?;
         self.waiting_bytes -= bytes;
+        self.sets_queries = sets_queries(&read);
         (self.under_way, self.is_awaited) = (Some(held), is_awaited);
         Some(read)
+    }
+
+    /// Has later requests wait for all its changes so far. Returns whether one more is awaited for that.
+    pub fn await_all_changes(&mut self) -> bool {
+        let last = self.waiting.iter_mut().rfind(|it| sets_queries(&it.read));
+        let under_way = self
+            .under_way
+            .filter(|_| self.sets_queries)
+            .map(|_| &mut self.is_awaited);
+        (last.map(|it| &mut it.is_awaited).or(under_way))
+            .is_some_and(|it| !std::mem::replace(it, true))
     }
 
     /// Returns whether it held up calls.
@@ -75,4 +88,8 @@ impl Reads {
         self.held_bytes -= self.under_way.take().unwrap_or(0);
         std::mem::take(&mut self.is_awaited)
     }
+}
+
+fn sets_queries(read: &Read) -> bool {
+    matches!(read, Read::Change(it) if !it.set.is_empty())
 }

@@ -1,7 +1,7 @@
 //! Visits every connection a few times a second, a slice at a time, for all that depends on time:
 //! heartbeats, timeouts, retries, draining, and the bound on all outboxes together.
 
-use super::moves::drained;
+use super::moves::{MoveArrival, drained};
 use super::{ConnectionGroup, ConnectionSlot, Phase, overdue};
 use std::time::Duration;
 use worldkeep_protocol::{CLIENT_SILENCE_MAX, CloseReason, HEARTBEAT_PERIOD, ServerMessage};
@@ -86,7 +86,12 @@ impl ConnectionGroup {
                     "the primary does not answer".into(),
                 ));
             }
-            Phase::Admitted if *to_drain > 0 && !self.moves.waits_for(&connection.mobility) => {
+            // Only a live client can be asked to move. One that is moving here will soon be.
+            Phase::Admitted
+                if *to_drain > 0
+                    && !(connection.mobility.arrival == MoveArrival::Accepted
+                        && self.moves.waits_for(&connection.mobility)) =>
+            {
                 *to_drain -= 1;
                 return Err(drained());
             }

@@ -70,3 +70,25 @@ macro_rules! version {
 
 version!(first, [Sword, Shield], Rain);
 version!(shouting, [Sword, Shield], Snow);
+
+/// Its shouts are rows.
+pub mod earlier {
+    use worldkeep_module::prelude::*;
+
+    #[table(public)]
+    pub struct Note {
+        #[key]
+        pub id: u32,
+        pub text: Vec<u8>,
+    }
+
+    #[table(public)]
+    pub struct Shout {
+        #[key]
+        pub loudness: u64,
+    }
+
+    module! {
+        tables: [Note, Shout],
+    }
+}

@@ -251,6 +251,26 @@ fn a_login_that_waits_in_line_hears_from_its_node_and_keeps_its_place() {
 }
 
 #[test]
+fn a_drain_sends_away_the_logins_that_wait_though_they_could_move() {
+    let views = ViewsConfig {
+        brief_work: 4,
+        ..ViewsConfig::default()
+    };
+    let mut rig = rig_with(NOTES, views);
+    let peer = rig.join(Hello {
+        features: Features::MOVES,
+        ..crate::rig::standing(1, &[SCAN])
+    });
+    rig.run_ms(100);
+    rig.group.set_draining(true);
+    rig.run_ms(200);
+    assert!(matches!(
+        rig.heard(peer).messages[..],
+        [ServerMessage::Close(CloseReason::Unavailable(_))]
+    ));
+}
+
+#[test]
 fn a_drain_sends_away_the_logins_that_wait() {
     let views = ViewsConfig {
         brief_work: 4,

@@ -127,6 +127,20 @@ fn a_call_waits_for_a_query_on_events_whose_table_is_published_before_its_turn()
 }
 
 #[test]
+fn a_call_waits_for_a_query_whose_table_becomes_one_of_events_before_its_turn() {
+    let mut rig = rig_with_notes(20_000);
+    rig.publish(native_module(&armoury::earlier::MODULE).to_vec());
+    let peer = join(&mut rig, &[]);
+    turn_pages(&mut rig, peer, "SELECT * FROM shout");
+    rig.publish(native_module(&armoury::shouting::MODULE).to_vec());
+    shout(&mut rig, peer, (7u64, 0u32).to_bytes());
+    rig.run_ms(20);
+    assert_eq!(rig.heard(peer).outcomes, []);
+    rig.run_ms(3000);
+    assert_eq!(rig.heard(peer).outcomes.len(), 1);
+}
+
+#[test]
 fn calls_that_wait_for_a_query_take_nobody_elses_room() {
     let (mut rig, hog) = rig_with_shouts(Config {
         request_bytes_max: 10_000,

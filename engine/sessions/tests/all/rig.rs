@@ -328,6 +328,7 @@ impl Rig {
                         .with(&crate::long_reads::casino::MODULE)
                         .with(&crate::stalls::forum::MODULE)
                         .with(&crate::endings::hidden_cards::MODULE)
+                        .with(&armoury::earlier::MODULE)
                         .with(&armoury::first::MODULE)
                         .with(&armoury::shouting::MODULE)
                         .compile(module.bytes());
@@ -423,7 +424,7 @@ impl Rig {
 
 /// A publish with consent to stop the clients of the rig's own game.
 pub fn replacing_game(module: Vec<u8>) -> Publish {
-    let names = ["note", "online", "write", "fill"];
+    let names = ["note", "online", "write", "fill", "shout"];
     Publish {
         consent: names.map(|name| format!("clients:{name}")).into(),
         ..Publish::new(module)

@@ -6,7 +6,7 @@
 use super::Slice;
 use super::binding::{Binding, BoundSet};
 use super::comparison::Comparison;
-use super::history_walk::for_each_commit;
+use super::history_walk::for_each_change;
 use crate::deltas::TopicId;
 use crate::subscriber_set::{Subscription, TopicIds};
 use crate::topics::Topics;
@@ -86,7 +86,7 @@ impl ViewRead {
         let ([before, after], subscriber_set) = (self.offsets, &mut bound.subscriber_set);
         if let Some(id) = self.untried.pop() {
             let (world_at, topic) = (slice.latest.at(before), &subscriber_set.topics[id]);
-            for_each_commit(world_at, topic, after, |_| _ = self.touched.insert(id));
+            for_each_change(world_at, topic, after, |_| _ = self.touched.insert(id));
             if self.untried.is_empty() {
                 self.unbind_touched(&mut subscriber_set.topics);
             }

@@ -51,6 +51,18 @@ impl SubscriberSet {
         changes: impl Iterator<Item = Change<'a>> + Clone,
         deltas: &mut Deltas,
     ) {
+        self.commit_part(after, (changes.clone(), |_| Some(changes)), deltas);
+    }
+
+    /// The same for only the `changes` that concern the present topics. If views have been bound again,
+    /// `widen` gives those that concern the new topics too. Without them, all are evicted.
+    #[inline]
+    pub fn commit_part<'a, C: Iterator<Item = Change<'a>> + Clone>(
+        &mut self,
+        after: WorldAt<'a, '_>,
+        (mut changes, widen): (C, impl FnOnce(&Topics) -> Option<C>),
+        deltas: &mut Deltas,
+    ) {
         let mut router = RowRouter::new(after, &self.limits);
         for change in changes.clone() {
             change
@@ -70,6 +82,11 @@ impl SubscriberSet {
                     view_moves.extend(self.rebind(after, anchors, deltas));
                 }
             }
+            let Some(wider) = widen(&self.topics) else {
+                let all = self.subscribers_with(|_| true).into_iter();
+                return all.for_each(|id| self.evict(id, Eviction::TooLong, deltas));
+            };
+            changes = wider;
             let view_moves = view_moves.iter().map(|it| &it.1);
             apart = Apart::set(after, &mut self.topics, changes.clone(), view_moves);
         }

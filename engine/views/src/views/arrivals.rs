@@ -11,6 +11,8 @@ use worldkeep_schema::Offset;
 const RESUMING_MAX: usize = 256;
 /// The resumes of all who wait may take a tenth of a second.
 const WAITING_WORK_MAX: usize = 2_000_000;
+/// Those that have begun may take a quarter of a second, if each is like the one at hand.
+const RESUMING_WORK_MAX: usize = 5_000_000;
 /// A resume keeps every transaction, so it is worth this many snapshots.
 const SNAPSHOTS_PER_RESUME: usize = 2;
 /// A mean follows about so many of the latest.
@@ -54,6 +56,13 @@ impl Arrivals {
             self.crowd_left_at = self.crowd_left_at.max(Some(from));
         }
         resuming >= RESUMING_MAX || is_dear && Some(from) <= self.crowd_left_at
+    }
+
+    /// Whether it resumes, and had better get a snapshot, since so many `others` resume too.
+    pub fn holds_up_others(&self, behind: &Behind, others: usize) -> bool {
+        matches!(behind.cache, Cache::Resuming(_))
+            && behind.awaited_work > SNAPSHOTS_PER_RESUME * self.snapshot
+            && behind.awaited_work * others > RESUMING_WORK_MAX
     }
 
     /// Takes what a connection `awaited` before a slice, that slice's work, and the connection after it.

@@ -7,7 +7,7 @@ use worldkeep_protocol::{QueryError, QueryId};
 use worldkeep_query::too_large;
 use worldkeep_schema::Offset;
 
-/// For the events of a snapshot. It is a second's worth.
+/// For seeking the events of a snapshot. It is a second's worth.
 pub(super) const EVENTS_WORK_MAX: usize = 20_000_000;
 /// The same for a client that was away, of which thousands may come back at once.
 pub(super) const AWAY_EVENTS_WORK_MAX: usize = 200_000;

@@ -7,6 +7,10 @@ use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Offset, TableId};
 
 const BYTES_MAX: usize = SNAPSHOT_BYTES_MAX / 2;
+/// What finding a transaction may take without counting, and each of its bytes. So their size alone
+/// limits events that are easy to find.
+const FREE_WORK_PER_TRANSACTION: usize = 32;
+const FREE_WORK_PER_BYTE: usize = 4;
 
 pub(super) struct MissedEvents {
     /// The last offset whose events the client has.
@@ -16,7 +20,11 @@ pub(super) struct MissedEvents {
     unplanned: Vec<SubscribedQuery>,
     /// Queries on events can be too slow to catch up, and must not hold the snapshot back for ever.
     work_left: usize,
+    /// Once it is late: its part of the work for all who wait, of which none is free.
+    part_left: usize,
     pub ops: Vec<u8>,
+    /// The queries whose events those may be.
+    sources: Vec<QueryId>,
     pub has_all: bool,
 }
 
@@ -28,6 +36,8 @@ impl MissedEvents {
             catch_up: CatchUp::new(rows.connection, rows.principal, after),
             unplanned: rows.served.clone(),
             work_left: work_max,
+            part_left: usize::MAX,
+            sources: Vec::new(),
             ops: Vec::new(),
             has_all: true,
         }
@@ -46,14 +56,19 @@ impl MissedEvents {
     pub fn advance(&mut self, slice: &mut Slice) {
         let (catch_up, latest) = (&mut self.catch_up, slice.latest);
         if let Some(query) = self.unplanned.pop() {
-            if let Ok(planned) = query.plan(latest, slice.plans, catch_up.principal)
-                && latest
-                    .catalog
-                    .table(planned.prepared.plan.table())
-                    .holds_events()
+            match query
+                .plan(latest, slice.plans, catch_up.principal)
+                .map(|it| it.prepared)
             {
-                catch_up.tables.extend(planned.prepared.plan.tables_read());
-                catch_up.served.push(query);
+                Ok(it) if latest.catalog.table(it.plan.table()).holds_events() => {
+                    catch_up.tables.extend(it.plan.tables_read());
+                    self.sources
+                        .extend((!self.sources.contains(&query.id)).then_some(query.id));
+                    catch_up.served.push(query);
+                }
+                Ok(_) => {}
+                // It may have selected events until a publish made it invalid.
+                Err(_) => self.has_all = false,
             }
             return;
         }
@@ -68,17 +83,27 @@ impl MissedEvents {
         }
         let before = latest.budget.spent();
         let found = catch_up.advance(slice);
-        self.work_left = self
-            .work_left
-            .saturating_sub(latest.budget.spent() - before);
+        let work = latest.budget.spent() - before;
         match found {
             Ok(Some(Found::Transaction(it))) if self.ops.len() + it.ops.len() <= BYTES_MAX => {
+                self.work_left += FREE_WORK_PER_TRANSACTION + it.ops.len() * FREE_WORK_PER_BYTE;
                 self.ops.extend(it.ops);
             }
             Ok(None) => {}
             _ => self.work_left = 0,
         }
+        self.part_left = self.part_left.saturating_sub(work);
+        self.work_left = if self.part_left > 0 {
+            self.work_left.saturating_sub(work)
+        } else {
+            0
+        };
         self.has_all &= self.work_left > 0;
+    }
+
+    /// Leaves it only so much more work, until this is called again.
+    pub fn hurry(&mut self, work: usize) {
+        self.part_left = work;
     }
 
     pub fn give_up(&mut self) {
@@ -86,12 +111,16 @@ impl MissedEvents {
     }
 
     /// Begins again if any of these queries, which `rows` has suspended, is its own. The client must
-    /// get none of their events. Returns whether it does.
+    /// get none of their events, and so lacks some. Returns whether it does.
     pub fn leave_out(&mut self, rows: &CatchUp, ids: &[QueryId], work_max: usize) -> bool {
-        let is_affected = self.catch_up.served.iter().any(|it| ids.contains(&it.id));
+        let is_affected = self.sources.iter().any(|it| ids.contains(it));
         self.unplanned.retain(|it| !ids.contains(&it.id));
         if is_affected {
-            *self = MissedEvents::new(rows, self.after, work_max);
+            *self = MissedEvents {
+                has_all: false,
+                part_left: self.part_left,
+                ..MissedEvents::new(rows, self.after, work_max)
+            };
         }
         is_affected
     }

@@ -179,6 +179,11 @@ impl Views {
             (need, behind, turn.changes)
         });
         self.work += budget.spent();
+        if let Some(behind) = &mut behind
+            && self.arrivals.holds_up_others(behind, self.resuming.len())
+        {
+            behind.lose_cache(self.limits.brief_work);
+        }
         self.arrivals
             .count(awaited, budget.spent(), behind.as_deref_mut());
         self.changes
@@ -240,6 +245,19 @@ impl Views {
     /// Gives a connection that does not catch up a snapshot instead. If that `is_repeated` and its own
     /// queries are to blame, the costliest are suspended. Returns whether it was catching up.
     pub fn give_up(&mut self, connection: ConnectionId, is_repeated: bool) -> bool {
+        let was_catching_up = self.stop_catching_up(connection, is_repeated);
+        // Each has more events to collect for the time that the others take, so all share one limit.
+        let part = EVENTS_WORK_MAX / self.behind.len().max(1);
+        if let Some(Cache::Lost(replacement)) =
+            self.behind.get_mut(&connection).map(|it| &mut it.cache)
+        {
+            replacement.events.hurry(part);
+        }
+        self.count_holding(connection);
+        was_catching_up
+    }
+
+    fn stop_catching_up(&mut self, connection: ConnectionId, is_repeated: bool) -> bool {
         let Some(behind) = self.behind.get_mut(&connection) else {
             return false;
         };

@@ -180,3 +180,67 @@ fn a_publish_after_a_move_loses_only_the_events_whose_shape_it_changes() {
         assert_eq!(snapshot(&mut stage), expected);
     }
 }
+
+#[test]
+fn a_query_that_a_publish_made_invalid_brings_no_events_and_marks_its_snapshot() {
+    for slices in 0..40 {
+        let limits = Limits {
+            brief_work: 200,
+            ..Limits::default()
+        };
+        let mut stage = arena(&["SELECT id FROM hero", NEAR_HITS], limits);
+        stage.fill("hero", 1000, |id| row![id, 1]);
+        stage.publish(with_rule("id < 900", "zone number"), |_| {});
+        strike(&mut stage, 5);
+        (0..slices).for_each(|_| assert!(stage.slice(1).0.is_empty()));
+        let renamed = tables("id area", "zone number");
+        stage.publish(Migration::new(&renamed), |_| {});
+        assert_eq!(snapshot(&mut stage), (0, false), "after {slices} slices");
+    }
+}
+
+fn come_back(stage: &mut Stage, client: u32, text: &str, has: Has) {
+    stage
+        .arrive(client, &[(QueryId(0), Query::new(text))], (has, true))
+        .unwrap();
+    stage.caches.entry(client).or_default();
+}
+
+#[test]
+fn each_of_a_crowd_that_comes_back_gets_all_its_events() {
+    let mut stage = arena(&[], Limits::default());
+    let from = stage.world.offset();
+    strike(&mut stage, 20_000);
+    (1..800)
+        .rev()
+        .for_each(|client| come_back(&mut stage, client, HITS, Has::Cache(from)));
+    assert_eq!(snapshot(&mut stage), (20_000, true));
+}
+
+fn after_50_ticks(text: &str, clients: u32) -> Stage {
+    let mut stage = arena(&[], Limits::default());
+    let from = stage.world.offset();
+    for number in 0..50 {
+        stage.commit(|it| (0..2000).for_each(|zone| it.put("hit", row![zone, number])));
+    }
+    (1..=clients).for_each(|client| come_back(&mut stage, client, text, Has::UnfitCache(from)));
+    stage
+}
+
+#[test]
+fn the_events_of_ticks_cost_what_the_client_gets_of_them() {
+    let mut stage = after_50_ticks(NEAR_HITS, 2);
+    stage.settle(2, |_| {});
+    let work = stage.work(|it| assert_eq!(snapshot(it), (50, true)));
+    assert!(work < 2000, "{work}");
+}
+
+#[test]
+fn those_who_are_late_share_one_limit_on_the_search_for_their_events() {
+    for (clients, has_all) in [(1, true), (3000, false)] {
+        let mut stage = after_50_ticks("SELECT * FROM hit WHERE zone < 1", clients);
+        stage.views.give_up(connection(1), false);
+        let work = stage.work(|it| assert_eq!(snapshot(it).1, has_all));
+        assert!(has_all || work < 20_000, "{work}");
+    }
+}

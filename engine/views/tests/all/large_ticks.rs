@@ -4,8 +4,8 @@ use crate::resumes::resume_after;
 use crate::row;
 use crate::stage::Stage;
 use crate::tables::{numbers, schema};
-use worldkeep_protocol::Query;
-use worldkeep_views::Limits;
+use worldkeep_protocol::{Query, QueryId};
+use worldkeep_views::{Has, Limits, Update};
 
 const PLOTS: u32 = 50_000;
 const TICKS: usize = 5;
@@ -35,9 +35,7 @@ fn queries_on_other_tables_do_not_slow_the_replay_of_a_tick() {
     assert_ticks_are_replayed_without_scans(2500, &others);
 }
 
-/// An open bug: see journal/bugs/a-watcher-of-large-ticks-never-catches-up.md.
 #[test]
-#[should_panic(expected = "a scan for each tick")]
 fn a_tick_that_is_too_long_for_one_step_is_replayed_without_a_scan() {
     assert_ticks_are_replayed_without_scans(8000, &[]);
 }
@@ -74,4 +72,46 @@ fn a_tick_under_many_views_lists_a_bounded_number_of_hits_and_loses_nothing() {
             assert_eq!(stage.caches[&n].rows(), fresh.caches[&n].rows(), "{text}");
         }
     }
+}
+
+/// The work and the updates of the third of some clients that have missed 100 ticks. Those move their views too.
+fn resume_in_a_crowd(condition: &str, clients: u32) -> (usize, Vec<Update>) {
+    let mut stage = Stage::new(schema([numbers("mob", "id zone age").ordered("zone")]));
+    let tick = |stage: &mut Stage, age: u32| {
+        stage.commit(|it| {
+            (0..2500)
+                .for_each(|n| it.put("mob", row![n, if n == 0 { age / 2 } else { n / 5 }, age]))
+        })
+    };
+    tick(&mut stage, 0);
+    let text = format!("SELECT m.* FROM mob m JOIN mob me ON {condition} WHERE me.id = 0");
+    let (queries, has) = (
+        [(QueryId(0), Query::new(text))],
+        Has::Cache(stage.world.offset()),
+    );
+    (1..=100).for_each(|age| tick(&mut stage, age));
+    (1..=clients).for_each(|client| stage.arrive(client, &queries, (has, false)).unwrap());
+    // The first ones file the ticks by their keys, for all.
+    let [.., third] = [1, 2, 3].map(|client| {
+        let (before, mut updates) = (stage.views.work(), Vec::new());
+        while updates.is_empty() {
+            updates = stage.slice(client).0;
+        }
+        (stage.views.work() - before, updates)
+    });
+    third
+}
+
+#[test]
+fn a_resume_passes_only_its_own_rows_of_each_tick() {
+    let (work, updates) = resume_in_a_crowd("m.zone = me.zone", 20);
+    assert_eq!(updates.len(), 1 + 100);
+    assert!(work < 100 * 1000, "{work}");
+}
+
+#[test]
+fn a_resume_that_must_pass_every_row_gives_way_to_a_snapshot_in_a_crowd() {
+    let (work, updates) = resume_in_a_crowd("m.zone <= me.zone", 200);
+    assert!(matches!(updates[..], [Update::Snapshot { .. }]));
+    assert!(work < 100 * 500, "{work}");
 }
