@@ -11,8 +11,7 @@ name hides. The SDKs refused reused names of fields, but not of columns.
 **Fix.** The plan resolves each running `was` in the new schema as a client would, and asks for `clients:` if it leads elsewhere. That
 covers columns, fields, variants, parameters and calls. The SDKs stop at a reused column when they are sent both columns.
 
-**Cost.** A row type that has the reused column must also have the renamed one, or not select it. After consent, an older client's `buy`
-still reaches the new call. A request carries only the name, and bindings do not say which release they are from, so no SDK can tell the two
-apart yet.
+**Cost.** A row type that has the reused column must also have the renamed one, or not select it. After consent, this release's SDKs refuse
+the older client's `buy`, while [the `was` stays](../marks-in-gone.md). So a game that reuses a call's name must generate its bindings again.
 
 **Test.** `older_clients` and `random_names` in `engine/logic/tests/all`. The Rust client's is in `crates/client/src/cache/mapping.rs`.

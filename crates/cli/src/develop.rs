@@ -203,6 +203,11 @@ impl Generate {
         let logic = WasmCompiler::new()?
             .compile(&read_module(path)?)
             .context(path.display().to_string())?;
-        Ok(logic.description().schema.clone())
+        let mut schema = logic.description().schema.clone();
+        for call in &mut schema.calls {
+            let hints = (logic.description().call_hints()).find(|it| it.call == call.name);
+            call.was = hints.and_then(|it| it.was.clone());
+        }
+        Ok(schema)
     }
 }

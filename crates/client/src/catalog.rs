@@ -17,6 +17,18 @@ struct KnownCall {
     versions: Vec<Arc<CallDef>>,
     /// A Rust type that needs no conversion, so that its signature is compared only once.
     matching_type: OnceLock<TypeId>,
+    name: NameUse,
+    /// Another call that says that it had this name.
+    rival: Option<String>,
+}
+
+/// What the name under which a call is known is to it.
+#[derive(PartialEq)]
+enum NameUse {
+    Own,
+    Former,
+    /// Another call had it first.
+    Reused,
 }
 
 /// Which call is meant, and which of the world's versions of it is asked for. Its arguments stay in
@@ -32,7 +44,7 @@ pub(crate) struct Target {
 #[derive(Clone, Debug)]
 enum Own {
     Typed {
-        name: &'static str,
+        names: &'static Names<'static>,
         rust_type: TypeId,
         /// The arguments, the value and the error.
         signature: fn() -> [Type; 3],
@@ -42,10 +54,22 @@ enum Own {
     Named(Box<(String, [Type; 3])>),
 }
 
+/// As [`Call`] has them.
+#[derive(Clone, Copy, Debug)]
+struct Names<'a> {
+    name: &'a str,
+    was: Option<&'a str>,
+    reuses_name: Option<bool>,
+}
+
 impl Target {
     pub fn of<C: Call + 'static>() -> Self {
         let own = Own::Typed {
-            name: C::NAME,
+            names: &Names {
+                name: C::NAME,
+                was: C::WAS,
+                reuses_name: C::REUSES_NAME,
+            },
             rust_type: TypeId::of::<C>(),
             signature: signature_of::<C>,
         };
@@ -73,10 +97,30 @@ impl Target {
     }
 
     pub fn name(&self) -> &str {
+        self.names().name
+    }
+
+    /// For a call from a save, which may be an earlier release's, it is the world's name.
+    pub fn present_name(&self) -> &str {
+        match (&self.own, &self.version) {
+            (Own::Named(_), Some(version)) => &version.name,
+            _ => self.name(),
+        }
+    }
+
+    fn names(&self) -> Names<'_> {
         match &self.own {
-            Own::Typed { name, .. } => name,
-            Own::Described(call) => &call.name,
-            Own::Named(named) => &named.0,
+            Own::Typed { names, .. } => **names,
+            Own::Described(call) => Names {
+                name: &call.name,
+                was: call.was.as_deref(),
+                reuses_name: Some(call.has_reused_name()),
+            },
+            Own::Named(named) => Names {
+                name: &named.0,
+                was: None,
+                reuses_name: Some(false),
+            },
         }
     }
 
@@ -110,11 +154,11 @@ impl Target {
     ) -> Option<Cow<'a, [u8]>> {
         if let (
             Own::Typed {
-                name, signature, ..
+                names, signature, ..
             },
             None,
         ) = (&self.own, &self.version)
-            && *name == C::NAME
+            && names.name == C::NAME
             && std::ptr::fn_addr_eq(*signature, signature_of::<C> as fn() -> [Type; 3])
         {
             return Some(bytes.into());
@@ -149,17 +193,26 @@ fn signature_of<C: Call>() -> [Type; 3] {
 }
 
 impl KnownCall {
-    fn new(call: &CallDef) -> Self {
+    fn new(schema: &Schema, name: &str) -> Option<Self> {
+        let call = schema.call_known_as(name)?;
         let version = |it: &CallDef| CallDef {
             name: call.name.clone(),
             gone: call.gone.clone(),
             former: Vec::new(),
             ..it.clone()
         };
-        KnownCall {
+        Some(KnownCall {
             versions: call.versions().map(version).map(Arc::new).collect(),
             matching_type: OnceLock::new(),
-        }
+            name: match schema.former_bearer(call) {
+                _ if call.name != name => NameUse::Former,
+                None if !call.has_reused_name() => NameUse::Own,
+                _ => NameUse::Reused,
+            },
+            rival: (schema.calls.iter())
+                .find(|it| it.id != call.id && it.was.as_deref() == Some(name))
+                .map(|it| it.name.clone()),
+        })
     }
 
     /// Whether the target's own types need no conversion for the current version.
@@ -199,10 +252,26 @@ impl Catalog {
             .any(|table| (words.clone()).any(|word| word.eq_ignore_ascii_case(&table.name)))
     }
 
+    /// `None` also if the name may mean another call to the program than to the world.
+    fn call_for(&self, target: &Target) -> Option<&KnownCall> {
+        let names = target.names();
+        let Some(known) = self.calls.get(names.name) else {
+            return (self.calls.get(names.was?)).filter(|it| it.name == NameUse::Own);
+        };
+        match (&known.rival, names.reuses_name) {
+            // Only an id tells which of the two is meant.
+            (Some(other), Some(false)) => [known, &self.calls[other]]
+                .into_iter()
+                .find(|call| call.versions.iter().any(|it| Some(it.id) == target.id)),
+            (_, Some(true)) if known.name != NameUse::Reused => None,
+            _ => Some(known),
+        }
+    }
+
     /// Makes the target ask for the call's current version. One that `is_fixed` may have an outcome in
     /// the version that it has, so it only learns how that has grown.
     pub fn choose_version(&self, target: &mut Target, is_fixed: bool) {
-        let known = self.calls.get(target.name());
+        let known = self.call_for(target);
         let mut versions = known.into_iter().flat_map(|known| &known.versions);
         if is_fixed || matches!(target.own, Own::Named(_)) {
             if let same @ Some(_) = versions.find(|it| Some(it.id) == target.id) {
@@ -218,7 +287,7 @@ impl Catalog {
 
     /// The id and the arguments to send. `None` if the world has no version that can take them.
     pub fn address(&self, target: &mut Target, arguments: &[u8]) -> Option<(CallId, Vec<u8>)> {
-        let known = self.calls.get(target.name())?;
+        let known = self.call_for(target)?;
         let current = known.versions[0].id;
         if target.id == Some(current) && known.matches(target) {
             return Some((current, arguments.to_vec()));
@@ -249,8 +318,7 @@ impl SharedCatalog {
             return same.clone();
         }
         let names = (schema.calls.iter()).flat_map(|call| call.was.iter().chain([&call.name]));
-        let calls = names
-            .filter_map(|name| Some((name.clone(), KnownCall::new(schema.call_known_as(name)?))));
+        let calls = names.filter_map(|name| Some((name.clone(), KnownCall::new(&schema, name)?)));
         let calls = calls.collect();
         newest
             .insert(Arc::new(Catalog {
@@ -263,5 +331,54 @@ impl SharedCatalog {
 
     fn lock(&self) -> MutexGuard<'_, Option<Arc<Catalog>>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn call(id: u32, name: &str, was: Option<&str>) -> CallDef {
+        CallDef {
+            was: was.map(String::from),
+            ..CallDef::new(CallId(id), name, Vec::new(), Type::U32, Type::String)
+        }
+    }
+
+    /// `buy` is renamed to `pay`, and then a new call takes its name.
+    fn calls() -> [CallDef; 3] {
+        let mut premium = call(2, "buy", None);
+        premium.mark_name_as_reused();
+        [call(0, "buy", None), call(1, "pay", Some("buy")), premium]
+    }
+
+    fn reached(target: &mut Target, worlds: &[&CallDef]) -> Option<u32> {
+        let (tables, calls) = (Vec::new(), worlds.iter().map(|&it| it.clone()).collect());
+        let catalog = SharedCatalog::default().intern(1, Schema { tables, calls });
+        catalog.choose_version(target, false);
+        catalog.address(target, &[]).map(|(id, _)| id.0)
+    }
+
+    #[test]
+    fn a_name_reaches_the_call_that_it_was_written_for_or_none() {
+        let [buy, pay, premium] = &calls();
+        let from_each = |worlds: &[&CallDef]| {
+            [buy, pay, premium]
+                .map(|own| reached(&mut Target::described(own.clone().into()), worlds))
+        };
+        assert_eq!(from_each(&[buy]), [Some(0), Some(0), None]);
+        assert_eq!(from_each(&[pay]), [Some(1), Some(1), None]);
+        assert_eq!(from_each(&[pay, premium]), [None, Some(1), Some(2)]);
+        assert_eq!(from_each(&[premium])[1..], [None, Some(2)]);
+    }
+
+    #[test]
+    fn a_saved_call_follows_its_id_to_its_new_name() {
+        let [buy, mut pay, premium] = calls();
+        let version = Some((buy.id, Type::U32, Type::String));
+        let mut saved = Target::named("buy".into(), buy.signature(), version);
+        pay.former.push(buy);
+        assert_eq!(reached(&mut saved, &[&pay, &premium]), Some(0));
+        assert_eq!(saved.present_name(), "pay");
     }
 }

@@ -120,6 +120,11 @@ impl Finished {
         self.target.as_ref().map(Target::name)
     }
 
+    /// As [`Finished::name`], but a saved call that a publish has renamed has its new name.
+    pub fn present_name(&self) -> Option<&str> {
+        self.target.as_ref().map(Target::present_name)
+    }
+
     /// The value or the error, encoded in the types of `call` or else in those that it was made with.
     /// `None` if there is none, or it does not fit.
     pub fn described_result(&self, call: Option<&CallDef>) -> Option<(Vec<u8>, Type)> {

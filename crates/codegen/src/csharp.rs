@@ -59,7 +59,7 @@ pub fn write(schema: &Schema) -> Result<String, SchemaError> {
     tables.push(constant("Sdk::TableDef[]", "All", &all));
     let call_names = members(names.calls.iter().map(|it| &it.1.name), &["Calls"]);
     let calls = (names.calls.iter().zip(&call_names))
-        .map(|((takes, def), member)| call(&names, member, takes, def));
+        .map(|((takes, def), member)| call(&names, schema, member, takes, def));
     items.push(block("public static class Codecs", codecs));
     items.push(block("public static class Tables", tables));
     items.push(block("public static class Calls", calls));
@@ -212,6 +212,12 @@ fn union(names: &Names, name: &str, variants: &Composite) -> Result<(String, Str
         ));
     }
     let mut all_members = BTreeSet::from_iter(all_members.into_iter().chain([name.into()]));
+    // The game's own `#[unknown] Unknown` stands for later variants too, as it does in Rust.
+    let is_declared = (variants.fields.iter().zip(&classes))
+        .any(|(it, class)| it.is_unknown && class == "Unknown");
+    if is_declared {
+        all_members.remove("Unknown");
+    }
     let [unknown, member] =
         ["Unknown", "Name"].map(|it| take_name(&mut all_members, it, "Variant"));
     let head = format!("public sealed partial class {unknown} : Game::{name}");
@@ -223,7 +229,7 @@ fn union(names: &Names, name: &str, variants: &Composite) -> Result<(String, Str
     if variants.has_own_numbers() {
         let property = take_name(&mut all_members, "Number", "Item");
         let arms = (classes.iter().zip(variants.numbers()))
-            .chain([(&unknown, first_free_number(variants))])
+            .chain((!is_declared).then(|| (&unknown, first_free_number(variants))))
             .map(|(class, number)| format!("Game::{name}.{class} => {number},"));
         let (ty, number) = (number_type(variants)?, switch("this", name, arms));
         declarations.push(format!("public {ty} {property} => {number};"));
@@ -262,7 +268,7 @@ fn table(names: &Names, member: &str, row: &str, table: &TableDef) -> String {
     constant(&ty, member, &invoke("new", first, columns))
 }
 
-fn call(names: &Names, member: &str, takes: &str, call: &CallDef) -> String {
+fn call(names: &Names, schema: &Schema, member: &str, takes: &str, call: &CallDef) -> String {
     let (takes, arguments) = match call.parameters.is_empty() {
         true => ("Sdk::Unit".into(), "Sdk::Codec.Unit".into()),
         false => (
@@ -272,7 +278,10 @@ fn call(names: &Names, member: &str, takes: &str, call: &CallDef) -> String {
     };
     let (value, error) = (spell(names, &call.value), spell(names, &call.error));
     let results = [&call.value, &call.error].map(|ty| describe(names, ty));
-    let made = invoke("new", [format!("{:?}", call.name), arguments], results);
+    let was = call.was.iter().map(|name| format!("was: {name:?}"));
+    let reuse = (schema.former_bearer(call)).map(|_| "reusesName: true".into());
+    let rest = results.into_iter().chain(was).chain(reuse);
+    let made = invoke("new", [format!("{:?}", call.name), arguments], rest);
     let ty = format!("Sdk::CallDef<{takes}, {value}, {error}>");
     constant(&ty, member, &made)
 }

@@ -31,7 +31,7 @@ pub fn write(schema: &Schema) -> Written {
         items.push(row(&names, name, table)?);
     }
     for (name, definition) in &names.calls {
-        items.push(call(&names, name, definition)?);
+        items.push(call(&names, schema, name, definition)?);
     }
     for named in names.types.iter().filter(|named| !named.is_row) {
         items.push(declaration(&names, &named.name, named.ty)?);
@@ -48,13 +48,18 @@ fn row(names: &Names, name: &str, table: &TableDef) -> Written {
     ))
 }
 
-fn call(names: &Names, name: &str, call: &CallDef) -> Written {
+fn call(names: &Names, schema: &Schema, name: &str, call: &CallDef) -> Written {
+    let was = (call.was.iter())
+        .map(|it| format!("    const WAS: Option<&'static str> = Some({it:?});\n"));
+    let reuse = (schema.former_bearer(call))
+        .map(|_| "    const REUSES_NAME: Option<bool> = Some(true);\n".into());
+    let history = String::from_iter(was.chain(reuse));
     let attributes = derives(&call.arguments_type(), "");
     let body = named_fields(names, &call.parameters, "    ", "pub ", &[])?;
     Ok(format!(
         "{attributes}pub struct {name} {body}\n\n\
          impl schema::Call for {name} {{\n    \
-         const NAME: &'static str = \"{}\";\n    type Value = {};\n    type Error = {};\n}}\n",
+         const NAME: &'static str = \"{}\";\n{history}    type Value = {};\n    type Error = {};\n}}\n",
         call.name,
         spell(names, &call.value),
         spell(names, &call.error),

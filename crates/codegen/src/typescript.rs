@@ -40,7 +40,7 @@ pub fn write(schema: &Schema) -> String {
     let calls = names
         .calls
         .iter()
-        .map(|(name, def)| call(&names, name, def));
+        .map(|(name, def)| call(&names, schema, name, def));
     items.push(format!(
         "export const calls = {{\n{}}};\n",
         calls.collect::<String>()
@@ -106,19 +106,23 @@ fn assign(row: &str, columns: &[Field]) -> Option<String> {
     Some(format!("function (row: {row}) {{ {} }}", steps.join(" ")))
 }
 
-fn call(names: &Names, takes: &str, call: &CallDef) -> String {
+fn call(names: &Names, schema: &Schema, takes: &str, call: &CallDef) -> String {
     let takes = if call.parameters.is_empty() {
         "Record<string, never>"
     } else {
         takes
     };
     let (value, error) = (spell(names, &call.value), spell(names, &call.error));
-    let arguments = [
+    let mut arguments = vec![
         format!("{:?}", call.name),
         describe_fields(names, &call.parameters),
         describe(names, &call.value),
         describe(names, &call.error),
     ];
+    let was = call.was.iter().map(|name| format!("was: {name:?}"));
+    let reuse = (schema.former_bearer(call)).map(|_| "reusesName: true".into());
+    let history = Vec::from_iter(was.chain(reuse)).join(", ");
+    arguments.extend((!history.is_empty()).then(|| format!("{{ {history} }}")));
     definition(
         &call.name,
         &format!("CallDef<{takes}, {value}, {error}>"),

@@ -266,3 +266,42 @@ fn a_name_that_cannot_be_written_is_an_error() {
     assert_eq!(error.to_string(), "`self` cannot be a name in Rust");
     assert!(worldkeep_codegen::typescript(&with_column("a\"; evil()")).is_err());
 }
+
+#[test]
+fn bindings_have_a_calls_former_name_and_say_that_it_is_reused() {
+    let [mut pay, buy] = [(0, "pay"), (1, "buy")]
+        .map(|(id, name)| call(id, name, Vec::new(), Type::unit(), Access::Anyone));
+    pay.was = Some("buy".into());
+    let (tables, calls) = (Vec::new(), vec![pay, buy]);
+    let schema = &Schema { tables, calls };
+    for (source, expected) in [
+        (
+            worldkeep_codegen::rust(schema),
+            ["= Some(\"buy\")", "REUSES_NAME"],
+        ),
+        (
+            worldkeep_codegen::typescript(schema),
+            ["was: \"buy\"", "reusesName"],
+        ),
+        (
+            worldkeep_codegen::csharp(schema),
+            ["was: \"buy\"", "reusesName"],
+        ),
+    ] {
+        let source = source.unwrap();
+        assert_eq!(expected.map(|it| source.matches(it).count()), [1, 1]);
+    }
+}
+
+#[test]
+fn csharp_reads_later_variants_as_the_games_own_unknown_one() {
+    let mut variants = fields([("Hunting", Type::U32), ("Unknown", Type::unit())]);
+    variants[1].is_unknown = true;
+    let mood = Type::enumeration("Mood", variants);
+    let (tables, calls) = (
+        Vec::new(),
+        vec![call(0, "look", Vec::new(), mood, Access::Anyone)],
+    );
+    let source = worldkeep_codegen::csharp(&Schema { tables, calls }).unwrap();
+    assert!(source.contains("name => new Game::Mood.Unknown { Name = name }"));
+}

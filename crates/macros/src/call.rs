@@ -228,6 +228,7 @@ impl<'a> Call<'a> {
         let (name, limits) = (function.sig.ident.unraw().to_string(), &hints.limits);
         let doc = format!("The arguments of the call `{name}`.");
         let attributes = &hints.attributes;
+        let was = hints.was.as_ref().map(|was| quote!(const WAS: ::core::option::Option<&'static str> = ::core::option::Option::Some(#was);));
         let hints = hints.expand(&name);
         let derives = crate::data_derives(&[]);
         // `module!` has to see it from wherever it is.
@@ -250,6 +251,8 @@ impl<'a> Call<'a> {
 
             impl ::worldkeep_module::schema::Call for #arguments {
                 const NAME: &'static str = #name;
+                const REUSES_NAME: ::core::option::Option<::core::primitive::bool> = ::core::option::Option::None;
+                #was
                 type Value = #returned::Value;
                 type Error = #returned::Error;
             }

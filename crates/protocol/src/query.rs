@@ -115,6 +115,9 @@ pub struct TableShape {
     /// The name of a list's table, so that a list which moves to another starts afresh.
     #[codec(attribute = 3)]
     pub source: String,
+    /// How many of the first names in `gone` are of columns that were not chosen.
+    #[codec(attribute = 4)]
+    pub unselected: u16,
 }
 
 impl TableShape {
@@ -129,6 +132,7 @@ impl TableShape {
             gone: table.gone.clone(),
             order: Vec::new(),
             source: String::new(),
+            unselected: 0,
         }
     }
 
@@ -138,8 +142,14 @@ impl TableShape {
         let gone = other.gone.clone();
         TableShape {
             gone,
+            unselected: other.unselected,
             ..self.clone()
         } == *other
+    }
+
+    /// The names in `gone` that count inside a column too.
+    pub fn gone_fields(&self) -> &[String] {
+        (self.gone.get(self.unselected.into()..)).unwrap_or_default()
     }
 
     pub fn layout(&self) -> RowLayout {

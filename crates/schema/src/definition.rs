@@ -20,7 +20,8 @@ pub struct TableDef {
     pub indexes: Vec<IndexDef>,
     pub visibility: Visibility,
     /// The names of columns and fields, at any depth, that publishes have taken away. A client that
-    /// still has one must not fill it in with its default.
+    /// still has one must not fill it in with its default. It also holds the
+    /// marks of [`TableDef::was_converted`].
     #[codec(attribute = 1)]
     pub gone: Vec<String>,
 }

@@ -13,6 +13,7 @@ mod cache_line;
 mod codec;
 mod column_mask;
 mod definition;
+mod former_names;
 mod ids;
 #[cfg(feature = "json")]
 mod json;

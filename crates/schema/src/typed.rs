@@ -46,6 +46,10 @@ pub trait Row: Codec + Clone + 'static {
 /// A call, as a struct whose fields are its arguments.
 pub trait Call: Codec + Typed {
     const NAME: &'static str;
+    /// Its name in a world of an earlier release.
+    const WAS: Option<&'static str> = None;
+    /// Whether another call of its release says that it had this name. A module's own type cannot tell.
+    const REUSES_NAME: Option<bool> = Some(false);
     type Value: Codec + Typed;
     type Error: Codec + Typed;
 }

@@ -210,7 +210,7 @@ impl Type {
     }
 
     /// Reaches variants too, at any depth.
-    pub fn change_fields(&mut self, change: fn(&mut Field)) {
+    pub fn change_fields(&mut self, change: impl Fn(&mut Field) + Copy) {
         match self {
             Type::Option(inner) | Type::List(inner) | Type::Array(inner, _) => {
                 inner.change_fields(change)

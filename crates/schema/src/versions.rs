@@ -134,12 +134,16 @@ pub fn check_reused_names(one: &[Field], other: &[Field]) -> Result<(), String> 
     }
 }
 
-/// A name that both versions have, although `later` has renamed what `earlier` means by it.
+/// A name of `earlier` that `later` has renamed, and that another field there has or had too.
 fn reused_name<'a>(earlier: &[Field], later: &'a [Field]) -> Option<&'a str> {
     later.iter().find_map(|field| {
         let was = field.was.as_deref()?;
-        let is_in_both = position(earlier, was).and(position(later, was)).is_some();
-        (is_in_both && position(earlier, &field.name).is_none()).then_some(was)
+        let is_new = |it: &Field| position(earlier, &it.name).is_none();
+        let is_rival = |it: &Field| {
+            it.name == was || it.name != field.name && it.answers_to(was) && is_new(it)
+        };
+        (position(earlier, was).is_some() && is_new(field) && later.iter().any(is_rival))
+            .then_some(was)
     })
 }
 

@@ -403,6 +403,7 @@ impl Table {
         let all = self.definition.columns.iter().enumerate();
         let left_out = (all.filter(|&(n, _)| !columns.contains(n))).map(|(_, it)| &it.name);
         TableShape {
+            unselected: (self.definition.columns.len() - chosen.len()) as u16,
             gone: left_out.chain(&self.definition.gone).cloned().collect(),
             table: self.id(),
             order: Vec::new(),

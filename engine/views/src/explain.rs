@@ -132,6 +132,7 @@ pub(crate) fn answer(
             gone: Vec::new(),
             order: Vec::new(),
             source: String::new(),
+            unselected: 0,
         },
         count: lines.len() as u64,
         rows,

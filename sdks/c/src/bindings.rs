@@ -19,13 +19,20 @@ impl Bindings {
         let schema = Schema::from_bytes(encoded)
             .map_err(|error| format!("the bindings cannot be read: {error}"))?;
         schema.validate()?;
-        let calls = schema
-            .calls
-            .into_iter()
-            .map(|it| (it.name.clone(), Arc::new(it)));
+        let calls = schema.calls.iter().map(|call| {
+            // The marks of the world that they were generated from need not hold for this one.
+            let mut own = CallDef {
+                gone: Vec::new(),
+                ..call.clone()
+            };
+            if schema.former_bearer(call).is_some() {
+                own.mark_name_as_reused();
+            }
+            (call.name.clone(), Arc::new(own))
+        });
         Ok(Self {
-            tables: schema.tables,
             calls: calls.collect(),
+            tables: schema.tables,
         })
     }
 

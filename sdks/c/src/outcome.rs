@@ -58,7 +58,8 @@ pub struct wk_outcome {
 
 impl wk_outcome {
     pub(crate) fn of_call(call: &Finished, bindings: &Bindings, show: impl FnOnce(&wk_outcome)) {
-        let name = call.name().unwrap_or_default();
+        let present = (call.present_name()).filter(|it| bindings.calls.contains_key(*it));
+        let name = present.or(call.name()).unwrap_or_default();
         let (result, c_name) = (
             call.described_result(bindings.calls.get(name).map(|it| &**it)),
             Text::new(name),

@@ -264,7 +264,7 @@ namespace Worldkeep
             var call = session.Requests.Catalog?.Called(name)
                 ?? throw new ArgumentException($"the client knows of no call `{name}` that this identity may make");
             return new CallDef<object, object, object>(name, Dynamic.CodecOf(call.Arguments), Dynamic.CodecOf(call.Value),
-                Dynamic.CodecOf(call.Error));
+                Dynamic.CodecOf(call.Error), reusesName: call.Name == name && call.ReusesName);
         }
 
         /// <summary>Asks about any request of this identity that was not acknowledged.</summary>

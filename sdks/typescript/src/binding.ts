@@ -99,7 +99,8 @@ export class Binding {
 
   /** One-off queries need no key, so only the cache asks for this. */
   useKey(definition: TableDef): void {
-    const { name, columns, key, gone = [] } = this.shape;
+    const { name, columns, key } = this.shape;
+    const gone = goneFields(this.shape);
     const own = Key.of(definition);
     const difference = `the key of \`${name}\` is (${this.key.names}), not (${own.names})`;
     const hasMoved = definition.columns.some((column) => {
@@ -248,10 +249,15 @@ function copier(assign: TableDef["assign"]): (row: Row) => Row {
   return (row) => new Copy(row);
 }
 
+/** An unselected column's name says nothing of the fields inside other columns. */
+function goneFields({ gone = [], unselected }: Shape): readonly string[] {
+  return gone.slice(unselected);
+}
+
 function bindColumn(shape: Shape, worlds: Field, own: Field | undefined): Column {
   const [name, type] = own ?? worlds;
   const [is, not] = [worlds[1], type].map((it) => JSON.stringify(it));
-  const [codec, differs, gone] = [codecFor(type), is !== not, shape.gone ?? []];
+  const [codec, differs, gone] = [codecFor(type), is !== not, goneFields(shape)];
   const plain = {
     name,
     codec,

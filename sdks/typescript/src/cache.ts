@@ -99,7 +99,7 @@ const NO_ROWS: readonly Row[] = Object.freeze([]);
 
 /** A publish that adds or drops a column which was not chosen changes `gone`, and no row. */
 function textOf(shape: Shape): string {
-  return JSON.stringify({ ...shape, gone: undefined });
+  return JSON.stringify({ ...shape, gone: undefined, unselected: undefined });
 }
 
 class Store {

@@ -63,8 +63,15 @@ export class Target {
   }
 }
 
+/** The versions of the world's calls that a program's call may mean, each with its current one first. */
+interface Readings {
+  readonly all: readonly Target[];
+  /** Only an id tells which of two calls is meant. */
+  readonly isAmbiguous: boolean;
+}
+
 export class Catalog {
-  private readonly targets = new WeakMap<CallDef, readonly Target[]>();
+  private readonly targets = new WeakMap<CallDef, Readings>();
 
   constructor(readonly schema: Schema | null) {}
 
@@ -74,7 +81,8 @@ export class Catalog {
   }
 
   withId(call: CallDef, id: number | null | undefined): Target | null {
-    return this.versionsOf(call).find(({ version }) => version.id === id) ?? null;
+    const hasId = ({ version }: Target) => version.id === id;
+    return this.readingsOf(call).all.find(hasId) ?? null;
   }
 
   /** For a call whose results must have the bytes that they would have had under `earlier`. */
@@ -88,17 +96,31 @@ export class Catalog {
 
   /** The current one first. */
   private versionsOf(call: CallDef): readonly Target[] {
-    let targets = this.targets.get(call);
-    if (!targets) {
-      const calls = this.schema?.calls ?? [];
-      const found =
-        calls.find((it) => it.name === call.name) ?? calls.find((it) => it.was === call.name);
-      const versions = found ? [found, ...(found.former ?? [])] : [];
-      targets = versions.map((version) => new Target(call, version, found?.gone));
-      this.targets.set(call, targets);
-    }
-    return targets;
+    const { all, isAmbiguous } = this.readingsOf(call);
+    return isAmbiguous ? [] : all;
   }
+
+  private readingsOf(call: CallDef): Readings {
+    let readings = this.targets.get(call);
+    if (!readings) {
+      const found = callsMeant(call, this.schema?.calls ?? []);
+      const all = found.flatMap((it) =>
+        [it, ...(it.former ?? [])].map((version) => new Target(call, version, it.gone)),
+      );
+      readings = { all, isAmbiguous: found.length > 1 };
+      this.targets.set(call, readings);
+    }
+    return readings;
+  }
+}
+
+function callsMeant({ name, history }: CallDef, calls: Schema["calls"]): Schema["calls"] {
+  const isReused = (call: Schema["calls"][number]) =>
+    call.gone?.includes(`reused:${call.name}`) ||
+    calls.some((it) => it !== call && it.was === call.name);
+  if (history.reusesName) return calls.filter((it) => it.name === name && isReused(it));
+  const known = calls.filter((it) => it.name === name || it.was === name);
+  return known.length > 0 ? known : calls.filter((it) => it.name === history.was && !isReused(it));
 }
 
 function encodeAlike(left: Type, right: Type): boolean {

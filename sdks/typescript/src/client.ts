@@ -331,7 +331,8 @@ export class Client {
     const call = this.schema?.calls.find((call) => call.name === name);
     if (!call)
       throw new TypeError(`the module has no call \`${name}\` that this identity may make`);
-    return new CallDef(name, call.parameters, call.value, call.error);
+    const reusesName = this.schema?.calls.some((it) => it !== call && it.was === name) === true;
+    return new CallDef(name, call.parameters, call.value, call.error, { reusesName });
   }
 
   /** For administrators. Resolves to the report. `allowDataLoss` has names from the plan. */

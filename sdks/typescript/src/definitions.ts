@@ -41,6 +41,8 @@ export class CallDef<A = unknown, V = unknown, E = unknown> {
     parameters: readonly Field[],
     value: Type,
     error: Type,
+    /** Its name in an earlier release, and whether another call of its own release had its name. */
+    readonly history: { readonly was?: string; readonly reusesName?: boolean } = {},
   ) {
     this.signature = [{ struct: parameters }, value, error];
     this.codecs = {

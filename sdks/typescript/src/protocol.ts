@@ -223,6 +223,7 @@ const shape = numbered(
     gone,
     order: [2, c.list(c.tuple(c.u16, c.bool))],
     source: [3, c.string],
+    unselected: [4, c.u16],
   }),
 );
 const index = c.struct({

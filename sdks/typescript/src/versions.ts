@@ -222,7 +222,11 @@ function matches(from: readonly Field[], to: readonly Field[]): number[] {
 /** Throws a `Mismatch` if a name means one thing to the program and another to the world. */
 export function checkReusedNames(from: readonly Field[], to: readonly Field[]): void {
   const isInBoth = (name: string | undefined) => has(from, name) && has(to, name);
-  const renamed = [...from, ...to].find((it) => isInBoth(it.was) && !isInBoth(it[0]));
+  const reuseIn = (later: readonly Field[], earlier: readonly Field[]) =>
+    later
+      .filter((it) => it.was !== undefined && has(earlier, it.was) && !has(earlier, it[0]))
+      .find((it, at, all) => isInBoth(it.was) || all.findIndex(({ was }) => was === it.was) < at);
+  const renamed = reuseIn(from, to) ?? reuseIn(to, from);
   if (renamed) throw new Mismatch(`the name \`${renamed.was}\` has passed to something else`);
 }
 

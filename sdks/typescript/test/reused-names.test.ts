@@ -1,8 +1,10 @@
-/** A later release has renamed a column, and given its name to a new one. */
+/** A later release has renamed a column or a call, and given its name to a new one. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Binding } from "../dist/binding.js";
+import { Catalog } from "../dist/catalog.js";
+import { CallDef, TableDef } from "../dist/definitions.js";
 import { heroes } from "./frames.js";
 
 test("a column whose name has passed to another is not read", () => {
@@ -11,4 +13,65 @@ test("a column whose name has passed to another is not read", () => {
     new Binding({ name: "hero", columns, key: [0] } as unknown as Binding["shape"], heroes);
   bind([...heroes.columns]);
   assert.throws(() => bind([...heroes.columns, coins]), /`gold` has passed to something else/);
+});
+
+test("a column whose name two others have had is not read", () => {
+  const renamed = (name: string) => Object.assign([name, "u32"] as const, { was: "gold" });
+  const others = heroes.columns.filter(([name]) => name !== "gold");
+  const shape = { name: "hero", columns: [...others, renamed("gems"), renamed("coins")], key: [0] };
+  assert.throws(() => new Binding(shape as unknown as Binding["shape"], heroes), /has passed/);
+});
+
+test("an unselected column is not taken for a field of its name", () => {
+  const [id, level, name] = [
+    ["id", "u32"],
+    ["level", "u8"],
+    ["name", { option: "string" }],
+  ] as const;
+  const own = new TableDef("hero", [id, ["pet", { struct: [level, name] }]], ["id"]);
+  const columns = [id, ["pet", { struct: [level] }]];
+  const bind = (unselected: number) =>
+    new Binding(
+      {
+        name: "hero",
+        columns,
+        key: [0],
+        gone: ["name"],
+        unselected,
+      } as unknown as Binding["shape"],
+      own,
+    );
+  bind(1);
+  assert.throws(() => bind(0), /`name` is gone/);
+});
+
+test("a name reaches the call that it was written for, or none", () => {
+  const call = (id: number, name: string, rest = {}) => ({
+    id,
+    name,
+    parameters: [],
+    value: "u32",
+    error: "string",
+    ...rest,
+  });
+  const [buy, pay, premium] = [
+    call(0, "buy"),
+    call(1, "pay", { was: "buy" }),
+    call(2, "buy", { gone: ["reused:buy"] }),
+  ];
+  const own = [
+    new CallDef("buy", [], "u32", "string"),
+    new CallDef("pay", [], "u32", "string", { was: "buy" }),
+    new CallDef("buy", [], "u32", "string", { reusesName: true }),
+  ];
+  const fromEach = (...calls: unknown[]) =>
+    own.map(
+      (it) =>
+        new Catalog({ calls } as unknown as Catalog["schema"]).answeringAlike(it, undefined)
+          ?.version.id,
+    );
+  assert.deepEqual(fromEach(buy), [0, 0, undefined]);
+  assert.deepEqual(fromEach(pay), [1, 1, undefined]);
+  assert.deepEqual(fromEach(pay, premium), [undefined, 1, 2]);
+  assert.deepEqual(fromEach(premium).slice(1), [undefined, 2]);
 });

@@ -31,7 +31,7 @@ use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
 use jiff::tz::TimeZone;
 use worldkeep_admin::Fleet;
-use worldkeep_schema::{Schema, TableDef, TableKind};
+use worldkeep_schema::{Field, Schema, TableDef, TableKind};
 
 use crate::target::Target;
 use crate::terminal::progress;
@@ -78,15 +78,9 @@ impl FileOptions {
         if text.is_empty() && self.origin == Some(dialect::Origin::Export) {
             return Ok(Vec::new());
         }
-        // A default would overwrite what the table holds in a column that an older file lacks.
-        let mut table = table.clone();
-        for column in &mut table.columns {
-            column.default = None;
-            column.ty.change_fields(|field| field.default = None);
-        }
         file::read(
             text,
-            &table,
+            &as_files_may_give(table),
             spelling::Spelling {
                 time_zone: self.time_zone.as_ref(),
                 replaces,
@@ -95,6 +89,21 @@ impl FileOptions {
             self.origin,
         )
     }
+}
+
+/// A default would overwrite what the table holds in a column that an older file lacks. And a name from
+/// before a conversion would bring values that have not gone through it.
+fn as_files_may_give(table: &TableDef) -> TableDef {
+    let restrict = |field: &mut Field| {
+        field.default = None;
+        field.was.take_if(|was| table.was_converted(was));
+    };
+    let mut restricted = table.clone();
+    for column in &mut restricted.columns {
+        restrict(column);
+        column.ty.change_fields(restrict);
+    }
+    restricted
 }
 
 /// As in a query, the exact spelling comes first, and otherwise case does not matter.
@@ -146,4 +155,31 @@ impl Progress {
             ));
         }
     }
+}
+
+#[test]
+fn a_file_may_have_a_former_name_unless_a_conversion_came_with_the_rename() {
+    use worldkeep_schema::{TableId, TableKind, Type, Visibility};
+    let copper = Field {
+        was: Some("gold".into()),
+        ..Field::new("copper", Type::U32)
+    };
+    let mut table = TableDef {
+        id: TableId(0),
+        name: "hero".into(),
+        kind: TableKind::Rows,
+        columns: vec![copper],
+        key: vec![0],
+        indexes: Vec::new(),
+        visibility: Visibility::Public,
+        gone: vec!["gold".into()],
+    };
+    let options = FileOptions {
+        origin: None,
+        time_zone: None,
+    };
+    let read = |table: &TableDef| options.rows(br#"{"gold": 7}"#, table, false);
+    assert_eq!(read(&table).unwrap(), [(1, vec![7])]);
+    table.mark_as_converted("gold");
+    assert!(format!("{:#}", read(&table).unwrap_err()).contains("no field \"gold\""));
 }

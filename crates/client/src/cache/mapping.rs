@@ -34,8 +34,12 @@ impl Mapping {
             return Ok(None);
         }
         let keys = key.map(|key| {
-            KeyRecodes::new((&shape.columns, &shape.key), (fields, key), &shape.gone)
-                .map_err(|problem| format!("the key of `{}` {problem}", shape.name))
+            KeyRecodes::new(
+                (&shape.columns, &shape.key),
+                (fields, key),
+                shape.gone_fields(),
+            )
+            .map_err(|problem| format!("the key of `{}` {problem}", shape.name))
         });
         let keys = keys.transpose().map_err(Reason::Incompatible)?;
         let mut columns = Vec::from_iter(shape.columns.iter().map(|_| None));
@@ -194,7 +198,7 @@ fn find_source(shape: &TableShape, field: &Field, fields: &[Field]) -> Result<So
         return default.map(Source::Constant).ok_or_else(missing);
     };
     let worlds = &shape.columns[at].ty;
-    match Crossing::Reading(&shape.gone).recode(worlds, ty) {
+    match Crossing::Reading(shape.gone_fields()).recode(worlds, ty) {
         Ok(recode) => Ok(Source::Old(at, recode)),
         Err(problem) => Err(format!(
             "`{table}.{name}` is {worlds:#}, not {ty:#}: {problem}"
@@ -228,11 +232,35 @@ mod tests {
             gone: Vec::new(),
             order: Vec::new(),
             source: String::new(),
+            unselected: 0,
         };
         assert!(matches!(
             Mapping::new(&shape, &[gold], None),
             Err(Reason::Incompatible(_))
         ));
         assert!(Mapping::new(&shape, &shape.columns, None).is_ok());
+    }
+
+    #[test]
+    fn an_unselected_column_is_not_taken_for_a_field_of_its_name() {
+        let (level, name) = (
+            Field::new("level", Type::U8),
+            Field::new("name", Type::Option(Type::String.into())),
+        );
+        let pet = |fields| Field::new("pet", Type::structure("Pet", fields));
+        let shape = TableShape {
+            table: TableId(0),
+            name: "hero".into(),
+            kind: TableKind::Events,
+            columns: vec![pet(vec![level.clone()])],
+            key: Vec::new(),
+            gone: vec!["name".into()],
+            order: Vec::new(),
+            source: String::new(),
+            unselected: 1,
+        };
+        let columns = [pet(vec![level, name.clone()]), name];
+        assert!(Mapping::new(&shape, &columns[..1], None).is_ok());
+        assert!(Mapping::new(&shape, &columns, None).is_err());
     }
 }

@@ -13,6 +13,7 @@ pub fn shape<R: Row>(table: u16) -> TableShape {
         name: R::TABLE.into(),
         order: Vec::new(),
         source: String::new(),
+        unselected: 0,
         kind: TableKind::Rows,
         columns: R::columns(),
         key: R::KEY.into(),

@@ -28,6 +28,7 @@ impl Script {
             gone: Vec::new(),
             order: Default::default(),
             source: String::new(),
+            unselected: 0,
         });
     }
 

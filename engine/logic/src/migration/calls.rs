@@ -94,6 +94,7 @@ pub(super) fn plan(
     for old in old_calls {
         clients::plan_call(world, old, kept.get(&old.id), plan);
     }
+    clients::mark_reused_call_names(world, plan);
     Ok(())
 }
 

@@ -26,7 +26,13 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
         if let Some(at) = found {
             let table = &kept[&old.id];
             let gone = names_gone(world, plan, &owner, &table.names, table.is_converted);
-            plan.schema.tables[at].gone = merged(&old.gone, gone);
+            let new = &mut plan.schema.tables[at];
+            new.gone = merged(&old.gone, gone);
+            for (before, now) in table.names.0.iter().flat_map(Level::kept) {
+                if table.is_converted && before.name != now.name {
+                    new.mark_as_converted(&before.name);
+                }
+            }
         }
         if old.visibility == Visibility::Private {
             continue;
@@ -187,6 +193,20 @@ pub(super) fn plan_call(
                 name,
                 format!("older clients cannot call `{name}`: {problem}"),
             );
+        }
+    }
+}
+
+/// A client must not take such a call for the one that had the name, whose `was` may be gone by then.
+pub(super) fn mark_reused_call_names(world: &World, plan: &mut Plan) {
+    let freed = |name: &String| Fact::new("former call name ", name.as_bytes());
+    let calls = world.schema().calls.iter().chain(&plan.schema.calls);
+    let former_names = calls.filter_map(|it| it.was.as_ref().filter(|was| **was != it.name));
+    plan.to_remember.extend(former_names.map(freed));
+    for call in &mut plan.schema.calls {
+        let fact = freed(&call.name);
+        if plan.to_remember.contains(&fact) || fact.is_remembered(world) {
+            call.mark_name_as_reused();
         }
     }
 }

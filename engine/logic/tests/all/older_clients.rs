@@ -127,3 +127,49 @@ fn a_column_that_hides_or_uncovers_another_tables_needs_consent() {
             .is_empty()
     );
 }
+
+release! { reused_later, [], [Pay, Buy],
+    #[call] pub fn pay(cx: &Context) {}
+    #[call] pub fn buy(cx: &Context) {}
+}
+
+#[test]
+fn the_schema_says_that_a_calls_name_is_reused_after_the_was_is_gone() {
+    let plan = plan_of(&[
+        &buy::MODULE,
+        &renamed::MODULE,
+        &tidied::MODULE,
+        &reused_later::MODULE,
+    ]);
+    let marks = plan.schema.calls.iter().map(|it| it.has_reused_name());
+    assert_eq!(Vec::from_iter(marks), [false, true]);
+}
+
+release! { in_gold, [Hero], [], #[table] pub struct Hero { #[key] pub id: u32, pub gold: u32 } }
+release! { in_coins, [Hero], [], #[table] pub struct Hero { #[key] pub id: u32, #[was("gold")] pub coins: u64 } }
+
+mod in_copper {
+    use super::in_gold;
+    use worldkeep_module::prelude::*;
+    #[table]
+    pub struct Hero {
+        #[key]
+        pub id: u32,
+        #[was("gold")]
+        pub coins: u64,
+    }
+    fn to_copper(old: in_gold::Hero) -> Hero {
+        let coins = u64::from(old.gold) * 100;
+        Hero { id: old.id, coins }
+    }
+    module! { tables: [Hero], conversions: [to_copper] }
+}
+
+#[test]
+fn the_schema_keeps_which_renames_came_with_a_conversion() {
+    let is_marked = |second| {
+        let plan = plan_of(&[&in_gold::MODULE, second, &in_coins::MODULE]);
+        plan.schema.tables[0].was_converted("gold")
+    };
+    assert!(is_marked(&in_copper::MODULE) && !is_marked(&in_coins::MODULE));
+}

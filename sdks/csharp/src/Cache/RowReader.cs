@@ -58,7 +58,7 @@ namespace Worldkeep
             columns[at].Own = own;
             if (theirs.IsSameAs(ours)) return;
             string difference = $"`{shape.Name}.{table.Columns[own].Name}` is {theirs}, not {ours}";
-            var there = columns[at].There = Match(Crossing.Reading(shape.Gone), theirs, ours, difference);
+            var there = columns[at].There = Match(Crossing.Reading(shape.GoneFields), theirs, ours, difference);
             columns[at].Back = there.IsLossy ? null : Crossing.Sending().TryRecode(ours, theirs);
         }
 
@@ -96,8 +96,8 @@ namespace Worldkeep
             if (Enumerable.Range(0, columns.Length).Any(HasMoved) || shape.Key.Any() != table.Key.Any())
                 throw Ending.Incompatible(difference);
             if (theirs.IsSameAs(ours)) return;
-            var there = Match(Crossing.Reading(shape.Gone), theirs, ours, difference);
-            var back = Match(Crossing.Sending(shape.Gone), ours, theirs, difference);
+            var there = Match(Crossing.Reading(shape.GoneFields), theirs, ours, difference);
+            var back = Match(Crossing.Sending(shape.GoneFields), ours, theirs, difference);
             if (there.IsLossy) lossyKey = (there, back);
         }
 

@@ -12,6 +12,8 @@ namespace Worldkeep
         public readonly int[] Key;
         /// <summary>The columns and fields that were dropped or not chosen, so that no default may stand for them.</summary>
         public readonly string[] Gone;
+        /// <summary>Those that count inside a column too.</summary>
+        public readonly string[] GoneFields;
         /// <summary>A list's.</summary>
         public readonly SortColumn[] Order;
         private readonly string source;
@@ -29,6 +31,8 @@ namespace Worldkeep
             Id = (int)reader.Varint(ushort.MaxValue);
             var named = new Named(reader);
             (Name, Gone, source) = (named.Name, named.Gone, named.Attribute(3)?.String());
+            int unselected = named.Attribute(4)?.Int() ?? 0;
+            GoneFields = Gone.Skip(unselected).ToArray();
             int start = reader.Position;
             HoldsEvents = reader.Variant(2) == 1;
             Row = WireType.ReadFields(reader);

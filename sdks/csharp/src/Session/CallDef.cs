@@ -7,6 +7,12 @@ namespace Worldkeep
         public readonly WireType Arguments, Value, Error;
         /// <summary>The parameters and fields that were dropped, so that no default may stand for them.</summary>
         public string[] Gone = System.Array.Empty<string>();
+        /// <summary>Its name in an earlier release.</summary>
+        public string Was;
+        /// <summary>Whether another call of its release had its name.</summary>
+        public bool ReusesName;
+        /// <summary>The world's name for it, if the world has renamed it.</summary>
+        public string LaterName;
 
         public Signature(string name, WireType arguments, WireType value, WireType error) =>
             (Name, Arguments, Value, Error) = (name, arguments, value, error);
@@ -17,10 +23,11 @@ namespace Worldkeep
     {
         internal readonly Signature Signature;
 
-        public CallDef(string name, Codec<TArguments> arguments, Codec<TValue> value, Codec<TError> error)
+        public CallDef(string name, Codec<TArguments> arguments, Codec<TValue> value, Codec<TError> error,
+            string was = null, bool reusesName = false)
         {
             (Arguments, Value, Error) = (arguments, value, error);
-            Signature = new Signature(name, arguments.Type, value.Type, error.Type);
+            Signature = new Signature(name, arguments.Type, value.Type, error.Type) { Was = was, ReusesName = reusesName };
         }
 
         public string Name => Signature.Name;

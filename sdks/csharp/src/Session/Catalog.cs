@@ -14,13 +14,14 @@ namespace Worldkeep
         private readonly bool takesOwnBytes;
 
         /// <param name="worlds">It has no arguments if it comes from a save.</param>
-        public Target(Signature own, uint id, Signature worlds)
+        public Target(Signature own, uint id, Signature worlds, string laterName = null)
         {
             WireType Shared(WireType ours, WireType theirs) => ours.IsSameAs(theirs) ? ours : theirs;
             Id = id;
             Types = new Signature(own.Name, own.Arguments, Shared(own.Value, worlds.Value), Shared(own.Error, worlds.Error))
             {
                 Gone = worlds.Gone,
+                LaterName = laterName,
             };
             if (worlds.Arguments == null) return;
             takesOwnBytes = own.Arguments.IsSameAs(worlds.Arguments);
@@ -62,7 +63,7 @@ namespace Worldkeep
         private readonly HashSet<string> eventTables;
         private readonly Definition[] calls;
         /// <summary>Comparing types is slow, so each name remembers the last signature that was made with it.</summary>
-        private readonly Dictionary<string, (Signature Own, Target[] Versions)> targets = new();
+        private readonly Dictionary<string, (Signature Own, Target[] Versions, bool IsAmbiguous)> targets = new();
 
         private sealed class Definition
         {
@@ -99,6 +100,9 @@ namespace Worldkeep
             var names = reader.List(ReadTable).Where(table => table.HoldsEvents).Select(table => table.Name);
             eventTables = new HashSet<string>(names, StringComparer.OrdinalIgnoreCase);
             calls = reader.List(it => new Definition(it).WithFormer());
+            var formerNames = new HashSet<string>(calls.Where(it => it.Was != it.Signature.Name).Select(it => it.Was));
+            foreach (var call in calls.Select(it => it.Signature))
+                call.ReusesName = formerNames.Contains(call.Name) || call.Gone.Contains("reused:" + call.Name);
         }
 
         private static Shape ReadTable(Reader reader)
@@ -126,7 +130,7 @@ namespace Worldkeep
 
         public Target WithId(Signature own, uint? id)
         {
-            foreach (var version in VersionsOf(own))
+            foreach (var version in ReadingsOf(own).Versions)
             {
                 if (version.Id == id) return version;
             }
@@ -140,14 +144,25 @@ namespace Worldkeep
             Array.Find(calls, it => it.Signature.Name == name) ?? Array.Find(calls, it => it.Was == name);
 
         /// <summary>The current one first.</summary>
-        private Target[] VersionsOf(Signature own)
+        private Target[] VersionsOf(Signature own) => ReadingsOf(own) is (_, var versions, false) ? versions : Array.Empty<Target>();
+
+        /// <summary>The versions of the calls that it may mean. If those are two, only an id tells which.</summary>
+        private (Signature Own, Target[] Versions, bool IsAmbiguous) ReadingsOf(Signature own) =>
+            targets.TryGetValue(own.Name, out var known) && known.Own == own ? known : targets[own.Name] = Match(own);
+
+        private (Signature, Target[], bool) Match(Signature own)
         {
-            if (!targets.TryGetValue(own.Name, out var known) || known.Own != own) known = targets[own.Name] = (own, Match(own));
-            return known.Versions;
+            var found = CallsMeant(own);
+            var versions = found.SelectMany(call => call.Former.Prepend(call)
+                .Select(it => new Target(own, it.Id, it.Signature, call.Was == own.Name ? call.Signature.Name : null)));
+            return (own, versions.ToArray(), found.Length > 1);
         }
 
-        private Target[] Match(Signature own) => Find(own.Name) is Definition call
-            ? call.Former.Prepend(call).Select(it => new Target(own, it.Id, it.Signature)).ToArray()
-            : Array.Empty<Target>();
+        private Definition[] CallsMeant(Signature own)
+        {
+            if (own.ReusesName) return Array.FindAll(calls, it => it.Signature.Name == own.Name && it.Signature.ReusesName);
+            var known = Array.FindAll(calls, it => it.Signature.Name == own.Name || it.Was == own.Name);
+            return known.Length > 0 ? known : Array.FindAll(calls, it => it.Signature.Name == own.Was && !it.Signature.ReusesName);
+        }
     }
 }

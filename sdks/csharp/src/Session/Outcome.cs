@@ -142,8 +142,9 @@ namespace Worldkeep
         private protected T Read<T>(string name, Codec<T> codec)
         {
             var written = Kind == OutcomeKind.Committed ? signature?.Value : signature?.Error;
-            if (written == codec.Type && name == Name) return codec.Decode(wire.Result);
-            var recode = (written == null || name != Name ? null : Crossing.Reading(signature.Gone).TryRecode(written, codec.Type))
+            bool isMeant = name == Name || name == signature?.LaterName;
+            if (written == codec.Type && isMeant) return codec.Decode(wire.Result);
+            var recode = (written == null || !isMeant ? null : Crossing.Reading(signature.Gone).TryRecode(written, codec.Type))
                 ?? throw new DecodeException("it is the result of another call, or the call's types have changed");
             return codec.Decode(recode.Convert(wire.Result));
         }

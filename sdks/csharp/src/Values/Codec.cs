@@ -246,7 +246,8 @@ namespace Worldkeep
                 },
                 (writer, value) =>
                 {
-                    int number = 0;
+                    // A later release's variant may share its class with the game's own unknown one.
+                    int number = unknown?.Matches(Writer.Required(value)) == true ? variants.Length : 0;
                     while (number < variants.Length && !variants[number].Matches(Writer.Required(value))) number++;
                     if (number < variants.Length) variants[number].Payload.Write(writer.Count(number), value);
                     else if (unknown?.Matches(value) == true) unknown.Payload.Write(writer.Varint(Crossing.UnknownVariant), value);

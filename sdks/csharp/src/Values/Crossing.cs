@@ -166,7 +166,12 @@ namespace Worldkeep
         public static string ReusedNameProblem(Member[] from, Member[] to)
         {
             bool IsInBoth(string name) => Member.Find(from, name) >= 0 && Member.Find(to, name) >= 0;
-            var renamed = from.Concat(to).FirstOrDefault(it => IsInBoth(it.Was) && !IsInBoth(it.Name));
+            Member ReuseIn(Member[] later, Member[] earlier)
+            {
+                var all = Array.FindAll(later, it => it.Was != null && Member.Find(earlier, it.Was) >= 0 && Member.Find(earlier, it.Name) < 0);
+                return Array.Find(all, it => IsInBoth(it.Was) || all.Count(other => other.Was == it.Was) > 1);
+            }
+            var renamed = ReuseIn(from, to) ?? ReuseIn(to, from);
             return renamed == null ? null : $"the name `{renamed.Was}` has passed to something else";
         }
 

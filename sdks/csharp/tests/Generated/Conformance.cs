@@ -167,7 +167,7 @@ namespace Bindings
             public byte Level;
         }
         public sealed partial class Unknown : Game::Temper { }
-        public sealed partial class UnknownVariant : Game::Temper
+        public sealed partial class Unknown : Game::Temper
         {
             public string Name;
         }
@@ -284,7 +284,7 @@ namespace Bindings
                 Sdk::Codec.U8.Field("level", (ref Game::Temper.Angry it) => ref it.Level)).Variant<Game::Temper>("Angry"),
             Sdk::Codec.Record(
                 "", () => new Game::Temper.Unknown()).Variant<Game::Temper>("Unknown"),
-            Sdk::Codec.Unknown<Game::Temper>(name => new Game::Temper.UnknownVariant { Name = name }, it => (it as Game::Temper.UnknownVariant)?.Name));
+            Sdk::Codec.Unknown<Game::Temper>(name => new Game::Temper.Unknown { Name = name }, it => (it as Game::Temper.Unknown)?.Name));
         public static readonly Sdk::Codec<Game::Traits> Traits = Sdk::Codec.Struct<Game::Traits>(
             "Traits",
             Sdk::Codec.U16.Field("fire", (ref Game::Traits it) => ref it.Fire),
