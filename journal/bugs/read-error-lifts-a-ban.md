@@ -4,8 +4,8 @@
 
 **How it showed.** One disk was banned for a history that had been given up. The other two voters started while their files could not be read. The banned disk took part again, and they copied its history without consent.
 
-**Cause.** A mend of `chosen-history-stays-banned` lifted the ban once both other voters named no world. A voter that cannot read its disk names none either.
+**Cause.** A first mend of [the lasting ban](chosen-history-stays-banned.md) lifted it once both other voters named no world. A voter that cannot read its disk names none either. That mend was undone.
 
-**Fix.** That mend is undone, since it traded a wait for a loss. Its mends of `moved-directory-comes-back` and of the recovery guide's steps went with it, so those bugs are open. A next try needs a voter's word that its disk is empty, and not merely in doubt.
+**Fix.** A voter's answer now says whether unread files may hold more. The new test also showed the same loss with no ban at all: a foreign disk with the lesser log only waited, and the two copied it. Such a disk is now set aside too, once both others run.
 
-**Test.** None of its own, since no code lifts a ban now.
+**Test.** `voters_that_cannot_read_their_files_do_not_pass_for_emptied_ones`.

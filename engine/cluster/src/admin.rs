@@ -48,6 +48,8 @@ pub enum CommandError {
     NotVoter,
     #[error("this node is the spare; ask a voter")]
     IsSpare,
+    #[error("this voter holds another history, and waits for an operator; see its status")]
+    IsSetAside,
     #[error("the spare, {0}, is not running or has yet to catch up")]
     SpareNotReady(VoterId),
     #[error("the spare, {0}, still holds a world; stop it, and move its data directory aside")]

@@ -266,7 +266,8 @@ pub enum Fatal {
     #[error(
         "this disk holds a history that the other two voters have left, as when all disks go back \
          to a snapshot, and may have the only copy of its calls; to give those up, move the data \
-         directory aside, and this voter will copy theirs"
+         directory aside, and this voter will copy theirs; to keep them, stop both other voters, \
+         move their data directories aside, and start all three"
     )]
     DiskOfOtherHistory,
     #[error(

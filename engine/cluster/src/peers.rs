@@ -22,7 +22,7 @@ pub(crate) struct Peers {
     crowded_voter: Option<Duration>,
     /// They go by a voter's name, and feed no edge.
     pub spares: Vec<Peer>,
-    /// For operators: the time of each voter's last ping, and its boot.
+    /// For operators: the time of each voter's last ping by the machine's own clock, and its boot.
     pub pinged_by: BTreeMap<crate::VoterId, (Moment, u64)>,
 }
 
@@ -107,7 +107,9 @@ pub(crate) fn hear(cx: &mut Context, from: Peer, received: &Received) -> bool {
         link.is_in_message &= received.message.lane() != Lane::Bulk;
     }
     if let (Peer::Voter(id), Message::Ping(question)) = (from, &received.message) {
-        cx.peers.pinged_by.insert(id, (cx.now, question.boot));
+        cx.peers
+            .pinged_by
+            .insert(id, (cx.clock().now, question.boot));
     }
     match received.message {
         Message::Ping(question) => cx.send(from, Message::Pong(question)),

@@ -36,6 +36,8 @@ pub(crate) enum Message {
         has_primary: bool,
         /// The last commit of each voter, as far as the sender knows. The answer's outline decides these.
         commits: Vec<WirePosition>,
+        /// The sender's disk is kept out for its history, and it only looks whether that was chosen.
+        is_set_aside: Added<bool>,
     },
     Answer(RestartAnswer),
     /// Step 3 of the restart rule.
@@ -340,6 +342,8 @@ pub(crate) struct RestartAnswer {
     pub word: CommitReport,
     /// The roster as it will be, if its log holds a change that is not in force.
     pub coming_roster: Added<Roster>,
+    /// Files that it could not read may hold more than this says.
+    pub may_hide_entries: Added<bool>,
 }
 
 /// Asks for the entries that follow `after`.

@@ -245,6 +245,7 @@ impl Voter {
         }
         let is_gone = absence.has_ended || absence.silent_for(cx) >= pause_max(cx);
         let is_urgent = self.clean_stop.is_some() && is_gone
+            || absent.is_some() && absent == self.set_aside.asker(cx)
             || self
                 .store
                 .goes_on_without

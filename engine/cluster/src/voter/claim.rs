@@ -214,7 +214,7 @@ impl Voter {
                     committed,
                     "another process has this voter's seat, but this disk holds commits that {witness} lacks"
                 );
-                self.ban(cx, Ban::OtherHistory);
+                self.ban(cx, Ban::TwinOfOtherHistory);
             }
             // The question will be repeated.
             None if has_passed_on && committed > 0 => {}
@@ -289,25 +289,46 @@ impl Voter {
             .then(|| self.describe_unanswered(cx, self.undecided()))
     }
 
-    /// Ends this run, and every later one on this disk. A supervisor would start it again.
+    /// Keeps this run out, and later ones on this disk. A supervisor would start it again.
     pub(super) fn ban(&mut self, cx: &mut Context, ban: Ban) {
         self.recover_again(cx);
-        self.store.set_ban(cx, ban);
+        self.store.set_ban(cx, Some(ban));
     }
 
-    /// Returns whether this disk is banned. The process ends once that is synced, or the disk hangs.
+    pub(super) fn lift_ban(&mut self, cx: &mut Context) {
+        self.store.set_ban(cx, None);
+        self.claims.banned_at = None;
+        self.claims.contradicts.clear();
+        (self.denials, self.reported_commit, self.reports) = Default::default();
+        self.recover_again(cx);
+    }
+
+    /// Returns whether this disk is banned. Unless it is only [set aside](super::set_aside), the process
+    /// ends once that is synced, or the disk hangs.
     pub(super) fn enforce_ban(&mut self, cx: &mut Context) -> bool {
         let Some(ban) = self.store.ban() else {
             return false;
         };
         self.store.flush(cx);
+        if self.claims.banned_at.is_none() && matches!(ban, Ban::OtherHistory) {
+            tracing::error!("{}", Fatal::DiskOfOtherHistory);
+        }
         let since = *self.claims.banned_at.get_or_insert(cx.now);
-        if self.store.is_all_synced() || cx.is_due(since + cx.tuning.disk_stall_max) {
-            cx.stop(match ban {
-                Ban::Twin => Fatal::Twin(self.store.id()),
-                Ban::Diverged => Fatal::DivergedOnDisk,
-                Ban::OtherHistory => Fatal::DiskOfOtherHistory,
-            });
+        let fatal = match ban {
+            Ban::Twin => Some(Fatal::Twin(self.store.id())),
+            Ban::Diverged => Some(Fatal::DivergedOnDisk),
+            Ban::OtherHistory => None,
+            // Two processes must not keep running with one number, so it looks only after a start.
+            Ban::TwinOfOtherHistory => self.has_listened(cx).then_some(Fatal::DiskOfOtherHistory),
+        };
+        match fatal {
+            None => self.advance_set_aside(cx),
+            Some(fatal)
+                if self.store.is_all_synced() || cx.is_due(since + cx.tuning.disk_stall_max) =>
+            {
+                cx.stop(fatal)
+            }
+            Some(_) => {}
         }
         true
     }

@@ -51,15 +51,16 @@ pub(super) enum Awaited {
 impl Voter {
     pub(super) fn command(&mut self, cx: &mut Context, token: u64, command: Command) {
         let accepted = match command {
+            Command::PrepareToStop if self.clean_stop.is_none() => {
+                return self.begin_clean_stop(cx, token);
+            }
+            Command::PrepareToStop => Err(CommandError::Busy),
+            _ if self.is_set_aside() => Err(CommandError::IsSetAside),
             // It may take long, and must not keep the others waiting.
             Command::Purge if self.gate.released().is_some() => {
                 return self.purges.begin(cx, token, self.gate.boundary().index);
             }
             Command::Purge => Err(CommandError::NoWorld),
-            Command::PrepareToStop if self.clean_stop.is_none() => {
-                return self.begin_clean_stop(cx, token);
-            }
-            Command::PrepareToStop => Err(CommandError::Busy),
             _ if matches!(self.phase, Phase::Spare(_)) => Err(CommandError::IsSpare),
             _ if self.pending.is_some() => Err(CommandError::Busy),
             Command::Found { .. } if self.store.may_hide_a_world() => Err(CommandError::Unreadable),

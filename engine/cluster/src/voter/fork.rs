@@ -61,7 +61,8 @@ impl Fork {
         if let Some(&third) = others.iter().find(|it| it.voter != lesser.voter) {
             if lacks_shared || best.lacks_commit_of(third) {
                 with_lesser.push(third);
-            } else if !best.has_commits_of(third) {
+            } else if !best.has_commits_of(third) || third.end.index == 0 {
+                // An operator may have emptied it, as the first step in giving up the running history.
                 let (best, other) = (best.voter, lesser.voter);
                 return Some(Fork::Undecided { best, other });
             } else if third.committed.index >= lesser.committed.index
@@ -115,11 +116,11 @@ impl Fork {
                     "{voter} holds a history that the other voters have left, and may have the only \
                      copy of its calls"
                 ),
-                "that voter",
+                "that voter, or to keep its history both others",
             ),
             Fork::RunsAlone(voter) => (
                 format!("{voter} is running, and has commits that both other disks lack"),
-                "each of those two",
+                "both of those",
             ),
             Fork::Undecided { best, other } => (
                 format!("{best} and {other} hold different histories"),
@@ -129,12 +130,12 @@ impl Fork {
                 format!(
                     "{best} is too many terms ahead to show that it has the history of {other}"
                 ),
-                "the one whose disk was put back last, or else of the latter,",
+                "the one whose disk was put back last, or else the latter",
             ),
         };
         format!(
-            "an operator: {finding}; put the right disks back, or give up one history: move the data \
-             directory of {whom} aside, and restart it"
+            "an operator: {finding}; put the right disks back, or give up one history: stop {whom}, \
+             move each one's data directory aside, and only then start any of them again"
         )
     }
 }

@@ -23,6 +23,7 @@ impl Voter {
         received: Received,
     ) -> Result<(), DecodeError> {
         match from {
+            Peer::Voter(voter) if self.screen_set_aside(cx, voter, &received.message) => {}
             _ if self.store.ban().is_some() => {}
             Peer::Voter(voter) if voter != self.store.id() => {
                 if !self.screen_while_empty(cx, voter, is_dialled, &received) {
@@ -71,8 +72,7 @@ impl Voter {
         } = message
         {
             // Even a voter that was removed is answered, which is how it finds out.
-            self.queries.insert(from, nonce);
-            (self.askers_commits).insert(from, commits.iter().map(|it| it.0).collect());
+            self.note_query(from, nonce, commits);
             let seat = self.store.roster().and_then(|roster| roster.seat(from));
             if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat)
                 && is_restart
@@ -308,6 +308,11 @@ impl Voter {
         Ok(())
     }
 
+    pub(super) fn note_query(&mut self, from: VoterId, nonce: u64, commits: &[WirePosition]) {
+        self.queries.insert(from, nonce);
+        (self.askers_commits).insert(from, commits.iter().map(|it| it.0).collect());
+    }
+
     /// An answer vouches that the roster in it will outlast a power cut, so it waits for that. One
     /// that is thought to be outdated would let the machines in it start again.
     pub(super) fn answer_queries(&mut self, cx: &mut Context) {
@@ -343,6 +348,7 @@ impl Voter {
                     absence_report: self.absence_report(cx),
                     word: self.reported_commit.to_tell(&self.store),
                     coming_roster: Added(self.store.coming_roster()),
+                    may_hide_entries: Added(Some(self.store.may_hide_entries())),
                 }),
             );
         }

@@ -65,7 +65,7 @@ impl Metadata {
     }
 }
 
-/// Why no process may run on a disk again.
+/// Why a disk takes no part.
 #[derive(Clone, Copy, Debug, Codec)]
 pub(super) enum Ban {
     /// Another process with the same number kept the seat.
@@ -74,6 +74,8 @@ pub(super) enum Ban {
     Diverged,
     /// Its log is from a history that the other two voters have left.
     OtherHistory,
+    /// The same, and another process has its seat.
+    TwinOfOtherHistory,
 }
 
 /// Kept in every checkpoint too, so that one is enough to start from.

@@ -39,6 +39,7 @@ mod repair;
 mod reported_commit;
 mod resends;
 mod seat_change;
+mod set_aside;
 mod spare;
 mod stand_in;
 mod status;
@@ -61,7 +62,7 @@ use crate::inputs::Inputs;
 pub(crate) use crate::participation::Participation;
 use crate::roster::{Roster, Seat};
 use crate::uplink::Uplink;
-use crate::wire::{Health, Message};
+use crate::wire::{Added, Health, Message};
 use crate::{Config, ConfigError, Event, Fatal, Peer, Role, VOTERS, VoterId};
 use absence::Absence;
 use checkpoints::Checkpoints;
@@ -115,6 +116,7 @@ pub(crate) struct Voter {
     commit_times: CommitTimes,
     placement: Placement,
     denials: other_history::Denials,
+    set_aside: set_aside::SetAside,
     reported_commit: reported_commit::ReportedCommit,
     joining: joining::Joining,
     started_at: Moment,
@@ -234,6 +236,7 @@ impl Voter {
             commit_times: CommitTimes::default(),
             placement: Placement::default(),
             denials: BTreeMap::new(),
+            set_aside: Default::default(),
             reported_commit: Default::default(),
             joining: Default::default(),
             started_at: cx.now,
@@ -419,6 +422,7 @@ impl Voter {
         if !self.is_claiming()
             && !self.listens_for_spare(cx)
             && !self.listens_for_edges()
+            && self.rival_history(cx).is_none()
             && self.coming_stand_in(cx).is_none()
             && let Phase::Recovering(recovery) = &mut self.phase
             && recovery.advance(
@@ -540,6 +544,7 @@ impl Voter {
                         roster: self.store.roster().cloned(),
                         has_primary: self.primary_id(cx).is_some(),
                         commits: commits_to_compare(&self.store, &self.contacts, &self.reports),
+                        is_set_aside: Added(None),
                     },
                 );
             }

@@ -16,7 +16,7 @@ use super::{Phase, Voter};
 use crate::VoterId;
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{Message, RestartAnswer};
+use crate::wire::{Added, Message, RestartAnswer};
 
 #[derive(Default)]
 pub(super) struct Newcomers {
@@ -71,6 +71,7 @@ impl Voter {
                 roster: self.store.roster().cloned(),
                 has_primary: false,
                 commits: Vec::new(),
+                is_set_aside: Added(None),
             };
             cx.send(newcomer, query);
         }

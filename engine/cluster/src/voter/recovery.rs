@@ -37,7 +37,7 @@ use crate::context::Context;
 use crate::roster::{Roster, Seat};
 use crate::source_failures::SourceFailures;
 use crate::term::FOUNDING;
-use crate::wire::{self, Copied, Message, RestartAnswer};
+use crate::wire::{self, Added, Copied, Message, RestartAnswer};
 use crate::wire_position::WirePosition;
 use crate::{CommandError, VoterId};
 
@@ -250,6 +250,7 @@ impl Recovery {
                     roster: self.roster.clone(),
                     has_primary: false,
                     commits: commits_to_compare(store, contacts, reports),
+                    is_set_aside: Added(None),
                 };
                 cx.send(voter, query);
             }
@@ -369,8 +370,16 @@ impl Recovery {
             Fork::find(&disk_summaries).filter(|fork| is_at_stake && fork.holds_up(store.id()));
         let known = std::mem::replace(&mut self.fork, fork);
         if let Some(fork) = fork {
-            if fork == Fork::BestIsForeign(store.id()) {
-                store.set_ban(cx, Ban::OtherHistory);
+            // A lesser log answers for as long as another voter's restart needs it.
+            let do_both_run = answers
+                .iter()
+                .filter(|(_, it)| it.absence_report.is_checked)
+                .count()
+                == 2;
+            if fork == Fork::BestIsForeign(store.id())
+                || fork == Fork::LesserIsForeign(store.id()) && do_both_run
+            {
+                store.set_ban(cx, Some(Ban::OtherHistory));
             } else if known != Some(fork) {
                 tracing::error!("this voter waits for {}", fork.describe());
             }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use worldkeep_log::{Job, Position, Recovered};
 use worldkeep_schema::Moment;
 
-use super::Voter;
+use super::{Phase, Voter};
 use crate::Fatal;
 use crate::context::Context;
 
@@ -86,6 +86,15 @@ fn found(cx: &mut Context, finding: &str) {
 
 impl Voter {
     pub(super) fn repair(&mut self, cx: &mut Context) {
+        // An operator may move the directory aside, to be rid of the history that is in memory.
+        let awaits_choice = match &self.phase {
+            Phase::Recovering(recovery) => recovery.has_found_fork(),
+            Phase::Spare(spare) => spare.awaits_operator().is_some(),
+            Phase::Running(_) => false,
+        };
+        if awaits_choice {
+            return;
+        }
         let repairs = &mut self.repairs;
         if cx.tick(&mut repairs.next_inspection, cx.tuning.patience()) {
             let is_resting = cx.now < repairs.next_scrub;

@@ -13,7 +13,6 @@ use super::claim::SeatClaims;
 use super::consensus::Contact;
 use super::copier::{Copier, would_erase};
 use super::copy_requests::CopyRequest;
-use super::fork::Fork;
 use super::store::VoterStore;
 use super::{Phase, Voter};
 use crate::contacts::Contacts;
@@ -149,13 +148,16 @@ impl Spare {
         Ok(())
     }
 
-    pub fn awaits_operator(&self, store: &VoterStore) -> Option<String> {
-        if self.has_heard_other_world {
-            let words = "an operator: the voters hold another world; move this spare's data \
-                         directory aside, and restart it";
-            return Some(words.into());
-        }
-        (self.foreign_term).map(|_| Fork::LesserIsForeign(store.id()).describe())
+    pub fn awaits_operator(&self) -> Option<String> {
+        let finding = match self.has_heard_other_world {
+            true => "the voters hold another world",
+            false => self.foreign_term.and(Some(
+                "this spare holds a history that the voters have left, and may have the only copy of its calls",
+            ))?,
+        };
+        Some(format!(
+            "an operator: {finding}; stop this spare, move its data directory aside, and start it again"
+        ))
     }
 }
 

@@ -31,6 +31,7 @@ impl Voter {
             primary: self.primary_id(cx),
             serving: self.gate.is_serving(),
             waiting_for: match (self.checkpoints.download(), &self.phase) {
+                _ if let Some(words) = self.choice_awaits(cx) => Some(words),
                 (Some(download), _) if !self.gate.is_serving() => Some(download.describe()),
                 _ if let Some(words) = self.stand_in_awaits(cx) => Some(words),
                 _ if self.listens_for_edges() => {
@@ -44,7 +45,7 @@ impl Voter {
                     Some("a voter that holds a world".into())
                 }
                 (_, Phase::Spare(spare)) => (self.gate.waiting_for(cx))
-                    .map(|reason| spare.awaits_operator(&self.store).unwrap_or(reason)),
+                    .map(|reason| spare.awaits_operator().unwrap_or(reason)),
                 _ => (self.gate.waiting_for(cx))
                     .map(|reason| self.world_awaits(cx).unwrap_or(reason)),
             },

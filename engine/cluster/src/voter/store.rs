@@ -349,8 +349,8 @@ impl VoterStore {
         }
     }
 
-    pub fn set_ban(&mut self, cx: &mut Context, ban: Ban) {
-        self.metadata.ban = Some(ban);
+    pub fn set_ban(&mut self, cx: &mut Context, ban: Option<Ban>) {
+        self.metadata.ban = ban;
         self.write_metadata(cx);
     }
 
@@ -468,6 +468,11 @@ impl VoterStore {
     /// Whether the disk shows no world, but is not empty either.
     pub fn may_hide_a_world(&self) -> bool {
         self.was_opened_with_damage && self.lineage().is_none()
+    }
+
+    /// Whether it differs from a disk that simply holds less.
+    pub fn may_hide_entries(&self) -> bool {
+        self.was_opened_with_damage && self.is_in_doubt()
     }
 
     /// Whether the disk's ration allows a sync now.

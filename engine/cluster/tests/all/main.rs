@@ -30,5 +30,6 @@ mod spare;
 mod stalls;
 mod terms;
 mod twins;
+mod two_histories;
 mod two_voters;
 mod voters;

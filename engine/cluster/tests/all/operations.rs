@@ -328,3 +328,13 @@ fn a_removal_that_a_running_voter_does_not_answer_says_to_check_its_links() {
     let refusal = cluster.command(asked, Command::Remove(VoterId(gone)));
     assert_eq!(refusal, Err(CommandError::Unanswered(VoterId(deaf))));
 }
+
+#[test]
+fn a_voter_that_was_paused_does_not_call_the_others_silent() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    cluster.pause(3, cluster.now + ms(6_000));
+    cluster.run(ms(10_000));
+    for other in &cluster.status(3).voters[..2] {
+        assert!(cluster.now.since(other.heard.unwrap().0) < ms(2_000));
+    }
+}

@@ -17,7 +17,7 @@ fn restart_voters<T>(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)
 }
 
 /// A message that outlived a rollback would tell the new runs of the erased ones. On real links none does.
-fn restart_voters_on_new_links(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
+pub fn restart_voters_on_new_links(cluster: &mut Cluster, meanwhile: impl FnOnce(&mut Cluster)) {
     restart_voters(cluster, |cluster| {
         cluster.run(cluster.backlog());
         meanwhile(cluster)
@@ -25,7 +25,7 @@ fn restart_voters_on_new_links(cluster: &mut Cluster, meanwhile: impl FnOnce(&mu
 }
 
 /// Restarts the voters, and returns what takes them back to that moment.
-fn snapshot_all(cluster: &mut Cluster) -> impl FnOnce(&mut Cluster) + use<> {
+pub fn snapshot_all(cluster: &mut Cluster) -> impl FnOnce(&mut Cluster) + use<> {
     let (disks, referee) = restart_voters(cluster, |cluster| {
         let disks = VOTERS.map(|voter| cluster.machine(voter).disk.copy());
         (disks, cluster.referee.clone())
@@ -59,7 +59,7 @@ fn roll_back(seed: u64, tuning: Tuning, erased: u32, later: u32) -> Cluster {
 }
 
 /// For voters that have heard of an edge's commits before they could elect a primary.
-fn consent(cluster: &mut Cluster) {
+pub fn consent(cluster: &mut Cluster) {
     assert_waits_for_operator(cluster, &VOTERS);
     accept_loss(cluster, &VOTERS);
 }
@@ -241,7 +241,7 @@ fn an_edge_does_not_wait_for_erased_commits_that_it_had_heard_of() {
     assert!(reloaded > 0);
 }
 
-fn pass_terms(cluster: &mut Cluster, terms: usize) {
+pub fn pass_terms(cluster: &mut Cluster, terms: usize) {
     for _ in 0..terms {
         cluster.settle();
         restart_voters(cluster, |_| {});
@@ -349,10 +349,21 @@ fn with_erased_disk(seed: u64) -> (Cluster, MemoryDisk) {
 }
 
 fn assert_is_kept_out(cluster: &mut Cluster) {
-    cluster.machine(3).may_stop = true;
     cluster.start(3);
-    cluster.run(ms(5_000));
-    assert_eq!(cluster.machine(3).fatal, Some(Fatal::DiskOfOtherHistory));
+    assert_is_set_aside(cluster, 3);
+}
+
+#[track_caller]
+pub fn assert_is_set_aside(cluster: &mut Cluster, voter: u32) {
+    let end = cluster.status(voter).log_end;
+    assert_waits_for_operator(cluster, &[voter]);
+    let status = cluster.status(voter);
+    let words = status.waiting_for.unwrap();
+    assert!(
+        words.contains(&format!("voter {voter} holds a history")),
+        "{words}"
+    );
+    assert!(!status.serving && status.log_end == end);
 }
 
 #[test]
@@ -360,11 +371,12 @@ fn a_disk_of_the_erased_history_does_not_erase_the_new_one() {
     let (mut cluster, erased) = with_erased_disk(1);
     cluster.machine(3).disk = erased;
     assert_is_kept_out(&mut cluster);
+    cluster.round_trip(1);
+    cluster.kill(3);
     cluster.settle();
 
     // It stays out, even if nobody is there to tell it why.
     (1..=2).for_each(|voter| cluster.kill(voter));
-    cluster.machine(3).fatal = None;
     assert_is_kept_out(&mut cluster);
 }
 
@@ -415,7 +427,7 @@ fn a_disk_of_the_erased_history_does_not_log_each_step_of_the_new_one() {
 }
 
 #[track_caller]
-fn assert_nobody_serves(cluster: &mut Cluster) {
+pub fn assert_nobody_serves(cluster: &mut Cluster) {
     for _ in 0..5_000 {
         cluster.run(ms(1));
         assert!(

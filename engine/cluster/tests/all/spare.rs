@@ -1,7 +1,7 @@
 //! A fourth machine that copies the commits, and takes the seat of a voter that stays away.
 
 use worldkeep_cluster::{Command, CommandError, Event, Role, Tuning, VoterId};
-use worldkeep_log::MemoryDisk;
+use worldkeep_log::{Disk, MemoryDisk};
 
 use crate::absence::restart_from;
 use crate::faults::run_seeds;
@@ -177,7 +177,17 @@ fn three_old_disks_wait_for_consent_beside_the_spare_which_keeps_its_commits() {
         cluster.run_loaded(ms(1_000));
         let spare = cluster.status(4);
         assert!(spare.waiting_for.unwrap().starts_with("an operator") && spare.log_end == end);
-        restart_from(&mut cluster, 4, MemoryDisk::default());
+        let mut disk = MemoryDisk::default();
+        // Its directory may also be moved aside while it runs.
+        if seed % 2 == 1 {
+            disk = cluster.machine(4).disk.clone();
+            for name in disk.list().unwrap() {
+                disk.remove(&name).unwrap();
+            }
+            disk.sync_directory().unwrap();
+            cluster.run(ms(5_000));
+        }
+        restart_from(&mut cluster, 4, disk);
         cluster.settle();
     }
 }

@@ -1,6 +1,6 @@
 //! Histories are compared across more terms than a routine message names, and past a pruned log.
 
-use worldkeep_cluster::{Command, Fatal, Role, Tuning, VoterId};
+use worldkeep_cluster::{Command, Role, Tuning, VoterId};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, Name, Referee, ms, tiny};
@@ -157,9 +157,7 @@ fn a_voter_keeps_its_commits_however_far_two_old_disks_have_gone_on() {
         }
         if lost_terms > new_terms && !keeps_running {
             // It has the best log, and the running voters are in the other history.
-            cluster.machine(3).may_stop = true;
-            cluster.run(ms(5_000));
-            assert_eq!(cluster.machine(3).fatal, Some(Fatal::DiskOfOtherHistory));
+            crate::rollbacks::assert_is_set_aside(&mut cluster, 3);
         } else {
             assert_waits_for_operator(&mut cluster, &[3]);
             assert_eq!(cluster.status(3).log_end, end);

@@ -1,6 +1,6 @@
 //! Two voters go on soon after the third has gone: after a clean stop, or on an operator's word.
 
-use worldkeep_cluster::{Command, CommandError, Fatal, Tuning, VoterId};
+use worldkeep_cluster::{Command, CommandError, Tuning, VoterId};
 use worldkeep_log::MemoryDisk;
 
 use crate::absence::{assert_waits, pair_and_third, restart_from};
@@ -250,19 +250,17 @@ fn a_stand_in_that_the_old_pair_has_left_behind_says_so() {
         cluster.start(gone);
         cluster.round_trip(stays);
         cluster.network.cuts.clear();
-        cluster.machine(stand_in).may_stop = true;
         if !cluster.is_up(stand_in) {
             cluster.start(stand_in);
         }
         cluster.run(ms(8_000));
-        if cluster.is_up(stand_in) {
-            assert!(cluster.status(stays).erased.is_some());
+        if cluster.status(stays).erased.is_some() {
             assert!(!cluster.is_serving(stand_in));
             // One that never stopped may have been elected, which adds an entry.
             assert!(cluster.status(stand_in).log_end == end || hash(&mut cluster) == state);
         } else {
-            let fatal = &cluster.machine(stand_in).fatal;
-            assert_eq!(*fatal, Some(Fatal::DiskOfOtherHistory));
+            crate::rollbacks::assert_is_set_aside(&mut cluster, stand_in);
+            assert_eq!(cluster.status(stand_in).log_end, end);
         }
     }
 }

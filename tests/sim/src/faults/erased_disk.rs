@@ -2,7 +2,7 @@
 //!
 //! That counts as one disk that has lost data. It must never replace a commit of the new history.
 
-use worldkeep_cluster::{Fatal, Role};
+use worldkeep_cluster::Role;
 use worldkeep_log::MemoryDisk;
 use worldkeep_schema::Offset;
 
@@ -70,21 +70,13 @@ impl Simulation {
 
     pub(super) fn empty_erased_disk(&mut self, voter: usize) {
         let reason = self.status(voter).and_then(|status| status.waiting_for);
-        let has_waited = reason.is_some_and(|reason| reason.starts_with("an operator"));
+        let says = |words| reason.as_ref().is_some_and(|it| it.contains(words));
+        let is_turned_away = says("a history that the other voters have left");
+        (self.agenda.tally).add_many("erased disks turned away", is_turned_away.into());
+        let has_waited = says("an operator") && !is_turned_away;
         (self.agenda.tally).add_many("erased disks that waited", has_waited.into());
         self.stop(voter, Death::Killed, millis(10));
         self.machines[voter].disk = MemoryDisk::default();
         (self.faults.untrusted, self.faults.has_erased_disk) = (Some(voter), None);
-    }
-
-    /// Returns whether the process stopped for a disk of the erased history that it did have.
-    pub fn had_erased_disk(&mut self, machine: usize, message: &str) -> bool {
-        let had = self.faults.has_erased_disk == Some(machine)
-            && message == Fatal::DiskOfOtherHistory.to_string();
-        if had {
-            self.agenda.tally.add("erased disks turned away");
-            self.stop(machine, Death::Killed, millis(300));
-        }
-        had
     }
 }

@@ -248,7 +248,7 @@ impl Simulation {
         } else if self.machines[machine].disk.is_failing() {
             self.agenda.tally.add("processes stopped in mid-write");
             self.meet_doom(machine);
-        } else if !self.lost_to_twin(machine, message) && !self.had_erased_disk(machine, message) {
+        } else if !self.lost_to_twin(machine, message) {
             check!(
                 NoCrash,
                 self.operator.has_given_up_on(machine),
