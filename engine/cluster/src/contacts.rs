@@ -13,6 +13,8 @@ pub(crate) struct Contacts {
     /// On a voter: the machine that is the spare when a world is founded.
     first_spare: Option<VoterId>,
     members: Vec<Member>,
+    /// Those of the configured that an operator has removed.
+    expelled: Vec<VoterId>,
     dialled: BTreeMap<VoterId, String>,
     /// Machines that have lost their seats, and until when they are still dialled to be told so.
     former: Vec<(Member, Moment)>,
@@ -31,6 +33,7 @@ impl Contacts {
             configured: config.listed().cloned().collect(),
             first_spare: None,
             members: config.voters.clone(),
+            expelled: Vec::new(),
             dialled: BTreeMap::new(),
             former: Vec::new(),
         }
@@ -51,7 +54,9 @@ impl Contacts {
     /// The listed machines that have no seat, if the configuration has a spare.
     pub fn spares(&self) -> impl Iterator<Item = &Member> {
         let has_seat = |id| self.members.iter().any(|member| member.id == id);
-        (self.configured.iter()).filter(move |it| self.first_spare.is_some() && !has_seat(it.id))
+        (self.configured.iter()).filter(move |it| {
+            self.first_spare.is_some() && !has_seat(it.id) && !self.expelled.contains(&it.id)
+        })
     }
 
     pub fn dialled(&self) -> impl Iterator<Item = VoterId> {
@@ -89,6 +94,8 @@ impl Contacts {
                     .find(|member| member.id == id)
                     .cloned()
             };
+            let listed = self.configured.iter().map(|member| member.id);
+            self.expelled = listed.filter(|id| roster.has_expelled(*id)).collect();
             self.members = roster
                 .members()
                 .map(|member| configured(member.id).unwrap_or(member))

@@ -21,7 +21,12 @@ struct SeatHolder {
     tenure: Tenure,
     removed: bool,
     address: String,
+    /// Earlier holders that were removed, and would otherwise pass for the spare.
+    expelled: Vec<VoterId>,
 }
+
+/// Set in a holder's state if a list of the expelled follows. Earlier releases stored none.
+const HAS_EXPELLED: u32 = 1 << 31;
 
 /// One voter's time in a seat. Of two in one seat, the greater came later.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -40,18 +45,31 @@ impl Tenure {
 /// The round shares a number with `removed`, which is all that earlier releases stored there.
 impl Codec for SeatHolder {
     fn encode(&self, out: &mut Vec<u8>) {
+        let flag = if self.expelled.is_empty() {
+            0
+        } else {
+            HAS_EXPELLED
+        };
         let state = 2 * u64::from(self.tenure.round) + u64::from(self.removed);
-        (self.tenure.voter, state).encode(out);
+        (self.tenure.voter, state | u64::from(flag)).encode(out);
         self.address.encode(out);
+        if flag != 0 {
+            self.expelled.encode(out);
+        }
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let (voter, state, address) = <(VoterId, u32, String)>::decode(reader)?;
-        let round = state / 2;
+        let round = (state & !HAS_EXPELLED) / 2;
+        let expelled = match state & HAS_EXPELLED {
+            0 => Vec::new(),
+            _ => Vec::decode(reader)?,
+        };
         Ok(Self {
             tenure: Tenure { round, voter },
             removed: state % 2 == 1,
             address,
+            expelled,
         })
     }
 }
@@ -82,6 +100,7 @@ const NOBODY: SeatHolder = SeatHolder {
     tenure: Tenure::first(VoterId(0)),
     removed: true,
     address: String::new(),
+    expelled: Vec::new(),
 };
 
 impl From<Member> for SeatHolder {
@@ -90,6 +109,7 @@ impl From<Member> for SeatHolder {
             tenure: Tenure::first(id),
             removed: false,
             address,
+            expelled: Vec::new(),
         }
     }
 }
@@ -148,6 +168,12 @@ impl Roster {
         self.seat(id).is_none() && id <= self.highest_id()
     }
 
+    /// Whether an operator has removed `id`, which then cannot be the spare either.
+    pub fn has_expelled(&self, id: VoterId) -> bool {
+        let names = |it: &&SeatHolder| it.tenure.voter == id || it.expelled.contains(&id);
+        self.seat(id).is_none() && self.holders().iter().any(names)
+    }
+
     /// The seat that `id` holds, or held until it was removed.
     pub fn last_seat(&self, id: VoterId) -> Option<Seat> {
         self.holders()
@@ -167,7 +193,8 @@ impl Roster {
     pub fn highest_id(&self) -> VoterId {
         self.holders()
             .iter()
-            .map(|holder| holder.tenure.voter)
+            .flat_map(|holder| holder.expelled.iter().chain([&holder.tenure.voter]))
+            .copied()
             .fold(VoterId(0), VoterId::max)
     }
 
@@ -197,7 +224,16 @@ impl Roster {
         assert!(self.seat(member.id).is_none(), "a voter has one seat");
         let (last, mut next) = (self.tenure(seat), SeatHolder::from(member));
         next.tenure.round = last.round + u32::from(next.tenure.voter <= last.voter);
+        next.expelled = self.holders()[seat.0].expelled.clone();
         *self.holders_mut()[seat.0] = next;
+    }
+
+    /// Lets the removal of this seat's voter, if any, outlast the seat's being filled.
+    pub fn remember_removal(&mut self, seat: Seat) {
+        let holder = &mut *self.holders_mut()[seat.0];
+        holder
+            .expelled
+            .extend(holder.removed.then_some(holder.tenure.voter));
     }
 
     /// `theirs`, together with all that `ours` knows.

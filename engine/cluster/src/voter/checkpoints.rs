@@ -357,6 +357,12 @@ impl Checkpoints {
         gate: &mut ApplyGate,
         in_demand: bool,
     ) {
+        if self.writing.is_none()
+            && cx.now >= self.not_before
+            && let Some((image, lineage)) = store.missing_founding_image().zip(store.lineage())
+        {
+            self.found(cx, lineage, image.into());
+        }
         if self.writing.is_none() && self.is_due(cx, gate, in_demand) {
             self.take_now(cx, store, gate);
             (self.writing.iter_mut()).for_each(|writing| writing.is_routine = true);

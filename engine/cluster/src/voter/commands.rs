@@ -203,6 +203,9 @@ impl Voter {
         if !primary.is_leading() || !primary.active(cx).any(|(active, _)| active != seat) {
             return Err(CommandError::NoStandby);
         }
+        if self.contacts.first_spare().is_some() {
+            roster.remember_removal(seat);
+        }
         roster.replace(seat, new);
         self.propose_roster(cx, roster, witness)
     }
@@ -422,6 +425,9 @@ impl Voter {
             Awaited::NoWorld { world, image, .. } => {
                 // The founder's empty disk is no loss, and must say so before it holds a world.
                 self.store.miss_nothing_after(cx, Position::default());
+                if self.contacts.members().len() == 1 {
+                    self.store.keep_founding_image(cx, image);
+                }
                 if self.store.is_all_synced() {
                     let lineage = Lineage {
                         world: *world,

@@ -92,14 +92,23 @@ pub(super) struct Loss {
     pub is_final: bool,
     /// Whether the best log may be of another history than some voter's commits.
     pub is_forked: bool,
+    pub branch: Option<Branch>,
+}
+
+/// The longest log among those that know of more, if the best log would replace its end. That may be
+/// a deposed primary's, and what damage has cut off may follow only from this one. So they try it first.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub(super) struct Branch {
+    pub holder: VoterId,
+    pub end: Position,
+    /// Whether they all have it.
+    pub is_shared: bool,
 }
 
 impl Loss {
     pub fn find(disk_summaries: &[DiskSummary]) -> Option<Loss> {
-        let kept = disk_summaries
-            .iter()
-            .map(|disk_summary| disk_summary.end)
-            .max()?;
+        let best = disk_summaries.iter().max_by_key(|it| it.end)?;
+        let kept = best.end;
         let short = || disk_summaries.iter().filter(|it| it.lost_through > kept);
         let mut voters = Vec::from_iter(short().map(|it| (it.voter, it.lost_through)));
         voters.sort();
@@ -110,7 +119,20 @@ impl Loss {
             is_certain,
             is_final: short().all(|disk_summary| disk_summary.end == kept),
             is_forked: Fork::find(disk_summaries).is_some(),
+            branch: (short().max_by_key(|it| (it.end, it.voter)))
+                .filter(|longest| best.lacks(longest.end))
+                .filter(|longest| short().all(|it| longest.has_commits_of(it)))
+                .map(|longest| Branch {
+                    holder: longest.voter,
+                    end: longest.end,
+                    is_shared: short().all(|it| it.end == longest.end),
+                }),
         })
+    }
+
+    pub fn beside_spare(mut self, is_spare_ahead: bool) -> Loss {
+        self.is_final &= !is_spare_ahead;
+        self
     }
 
     /// Whether this is `earlier`, but for voters that have given up their part in it since.

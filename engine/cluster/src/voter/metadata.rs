@@ -6,8 +6,9 @@ use crate::participation::Participations;
 use crate::roster::Roster;
 use crate::wire_position::WirePosition;
 use crate::{ConfigError, VoterId};
+use bytes::Bytes;
 use worldkeep_log::Position;
-use worldkeep_schema::{Codec, Reader, WorldId};
+use worldkeep_schema::{Codec, DecodeError, Reader, WorldId, write_bytes};
 
 const FORMAT: u8 = 2;
 /// A vote for nobody, which cannot be given again.
@@ -27,6 +28,26 @@ pub(super) struct Metadata {
     pub participations: Participations,
     /// The last roster that was appended before it was in force.
     pub logged_roster: Option<(WirePosition, Roster)>,
+    pub founding_image: FoundingImage,
+}
+
+/// The chunks of the empty world that a sole voter founded, or none. The log is of no use without
+/// them, and no peer could supply them. Without any, the metadata is as earlier releases stored it.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub(super) struct FoundingImage(pub Vec<Bytes>);
+
+impl Codec for FoundingImage {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.iter().for_each(|chunk| write_bytes(out, chunk));
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let mut chunks = Vec::new();
+        while !reader.is_empty() {
+            chunks.push(Bytes::copy_from_slice(reader.bytes()?));
+        }
+        Ok(Self(chunks))
+    }
 }
 
 impl Metadata {
@@ -41,6 +62,7 @@ impl Metadata {
             remembered_commits: RememberedCommits::default(),
             participations: Participations::default(),
             logged_roster: None,
+            founding_image: FoundingImage::default(),
         }
     }
 
@@ -104,7 +126,7 @@ impl CheckpointLabel {
     }
 }
 
-pub(super) fn to_stored(value: &impl Codec) -> bytes::Bytes {
+pub(super) fn to_stored(value: &impl Codec) -> Bytes {
     let mut stored = vec![FORMAT];
     value.encode(&mut stored);
     stored.into()

@@ -312,7 +312,9 @@ impl Voter {
 
     fn learn(&mut self, cx: &mut Context, lineage: Lineage) {
         let id = self.store.id();
-        if lineage.roster.shuts_out(id) && self.contacts.first_spare().is_none() {
+        let may_be_spare = self.contacts.first_spare().is_some()
+            && !Roster::merged(self.store.roster(), lineage.roster.clone()).has_expelled(id);
+        if lineage.roster.shuts_out(id) && !may_be_spare {
             return cx.stop(Fatal::Removed(id));
         }
         let before = self.store.roster().cloned();

@@ -7,7 +7,7 @@
 //! 2. Sync the highest term, its own included, with that term's vote spent.
 //! 3. If its log ends below the best answer, copy and sync a log that is at least that good.
 //! 4. Take back what damage had cut off from its log, and start over if there was any. Start over
-//!    too while two voters know that they had more than the best log.
+//!    too while two voters know that they had more than the best log. The spare's log then counts too.
 //!
 //! Anything that it acknowledged before, a voter that answered still has; any term that it voted
 //! in, one of them has reached. That needs one of them to be a voter still, so the configuration
@@ -27,7 +27,7 @@ use super::checkpoints::Checkpoints;
 use super::copier::{Copier, would_erase};
 use super::fork::Fork;
 use super::founding;
-use super::loss::{DiskSummary, Loss};
+use super::loss::{Branch, DiskSummary, Loss};
 use super::metadata::{Ban, VOTE_SPENT};
 use super::newcomers::coming_in_best_log;
 use super::store::VoterStore;
@@ -58,6 +58,10 @@ pub(super) struct Recovery {
     fork: Option<Fork>,
     /// Whether the best log itself has shown a fork that lies too far back for the answers.
     is_contradicted: bool,
+    /// The branch that is tried before the best log, and since when.
+    branch: Option<(Branch, Moment)>,
+    /// What the spare last said of its disk, and when.
+    spare: Option<(DiskSummary, Moment)>,
 }
 
 enum RecoveryStage {
@@ -90,6 +94,8 @@ impl Recovery {
             loss: None,
             fork: None,
             is_contradicted: false,
+            branch: None,
+            spare: None,
         }
     }
 
@@ -98,6 +104,8 @@ impl Recovery {
             next_ask: self.next_ask,
             loss: self.loss.take(),
             fork: self.fork,
+            branch: self.branch,
+            spare: self.spare.take(),
             ..Self::new(cx, store)
         };
     }
@@ -169,6 +177,18 @@ impl Recovery {
             // So that the same disks give the same verdict, which is logged only once.
             answers.sort_by_key(|(voter, _)| *voter);
         }
+    }
+
+    pub fn spare_answered(&mut self, cx: &Context, disk_summary: DiskSummary) {
+        self.spare = Some((disk_summary, cx.now));
+    }
+
+    /// The spare, if its log goes on from those of all these voters.
+    fn spare_ahead_of(&self, cx: &Context, voters: &[DiskSummary]) -> Option<&DiskSummary> {
+        let (spare, heard_at) = self.spare.as_ref()?;
+        let is_ahead = |it: &DiskSummary| spare.end > it.end && spare.has_commits_of(it);
+        (cx.is_recent(Some(*heard_at), 2 * cx.tuning.patience()) && voters.iter().all(is_ahead))
+            .then_some(spare)
     }
 
     fn unanswered(&self, store: &VoterStore, contacts: &Contacts) -> Vec<VoterId> {
@@ -319,10 +339,16 @@ impl Recovery {
         let has_seat = store
             .roster()
             .is_some_and(|roster| roster.seat(store.id()).is_some());
+        let theirs = answers
+            .iter()
+            .map(|(voter, answer)| DiskSummary::of(*voter, answer, store));
+        let own = DiskSummary::own(store);
+        let disk_summaries = Vec::from_iter(theirs.chain([own.clone()]));
+        let spare = self.spare_ahead_of(cx, &disk_summaries).cloned();
+        let has_checkpoint = |best: &Position| own.end.max(*best).index > 0 || spare.is_some();
         let best = answers.iter().map(|(_, answer)| answer.end.0).max();
         let best = best.or(store.is_sole_voter().then(|| store.log.end()));
-        let Some(best) = best.filter(|best| has_seat && store.log.end().max(*best).index > 0)
-        else {
+        let Some(mut best) = best.filter(|best| has_seat && has_checkpoint(best)) else {
             self.ask_again(cx, store);
             self.nobody_has_a_world = store.roster().is_none();
             self.nobody_has_a_checkpoint = has_seat;
@@ -336,14 +362,11 @@ impl Recovery {
         if (self.roster.as_ref()).is_some_and(|known| store.newcomers.hold_up(known, coming)) {
             return self.ask_again(cx, store);
         }
-        let source = choose_source(cx, answers, best).unwrap_or(store.id());
+        let mut source = choose_source(cx, answers, best).unwrap_or(store.id());
         let term = answers
             .iter()
             .map(|(_, answer)| answer.term)
             .fold(store.term(), u64::max);
-        let theirs = answers
-            .iter()
-            .map(|(voter, answer)| DiskSummary::of(*voter, answer, store));
         let absence_report = |voter| {
             Some(
                 answers
@@ -353,12 +376,21 @@ impl Recovery {
                     .absence_report,
             )
         };
-        let own = DiskSummary::own(store);
-        let disk_summaries = Vec::from_iter(theirs.chain([own.clone()]));
         if founding::take_part(cx, store, &disk_summaries) {
             return self.ask_again(cx, store);
         }
         let loss = Loss::find(&disk_summaries);
+        let branch =
+            (loss.as_ref()).and_then(|it| it.branch.filter(|_| own.lost_through > it.kept));
+        self.branch.take_if(|(known, _)| Some(*known) != branch);
+        if let Some(branch) = branch
+            && let (_, since) = *self.branch.get_or_insert((branch, cx.now))
+            && (!branch.is_shared || cx.is_recent(Some(since), cx.tuning.patience()))
+        {
+            self.note_loss(cx, loss);
+            store.is_loss_covered = false;
+            return self.begin_copying(cx, store, branch.holder, branch.end, Vec::new());
+        }
         // After a loss, the best log may lack commits within one history too. That holds up only a
         // voter which would erase them.
         let would_erase = |it: &DiskSummary| it.end > own.end && !it.has_commits_of(&own);
@@ -397,18 +429,43 @@ impl Recovery {
             };
             store.set_participation(cx, third, participation);
         }
-        self.note_loss(cx, loss);
+        let mut commits = Vec::from_iter(disk_summaries.iter().map(|it| it.committed));
+        self.note_loss(cx, loss.map(|it| it.beside_spare(spare.is_some())));
+        if let Some(spare) = spare.filter(|_| self.loss.is_some()) {
+            // The spare may lack the last commits, so its log must not end the wait for consent.
+            if own.lost_through <= spare.end {
+                store.set_lost_through(cx, Position::UNKNOWN);
+            }
+            let waiting = disk_summaries
+                .iter()
+                .filter(|it| it.lost_through > spare.end);
+            if waiting.count() >= 2 {
+                (source, best) = (spare.voter, spare.end);
+                commits.push(spare.committed);
+            }
+        }
         self.nobody_has_a_checkpoint = false;
         store.is_loss_covered = self.loss.is_none();
         if self.loss.is_none() {
             store.miss_nothing_after(cx, best.max(store.log.end()));
         }
         store.set_vote(cx, term, VOTE_SPENT);
+        self.begin_copying(cx, store, source, best, commits);
+    }
+
+    fn begin_copying(
+        &mut self,
+        cx: &Context,
+        store: &VoterStore,
+        source: VoterId,
+        best: Position,
+        commits: Vec<Position>,
+    ) {
         self.next_ask = cx.now;
         self.step = RecoveryStage::Copying(Copying {
             copier: Copier::new(cx, store, source),
             best,
-            commits: disk_summaries.iter().map(|it| it.committed).collect(),
+            commits,
         });
     }
 

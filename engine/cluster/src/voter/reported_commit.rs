@@ -119,6 +119,10 @@ impl ReportedCommit {
         self.erased
     }
 
+    pub fn is_waived(&self) -> bool {
+        self.waiver.is_some()
+    }
+
     pub fn accept_loss(&mut self, store: &VoterStore, kept: Position) {
         let (kept, term, runs) = (WirePosition(kept), store.term(), store.incarnations());
         self.waived = RememberedCommits::default();

@@ -13,6 +13,7 @@ use super::claim::SeatClaims;
 use super::consensus::Contact;
 use super::copier::{Copier, would_erase};
 use super::copy_requests::CopyRequest;
+use super::loss::DiskSummary;
 use super::store::VoterStore;
 use super::{Phase, Voter};
 use crate::contacts::Contacts;
@@ -210,6 +211,11 @@ impl Voter {
             Message::Answer(answer) => {
                 self.note_report(from, &answer, false);
                 self.hear_of_commits(from, false, &answer);
+                if let Phase::Recovering(recovery) = &mut self.phase
+                    && !self.reported_commit.is_waived()
+                {
+                    recovery.spare_answered(cx, DiskSummary::of(from, &answer, &self.store));
+                }
             }
             Message::CopyCommits {
                 wanted,
@@ -228,6 +234,8 @@ impl Voter {
             | Message::BulkPing(_)
             | Message::AskTime(_)
             | Message::AskChecksums(_)
+            | Message::Copied(_)
+            | Message::Chunk { .. }
             | Message::Fetch { .. } => return self.act_on(cx, from, message, payload),
             _ => {}
         }

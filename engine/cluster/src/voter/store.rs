@@ -6,10 +6,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment};
 
-use super::metadata::{Ban, CheckpointLabel, Lineage, Metadata, VOTE_SPENT, to_stored};
+use super::metadata::{
+    Ban, CheckpointLabel, FoundingImage, Lineage, Metadata, VOTE_SPENT, to_stored,
+};
 use super::newcomers::Newcomers;
 use super::remembered_commits::{RememberedCommits, are_at_odds, committed_in};
 use super::stranded::Stranded;
@@ -29,6 +32,8 @@ use crate::{ConfigError, VoterId};
 const SYNC_AGE_MAX: Duration = Duration::from_millis(250);
 /// A chunk is answered at the end of the background lane's next turn, so it waits for two turns.
 const SYNCS_BEFORE_CHUNK_MAX: u32 = 8;
+/// An empty world's fits. A larger one came from a backup, and would be written with every vote.
+const FOUNDING_IMAGE_BYTES_MAX: usize = 1024;
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 
 /// Stands for all changes made up to some point.
@@ -405,6 +410,22 @@ impl VoterStore {
         self.is_loss_covered &= end <= self.lost_through;
         self.lost_through = end;
         self.lineage_ticket = self.change(cx, Job::LostThrough(end));
+    }
+
+    pub fn keep_founding_image(&mut self, cx: &mut Context, image: &[Bytes]) {
+        let is_small = image.iter().map(Bytes::len).sum::<usize>() <= FOUNDING_IMAGE_BYTES_MAX;
+        let kept = FoundingImage(if is_small { image.into() } else { Vec::new() });
+        if self.metadata.founding_image != kept {
+            self.metadata.founding_image = kept;
+            self.write_metadata(cx);
+        }
+    }
+
+    /// The image of the first checkpoint, if the log has been cut off for lack of that.
+    pub fn missing_founding_image(&self) -> Option<&[Bytes]> {
+        let image = &self.metadata.founding_image.0;
+        (self.log.end().index == 0 && !image.is_empty() && self.stranded.follows(FOUNDING))
+            .then_some(image)
     }
 
     /// Puts on record that the world may have had a primary. Nobody is told until that is synced.

@@ -25,6 +25,10 @@ impl Stranded {
         }
     }
 
+    pub fn follows(&self, position: Position) -> bool {
+        self.pieces.iter().any(|piece| piece.holds(position))
+    }
+
     /// Reads on in a piece that would take `log` further. Returns whether there is one.
     pub fn advance(&mut self, cx: &mut Context, log: &ReplicaLog, committed: u64) -> bool {
         if self.reading.is_some() {

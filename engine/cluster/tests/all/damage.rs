@@ -373,3 +373,40 @@ fn the_first_run_after_an_upgrade_from_format_1_does_not_pass_for_a_newcomers() 
     cluster.start(primary);
     cluster.settle();
 }
+
+/// The best log that can be read ends in an entry that never committed.
+#[test]
+fn two_damaged_logs_mend_each_other_beside_that_of_a_deposed_primary() {
+    for seed in 0..8 {
+        let tuning = Tuning {
+            entry_bytes_max: 512,
+            ..Tuning::default()
+        };
+        let mut cluster = Cluster::new(seed, tuning, 0);
+        let [first, one, other] = cluster.roles();
+        let shared = cluster.status(first).log_end.index;
+        cluster.isolate(first);
+        (cluster.network.bulk_cuts).extend([(one, other), (other, one)]);
+        cluster.submit(first, 6_000);
+        let has_led = |cluster: &Cluster, voter| cluster.status(voter).log_end.index > shared;
+        cluster.run_until(ms(5_000), "an election", |it| {
+            has_led(it, one) || has_led(it, other)
+        });
+        cluster.run(ms(10));
+        let [deposed, partner] = match has_led(&cluster, one) {
+            true => [one, other],
+            false => [other, one],
+        };
+        cluster.kill(deposed);
+        cluster.network = Default::default();
+        (0..3).for_each(|_| _ = cluster.round_trip(first));
+        for (voter, offset) in [(first, 4), (partner, 3 + seed % 2 * 2)] {
+            cluster.kill(voter);
+            let disk = &cluster.machine(voter).disk;
+            let flip = |seed| disk.flip_bit_in_entry(seed, |index| index == shared + offset);
+            (0..20).find_map(flip).unwrap();
+        }
+        (1..=3).for_each(|voter| cluster.start(voter));
+        cluster.settle();
+    }
+}

@@ -77,6 +77,8 @@ fn the_voter_that_left_does_not_make_up_for_a_lost_disk() {
                     cluster.run(ms(100));
                     cluster.network.cuts.clear();
                     restart_from(&mut cluster, [(survivor, disk)]);
+                    let is_removed = matches!(command(VoterId(failed)), Command::Remove(_));
+                    cluster.machine(failed).may_stop = is_removed;
                     [failed, old].into_iter().for_each(|it| cluster.start(it));
                     cluster.run(ms(5_000));
                     cluster.start(SPARE);

@@ -3,7 +3,7 @@
 use worldkeep_cluster::{
     Command, CommandError, Config, ConfigError, Fatal, Replica, Role, Tuning, VoterId,
 };
-use worldkeep_log::Storage;
+use worldkeep_log::{Disk, Storage};
 
 use crate::harness::{Cluster, FIRST_EDGE, Name, State, WORLD, member, ms, tiny};
 use crate::losses::{assert_waits_for_operator, copies, empty, restart_from, spoil_last_write};
@@ -208,4 +208,25 @@ fn an_emptied_voter_founds_nothing_alone_while_its_world_serves() {
         matches!(result, Err(CommandError::OtherWorldServes(_))),
         "{result:?}"
     );
+}
+
+#[test]
+fn a_whole_log_is_of_use_without_the_checkpoint_of_an_empty_world() {
+    for is_missing in [false, true] {
+        let mut cluster = world_of_one(1, Tuning::default(), 0);
+        (0..20).for_each(|_| _ = cluster.round_trip(1));
+        cluster.cut_power(1);
+        let disk = cluster.machine(1).disk.clone();
+        let mut names = disk.list().unwrap().into_iter();
+        let name = names.find(|it| it.starts_with("checkpoint-")).unwrap();
+        match is_missing {
+            true => disk.remove(&name).unwrap(),
+            false => disk.tamper(&name, |content| content[30] ^= 1),
+        }
+        cluster.start(1);
+        cluster.settle();
+        cluster.cut_power(1);
+        cluster.start(1);
+        cluster.settle();
+    }
 }

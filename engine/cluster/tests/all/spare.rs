@@ -1,11 +1,12 @@
 //! A fourth machine that copies the commits, and takes the seat of a voter that stays away.
 
-use worldkeep_cluster::{Command, CommandError, Event, Role, Tuning, VoterId};
+use worldkeep_cluster::{Command, CommandError, Event, Fatal, Role, Tuning, VoterId};
 use worldkeep_log::{Disk, MemoryDisk};
 
 use crate::absence::restart_from;
 use crate::faults::run_seeds;
 use crate::harness::{Cluster, FIRST_EDGE, Name, State, WORLD, member, ms, tiny};
+use crate::losses;
 
 pub fn with_spare(seed: u64, tuning: Tuning) -> Cluster {
     let mut cluster = Cluster::unfounded(seed, tuning);
@@ -166,13 +167,18 @@ fn put_founders_back(seed: u64, meanwhile: fn(&mut Cluster)) -> (Cluster, u64) {
 fn three_old_disks_wait_for_consent_beside_the_spare_which_keeps_its_commits() {
     for seed in 0..8 {
         let (mut cluster, records) = put_founders_back(seed, |_| {});
+        // They hear of its commits, but cannot copy them.
+        (cluster.network.bulk_cuts).extend([(4, 1), (4, 2), (4, 3)]);
         cluster.run(ms(5_000));
+        cluster.isolate(4);
+        cluster.run(ms(8_000));
         assert_eq!(cluster.leader(), None);
         let end = cluster.status(4).log_end;
         cluster.referee.accept_loss_after(records);
         (1..=3).for_each(|voter| cluster.process(voter).records_at_start = records);
         let consents = [1, 2, 3].map(|voter| cluster.command(voter, Command::AcceptLoss));
         assert!(consents.contains(&Ok(())));
+        cluster.network = Default::default();
         cluster.round_trip(1);
         cluster.run_loaded(ms(1_000));
         let spare = cluster.status(4);
@@ -193,6 +199,68 @@ fn three_old_disks_wait_for_consent_beside_the_spare_which_keeps_its_commits() {
 }
 
 #[test]
+fn the_voters_copy_the_commits_that_only_the_spare_has_and_then_wait_for_consent() {
+    for seed in 0..16 {
+        let tuning = [tiny(), Tuning::default()][seed as usize % 2].clone();
+        let mut cluster = with_spare(seed, tuning);
+        let old = losses::copies(&mut cluster, [1, 2, 3]);
+        cluster.kill(3);
+        (0..10).for_each(|_| _ = cluster.round_trip(4));
+        cluster.run_loaded(ms(300));
+        cluster.run(ms(500));
+        (1..=2).for_each(|voter| cluster.kill(voter));
+        cluster.run(ms(100));
+        if seed >= 8 {
+            cluster.cut_power(4);
+            cluster.start(4);
+        }
+        let emptied = seed as u32 / 2 % 4;
+        let disks = old.map(|it| {
+            if it.0 <= emptied {
+                losses::empty(it.0)
+            } else {
+                it
+            }
+        });
+        losses::restart_from(&mut cluster, disks);
+        losses::assert_waits_for_operator(&mut cluster, &[1, 2, 3]);
+        let consents = [1, 2, 3].map(|voter| cluster.command(voter, Command::AcceptLoss));
+        assert!(consents.contains(&Ok(())), "seed {seed}");
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_voter_that_was_removed_never_becomes_the_spare() {
+    for (is_filled, is_emptied) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = with_spare(4, tiny());
+        let [primary, _, removed] = cluster.roles();
+        cluster.cut_power(removed);
+        if !is_filled {
+            cluster.cut_power(4);
+        }
+        cluster.run(ms(2_500));
+        (cluster.command(primary, Command::Remove(VoterId(removed)))).unwrap();
+        cluster.run(ms(2_000));
+        for name in cluster.up() {
+            cluster.cut_power(name);
+            cluster.start(name);
+        }
+        cluster.settle();
+        if is_emptied {
+            cluster.machine(removed).disk = MemoryDisk::default();
+        }
+        cluster.machine(removed).may_stop = true;
+        cluster.start(removed);
+        cluster.run(ms(5_000));
+        let fatal = Fatal::Removed(VoterId(removed));
+        assert_eq!(cluster.machine(removed).fatal, Some(fatal));
+        let spares = cluster.status(primary).spares;
+        assert!(spares.iter().all(|it| it.member.id.0 != removed));
+    }
+}
+
+#[test]
 fn three_disks_from_before_the_spare_got_its_seat_lose_nothing() {
     for seed in 0..8 {
         let (mut cluster, _) = put_founders_back(seed, |it| lose_until_replaced(it, 2));
@@ -207,15 +275,18 @@ fn no_world_is_founded_by_the_spare_or_beside_one_that_holds_a_world() {
     (1..=3).for_each(|voter| cluster.cut_power(voter));
     cluster.run(ms(100));
     (1..=3).for_each(|voter| restart_from(&mut cluster, voter, MemoryDisk::default()));
-    cluster.run(ms(2_000));
-    assert!(cluster.status(1).awaits_founding());
     let found = || Command::Found {
         world: WORLD,
         image: State::default().image(),
     };
-    assert_eq!(cluster.command(4, found()), Err(CommandError::IsSpare));
     let refusal = CommandError::SpareHasWorld(VoterId(4));
     assert_eq!(cluster.command(1, found()), Err(refusal));
+    losses::assert_waits_for_operator(&mut cluster, &[1, 2, 3]);
+    assert_eq!(cluster.command(4, found()), Err(CommandError::IsSpare));
+    assert_eq!(
+        cluster.command(1, found()),
+        Err(CommandError::AlreadyFounded)
+    );
 }
 
 /// Only the faults that bear on seats, so that they often meet in the worst order.
