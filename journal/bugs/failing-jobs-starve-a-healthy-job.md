@@ -14,5 +14,7 @@ Resting the failed job's timers for longer was only reasoned about; with enough 
 
 **Test.** `jobs_share_half_of_the_turns_beside_one_whose_passes_keep_failing`, in `crates/writer/tests/all/waiters.rs`. Before, each healthy job took 1 step where it now takes over 40. The finder's script passes in both forms.
 
-**Still open.** A pass that is started once has an id of its own. If a game starts 100 a second that all miss their deadline, an unrelated job takes 1 of its 100 steps in 25 s, as it did before either mend. Going by the job cured that,
-and harmed the job that makes room. `jobs_share_half_of_the_turns_beside_new_passes_that_all_fail` is expected to fail.
+## Again, with passes that are started once
+
+Such a pass has an id of its own. If a game started 100 a second that all missed their deadline, an unrelated job took 1 of its 100 steps in 25 s.
+They now go by their job, but only until their first step has succeeded, so a pass that is under way loses nothing. The test is `jobs_share_half_of_the_turns_beside_new_passes_that_all_fail`.

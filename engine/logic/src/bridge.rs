@@ -79,6 +79,8 @@ pub(crate) struct Bridge<'a, 'w> {
     walk: JobWalk,
     /// Where a chained step stands. It scans only once, so any later scan is the game's own.
     chained_walk: JobWalk,
+    /// The timer whose pass has ended. All that a job does after that is to set its `then`.
+    stepped: Option<u64>,
 }
 
 impl<'a, 'w> Bridge<'a, 'w> {
@@ -102,6 +104,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             shortened_step: None,
             walk: JobWalk::default(),
             chained_walk: JobWalk::default(),
+            stepped: None,
         }
     }
 
@@ -243,7 +246,15 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 answer(rank(tx.table(id()?)?, index, &range, input.rest())?, output)
             }
             Op::Emit => answer(tx.emit(id()?, input)?, output),
-            Op::Schedule => answer(schedule(tx, binding, &self.chained_walk, input)?, output),
+            Op::Schedule => {
+                let id = schedule(tx, binding, &self.chained_walk, input)?;
+                let is_one_shot =
+                    |_: &u64| tx.world().timer(id.0).is_some_and(|it| it.repeat.is_none());
+                if let Some(timer) = self.stepped.take().filter(is_one_shot) {
+                    tx.set_then(timer, id.0)?;
+                }
+                answer(id, output)
+            }
             Op::Fetch => {
                 let mut input = Reader::new(input);
                 let (call, request) = Codec::decode(&mut input)?;
@@ -268,7 +279,11 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 self.walk = JobWalk::Begun { is_ahead };
                 answer(run.place.map(|place| place.values), output)
             }
-            Op::EndStep => end_step(tx, (id()?, index), &self.walk, input),
+            Op::EndStep => {
+                let end = StepEnd::from_bytes(input)?;
+                self.stepped = (end.place.is_none()).then(|| tx.world().timer_of_pass(end.pass.0));
+                end_step(tx, (id()?, index), &self.walk, end)
+            }
             Op::SetTag => answer(tx.set_tag(input)?, output),
             Op::IsOnline => Ok(tx.is_online(Identity::from_bytes(input)?).into()),
             Op::EndSessions => {
@@ -376,9 +391,8 @@ fn end_step(
     tx: &mut Transaction<'_>,
     (id, index): (TableId, usize),
     walk: &JobWalk,
-    input: &[u8],
+    StepEnd { pass, rows, place }: StepEnd,
 ) -> Result<u32, Fault> {
-    let StepEnd { pass, rows, place } = StepEnd::from_bytes(input)?;
     let table = tx.table(id)?;
     let columns = &index_of(table, index)?.columns;
     let place = place.map(|values| JobCursor {

@@ -92,6 +92,10 @@ impl World {
         self.rows_in_order(FAILURES).map(stored)
     }
 
+    pub fn failure(&self, id: u64) -> Option<Run> {
+        self.row_with_id(FAILURES, id)
+    }
+
     /// What the failures take of a voter's memory.
     pub fn failure_memory_bytes(&self) -> usize {
         memory_of(self.known_table(FAILURES))
@@ -152,8 +156,11 @@ impl Transaction<'_> {
 
     /// Removes the run. A timer that repeats then waits for its next tick.
     pub fn end_run(&mut self, run: &mut Run) -> Result<(), TransactionError> {
-        self.cancel(run.timer.id)?;
         let next = run.timer.next_tick(run.started);
+        if next.is_none() {
+            return self.cancel(run.timer.id).map(drop);
+        }
+        self.remove_timer(run.timer.id)?;
         self.move_timer(&mut run.timer, next)
     }
 
@@ -167,13 +174,15 @@ impl Transaction<'_> {
         // Three rows may be written, each with the largest arguments.
         self.world.pending.size_bytes_max = usize::MAX;
         if next.is_some() {
-            self.cancel(run.timer.id)?;
+            self.remove_timer(run.timer.id)?;
             self.move_timer(&mut run.timer, next)?;
             let kept = (self.world().known_table(FAILURES)).lookup(0, &run.timer.call.to_bytes());
             if kept.count() >= FAILURES_MAX {
                 return Ok(None);
             }
-            (run.timer.id, run.timer.repeat) = (self.next_timer_id()?, None);
+            let id = self.next_timer_id()?;
+            self.note_failed_pass(id, run.timer.id)?;
+            (run.timer.id, run.timer.repeat) = (id, None);
         }
         self.put_failure(&run)?;
         Ok(Some(run.timer.id))
@@ -181,7 +190,7 @@ impl Transaction<'_> {
 
     /// Lets a failure go on from where it stopped. Returns whether there was one with this id.
     pub fn retry(&mut self, id: u64) -> Result<bool, TransactionError> {
-        let Some(failure) = self.world().row_with_id(FAILURES, id) else {
+        let Some(failure) = self.world().failure(id) else {
             return Ok(false);
         };
         self.put_run(&Run {
@@ -189,6 +198,7 @@ impl Transaction<'_> {
             attempts: 0,
             ..failure
         })?;
+        self.give_turn_to(id)?;
         Ok(true)
     }
 }

@@ -113,6 +113,17 @@ impl World {
         self.rows_from(TIMERS, start).map(tick_of)
     }
 
+    /// Those of [`World::ticks_after`] that are due by `until`, and whose timers do not repeat.
+    pub fn one_shot_ticks(
+        &self,
+        after: Option<Timestamp>,
+        until: Timestamp,
+    ) -> impl Iterator<Item = Tick> {
+        let rows = self.rows_from(TIMERS, after.map_or(Bound::Unbounded, Bound::Excluded));
+        let due = rows.take_while(move |row| tick_of(row).due <= until);
+        due.filter(|row| !repeats(row)).map(tick_of)
+    }
+
     /// Whether its timer still waits for this tick.
     pub fn awaits(&self, tick: Tick) -> bool {
         let row = self.known_table(TIMERS).get(&tick.id.to_bytes());
@@ -169,6 +180,11 @@ fn tick_of(row: &[u8]) -> Tick {
     Tick { due, id }
 }
 
+fn repeats(row: &[u8]) -> bool {
+    let start = <(u64, Timestamp, CallId, Option<Repeat>)>::decode(&mut Reader::new(row));
+    start.expect("a timer's row").3.is_some()
+}
+
 impl Transaction<'_> {
     /// Returns the timer's id, which is never reused.
     pub fn schedule(
@@ -203,6 +219,19 @@ impl Transaction<'_> {
     /// Removes a timer, whether it waits, is under way or has failed, and the HTTP request whose answer
     /// it takes. Returns whether it was there.
     pub fn cancel(&mut self, id: u64) -> Result<bool, TransactionError> {
+        let has_no_passes = self.with_buffer(|this, key| {
+            id.encode(key);
+            (this.world().known_table(TIMERS).get(key)).is_some_and(|row| !repeats(row))
+        });
+        let was_there = self.remove_timer(id)?;
+        if was_there && !has_no_passes {
+            self.forget_passes(id)?;
+        }
+        Ok(was_there)
+    }
+
+    /// As [`Transaction::cancel`], but its other passes go on.
+    pub(crate) fn remove_timer(&mut self, id: u64) -> Result<bool, TransactionError> {
         if self.world().outgoing_count() > 0 {
             self.remove_outgoing(id)?;
         }
@@ -226,7 +255,7 @@ impl Transaction<'_> {
         next: Option<Timestamp>,
     ) -> Result<(), TransactionError> {
         let Some(next) = next else {
-            return self.cancel(timer.id).map(drop);
+            return self.remove_timer(timer.id).map(drop);
         };
         let due = std::mem::replace(&mut timer.due, next);
         let moved = self.put_timer(timer);

@@ -115,7 +115,7 @@ impl Writer {
             };
             return;
         }
-        self.run_call(ticket, call, sender);
+        self.run_call(ticket, call, sender, false);
         let work = self.charge_by_weight(payer, call.weight);
         self.costs.add(call.call, work.took);
         if let Payer::Player(player) = payer {
@@ -181,7 +181,11 @@ impl Writer {
             Some(Access::Admin | Access::Timer) => return Err(Refusal::Forbidden),
         }
         self.world().check_call(call.call, call.arguments)?;
-        if call.expires.is_some_and(|time| time < self.ledger.time) {
+        // World time stands still during a poll, however long the work before this call has taken.
+        if call
+            .expires
+            .is_some_and(|time| time < self.ledger.time + self.stopwatch.in_poll())
+        {
             return Err(Refusal::expired());
         }
         if self.disk_full {
@@ -199,7 +203,13 @@ impl Writer {
     }
 
     #[inline]
-    fn run_call(&mut self, ticket: RequestTicket, call: &CallInput<'_>, sender: Sender) {
+    fn run_call(
+        &mut self,
+        ticket: RequestTicket,
+        call: &CallInput<'_>,
+        sender: Sender,
+        is_restart: bool,
+    ) {
         let context = self.context(sender.principal);
         let entry = Entry::Call(call.call);
         let Some(logic) = self.modules.logic() else {
@@ -218,7 +228,13 @@ impl Writer {
             &mut transaction,
             &mut self.reply,
         );
-        if let Err(refusal) = (self.memory).admit_run(&transaction, &ran, &self.reply, sender) {
+        // Only now is it known how long the call has waited for derived data to be built.
+        let now = || self.stopwatch.in_poll_now();
+        let admitted = match is_restart && call.expires.is_some_and(|it| it < context.now + now()) {
+            true if ran != Err(Failure::Restart) => Err(Refusal::expired()),
+            _ => (self.memory).admit_run(&transaction, &ran, &self.reply, sender),
+        };
+        if let Err(refusal) = admitted {
             drop(transaction);
             logic.take_back();
             return self.refuse(ticket, Some(call.call), refusal);
@@ -248,7 +264,7 @@ impl Writer {
                 if self.ledger.world.claims().take_miss() {
                     return self.ask_for_claims(call.stream);
                 }
-                return self.run_call(ticket, call, sender);
+                return self.run_call(ticket, call, sender, true);
             }
             Err(Failure::Host(_)) => unreachable!("it was not admitted"),
             Err(Failure::Failed(problem)) => {

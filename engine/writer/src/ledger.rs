@@ -159,6 +159,8 @@ impl Ledger {
     /// Takes the world back to the end of the durable log.
     pub(crate) fn undo_all(&mut self) {
         self.close();
+        // A transaction that wrote no record has left its start, which a later term must not go back to.
+        self.undo.forget_start();
         for mut proposed in self.ahead.drain(..).rev() {
             self.world.undo(&mut proposed.undo);
         }
@@ -174,5 +176,28 @@ impl Records for Ledger {
 
     fn begin(&mut self) -> (Transaction<'_>, &mut Vec<u8>) {
         Ledger::begin(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn undoing_a_term_leaves_what_was_replayed_since_the_last() {
+        let commit = |ledger: &mut Ledger| {
+            let (transaction, batch) = ledger.begin();
+            transaction.commit(&Cause::Time(Timestamp(0)), batch);
+            ledger.close();
+        };
+        let (mut ledger, mut successor) = (Ledger::default(), Ledger::default());
+        drop(ledger.begin());
+        ledger.undo_all();
+        commit(&mut successor);
+        let replayed = (ledger.world).apply_batch(&successor.proposals[0], &mut Default::default());
+        replayed.unwrap();
+        commit(&mut ledger);
+        ledger.undo_all();
+        assert_eq!(ledger.world.offset(), successor.world.offset());
     }
 }

@@ -8,6 +8,8 @@ use crate::load::WORK_MAX;
 use crate::shares::WorkKind;
 use std::time::Duration;
 use worldkeep_logic::limits;
+use worldkeep_schema::Timestamp;
+use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
 use worldkeep_state::{Tick, Timer};
 
 impl Writer {
@@ -28,6 +30,7 @@ impl Writer {
         // Committing or undoing it comes on top of its deadline.
         let own = took.min(2 * self.time_allowed());
         self.lead.timers_checked_at = self.lead.timers_checked_at + own;
+        self.lead.overdue.note_work(own - WORK_MAX);
         Some(own)
     }
 
@@ -62,17 +65,14 @@ impl Writer {
         (self.modules.logic()).map_or(limits::CALL.time, |logic| logic.time_allowed())
     }
 
-    /// A large tick can itself keep the log busy for as long as an outage, each time.
-    pub(crate) fn leave_large_ticks_out_of_round(&mut self) {
-        let (world, Some(logic)) = (&self.ledger.world, self.modules.logic()) else {
-            return;
-        };
-        let large = (logic.description().call_limits()).filter(|it| it.writes_mib.is_some());
-        let large = large.filter_map(|limits| world.schema().call_named(&limits.call));
-        let large = Vec::from_iter(large.map(|call| call.id));
-        if !large.is_empty() {
-            (self.lead.round)
-                .retain(|&id| world.timer(id).is_some_and(|it| !large.contains(&it.call)));
+    /// A large tick can itself keep the log busy for as long as an outage, each time. So after a wait
+    /// for the log, calls do not wait for its `next` one. `written` is the ledger's count before it.
+    #[inline]
+    pub(crate) fn note_if_large(&mut self, id: u64, next: Option<Timestamp>, written: u64) {
+        let is_large = self.ledger.written_bytes() - written > TRANSACTION_BYTES_MAX as u64;
+        if let Some(due) = next.filter(|_| is_large) {
+            (self.lead.after_large_ticks).retain(|&tick| self.ledger.world.awaits(tick));
+            self.lead.after_large_ticks.insert(Tick { due, id });
         }
     }
 }

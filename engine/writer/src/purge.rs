@@ -8,7 +8,7 @@ use crate::calls::{RequestTicket, Sender};
 use std::collections::BTreeMap;
 use worldkeep_protocol::Discard;
 use worldkeep_schema::{CallId, Outcome, Refusal, RequestId, StreamId};
-use worldkeep_state::{Cause, Run, Stream, World};
+use worldkeep_state::{Cause, Stream, World};
 
 const PURGED_ERROR: &str = "(removed by a purge)";
 /// These keep the report within the size of a result.
@@ -27,11 +27,6 @@ impl Writer {
         // A commit would take an offset, and a feed that had stopped at the last one could not go on.
         let kept = report_kept(self.world()).join("\n");
         self.refuse(ticket, None, Refusal::DryRun(kept));
-    }
-
-    pub(crate) fn leave_erased_row(&mut self, run: &mut Run) {
-        let moved = (run.place.as_ref()).and_then(|it| self.world().place_past_erased_row(it));
-        run.place = moved.or(run.place.take());
     }
 
     fn purge_runs(&mut self) {

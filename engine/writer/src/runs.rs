@@ -3,12 +3,14 @@
 //! A step is cheap here and may be dear on a node that keeps rankings of its rows. So nodes report
 //! what steps cost them, and the pause that follows a step is set by whoever found it dearest.
 
+mod stopped_passes;
 mod waiters;
 
 use crate::calls::{RequestTicket, Sender, request_cause};
-use crate::timers::{MEMORY_PAUSE, SLEEP_MAX, SLICE_TIMERS_MAX, Undone};
+use crate::timers::{MEMORY_PAUSE, RUN_WAIT, SLEEP_MAX, SLICE_TIMERS_MAX, Undone};
 use crate::{SLICE, Writer};
 use std::time::Duration;
+use stopped_passes::StoppedPasses;
 use waiters::Waiters;
 use worldkeep_logic::{Failure, limits};
 use worldkeep_protocol::TimerCommand;
@@ -36,6 +38,7 @@ pub(crate) struct Runs {
     /// The most that a recent step cost any node.
     node_cost: Duration,
     waiters: Waiters,
+    stopped: StoppedPasses,
 }
 
 impl Default for Runs {
@@ -45,6 +48,7 @@ impl Default for Runs {
             retries: RETRIES,
             node_cost: Duration::ZERO,
             waiters: Waiters::default(),
+            stopped: StoppedPasses::default(),
         }
     }
 }
@@ -96,6 +100,9 @@ impl Writer {
     }
 
     pub(crate) fn next_step_wake(&mut self) -> Option<Moment> {
+        if self.lead.runs.stopped.has_work() {
+            return Some(self.ledger.now);
+        }
         let at = self.world().runs().next().map(|run| run.at);
         let wait = at.filter(|_| self.can_fire_timers())?;
         let wake = self.ledger.now + wait.since(self.ledger.time).min(SLEEP_MAX);
@@ -105,9 +112,16 @@ impl Writer {
     fn take_step(&mut self, mut run: Run) {
         let call = run.timer.call;
         let is_job = (self.modules.logic()).is_some_and(|logic| logic.is_job(call));
+        let may_be_retried = is_job && run.timer.repeat.is_none();
+        if may_be_retried && self.world().work_before_pass(run.timer.id).is_some() {
+            (self.lead.runs.waiters).add(run.timer.id, &self.ledger.world);
+            run.at = self.ledger.time + RUN_WAIT;
+            return self.record_timers(call, |change| change.put_run(&run));
+        }
         let next = run.timer.next_tick(run.started);
         // A job's step moves its pass on by itself.
         let ran = self.call_for(&mut run.timer, |change, timer| match is_job {
+            true if may_be_retried => change.give_turn_to(timer.id),
             true => Ok(()),
             false => change
                 .cancel(timer.id)
@@ -115,7 +129,7 @@ impl Writer {
         });
         if is_job {
             let has_failed = matches!(ran, Err(Undone::Failure(_)));
-            (self.lead.runs.waiters).note_step(run.timer.id, has_failed, &self.ledger.world);
+            (self.lead.runs.waiters).note_step(&run, has_failed, &self.ledger.world);
         }
         let failure = match ran {
             Ok(()) => return,
@@ -142,6 +156,7 @@ impl Writer {
         let (call, error) = (run.timer.call, refusal.to_string());
         self.log_for_call(call, format!("put off: {error}"));
         (self.lead.runs.waiters).add(run.timer.id, &self.ledger.world);
+        self.lead.runs.stopped.add(run.timer.id, &run);
         // The words take memory too.
         let error = Some(error).filter(|_| !self.has_too_many_runs());
         (run.at, run.error) = (self.ledger.time + MEMORY_PAUSE, error);
@@ -150,6 +165,7 @@ impl Writer {
 
     pub(crate) fn retry_or_keep(&mut self, mut run: Run, failure: &Failure, error: String) {
         let (now, call, allowed) = (self.ledger.time, run.timer.call, self.time_allowed());
+        self.lead.runs.stopped.add(run.timer.id, &run);
         let retries = &mut self.lead.runs.retries;
         let delay = (RETRY_DELAYS.get(run.attempts as usize))
             .filter(|_| failure.missed_deadline())
@@ -171,7 +187,9 @@ impl Writer {
         };
         // A failure is kept for good, and the last step may have deleted its rows.
         self.leave_erased_row(&mut run);
-        let text = match self.record_timers(call, |change| change.fail_run(run, next)) {
+        let kept = self.record_timers(call, |change| change.fail_run(run.clone(), next));
+        kept.inspect(|&id| self.lead.runs.stopped.add(id, &run));
+        let text = match kept {
             Some(id) => format!("the failure is kept in $failures with the id {id}"),
             None => format!("the call has {FAILURES_MAX} failures, so this pass is not kept"),
         };
@@ -198,6 +216,8 @@ impl Writer {
             return self.refuse(ticket, None, Refusal::Forbidden);
         }
         let (mut transaction, batch) = self.ledger.begin();
+        // A timer may have many retried passes.
+        transaction.allow_bytes(usize::MAX);
         let (found, what, id) = match command {
             TimerCommand::Retry(id) => (transaction.retry(id), "failure", id),
             TimerCommand::Cancel(id) => (transaction.cancel(id), "timer, run or failure", id),

@@ -8,6 +8,7 @@ const CPU_MARK_LASTS: Duration = Duration::from_millis(1);
 
 pub(crate) struct Stopwatch {
     read: Option<fn() -> Duration>,
+    poll_start: Duration,
     start: Duration,
     last: Duration,
     read_cpu: Option<fn() -> Duration>,
@@ -21,9 +22,28 @@ impl Stopwatch {
             read: config.stopwatch,
             read_cpu: config.stopwatch.and(config.cpu_clock),
             cpu_mark: None,
+            poll_start: Duration::ZERO,
             start: Duration::ZERO,
             last: Duration::ZERO,
         }
+    }
+
+    pub(crate) fn begin_poll(&mut self) {
+        self.restart();
+        self.poll_start = self.last;
+    }
+
+    /// From the poll's start to the last lap.
+    #[inline]
+    pub(crate) fn in_poll(&self) -> Duration {
+        self.last.saturating_sub(self.poll_start)
+    }
+
+    /// The same until now, without ending the lap.
+    pub(crate) fn in_poll_now(&self) -> Duration {
+        (self.read).map_or(Duration::ZERO, |read| {
+            read().saturating_sub(self.poll_start)
+        })
     }
 
     /// Returns the time since the last restart.

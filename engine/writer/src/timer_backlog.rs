@@ -1,6 +1,9 @@
 //! Fires the timers that fell due while none could, before any call gets to run. Otherwise a
 //! player could act on a world in which something that is past has not yet happened.
 //!
+//! Calls always wait for the [overdue one-shot timers](crate::overdue_timers). After a standstill they
+//! also wait for one round of all that are due.
+//!
 //! Administrators can still publish and cancel meanwhile, since that is the only remedy for a
 //! backlog that would take hours.
 
@@ -23,13 +26,14 @@ pub(crate) enum TimerBacklog {
     /// Timers could not fire until now.
     #[default]
     Uncounted,
-    /// The current round is the backlog.
     Firing(Firing),
     Cleared,
 }
 
 #[derive(Default)]
 pub(crate) struct Firing {
+    /// Whether an outage has made the current round part of it.
+    has_round: bool,
     /// The inputs that wait for it.
     held: Vec<u8>,
     held_since: Timestamp,
@@ -69,23 +73,38 @@ impl Writer {
             true => Outage::Other,
             false => Outage::WaitForLog,
         });
+        let (world, now) = (&self.ledger.world, self.ledger.time);
+        self.lead.overdue.list(world, now);
+        let mut has_round = match &self.lead.backlog {
+            TimerBacklog::Firing(firing) => firing.has_round,
+            TimerBacklog::Uncounted => true,
+            TimerBacklog::Cleared => false,
+        };
+        has_round |= outage.is_some();
         match &mut self.lead.backlog {
-            TimerBacklog::Cleared if outage.is_none() => return false,
-            TimerBacklog::Cleared | TimerBacklog::Uncounted => {
-                self.lead.round = Round::at(&self.ledger.world, &self.lead.rests, self.ledger.time);
-                if outage == Some(Outage::WaitForLog) {
-                    self.leave_large_ticks_out_of_round();
-                }
+            TimerBacklog::Cleared if !has_round && !self.lead.overdue.hold_calls(world) => {
+                return false;
             }
             // Beginning anew at once would get nowhere if counting took as long as an outage.
-            TimerBacklog::Firing(firing) => {
+            TimerBacklog::Firing(firing) if firing.has_round => {
                 firing.outage = firing.outage.max(outage);
                 // All calls wait for these records anyway, so holding them back spares nobody.
                 self.lead.window.is_widened |= outage == Some(Outage::WaitForLog);
             }
+            _ if has_round => {
+                self.lead.round = Round::at(world, now, |tick| {
+                    self.lead.rests.holds_back(tick, now)
+                        || (outage == Some(Outage::WaitForLog)
+                            && self.lead.after_large_ticks.contains(&tick))
+                });
+            }
+            TimerBacklog::Firing(_) => self.lead.window.is_widened |= !waited.is_zero(),
+            _ => {}
         }
         for _ in 0..SLICE_TIMERS_MAX {
-            let Some(timer) = self.lead.round.next(&self.ledger.world) else {
+            let world = &self.ledger.world;
+            let of_round = has_round.then(|| self.lead.round.next(world)).flatten();
+            let Some(timer) = of_round.or_else(|| self.lead.overdue.next(world)) else {
                 break;
             };
             let (call, id) = (timer.call, timer.id);
@@ -106,9 +125,10 @@ impl Writer {
         if self.lead.round.is_over() {
             self.add_timers_of_later_outage();
         }
-        match self.lead.round.is_over() {
-            true => self.end_backlog(TimerBacklog::Cleared),
-            false => self.hold_inputs(),
+        let is_in_round = has_round && !self.lead.round.is_over();
+        match is_in_round || self.lead.overdue.hold_calls(&self.ledger.world) {
+            true => self.hold_inputs(has_round),
+            false => self.end_backlog(TimerBacklog::Cleared),
         }
         self.end_turn();
         self.is_firing_backlog()
@@ -121,8 +141,8 @@ impl Writer {
         let Some(outage) = firing.outage.take() else {
             return;
         };
-        let world = &self.ledger.world;
-        self.lead.round = Round::at(world, &self.lead.rests, self.ledger.time);
+        let (world, now) = (&self.ledger.world, self.ledger.time);
+        self.lead.round = Round::at(world, now, |tick| self.lead.rests.holds_back(tick, now));
         match (outage, &mut firing.progress) {
             (Outage::WaitForLog, Some(progress)) => {
                 progress.fired.sort_unstable();
@@ -174,7 +194,7 @@ impl Writer {
         }
     }
 
-    fn hold_inputs(&mut self) {
+    fn hold_inputs(&mut self, has_round: bool) {
         let mut firing = match std::mem::take(&mut self.lead.backlog) {
             TimerBacklog::Firing(firing) => firing,
             _ => Firing {
@@ -182,6 +202,7 @@ impl Writer {
                 ..Firing::default()
             },
         };
+        firing.has_round = has_round;
         while let Some(Waiting { inputs, .. }) = self.lead.unread_inputs.pop() {
             let mut reader = Reader::new(&inputs);
             while !reader.is_empty() {

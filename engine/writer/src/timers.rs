@@ -7,7 +7,6 @@
 
 use crate::Writer;
 use crate::shares::WorkKind;
-use crate::timer_rests::TimerRests;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Firing, TimerId};
@@ -16,6 +15,9 @@ use worldkeep_state::{Cause, Run, Tick, Timer, Transaction, TransactionError, Wo
 
 /// How long work that found no memory waits for its next try.
 pub(crate) const MEMORY_PAUSE: Duration = Duration::from_secs(1);
+/// How long a pass waits before it looks again whether a run has ended, and whether a timer has fired.
+pub(crate) const RUN_WAIT: Duration = Duration::from_millis(50);
+const TIMER_WAIT: Duration = Duration::from_millis(1);
 pub(crate) const SLICE_TIMERS_MAX: usize = 128;
 /// World time may jump while the writer sleeps.
 pub(crate) const SLEEP_MAX: Duration = Duration::from_millis(500);
@@ -41,9 +43,9 @@ pub(crate) enum Undone {
 pub(crate) struct Round(VecDeque<u64>);
 
 impl Round {
-    pub(crate) fn at(world: &World, rests: &TimerRests, time: Timestamp) -> Self {
+    pub(crate) fn at(world: &World, time: Timestamp, leaves_out: impl Fn(Tick) -> bool) -> Self {
         let due = world.ticks_after(None).take_while(|tick| tick.due <= time);
-        let free = due.filter(|&tick| !rests.holds_back(tick, time));
+        let free = due.filter(|&tick| !leaves_out(tick));
         Round(free.map(|tick| tick.id).collect())
     }
 
@@ -142,19 +144,26 @@ impl Writer {
 
     pub(crate) fn fire(&mut self, mut timer: Timer) {
         let now = self.ledger.time;
-        self.stats.timers_fired += 1;
         if (self.modules.logic()).is_some_and(|logic| logic.is_job(timer.call)) {
+            if let Some(earlier) = self.world().work_before_pass(timer.id) {
+                let wait = self.world().timer(earlier).map_or(RUN_WAIT, |_| TIMER_WAIT);
+                // Its due time stays, since that sets its phase and the ticks that it owes.
+                let Timer { due, id, .. } = timer;
+                return self.lead.rests.begin(Tick { due, id }, now + wait);
+            }
+            self.stats.timers_fired += 1;
             if let Err(refusal) = self.admit_as_run(&timer) {
                 return self.move_on(timer, &refusal);
             }
             let run = Run::new(timer, now);
             return self.record_timers(run.timer.call, |change| change.put_run(&run));
         }
-        let next = timer.next_tick(now);
+        self.stats.timers_fired += 1;
+        let (next, written) = (timer.next_tick(now), self.ledger.written_bytes());
         // The timer moves on first, so that its call can cancel it.
         let ran = self.call_for(&mut timer, |change, timer| change.move_timer(timer, next));
         let failure = match ran {
-            Ok(()) => return,
+            Ok(()) => return self.note_if_large(timer.id, next, written),
             Err(Undone::Refused(refusal)) => return self.put_off(timer, &refusal),
             Err(Undone::Failure(failure)) => failure,
         };

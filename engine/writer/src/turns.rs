@@ -5,6 +5,7 @@
 //! [queue](crate::sender_queues).
 
 use crate::calls::RequestTicket;
+use crate::load::WORK_MAX;
 use crate::payer::Payer;
 use crate::prefetch::UpcomingInputs;
 use crate::sender_queues::SenderQueues;
@@ -386,6 +387,7 @@ impl Writer {
         let bytes = written - std::mem::replace(&mut turns.bytes_counted, written);
         let cost = self.lead.load.add_work(took, bytes);
         turns.spent += cost;
+        self.lead.overdue.note_work(took.min(WORK_MAX));
         Work { took, bytes, cost }
     }
 

@@ -23,6 +23,9 @@ pub(crate) const SWEEP_ROWS: u32 = 2;
 /// So they succeed by their second retry.
 pub(crate) const SLOW_SPELL: Duration = Duration::from_millis(300);
 pub(crate) const TOO_SLOW: &str = "too slow";
+/// Shorter than a pass of the census.
+const CENSUS_PERIOD: Duration = Duration::from_millis(1);
+const CENSUS_PASSES: u64 = 4;
 
 /// Whether the repeating timer that has a tick at this time catches up. One in four does.
 pub(crate) fn catches_up(tick: Timestamp) -> bool {
@@ -86,7 +89,7 @@ pub enum Step {
     /// Cancels the oldest such timer.
     Douse,
     StartTicking,
-    /// Starts a job that pays every account one coin.
+    /// Starts a job that pays every account one coin. The second one also starts the census.
     Sweep,
     /// Makes an HTTP request, whose answer pays one coin. No two have the same number, and none has 0.
     Order {
@@ -118,6 +121,11 @@ pub(crate) enum Tag {
     SweepEnded {
         pass: u64,
     },
+    /// A step of the census.
+    Counted {
+        account: u32,
+    },
+    CountEnded,
     Delivered {
         order: u64,
         status: Option<u16>,
@@ -168,6 +176,13 @@ macro_rules! edition {
                 pub id: u64,
                 pub account: u32,
                 pub timer: TimerId,
+            }
+
+            /// Only its counter is used.
+            #[table]
+            pub struct Census {
+                #[key]
+                pub id: u64,
             }
 
             #[event(public)]
@@ -221,6 +236,9 @@ macro_rules! edition {
                         let pass = cx.next_id::<Owner>();
                         ensure!(pass <= SWEEPS_MAX, "swept enough");
                         cx.at(cx.now(), &Sweep { pass, began: cx.now(), $($extra: RANK)? });
+                        if pass == 2 {
+                            cx.every(CENSUS_PERIOD, &Count::start(cx.now()));
+                        }
                         return Ok(pass);
                     }
                     Step::Order { order, retry_seconds } => {
@@ -257,7 +275,7 @@ macro_rules! edition {
             }
 
             /// Commits even without a fuse, so that the model sees a timer that should not exist.
-            #[call(timer)]
+            #[call(timer, writes_mib = 1)]
             fn burn(cx: &Context, fuse: u64) -> Result<()> {
                 cx.set_tag(Tag::Burned { fuse }.to_bytes());
                 let account = cx.get::<Fuse>(&fuse).map_or(0, |fuse| fuse.account);
@@ -265,7 +283,7 @@ macro_rules! edition {
                 credit(cx, account, 1)
             }
 
-            #[call(timer)]
+            #[call(timer, writes_mib = 1)]
             fn tick(cx: &Context) -> Result<()> {
                 let due = cx.timer().ok_or("not a timer")?.due;
                 cx.set_tag(Tag::Ticked { due }.to_bytes());
@@ -298,6 +316,21 @@ macro_rules! edition {
                 Ok(())
             }
 
+            #[job(Account::ID, rows = 2, then = EndCount)]
+            fn count(cx: &Context, account: Account, began: Timestamp) {
+                assert!(began <= cx.now());
+                cx.set_tag(Tag::Counted { account: account.id }.to_bytes());
+                if cx.next_id::<Census>() == CENSUS_PASSES * u64::from(ACCOUNTS) {
+                    cx.cancel(cx.timer().expect("a job has one").id);
+                }
+            }
+
+            #[call(timer)]
+            fn end_count(cx: &Context, began: Timestamp) {
+                cx.set_tag(Tag::CountEnded.to_bytes());
+                assert!(began + SLOW_SPELL <= cx.now(), "{TOO_SLOW}");
+            }
+
             fn found(cx: &Context) -> Result<()> {
                 for id in 0..ACCOUNTS {
                     cx.insert(&Account { id, gold: STARTING_GOLD, zone: id as i32, $($extra: RANK)? });
@@ -325,8 +358,8 @@ macro_rules! edition {
             }
 
             module! {
-                tables: [Account, Owner, Item, Fuse, Shout],
-                calls: [Play, Burn, Tick, Sweep, EndSweep, Deliver],
+                tables: [Account, Owner, Item, Fuse, Shout, Census],
+                calls: [Play, Burn, Tick, Sweep, EndSweep, Deliver, Count, EndCount],
                 init: found,
                 migrate: celebrate,
                 connect: arrive,

@@ -1,5 +1,6 @@
 //! Keeps the runs that wait for memory from holding up the others, one of which may make room.
 //! A pass counts as a waiter too if its timer's last step failed, since such timers keep starting new ones.
+//! So does one that was started once and has taken no step, while the last such pass of its job failed at once.
 //!
 //! A try of each waiter may take longer than their pause, and then they are always first in the
 //! world's order. So in every other turn the others go first. The turns between keep that order,
@@ -8,7 +9,7 @@
 //! Only the primary knows which runs wait. Its successor learns it by trying each of them once.
 
 use std::collections::BTreeSet;
-use worldkeep_schema::Timestamp;
+use worldkeep_schema::{CallId, Timestamp};
 use worldkeep_state::{Run, World};
 
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub(super) struct Waiters {
     failing: BTreeSet<u64>,
     /// How many of those were left when the gone were last dropped.
     failing_kept: usize,
+    /// The jobs whose last [new](is_new) pass failed.
+    failing_jobs: BTreeSet<CallId>,
     /// All runs before this time were waiters, so no look passes them again. No other joins them,
     /// because a run is never set to go on in the past.
     passed_until: Timestamp,
@@ -33,7 +36,14 @@ impl Waiters {
         self.ids.insert(id);
     }
 
-    pub(super) fn note_step(&mut self, id: u64, has_failed: bool, world: &World) {
+    pub(super) fn note_step(&mut self, run: &Run, has_failed: bool, world: &World) {
+        let (id, job) = (run.timer.id, run.timer.call);
+        if is_new(run) {
+            match has_failed {
+                true => self.failing_jobs.insert(job),
+                false => self.failing_jobs.remove(&job),
+            };
+        }
         if self.failing.len() > 2 * self.failing_kept {
             (self.failing).retain(|&id| world.run(id).is_some() || world.timer(id).is_some());
             self.failing_kept = self.failing.len();
@@ -59,9 +69,19 @@ impl Waiters {
 
     fn first_other(&mut self, world: &World, now: Timestamp) -> Option<Run> {
         let mut due = (world.runs_from(self.passed_until)).take_while(|run| run.at <= now);
-        let other = due
-            .find(|run| !self.ids.contains(&run.timer.id) && !self.failing.contains(&run.timer.id));
+        let other = due.find(|run| !self.stands_back(run));
         self.passed_until = other.as_ref().map_or(now, |run| run.at);
         other
     }
+
+    fn stands_back(&self, run: &Run) -> bool {
+        self.ids.contains(&run.timer.id)
+            || self.failing.contains(&run.timer.id)
+            || (is_new(run) && self.failing_jobs.contains(&run.timer.call))
+    }
+}
+
+/// Whether its id can tell nothing of it yet.
+fn is_new(run: &Run) -> bool {
+    run.timer.repeat.is_none() && run.place.is_none()
 }

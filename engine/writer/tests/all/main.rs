@@ -7,6 +7,7 @@ mod hold;
 mod load;
 mod memory;
 mod migrations;
+mod order;
 mod outages;
 mod outgoing;
 mod outgoing_endings;

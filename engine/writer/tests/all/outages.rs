@@ -264,9 +264,8 @@ fn a_migration_that_has_run_is_undone_if_its_publisher_left_or_the_lead_ended_me
     }
 }
 
-/// Expected to fail, as docs/known-issues.md says. No single wait is long enough for an outage.
+/// No single wait is long enough for an outage.
 #[test]
-#[should_panic(expected = "a call overtook a timer")]
 fn slow_commits_let_no_call_overtake_a_timer_that_is_seconds_overdue() {
     const RAIDS: usize = 1000;
     let (mut rig, mut admin) = Rig::with_config(WriterConfig {

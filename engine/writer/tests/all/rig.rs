@@ -181,6 +181,7 @@ impl Rig {
             .with(&worldkeep_bench_mailer::MODULE)
             .with(&crate::claims::game::MODULE)
             .with(&crate::devices::game::MODULE)
+            .with(&crate::order::game::MODULE)
             .with(&crate::ticks::game::MODULE)
             .with(&crate::outgoing_endings::game::MODULE)
             .with(&crate::waiters::game::MODULE)

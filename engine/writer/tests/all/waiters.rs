@@ -167,9 +167,7 @@ fn jobs_share_half_of_the_turns_beside_one_whose_passes_keep_failing() {
     assert!(game.rig.committed.failure_count() >= failures + 120);
 }
 
-/// An open bug: see journal/bugs/failing-jobs-starve-a-healthy-job.md.
 #[test]
-#[should_panic(expected = "the healthy jobs are starved")]
 fn jobs_share_half_of_the_turns_beside_new_passes_that_all_fail() {
     let mut game = Game::nearly_full_with("timers", 0);
     set_limit(&mut game.rig, 1, 4 * LIMIT, &[]);

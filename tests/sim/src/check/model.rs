@@ -109,6 +109,8 @@ pub(crate) struct Model {
     /// How many accounts each unfinished pass has paid.
     pub sweeps: BTreeMap<u64, u32>,
     sweeps_made: u64,
+    /// How many accounts the census has visited since its last `then`.
+    counted: u32,
     /// Each order that a call has made, and whether it has had its answer.
     pub orders: BTreeMap<u64, bool>,
     /// When the last tick was due, or ticking began.
@@ -247,6 +249,22 @@ impl Model {
                     "pass {pass} ended after paying {paid:?}"
                 );
                 self.gold[0] += 1;
+            }
+            Tag::Counted { account } => {
+                let counted = std::mem::replace(&mut self.counted, account + 1);
+                check!(
+                    Once,
+                    counted <= account,
+                    "a pass began before the last one's `then`"
+                );
+            }
+            Tag::CountEnded => {
+                let counted = std::mem::take(&mut self.counted);
+                check!(
+                    Once,
+                    counted == ACCOUNTS,
+                    "`then` ran after {counted} accounts"
+                );
             }
             Tag::Delivered { order, .. } => {
                 let was_answered = self.orders.insert(order, true);
