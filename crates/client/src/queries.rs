@@ -47,6 +47,8 @@ struct PendingQuery {
     bytes: usize,
     /// It asks for events, and a later call may have run on a connection that lost its answer.
     may_be_overtaken: bool,
+    /// It went in a Hello that got no snapshot. The connect hook may have run for that one.
+    was_in_lost_hello: bool,
 }
 
 impl PendingQuery {
@@ -106,6 +108,7 @@ impl Queries {
             change,
             bytes: 1 + own_bytes,
             may_be_overtaken: false,
+            was_in_lost_hello: false,
         });
         if !only_drops && let Err(error) = self.check_size() {
             self.changes.pop_back();
@@ -161,6 +164,7 @@ impl Queries {
             let earlier = self.changes.remove(at).expect("just found");
             let later = &mut self.changes[last - 1];
             later.may_be_overtaken |= earlier.may_be_overtaken;
+            later.was_in_lost_hello |= earlier.was_in_lost_hello;
             let own_tickets = std::mem::replace(&mut later.tickets, earlier.tickets);
             later.tickets.extend(own_tickets);
         }
@@ -178,6 +182,9 @@ impl Queries {
 
     /// The connection has ended, and all that it was told or had announced with it.
     pub fn disconnected(&mut self) {
+        for pending in self.changes.iter_mut().take(self.in_hello.min(self.sent)) {
+            pending.was_in_lost_hello = true;
+        }
         (self.sent, self.restored) = (0, None);
         self.left_out.clear();
         for pending in std::mem::take(&mut self.changes) {
@@ -224,13 +231,16 @@ impl Queries {
         }
     }
 
-    /// Whether the block that has come answers a change that may have missed a call's events.
-    pub fn block_may_be_overtaken(&self, reset: bool) -> bool {
+    /// Whether the block that has come answers a change that may have missed the events of a call or a login.
+    pub fn block_may_be_overtaken(&self, reset: bool, catalog: &Catalog) -> bool {
         let answered = match reset {
             true => self.in_hello,
             false => self.restored.is_none().into(),
         };
-        (self.changes.iter().take(answered)).any(|pending| pending.may_be_overtaken)
+        (self.changes.iter().take(answered)).any(|it| {
+            it.may_be_overtaken
+                || it.was_in_lost_hello && it.names_events_before(Ticket(u64::MAX), catalog)
+        })
     }
 
     pub fn next_change(&mut self) -> Option<QueryChange> {

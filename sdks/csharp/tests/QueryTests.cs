@@ -27,9 +27,9 @@ namespace Worldkeep.Tests
         }
 
         /// <summary>The world has the event table `Hit`.</summary>
-        private static FakeNode WithEventTable()
+        private static FakeNode WithEventTable(FakeNode node = null)
         {
-            var node = new FakeNode().Live();
+            node ??= new FakeNode().Live();
             var table = node.Message(ServerMessage.Schema).Varint(2).Count(1).Varint(1).String("Hit").Byte(1);
             // It has no columns, key or indexes, and is public. There are no calls.
             node.Give(table.Count(0).Count(0).Count(0).Byte(1).Count(0));
@@ -103,6 +103,24 @@ namespace Worldkeep.Tests
                 node.Block(1, "account", Bindings.Tables.Account.Row.Type, new Writer(), isSnapshot: false);
                 node.Poll();
                 Check.Equal($"{isMarked}", marks);
+            }
+        }
+
+        public static void AChangeOnEventsInAHelloThatGotNoSnapshotLacksEvents()
+        {
+            foreach (string table in new[] { "hit", "hero" })
+            {
+                var node = new FakeNode();
+                node.Client.ReplaceQuery(0, $"SELECT * FROM {table}");
+                // The first Hello had left before the change.
+                node.Close(EndReason.Silent);
+                node.Close(EndReason.Silent);
+                string marks = "";
+                node.Client.Updated += update => marks += update.LacksEvents;
+                node.Welcome();
+                WithEventTable(node).Block(1, "account", Bindings.Tables.Account.Row.Type, new Writer());
+                node.Poll();
+                Check.Equal($"{table == "hit"}", marks);
             }
         }
 

@@ -277,7 +277,8 @@ export class FrameReader {
     if (!reset) subscriptions.expectBlock();
     const hasGap = reset && cache.hasEventTables && !block.hasAllEvents;
     const changes = yield* cache.applyBlock(block, this.mayPause);
-    const lacksEvents = hasGap || subscriptions.blockMayBeOvertaken(reset);
+    const schema = this.state.schema?.schema ?? null;
+    const lacksEvents = hasGap || subscriptions.blockMayBeOvertaken(reset, schema);
     cache.offset = this.announced = offset;
     if (reset) {
       this.state.calls.dropSentPredictions();

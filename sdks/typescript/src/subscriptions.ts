@@ -40,6 +40,8 @@ interface Pending {
   number: number;
   /** It asks for events, and a later call may have run on a connection that lost its answer. */
   mayBeOvertaken?: boolean;
+  /** It went in a Hello that got no snapshot. The connect hook may have run for that one. */
+  wasInLostHello?: boolean;
 }
 
 /** What a block did besides changing rows. */
@@ -117,7 +119,8 @@ export class Subscriptions {
   private collapseInto(next: Pending): void {
     const own = new Set(namedBy(next.change));
     for (let at = this.changes.length - 1; at >= this.sent; at--) {
-      const { change, waiting, number, mayBeOvertaken } = this.changes[at] as Pending;
+      const earlier = this.changes[at] as Pending;
+      const { change, waiting, number, mayBeOvertaken, wasInLostHello } = earlier;
       if (change.drop.length > 0 || next.change.drop.length > 0) return;
       const ids = new Set(namedBy(change));
       const shared = [...ids].filter((id) => own.has(id)).length;
@@ -128,6 +131,7 @@ export class Subscriptions {
         next.waiting = waiting;
         next.number = number;
         if (mayBeOvertaken) next.mayBeOvertaken = true;
+        if (wasInLostHello) next.wasInLostHello = true;
       }
       return;
     }
@@ -141,6 +145,8 @@ export class Subscriptions {
 
   /** The connection has ended, and all that it was told or had announced with it. */
   disconnected(): void {
+    const lost = this.changes.slice(0, Math.min(this.inHello, this.sent));
+    for (const pending of lost) pending.wasInLostHello = true;
     this.sent = 0;
     this.announced = NO_NEWS;
     for (const pending of this.changes.splice(0)) {
@@ -189,10 +195,12 @@ export class Subscriptions {
     }
   }
 
-  /** Whether the block that has come answers a change that may have missed a call's events. */
-  blockMayBeOvertaken(reset: boolean): boolean {
+  /** Whether the block that has come answers a change that a call or a login may have overtaken. */
+  blockMayBeOvertaken(reset: boolean, schema: wire.Schema | null): boolean {
     const answered = reset ? this.inHello : Number(this.announced.restored === null);
-    return this.changes.slice(0, answered).some((pending) => pending.mayBeOvertaken);
+    return this.changes
+      .slice(0, answered)
+      .some((it) => it.mayBeOvertaken || (it.wasInLostHello && eventTest(schema)(it)));
   }
 
   next(): wire.ClientMessage | undefined {

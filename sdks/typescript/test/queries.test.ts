@@ -105,14 +105,17 @@ test("no more bytes are unanswered than a node lets wait", async (context) => {
 });
 
 /** The world has the event table `Hit`. */
+function schemaWithEvents() {
+  const [kind, visibility] = [{ tag: "Events" }, { tag: "Public" }] as const;
+  const tables = [{ id: 0, name: "Hit", kind, columns: [], key: [], indexes: [], visibility }];
+  return { tag: "Schema", value: { hash: 1n, schema: { tables, calls: [] } } } as const;
+}
+
 async function withEventTable(context: TestContext) {
   const node = new Scripted();
   context.after(() => node.stop());
   const socket = await node.accept();
-  const [kind, visibility] = [{ tag: "Events" }, { tag: "Public" }] as const;
-  const tables = [{ id: 0, name: "Hit", kind, columns: [], key: [], indexes: [], visibility }];
-  const schema = { tag: "Schema", value: { hash: 1n, schema: { tables, calls: [] } } } as const;
-  socket.receive(new Frame(0).welcome().message(schema).snapshot(10, []));
+  socket.receive(new Frame(0).welcome().message(schemaWithEvents()).snapshot(10, []));
   const change = (text: string) => node.client.replaceQuery(0, text).catch(() => {});
   const call = () => node.client.call(calls.transfer, { from: 1, to: 2, amount: 1n });
   const sent = async () => {
@@ -150,6 +153,22 @@ for (const [table, made, isMarked] of [
     node.client.on("update", ({ lacksEvents }) => marks.push(lacksEvents));
     socket.receive(new Frame(10).block());
     assert.deepEqual(marks, [isMarked]);
+  });
+}
+
+for (const table of ["hit", "hero"]) {
+  test(`a change in a Hello that got no snapshot may lack events: ${table}`, async (context) => {
+    const node = new Scripted();
+    context.after(() => node.stop());
+    node.client.subscribe(`SELECT * FROM ${table}`).catch(() => {});
+    await node.accept();
+    await new Promise(setImmediate);
+    node.client.reconnect();
+    const socket = await node.accept();
+    const marks: boolean[] = [];
+    node.client.on("update", ({ lacksEvents }) => marks.push(lacksEvents));
+    socket.receive(new Frame(0).welcome().message(schemaWithEvents()).snapshot(10, []));
+    assert.deepEqual(marks, [table === "hit"]);
   });
 }
 

@@ -212,7 +212,11 @@ impl Client {
 
         let mut lacks_events = reset && self.rest.watches_events && !has_all_events;
         lacks_events |= changes.lacks_events;
-        lacks_events |= self.rest.queries.block_may_be_overtaken(reset);
+        lacks_events |= self
+            .rest
+            .catalog
+            .as_ref()
+            .is_some_and(|it| self.rest.queries.block_may_be_overtaken(reset, it));
         self.rest.watches_events = shapes.iter().any(|shape| shape.kind == TableKind::Events);
         let (causes, left_out) = self.rest.queries.block_applied(reset)?;
         if reset {

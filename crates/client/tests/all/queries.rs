@@ -150,6 +150,11 @@ fn no_more_bytes_are_unanswered_than_a_node_lets_wait() {
 /// The world has the event table `Hit`.
 fn with_event_table() -> (Harness, QueryId) {
     let (mut harness, [id]) = with_queries(["a"]);
+    harness.receive(Frame::from(1).message(schema_with_events()));
+    (harness, id)
+}
+
+fn schema_with_events() -> ServerMessage {
     let hits = TableDef {
         id: TableId(0),
         name: "Hit".into(),
@@ -164,8 +169,7 @@ fn with_event_table() -> (Harness, QueryId) {
         tables: vec![hits],
         calls: Vec::new(),
     };
-    harness.receive(Frame::from(1).message(ServerMessage::Schema { hash: 1, schema }));
-    (harness, id)
+    ServerMessage::Schema { hash: 1, schema }
 }
 
 fn with_no_room_for_changes() -> (Harness, QueryId) {
@@ -217,6 +221,27 @@ fn a_change_on_events_that_a_call_may_have_overtaken_across_a_cut_lacks_events()
     }
 }
 
+#[test]
+fn a_change_on_events_in_a_hello_that_got_no_snapshot_lacks_events() {
+    for (table, cuts, is_marked) in [("hit", 1, true), ("hit", 0, false), ("hero", 1, false)] {
+        let mut harness = Harness::new(config());
+        let text = format!("SELECT * FROM {table}");
+        harness.client.subscribe(text.as_str()).unwrap();
+        for _ in 0..cuts {
+            harness.greet();
+            harness.cut();
+        }
+        harness.greet();
+        let greeting = Frame::from(0)
+            .message(welcome(1, 1, 0))
+            .message(schema_with_events());
+        assert_eq!(
+            marks_of(harness, greeting.block(1, true, &[], Frame::default())),
+            [is_marked, false]
+        );
+    }
+}
+
 fn marks_after_a_cut(mut harness: Harness, id: QueryId) -> Vec<bool> {
     harness.sent();
     harness.cut();
@@ -228,7 +253,13 @@ fn marks_after_a_cut(mut harness: Harness, id: QueryId) -> Vec<bool> {
     let resumed = ServerMessage::Resumed { shapes: Vec::new() };
     harness.receive(Frame::from(1).message(welcome(1, 1, 0)).message(resumed));
     harness.sent();
-    let answer = Frame::from(1).block(1, false, &[], Frame::default());
+    marks_of(
+        harness,
+        Frame::from(1).block(1, false, &[], Frame::default()),
+    )
+}
+
+fn marks_of(mut harness: Harness, answer: Frame) -> Vec<bool> {
     let mut marks = Vec::new();
     let mut handler = |_: &mut Client, event: Event<'_>| {
         if let Event::Update(update) = event {

@@ -75,7 +75,8 @@ namespace Worldkeep
             if (block.Offset < Cache.Offset) throw Ending.Broken("a block is out of order");
             if (!block.IsSnapshot) Subscriptions.ExpectBlock();
             foreach (object step in Cache.StageBlock(block)) yield return step;
-            bool lacksEvents = block.IsSnapshot && watchesEvents && !block.HasAllEvents || Subscriptions.MayBeOvertaken(block);
+            bool lacksEvents = block.IsSnapshot && watchesEvents && !block.HasAllEvents
+                || Subscriptions.MayBeOvertaken(block, Requests.Catalog);
             watchesEvents = Array.Exists(block.Shapes, shape => shape.HoldsEvents);
             Cache.Commit(block.Offset, block);
             if (block.IsSnapshot)

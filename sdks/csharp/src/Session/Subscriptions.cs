@@ -22,6 +22,8 @@ namespace Worldkeep
             public long Number;
             /// <summary>It asks for events, and a later call may have run on a connection that lost its answer.</summary>
             public bool MayBeOvertaken;
+            /// <summary>It went in a Hello that got no snapshot. The connect hook may have run for that one.</summary>
+            public bool WasInLostHello;
 
             public IEnumerable<uint> Named => Drop.Concat(Set.Keys);
 
@@ -109,6 +111,7 @@ namespace Worldkeep
                 earlier.Waiting.AddRange(next.Waiting);
                 (next.Waiting, next.Number) = (earlier.Waiting, earlier.Number);
                 next.MayBeOvertaken |= earlier.MayBeOvertaken;
+                next.WasInLostHello |= earlier.WasInLostHello;
                 return;
             }
         }
@@ -125,6 +128,7 @@ namespace Worldkeep
         /// <summary>The connection has ended, and all that it was told or had announced with it.</summary>
         public void Disconnected()
         {
+            foreach (var change in changes.Take(Math.Min(inHello, sent))) change.WasInLostHello = true;
             (sent, announced) = (0, default);
             var unanswered = changes.ToArray();
             changes.Clear();
@@ -175,9 +179,10 @@ namespace Worldkeep
                 changes[at].MayBeOvertaken |= changes[at].NamesEventsBefore(last, catalog);
         }
 
-        /// <summary>Whether the block answers a change that may have missed a call's events.</summary>
-        public bool MayBeOvertaken(Block block) =>
-            changes.Take(block.IsSnapshot ? inHello : announced.Restored == null ? 1 : 0).Any(change => change.MayBeOvertaken);
+        /// <summary>Whether the block answers a change that may have missed the events of a call or a login.</summary>
+        public bool MayBeOvertaken(Block block, Catalog catalog) =>
+            changes.Take(block.IsSnapshot ? inHello : announced.Restored == null ? 1 : 0).Any(change =>
+                change.MayBeOvertaken || change.WasInLostHello && catalog != null && change.Texts.Any(catalog.HasEventTableNamedIn));
 
         public bool WriteNext(Writer writer) => Unanswered.WriteNext(writer, changes, change => change.Message, ref sent);
 
