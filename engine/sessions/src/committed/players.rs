@@ -2,6 +2,9 @@
 //!
 //! Identities take turns. One that has lately had more than its share of the time goes after the others,
 //! but is never kept waiting while the thread has nothing else to do.
+//!
+//! One commit can leave thousands behind. So those who have only to catch up have a line of their own,
+//! which gets every other turn.
 
 use super::logins::Login;
 use crate::messages::{CallWindow, Greeting, Read};
@@ -22,8 +25,8 @@ const LOGIN_SPACING: Duration = Duration::from_millis(1000 / LOGINS_PER_SECOND a
 pub(super) const WATCHING_MAX: u32 = 16;
 
 pub(super) type PlayerKey = (Identity, bool);
-/// Turns go in this order: by when each counts as asked for, and then by when it really was.
-type TurnOrder = (Moment, u64);
+/// Whether a turn is only for catching up, when it counts as asked for, and when it really was.
+type TurnOrder = (bool, Moment, u64);
 
 pub(super) struct Players {
     paced: bool,
@@ -34,6 +37,7 @@ pub(super) struct Players {
     /// Those with tasks.
     agenda: BTreeMap<TurnOrder, PlayerKey>,
     scheduled: u64,
+    is_turn_to_catch_up: bool,
 }
 
 struct Player {
@@ -61,6 +65,12 @@ impl Default for Player {
     }
 }
 
+impl Player {
+    fn only_catches_up(&self) -> bool {
+        self.queue.iter().all(|it| matches!(it.1, Task::Advance))
+    }
+}
+
 pub(super) fn key(principal: Principal) -> PlayerKey {
     (principal.identity, principal.admin)
 }
@@ -73,6 +83,7 @@ impl Players {
             sweep_at: 0,
             agenda: BTreeMap::new(),
             scheduled: 0,
+            is_turn_to_catch_up: false,
         }
     }
 
@@ -131,7 +142,11 @@ impl Players {
     ) {
         let player = self.player(principal);
         player.queue.push_back((connection, task));
-        if player.queue.len() == 1 {
+        if player.queue.len() == 1
+            || player
+                .due
+                .is_some_and(|it| it.0 != player.only_catches_up())
+        {
             self.schedule(now, principal);
         }
     }
@@ -147,7 +162,13 @@ impl Players {
 
     /// A [`Players::charge`] must follow.
     pub fn next(&mut self) -> Option<(ConnectionId, Task)> {
-        let (_, key) = self.agenda.pop_first()?;
+        let line = self
+            .agenda
+            .range((self.is_turn_to_catch_up, Moment(0), 0)..)
+            .next();
+        let (&due, &key) = line.or(self.agenda.first_key_value())?;
+        self.agenda.remove(&due);
+        self.is_turn_to_catch_up = !due.0;
         let player = self.players.get_mut(&key).expect("a scheduled player");
         player.due = None;
         let task = player.queue.pop_front();
@@ -178,7 +199,11 @@ impl Players {
     fn schedule(&mut self, now: Moment, principal: Principal) {
         self.scheduled += 1;
         let (place, player) = (self.scheduled, self.player(principal));
-        let due = (player.share.overdrawn_until().max(now), place);
+        let due = (
+            player.only_catches_up(),
+            player.share.overdrawn_until().max(now),
+            place,
+        );
         let due = (!player.queue.is_empty()).then_some(due);
         if let Some(earlier) = std::mem::replace(&mut player.due, due) {
             self.agenda.remove(&earlier);

@@ -312,3 +312,34 @@ fn subscriptions_keep_to_their_share_of_memory_at_the_cost_of_the_largest() {
     assert_eq!(open(&rig, &large), 0);
     assert!((20..calm.len()).contains(&open(&rig, &calm)));
 }
+
+#[test]
+fn a_crowd_that_one_commit_leaves_behind_holds_up_no_query() {
+    let views = worldkeep_sessions::ViewsConfig {
+        hits_max: 1000,
+        ..Default::default()
+    };
+    let mut rig = Rig::with_views(Config::default(), views);
+    let (author, asker) = (rig.join(hello(ADMIN, &[])), rig.join(hello(OTHER, &[])));
+    for player in 10..300 {
+        rig.join(hello(
+            player,
+            &[&format!("SELECT * FROM note WHERE id > {player}")],
+        ));
+    }
+    let call = rig.world().schema().call_named("fill").unwrap().id;
+    let arguments = Fill {
+        first: 0,
+        count: 3000,
+    }
+    .to_bytes();
+    rig.request(author, Action::Call { call, arguments });
+    rig.run_ms(1);
+    let (ticket, query) = (1, ONE_NOTE.into());
+    rig.send(asker, &ClientMessage::Query { ticket, query });
+    rig.run_ms(3);
+    assert!(matches!(
+        rig.heard(asker).messages[..],
+        [.., ServerMessage::Rows { .. }]
+    ));
+}
