@@ -21,6 +21,7 @@ pub struct Applied {
     pub term: Option<u64>,
     /// Whether a run began, took a step or ended.
     pub changes_runs: bool,
+    pub is_purge: bool,
     tag: Range<usize>,
     changes: Vec<StoredChange>,
     events: Vec<StoredChange>,
@@ -116,7 +117,7 @@ impl Applied {
             (self.changes, self.events, self.bytes) = Default::default();
         }
         (self.offset, self.call, self.receipt, self.tag) = (None, None, None, 0..0);
-        (self.term, self.changes_runs) = (None, false);
+        (self.term, self.changes_runs, self.is_purge) = (None, false, false);
         self.changes.clear();
         self.events.clear();
         self.bytes.clear();

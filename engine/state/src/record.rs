@@ -46,6 +46,8 @@ pub enum Cause<'a> {
     OpenRefused(Attachment, CloseReason),
     Acknowledge(StreamId, u64),
     Discard(StreamId, Discard),
+    /// No client may resume from before this point, where the rows that were deleted still show.
+    Purge,
     /// Drops an expired stream.
     Forget(StreamId),
     /// A part of a module or of a migration, which may be too large for one batch.
@@ -94,6 +96,7 @@ const DRAFT: u8 = 20;
 const INDEX: u8 = 21;
 const DISCARD: u8 = 22;
 const SESSION_ID: u8 = 23;
+const PURGE: u8 = 30;
 /// Plus the number of terms since the request's stream was issued.
 const SHORT_REQUEST: u8 = 0x40;
 const TAKES_OFFSET: u8 = 0x80;
@@ -153,6 +156,7 @@ impl<'a> Cause<'a> {
             Cause::SessionId => out.push(SESSION_ID),
             Cause::Stage => out.push(STAGE),
             Cause::Unstage => out.push(UNSTAGE),
+            Cause::Purge => out.push(PURGE),
             &Cause::Publish {
                 request,
                 acknowledged,
@@ -232,6 +236,7 @@ impl<'a> Cause<'a> {
             },
             STAGE => Cause::Stage,
             UNSTAGE => Cause::Unstage,
+            PURGE => Cause::Purge,
             PUBLISH => {
                 let (request, acknowledged, outcome) = read_ending(reader)?;
                 Cause::Publish {

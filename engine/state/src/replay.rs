@@ -91,6 +91,7 @@ impl World {
                 request, outcome, ..
             } => describe_outcome(request, outcome, applied)?,
             Cause::Term(term) | Cause::UnbrokenTerm(term) => applied.term = Some(term),
+            Cause::Purge => applied.is_purge = true,
             Cause::Timer(call) => applied.call = Some(call),
             Cause::Session(session) => {
                 let (attachment, stream, epoch) =

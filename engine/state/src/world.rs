@@ -301,7 +301,7 @@ impl World {
                 self.store.fill_some_rows();
                 return Ok(());
             }
-            Cause::Timer(_) | Cause::OpenRefused(..) => return Ok(()),
+            Cause::Timer(_) | Cause::OpenRefused(..) | Cause::Purge => return Ok(()),
             Cause::SessionId => {
                 self.position.last_stream = self.next_stream();
                 return Ok(());

@@ -24,6 +24,7 @@ impl Writer {
         self.purge_runs();
         self.purge_failed_requests();
         self.purge_failed_publishes();
+        self.ledger.record(&Cause::Purge);
         // A commit would take an offset, and a feed that had stopped at the last one could not go on.
         let kept = report_kept(self.world()).join("\n");
         self.refuse(ticket, None, Refusal::DryRun(kept));

@@ -62,6 +62,9 @@ impl CommittedState {
             loaded.world.apply_next(&mut reader, &mut self.applied)?;
             taken.has_publish |= self.applied.published.is_some();
             taken.has_step |= self.applied.changes_runs;
+            if self.applied.is_purge {
+                loaded.views.purge(&loaded.world);
+            }
             if let Some(offset) = self.applied.offset {
                 self.publish_transaction(offset);
             }
@@ -146,8 +149,10 @@ impl CommittedState {
                 epoch,
                 ..
             } => {
-                let world = &self.loaded.as_ref().expect("a record was applied").world;
-                if let Some(opened) = world.stream(stream) {
+                let before = Offset(self.offset().0 - u64::from(self.applied.offset.is_some()));
+                let loaded = self.loaded.as_mut().expect("a record was applied");
+                (loaded.stream_starts).note(stream, before, loaded.views.history_start());
+                if let Some(opened) = loaded.world.stream(stream) {
                     self.recent_logins.note(opened.session());
                 }
                 match self.holder(stream) {
@@ -158,7 +163,7 @@ impl CommittedState {
                 if let Some((connection, greeting)) = self.logins.opened(attachment, stream, epoch)
                 {
                     let principal = greeting.principal;
-                    let before = Offset(self.offset().0 - u64::from(self.applied.offset.is_some()));
+
                     self.delta_batches
                         .open
                         .tell(connection, ToConnection::Admitted);

@@ -4,8 +4,9 @@
 //! behind the node that the client last used.
 
 use crate::messages::Greeting;
+use std::collections::VecDeque;
 use worldkeep_protocol::CloseReason;
-use worldkeep_schema::Offset;
+use worldkeep_schema::{Offset, StreamId};
 use worldkeep_state::World;
 
 /// Returns the offset that the client's cache is proved to stand at. Without one, a snapshot is due.
@@ -28,4 +29,42 @@ pub(super) fn proved_offset(
     let is_proved = (has_passed == Some(true) && offset <= mark.map(|mark| mark.offset))
         || resume.is_some_and(|resume| world.is_from_latest_term(resume.stream));
     Ok(offset.filter(|_| is_proved))
+}
+
+/// The offsets at which recent streams were issued. No true cache on a stream is from before that, and
+/// a resume from there would show a newcomer rows that had been hidden or deleted before it came.
+pub(super) struct StreamStarts {
+    /// The first stream of each offset. Both ascend.
+    starts: VecDeque<(StreamId, Offset)>,
+    next: StreamId,
+}
+
+impl StreamStarts {
+    pub fn new(world: &World) -> Self {
+        StreamStarts {
+            starts: VecDeque::new(),
+            next: world.next_stream(),
+        }
+    }
+
+    /// Takes every login, with the offset before it. Nobody can resume from before `history_start` anyway.
+    pub fn note(&mut self, stream: StreamId, before: Offset, history_start: Offset) {
+        if stream < self.next {
+            return;
+        }
+        self.next = StreamId(stream.0 + 1);
+        while self
+            .starts
+            .pop_front_if(|it| it.1 <= history_start)
+            .is_some()
+        {}
+        if self.starts.back().is_none_or(|it| it.1 < before) {
+            self.starts.push_back((stream, before));
+        }
+    }
+
+    pub fn is_issued_by(&self, stream: StreamId, offset: Offset) -> bool {
+        let later = self.starts.partition_point(|it| it.1 <= offset);
+        self.starts.get(later).is_none_or(|it| stream < it.0)
+    }
 }

@@ -84,6 +84,7 @@ struct Loaded {
     world: World,
     views: Views,
     schemas: Schemas,
+    stream_starts: history::StreamStarts,
 }
 
 #[derive(Default)]
@@ -171,6 +172,7 @@ impl CommittedState {
         let schemas = Schemas::of(world.schema());
         self.loaded = Some(Loaded {
             id,
+            stream_starts: history::StreamStarts::new(&world),
             world,
             views,
             schemas,

@@ -33,6 +33,13 @@ impl CommittedState {
     ) -> Result<(), CloseReason> {
         let from = proved_offset(self.world().expect("logins need a world"), &greeting)?;
         let hello = &greeting.hello;
+        let starts = &self.loaded.as_ref().expect("just read").stream_starts;
+        let from = from.filter(|&from| {
+            hello
+                .resume
+                .iter()
+                .all(|it| starts.is_issued_by(it.stream, from))
+        });
         let arrival = Arrival {
             principal: greeting.principal,
             queries: &hello.queries,

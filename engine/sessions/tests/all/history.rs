@@ -129,3 +129,29 @@ fn a_new_term_is_named() {
     rig.begin_term(20);
     assert!(rig.heard(peer).messages.contains(&ServerMessage::Term(20)));
 }
+
+#[test]
+fn nobody_resumes_from_before_its_stream_or_a_purge() {
+    let (mut rig, old) = history(2, 3);
+    let (early, before) = (Offset(rig.world().offset().0 - 1), rig.world().offset());
+    let newcomer = rig.join(hello(1, &[NOTES]));
+    let new = rig.heard(newcomer).welcome().stream;
+    let admin = rig.join(hello(0, &[]));
+    rig.write(admin, 9, 1);
+    let resumes = |rig: &mut Rig, stream, offset| {
+        let mark = HistoryMark {
+            offset,
+            ..rig.world().history_mark()
+        };
+        let heard = resume_from(rig, stream, mark);
+        assert_ne!(was_resumed(&heard), heard.has_block());
+        was_resumed(&heard)
+    };
+    assert!(resumes(&mut rig, old, early) && resumes(&mut rig, new, before));
+    assert!(!resumes(&mut rig, new, early));
+    let purged_at = rig.world().offset();
+    rig.request(admin, Action::Purge);
+    rig.run_ms(3);
+    assert!(!resumes(&mut rig, old, early));
+    assert!(resumes(&mut rig, old, purged_at));
+}

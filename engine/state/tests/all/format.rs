@@ -52,6 +52,7 @@ fn causes_are_written_as_documented() {
     check(Cause::Piece(b"w"), &[8, 1, b'w']);
     check(Cause::Stage, &[9]);
     check(Cause::Unstage, &[10]);
+    check(Cause::Purge, &[30]);
 }
 
 #[test]

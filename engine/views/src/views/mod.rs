@@ -54,6 +54,8 @@ struct Past {
     schema_since: Offset,
     /// The last publish that wrote too much to send. The history has only its events.
     oversized: Option<Offset>,
+    /// Nothing from before this offset may be sent to a client that comes back.
+    purged_at: Offset,
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -93,6 +95,7 @@ impl Views {
                 catalog,
                 schema_since: world.offset(),
                 oversized: None,
+                purged_at: Offset(0),
                 history: History::new(world.offset(), limits.history_bytes_max),
             },
             plans: Plans::default(),
@@ -250,6 +253,16 @@ impl Views {
             }
             self.keep_behind(behind);
         }
+    }
+
+    /// Those who come back from before the latest offset get snapshots, with only the later events.
+    pub fn purge(&mut self, world: &World) {
+        self.past.purged_at = world.offset();
+    }
+
+    /// The oldest offset that may still be read.
+    pub fn history_start(&self) -> Offset {
+        self.past.history.start()
     }
 
     /// A connection that is not here is ignored.

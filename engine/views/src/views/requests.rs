@@ -100,13 +100,20 @@ impl Views {
         check_ids(arrival.queries.iter().map(|(id, _)| *id))?;
         let (Has::Cache(from) | Has::UnfitCache(from) | Has::NoCache { since: from, .. }) =
             arrival.has;
-        let mut behind = Behind::new(CatchUp::new(connection, arrival.principal, from));
+        let mut behind = Behind::new(CatchUp::new(
+            connection,
+            arrival.principal,
+            from.max(self.past.purged_at),
+        ));
         behind.catch_up.served = arrival.queries.iter().map(SubscribedQuery::new).collect();
         behind.catch_up.suspend(arrival.suspended);
         behind.may_suspend = arrival.may_suspend;
         match arrival.has {
             Has::NoCache { .. } => {
                 behind.lose_cache(EVENTS_WORK_MAX).may_lack_events = true;
+            }
+            _ if from < self.past.purged_at => {
+                behind.lose_cache(AWAY_EVENTS_WORK_MAX).may_lack_events = true;
             }
             Has::UnfitCache(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
             _ if from < self.past.schema_since => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
