@@ -17,15 +17,16 @@ use crate::kept_outcomes::{Kept, KeptOutcomes, WantedBy};
 use crate::prediction::Prediction;
 use crate::queries::Questions;
 use crate::queued_outcome::{OutcomeQueue, QueuedOutcome};
-use crate::token::is_same_player;
-use crate::{Finished, Intent, Reason, Saved, Ticket};
+use crate::token::player_hash;
+use crate::{Finished, Intent, LeftStream, Reason, Saved, Ticket};
 use pending::PendingCall;
 pub(crate) use pending::Work;
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_protocol::{
-    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, Found, Gap, Origin, Request, Welcome,
+    Action, CLIENT_HEARTBEAT_PERIOD, ClientMessage, CloseReason, Found, Gap, Origin, Request,
+    Welcome,
 };
 use worldkeep_schema::limits::{KEPT_OUTCOME_BYTES_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
@@ -53,6 +54,8 @@ const ROOM_FOR_RESULTS: usize = KEPT_OUTCOME_BYTES_MAX - 2 * RESULT_BYTES_MAX;
 /// A stream is kept for an hour after its last use. So if it has expired this soon after a save, no
 /// other client with that save has run a call on it.
 const SAVE_AGE_MAX: Duration = Duration::from_mins(30);
+/// A stream whose player never returns would otherwise stay in saves for good.
+const LEFT_STREAMS_MAX: usize = 16;
 /// A world that is short of memory holds a request until earlier outcomes are acknowledged.
 const STALL: Duration = Duration::from_secs(1);
 
@@ -75,13 +78,10 @@ pub(crate) struct Calls {
     identity: Option<Identity>,
     /// Whether the token has become another player's since the latest Hello.
     has_switched: bool,
-    /// Those of the latest Hello, and of the latest that was welcomed.
-    token_sent: String,
-    token_welcomed: String,
-    /// Streams that were left at a switch of players with a call on its way, each with its owner's
-    /// token. That call can still run. So when its player returns, the client connects to the stream
-    /// once more, which shuts the old connection out, and then leaves it.
-    unfenced: Vec<(String, (WorldId, StreamId))>,
+    /// Hashes of the latest Hello's player, and of the stream's if that is known.
+    player_sent: u32,
+    owner: u32,
+    left_streams: Vec<LeftStream>,
     /// How often another connection has taken the stream over.
     evictions: u8,
     /// The `sign_ins` of this client's first Welcome on the stream since it was made or had stopped.
@@ -131,6 +131,7 @@ impl Calls {
         if let Some(saved) = saved {
             calls.stream = (saved.stream != NO_STREAM).then_some((saved.world, saved.stream));
             (calls.settled, calls.acknowledged) = (saved.settled, saved.settled);
+            (calls.owner, calls.left_streams) = (saved.owner, saved.left_streams);
             let requests = saved.requests.into_iter().zip(1..);
             calls.pending = requests.map(PendingCall::restore).collect();
         }
@@ -176,19 +177,26 @@ impl Calls {
     pub fn acknowledgement_delay(&self) -> Option<Duration> {
         match (self.acknowledged > self.told, self.sent > 0) {
             (true, true) => Some(STALL),
+            (false, true) if self.kept.has_unwanted(self.told) => Some(STALL),
             (false, true) if self.forgettable <= self.told => None,
             (false, false) => None,
             _ => Some(CLIENT_HEARTBEAT_PERIOD),
         }
     }
 
-    /// Requests that wait although all else is acknowledged may be waiting for what is forgettable.
-    pub fn next_acknowledgement(&mut self) -> ClientMessage {
-        if self.sent > 0 && self.acknowledged == self.told {
+    /// Requests that wait although all else is acknowledged may be waiting for the outcomes that
+    /// nobody wants, and after those for what is forgettable.
+    pub fn write_acknowledgement(&mut self, out: &mut Vec<u8>) {
+        if self.sent > 0 && self.kept.has_unwanted(self.acknowledged) {
+            self.kept.free_unwanted(&mut self.acknowledged);
+            if let Some(discard) = self.kept.take_discard(self.acknowledged) {
+                ClientMessage::Discard(discard).encode(out);
+            }
+        } else if self.sent > 0 && self.acknowledged == self.told {
             self.acknowledged = self.acknowledged.max(self.forgettable);
         }
         self.told = self.acknowledged;
-        ClientMessage::Acknowledge(self.told)
+        ClientMessage::Acknowledge(self.told).encode(out);
     }
 
     /// The program has had every outcome up to here.
@@ -457,8 +465,8 @@ impl Calls {
         }
     }
 
-    fn unfenced_of_hello(&self) -> Option<usize> {
-        (self.unfenced.iter()).position(|(token, _)| is_same_player(token, &self.token_sent))
+    fn left_stream_of_hello(&self) -> Option<usize> {
+        (self.left_streams.iter()).position(|it| it.owner == self.player_sent)
     }
 
     /// The Hello's stream cannot be had. `is_gone` if a node has said so, as it also does to another
@@ -474,13 +482,20 @@ impl Calls {
                 .for_each(|call| call.report_unknown(stream));
         }
         let is_on_its_way = self.pending.front().is_some_and(|call| call.may_have_run);
-        // A process that has only loaded a save does not know whose the stream is.
-        let is_anothers = self.identity.is_none() && self.next_sequence.is_some();
-        match (self.stream, self.unfenced_of_hello()) {
-            (Some(stream), _) if is_on_its_way && is_anothers => {
-                self.unfenced.push((self.token_welcomed.clone(), stream));
+        let owner = self.owner;
+        let is_anothers = owner != 0 && owner != self.player_sent;
+        match (self.stream, self.left_stream_of_hello()) {
+            (Some((world, stream)), _) if is_on_its_way && is_anothers => {
+                self.left_streams.push(LeftStream {
+                    world,
+                    stream,
+                    owner,
+                });
+                if self.left_streams.len() > LEFT_STREAMS_MAX {
+                    self.left_streams.remove(0);
+                }
             }
-            (None, Some(at)) => _ = self.unfenced.remove(at),
+            (None, Some(at)) => _ = self.left_streams.remove(at),
             _ => {}
         }
         let stream = self.stream.map_or(NO_STREAM, |(_, stream)| stream);
@@ -502,14 +517,24 @@ impl Calls {
             let problem = "the Welcome is for another stream, or has forgotten outcomes";
             return Err(Reason::Protocol(problem.into()));
         }
-        if let Some(at) = self.unfenced.iter().position(|(_, left)| *left == stream) {
-            self.unfenced.remove(at);
+        // The node finds an erased outcome only up to the Hello's `settled`, and a save's may be lower.
+        let numbers = self.pending.iter().flat_map(|call| call.sequence);
+        let to_send = numbers.filter(|&number| number >= welcome.next_sequence);
+        if to_send
+            .zip(welcome.next_sequence..)
+            .any(|(number, due)| number != due)
+        {
+            return Err(Reason::Node(CloseReason::OtherWorld));
+        }
+        if let Some(at) = (self.left_streams.iter()).position(|it| (it.world, it.stream) == stream)
+        {
+            self.left_streams.remove(at);
             self.evictions = EVICTIONS_MAX;
         }
         self.shut_outs = 0;
         let own_sign_in = *self.sign_in.get_or_insert(welcome.sign_ins);
         self.is_older = !self.is_leaving() && own_sign_in < welcome.sign_ins;
-        self.token_welcomed = welcome.token.as_ref().unwrap_or(&self.token_sent).clone();
+        self.owner = (welcome.token.as_deref()).map_or(self.player_sent, player_hash);
         self.settled = settled;
         self.acknowledged = self.acknowledged.max(welcome.acknowledged);
         self.told = welcome.acknowledged;
@@ -551,7 +576,15 @@ impl Calls {
         Ok(())
     }
 
-    /// After a Welcome or an outcome: the next request whose outcome was let go since its save. They
+    /// After a Welcome: whether a request's outcome was let go since its save.
+    pub fn has_forgotten(&self) -> bool {
+        (self.pending.iter().flat_map(|call| call.sequence)).any(|number| {
+            number <= self.settled
+                || (self.gaps.iter()).any(|it| (it.first..=it.last).contains(&number))
+        })
+    }
+
+    /// After a snapshot or an outcome: the next request whose outcome was let go since its save. They
     /// are taken one by one, so that a save that is made on hearing of one still holds the others.
     pub fn next_forgotten(&mut self) -> Option<Finished> {
         let is_forgotten =
@@ -702,7 +735,7 @@ impl Calls {
             queue: std::mem::take(&mut self.queue),
             identity: self.identity,
             has_switched: self.has_switched,
-            unfenced: std::mem::take(&mut self.unfenced),
+            left_streams: std::mem::take(&mut self.left_streams),
             ..Calls::new(None, self.manual_acknowledge)
         };
     }

@@ -110,6 +110,17 @@ impl KeptOutcomes {
         *acknowledged > before || self.outcomes.len() < count
     }
 
+    pub fn has_unwanted(&self, acknowledged: u64) -> bool {
+        (self.outcomes.iter().rev())
+            .take_while(|it| it.sequence > acknowledged)
+            .any(|it| it.wanted_by == WantedBy::Nobody)
+    }
+
+    pub fn free_unwanted(&mut self, acknowledged: &mut u64) {
+        self.make_room_for(0, acknowledged);
+        self.free(WantedBy::Nobody, REQUESTS_IN_FLIGHT_MAX, acknowledged);
+    }
+
     fn free(&mut self, wanted_by: WantedBy, requests: u64, acknowledged: &mut u64) {
         let mut at = 0;
         while at < self.outcomes.len() && self.is_crowded(requests) {

@@ -39,7 +39,7 @@ pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Traffic, Tr
 pub use prediction::Predicted;
 pub use publish::Publish;
 pub use queued_outcome::QueuedOutcome;
-pub use saved::{Intent, Saved, SavedCall, SavedRequest};
+pub use saved::{Intent, LeftStream, Saved, SavedCall, SavedRequest};
 pub use token::TokenRequest;
 pub use worldkeep_protocol as protocol;
 pub use worldkeep_protocol::{CloseReason, Found, Query, QueryChange, QueryError, QueryId};

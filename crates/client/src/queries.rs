@@ -151,7 +151,7 @@ impl Queries {
     }
 
     /// Removes the unsent change that sets the same queries as the last one, unless a change in
-    /// between drops any query or names one of these.
+    /// between drops any query, names one of these, or may count on its new columns.
     fn collapse_last(&mut self) {
         let last = self.changes.len() - 1;
         let ids = |at: usize| BTreeSet::from_iter(named_by(&self.changes[at].change));
@@ -160,7 +160,9 @@ impl Queries {
             .rev()
             .take_while(|&at| self.changes[at].change.drop.is_empty())
             .find(|&at| at < last && !ids(at).is_disjoint(&own));
-        if let Some(at) = nearest.filter(|&at| ids(at) == own) {
+        if let Some(at) =
+            nearest.filter(|&at| ids(at) == own && (at + 1 == last || self.keeps_columns(at)))
+        {
             let earlier = self.changes.remove(at).expect("just found");
             let later = &mut self.changes[last - 1];
             later.may_be_overtaken |= earlier.may_be_overtaken;
@@ -168,6 +170,19 @@ impl Queries {
             let own_tickets = std::mem::replace(&mut later.tickets, earlier.tickets);
             later.tickets.extend(own_tickets);
         }
+    }
+
+    /// Whether each query that this change replaces is the same from `SELECT` to `WHERE`.
+    fn keeps_columns(&self, at: usize) -> bool {
+        let start = |query: &Query| {
+            let words = query.text.split_ascii_whitespace();
+            let words = words.skip_while(|word| !word.eq_ignore_ascii_case("select"));
+            let words = words.take_while(|word| !word.eq_ignore_ascii_case("where"));
+            (query.list, Vec::from_iter(words).join(" "))
+        };
+        let before = self.after(at);
+        (self.changes[at].change.set.iter())
+            .all(|(id, query)| before.get(id).is_none_or(|old| start(old) == start(query)))
     }
 
     /// The queries as they will be once this many changes have taken effect.

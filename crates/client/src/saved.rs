@@ -21,6 +21,20 @@ pub struct Saved {
     pub history: Option<HistoryMark>,
     /// In sequence. A restored client gives them the tickets 1, 2, 3 and so on.
     pub requests: Vec<SavedRequest>,
+    /// A hash of the stream's player, or 0. Saves of earlier releases lack this and `left_streams`.
+    pub owner: u32,
+    pub left_streams: Vec<LeftStream>,
+}
+
+/// A stream that was left at a switch of players with a call on its way. That call can still run.
+/// So when its player returns, the client connects to the stream once more, which shuts the old
+/// connection out, and then leaves it.
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub struct LeftStream {
+    pub world: WorldId,
+    pub stream: StreamId,
+    /// As [`Saved::owner`].
+    pub owner: u32,
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -91,6 +105,8 @@ impl Codec for Saved {
             call.version.encode(out);
             call.expires.encode(out);
         }
+        self.owner.encode(out);
+        self.left_streams.encode(out);
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -111,12 +127,18 @@ impl Codec for Saved {
                 (call.version, call.expires) = Codec::decode(reader)?;
             }
         }
+        let (owner, left_streams) = match has_signature && !reader.is_empty() {
+            true => Codec::decode(reader)?,
+            false => Default::default(),
+        };
         Ok(Saved {
             world,
             stream,
             settled,
             history,
             requests,
+            owner,
+            left_streams,
         })
     }
 }

@@ -1,6 +1,8 @@
 //! Whose a token is, and how the game is asked for a fresh one when a node has refused it.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use serde_json::value::RawValue;
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
@@ -11,13 +13,30 @@ pub(crate) fn is_same_player(left: &str, right: &str) -> bool {
     left == right || player_of(left).is_some_and(|player| Some(player) == player_of(right))
 }
 
-fn player_of(token: &str) -> Option<(String, String)> {
-    let claims = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?);
-    let claims: serde_json::Value = serde_json::from_slice(&claims.ok()?).ok()?;
-    Some((
-        claims["iss"].as_str()?.into(),
-        claims["sub"].as_str()?.into(),
-    ))
+/// Stands for a token's player in a save, which must not hold the token. It is FNV-1a, over UTF-16.
+pub(crate) fn player_hash(token: &str) -> u32 {
+    let player = player_of(token).unwrap_or_else(|| token.into());
+    (player.encode_utf16()).fold(0x811c_9dc5, |hash, unit| {
+        (hash ^ u32::from(unit)).wrapping_mul(0x0100_0193)
+    })
+}
+
+/// The other claims stay unread, since they may hold what no `Value` can.
+fn player_of(token: &str) -> Option<String> {
+    let json = BASE64_URL_SAFE_NO_PAD
+        .decode(token.split('.').nth(1)?)
+        .ok()?;
+    let json = String::from_utf8_lossy(&json);
+    let claims: BTreeMap<String, &RawValue> = serde_json::from_str(&json).ok()?;
+    let text = |name| serde_json::from_str::<String>(claims.get(name)?.get()).ok();
+    let (issuer, subject) = (text("iss")?, text("sub")?);
+    // Google names itself in two ways, and a node takes them for one.
+    let scheme = if issuer == "accounts.google.com" {
+        "https://"
+    } else {
+        ""
+    };
+    Some(format!("{scheme}{issuer}\0{subject}"))
 }
 
 pub(crate) type TokenSource = Arc<dyn Fn(TokenRequest) + Send + Sync>;
@@ -93,5 +112,25 @@ impl Renewal {
 
     pub fn start_afresh(&mut self) {
         (self.awaited, self.has_asked) = (None, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_meaning_of_the_issuer_and_the_subject_counts() {
+        let token = |claims: &[u8]| format!("h.{}.s", BASE64_URL_SAFE_NO_PAD.encode(claims));
+        let plain = token(br#"{"iss":"https://accounts.google.com","sub":"a+b"}"#);
+        let odd = br#"{"sub":"a\u002Bb","n":"\ud83d","x":1e999,"iss":"accounts.google.com","y":""#;
+        assert!(is_same_player(
+            &plain,
+            &token(&[odd, &b"\xff\"}"[..]].concat())
+        ));
+        assert!(!is_same_player(
+            &plain,
+            &token(br#"{"iss":"accounts.google.com","sub":"a"}"#)
+        ));
     }
 }

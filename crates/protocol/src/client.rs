@@ -30,7 +30,7 @@ pub enum ClientMessage {
     Ping,
     /// May come before the Hello. Answered by `MoveAccepted` or `Close`.
     MoveRequest(MoveRequest),
-    /// Takes effect with the next request.
+    /// Takes effect with the next request, or when the node repeats one.
     Discard(Discard),
     /// The number of a later version's message, which a node passes over.
     Unknown(u64),

@@ -275,7 +275,7 @@ const char *wk_token(const struct wk_client *client);
 // For later connections.
 bool wk_set_token(const struct wk_client *client, const char *token);
 
-// Answers the oldest `WK_TOKEN_NEEDED`. NULL gives up, and stops the client.
+// Answers the latest `WK_TOKEN_NEEDED`. NULL gives up, and stops the client.
 bool wk_answer_token(const struct wk_client *client, const char *token);
 
 // Why the last function that failed on this thread did so.

@@ -1,7 +1,6 @@
 //! Opening, polling and closing a client.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
 use std::ffi::{c_char, c_void};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
@@ -70,7 +69,8 @@ pub struct wk_client {
     link: Cell<Option<LinkReading>>,
     waker: Waker,
     new_token_requests: Receiver<TokenRequest>,
-    token_requests: RefCell<VecDeque<TokenRequest>>,
+    /// The client has given up any earlier one.
+    token_request: Cell<Option<TokenRequest>>,
     pub(crate) bindings: Bindings,
     pub(crate) last_converter: LastConverter,
 }
@@ -125,7 +125,7 @@ impl wk_client {
             listener.tell(event);
         });
         for request in self.new_token_requests.try_iter() {
-            self.token_requests.borrow_mut().push_back(request);
+            self.token_request.set(Some(request));
             listener.ask_for_token();
         }
         Ok(result)
@@ -204,7 +204,7 @@ pub unsafe extern "C" fn wk_open(options: Option<&wk_options>) -> *const wk_clie
             is_freed: Cell::default(),
             link: Cell::default(),
             new_token_requests,
-            token_requests: RefCell::default(),
+            token_request: Cell::default(),
             bindings,
             last_converter: LastConverter::default(),
         };
@@ -395,12 +395,12 @@ pub unsafe extern "C" fn wk_set_token(client: Option<&wk_client>, token: *const 
     })
 }
 
-/// Answers the oldest `WK_TOKEN_NEEDED`. NULL gives up, and stops the client.
+/// Answers the latest `WK_TOKEN_NEEDED`. NULL gives up, and stops the client.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn wk_answer_token(client: Option<&wk_client>, token: *const c_char) -> bool {
     enter(client, |it| {
         let token = text(token)?;
-        let request = it.token_requests.borrow_mut().pop_front();
+        let request = it.token_request.take();
         request.ok_or("no token is needed")?.answer(token);
         Ok(true)
     })

@@ -140,9 +140,9 @@ namespace Worldkeep
             try
             {
                 session.Arrival.Reset();
-                session.Tend();
+                session.Tend(deadline);
                 session.TakeSteps(deadline);
-                session.Tend();
+                session.Tend(deadline);
             }
             finally
             {
@@ -233,6 +233,7 @@ namespace Worldkeep
             var request = new Request { Body = encoded, Label = label, Prediction = predict };
             if (expires is TimeSpan patience)
             {
+                session.ServerClock.ExpectDeadline();
                 request.Deadline = Clock.Now + patience.TotalMilliseconds;
                 request.ExpiresAtLatest = session.ServerClock.Latest(Clock.Now, request.Deadline.Value);
             }

@@ -29,6 +29,7 @@ namespace Worldkeep.Tests
         public static void RunScripted()
         {
             Clock.Watch.Stop();
+            Clock.StartedOn = () => 0;
             (Adapter adapter, ScriptedSocket socket) = (null, null);
             while (Console.ReadLine() is string line)
             {

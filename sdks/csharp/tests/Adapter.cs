@@ -43,7 +43,7 @@ namespace Worldkeep.Tests
         private readonly bool hasDatagrams;
         private readonly Dictionary<string, TableView> tables = new Dictionary<string, TableView>();
         private readonly Dictionary<string, CallView> calls = new Dictionary<string, CallView>();
-        private readonly Queue<TaskCompletionSource<string>> tokenRequests = new Queue<TaskCompletionSource<string>>();
+        private readonly Stack<TaskCompletionSource<string>> tokenRequests = new Stack<TaskCompletionSource<string>>();
 
         public static void Run(Func<Uri, IPolledSocket> openSocket)
         {
@@ -133,7 +133,7 @@ namespace Worldkeep.Tests
         private Task<string> AskForToken()
         {
             var request = new TaskCompletionSource<string>();
-            tokenRequests.Enqueue(request);
+            tokenRequests.Push(request);
             Print("asked", new JsonObject());
             return request.Task;
         }
@@ -193,7 +193,7 @@ namespace Worldkeep.Tests
                 case "lookup": CallNamed((string)command["name"]).LookUp(RequestId.Parse((string)command["request"])); break;
                 case "publish": client.Publish(Hex.Parse((string)command["module"]), new[] { (string)command["consent"] }); break;
                 case "token": client.Token = (string)command["token"]; break;
-                case "answer": tokenRequests.Dequeue().SetResult((string)command["token"]); break;
+                case "answer": tokenRequests.Pop().SetResult((string)command["token"]); break;
                 case "save":
                     Print("saved", new JsonObject { ["saved"] = Hex.Format(client.Save()), ["token"] = client.Token });
                     break;

@@ -69,6 +69,25 @@ namespace Worldkeep.Tests
             }
         }
 
+        public static void SlowPollsAndSleepsAreMeasuredAwayBeforeADeadlineIsConverted()
+        {
+            foreach (var (wayBack, slept) in new[] { (500, 0), (1, 5000) })
+            {
+                var (clock, now) = (new ServerClock(), 0L);
+                clock.Welcomed(now, 0, answersPings: true);
+                for (int count = 0; count < 3; count++, now += wayBack)
+                {
+                    clock.Greeted(now);
+                    clock.Answered(now + wayBack, 1000 * now);
+                }
+                if (slept == 0) clock.ExpectDeadline();
+                else foreach (int startedOn in new[] { 0, slept }) clock.AllowForSleep(startedOn);
+                Check.Equal(true, clock.IsVague && clock.Asks(now, hasCompany: false));
+                clock.Answered(now, 1000 * (now + slept));
+                Check.Equal(now + slept, Millis(clock.Expiry(now, now)));
+            }
+        }
+
         private static long Millis(Timestamp? time) => (long)Math.Round(time.Value.Micros / 1000.0);
     }
 }

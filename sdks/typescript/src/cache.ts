@@ -319,6 +319,14 @@ export class RowCache implements Cache {
     return changes;
   }
 
+  /** The tables keep their shapes. */
+  removeAllRows(): Changes {
+    const shapes = [...this.byId.values()].map((store) => store.binding.shape);
+    const block = { offset: 0, timeMs: 0, reset: true, hasAllEvents: true, shapes };
+    const steps = this.applyBlock({ ...block, operations: new Uint8Array(0) }, false);
+    return steps.next().value as Changes;
+  }
+
   private newStore(shape: Shape): Store {
     const definition = this.definitions.get(shape.name);
     const binding = new Binding(shape, definition);

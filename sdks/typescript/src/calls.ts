@@ -15,14 +15,14 @@ import type { ServerClock } from "./clock.js";
 import * as c from "./codec.js";
 import { Deferred } from "./deferred.js";
 import { CallDef } from "./definitions.js";
-import { broken, CallError, type ConnectionError, type Outcome } from "./errors.js";
+import { broken, CallError, type ConnectionError, closedBy, type Outcome } from "./errors.js";
 import { KeptOutcomes, type WantedBy } from "./kept.js";
 import type { Prediction } from "./predicted.js";
 import type * as wire from "./protocol.js";
 import { CLIENT_HEARTBEAT_MS, REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 import { type Intent, type Saved, writeSave } from "./saved.js";
 import type { Answer, Questions, Subscriptions } from "./subscriptions.js";
-import { isSamePlayer } from "./token.js";
+import { playerHash } from "./token.js";
 
 /** No module has this call, so the world refuses it, and that refusal is the request's fence. */
 const NO_SUCH_CALL = 0xffff_ffff;
@@ -35,6 +35,8 @@ const EVICTIONS_MAX = 2;
  * signed in first waits this long for the other to leave.
  */
 const OLDER_EVICTIONS_MAX = 8;
+/** A stream whose player never returns would otherwise stay in saves for good. */
+const LEFT_STREAMS_MAX = 16;
 /**
  * A client without presence cannot take a stream from one that is online. So many attempts outlast a
  * holder whose socket has closed. After them its calls can only be looked up, from another stream.
@@ -255,15 +257,15 @@ export class Calls {
   private identity: string | null = null;
   /** Whether the token has become another player's since the latest Hello. */
   private hasSwitched = false;
-  /** Those of the latest Hello, and of the latest that was welcomed. */
-  private tokenSent = "";
-  private tokenWelcomed = "";
+  /** Hashes of the latest Hello's player, and of the stream's if that is known. */
+  private playerSent = 0;
+  private owner = 0;
   /**
-   * Streams that were left at a switch of players with a call on its way, each with its owner's
-   * token. That call can still run. So when its player returns, the client connects to the stream
+   * Streams that were left at a switch of players with a call on its way.
+   * That call can still run. So when its player returns, the client connects to the stream
    * once more, which shuts the old connection out, and then leaves it.
    */
-  private readonly unfenced = new Map<Stream, string>();
+  private leftStreams: Saved["leftStreams"] = [];
   /** The one of those that the latest Hello named. */
   private fencing: Stream | undefined;
   /** That of the latest Welcome. */
@@ -416,18 +418,26 @@ export class Calls {
   get acknowledgementDelayMs(): number {
     const isWaiting = this.sent > 0;
     if (this.acknowledged > this.told) return isWaiting ? STALL_MS : CLIENT_HEARTBEAT_MS;
+    if (isWaiting && this.kept.hasUnwanted(this.told)) return STALL_MS;
     return isWaiting && this.forgettable > this.told
       ? CLIENT_HEARTBEAT_MS
       : Number.POSITIVE_INFINITY;
   }
 
-  /** Requests that wait although all else is acknowledged may be waiting for what is forgettable. */
-  nextAcknowledgement(): wire.ClientMessage {
-    if (this.sent > 0 && this.acknowledged === this.told) {
+  /**
+   * Requests that wait although all else is acknowledged may be waiting for the outcomes that
+   * nobody wants, and after those for what is forgettable.
+   */
+  nextAcknowledgement(): wire.ClientMessage[] {
+    let discard: wire.ClientMessage | undefined;
+    if (this.sent > 0 && this.kept.hasUnwanted(this.acknowledged)) {
+      this.acknowledged = this.kept.freeUnwanted(this.acknowledged);
+      discard = this.kept.takeDiscard(this.acknowledged);
+    } else if (this.sent > 0 && this.acknowledged === this.told) {
       this.acknowledged = Math.max(this.acknowledged, this.forgettable);
     }
     this.told = this.acknowledged;
-    return { tag: "Acknowledge", value: this.told };
+    return [...(discard ? [discard] : []), { tag: "Acknowledge", value: this.told }];
   }
 
   private lastBeforeUnseen(counts = (_: Pending) => true): number {
@@ -491,6 +501,7 @@ export class Calls {
     const call = new Pending(definition, work, options.label ?? 0);
     call.prediction = options.predict;
     if (options.expiresMs !== undefined) {
+      this.clock.expectDeadline();
       call.deadline = performance.now() + options.expiresMs;
       call.expiresAtLatest = toMicros(this.clock.latest(call.deadline));
     }
@@ -562,10 +573,13 @@ export class Calls {
     // The next number of a stream that is being left may be that of a call which ended as unknown.
     const stream = this.isLeaving && !calls[0]?.sequence ? null : this.stream;
     const settled = stream ? this.releasable() : 0;
-    return writeSave({ ...(stream ?? NO_STREAM), settled, history, requests });
+    const owners = { owner: stream ? this.owner : 0, leftStreams: this.leftStreams };
+    return writeSave({ ...(stream ?? NO_STREAM), settled, history, requests, ...owners });
   }
 
-  private restore({ world, stream, settled, requests }: Saved): void {
+  private restore({ world, stream, settled, requests, owner, leftStreams }: Saved): void {
+    this.owner = owner;
+    this.leftStreams = leftStreams;
     this.stream = stream === NO_STREAM.stream ? null : { world, stream };
     this.settled = this.acknowledged = settled;
     this.pending = requests.map(({ sequence, label, call, mark, intent }) => {
@@ -594,11 +608,15 @@ export class Calls {
   /** For a new connection's Hello. */
   resume(offset: number | null, token: string): wire.Resume | null {
     this.hasSwitched = false;
-    this.tokenSent = token;
-    const left = this.stream ? [] : [...this.unfenced];
-    this.fencing = left.find(([, owners]) => isSamePlayer(owners, token))?.[0];
-    const stream = this.stream ?? this.fencing;
-    return stream ? { ...stream, acknowledged: this.acknowledged, offset } : null;
+    this.playerSent = playerHash(token);
+    this.fencing = this.leftStreams.find(({ owner }) => !this.stream && owner === this.playerSent);
+    const named = this.stream ?? this.fencing;
+    if (!named) return null;
+    return { world: named.world, stream: named.stream, acknowledged: this.acknowledged, offset };
+  }
+
+  private endFencing(): void {
+    this.leftStreams = this.leftStreams.filter((left) => left !== this.fencing);
   }
 
   /**
@@ -611,11 +629,10 @@ export class Calls {
     for (const call of isGone && this.identity !== null ? [] : this.pending) {
       if (!call.mayHaveRun && call.savedOn !== null) call.reportUnknown();
     }
-    if (this.fencing) this.unfenced.delete(this.fencing);
-    // A process that has only loaded a save does not know whose the stream is.
-    const isAnothers = this.identity === null && this.nextSequence !== null;
-    if (this.stream && isAnothers && this.pending[0]?.mayHaveRun) {
-      this.unfenced.set(this.stream, this.tokenWelcomed);
+    this.endFencing();
+    const { stream, owner } = this;
+    if (stream && owner !== 0 && owner !== this.playerSent && this.pending[0]?.mayHaveRun) {
+      this.leftStreams = [...this.leftStreams, { ...stream, owner }].slice(-LEFT_STREAMS_MAX);
     }
     for (const call of this.pending) {
       if (!call.isInDoubt) break;
@@ -635,11 +652,17 @@ export class Calls {
     if (this.stream.world !== world || this.stream.stream !== stream || !isSound) {
       throw broken("the Welcome is for another stream, or has forgotten outcomes");
     }
-    if (this.fencing && this.unfenced.delete(this.fencing)) this.evictions = EVICTIONS_MAX;
+    // The node finds an erased outcome only up to the Hello's `settled`, and a save's may be lower.
+    const toSend = this.pending.filter((call) => (call.sequence ?? 0) >= nextSequence);
+    if (toSend.some((call, at) => call.sequence !== nextSequence + at)) {
+      throw closedBy({ tag: "OtherWorld" });
+    }
+    if (this.fencing) this.evictions = EVICTIONS_MAX;
+    this.endFencing();
     this.shutOuts = 0;
     this.signIn ??= welcome.signIns;
     this.isOlder = !this.isLeaving && this.signIn < welcome.signIns;
-    this.tokenWelcomed = welcome.token ?? this.tokenSent;
+    this.owner = welcome.token === null ? this.playerSent : playerHash(welcome.token);
     this.settled = settled;
     this.acknowledged = Math.max(this.acknowledged, acknowledged);
     this.told = acknowledged;
@@ -669,8 +692,15 @@ export class Calls {
     this.sent = this.pending.filter((call) => call.sequence && call.sequence < nextSequence).length;
   }
 
+  /** After a Welcome: whether a request's outcome was let go since its save. */
+  get hasForgotten(): boolean {
+    const isGone = (at: number) =>
+      at <= this.settled || this.gaps.some(({ first, last }) => first <= at && at <= last);
+    return this.pending.some(({ sequence }) => sequence && isGone(sequence));
+  }
+
   /**
-   * After a Welcome or an outcome: the requests whose outcomes were let go since their save. They are
+   * After a snapshot or an outcome: the requests whose outcomes were let go since their save. They are
    * taken one by one, so that a save that is made on hearing of one still holds the others.
    */
   *forgotten(): Generator<Finished> {

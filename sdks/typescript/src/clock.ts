@@ -17,7 +17,12 @@ const PONGS_AWAITED_MAX = 3;
 const DRIFT = 5000;
 /** An exchange that misses the bounds by more shows that a clock has jumped. */
 const JUMP_MIN_MS = 20;
-/** The first exchanges may be slow, while the game is loading, so a few follow each other soon. */
+/** A shorter sleep makes no call expire early by more than is allowed. */
+const SLEEP_MIN_MS = 50;
+/**
+ * The first exchanges may be slow, while the game is loading, so a few follow each other soon.
+ * More do for as long as the bounds are wide.
+ */
 const EARLY_PONGS = 4;
 const EARLY_PERIOD_MS = 1000;
 const PERIOD_MS = 10_000;
@@ -39,7 +44,11 @@ export class ServerClock {
   private pongs = 0;
   /** When the Hello or the `Ping` that is on its way was sent. */
   private askedAt: number | null = null;
+  private sleptSinceAskingMs = 0;
   private due = 0;
+  private hasHadDeadline = false;
+  /** The time of day when `performance.now()` was 0, as of the last look. */
+  private startedOn = Date.now() - performance.now();
 
   /** The best guess. A Hello waits for its login, so the Welcome's way was the short one. */
   get time(): number | null {
@@ -59,13 +68,46 @@ export class ServerClock {
     return Math.min(this.latest(deadline), earliest + LATENESS_MAX_MS);
   }
 
+  /**
+   * A call is about to get a deadline. The `Pong`s before the first may only have seemed slow, while
+   * the game was loading.
+   */
+  expectDeadline(): void {
+    if (!this.hasHadDeadline) this.awaitMorePongs();
+    this.hasHadDeadline = true;
+  }
+
+  private awaitMorePongs(): void {
+    this.bounds &&= { ...this.bounds, pongs: Math.min(this.bounds.pongs, 1) };
+  }
+
+  /** If the time of day has gained on `performance.now()`, that may have stood still. */
+  private allowForSleep(): void {
+    const sleptMs = Date.now() - performance.now() - this.startedOn;
+    this.startedOn += sleptMs;
+    if (sleptMs <= SLEEP_MIN_MS) return;
+    this.bounds &&= { ...this.bounds, latest: this.bounds.latest + sleptMs };
+    this.sleptSinceAskingMs += sleptMs;
+    this.due = 0;
+    this.awaitMorePongs();
+  }
+
   get isVague(): boolean {
-    if (!this.canPing || !this.bounds) return false;
-    const { earliest, latest, pongs } = this.bounds;
-    return latest - earliest > VAGUE_WIDTH_MS && pongs < PONGS_AWAITED_MAX;
+    this.allowForSleep();
+    return this.canPing && this.isWide && (this.bounds?.pongs ?? 0) < PONGS_AWAITED_MAX;
+  }
+
+  private get isWide(): boolean {
+    return this.bounds !== null && this.bounds.latest - this.bounds.earliest > VAGUE_WIDTH_MS;
   }
 
   greeted(): void {
+    this.ask();
+  }
+
+  private ask(): void {
+    this.allowForSleep();
+    this.sleptSinceAskingMs = 0;
     this.askedAt = performance.now();
   }
 
@@ -80,7 +122,7 @@ export class ServerClock {
   asks(hasCompany: boolean): boolean {
     if (!this.canPing || this.askedAt !== null) return false;
     const isDue = this.pongs === 0 || this.isVague || (hasCompany && this.due <= performance.now());
-    if (isDue) this.askedAt = performance.now();
+    if (isDue) this.ask();
     return isDue;
   }
 
@@ -88,10 +130,12 @@ export class ServerClock {
     if (this.askedAt === null) return;
     this.roundTrip = performance.now() - this.askedAt;
     this.narrow(time, 1);
-    this.due = this.measuredAt + (++this.pongs < EARLY_PONGS ? EARLY_PERIOD_MS : PERIOD_MS);
+    const isEarly = ++this.pongs < EARLY_PONGS || this.isWide;
+    this.due = this.measuredAt + (isEarly ? EARLY_PERIOD_MS : PERIOD_MS);
   }
 
   private agedBounds(): Bounds | null {
+    this.allowForSleep();
     if (!this.bounds) return null;
     const { earliest, latest, pongs } = this.bounds;
     const drift = (performance.now() - this.measuredAt) / DRIFT;
@@ -103,7 +147,7 @@ export class ServerClock {
     const old = this.agedBounds();
     this.measuredAt = performance.now();
     const earliest = Number(micros) / 1000 - this.measuredAt;
-    const latest = Number(micros) / 1000 - this.askedAt;
+    const latest = Number(micros) / 1000 - this.askedAt + this.sleptSinceAskingMs;
     const clamp = (time: number) => Math.min(Math.max(time, earliest), latest);
     this.bounds =
       old && old.earliest <= latest + JUMP_MIN_MS && earliest <= old.latest + JUMP_MIN_MS

@@ -9,7 +9,7 @@ import { Reader } from "./binary.js";
 import { Changes, isRowOperation, type RowCache } from "./cache.js";
 import type { Calls, Finished } from "./calls.js";
 import type { ServerClock } from "./clock.js";
-import { broken, closedBy, QueryError } from "./errors.js";
+import { broken, ConnectionError, closedBy, QueryError } from "./errors.js";
 import { type Emitter, Update } from "./events.js";
 import type { History } from "./history.js";
 import * as wire from "./protocol.js";
@@ -40,6 +40,15 @@ export function report({ calls, events }: State, call: Finished): void {
 }
 
 const NO_TAG = new Reader(new Uint8Array(0));
+
+export function emptyCache(state: State): void {
+  const { cache, history, events } = state;
+  state.resumable = false;
+  if (cache.offset === 0) return;
+  history.keep(cache.offset);
+  cache.offset = 0;
+  events.emit("update", new Update("snapshot", 0, 0, cache.removeAllRows(), NO_TAG, 0));
+}
 
 /** The next item, if it is a message. */
 export function peekAtMessage(frame: Reader): wire.ServerMessage | null {
@@ -248,9 +257,13 @@ export class FrameReader {
     state.nodeBuild = welcome.build;
     state.identity = welcome.identity;
     if (state.token === this.tokenSent) state.token = welcome.token ?? state.token;
+    // Such a call must finish after its changes, and only a snapshot is known to have them.
+    if (state.resumable && state.calls.hasForgotten) {
+      state.resumable = false;
+      throw new ConnectionError("dropped", "an outcome is gone, so the cache needs a snapshot");
+    }
     this.phase = "syncing";
     if (!this.hasMoved) state.events.emit("connected", { node: this.node });
-    this.report(null);
   }
 
   private resume(shapes: readonly wire.Shape[]): void {
@@ -292,5 +305,6 @@ export class FrameReader {
     events.emit("update", update);
     for (const error of leftOut) events.emit("queryDropped", error);
     if (restored !== null) events.emit("queryRestored", restored);
+    if (!this.abandoned) this.report(null);
   }
 }

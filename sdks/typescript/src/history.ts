@@ -11,6 +11,11 @@ export class History {
     return this.known && { ...this.known, offset: Math.max(this.known.offset, cacheOffset) };
   }
 
+  /** For when the cache is about to lose its offset. */
+  keep(cacheOffset: number): void {
+    this.known = this.mark(cacheOffset);
+  }
+
   enterTerm(term: bigint): void {
     this.known = { term, offset: this.known?.offset ?? 0 };
   }

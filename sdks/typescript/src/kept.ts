@@ -82,17 +82,27 @@ export class KeptOutcomes {
       through = Math.max(through, this.remove(0));
     }
     if (!this.isCrowded(requests)) return through;
-    for (const wantedBy of ["nobody", "another client"]) {
-      for (
-        let at = 0;
-        at < this.outcomes.length && this.isCrowded(requests + ROOM_AFTER_DISCARD);
-      ) {
-        if (this.outcomes[at]?.wantedBy !== wantedBy) at++;
-        else if (at === 0) through = Math.max(through, this.remove(0));
-        else {
-          this.lastDiscarded = Math.max(this.lastDiscarded, this.remove(at));
-          this.owesDiscard = true;
-        }
+    through = this.free("nobody", requests + ROOM_AFTER_DISCARD, through);
+    return this.free("another client", requests + ROOM_AFTER_DISCARD, through);
+  }
+
+  hasUnwanted(acknowledged: number): boolean {
+    return this.outcomes.some((it) => it.wantedBy === "nobody" && it.sequence > acknowledged);
+  }
+
+  /** Returns the new `acknowledged`. */
+  freeUnwanted(acknowledged: number): number {
+    return this.free("nobody", REQUESTS_IN_FLIGHT_MAX, this.makeRoomFor(0, acknowledged));
+  }
+
+  private free(wantedBy: WantedBy, requests: number, acknowledged: number): number {
+    let through = acknowledged;
+    for (let at = 0; at < this.outcomes.length && this.isCrowded(requests); ) {
+      if (this.outcomes[at]?.wantedBy !== wantedBy) at++;
+      else if (at === 0) through = Math.max(through, this.remove(0));
+      else {
+        this.lastDiscarded = Math.max(this.lastDiscarded, this.remove(at));
+        this.owesDiscard = true;
       }
     }
     return through;

@@ -47,15 +47,22 @@ const saved = c.struct({
   history: c.option(historyMark),
   requests: c.list(c.struct({ ...request, mark: c.u64, intent })),
 });
+/** After all else, unless an earlier release wrote the save. An owner is a `playerHash`, or 0. */
+const owners = c.struct({
+  owner: c.u32,
+  leftStreams: c.list(c.struct({ world: c.opaqueId, stream: c.u64, owner: c.u32 })),
+});
+const NO_OWNERS = { owner: 0, leftStreams: [] };
 const firstRelease = c.struct({ ...place, requests: c.list(c.struct(request)) });
 
-export type Saved = c.ValueOf<typeof saved>;
+export type Saved = c.ValueOf<typeof saved> & c.ValueOf<typeof owners>;
 export type Intent = Exclude<c.ValueOf<typeof intent>["tag"], "ReportUnknownAs">;
 
-export function writeSave(save: Saved): string {
+export function writeSave({ owner, leftStreams, ...save }: Saved): string {
   const writer = new Writer();
   saved.write(writer, save);
   for (const { call } of save.requests) if (call?.later) later.write(writer, call.later);
+  owners.write(writer, { owner, leftStreams });
   return SIGNATURE + toHex(writer.finish());
 }
 
@@ -64,8 +71,9 @@ function readSigned(reader: Reader): Saved {
   for (const { call } of reader.left > 0 ? save.requests : []) {
     if (call) call.later = later.read(reader);
   }
+  const last = reader.left > 0 ? owners.read(reader) : NO_OWNERS;
   reader.finish();
-  return save;
+  return { ...save, ...last };
 }
 
 export function readSave(text: string): Saved {
@@ -75,7 +83,7 @@ export function readSave(text: string): Saved {
     const old = c.decode(firstRelease, fromHex(text));
     const added = { mark: 0n, intent: { tag: "Run" } } as const;
     const requests = old.requests.map((request) => ({ ...request, ...added }));
-    return { ...old, history: null, requests };
+    return { ...old, ...NO_OWNERS, history: null, requests };
   } catch (cause) {
     throw new TypeError(`\`saved\` is not what \`save()\` returned: ${cause}`, { cause });
   }

@@ -3,7 +3,7 @@
 import { DecodeError, Writer } from "./binary.js";
 import type { Dialer } from "./dialer.js";
 import { broken, ConnectionError, closedBy, incompatible } from "./errors.js";
-import { FrameReader, report, type State } from "./frames.js";
+import { emptyCache, FrameReader, report, type State } from "./frames.js";
 import { MoveAttempt, nearPatienceMs } from "./moving.js";
 import { Pacer } from "./pacer.js";
 import { Parts } from "./parts.js";
@@ -48,6 +48,8 @@ export class Session {
   private readonly pacer: Pacer | null;
   private closing = false;
   private flushQueued = false;
+  /** Whether the rows are the last player's, or those of a history that was erased. */
+  private isCacheStale = false;
   /** The refusal for which the game has yet to give a fresh token. */
   private refusal: ConnectionError | null = null;
   /**
@@ -118,6 +120,7 @@ export class Session {
     if (token === state.token) return;
     if (!isSamePlayer(token, state.token)) {
       state.calls.switchPlayer();
+      this.isCacheStale = true;
       this.flushSoon();
     }
     state.token = token;
@@ -410,7 +413,7 @@ export class Session {
       this.send([{ tag: "Acknowledge", value: 0 }]);
     } else if (phase === "live" && isHeartbeatDue) {
       if (this.dropIfOfNoUse()) return;
-      this.sendLive([this.state.calls.nextAcknowledgement()]);
+      this.sendLive(this.state.calls.nextAcknowledgement());
       this.acknowledgedAt = now;
     }
     const delay =
@@ -421,6 +424,7 @@ export class Session {
   /** Changes of queries go first, so that a call's rows reach a query that was made before it. */
   private flush(): void {
     const { subscriptions, calls, questions } = this.state;
+    this.emptyStaleCache();
     if (calls.hasOneToRefuse && calls.limit !== 0) this.refuseHeld();
     if (!this.isLive || this.dropIfOfNoUse()) return;
     if (calls.hasOneToRefuse) {
@@ -435,7 +439,7 @@ export class Session {
     const now = performance.now();
     if (hasRequest) this.acknowledgedAt = now;
     else if (now - this.acknowledgedAt >= calls.acknowledgementDelayMs) {
-      messages.push(calls.nextAcknowledgement());
+      messages.push(...calls.nextAcknowledgement());
       this.acknowledgedAt = now;
     }
     this.sendLive(messages);
@@ -443,6 +447,13 @@ export class Session {
       this.mayTimeCall = false;
       this.timedCall = { sentAt: this.sentAt, settled: calls.settled };
     }
+  }
+
+  /** It waits until no connection brings more rows. */
+  private emptyStaleCache(): void {
+    if (!this.isCacheStale || this.frames) return;
+    this.isCacheStale = false;
+    emptyCache(this.state);
   }
 
   private refuseHeld(): void {
@@ -531,7 +542,7 @@ export class Session {
     // A fresh token may expire before any node can be reached.
     this.hasAskedForToken &&= isRefused;
     if (isRefused && this.tryAnotherToken(reason, frames?.tokenSent)) {
-      this.state.events.emit("disconnected", { node, reason });
+      this.tellOfLoss(node, reason);
       return;
     }
     const recovery = this.recover(reason);
@@ -541,7 +552,12 @@ export class Session {
       return;
     }
     this.after(this.dialer.lost(recovery === "elsewhere"), () => this.connect());
-    this.state.events.emit("disconnected", { node, reason });
+    this.tellOfLoss(node, reason);
+  }
+
+  private tellOfLoss(node: number, reason: ConnectionError): void {
+    this.emptyStaleCache();
+    if (!this.stopReason) this.state.events.emit("disconnected", { node, reason });
   }
 
   /** At the same node, so that a bad token is refused twice in a row. False if there is none. */
@@ -577,6 +593,7 @@ export class Session {
     this.refusal = null;
     for (const part of [calls, subscriptions, questions]) part.stop(reason);
     events.emit("stopped", reason);
+    this.emptyStaleCache();
   }
 
   private giveUpStream(isGone: boolean): void {
@@ -608,7 +625,7 @@ export class Session {
       case "StreamGone":
         if (close?.tag === "OtherWorld") {
           if (state.cache.offset > 0) state.calls.historyLost();
-          state.cache.offset = 0;
+          this.isCacheStale = true;
           state.history.forget();
         }
         this.giveUpStream(close?.tag === "StreamGone");

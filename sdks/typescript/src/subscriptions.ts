@@ -114,7 +114,7 @@ export class Subscriptions {
 
   /**
    * Removes the unsent change that sets the same queries as `next`, unless a change in between
-   * drops any query or names one of these.
+   * drops any query, names one of these, or may count on its new columns.
    */
   private collapseInto(next: Pending): void {
     const own = new Set(namedBy(next.change));
@@ -125,7 +125,8 @@ export class Subscriptions {
       const ids = new Set(namedBy(change));
       const shared = [...ids].filter((id) => own.has(id)).length;
       if (shared === 0) continue;
-      if (shared === ids.size && shared === own.size) {
+      const isLast = at === this.changes.length - 1;
+      if (shared === ids.size && shared === own.size && (isLast || this.keepsColumns(at))) {
         this.changes.splice(at, 1);
         for (const done of next.waiting) waiting.push(done);
         next.waiting = waiting;
@@ -135,6 +136,15 @@ export class Subscriptions {
       }
       return;
     }
+  }
+
+  /** Whether each query that this change replaces is the same from `SELECT` to `WHERE`. */
+  private keepsColumns(at: number): boolean {
+    const start = ({ text, list }: wire.WireQuery) =>
+      `${list} ${/select\s.*?(?=\swhere\s|$)/is.exec(text.trim().replace(/\s+/g, " "))}`;
+    const before = this.after(at);
+    const { set } = (this.changes[at] as Pending).change;
+    return set.every(([id, query]) => start(before.get(id) ?? query) === start(query));
   }
 
   /** The queries as they will be once this many changes have taken effect. */

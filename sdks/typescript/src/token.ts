@@ -11,13 +11,33 @@ export function isSamePlayer(left: string, right: string): boolean {
   return left === right || (player !== null && player === playerOf(right));
 }
 
+/** Stands for a token's player in a save, which must not hold the token. It is FNV-1a, over UTF-16. */
+export function playerHash(token: string): number {
+  const player = playerOf(token) ?? token;
+  let hash = 0x811c_9dc5;
+  for (let at = 0; at < player.length; at++) {
+    hash = Math.imul(hash ^ player.charCodeAt(at), 0x0100_0193);
+  }
+  return hash >>> 0;
+}
+
 function playerOf(token: string): string | null {
   try {
     const base64 = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
-    const bytes = Uint8Array.from(atob(base64), (byte) => byte.charCodeAt(0));
-    const { iss, sub } = JSON.parse(fromUtf8(bytes));
-    return typeof iss === "string" && typeof sub === "string" ? JSON.stringify([iss, sub]) : null;
+    const { iss, sub } = JSON.parse(atob(base64).replace(/[\x80-\xff]+/g, decodedIfValid));
+    if (typeof iss !== "string" || typeof sub !== "string") return null;
+    // Google names itself in two ways, and a node takes them for one.
+    return `${iss === "accounts.google.com" ? "https://" : ""}${iss}\0${sub}`;
   } catch {
     return null;
+  }
+}
+
+/** Another claim may hold bytes that are no UTF-8. */
+function decodedIfValid(bytes: string): string {
+  try {
+    return fromUtf8(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0)));
+  } catch {
+    return "\ufffd";
   }
 }

@@ -186,7 +186,7 @@ class Adapter {
         client.token = command.token;
         return;
       case "answer":
-        return this.tokenRequests.shift()?.(command.token);
+        return this.tokenRequests.pop()?.(command.token);
       case "save":
         return print("saved", { saved: client.save(), token: client.token });
       case "report": {

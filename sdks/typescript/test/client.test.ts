@@ -417,14 +417,15 @@ test("a call with 8-bit integers is converted for a world with wider ones", asyn
 
 test("a refused token is replaced once by the game while the client waits", async (context) => {
   let asked = 0;
-  const freshToken = async () => `fresh ${++asked}`;
-  const { node, socket, client } = await live(context, { token: "old", freshToken });
+  const ofAnn = (signature: string) => `h.${btoa('{"iss":"i","sub":"ann"}')}.${signature}`;
+  const freshToken = async () => ofAnn(`fresh ${++asked}`);
+  const { node, socket, client } = await live(context, { token: ofAnn("old"), freshToken });
   const expired = { tag: "Close", value: { tag: "Unauthenticated", value: "expired" } } as const;
   socket.receive(new Frame(10).message(expired));
   const next = await node.accept();
   const [hello] = next.sent;
   assert(hello?.tag === "Hello");
-  assert.deepEqual([hello.value.token, hello.value.resume?.offset], ["fresh 1", 10]);
+  assert.deepEqual([hello.value.token, hello.value.resume?.offset], [ofAnn("fresh 1"), 10]);
   next.receive(new Frame(10).message(expired));
   assert.deepEqual([client.status, asked], ["stopped", 1]);
 });

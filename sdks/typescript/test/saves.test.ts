@@ -370,7 +370,7 @@ for (const [mark, kind] of [
   });
 }
 
-test("an unread outcome without a label is acknowledged once a call has waited 15 s", async (context) => {
+test("an unread outcome without a label is acknowledged once a call has waited a second", async (context) => {
   let now = Math.ceil(performance.now());
   context.mock.method(performance, "now", () => now);
   const { client, socket, commit, saved } = await awaiting(context);
@@ -380,9 +380,9 @@ test("an unread outcome without a label is acknowledged once a call has waited 1
   await commit(1);
   await finished;
   client.acknowledge();
-  for (let second = 1; second <= 15; second++) {
+  for (let tenth = 1; tenth <= 10; tenth++) {
     assert(socket.sent.splice(0).every(({ tag }) => tag === "Query"));
-    now += 1000;
+    now += 100;
     socket.receive(new Frame(10).message({ tag: "Progress", value: 10 }));
     client.query("SELECT * FROM hero").catch(() => {});
     await new Promise(setImmediate);

@@ -6,8 +6,8 @@
 use super::store::{Cursor, ROWS_PER_STEP};
 use super::{Cache, Changes, Entry, RowTypes, check_shape, row_operation};
 use crate::Reason;
-use worldkeep_protocol::{Block, TableShape, ops};
-use worldkeep_schema::{Codec, Reader, TableId};
+use worldkeep_protocol::{Block, Millis, TableShape, ops};
+use worldkeep_schema::{Codec, Offset, Reader, TableId};
 
 /// A block with less to read and to compare takes about a millisecond, and is not worth a copy.
 const UNPAUSED_BYTES_MAX: usize = 32 << 10;
@@ -147,5 +147,26 @@ impl Staging {
         for entry in (cache.tables.iter_mut()).filter(|it| self.kept.contains(&it.id)) {
             entry.store.undo(&self.changes);
         }
+    }
+}
+
+impl Cache {
+    /// The tables keep their shapes.
+    pub(crate) fn remove_all_rows(&mut self, types: &RowTypes) -> Changes {
+        const KNOWN: &str = "the cache has taken these shapes before";
+        let shapes = (self.tables.iter())
+            .map(|it| TableShape::from_bytes(it.store.encoded_shape()).expect(KNOWN));
+        let block = Block {
+            offset: Offset(0),
+            time: Millis(0),
+            reset: true,
+            has_all_events: true,
+            shapes: shapes.collect(),
+        };
+        let mut staging = Staging::new(self, &block, Vec::new(), types).expect(KNOWN);
+        staging
+            .advance(self, None)
+            .expect("it has no rows to fail on");
+        staging.commit(self)
     }
 }

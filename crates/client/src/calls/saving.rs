@@ -3,6 +3,7 @@
 use super::{Calls, NO_STREAM};
 use crate::Saved;
 use crate::client::ServerClock;
+use crate::token::player_hash;
 use worldkeep_protocol::{HistoryMark, Resume};
 use worldkeep_schema::{Moment, Offset, WorldId};
 
@@ -29,12 +30,14 @@ impl Calls {
             settled: kept.map_or(0, |_| self.releasable()),
             history,
             requests,
+            owner: kept.map_or(0, |_| self.owner),
+            left_streams: self.left_streams.clone(),
         }
     }
 
     /// For a new connection's Hello.
     pub fn resume(&mut self, offset: Option<Offset>, token: &str) -> Option<Resume> {
-        (self.has_switched, self.token_sent) = (false, token.into());
+        (self.has_switched, self.player_sent) = (false, player_hash(token));
         let acknowledged = self.acknowledged;
         let resume = |(world, stream)| Resume {
             world,
@@ -42,7 +45,9 @@ impl Calls {
             acknowledged,
             offset,
         };
-        let unfenced = || Some(self.unfenced[self.unfenced_of_hello()?].1);
-        self.stream.or_else(unfenced).map(resume)
+        let left = self.left_stream_of_hello().map(|at| self.left_streams[at]);
+        self.stream
+            .or(left.map(|it| (it.world, it.stream)))
+            .map(resume)
     }
 }

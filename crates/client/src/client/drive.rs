@@ -65,6 +65,8 @@ pub(super) struct Session {
     pub may_send: bool,
     /// Whether this connection has brought a snapshot, or has resumed.
     pub has_rows: bool,
+    /// Whether the rows are the last player's, or those of a history that was erased.
+    pub is_cache_stale: bool,
     /// Whether there is an unfinished block, which goes before the next frame's items.
     pub is_in_block: bool,
     /// The Goodbye went before the Welcome came, so nothing that this connection brings is read.
@@ -86,7 +88,7 @@ pub(super) struct Session {
     pub patience: Duration,
     /// What requests on their way add to that. It is worked out only once the rest has run out.
     pub upload_patience: Duration,
-    /// When to connect, or to send a heartbeat.
+    /// When to connect, or to send a heartbeat. During a handshake, when that began.
     pub due: Moment,
     /// When to send one between the Welcome and the rows, which may be long on a narrow link.
     pub early_heartbeat: Option<Moment>,
@@ -112,6 +114,7 @@ impl Session {
             has_work: false,
             may_send: false,
             has_rows: false,
+            is_cache_stale: false,
             is_in_block: false,
             is_left_unwelcomed: false,
             bytes_received: 0,
@@ -143,6 +146,11 @@ impl Session {
     /// Whether it is live, and the program has not asked to change that.
     pub fn is_settled(&self) -> bool {
         self.phase == Phase::Live && self.wish.is_none()
+    }
+
+    pub(super) fn must_empty_cache(&self) -> bool {
+        use Phase::*;
+        self.is_cache_stale && matches!(self.phase, Offline | Opening | Opened | Stopped)
     }
 
     fn may_say_goodbye(&self) -> bool {
@@ -211,6 +219,7 @@ impl Client {
         let session = &self.session;
         if session.must_disconnect
             || session.wish.is_some()
+            || session.must_empty_cache()
             || self.is_interrupted()
             || session.has_work && session.may_send
         {
@@ -253,7 +262,7 @@ impl Client {
     /// The WebSocket is open.
     pub fn connected(&mut self, now: Moment) {
         if self.session.phase == Phase::Opening {
-            let handshake = now.since(self.session.heard_at);
+            let handshake = now.since(self.session.due);
             self.rest.link_patience = LinkPatience::new(handshake, self.rest.calls.len());
             // A Welcome takes a commit, which may have to wait for an election.
             self.enter(Phase::Opened, now, 2 * self.rest.dialer.patience());
@@ -266,10 +275,10 @@ impl Client {
         self.session.patience = self.session.patience.saturating_sub(excess);
     }
 
-    /// Bytes have arrived, if only part of a frame.
+    /// Bytes have arrived, if only part of a frame, or the handshake has taken a step.
     #[inline]
     pub fn heard(&mut self, now: Moment) {
-        if !matches!(self.session.phase, Phase::Opening | Phase::Closing) {
+        if self.session.phase != Phase::Closing {
             self.session.heard_at = now;
         }
     }
@@ -364,6 +373,7 @@ impl Client {
         if std::mem::take(&mut self.session.must_disconnect) {
             return Some(Effect::Disconnect);
         }
+        self.empty_stale_cache(handler);
         match self.session.phase {
             Phase::Offline if self.session.due <= now => {
                 match self.rest.renewal.answer() {
@@ -384,6 +394,7 @@ impl Client {
                     }
                 }
                 self.enter(Phase::Opening, now, self.rest.dialer.patience());
+                self.session.due = now;
                 Some(Effect::Connect { node: self.node() })
             }
             Phase::Opened => Some(self.hello(now)),
@@ -489,6 +500,7 @@ impl Client {
                 if recovery == Recovery::SameNode {
                     self.rest.dialer.node = node;
                 }
+                self.empty_stale_cache(handler);
                 self.tell(
                     handler,
                     Event::Disconnected {
@@ -521,7 +533,7 @@ impl Client {
                     if self.cache.offset > Offset(0) {
                         self.rest.calls.history_lost();
                     }
-                    (self.cache.offset, self.rest.history) = (Offset(0), None);
+                    (self.session.is_cache_stale, self.rest.history) = (true, None);
                 }
                 self.give_up_stream(now, is_same_world);
                 Recovery::Here

@@ -4,9 +4,9 @@ use super::drive::Phase;
 use super::frame::broken;
 use super::{Client, Handler};
 use crate::cache::Staging;
-use crate::{Event, QueryRows, Reason, Update};
+use crate::{Cause, Event, QueryRows, Reason, Update};
 use worldkeep_protocol::ops::{self, Item};
-use worldkeep_protocol::{Block, ClientMessage, ServerMessage, Welcome};
+use worldkeep_protocol::{Block, ClientMessage, Millis, ServerMessage, Welcome};
 use worldkeep_schema::{Moment, Offset, Reader, Schema, TableKind};
 
 impl Client {
@@ -141,11 +141,14 @@ impl Client {
         if let Some(token) = welcome.token.filter(|_| !self.rest.token_is_new) {
             self.rest.token = token;
         }
+        // Such a call must finish after its changes, and only a snapshot is known to have them.
+        if self.rest.calls.has_forgotten() && std::mem::take(&mut self.rest.resumable) {
+            return Err(Reason::Dropped);
+        }
         self.enter(Phase::Syncing, now, self.rest.dialer.patience());
         if !self.session.is_arriving {
             self.tell(handler, Event::Connected { node: self.node() });
         }
-        self.report_forgotten(handler);
         Ok(())
     }
 
@@ -182,6 +185,29 @@ impl Client {
         self.rest.unfinished_block = Some(Box::new((block, staging)));
         self.session.is_in_block = true;
         Ok(())
+    }
+
+    /// For rows that are the last player's, or of a history that was erased. It waits until no
+    /// connection brings more.
+    pub(super) fn empty_stale_cache(&mut self, handler: &mut impl Handler) {
+        if !self.session.must_empty_cache() {
+            return;
+        }
+        (self.session.is_cache_stale, self.rest.resumable) = (false, false);
+        self.rest.history = self.history_mark();
+        if std::mem::take(&mut self.cache.offset) > Offset(0) {
+            let update = Update {
+                cause: Cause::Snapshot,
+                offset: Offset(0),
+                time: Millis(0).into(),
+                tag: &[],
+                changes: &self.cache.remove_all_rows(&self.rest.row_types),
+                call: None,
+                lacks_events: false,
+                bytes: 0,
+            };
+            self.tell(handler, Event::Update(update));
+        }
     }
 
     /// Returns whether the block is done. Until then the cache shows none of it.
@@ -247,6 +273,7 @@ impl Client {
                 },
             );
         }
+        self.report_forgotten(handler);
         Ok(true)
     }
 }

@@ -264,7 +264,7 @@ impl Client {
         let token = token.into();
         if !is_same_player(&token, &self.rest.token) {
             self.rest.calls.switch_player();
-            self.session.has_work = true;
+            (self.session.has_work, self.session.is_cache_stale) = (true, true);
         }
         if token != self.rest.token {
             self.rest.token_is_new = true;
@@ -394,6 +394,7 @@ impl Client {
 
     fn expire_within(&mut self, ticket: Ticket, patience: Duration) {
         let now = self.exact_time(self.now());
+        self.rest.clock.expect_deadline();
         let expiry = Expiry {
             at_latest: self.rest.clock.latest(now, now + patience),
             deadline: Some(now + patience),
@@ -552,6 +553,12 @@ impl Client {
     #[cfg(feature = "net")]
     pub(crate) fn use_system_clock(&mut self, now: Moment, instant: Instant) {
         self.rest.system_clock = Some((now, instant));
+    }
+
+    #[cfg(feature = "net")]
+    pub(crate) fn may_have_slept(&mut self, time: Duration) {
+        self.rest.clock.may_have_slept(time);
+        self.session.has_work = true;
     }
 
     pub(crate) fn calls_mut(&mut self) -> &mut Calls {

@@ -81,7 +81,7 @@ impl Client {
         }
         self.session.has_work = self.session.held_over.is_some();
         if bytes.is_empty() && self.acknowledgement_due() <= now {
-            self.rest.calls.next_acknowledgement().encode(&mut bytes);
+            self.rest.calls.write_acknowledgement(&mut bytes);
             self.session.acknowledged_at = now;
         }
         // A long message would slow the `Ping` down, and may have no room for it.

@@ -18,6 +18,7 @@ const DRIFT: u32 = 5000;
 /// An exchange that misses the bounds by more shows that a clock has jumped.
 const JUMP_MIN: Duration = Duration::from_millis(20);
 /// The first exchanges may be slow, while the game is loading, so a few follow each other soon.
+/// More do for as long as the bounds are wide.
 const EARLY_PONGS: usize = 4;
 const EARLY_PERIOD: Duration = Duration::from_secs(1);
 const PERIOD: Duration = Duration::from_secs(10);
@@ -32,7 +33,9 @@ pub(crate) struct ServerClock {
     round_trip: Option<Duration>,
     /// When the Hello or the `Ping` that is on its way was sent.
     asked_at: Option<Moment>,
+    slept_since_asking: Duration,
     due: Moment,
+    has_had_deadline: bool,
 }
 
 /// What the world's time was at `Moment(0)`.
@@ -80,12 +83,35 @@ impl ServerClock {
         self.can_ping && self.bounds.is_some_and(is_vague)
     }
 
+    /// A call is about to get a deadline. The `Pong`s before the first may only have seemed slow,
+    /// while the game was loading.
+    pub fn expect_deadline(&mut self) {
+        if !std::mem::replace(&mut self.has_had_deadline, true) {
+            self.await_more_pongs();
+        }
+    }
+
+    /// The time of day has gained on this machine's steady clock, which may have stood still.
+    #[cfg(feature = "net")]
+    pub fn may_have_slept(&mut self, time: Duration) {
+        if let Some(bounds) = &mut self.bounds {
+            bounds.latest = bounds.latest + time;
+        }
+        self.slept_since_asking += time;
+        self.due = Moment(0);
+        self.await_more_pongs();
+    }
+
+    fn await_more_pongs(&mut self) {
+        (self.bounds.iter_mut()).for_each(|it| it.pongs = it.pongs.min(1));
+    }
+
     pub fn round_trip(&self) -> Option<Duration> {
         self.round_trip
     }
 
     pub fn greeted(&mut self, now: Moment) {
-        self.asked_at = Some(now);
+        (self.asked_at, self.slept_since_asking) = (Some(now), Duration::ZERO);
     }
 
     pub fn welcomed(&mut self, now: Moment, welcome: &Welcome) {
@@ -99,7 +125,7 @@ impl ServerClock {
         let is_due = self.pongs == 0 || self.is_vague() || has_company && self.due <= now;
         let asks = is_due && self.can_ping && self.asked_at.is_none();
         if asks {
-            self.asked_at = Some(now);
+            (self.asked_at, self.slept_since_asking) = (Some(now), Duration::ZERO);
         }
         asks
     }
@@ -107,7 +133,8 @@ impl ServerClock {
     pub fn answered(&mut self, now: Moment, time: Timestamp) {
         if let Some(round_trip) = self.narrow(now, time, 1) {
             (self.pongs, self.round_trip) = (self.pongs + 1, Some(round_trip));
-            let is_early = self.pongs < EARLY_PONGS;
+            let is_early =
+                self.pongs < EARLY_PONGS || self.bounds.is_some_and(|it| it.width() > VAGUE_WIDTH);
             self.due = now + if is_early { EARLY_PERIOD } else { PERIOD };
         }
     }
@@ -116,7 +143,7 @@ impl ServerClock {
     fn narrow(&mut self, now: Moment, time: Timestamp, pongs: usize) -> Option<Duration> {
         let round_trip = now.since(self.asked_at.take()?);
         let earliest = time - now.since(Moment(0));
-        let latest = earliest + round_trip;
+        let latest = earliest + round_trip + self.slept_since_asking;
         let agrees =
             |old: &Bounds| old.earliest <= latest + JUMP_MIN && earliest <= old.latest + JUMP_MIN;
         let old = self.bounds.map(|it| it.aged(now)).filter(agrees);
@@ -127,5 +154,37 @@ impl ServerClock {
             pongs: old.map_or(0, |it| it.pongs) + pongs,
         });
         Some(round_trip)
+    }
+}
+
+#[cfg(all(test, feature = "net"))]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn slow_polls_and_sleeps_are_measured_away_before_a_deadline_is_converted() {
+        for (way_back, slept) in [(500 * MS, Duration::ZERO), (MS, 5000 * MS)] {
+            let mut clock = ServerClock {
+                can_ping: true,
+                ..ServerClock::default()
+            };
+            let (mut now, time) = (Moment(0), |at: Moment| {
+                Timestamp(1 << 50) + at.since(Moment(0))
+            });
+            for _ in 0..PONGS_AWAITED_MAX {
+                clock.greeted(now);
+                clock.answered(now + way_back, time(now));
+                now = now + way_back;
+            }
+            match slept.is_zero() {
+                true => clock.expect_deadline(),
+                false => clock.may_have_slept(slept),
+            }
+            assert!(clock.is_vague() && clock.asks(now, false));
+            clock.answered(now, time(now + slept));
+            assert_eq!(clock.expiry(now, now), Some(time(now + slept)));
+        }
     }
 }

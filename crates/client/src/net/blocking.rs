@@ -113,10 +113,15 @@ impl Connection {
         self.pool.waker()
     }
 
-    /// Returns once the query's rows are in the cache.
+    /// Returns once the query's rows are in the cache. After an error there is no subscription.
     pub fn subscribe(&mut self, query: impl Into<Query>) -> Result<QueryId, Error> {
         let (id, ticket) = self.client_mut().subscribe(query)?;
-        self.wait_for_queries(ticket).map(|_| id)
+        let answer = self.wait_for_queries(ticket);
+        // It would otherwise take effect later, under an ID that the program was never given.
+        if !matches!(answer, Ok(_) | Err(Error::Query(_))) {
+            self.client_mut().unsubscribe(id)?;
+        }
+        answer.map(|_| id)
     }
 
     pub fn unsubscribe(&mut self, id: QueryId) -> Result<Offset, Error> {
@@ -331,11 +336,13 @@ impl Connection {
     }
 
     /// Sends what has been asked of the client, and does not wait. A game loop calls it at the end
-    /// of a frame, so that its calls need not wait for the next. `handler` gets any events.
+    /// of a frame, so that its calls need not wait for the next. It applies no updates, but
+    /// `handler` may hear of a lost connection or a refused call.
     pub fn flush(&mut self, handler: impl FnMut(&mut Client, Event<'_>)) -> Result<(), Error> {
         if !self.held.is_empty() {
-            // They come before any new event, and a poll keeps that order.
-            return self.poll(Duration::ZERO, handler);
+            // New events must come after those. It fails only if the client has stopped, which they say.
+            _ = self.holding(|_| false, |this, hold| this.flush_pool(hold));
+            return Ok(());
         }
         self.flush_pool(handler)
     }

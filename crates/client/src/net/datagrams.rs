@@ -161,10 +161,11 @@ impl Datagrams {
     }
 
     pub fn send(&mut self, message: &[u8], turn: Turn<'_>) {
-        if !std::mem::replace(&mut self.has_sent_hello, true) {
+        let is_hello = !std::mem::replace(&mut self.has_sent_hello, true);
+        let Some(path) = self.path.as_mut().filter(|_| !is_hello) else {
+            // Only a Goodbye can follow the Hello before the keys have come.
             return encode_message(message, turn.frames);
-        }
-        let path = (self.path.as_mut()).expect("only a Hello is sent before the node is heard");
+        };
         path.send(
             turn.now,
             message,

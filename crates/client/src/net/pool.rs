@@ -27,6 +27,8 @@ const RESUME_GAP_MAX: Duration = Duration::from_millis(20);
 const RESUME_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A shorter round takes too little from a node's time to answer to be worth correcting.
 const LONG_ROUND: Duration = Duration::from_millis(50);
+/// A shorter sleep makes no call expire early by more than is allowed.
+const SLEEP_MIN: Duration = Duration::from_millis(50);
 const LOOK_UP_RECHECK: Duration = Duration::from_millis(2);
 const WAKER: Token = Token(usize::MAX);
 
@@ -80,6 +82,7 @@ impl Pool {
             instant: started,
             now: Moment(0),
             deadline: None,
+            only_sends: false,
         };
         Ok(Pool {
             waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
@@ -281,7 +284,7 @@ impl Pool {
         mut handler: impl FnMut(ClientId, &mut Client, Event<'_>),
     ) -> io::Result<()> {
         let mut handled = false;
-        self.flush(|id, client, event| {
+        self.serve_waiting(|id, client, event| {
             handled = true;
             handler(id, client, event);
         });
@@ -309,7 +312,7 @@ impl Pool {
         let started = self.shared.instant;
         self.serve_queue(&mut handler);
         while !self.queue.is_empty() && started.elapsed() < budget {
-            self.flush(&mut handler);
+            self.serve_waiting(&mut handler);
         }
         self.shared.deadline = None;
         Ok(!self.queue.is_empty())
@@ -342,15 +345,22 @@ impl Pool {
         Ok(())
     }
 
-    /// Sends what is waiting, and does not wait.
-    pub fn flush(&mut self, mut handler: impl FnMut(ClientId, &mut Client, Event<'_>)) {
+    /// Sends what is waiting. It does not wait, and leaves what has come for the next poll.
+    pub fn flush(&mut self, handler: impl FnMut(ClientId, &mut Client, Event<'_>)) {
+        self.shared.only_sends = true;
+        self.serve_waiting(handler);
+        self.shared.only_sends = false;
+    }
+
+    fn serve_waiting(&mut self, mut handler: impl FnMut(ClientId, &mut Client, Event<'_>)) {
         self.read_clock();
         self.serve_queue(&mut handler);
     }
 
     /// Sends what is waiting, and gives the WebSocket all that a datagram may have lost.
     pub fn flush_reliably(&mut self, id: ClientId) {
-        self.flush(|_, _, _| {});
+        // It reads too, since closing a socket with unread bytes resets it.
+        self.serve_waiting(|_, _, _| {});
         if let Some(Slot {
             socket: Some(socket),
             ..
@@ -398,7 +408,7 @@ impl Pool {
             if let Some(panic) = (self.slots[at].as_mut()).and_then(|slot| slot.client.take_panic())
             {
                 self.end_round(position + 1);
-                self.shared.deadline = None;
+                (self.shared.deadline, self.shared.only_sends) = (None, false);
                 std::panic::resume_unwind(panic);
             }
         }
@@ -464,6 +474,8 @@ impl Pool {
             for slot in self.slots.iter_mut().flatten() {
                 (slot.client).use_system_clock(Moment(0) + self.slept, self.started);
             }
+        } else if uncounted > SLEEP_MIN {
+            (self.slots.iter_mut().flatten()).for_each(|it| it.client.may_have_slept(uncounted));
         }
         (self.shared.instant, self.wall) = (instant, wall);
         self.shared.now = Moment(0) + (instant - self.started + self.slept);
@@ -500,12 +512,17 @@ mod tests {
         config.silence_max = Duration::from_mins(10);
         let (mut pool, long) = (Pool::new().unwrap(), Duration::from_hours(2));
         let id = (pool.add(Client::new(config), SocketOptions::default())).unwrap();
-        // The first round dials. The second hears nothing, so it excuses nothing.
-        for is_silent in [false, true] {
+        // The first round dials. The second finds TCP connected. The third hears nothing, so it
+        // excuses nothing.
+        let mut accepted = None;
+        for is_silent in [false, false, true] {
             pool.started -= long;
             pool.shared.instant -= long;
             pool.touch(id);
             pool.serve_queue(&mut |_, _, _| {});
+            accepted.get_or_insert_with(|| node.accept().unwrap());
+            // Or the next round could begin in the microsecond in which this one ended.
+            pool.started -= Duration::from_millis(1);
             pool.read_clock();
             assert_eq!(
                 pool.client(id).is_out_of_patience(pool.shared.now),

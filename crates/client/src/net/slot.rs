@@ -27,6 +27,8 @@ pub(super) struct Shared {
     pub now: Moment,
     /// When to stop applying transactions, during a poll that has a budget.
     pub deadline: Option<Instant>,
+    /// Set during a flush, which applies nothing.
+    pub only_sends: bool,
 }
 
 impl Shared {
@@ -142,6 +144,10 @@ impl Slot {
 
     #[inline]
     fn read(&mut self, shared: &mut Shared, handler: &mut impl Handler) -> io::Result<()> {
+        if shared.only_sends {
+            self.look_for_life(shared);
+            return Ok(());
+        }
         if self.backlog.is_none() && shared.deadline.is_none() {
             let now = shared.now;
             return self.read_socket(shared, |client, frame, changes| {
@@ -151,18 +157,34 @@ impl Slot {
         self.read_within_budget(shared, handler)
     }
 
+    /// A node whose frames wait for the next poll is not silent.
+    fn look_for_life(&mut self, shared: &mut Shared) {
+        if self.client.is_out_of_patience(shared.now) {
+            let backlog = self.take_backlog(shared);
+            if !backlog.frames.is_empty() || backlog.ending.is_some() {
+                self.client.heard(shared.now);
+                self.backlog = Some(backlog);
+            }
+        }
+    }
+
+    /// It reads a new one if there is none.
+    fn take_backlog(&mut self, shared: &mut Shared) -> Box<Backlog> {
+        self.backlog.take().unwrap_or_else(|| {
+            let mut frames = VecDeque::new();
+            let read = self.read_socket(shared, |_, frame, _| frames.push_back(frame.to_vec()));
+            let ending = read.err();
+            Box::new(Backlog { frames, ending })
+        })
+    }
+
     #[cold]
     fn read_within_budget(
         &mut self,
         shared: &mut Shared,
         handler: &mut impl Handler,
     ) -> io::Result<()> {
-        let mut backlog = self.backlog.take().unwrap_or_else(|| {
-            let mut frames = VecDeque::new();
-            let read = self.read_socket(shared, |_, frame, _| frames.push_back(frame.to_vec()));
-            let ending = read.err();
-            Box::new(Backlog { frames, ending })
-        });
+        let mut backlog = self.take_backlog(shared);
         let deadline = shared.deadline;
         let is_late = || deadline.is_some_and(|deadline| Instant::now() >= deadline);
         while let Some(frame) = backlog.frames.pop_front() {
@@ -210,7 +232,8 @@ impl Slot {
                 client.connected(*now);
             }
         })?;
-        if heard {
+        // A handshake takes several polls, and the time between them is not the node's.
+        if socket.take_connected() || heard {
             client.heard(*now);
         }
         Ok(())

@@ -60,6 +60,8 @@ pub(crate) struct Socket {
     /// The end of the stream is waiting, and no further event will announce it.
     ending: bool,
     connecting: bool,
+    /// Whether `take_connected` has yet to report that TCP has connected.
+    has_just_connected: bool,
     /// As last asked of the kernel, unless TCP has been used since.
     tcp_traffic: Cell<Option<Traffic>>,
     /// When to give up, if it is still `connecting`.
@@ -98,6 +100,7 @@ impl Socket {
             has_datagrams: false,
             ending: false,
             connecting: true,
+            has_just_connected: false,
             tcp_traffic: Cell::default(),
             connect_by: None,
             #[cfg(target_os = "linux")]
@@ -177,7 +180,18 @@ impl Socket {
         self.tcp_traffic.take();
         self.ending |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.ending;
-        self.connecting &= !event.is_writable();
+        if event.is_writable() {
+            self.has_just_connected |= std::mem::take(&mut self.connecting);
+        }
+    }
+
+    /// Whether TCP has connected since the last time. The event may not have been seen yet.
+    #[inline]
+    pub fn take_connected(&mut self) -> bool {
+        if self.connecting && self.tcp.peer_addr().is_ok() {
+            (self.connecting, self.has_just_connected) = (false, true);
+        }
+        std::mem::take(&mut self.has_just_connected)
     }
 
     /// Makes the next `read` ask the kernel, whatever the last events said.

@@ -219,13 +219,14 @@ fn closing_before_the_welcome_says_goodbye() {
 fn a_refused_token_is_replaced_once_by_the_game_while_the_client_waits() {
     let (asked, requests) = std::sync::mpsc::channel();
     let ask = move |request| asked.send(request).unwrap();
-    let mut harness = Harness::live(config().token("old").fresh_token(ask));
+    let of_ann = |signature| format!("h.eyJpc3MiOiJpIiwic3ViIjoiYW5uIn0.{signature}");
+    let mut harness = Harness::live(config().token(of_ann("old")).fresh_token(ask));
     let refuse = |harness: &mut Harness| {
         let expired = CloseReason::Unauthenticated("the token has expired".into());
         harness.receive(Frame::from(10).message(ServerMessage::Close(expired)));
     };
     harness.cut();
-    assert_eq!(harness.greet().token, "old");
+    assert_eq!(harness.greet().token, of_ann("old"));
     refuse(&mut harness);
     let request = requests.try_recv().unwrap();
     for _ in 0..10 {
@@ -233,9 +234,9 @@ fn a_refused_token_is_replaced_once_by_the_game_while_the_client_waits() {
         let effects = harness.effects();
         assert!(effects.iter().all(|effect| *effect == Effect::Disconnect));
     }
-    request.answer("new");
+    request.answer(of_ann("new"));
     let hello = harness.greet();
-    assert_eq!(hello.token, "new");
+    assert_eq!(hello.token, of_ann("new"));
     assert!(hello.resume.is_some_and(|resume| resume.offset.is_some()));
     refuse(&mut harness);
     assert!(harness.client.stop_reason().is_some() && requests.try_recv().is_err());

@@ -14,6 +14,7 @@ mod moves;
 mod other_releases;
 mod panics;
 mod queries;
+mod recovery;
 mod saves;
 mod sockets;
 mod time;

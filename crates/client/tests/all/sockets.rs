@@ -382,3 +382,66 @@ fn nothing_more_is_read_until_the_events_after_a_panic_are_handed_over() {
     panic_at_an_update(&mut connection);
     assert_eq!(connection.client().offset().0, 5 + 2 * BURST);
 }
+
+#[test]
+fn a_flush_applies_nothing_that_a_poll_has_left() {
+    let mut pool = Pool::new().unwrap();
+    let id = (pool.add(Client::new(node(None)), SocketOptions::default())).unwrap();
+    while pool.client(id).identity().is_none() {
+        pool.poll_within(Duration::ZERO, |_, _, _| {}).unwrap();
+    }
+    pool.flush(|_, _, event| panic!("{event:?}"));
+    poll_until(&mut pool, |pool| pool.client(id).status() == Status::Live);
+}
+
+#[test]
+fn the_time_between_polls_does_not_end_a_handshake() {
+    let mut config = node(None);
+    config.silence_max = Duration::from_millis(10);
+    let (mut pool, started) = (Pool::new().unwrap(), Instant::now());
+    let id = (pool.add(Client::new(config), SocketOptions::default())).unwrap();
+    while pool.client(id).identity().is_none() {
+        assert!(started.elapsed() < PATIENCE);
+        pool.poll_within(Duration::ZERO, |_, _, _| {}).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_client_logs_out_before_it_has_heard_its_node() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut config = Config::new([listener.local_addr().unwrap().to_string()]);
+    config.silence_max = PATIENCE;
+    let node = std::thread::spawn(move || {
+        let mut socket = tungstenite::accept(listener.accept().unwrap().0).unwrap();
+        socket.read().map(|_hello| socket).unwrap()
+    });
+    let mut pool = Pool::new().unwrap();
+    let id = (pool.add(Client::new(config), SocketOptions::default())).unwrap();
+    poll_until(&mut pool, |_| node.is_finished());
+    pool.client_mut(id).close();
+    pool.flush(|_, _, _| {});
+    let message = node.join().unwrap().read().unwrap();
+    assert_eq!(message.into_data(), ClientMessage::Goodbye.to_bytes());
+}
+
+#[test]
+fn a_subscription_that_timed_out_is_not_asked_for_later() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut config = Config::new([listener.local_addr().unwrap().to_string()]);
+    config.silence_max = PATIENCE;
+    let (client, options) = (Client::new(config), SocketOptions::default());
+    let mut connection = Connection::start(client, options, Duration::from_millis(1)).unwrap();
+    let subscribed = connection.subscribe("SELECT * FROM hero");
+    assert!(matches!(subscribed, Err(Error::TimedOut(_))));
+    let node = std::thread::spawn(move || {
+        let mut socket = tungstenite::accept(listener.accept().unwrap().0).unwrap();
+        ClientMessage::from_bytes(&socket.read().unwrap().into_data()).unwrap()
+    });
+    while !node.is_finished() {
+        connection
+            .poll(Duration::from_millis(10), |_, _| {})
+            .unwrap();
+    }
+    assert!(matches!(node.join().unwrap(), ClientMessage::Hello(it) if it.queries.is_empty()));
+}

@@ -230,7 +230,17 @@ impl ConnectionGroup {
         let Phase::Live(live) = &mut connection.phase else {
             return;
         };
-        if !connection.sealed.is_empty() || connection.blocked.is_some() {
+        let (sealed, blocked) = (&mut connection.sealed, connection.blocked.as_ref());
+        let is_backed_up = !sealed.is_empty() || blocked.is_some();
+        if std::mem::take(&mut live.reads.has_new_answer) {
+            sealed.until_answer_bytes = sealed.bytes() + self.frames[slot as usize].len();
+        }
+        // Answers must not pile up. Transactions hold up no read, since it may be what ends their flood.
+        if is_backed_up
+            && (sealed.until_answer_bytes > 0
+                || sealed.bytes() > sealed.live_bytes()
+                || blocked.is_some_and(|it| it.live_since.is_none()))
+        {
             return;
         }
         if connection.said_goodbye && live.requests.is_idle() {

@@ -18,6 +18,7 @@ pub(super) struct Reads {
     /// Whether that one sets queries, and whether later requests wait for it.
     sets_queries: bool,
     is_awaited: bool,
+    pub has_new_answer: bool,
 }
 
 struct Waiting {
@@ -86,6 +87,7 @@ impl Reads {
     /// Returns whether it held up calls.
     pub fn finish(&mut self) -> bool {
         self.held_bytes -= self.under_way.take().unwrap_or(0);
+        self.has_new_answer = true;
         std::mem::take(&mut self.is_awaited)
     }
 }

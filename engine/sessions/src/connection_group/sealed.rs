@@ -25,6 +25,8 @@ pub(super) struct SealedFrames {
     bytes: usize,
     own_bytes: usize,
     live_bytes: usize,
+    /// How much must leave before the latest answer has. That may include the open frame.
+    pub until_answer_bytes: usize,
 }
 
 impl SealedFrames {
@@ -73,6 +75,8 @@ impl SealedFrames {
         self.own_bytes -= frame.own_bytes();
         self.live_bytes -= frame.live_bytes();
         let bytes_max = part_bytes.min(frame.part_bytes);
+        self.until_answer_bytes =
+            (self.until_answer_bytes).saturating_sub(bytes_max.min(frame.len));
         if frame.len <= bytes_max && frame.cut == (0, 0) {
             return Some(frame);
         }

@@ -178,9 +178,11 @@ impl ConnectionGroup {
             frame.seal_live(now, &mut connection.sealed);
             self.write_short_frame(now, slot, sockets);
         } else if !frame.portions().is_empty() {
+            connection.sealed.until_answer_bytes = 0;
             let frame = frame.take(Some(now));
             self.write_sealed(now, slot, frame, sockets);
         } else if let len @ 1.. = frame.bytes().len() {
+            connection.sealed.until_answer_bytes = 0;
             let message = (connection.packing).pack(frame.bytes(), &mut self.packing_time);
             let (sent, sent_bytes) = (sockets.send(ConnectionSlot(slot), message), message.len());
             frame.clear();

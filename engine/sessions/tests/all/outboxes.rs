@@ -456,3 +456,21 @@ fn apply_backlog(query: &str, note: impl Fn(u32) -> (u32, Vec<u8>)) {
         "250 kB or more were released in {rounds} rounds"
     );
 }
+
+#[test]
+fn a_client_that_lags_can_drop_its_query() {
+    let mut rig = Rig::new(Config::default());
+    let (author, slow) = (rig.join(hello(1, &[])), rig.join(hello(2, &[NOTES])));
+    rig.wire(slow).stalled = true;
+    (0..5).for_each(|id| rig.write(author, id, 8));
+    let (drop, set) = (vec![hello(2, &[NOTES]).queries[0].0], Vec::new());
+    rig.send(
+        slow,
+        &ClientMessage::Change(worldkeep_protocol::QueryChange { drop, set }),
+    );
+    rig.run_ms(100);
+    (5..50).for_each(|id| rig.write(author, id, 8));
+    rig.unstall(slow);
+    rig.run_ms(100);
+    assert_eq!(rig.heard(slow).transactions.len(), 5);
+}

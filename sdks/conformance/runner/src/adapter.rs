@@ -98,12 +98,15 @@ impl Adapter {
 
     fn take_in(&mut self, line: &str) -> Result<()> {
         let mut event: Value = serde_json::from_str(line)?;
+        if event["event"] == "snapshot" && event["offset"] == 0 {
+            (event["event"], self.history.offset) = (json!("emptied"), 0);
+        }
         let kind = event["event"]
             .as_str()
             .context("an event has no kind")?
             .to_owned();
         match kind.as_str() {
-            "transaction" | "snapshot" | "queries" => {
+            "transaction" | "snapshot" | "emptied" | "queries" => {
                 self.history.update(&kind, &mut event)?;
                 let is_empty = event["changes"] == json!([]) && event["events"] == json!([]);
                 if is_empty && kind != "snapshot" {

@@ -106,6 +106,16 @@ namespace Worldkeep
             }
         }
 
+        /// <summary>The tables keep their shapes.</summary>
+        internal void RemoveAllRows()
+        {
+            foreach (var table in tables.Values.Where(table => table.Shape != null))
+            {
+                foreach (object _ in Staged(table.Name).StageDrop()) { }
+            }
+            Commit(0);
+        }
+
         internal void Commit(ulong offset, Block block = null)
         {
             Offset = offset;

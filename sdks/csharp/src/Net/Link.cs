@@ -10,6 +10,9 @@ namespace Worldkeep
 
         /// <summary>In milliseconds.</summary>
         public static double Now => Watch.ElapsedTicks * (1000.0 / Stopwatch.Frequency);
+
+        /// <summary>The time of day when <see cref="Now"/> was 0, in milliseconds. It grows if that stands still in a sleep.</summary>
+        public static Func<double> StartedOn = () => DateTime.UtcNow.Ticks / TimeSpan.TicksPerMillisecond - Now;
     }
 
     /// <summary>One connection. Its own threads decode what comes, and all that happens reaches the session as steps.</summary>
@@ -47,6 +50,9 @@ namespace Worldkeep
 
         public bool IsDecoding => Volatile.Read(ref decoders) > 0;
 
+        /// <summary>If so, a long message would look like silence.</summary>
+        public virtual bool HearsOnlyWholeMessages => false;
+
         /// <summary>The step that says why may still be waiting.</summary>
         public bool HasEnded => hasEnded;
 
@@ -57,8 +63,8 @@ namespace Worldkeep
         /// <summary>Sends the first bytes as one message. It never waits.</summary>
         public abstract void Send(byte[] bytes, int count);
 
-        /// <summary>Gives a link without threads its turn.</summary>
-        public virtual void Poll() { }
+        /// <summary>Gives a link without threads its turn. It decodes a little even after the deadline.</summary>
+        public virtual void Poll(double deadline) { }
 
         public virtual void Close()
         {

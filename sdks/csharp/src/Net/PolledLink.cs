@@ -48,7 +48,9 @@ namespace Worldkeep
             }
         }
 
-        public override void Poll()
+        public override bool HearsOnlyWholeMessages => true;
+
+        public override void Poll(double deadline)
         {
             if (HasEnded || IsClosed) return;
             try
@@ -61,12 +63,29 @@ namespace Worldkeep
                     Heard();
                     Opened(Clock.Now - startedAt);
                 }
-                while (!IsFull && !HasEnded && socket.TryReceive(out var message)) Decode(message.Array, message.Offset, message.Count);
-                if (state == PolledSocketState.Closed && !IsFull && !HasEnded) End(new IOException("the WebSocket has closed"));
+                Decoder.Deadline = deadline;
+                ContinueDecoding();
+                while (MayReceive && socket.TryReceive(out var message)) Decode(message.Array, message.Offset, message.Count);
+                if (state == PolledSocketState.Closed && MayReceive) End(new IOException("the WebSocket has closed"));
             }
             catch (Exception error)
             {
                 End(error);
+            }
+        }
+
+        /// <summary>The next message may take the memory of one that is being decoded.</summary>
+        private bool MayReceive => !IsFull && !HasEnded && !Decoder.IsPaused;
+
+        private void ContinueDecoding()
+        {
+            try
+            {
+                if (Decoder.IsPaused) Decoder.Continue();
+            }
+            catch (Exception error)
+            {
+                End(Ending.OfReading(error));
             }
         }
 
@@ -79,7 +98,7 @@ namespace Worldkeep
             catch (Exception error)
             {
                 // A frame that has come may say why.
-                Poll();
+                Poll(double.PositiveInfinity);
                 End(error);
             }
         }
@@ -98,7 +117,7 @@ namespace Worldkeep
             }
         }
 
-        public override void AwaitReadingAhead() => Poll();
+        public override void AwaitReadingAhead() => Poll(double.PositiveInfinity);
 
         protected override void AwaitRoom() { }
     }

@@ -36,6 +36,12 @@ namespace Worldkeep
         public volatile Catalog NewestCatalog;
         /// <summary>How many look-ups of the ID 0-0 have been answered. Each ends a <see cref="Link.StartReadingAhead"/>.</summary>
         public volatile int EmptyLookups;
+        /// <summary>On the game's thread, decoding pauses soon after this time.</summary>
+        public double Deadline = double.PositiveInfinity;
+        /// <summary>The frame that is being read, and the block in it, whose operations are in `fields`.</summary>
+        private Reader openFrame;
+        private Block openBlock;
+        private uint items;
         private readonly Cache cache;
         private Dictionary<ulong, TableFeed> feeds = new Dictionary<ulong, TableFeed>();
         private bool isWelcomed, isLive;
@@ -54,6 +60,9 @@ namespace Worldkeep
 
         public bool IsWelcomed => isWelcomed;
 
+        /// <summary>If so, it takes no frame until <see cref="Continue"/> has come to the end of the last.</summary>
+        public bool IsPaused { get; private set; }
+
         /// <summary>Takes a frame or a part of one. Once it has thrown, it must be given no more.</summary>
         public void Decode(Reader message)
         {
@@ -67,8 +76,6 @@ namespace Worldkeep
                 (message, parts) = (new Reader().Over(parts), null);
             }
             Frame(unpacker.Unpack(message));
-            // It would keep a long frame's memory.
-            fields.Over(Array.Empty<byte>(), 0, 0);
         }
 
         private void Frame(Reader frame)
@@ -80,8 +87,23 @@ namespace Worldkeep
                 if (SkipTo(ServerMessage.Close, frame)) throw Ending.Read(fields);
                 throw Ending.Broken($"a frame continues from offset {from}, but the last was {Announced}");
             }
-            while (frame.Left > 0) Item(frame);
+            openFrame = frame;
+            Continue();
+        }
+
+        public void Continue()
+        {
+            while (openBlock != null || openFrame.Left > 0)
+            {
+                IsPaused = unchecked(++items) % RowsPerStep == 0 && Clock.Now > Deadline;
+                if (IsPaused) return;
+                if (openBlock == null) Item(openFrame);
+                else ContinueBlock();
+            }
             EndTransaction(null);
+            // They would keep a long frame's memory.
+            openFrame = null;
+            fields.Over(Array.Empty<byte>(), 0, 0);
         }
 
         public void Then(Action<Session> action) => Steps.Enqueue(new Step { Kind = StepKind.Other, Subject = action });
@@ -164,7 +186,7 @@ namespace Worldkeep
             {
                 case ServerMessage.Welcome: Welcomed(new Welcome(fields), frame); break;
                 case ServerMessage.Progress: Progress(fields.Varint()); break;
-                case ServerMessage.Block: ReadBlock(new Block(fields), fields.Take(fields.Length(), fields)); break;
+                case ServerMessage.Block: BeginBlock(new Block(fields)); break;
                 default: Then(ActionFor(message, fields)); break;
             }
         }
@@ -251,17 +273,26 @@ namespace Worldkeep
             return feeds.Values.Except(old.Values).ToArray();
         }
 
-        private void ReadBlock(Block block, Reader reader)
+        private void BeginBlock(Block block)
         {
             if (!isLive && !block.IsSnapshot) throw Ending.Broken("a block is out of order");
             block.Filled = UseShapes(block.Shapes, keepsRows: !block.IsSnapshot);
             foreach (var feed in block.Filled) feed.StartFilling();
-            while (reader.Left > 0)
+            fields.Take(fields.Length(), fields);
+            openBlock = block;
+        }
+
+        private void ContinueBlock()
+        {
+            if (fields.Left > 0)
             {
-                ulong header = reader.Varint();
+                ulong header = fields.Varint();
                 if (!IsRowOperation((ItemKind)(header & 7))) throw Ending.Broken("a block holds more than rows");
-                RowOperation((ItemKind)(header & 7), header >> 3, reader);
+                RowOperation((ItemKind)(header & 7), header >> 3, fields);
+                return;
             }
+            var block = openBlock;
+            openBlock = null;
             foreach (var feed in block.Filled) feed.StopFilling();
             EndRun();
             Steps.Enqueue(new Step { Kind = StepKind.Block, Subject = block });

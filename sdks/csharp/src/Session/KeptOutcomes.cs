@@ -90,6 +90,19 @@ namespace Worldkeep
             return Free(WantedBy.AnotherClient, requests + RoomAfterDiscard, acknowledged);
         }
 
+        public bool HasUnwanted(ulong acknowledged)
+        {
+            foreach (var (sequence, _, wantedBy) in outcomes)
+            {
+                if (wantedBy == WantedBy.Nobody && sequence > acknowledged) return true;
+            }
+            return false;
+        }
+
+        /// <summary>Returns the new `acknowledged`.</summary>
+        public ulong FreeUnwanted(ulong acknowledged) =>
+            Free(WantedBy.Nobody, (long)Wire.RequestsInFlightMax, MakeRoomFor(0, acknowledged));
+
         private ulong Free(WantedBy wantedBy, long requests, ulong acknowledged)
         {
             for (int at = 0; at < outcomes.Count && IsCrowded(requests);)

@@ -22,6 +22,8 @@ namespace Worldkeep
         /// this long for the other to leave.
         /// </summary>
         private const int OlderEvictionsMax = 8;
+        /// <summary>A stream whose player never returns would otherwise stay in saves for good.</summary>
+        private const int LeftStreamsMax = 16;
         /// <summary>
         /// A client without presence cannot take a stream from one that is online. So many attempts outlast a holder whose
         /// socket has closed. After them its calls can only be looked up, from another stream.
@@ -76,16 +78,16 @@ namespace Worldkeep
         private Identity? identity;
         /// <summary>Whether the token has become another player's since the latest Hello.</summary>
         private bool hasSwitched;
-        /// <summary>Those of the latest Hello, and of the latest that was welcomed.</summary>
-        private string tokenSent, tokenWelcomed;
+        /// <summary>Hashes of the latest Hello's player, and of the stream's if that is known.</summary>
+        private uint playerSent, owner;
         /// <summary>
-        /// Streams that were left at a switch of players with a call on its way, each with its owner's token. That call can still
+        /// Streams that were left at a switch of players with a call on its way. That call can still
         /// run. So when its player returns, the client connects to the stream once more, which shuts the old connection out, and
         /// then leaves it.
         /// </summary>
-        private readonly List<(Identity World, ulong Stream, string Token)> unfenced = new List<(Identity, ulong, string)>();
+        private readonly List<(Identity World, ulong Stream, uint Owner)> leftStreams = new();
         /// <summary>The one of those that the latest Hello named, or the default.</summary>
-        private (Identity World, ulong Stream, string Token) fencing;
+        private (Identity World, ulong Stream, uint Owner) fencing;
         /// <summary>How many of `pending` need no sending on this connection.</summary>
         private int sent;
 
@@ -192,12 +194,21 @@ namespace Worldkeep
         /// <summary>How many milliseconds after the last request or acknowledgement an acknowledgement is due.</summary>
         public double AcknowledgementDelay => Acknowledged > told
             ? sent > 0 ? Stall : Session.HeartbeatPeriod
+            : sent > 0 && kept.HasUnwanted(told) ? Stall
             : sent > 0 && forgettable > told ? Session.HeartbeatPeriod : double.PositiveInfinity;
 
-        /// <summary>Requests that wait although all else is acknowledged may be waiting for what is forgettable.</summary>
+        /// <summary>
+        /// Requests that wait although all else is acknowledged may be waiting for the outcomes that nobody wants, and after those
+        /// for what is forgettable.
+        /// </summary>
         public void WriteAcknowledgement(Writer writer)
         {
-            if (sent > 0 && Acknowledged == told) Acknowledged = Math.Max(Acknowledged, forgettable);
+            if (sent > 0 && kept.HasUnwanted(Acknowledged))
+            {
+                Acknowledged = kept.FreeUnwanted(Acknowledged);
+                kept.WriteDiscard(writer, Acknowledged);
+            }
+            else if (sent > 0 && Acknowledged == told) Acknowledged = Math.Max(Acknowledged, forgettable);
             writer.Start(ClientMessage.Acknowledge).Varint(told = Acknowledged).End();
         }
 
@@ -277,10 +288,12 @@ namespace Worldkeep
             var requests = unseen.Concat(pending).OrderBy(request => !request.HasNumber).ToArray();
             var writer = new Writer().Raw(SaveSignature);
             // The next number of a stream that is being left may be that of a call which ended as unknown.
-            if (IsLeaving && !requests.Any(request => request.HasNumber)) default(Identity).Write(writer).Varint(0).Varint(0);
+            bool hasStream = stream != 0 && (!IsLeaving || requests.Any(request => request.HasNumber));
+            if (!hasStream) default(Identity).Write(writer).Varint(0).Varint(0);
             else world.Write(writer).Varint(stream).Varint(Releasable(_ => true));
             HistoryMark.Write(writer, history).List(requests, request => request.Save(writer));
             foreach (var call in requests.Where(request => !request.IsPublish)) call.SaveLaterPart(writer, clock);
+            writer.Varint(hasStream ? owner : 0).List(leftStreams, left => left.World.Write(writer).Varint(left.Stream).Varint(left.Owner));
             return writer.ToArray();
         }
 
@@ -295,6 +308,11 @@ namespace Worldkeep
             var history = HistoryMark.Read(reader);
             pending.AddRange(reader.List(r => Request.Restore(r, stream)));
             if (reader.Left > 0) pending.FindAll(request => !request.IsPublish).ForEach(call => call.RestoreLaterPart(reader));
+            if (reader.Left > 0)
+            {
+                owner = reader.U32();
+                leftStreams.AddRange(reader.List(r => (new Identity(r), r.Varint(), r.U32())));
+            }
             reader.Finish();
             return history;
         }
@@ -302,16 +320,16 @@ namespace Worldkeep
         /// <summary>The Hello's `resume`.</summary>
         public void WriteResume(Writer writer, ulong? offset, string token)
         {
-            (hasSwitched, tokenSent) = (false, token);
-            fencing = stream == 0 ? unfenced.Find(left => Tokens.IsSamePlayer(left.Token, token)) : default;
-            (Identity World, ulong Stream, string) named = stream == 0 ? fencing : (world, stream, token);
+            (hasSwitched, playerSent) = (false, Tokens.PlayerHash(token));
+            fencing = stream == 0 ? leftStreams.Find(left => left.Owner == playerSent) : default;
+            (Identity World, ulong Stream, uint) named = stream == 0 ? fencing : (world, stream, owner);
             writer.Bool(named.Stream != 0);
             if (named.Stream == 0) return;
             named.World.Write(writer).Varint(named.Stream).Varint(Acknowledged).Bool(offset != null);
             if (offset != null) writer.Varint(offset.Value);
         }
 
-        private bool EndFencing() => unfenced.RemoveAll(left => left.Stream == fencing.Stream && left.World == fencing.World) > 0;
+        private bool EndFencing() => leftStreams.RemoveAll(left => left.Stream == fencing.Stream && left.World == fencing.World) > 0;
 
         /// <summary>
         /// The Hello's stream cannot be had. `isGone` if a node has said so, as it also does to another player. Each call that
@@ -326,8 +344,8 @@ namespace Worldkeep
                 if (!isGone || identity == null) request.ReportUnknown();
             }
             EndFencing();
-            // A process that has only loaded a save does not know whose the stream is.
-            if (identity == null && nextSequence != 0 && Oldest?.MayHaveRun == true) unfenced.Add((world, stream, tokenWelcomed));
+            if (stream != 0 && owner != 0 && owner != playerSent && Oldest?.MayHaveRun == true) leftStreams.Add((world, stream, owner));
+            if (leftStreams.Count > LeftStreamsMax) leftStreams.RemoveAt(0);
             foreach (var request in pending.TakeWhile(request => request.IsInDoubt))
             {
                 request.MayHaveRun = true;
@@ -343,10 +361,14 @@ namespace Worldkeep
             bool hasSoundGaps = welcome.Gaps.All(gap => gap.First <= gap.Last && gap.Last < welcome.NextSequence);
             if (world != welcome.World || stream != welcome.Stream || welcome.NextSequence <= settled || !hasSoundGaps)
                 throw Ending.Broken("the Welcome is for another stream, or has forgotten outcomes");
+            // The node finds an erased outcome only up to the Hello's `settled`, and a save's may be lower.
+            var toSend = pending.Where(request => request.Id.Sequence >= welcome.NextSequence);
+            if (toSend.Where((request, at) => request.Id.Sequence != welcome.NextSequence + (ulong)at).Any())
+                throw new ConnectionException(EndReason.OtherWorld, "the world has lost an outcome");
             if (EndFencing()) evictions = EvictionsMax;
             signIn ??= welcome.SignIns;
             isOlder = !IsLeaving && signIn < welcome.SignIns;
-            (tokenWelcomed, shutOuts) = (welcome.Token ?? tokenSent, 0);
+            (owner, shutOuts) = (welcome.Token == null ? playerSent : Tokens.PlayerHash(welcome.Token), 0);
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
             (told, gaps, kept.OwesDiscard) = (welcome.Acknowledged, new(welcome.Gaps), true);
             (epoch, identity) = (welcome.Mark, hasSwitched ? null : welcome.Identity);
@@ -366,8 +388,12 @@ namespace Worldkeep
             NumberHeld();
         }
 
+        /// <summary>After a Welcome: whether a request's outcome was let go since its save.</summary>
+        public bool HasForgotten => pending.Exists(request => request.HasNumber && request.Id.Sequence is var at
+            && (at <= Settled || gaps.Any(gap => gap.First <= at && at <= gap.Last)));
+
         /// <summary>
-        /// After a Welcome or an outcome: the next request whose outcome was let go since its save. They are taken one by one, so
+        /// After a snapshot or an outcome: the next request whose outcome was let go since its save. They are taken one by one, so
         /// that a save that is made on hearing of one still holds the others.
         /// </summary>
         public Outcome NextForgotten()

@@ -19,7 +19,12 @@ namespace Worldkeep
         private const double Drift = 5000;
         /// <summary>An exchange that misses the bounds by more shows that a clock has jumped.</summary>
         private const double JumpMin = 20;
-        /// <summary>The first exchanges may be slow, while the game is loading, so a few follow each other soon.</summary>
+        /// <summary>A shorter sleep makes no call expire early by more than is allowed.</summary>
+        private const double SleepMin = 50;
+        /// <summary>
+        /// The first exchanges may be slow, while the game is loading, so a few follow each other soon. More do for as long as
+        /// the bounds are wide.
+        /// </summary>
         private const int EarlyPongs = 4;
         private const double EarlyPeriod = 1000, Period = 10_000;
 
@@ -34,10 +39,16 @@ namespace Worldkeep
         private int pongs;
         /// <summary>When the Hello or the `Ping` that is on its way was sent.</summary>
         private double? askedAt;
+        private double sleptSinceAsking;
+        /// <summary>The time of day when <see cref="Clock.Now"/> was 0, as of the last look.</summary>
+        private double? startedOn;
+        private bool hasHadDeadline;
 
         public TimeSpan? RoundTrip { get; private set; }
 
-        public bool IsVague => canPing && bounds?.Latest - bounds?.Earliest > VagueWidth && bounds?.Pongs < PongsAwaitedMax;
+        public bool IsVague => canPing && IsWide && bounds?.Pongs < PongsAwaitedMax;
+
+        private bool IsWide => bounds?.Latest - bounds?.Earliest > VagueWidth;
 
         /// <summary>The best guess. A Hello waits for its login, so the Welcome's way was the short one.</summary>
         public Timestamp? Time(double now) =>
@@ -51,7 +62,33 @@ namespace Worldkeep
             ? At(Math.Min(latest + DriftBy(now), earliest - DriftBy(now) + LatenessMax) + deadline)
             : null;
 
-        public void Greeted(double now) => askedAt = now;
+        /// <summary>
+        /// A call is about to get a deadline. The `Pong`s before the first may only have seemed slow, while the game was loading.
+        /// </summary>
+        public void ExpectDeadline()
+        {
+            AllowForSleep(Clock.StartedOn());
+            if (!hasHadDeadline) Doubt(0);
+            hasHadDeadline = true;
+        }
+
+        /// <summary>If the time of day has gained on <see cref="Clock.Now"/>, that may have stood still.</summary>
+        public void AllowForSleep(double clockStartedOn)
+        {
+            double slept = clockStartedOn - startedOn ?? 0;
+            startedOn = clockStartedOn;
+            if (slept <= SleepMin) return;
+            Doubt(slept);
+            (sleptSinceAsking, due) = (sleptSinceAsking + slept, 0);
+        }
+
+        /// <summary>Widens the bounds, and awaits more `Pong`s if they are wide then.</summary>
+        private void Doubt(double added)
+        {
+            if (bounds is var (earliest, latest, counted)) bounds = (earliest, latest + added, Math.Min(counted, 1));
+        }
+
+        public void Greeted(double now) => (askedAt, sleptSinceAsking) = (now, 0);
 
         public void Welcomed(double now, long micros, bool answersPings)
         {
@@ -63,7 +100,7 @@ namespace Worldkeep
         public bool Asks(double now, bool hasCompany)
         {
             bool asks = canPing && askedAt == null && (pongs == 0 || IsVague || hasCompany && due <= now);
-            if (asks) askedAt = now;
+            if (asks) (askedAt, sleptSinceAsking) = (now, 0);
             return asks;
         }
 
@@ -72,7 +109,7 @@ namespace Worldkeep
             if (askedAt is not double asked) return;
             RoundTrip = TimeSpan.FromTicks((long)((now - asked) * TimeSpan.TicksPerMillisecond));
             Narrow(now, micros, 1);
-            due = now + (++pongs < EarlyPongs ? EarlyPeriod : Period);
+            due = now + (++pongs < EarlyPongs || IsWide ? EarlyPeriod : Period);
         }
 
         private double DriftBy(double now) => (now - measuredAt) / Drift;
@@ -83,7 +120,7 @@ namespace Worldkeep
         private void Narrow(double now, long micros, int newPongs)
         {
             if (askedAt is not double asked) return;
-            double earliest = micros / 1000.0 - now, latest = micros / 1000.0 - asked;
+            double earliest = micros / 1000.0 - now, latest = micros / 1000.0 - asked + sleptSinceAsking;
             double? oldEarliest = bounds?.Earliest - DriftBy(now), oldLatest = bounds?.Latest + DriftBy(now);
             double Clamp(double time) => Math.Min(Math.Max(time, earliest), latest);
             bounds = oldEarliest <= latest + JumpMin && earliest <= oldLatest + JumpMin

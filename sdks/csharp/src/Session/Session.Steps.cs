@@ -10,6 +10,8 @@ namespace Worldkeep
         private IEnumerator staging;
         /// <summary>As of the last block.</summary>
         private bool watchesEvents;
+        /// <summary>Whether the rows are the last player's, or those of a history that was erased.</summary>
+        private bool isCacheStale;
 
         /// <summary>Takes at least one step if there is any, and goes on until the deadline.</summary>
         public void TakeSteps(double deadline)
@@ -89,6 +91,18 @@ namespace Worldkeep
                 Array.Empty<byte>(), null, lacksEvents));
             Cache.Reset();
             client.RaiseQueryNews(leftOut, restored);
+            ReportForgotten();
+        }
+
+        /// <summary>It waits until no connection brings more rows.</summary>
+        private void EmptyStaleCache()
+        {
+            if (!isCacheStale || phase > Phase.Opening) return;
+            (isCacheStale, isResumable, history) = (false, false, History);
+            if (Cache.Offset == 0) return;
+            Cache.RemoveAllRows();
+            client.RaiseUpdated(new Update(UpdateCause.Snapshot, 0, 0, Array.Empty<byte>(), null));
+            Cache.Reset();
         }
 
         private Outcome Settle(ulong sequence, WireOutcome wire)
@@ -127,9 +141,14 @@ namespace Worldkeep
             nodeBuild = welcome.Build;
             (Identity, hasAskedForToken) = (welcome.Identity, false);
             if (token == tokenSent) token = welcome.Token ?? token;
+            // Such a call must finish after its changes, and only a snapshot is known to have them.
+            if (isResumable && Requests.HasForgotten)
+            {
+                isResumable = false;
+                throw new ConnectionException(EndReason.Dropped, "an outcome is gone, so the cache needs a snapshot");
+            }
             if (phase != Phase.Closing) Enter(Phase.Syncing);
             if (!isArriving) client.RaiseConnected();
-            ReportForgotten();
         }
 
         public void Resumed(Shape[] shapes)

@@ -57,6 +57,7 @@ namespace Worldkeep
         private ulong nodeBuild;
         private double connectAt, heardAt, sentAt, linkPatience;
         private Uploads uploads;
+        private readonly LivePatience livePatience = new LivePatience();
         /// <summary>When a request or an acknowledgement was last sent.</summary>
         private double acknowledgedAt;
         /// <summary>`sentAt` by the time of day, which goes on while the machine sleeps.</summary>
@@ -88,7 +89,7 @@ namespace Worldkeep
 
         public bool UsesDatagrams => link?.UsesDatagrams ?? false;
 
-        public bool HasSteps => link?.Decoder.Steps.IsEmpty == false || staging != null;
+        public bool HasSteps => link?.Decoder.Steps.IsEmpty == false || link?.Decoder.IsPaused == true || staging != null;
 
         public Status Status => StopReason != null ? Status.Stopped : phase switch
         {
@@ -107,7 +108,11 @@ namespace Worldkeep
             set
             {
                 if (value == token) return;
-                if (!Tokens.IsSamePlayer(value, token)) Requests.SwitchPlayer();
+                if (!Tokens.IsSamePlayer(value, token))
+                {
+                    Requests.SwitchPlayer();
+                    isCacheStale = true;
+                }
                 // A late answer must not replace it.
                 (token, freshToken) = (value, null);
             }
@@ -131,14 +136,17 @@ namespace Worldkeep
         }
 
         /// <summary>Does all that needs no step: wishes, timers and sending.</summary>
-        public void Tend()
+        /// <param name="deadline">For a link that decodes on this thread.</param>
+        public void Tend(double deadline = 0)
         {
-            link?.Poll();
-            attempt?.Link.Poll();
+            ServerClock.AllowForSleep(Clock.StartedOn());
+            link?.Poll(deadline);
+            attempt?.Link.Poll(deadline);
             double now = Clock.Now;
             if (wish != Wish.None) Grant(now);
             if (attempt != null) TendMove(now);
             if (link != null) Watch(now);
+            EmptyStaleCache();
             if (link == null && StopReason == null && now >= connectAt) Connect(now);
             if (phase == Phase.Live) RefuseHeld(now);
             Flush();
@@ -213,6 +221,7 @@ namespace Worldkeep
 
         private void Greet(double handshake)
         {
+            EmptyStaleCache();
             linkPatience = Math.Min(HandshakesOfPatience * handshake, LinkPatienceMax);
             (mayTimeCall, calledAt, tokenSent) = (Requests.Count == 0, null, token);
             if (Requests.MustLeaveNow)
@@ -224,6 +233,7 @@ namespace Worldkeep
             Dialer.Opened(Clock.Now);
             ulong features = Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature | (Dialer.MayHoldHello ? Wire.HoldHelloFeature : 0);
             features |= Wire.SignInsFeature | (Requests.ContinuesSession ? Wire.ContinuesFeature : 0);
+            if (link.HearsOnlyWholeMessages) features |= Wire.ShortPartsFeature;
             outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(features);
             outgoing.String(token).Bool(options.Presence);
             Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
@@ -244,6 +254,11 @@ namespace Worldkeep
             if (phase != Phase.Closing) heardAt = HasSteps || link.IsDecoding ? now : Math.Max(heardAt, link.HeardAt);
             // A Welcome takes a commit, which may have to wait for an election.
             int patience = phase >= Phase.Live ? 1 : Dialer.Patience * (phase == Phase.Greeting ? 2 : 1);
+            if (phase == Phase.Live)
+            {
+                livePatience.Note(now, now - heardAt > options.SilenceMax.TotalMilliseconds + linkPatience);
+                patience = livePatience.Factor;
+            }
             bool isPassedOver = now >= link.DialledAt + Dialer.AcceptPatience;
             double due = heardAt + patience * options.SilenceMax.TotalMilliseconds + linkPatience;
             if (phase == Phase.Greeting && Dialer.MayHoldHello) due += Wire.HelloHold;
@@ -254,6 +269,7 @@ namespace Worldkeep
             else if (now >= (overdueSince ??= now) + SecondLook)
             {
                 if (phase == Phase.Live) Dialer.FellSilent(linkPatience / RoundTripsOfPatience);
+                if (phase == Phase.Live && link.HearsOnlyWholeMessages) livePatience.FellSilent(now);
                 if (!isPassedOver) Dialer.TimedOut();
                 Lose(isPassedOver
                     ? new ConnectionException(EndReason.Network, "the node's machine did not accept the connection in time")
@@ -400,6 +416,7 @@ namespace Worldkeep
             }
             else connectAt = Dialer.Lost(Clock.Now, recovery == Recovery.Elsewhere);
             if (recovery == Recovery.SameNode) Dialer.Node = node;
+            if (recovery != Recovery.Stop) EmptyStaleCache();
             client.RaiseEnded(reason, recovery == Recovery.Stop);
         }
 
@@ -434,7 +451,7 @@ namespace Worldkeep
                     return Recovery.Here;
                 case EndReason.OtherWorld or EndReason.StreamGone:
                     if (reason == EndReason.OtherWorld && Cache.Offset > 0) Requests.HistoryLost();
-                    if (reason == EndReason.OtherWorld) (Cache.Offset, history) = (0, null);
+                    if (reason == EndReason.OtherWorld) (isCacheStale, history) = (true, null);
                     GiveUpStream(reason == EndReason.StreamGone);
                     return Recovery.Here;
                 case EndReason.Unauthenticated when token != tokenSent:

@@ -15,6 +15,8 @@ namespace Worldkeep
             public uint[] Drop;
             public QuerySet Set;
             public string[] Texts;
+            /// <summary>The queries that it may turn into lists, or back.</summary>
+            public uint[] Turned;
             public byte[] Message;
             /// <summary>Those of the changes that it took the place of, then its own. They are called in this order.</summary>
             public List<Action<ulong, Exception>> Waiting = new();
@@ -65,10 +67,12 @@ namespace Worldkeep
         /// <summary>A change that has to wait for a connection takes the place of one that it makes pointless.</summary>
         public void Push(QueryChange wanted, bool mustWait, Action<ulong, Exception> answer)
         {
+            var turned = wanted.Set.Keys.Where(id => wanted.Set[id].IsList != listNumbers.ContainsKey(id)).ToArray();
             if (wanted.Set.Values.Any(query => query.IsList)) NumberLists(wanted);
             var set = new QuerySet(wanted.Set.ToDictionary(it => it.Key, it => it.Value.Encode(it.Value.IsList ? listNumbers[it.Key] : -1)));
             var change = new Change { Drop = wanted.Drop.ToArray(), Set = set, Waiting = { answer } };
             var message = new Writer().Start(ClientMessage.Change);
+            change.Turned = turned;
             change.Message = WriteQueries(message.List(change.Drop, id => message.Varint(id)), set).End().ToArray();
             Wire.CheckSize("the change", change.Message.Length, Wire.QueryBytesMax);
             if (set.Count > 0) Wire.CheckSize("the queries", SizeOf(change.ApplyTo(After(changes.Count))), Wire.QueryBytesMax);
@@ -96,8 +100,8 @@ namespace Worldkeep
         }
 
         /// <summary>
-        /// Removes the unsent change that sets the same queries, unless one in between drops any query or names one of
-        /// these.
+        /// Removes the unsent change that sets the same queries, unless one in between drops any query, names one of
+        /// these, or may count on its new columns.
         /// </summary>
         private void CollapseInto(Change next)
         {
@@ -107,6 +111,7 @@ namespace Worldkeep
                 if (earlier.Drop.Length > 0 || next.Drop.Length > 0) return;
                 if (!earlier.Set.Keys.Any(next.Set.ContainsKey)) continue;
                 if (!earlier.Set.Keys.SequenceEqual(next.Set.Keys)) return;
+                if (at < changes.Count - 1 && !KeepsColumns(at)) return;
                 changes.RemoveAt(at);
                 earlier.Waiting.AddRange(next.Waiting);
                 (next.Waiting, next.Number) = (earlier.Waiting, earlier.Number);
@@ -114,6 +119,18 @@ namespace Worldkeep
                 next.WasInLostHello |= earlier.WasInLostHello;
                 return;
             }
+        }
+
+        /// <summary>Whether each query that this change replaces is the same from `SELECT` to `WHERE`.</summary>
+        private bool KeepsColumns(int at)
+        {
+            static IEnumerable<string> Start(byte[] query) => new Reader(query).String()
+                .Split((char[])null, StringSplitOptions.RemoveEmptyEntries)
+                .SkipWhile(word => !word.Equals("select", StringComparison.OrdinalIgnoreCase))
+                .TakeWhile(word => !word.Equals("where", StringComparison.OrdinalIgnoreCase));
+            var before = After(at);
+            return changes[at].Set.All(query => !before.TryGetValue(query.Key, out var old)
+                || !changes[at].Turned.Contains(query.Key) && Start(old).SequenceEqual(Start(query.Value)));
         }
 
         /// <summary>The queries as they will be once this many changes have taken effect.</summary>

@@ -1,5 +1,7 @@
 using System;
 using System.Collections.Generic;
+using System.Globalization;
+using System.Linq;
 using System.Text;
 
 namespace Worldkeep
@@ -14,7 +16,10 @@ namespace Worldkeep
         public static bool IsSamePlayer(string left, string right) =>
             left == right || PlayerOf(left) is string player && player == PlayerOf(right);
 
-        /// <summary>The two claims as they are spelled, with their quotes.</summary>
+        /// <summary>Stands for a token's player in a save, which must not hold the token. It is FNV-1a, over UTF-16.</summary>
+        public static uint PlayerHash(string token) =>
+            (PlayerOf(token) ?? token).Aggregate(0x811c_9dc5u, (hash, unit) => unchecked((hash ^ unit) * 0x0100_0193));
+
         private static string PlayerOf(string token)
         {
             string[] parts = token.Split('.');
@@ -23,9 +28,9 @@ namespace Worldkeep
             Dictionary<string, string> claims;
             try { claims = OutermostStrings(Encoding.UTF8.GetString(Convert.FromBase64String(base64))); }
             catch (FormatException) { return null; }
-            return claims.TryGetValue("\"iss\"", out string issuer) && claims.TryGetValue("\"sub\"", out string subject)
-                ? issuer + subject
-                : null;
+            if (!claims.TryGetValue("iss", out string issuer) || !claims.TryGetValue("sub", out string subject)) return null;
+            // Google names itself in two ways, and a node takes them for one.
+            return (issuer == "accounts.google.com" ? "https://" : "") + issuer + "\0" + subject;
         }
 
         /// <summary>The members of a JSON object whose values are strings. .NET Standard has no JSON reader.</summary>
@@ -38,10 +43,7 @@ namespace Worldkeep
                 char first = json[at];
                 if (first == '"')
                 {
-                    int start = at++;
-                    while (at < json.Length && json[at] != '"') at += json[at] == '\\' ? 2 : 1;
-                    if (at >= json.Length) break;
-                    string text = json.Substring(start, at + 1 - start);
+                    string text = ReadString(json, ref at);
                     if (depth == 1 && previous == ':') members[name] = text;
                     else name = text;
                 }
@@ -50,6 +52,23 @@ namespace Worldkeep
                 if (!char.IsWhiteSpace(first)) previous = first;
             }
             return members;
+        }
+
+        /// <summary>From the opening quote, and leaves `at` on the closing one.</summary>
+        private static string ReadString(string json, ref int at)
+        {
+            var text = new StringBuilder();
+            while (++at < json.Length - 1 && json[at] != '"')
+            {
+                if (json[at] != '\\') text.Append(json[at]);
+                else if (json[++at] == 'u' && at + 4 < json.Length)
+                {
+                    text.Append((char)ushort.Parse(json.Substring(at + 1, 4), NumberStyles.AllowHexSpecifier));
+                    at += 4;
+                }
+                else text.Append("bfnrt".IndexOf(json[at]) is int known and >= 0 ? "\b\f\n\r\t"[known] : json[at]);
+            }
+            return text.ToString();
         }
     }
 }

@@ -110,6 +110,13 @@ impl Witness {
     ) -> Verdict {
         (self.eras).extend(client.stream().map(|stream| (stream, self.era)));
         match *event {
+            Event::Update(ref update) if update.offset == Offset(0) && oracle.has_rolled_back() => {
+                check!(
+                    InSync,
+                    client.cache().row_count() == 0,
+                    "a cache has rows at offset 0"
+                )
+            }
             Event::Update(ref update) => {
                 tally.add(if update.cause == Cause::Snapshot {
                     "snapshots"

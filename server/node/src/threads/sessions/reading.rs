@@ -24,6 +24,10 @@ const OTHER_FRAMES_MAX: u32 = 1024;
 /// nothing. This many are saved up, which is more calls than a window holds.
 const REPEATS_MAX: u32 = 4096;
 
+/// A client may log out before it has the keys. No piece looks like this, since it would end a
+/// message of one byte.
+const PLAIN_GOODBYE: [u8; 2] = [1, 6];
+
 /// The reading half of a connection.
 pub(super) struct Inbound {
     pub connection: ConnectionSlot,
@@ -194,7 +198,7 @@ impl Listener for Delivery<'_> {
         let Some(client) = &mut self.path else {
             return deliver(bytes);
         };
-        if std::mem::take(&mut client.awaits_plain_message) {
+        if std::mem::take(&mut client.awaits_plain_message) || bytes == PLAIN_GOODBYE {
             return deliver(bytes);
         }
         if let Err(violation) = (client.path).receive_reliable(self.clock.now, bytes, &mut deliver)

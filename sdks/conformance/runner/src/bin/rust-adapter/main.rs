@@ -169,7 +169,11 @@ fn obey(
         "save" => report::saved(client),
         "report" => report::state(client, uses_datagrams),
         "token" => client.set_token(text(&command["token"])?),
-        "answer" => token_requests.try_recv()?.answer(text(&command["token"])?),
+        "answer" => (token_requests
+            .try_iter()
+            .last()
+            .context("no token was asked for")?)
+        .answer(text(&command["token"])?),
         "acknowledge" => client.acknowledge(),
         "reconnect" => client.reconnect(),
         "close" => client.close(),

@@ -1,0 +1,73 @@
+//! Clients whose world has lost commits or outcomes, or has no room for more.
+
+use crate::frames::{Frame, welcome};
+use crate::harness::{Harness, Pay, config, hero, heroes, schema};
+use std::time::Duration;
+use worldkeep_client::protocol::{ClientMessage, Discard, ServerMessage};
+use worldkeep_client::schema::{Offset, Type};
+use worldkeep_client::{CloseReason, Reason};
+
+const PAY: Pay = Pay { amount: 1 };
+
+#[test]
+fn rows_of_an_erased_history_go_at_once() {
+    let mut harness = Harness::live(config());
+    harness.receive(Frame::from(10).message(ServerMessage::Close(CloseReason::OtherWorld)));
+    assert_eq!(
+        (harness.client.offset(), harness.rows()),
+        (Offset(0), vec![])
+    );
+    assert_eq!(harness.seen.updates[0].2.len(), 2);
+}
+
+#[test]
+fn a_call_whose_outcome_is_gone_finishes_after_its_rows() {
+    let mut harness = Harness::live(config());
+    harness.client.call(&PAY).unwrap();
+    harness.cut();
+    harness.greet();
+    harness.receive(Frame::from(10).message(welcome(1, 2, 1)));
+    assert!(harness.seen.finished.is_empty());
+    assert_eq!(harness.greet().resume.unwrap().offset, None);
+    harness.receive(Frame::from(0).message(welcome(1, 2, 1)));
+    assert!(harness.seen.finished.is_empty());
+    let rows = Frame::default().insert(&heroes(), &hero(1, 99));
+    harness.receive(Frame::from(0).block(11, true, &[heroes()], rows));
+    assert_eq!(harness.seen.finished[0].outcome, None);
+}
+
+#[test]
+fn a_save_that_is_ahead_of_its_stream_gives_the_stream_up() {
+    let mut first = Harness::live(config());
+    first.client.call(&PAY).unwrap();
+    let mut config = config();
+    config.saved = first.client.save();
+    config.saved.as_mut().unwrap().requests[0].sequence = 2;
+    let mut next = Harness::new(config);
+    next.greet();
+    next.receive(
+        Frame::from(0)
+            .message(welcome(1, 1, 0))
+            .message(schema(7, Type::U32)),
+    );
+    assert_eq!(next.seen.endings, [Reason::Node(CloseReason::OtherWorld)]);
+    assert_eq!(next.greet().resume, None);
+}
+
+#[test]
+fn a_call_that_has_waited_a_second_frees_the_outcomes_that_nobody_wants() {
+    let mut config = config();
+    config.manual_acknowledge = true;
+    let mut harness = Harness::live(config);
+    for (from, label) in (10..).zip([0, 7, 0]) {
+        harness.client.call_labelled(&PAY, label).unwrap();
+        harness.sent();
+        harness.receive(Frame::from(from).transaction(1, &[]).committed());
+    }
+    harness.client.call(&PAY).unwrap();
+    harness.sent();
+    harness.now = harness.now + Duration::from_secs(1);
+    let (through, except) = (3, vec![2]);
+    let discard = ClientMessage::Discard(Discard { through, except });
+    assert_eq!(harness.sent(), [discard, ClientMessage::Acknowledge(1)]);
+}

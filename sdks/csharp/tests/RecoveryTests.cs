@@ -1,0 +1,99 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Text;
+using Bindings;
+
+namespace Worldkeep.Tests
+{
+    /// <summary>Clients whose world has lost commits or outcomes, and tokens and links that may mislead them.</summary>
+    internal static class RecoveryTests
+    {
+        private sealed class ScriptedSocket : IPolledSocket
+        {
+            public readonly Queue<byte[]> Frames = new();
+            public readonly List<byte[]> Sent = new();
+
+            public PolledSocketState State => PolledSocketState.Open;
+
+            public bool TryReceive(out ArraySegment<byte> message)
+            {
+                message = Frames.Count > 0 ? new ArraySegment<byte>(Frames.Dequeue()) : default;
+                return message.Array != null;
+            }
+
+            public void Send(ArraySegment<byte> message) => Sent.Add(message.Array.Take(message.Count).ToArray());
+
+            public void Close() { }
+        }
+
+        private static Writer ForgettingWelcome(FakeNode node) =>
+            node.Message(ServerMessage.Welcome).Varint(0).Raw(new byte[32]).Varint(FakeNode.Stream).Varint(2).Varint(1)
+                .Bool(false).Varint(2).Count(0).Varint(1).Zigzag(0).Varint(0).Count(0);
+
+        public static void RowsOfAnErasedHistoryGoAtOnce()
+        {
+            var node = new FakeNode().Live(new Account { Id = 1 });
+            node.Close(EndReason.OtherWorld);
+            Check.Equal((0UL, 0), (node.Client.Cache.Offset, node.Client.Cache.Table(Tables.Account).Rows.Count));
+        }
+
+        public static void ACallWhoseOutcomeIsGoneFinishesAfterItsRows()
+        {
+            var node = new FakeNode().Live();
+            node.Client.Call(Calls.Transfer, new Transfer());
+            node.Close(EndReason.Lagging);
+            for (int count = 0; count < 2; count++)
+            {
+                node.Give(ForgettingWelcome(node));
+                Check.Equal(0, node.Finished.Count);
+                node.Poll();
+                node.Offset = 0;
+            }
+            node.Block(2, "account", Tables.Account.Row.Type, new Writer());
+            node.Poll();
+            Check.Equal(1, node.Finished.Count);
+        }
+
+        public static void ACallThatIsAheadOfItsStreamGivesTheStreamUp()
+        {
+            var node = new FakeNode();
+            node.Welcome(nextSequence: 2);
+            node.Client.Call(Calls.Transfer, new Transfer());
+            var next = new FakeNode(new ClientOptions { Saved = node.Client.Save() });
+            var link = next.Link;
+            next.Give(next.Message(ServerMessage.Welcome).Varint(0).Raw(new byte[32]).Varint(FakeNode.Stream).Varint(1).Raw(new byte[8]));
+            Check.Equal(false, next.Link == link);
+        }
+
+        public static void OnlyTheMeaningOfATokensIssuerAndSubjectCounts()
+        {
+            static string Token(string claims) => $"h.{Convert.ToBase64String(Encoding.UTF8.GetBytes(claims.Replace('\'', '"')))}.s";
+            string plain = Token("{'iss':'https://accounts.google.com','sub':'a+b/'}");
+            Check.Equal(true, Tokens.IsSamePlayer(plain, Token(@"{'sub':'a\u002Bb\/','n':'\ud83d\'','iss':'accounts.google.com'}")));
+            Check.Equal(false, Tokens.IsSamePlayer(plain, Token("{'iss':'accounts.google.com','sub':'a'}")));
+        }
+
+        public static void APolledLinkAsksForShortPartsAndDecodesASnapshotInSteps()
+        {
+            var (socket, recorder) = (new ScriptedSocket(), new FakeNode());
+            recorder.Rewrite = frame =>
+            {
+                socket.Frames.Enqueue(frame.ToArray());
+                return frame;
+            };
+            recorder.Live(Enumerable.Range(0, 10_000).Select(id => new Account { Id = (uint)id }).ToArray());
+            FrameDecoder used = null;
+            var options = new ClientOptions { Nodes = new[] { "node" }, Tables = Tables.All, SilenceMax = TimeSpan.FromHours(1) };
+            options.OpenLink = (_, _, decoder, arrival) => new PolledLink(() => socket, used = decoder, arrival);
+            var client = new Client(options);
+            while (client.Status != Status.Live)
+            {
+                int before = used?.Steps.Count ?? 0;
+                client.Poll(TimeSpan.Zero);
+                Check.Equal(true, used.Steps.Count - before < 10);
+            }
+            Check.Equal((1, 10_000), (socket.Sent[0][2] & 1, client.Cache.Table(Tables.Account).Rows.Count));
+        }
+    }
+}
