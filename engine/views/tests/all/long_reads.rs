@@ -308,7 +308,7 @@ fn a_read_in_the_past_passes_a_partners_later_changes_once() {
     assert!(stage.answer_slice(1, &text.into()).is_none());
     (1..3000).for_each(|n| stage.put("zone", row![(n + 1) % 3, n]));
     let work = stage.work(|it| drop(it.ask(1, text).unwrap()));
-    assert!(work < 25 * ROWS as usize, "{work}");
+    assert!(work < 22 * ROWS as usize, "{work}");
 }
 
 #[test]

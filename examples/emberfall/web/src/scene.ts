@@ -6,6 +6,7 @@ import { penFor } from "./dom.js";
 import * as figures from "./figures.js";
 import type { Game } from "./game.js";
 import { noise, type Point, pointOf, STEPS_PER_CELL } from "./geometry.js";
+import { Lag } from "./lag.js";
 
 /** Smooths the player's own steps, and the way back from one that did not happen. */
 const EASE_MS = 60;
@@ -27,6 +28,7 @@ export class Scene {
   private wounds: { body: string; damage: number; at: number }[] = [];
   private centre: Point = { x: 0, y: 0 };
   private time = 0;
+  private readonly lag = new Lag();
   /** Half of the canvas's longer side, in steps: as far as the view is sure to reach. */
   private readonly reach: number;
 
@@ -38,7 +40,10 @@ export class Scene {
     this.reach = Math.max(game.pass.view_radius, 1) * STEPS_PER_CELL;
     this.heroes = new Interpolator(game.client, tables.avatar, OTHERS_DELAY_MS);
     this.monsters = new Interpolator(game.client, tables.monster, OTHERS_DELAY_MS);
-    game.client.on("update", (update) => this.noteWounds(update));
+    game.client.on("update", (update) => {
+      this.noteWounds(update);
+      this.lag.noteUpdate((game.client.serverTimeMs ?? 0) - update.timeMs);
+    });
     const frame = (time: number) => {
       this.draw(time);
       requestAnimationFrame(frame);
@@ -78,6 +83,7 @@ export class Scene {
 
   private draw(time: number): void {
     const { pen, canvas } = this;
+    this.lag.pass(time - this.time);
     const all = this.gatherFigures(1 - Math.exp((this.time - time) / EASE_MS));
     this.time = time;
     this.centre = this.drawn.get(`avatar${this.game.me}`) ?? this.centre;
@@ -102,7 +108,8 @@ export class Scene {
   private gatherFigures(progress: number): Figure[] {
     const { pen, game, drawn: before } = this;
     this.drawn = new Map();
-    const [me, time] = [`avatar${game.me}`, game.client.serverTimeMs];
+    const [me, { serverTimeMs }] = [`avatar${game.me}`, game.client];
+    const time = serverTimeMs && serverTimeMs - this.lag.ms;
     const ease = (to: Point): Point => {
       const { x, y } = before.get(me) ?? to;
       return { x: x + (to.x - x) * progress, y: y + (to.y - y) * progress };

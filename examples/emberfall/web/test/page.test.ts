@@ -193,6 +193,34 @@ test("a click picks the hero who is drawn there, though it has walked on", async
   assert.deepEqual(picked, [1]);
 });
 
+test("on a long link, others are drawn as much later as their moves come", async () => {
+  const drawnAt = await (await open()).evaluate(async () => {
+    const { Scene } = await import("/scene.js" as string);
+    const listeners: ((update: object) => void)[] = [];
+    const client = {
+      serverTimeMs: 10_400,
+      on: (_: string, listener: () => void) => listeners.push(listener),
+    };
+    const [old, row] = [0, 10].map((x) => ({
+      id: 2,
+      cell_x: 0,
+      cell_y: 0,
+      x,
+      y: 0,
+      hit_points: 1,
+    }));
+    const rows = ({ name }: { name: string }) => (name === "avatar" ? [row] : []);
+    window.requestAnimationFrame = () => 0;
+    const game = { client, rows, me: 1, pass: { view_radius: 1, map_cells: 1 } };
+    const scene = new Scene(game, document.createElement("canvas"));
+    for (const listener of listeners)
+      listener({ timeMs: 10_000, changes: { of: () => [{ old, new: row }] } });
+    scene.lag.pass(10_000);
+    return scene.gatherFigures(1)[0].x;
+  });
+  assert.equal(drawnAt, 0, "it has only just come, so the hero must not have jumped");
+});
+
 const UNRULY_NAMES = {
   "an override of direction": "Eve\u202e",
   "the end of an isolate, then an override": "Eve\u2069\u202e",

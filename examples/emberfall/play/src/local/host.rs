@@ -91,6 +91,7 @@ impl Host {
             for (node, watch) in self.watches.iter_mut().enumerate() {
                 watch.poll(self.servers.cluster.admin(node));
             }
+            Watch::note_successors(&mut self.watches);
             if !is_announced && self.primary().is_some() {
                 println!("Play at http://{}/ (Ctrl-C ends the world)", self.address);
                 println!("Watch the nodes at {}", self.console_link());

@@ -41,6 +41,7 @@ impl State {
 #[derive(Default)]
 pub struct Watch {
     pub state: State,
+    term: u64,
     question: Option<(Instant, JoinHandle<Result<Status, ApiError>>)>,
 }
 
@@ -50,7 +51,17 @@ impl Watch {
             state: State::Down {
                 since: Instant::now(),
             },
-            question: None,
+            ..Self::default()
+        }
+    }
+
+    /// A frozen primary's question times out only long after its successor has answered.
+    pub fn note_successors(watches: &mut [Watch]) {
+        let term = watches.iter().map(|it| it.term).max();
+        for watch in watches {
+            if watch.state == State::Serving(Role::Primary) && Some(watch.term) < term {
+                watch.state = State::Silent;
+            }
         }
     }
 
@@ -63,7 +74,10 @@ impl Watch {
             .take_if(|(asked, answer)| asked.elapsed() > PERIOD && answer.is_finished());
         if let Some((_, answer)) = answered {
             self.state = match answer.join().expect("asking does not panic") {
-                Ok(status) if status.serving => State::Serving(status.role),
+                Ok(status) if status.serving => {
+                    self.term = status.term;
+                    State::Serving(status.role)
+                }
                 _ if self.state == State::Starting => State::Starting,
                 Ok(_) => State::Waiting,
                 Err(_) => State::Silent,
@@ -72,4 +86,15 @@ impl Watch {
         (self.question)
             .get_or_insert_with(|| (Instant::now(), thread::spawn(move || node.status())));
     }
+}
+
+#[test]
+fn a_primary_that_has_a_successor_is_no_longer_shown_as_one() {
+    let mut watches = [4, 5].map(|term| Watch {
+        state: State::Serving(Role::Primary),
+        term,
+        question: None,
+    });
+    Watch::note_successors(&mut watches);
+    assert_eq!(watches.map(|it| it.state.name()), ["silent", "primary"]);
 }
