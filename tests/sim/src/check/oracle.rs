@@ -295,6 +295,7 @@ impl Oracle {
     }
 
     fn record(&mut self, applied: &Applied, tally: &mut Tally) -> Verdict {
+        self.shop.term = self.replica.history_mark().term;
         match &applied.receipt {
             Some(Receipt::Outcome { request, outcome }) => {
                 tally.add(outcome_kind(outcome));

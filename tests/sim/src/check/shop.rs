@@ -12,6 +12,10 @@ pub(crate) struct Shop {
     orders_by_key: BTreeMap<String, u64>,
     /// Each order with the status that an attempt of it ended in, or none for an error.
     endings: BTreeSet<(u64, Option<u16>)>,
+    /// That of the latest commit.
+    pub term: u64,
+    /// By order, when an attempt of it first ended in a status that is tried again.
+    retried_terms: BTreeMap<u64, u64>,
 }
 
 impl Shop {
@@ -35,12 +39,17 @@ impl Shop {
 
     pub fn end_attempt(&mut self, order: u64, status: Option<u16>) {
         self.endings.insert((order, status));
+        if status >= Some(500) {
+            self.retried_terms.entry(order).or_insert(self.term);
+        }
     }
 
     pub fn check_answer(&self, order: u64, status: Option<u16>) -> Verdict {
+        // A later primary cannot know what became of that retry.
+        let may_be_lost = (self.retried_terms.get(&order)).is_some_and(|&term| term != self.term);
         check!(
             Atomic,
-            self.endings.contains(&(order, status)),
+            self.endings.contains(&(order, status)) || status.is_none() && may_be_lost,
             "order {order} got the answer {status:?}, in which no attempt of it ended"
         );
         Ok(())
