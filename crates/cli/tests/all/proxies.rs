@@ -199,3 +199,16 @@ fn a_check_finds_a_device_that_is_not_there() {
     check.args(["--net", "sh", "-ec", script, crate::world::PROGRAM]);
     fails(check.arg(file), "no such device");
 }
+
+#[test]
+fn a_page_may_send_every_header_of_the_manual() {
+    let world = World::start(options());
+    let url = world.cluster.admin(0).url().to_owned();
+    let mut socket = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    write!(socket, "OPTIONS /v1/requests/1-1 HTTP/1.0\r\n\r\n").unwrap();
+    let mut lines = BufReader::new(socket).lines().map(Result::unwrap);
+    let allowed = (lines.find(|it| it.starts_with("access-control-allow-headers"))).unwrap();
+    for header in ["authorization", "content-type", "worldkeep-query"] {
+        assert!(allowed.contains(header), "{allowed}");
+    }
+}

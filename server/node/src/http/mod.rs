@@ -286,9 +286,12 @@ async fn allow_any_origin(request: Request, next: Next) -> Response {
         let allowed = [
             (
                 header::ACCESS_CONTROL_ALLOW_HEADERS,
-                "authorization, content-type",
+                format!(
+                    "authorization, content-type, {}",
+                    worldkeep_api::QUERY_HEADER
+                ),
             ),
-            (header::ACCESS_CONTROL_MAX_AGE, "3600"),
+            (header::ACCESS_CONTROL_MAX_AGE, "3600".into()),
         ];
         (StatusCode::NO_CONTENT, allowed).into_response()
     } else {
