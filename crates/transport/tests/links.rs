@@ -470,7 +470,10 @@ fn a_link_that_was_long_clean_is_given_up_as_soon_as_any() {
         rig.link.loss = [[1.0, 1.0], [0.0, 1.0]][seed as usize % 2];
         rig.play_ms(690);
         assert!(!rig.uses_datagrams()[NODE], "seed {seed}");
+        rig.play_ms(1310);
         rig.assert_all_arrives();
+        // The player also waits for the WebSocket, which may have a loss of its own to repair.
+        assert!(rig.wait_at(CLIENT, 1000) < 900, "seed {seed}");
     }
 }
 
