@@ -77,7 +77,11 @@ export class Binding {
     definition: TableDef | undefined,
   ) {
     const fields = definition?.columns ?? shape.columns;
-    const places = fields.map((field) => counterpart(field, fields, shape.columns));
+    // Another column may have the former name of one that was left out.
+    const unselected = shape.gone?.slice(0, shape.unselected ?? 0);
+    const places = fields.map((field) =>
+      unselected?.includes(field[0]) ? -1 : counterpart(field, fields, shape.columns),
+    );
     this.copy = copier(definition?.assign);
     this.empty = this.copy(template(fields.map(([name]) => name)));
     for (const field of fields.filter((_, at) => places[at] === -1)) {

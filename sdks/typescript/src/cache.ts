@@ -11,6 +11,7 @@ import type { TableDef } from "./definitions.js";
 import { broken, incompatible } from "./errors.js";
 import { listName, SortedRows } from "./list.js";
 import { type Block, Item, type Shape } from "./protocol.js";
+import { RowTypes } from "./row-types.js";
 import { RowMap } from "./rows.js";
 import { SPLICED } from "./splice.js";
 
@@ -31,8 +32,15 @@ export class Changes {
   all: Change[] = [];
   /** In the order that they were emitted. */
   readonly allEvents: GameEvent[] = [];
+  #rowTypes: RowTypes | undefined;
+
+  /** For the cache, which fills it. */
+  static setRowTypes(changes: Changes, rowTypes: RowTypes): void {
+    changes.#rowTypes = rowTypes;
+  }
 
   of<R>(table: TableDef<R>): readonly Change<R>[] {
+    this.#rowTypes?.check(table);
     const all = this.all as Change<R>[];
     for (const change of all) {
       if (change.table !== table.name) return all.filter((change) => change.table === table.name);
@@ -47,6 +55,7 @@ export class Changes {
   }
 
   events<R>(table: TableDef<R>): R[] {
+    this.#rowTypes?.check(table);
     return this.allEvents.flatMap((event) => (event.table === table.name ? [event.row as R] : []));
   }
 }
@@ -78,6 +87,8 @@ export interface Cache {
    * query is being served. If that selects only some columns, `pick` those of the table.
    */
   list<R = Row>(query: number, table?: TableDef<R>): readonly R[];
+  /** The name of the table that a `list` has rows of, if it is being served. */
+  listSource(query: number): string | null;
   /** The value of a `list` that is a `COUNT(*)`, if it is being served. */
   count(query: number): number | null;
 }
@@ -214,10 +225,10 @@ export class RowCache implements Cache {
   offset = 0;
   private byId = new Map<number, Store>();
   private byName = new Map<string, Store>();
-  private readonly definitions: ReadonlyMap<string, TableDef>;
+  private readonly definitions: RowTypes;
 
   constructor(definitions: Iterable<TableDef>) {
-    this.definitions = new Map(Array.from(definitions, (table) => [table.name, table]));
+    this.definitions = new RowTypes(definitions);
   }
 
   tableNames(): string[] {
@@ -226,9 +237,10 @@ export class RowCache implements Cache {
 
   table<R, K>(table: TableDef<R, K> | string): Table<R, K> {
     const name = typeof table === "string" ? table : table.name;
-    if (typeof table !== "string" && !this.definitions.has(name)) {
+    if (typeof table !== "string" && !this.definitions.get(name)) {
       throw new TypeError(`give \`${name}\` to the client, in its \`tables\` option`);
     }
+    if (typeof table !== "string") this.definitions.check(table);
     const rows = () => (this.byName.get(name)?.map.rows ?? []) as R[];
     return {
       get size() {
@@ -242,6 +254,10 @@ export class RowCache implements Cache {
   list<R>(query: number, table?: TableDef<R>): readonly R[] {
     const store = this.byName.get(listName(query));
     return (store?.sorted.read(store.map.rows, table) ?? NO_ROWS) as readonly R[];
+  }
+
+  listSource(query: number): string | null {
+    return this.byName.get(listName(query))?.binding.shape.source ?? null;
   }
 
   count(query: number): number | null {
@@ -261,6 +277,7 @@ export class RowCache implements Cache {
     const table = isSplice ? argument - SPLICED : argument;
     const store = stores.get(table);
     if (!store) throw broken(`table ${table} has no shape`);
+    Changes.setRowTypes(changes, this.definitions);
     store.apply(kind, isSplice, reader, changes);
   }
 
@@ -294,6 +311,7 @@ export class RowCache implements Cache {
       (block.operations.length > UNPAUSED_BYTES_MAX || replacedRows > UNPAUSED_ROWS_MAX);
 
     const changes = new Changes();
+    Changes.setRowTypes(changes, this.definitions);
     try {
       for (let reader = new Reader(block.operations), count = 1; reader.left > 0; count++) {
         const header = reader.number();

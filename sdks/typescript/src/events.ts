@@ -60,6 +60,11 @@ export interface Events {
   disconnected: { readonly node: number; readonly reason: ConnectionError };
   /** The client has stopped for good, unless it is told to reconnect. */
   stopped: ConnectionError;
+  /**
+   * Something that can be read from the client may have changed. It can come in the middle of the
+   * change, so read in a microtask. Unlike `finished`, it takes no outcome.
+   */
+  stateChanged: undefined;
 }
 
 export type Listener<K extends keyof Events> = (event: Events[K]) => void;
@@ -83,6 +88,7 @@ export class Emitter {
 
   /** A listener's exception is thrown again later, so that it cannot leave a frame half read. */
   emit<K extends keyof Events>(name: K, event: Events[K]): void {
+    if (name !== "stateChanged" && this.has("stateChanged")) this.emit("stateChanged", undefined);
     for (const listener of this.listeners[name] ?? []) {
       try {
         (listener as Listener<K>)(event);

@@ -18,8 +18,9 @@ export class Predicted {
   constructor(private readonly cache: Cache) {}
 
   table<R, K>(table: TableDef<R, K>): PredictedTable<R, K> {
+    const cached = this.cache.table(table);
     if (!this.tables.has(table.name)) {
-      this.tables.set(table.name, new PredictedTable(this.cache.table(table), Key.of(table)));
+      this.tables.set(table.name, new PredictedTable(cached, Key.of(table)));
     }
     return this.tables.get(table.name) as PredictedTable<R, K>;
   }

@@ -16,60 +16,35 @@ import type { TableDef } from "./definitions.js";
 import { ConnectionError } from "./errors.js";
 import { list, type Query, toWire } from "./query.js";
 
-const CHANGES = [
-  "update",
-  "connected",
-  "resumed",
-  "disconnected",
-  "stopped",
-  "queryDropped",
-  "queryRestored",
-] as const;
-
 /** What all of one client's hooks share, so that a transaction costs the same however many there are. */
 class Store {
+  /** It rises whenever the client may have changed. */
+  version = 0;
   private readonly listeners = new Set<() => void>();
-  private readonly tables = new Map<string, { rows: readonly unknown[]; isStale: boolean }>();
-  private removers: (() => void)[] = [];
+  private readonly tables = new Map<string, readonly unknown[]>();
   private willNotify = false;
 
-  constructor(readonly client: Client) {}
+  /** It listens for good, since React reads before it subscribes, and may pause in between. */
+  constructor(readonly client: Client) {
+    client.on("update", ({ changes }) => {
+      for (const change of changes.all) this.tables.delete(change.table);
+    });
+    client.on("stateChanged", () => {
+      this.version++;
+      this.notifySoon();
+    });
+  }
 
   readonly subscribe = (listener: () => void) => {
-    if (this.listeners.size === 0) this.listen();
     this.listeners.add(listener);
-    return () => {
-      this.listeners.delete(listener);
-      if (this.listeners.size === 0) for (const remove of this.removers) remove();
-    };
+    return () => void this.listeners.delete(listener);
   };
 
   /** It is the same array until the rows change. */
   rows<R>(table: TableDef<R>): readonly R[] {
-    const known = this.tables.get(table.name) ?? { rows: [], isStale: true };
-    if (known.isStale || this.listeners.size === 0) {
-      const rows = [...this.client.cache.table(table)];
-      const isSame =
-        rows.length === known.rows.length && rows.every((row, at) => row === known.rows[at]);
-      this.tables.set(
-        table.name,
-        Object.assign(known, { rows: isSame ? known.rows : rows, isStale: false }),
-      );
-    }
-    return known.rows as R[];
-  }
-
-  private listen(): void {
-    for (const table of this.tables.values()) table.isStale = true;
-    this.removers = [
-      this.client.on("update", ({ changes }) => {
-        for (const change of changes.all) {
-          const table = this.tables.get(change.table);
-          if (table) table.isStale = true;
-        }
-      }),
-      ...CHANGES.map((name) => this.client.on(name, () => this.notifySoon())),
-    ];
+    const cached = this.client.cache.table(table);
+    if (!this.tables.has(table.name)) this.tables.set(table.name, [...cached]);
+    return this.tables.get(table.name) as R[];
   }
 
   /** Once for all of a frame's transactions. */
@@ -83,11 +58,13 @@ class Store {
   }
 }
 
+const stores = new WeakMap<Client, Store>();
 const Context = createContext<Store | null>(null);
 
 /** Gives the hooks below it their client. It does not close that. */
 export function WorldProvider({ client, children }: { client: Client; children?: ReactNode }) {
-  const value = useMemo(() => new Store(client), [client]);
+  const value = stores.get(client) ?? new Store(client);
+  stores.set(client, value);
   return createElement(Context.Provider, { value }, children);
 }
 
@@ -97,9 +74,14 @@ function useStore(): Store {
   return store;
 }
 
+/** React renders again until two readings agree, which those of a clock never would. */
 function useRead<T>(read: (store: Store) => T): T {
   const store = useStore();
-  const get = () => read(store);
+  let last: { version: number; value: T } | undefined;
+  const get = () => {
+    if (last?.version !== store.version) last = { version: store.version, value: read(store) };
+    return last.value;
+  };
   return useSyncExternalStore(store.subscribe, get, get);
 }
 
@@ -108,8 +90,8 @@ export function useClient(): Client {
 }
 
 /**
- * Renders again whenever `read` returns something else. So it must return what the client holds, or a
- * plain value, and no new object.
+ * Runs `read` at each render and each change of the client, and renders again if it returns something
+ * else. A new object or the clock always counts as that.
  */
 export function useWorld<T>(read: (client: Client) => T): T {
   return useRead((store) => read(store.client));
@@ -128,7 +110,13 @@ export interface Subscription {
   readonly id: number;
   /** Whether the cache has the rows of the query as it is now. */
   readonly isReady: boolean;
-  /** Why it was refused, or is suspended. */
+  /** Why it was refused or is suspended, or why a list's rows do not fit its table. */
+  readonly error: Error | null;
+}
+
+interface Answer {
+  readonly client: Client;
+  readonly key: string;
   readonly error: Error | null;
 }
 
@@ -140,8 +128,10 @@ export function useSubscription(query: Query | null): Subscription {
   const client = useClient();
   const id = useMemo(() => client.newQueryId(), [client]);
   const key = query === null ? null : JSON.stringify(toWire(query), numbersAsText);
-  const [answer, setAnswer] = useState<{ key: string; error: Error | null } | null>(null);
+  const [answer, setAnswer] = useState<Answer | null>(null);
   const suspension = useWorld(() => client.suspendedQueries.get(id));
+  // An answer outlasts the rows if the client goes to another world, or becomes another player's.
+  const hasSnapshot = useWorld(() => client.cache.offset > 0);
 
   const isWanted = key !== null;
   useEffect(() => {
@@ -150,22 +140,37 @@ export function useSubscription(query: Query | null): Subscription {
   // The key stands for the query, which is a new object at each render.
   useEffect(() => {
     if (key === null) return;
-    changeWhileRunning(client, id, query, (error) => setAnswer({ key, error }));
+    changeWhileRunning(client, id, query, (error) => setAnswer({ client, key, error }));
     return () => setAnswer(null);
   }, [client, id, key]);
 
-  const isAnswered = answer?.key === key;
+  const isAnswered = answer?.client === client && answer.key === key;
   const error = (isAnswered && (answer.error ?? suspension)) || null;
-  return { id, isReady: isAnswered && !error, error };
+  return { id, isReady: isAnswered && hasSnapshot && !error, error };
 }
 
-/** A query's own rows, in its order. They stay while a changed query is on its way. */
+const NO_ROWS: readonly never[] = Object.freeze([]);
+
+/**
+ * A query's own rows, in its order. They stay while a changed query is on its way, if they are rows of
+ * `table` and have its columns.
+ */
 export function useList<R = Row>(
   query: Query | null,
   table?: TableDef<R>,
 ): Subscription & { readonly rows: readonly R[] } {
-  const subscription = useSubscription(query === null ? null : list(query));
-  return { ...subscription, rows: useWorld((client) => client.cache.list(subscription.id, table)) };
+  const { id, isReady, error } = useSubscription(query === null ? null : list(query));
+  const rows = useWorld(({ cache }) => {
+    if (!isReady && table && cache.listSource(id) !== table.name) return NO_ROWS;
+    try {
+      return cache.list(id, table);
+    } catch (misfit) {
+      if (misfit instanceof ConnectionError) return misfit;
+      throw misfit;
+    }
+  });
+  if (!(rows instanceof ConnectionError)) return { id, isReady, error, rows };
+  return { id, isReady: false, error: isReady ? rows : error, rows: NO_ROWS };
 }
 
 function numbersAsText(_: string, value: unknown): unknown {

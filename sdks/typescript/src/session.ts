@@ -106,6 +106,7 @@ export class Session {
 
   /** Whatever is asked in one run of the program's code goes out in one message. */
   flushSoon(): void {
+    this.noteChange();
     if (this.flushQueued) return;
     this.flushQueued = true;
     queueMicrotask(() => {
@@ -124,6 +125,7 @@ export class Session {
       this.flushSoon();
     }
     state.token = token;
+    this.noteChange();
     if (this.refusal) this.stopWaitingForToken();
   }
 
@@ -161,7 +163,13 @@ export class Session {
     this.after(this.options.silenceMaxMs, () => this.lose(closed()));
   }
 
+  private noteChange(): void {
+    this.state.events.emit("stateChanged", undefined);
+  }
+
   private after(delayMs: number, act: () => void): void {
+    // Each change of status that has no event of its own sets the timer.
+    this.noteChange();
     clearTimeout(this.timer);
     const timer = setTimeout(() => {
       // A hidden tab runs a timer that another timer has set only once a minute. One that is set

@@ -22,6 +22,13 @@ test("a column whose name two others have had is not read", () => {
   assert.throws(() => new Binding(shape as unknown as Binding["shape"], heroes), /has passed/);
 });
 
+test("an unselected column is not read from one that has its former name", () => {
+  const coins = Object.assign(["coins", "u32"] as const, { was: "gold" });
+  const own = new TableDef("hero", [["id", "u32"], coins], ["id"]);
+  const shape = { name: "hero", columns: heroes.columns, key: [0], gone: ["coins"], unselected: 1 };
+  assert.throws(() => new Binding(shape as unknown as Binding["shape"], own), /no column `coins`/);
+});
+
 test("an unselected column is not taken for a field of its name", () => {
   const [id, level, name] = [
     ["id", "u32"],
