@@ -12,3 +12,4 @@ Events came to share the representation, so this one had neither an old row nor 
 **Cost.** No format changes. The speed was not measured.
 
 **Test.** `an_event_without_fields_is_an_insert_of_no_bytes`.
+The scenario `01-events-without-fields` holds every SDK to it. Adding that showed a warning from `#[event]`, and TypeScript bindings that a strict compiler refused. Both are mended.

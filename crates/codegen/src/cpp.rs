@@ -111,7 +111,12 @@ fn structure(names: &Names, name: &str, fields: &[Field], extras: &str) -> Strin
         while !taken.insert(String::clone(&member)) {
             member.push('_');
         }
-        members += &format!("    {} {member};\n", spell(names, &field.ty));
+        let ty = spell(names, &field.ty);
+        let initializer = String::from_iter(field.default.iter().map(|bytes| {
+            let bytes = Vec::from_iter(bytes.iter().map(u8::to_string)).join(",");
+            format!(" = wk::detail::from_encoding<{ty}>({{{bytes}}})")
+        }));
+        members += &format!("    {ty} {member}{initializer};\n");
         visits += &format!("        wk_visit({known_as}, wk_self.{member});\n");
     }
     let visitor = match fields {
@@ -165,8 +170,19 @@ fn union(names: &Names, name: &str, variants: &Composite) -> String {
             payloads.push('\n');
         }
     }
+    // A nested struct's initializers count only once the outer one is complete. Until then
+    // `std::variant` would find that it has no default constructor.
+    let mut holder = String::new();
+    let mut fields = (variants.fields.iter())
+        .filter_map(|it| inline_payload(&it.ty))
+        .flatten();
+    if fields.any(|it| it.default.is_some()) {
+        holder = format!("struct wk_{name} {{\n{payloads}}};\n\n");
+        let alias = |member| format!("    using {member} = wk_{name}::{member};\n");
+        payloads = list.iter().map(alias).collect();
+    }
     format!(
-        "struct {name} {{\n{payloads}\n    using wk_union = std::variant<{}>;\n    wk_union value;\n}};\n",
+        "{holder}struct {name} {{\n{payloads}\n    using wk_union = std::variant<{}>;\n    wk_union value;\n}};\n",
         list.join(", ")
     )
 }

@@ -80,10 +80,47 @@ fn field_names(fields: &[Field], taken: &[&str]) -> Vec<String> {
     members(fields.iter().map(|field| &field.name), taken)
 }
 
+/// C# 9 starts every field of a struct as zero. So a field that a call sends, and whose default is
+/// something else, is a property that knows whether it was set.
+fn default_of_property(field: &Field, is_sent: bool) -> Option<&[u8]> {
+    let is_zero = |bytes: &[u8]| starts_as_zeros(&field.ty) && bytes.iter().all(|&it| it == 0);
+    (field.default.as_deref()).filter(|bytes| is_sent && !is_zero(bytes))
+}
+
+/// Whether the type's `default` in C# is encoded as zeros. A null cannot be encoded.
+fn starts_as_zeros(ty: &Type) -> bool {
+    match ty {
+        _ if ty.as_array().is_some() => false,
+        Type::String | Type::Bytes | Type::List(_) | Type::Enum(_) => false,
+        Type::Struct(inner) => inner.fields.iter().all(|it| starts_as_zeros(&it.ty)),
+        _ => true,
+    }
+}
+
+fn byte_array(bytes: &[u8]) -> String {
+    let bytes = Vec::from_iter(bytes.iter().map(u8::to_string)).join(", ");
+    format!("new byte[] {{ {bytes} }}")
+}
+
 fn declare_fields(names: &Names, fields: &[Field], members: &[String]) -> Vec<String> {
-    (fields.iter().zip(members))
-        .map(|(field, member)| format!("public {} {member};", spell(names, &field.ty)))
-        .collect()
+    let is_sent = names.are_sent(fields);
+    let declare = |(field, member): (&Field, &String)| {
+        let ty = spell(names, &field.ty);
+        let Some(default) = default_of_property(field, is_sent).map(byte_array) else {
+            return format!("public {ty} {member};");
+        };
+        let (given, codec) = (format!("given{member}"), describe(names, &field.ty));
+        // The default is stored once it is read, so that a change to its elements is not lost.
+        let accessors = [
+            format!(
+                "get => {given}.HasValue ? {given}.Value : this.{member} = {codec}.Decode({default});"
+            ),
+            format!("set => {given} = new Sdk::Option<{ty}>(value);"),
+        ];
+        let property = block(&format!("public {ty} {member}"), accessors);
+        format!("internal Sdk::Option<{ty}> {given};\n{property}")
+    };
+    fields.iter().zip(members).map(declare).collect()
 }
 
 /// The arguments that say where each field is in `owner`.
@@ -93,12 +130,19 @@ fn describe_fields(
     fields: &[Field],
     members: &[String],
 ) -> impl Iterator<Item = String> {
+    let is_sent = names.are_sent(fields);
     (fields.iter().zip(members)).map(move |(field, member)| {
         let (codec, name) = (describe(names, &field.ty), &field.name);
-        let default = String::from_iter(field.default.iter().map(|bytes| {
-            let bytes = Vec::from_iter(bytes.iter().map(u8::to_string)).join(", ");
-            format!(", encodedDefault: new byte[] {{ {bytes} }}")
-        }));
+        let (codec, member) = match default_of_property(field, is_sent).map(byte_array) {
+            Some(default) => (
+                format!("{codec}.WithDefault({default})"),
+                format!("given{member}"),
+            ),
+            None => (codec, member.clone()),
+        };
+        let default =
+            (field.default.iter()).map(|it| format!(", encodedDefault: {}", byte_array(it)));
+        let default = String::from_iter(default);
         let was = String::from_iter(field.was.iter().map(|name| format!(", was: {name:?}")));
         format!("{codec}.Field({name:?}, (ref {owner} it) => ref it.{member}{default}{was})")
     })

@@ -103,7 +103,8 @@ fn assign(row: &str, columns: &[Field]) -> Option<String> {
         (property(name) == *name).then(|| format!("this.{name} = row.{name};"))
     };
     let steps: Vec<_> = columns.iter().map(step).collect::<Option<_>>()?;
-    Some(format!("function (row: {row}) {{ {} }}", steps.join(" ")))
+    // Without a step, a strict compiler would refuse the unused parameter.
+    (!steps.is_empty()).then(|| format!("function (row: {row}) {{ {} }}", steps.join(" ")))
 }
 
 fn call(names: &Names, schema: &Schema, takes: &str, call: &CallDef) -> String {

@@ -161,6 +161,20 @@ fn schema_for_csharp() -> Schema {
         ("never", Type::enumeration("Bindings", Vec::new())),
     ]));
     let mut schema = schema();
+    let defaulted = |name, ty, default: &[u8]| Field {
+        default: Some(default.into()),
+        ..Field::new(name, ty)
+    };
+    let odd = &schema.tables[1];
+    let order = vec![
+        defaulted("count", Type::U32, &[1]),
+        defaulted("guild", <Option<u32>>::ty(), &[1, 7]),
+        defaulted("bags", <Vec<u16>>::ty(), &[1, 4]),
+        defaulted("note", Type::String, &[0]),
+        defaulted("tip", Type::U32, &[0]),
+        odd.columns[odd.column_named("deed").unwrap()].clone(),
+    ];
+    (schema.calls).push(call(9, "order", order, Type::unit(), Access::Anyone));
     schema.tables.push(table(9, "worldkeep", columns, &key));
     for (id, name) in (10..).zip(names.split(' ')) {
         let own = fields([(name, Type::Bool)]);

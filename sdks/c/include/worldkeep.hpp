@@ -121,7 +121,7 @@ public:
         return read_own<Row>(wk_find_row(*this, detail::table_of<Row>().c_str(), view(encode(key))));
     }
 
-    // The table's cached rows, in no order.
+    // The table's cached rows, in no order. Like `changes` and `emitted`, it leaves out those that do not fit `Row`.
     template <class Row> std::vector<Row> rows() const {
         std::vector<Row> found;
         const auto add = [&](const wk_row &row) { keep(found, read_own<Row>(&row)); };
@@ -149,8 +149,9 @@ public:
         std::vector<Change<Row>> found;
         for (size_t at = 0; at < event.change_count; at++) {
             const auto [before, after] = event.changes[at];
-            if (detail::table_of(after ? after : before) == detail::table_of<Row>())
-                found.push_back({read_own<Row>(before), read_own<Row>(after)});
+            if (detail::table_of(after ? after : before) != detail::table_of<Row>()) continue;
+            Change<Row> change{read_own<Row>(before), read_own<Row>(after)};
+            if (change.before || change.after) found.push_back(std::move(change));
         }
         return found;
     }

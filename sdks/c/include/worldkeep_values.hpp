@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstdint>
 #include <cstring>
+#include <initializer_list>
 #include <limits>
 #include <optional>
 #include <string>
@@ -109,6 +110,7 @@ public:
 
     bool is_finished() const { return !has_failed_ && left_ == 0; }
 
+    // `value` may hold its field's default.
     template <class T> void read(T &value) {
         if constexpr (std::is_same_v<T, bool>) {
             value = below(2) == 1;
@@ -130,7 +132,9 @@ public:
             copy(value.data(), value.size());
         } else if constexpr (is<std::optional, T>) {
             if (next<bool>()) value.emplace(next<typename T::value_type>());
+            else value.reset();
         } else if constexpr (is<std::vector, T>) {
+            value.clear();
             // A list's elements take at least a byte each.
             for (size_t count = below(left_); count > 0 && !has_failed_; count--)
                 value.push_back(next<typename T::value_type>());
@@ -188,6 +192,11 @@ private:
     size_t left_;
     bool has_failed_ = false;
 };
+
+// A field's `#[default]`, as generated bindings give it.
+template <class T> T from_encoding(std::initializer_list<uint8_t> bytes) {
+    return Reader(wk_bytes{bytes.begin(), bytes.size()}).next<T>();
+}
 
 } // namespace detail
 

@@ -51,11 +51,56 @@ impl Bindings {
         let mut shape = TableShape::whole(table);
         if !chosen.is_empty() {
             shape.columns = chosen.iter().map(|&at| table.columns[at].clone()).collect();
-            let in_key = (0..)
-                .zip(chosen)
-                .filter(|(_, at)| table.key.contains(&(*at as u16)));
-            shape.key = in_key.map(|(position, _)| position).collect();
+            // `wk_find_row` is given the table's key, in whatever order the columns were named.
+            let place = |column: &u16| chosen.iter().position(|&at| at == usize::from(*column));
+            shape.key = table
+                .key
+                .iter()
+                .filter_map(place)
+                .map(|at| at as u16)
+                .collect();
+            let left_out = table
+                .columns
+                .iter()
+                .filter(|it| !shape.columns.contains(it));
+            let left_out = Vec::from_iter(left_out.map(|it| it.name.clone()));
+            shape.unselected = left_out.len() as u16;
+            shape.gone.splice(..0, left_out);
         }
         Ok(shape)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use worldkeep_schema::{Field, TableId, TableKind, Type, Visibility};
+
+    fn shape(row_type: &str) -> TableShape {
+        let columns = ["bag", "position", "count", "level"].map(|it| Field::new(it, Type::U32));
+        let slot = TableDef {
+            id: TableId(0),
+            name: "slot".into(),
+            kind: TableKind::Rows,
+            columns: columns.into(),
+            key: vec![0, 1],
+            indexes: Vec::new(),
+            visibility: Visibility::Public,
+            gone: vec!["note".into()],
+        };
+        let (tables, calls) = (vec![slot], BTreeMap::new());
+        Bindings { tables, calls }.shape(row_type).unwrap()
+    }
+
+    #[test]
+    fn a_row_types_key_has_the_tables_order() {
+        assert_eq!(shape("slot(position, count, bag)").key, [2, 0]);
+    }
+
+    #[test]
+    fn no_default_stands_for_a_column_that_a_row_type_leaves_out() {
+        let shape = shape("slot(bag, position, count)");
+        assert_eq!(shape.gone, ["level", "note"]);
+        assert_eq!(shape.gone_fields(), ["note"]);
     }
 }

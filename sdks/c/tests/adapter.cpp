@@ -30,7 +30,7 @@ template <class... T, class Visit> void each_of(Visit visit) { (visit(T{}), ...)
 
 template <class Visit> void with_call_named(const std::string &name, Visit visit) {
     using namespace game;
-    each_of<Appraise, Crash, Keep, March, Open, Post, Relocate, Remove, Reset, Train, Transfer, WriteNote>(
+    each_of<Appraise, Crash, Keep, March, Open, Post, Relocate, Remove, Reset, Ring, Train, Transfer, WriteNote>(
         [&](auto call) {
             if (name == call.wk_name) visit(call);
         });
@@ -93,7 +93,7 @@ struct Adapter {
     template <class Visit> void each_row_type(Visit visit) {
         using namespace game;
         if (options["bindings"] == "gold_only") each_of<AccountGold>(visit);
-        else if (options["bindings"] != "none") each_of<Account, Note, Pet, Receipt, Sample, Troop>(visit);
+        else if (options["bindings"] != "none") each_of<Account, Bell, Note, Pet, Receipt, Sample, Troop>(visit);
     }
 
     bool has_type(const wk_row *row) {

@@ -31,6 +31,14 @@ int main() {
     check(std::vector<bool>{true, false});
     static_assert(static_cast<uint64_t>(Flag::First) == UINT64_MAX);
 
+    // A field that is not set has its default, and one that is read keeps nothing of it.
+    Order order{};
+    assert(order.count == 1 && order.guild == 7u && order.bags == std::vector<uint16_t>{4});
+    assert(std::get<Deed::Unknown>(order.deed.value).name.size() == 3);
+    order.guild.reset();
+    order.bags = {5};
+    check(order);
+
     wk::Query query("");
     query.bind("a", trade.shape).bind("b", Shape{Shape::Number{2}}).bind("c", row.flag).bind("d", 1.0f).bind("e", "x");
     const std::string expected = R"({"a":{"Pair":{"0":7,"1":"é\u0022\u000a"}},"b":{"Number":2},"c":{"First":{}},)"

@@ -142,6 +142,7 @@ namespace Worldkeep.Tests
         {
             Add(Tables.Account);
             Add(Tables.Receipt);
+            Add(Tables.Bell);
             Add(Tables.Note);
             Add(Tables.Sample);
             Add(Tables.Troop);
@@ -153,7 +154,7 @@ namespace Worldkeep.Tests
             foreach (var (name, view) in new[]
             {
                 View(Calls.Open), View(Calls.Remove), View(Calls.Relocate), View(Calls.Transfer), View(Calls.Crash),
-                View(Calls.Post), View(Calls.March),
+                View(Calls.Post), View(Calls.March), View(Calls.Ring),
                 View(Calls.WriteNote), View(Calls.Keep), View(Calls.Reset), View(Calls.ThrowOut), View(Calls.Appraise),
                 View(Calls.Train),
             }) calls.Add(name, view);

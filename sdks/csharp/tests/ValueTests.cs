@@ -24,6 +24,22 @@ namespace Worldkeep.Tests
             Check.Equal(0, client.PendingCalls);
         }
 
+        public static void NullIsAnOptionWithoutAValue()
+        {
+            Option<string> motto = null;
+            Check.Equal((false, false), (motto.HasValue, new Option<byte[]>(null).HasValue));
+            Check.Equal("00", Hex.Format(Codec.Option(Codec.String).Encode(motto)));
+        }
+
+        public static void AParameterThatIsNotSetIsSentAsItsDefault()
+        {
+            byte Sent(Train train) => Calls.Train.Arguments.Encode(train).Last();
+            var unset = new Train { Traits = { Temper = new Temper.Calm() } };
+            var zero = unset;
+            zero.Luck = 0;
+            Check.Equal("7 7 0 0", $"{unset.Luck} {Sent(new Train { Traits = unset.Traits })} {zero.Luck} {Sent(zero)}");
+        }
+
         public static void AnEnumHasTheGamesNumbersAndIsSentByPosition()
         {
             Check.Equal((1, 2, 10), ((int)Tier.Wood, (int)Tier.Iron, (int)Tier.Gold));

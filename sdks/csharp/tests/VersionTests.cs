@@ -60,6 +60,19 @@ namespace Worldkeep.Tests
             Check.Equal(((byte)7, 1ul), BuildAndOffsetOfNextHello());
         }
 
+        public static void AnUnselectedColumnIsNotReadFromOneThatHasItsFormerName()
+        {
+            var bytes = new Writer().Varint(0).String("#").Count(2)
+                .Varint(1).Bytes(new Writer().Count(1).String("coins").ToArray()).Varint(4).Bytes(new byte[] { 1 })
+                .String("hero").Count(1).Count(1);
+            new Member("gold", Codec.I64.Type).Write(bytes);
+            var shape = new Shape(new Reader(bytes.Count(0).ToArray()));
+            var own = new TableDef<Account, Unit>("hero", Codec.Unit, new string[0],
+                Codec.I64.Field("coins", (ref Account it) => ref it.Gold, was: "gold"));
+            var error = Check.Throws<ConnectionException>(() => new RowReader<Account>(shape, own));
+            Check.Equal(true, error.Message.Contains("no column `coins`"));
+        }
+
         public static void AnEarlierNodeStopsTheClientWithAdvice()
         {
             var node = new FakeNode();

@@ -2,8 +2,11 @@
 //! beyond what its rows own.
 
 use super::DynamicRow;
+use super::store::Binding;
+use super::typed::ReplacedTypes;
 use std::any::{Any, TypeId};
 use std::fmt;
+use std::sync::Arc;
 use worldkeep_protocol::QueryId;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -52,6 +55,7 @@ pub struct Changes {
 
 struct Slot {
     row_type: TypeId,
+    replaced: Option<Arc<ReplacedTypes>>,
     touched: bool,
     list: Box<dyn AnyList>,
 }
@@ -92,6 +96,7 @@ impl Clone for Changes {
     fn clone(&self) -> Self {
         let copy = |slot: &Slot| Slot {
             list: slot.list.copy(),
+            replaced: slot.replaced.clone(),
             ..*slot
         };
         Changes {
@@ -149,19 +154,25 @@ impl Changes {
 
     #[inline]
     fn list<R: 'static>(&self) -> Option<&List<R>> {
-        let slot = self
-            .touched()
-            .find(|slot| slot.row_type == TypeId::of::<R>())?;
+        let Some(slot) = (self.touched()).find(|slot| slot.row_type == TypeId::of::<R>()) else {
+            let replaced = self.touched().filter_map(|slot| slot.replaced.as_ref());
+            replaced.for_each(|it| it.assert_lacks::<R>());
+            return None;
+        };
         // SAFETY: a slot holds a list of its row type. Asking the list would take a call.
         Some(unsafe { &*std::ptr::from_ref(&*slot.list).cast() })
     }
 
     /// `hint` remembers where the list was, which saves a search among hundreds of tables.
     #[inline]
-    pub(super) fn list_mut<R: Clone + Send + 'static>(&mut self, hint: &mut usize) -> &mut List<R> {
+    pub(super) fn list_mut<R: Clone + Send + 'static>(
+        &mut self,
+        binding: &impl Binding<Row = R>,
+        hint: &mut usize,
+    ) -> &mut List<R> {
         let is_ours = |slot: &Slot| slot.row_type == TypeId::of::<R>();
         if !self.lists.get(*hint).is_some_and(is_ours) {
-            *hint = self.find_or_add::<R>();
+            *hint = self.find_or_add::<R>(binding.replaced());
         }
         let slot = &mut self.lists[*hint];
         if !slot.touched {
@@ -173,12 +184,16 @@ impl Changes {
     }
 
     #[cold]
-    fn find_or_add<R: Clone + Send + 'static>(&mut self) -> usize {
+    fn find_or_add<R: Clone + Send + 'static>(
+        &mut self,
+        replaced: Option<&Arc<ReplacedTypes>>,
+    ) -> usize {
         if let Some(at) = (self.lists.iter()).position(|slot| slot.row_type == TypeId::of::<R>()) {
             return at;
         }
         self.lists.push(Slot {
             row_type: TypeId::of::<R>(),
+            replaced: replaced.cloned(),
             touched: false,
             list: Box::new(List::<R> {
                 changes: Vec::new(),

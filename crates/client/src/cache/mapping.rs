@@ -191,7 +191,9 @@ impl Mapping {
 
 fn find_source(shape: &TableShape, field: &Field, fields: &[Field]) -> Result<Source, String> {
     let (table, Field { name, ty, .. }) = (&shape.name, field);
-    let Some(at) = counterpart(field, fields, &shape.columns) else {
+    // Another column may have the former name of one that was left out.
+    let is_unselected = (shape.gone.iter().take(shape.unselected.into())).any(|it| it == name);
+    let Some(at) = counterpart(field, fields, &shape.columns).filter(|_| !is_unselected) else {
         let default = field.stand_in().filter(|_| !field.is_among(&shape.gone));
         let missing =
             || format!("`{table}` has no column `{name}`, or the queries do not select it");
@@ -239,6 +241,26 @@ mod tests {
             Err(Reason::Incompatible(_))
         ));
         assert!(Mapping::new(&shape, &shape.columns, None).is_ok());
+    }
+
+    #[test]
+    fn an_unselected_column_is_not_read_from_one_that_has_its_former_name() {
+        let coins = Field {
+            was: Some("gold".into()),
+            ..Field::new("coins", Type::U64)
+        };
+        let shape = TableShape {
+            table: TableId(0),
+            name: "hero".into(),
+            kind: TableKind::Events,
+            columns: vec![Field::new("gold", Type::U64)],
+            key: Vec::new(),
+            gone: vec!["coins".into()],
+            order: Vec::new(),
+            source: String::new(),
+            unselected: 1,
+        };
+        assert!(Mapping::new(&shape, &[coins], None).is_err());
     }
 
     #[test]

@@ -56,8 +56,17 @@ impl Cache {
 
     /// It is empty if no query selects from it, or if `R` was not given to
     /// [`Config::table`](crate::Config::table).
+    ///
+    /// # Panics
+    ///
+    /// If the table is cached as a row type that was given after `R`.
     pub fn table<R: Row>(&self) -> Table<'_, R> {
-        Table::new(self.stores().find_map(<dyn Any>::downcast_ref))
+        let store = self.stores().find_map(<dyn Any>::downcast_ref);
+        if store.is_none() {
+            let replaced = self.tables.iter().filter_map(|it| it.store.replaced());
+            replaced.for_each(|it| it.assert_lacks::<R>());
+        }
+        Table::new(store)
     }
 
     /// The rows of a table that has no row type, in no particular order.

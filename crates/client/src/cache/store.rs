@@ -1,6 +1,7 @@
 //! One table's rows, for any way of decoding them.
 
 use super::encodings::Encodings;
+use super::typed::ReplacedTypes;
 use super::{Cache, Change, Changes};
 use crate::Reason;
 use foldhash::fast::FixedState;
@@ -9,6 +10,7 @@ use hashbrown::hash_table::{Entry, OccupiedEntry};
 use std::any::Any;
 use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash};
+use std::sync::Arc;
 use worldkeep_protocol::{TableShape, ops};
 use worldkeep_schema::{Burst, CacheLine, Codec, Reader};
 
@@ -45,6 +47,9 @@ pub(super) trait Binding: 'static {
     fn source(&self, row: &[u8]) -> Result<Vec<u8>, Reason> {
         Ok(row.to_vec())
     }
+    fn replaced(&self) -> Option<&Arc<ReplacedTypes>> {
+        None
+    }
     /// Whether the row is of this table, since tables without a type share one list of changes.
     fn owns(&self, row: &Self::Row) -> bool;
     /// Whether the row, which may be of a later shape, has a key that means the same as these rows'.
@@ -65,6 +70,7 @@ pub(super) enum Operation {
 pub(super) trait AnyStore: Any + Send {
     fn name(&self) -> &str;
     fn len(&self) -> usize;
+    fn replaced(&self) -> Option<&Arc<ReplacedTypes>>;
     fn encoded_shape(&self) -> &[u8];
     #[cfg_attr(not(feature = "net"), expect(dead_code))]
     fn prefetch_rows(&self, burst: &mut Burst);
@@ -270,6 +276,10 @@ impl<B: Binding<Row: Send> + Send> AnyStore for RowStore<B> {
         self.rows.len()
     }
 
+    fn replaced(&self) -> Option<&Arc<ReplacedTypes>> {
+        self.binding.replaced()
+    }
+
     fn encoded_shape(&self) -> &[u8] {
         &self.encoded_shape
     }
@@ -310,7 +320,8 @@ impl<B: Binding<Row: Send> + Send> AnyStore for RowStore<B> {
         body: &mut Reader<'_>,
         changes: &mut Changes,
     ) -> Result<(), Reason> {
-        let (start, list) = (body.rest(), changes.list_mut(&mut self.list_hint));
+        let start = body.rest();
+        let list = changes.list_mut(&self.binding, &mut self.list_hint);
         match operation {
             Operation::Event => {
                 match self.binding.read_event(body)? {
@@ -371,7 +382,9 @@ impl<B: Binding<Row: Send> + Send> AnyStore for RowStore<B> {
         cursor: &mut Cursor,
         changes: &mut Changes,
     ) -> bool {
-        let list = &mut changes.list_mut::<B::Row>(&mut { self.list_hint }).changes;
+        let list = &mut changes
+            .list_mut(&self.binding, &mut { self.list_hint })
+            .changes;
         let heir = (heir.and_then(|heir| (heir as &dyn Any).downcast_ref::<Self>()))
             .filter(|heir| (heir.rows.iter().next()).is_some_and(|it| self.binding.shares_key(it)));
         if let Some(heir) = heir.filter(|_| !cursor.has_seen_all && !self.rows.is_empty()) {

@@ -4,6 +4,7 @@ use super::mapping::{Mapping, does_not_fit};
 use super::store::{AnyStore, Binding, RowStore};
 use super::{DynamicRow, DynamicTable};
 use crate::Reason;
+use std::any::{TypeId, type_name};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -40,28 +41,63 @@ type Bind = dyn Fn(&TableShape) -> Result<Box<dyn AnyStore>, Reason> + Send + Sy
 
 /// The program's row types, by table name.
 #[derive(Clone, Default)]
-pub(crate) struct RowTypes(Arc<BTreeMap<String, Arc<Bind>>>);
+pub(crate) struct RowTypes(Arc<BTreeMap<String, GivenTypes>>);
+
+#[derive(Clone)]
+struct GivenTypes {
+    all: Vec<TypeId>,
+    bind_last: Arc<Bind>,
+}
+
+/// The row types that a table was given before its last one.
+pub(super) struct ReplacedTypes {
+    table: &'static str,
+    last: &'static str,
+    earlier: Vec<TypeId>,
+}
+
+impl ReplacedTypes {
+    /// A read as one of them would find no rows, and the program would believe it.
+    #[cold]
+    pub fn assert_lacks<R: 'static>(&self) {
+        assert!(
+            !self.earlier.contains(&TypeId::of::<R>()),
+            "`{}` is cached as {}, which replaced {} in the client's `Config`",
+            self.table,
+            self.last,
+            type_name::<R>(),
+        );
+    }
+}
 
 impl RowTypes {
     pub fn register<R: Row + Send>(&mut self) {
-        self.insert(
-            R::TABLE.into(),
-            Arc::new(|shape| {
-                Ok(Box::new(RowStore::new(
-                    TypedTable::<R>::new(shape, true)?,
-                    shape,
-                )))
-            }),
-        );
+        let mut all = (self.0.get(R::TABLE)).map_or(Vec::new(), |given| given.all.clone());
+        all.retain(|it| *it != TypeId::of::<R>());
+        let replaced = (!all.is_empty()).then(|| {
+            Arc::new(ReplacedTypes {
+                table: R::TABLE,
+                last: type_name::<R>(),
+                earlier: all.clone(),
+            })
+        });
+        all.push(TypeId::of::<R>());
+        let bind_last: Arc<Bind> = Arc::new(move |shape| {
+            let mut table = TypedTable::<R>::new(shape, true)?;
+            table.replaced.clone_from(&replaced);
+            Ok(Box::new(RowStore::new(table, shape)))
+        });
+        Arc::make_mut(&mut self.0).insert(R::TABLE.into(), GivenTypes { all, bind_last });
     }
 
-    pub(super) fn insert(&mut self, table: String, bind: Arc<Bind>) {
-        Arc::make_mut(&mut self.0).insert(table, bind);
+    pub(super) fn insert(&mut self, table: String, bind_last: Arc<Bind>) {
+        let all = Vec::new();
+        Arc::make_mut(&mut self.0).insert(table, GivenTypes { all, bind_last });
     }
 
     pub(super) fn bind(&self, shape: &TableShape) -> Result<Box<dyn AnyStore>, Reason> {
         match self.0.get(shape.name.as_str()) {
-            Some(bind) => bind(shape),
+            Some(given) => (given.bind_last)(shape),
             None => Ok(Box::new(RowStore::new(
                 DynamicTable::new(shape.clone())?,
                 shape,
@@ -83,6 +119,7 @@ pub(super) struct TypedTable<R> {
     column_count: usize,
     /// `None` if the struct is exactly the shape, which is the fast path.
     mapping: Option<Box<Mapping>>,
+    replaced: Option<Arc<ReplacedTypes>>,
     row: PhantomData<fn() -> R>,
 }
 
@@ -91,6 +128,7 @@ impl<R: Row> TypedTable<R> {
         Ok(TypedTable {
             column_count: shape.columns.len(),
             mapping: Mapping::new(shape, &R::columns(), needs_key.then_some(R::KEY))?.map(Box::new),
+            replaced: None,
             row: PhantomData,
         })
     }
@@ -203,6 +241,10 @@ impl<R: Row> Binding for TypedTable<R> {
             None => Ok(row.to_vec()),
             Some(mapping) => mapping.convert_row(row),
         }
+    }
+
+    fn replaced(&self) -> Option<&Arc<ReplacedTypes>> {
+        self.replaced.as_ref()
     }
 
     fn owns(&self, _: &R) -> bool {

@@ -3,9 +3,10 @@
 use crate::frames::{Frame, shape};
 use crate::harness::{Harness, Hero, config, hero, heroes};
 use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use worldkeep_client::protocol::{Parts, ops};
 use worldkeep_client::schema::{Codec, DecodeError, Field, Offset, Reader, Row, Type, Typed};
-use worldkeep_client::{Cause, Change, Client, Config, Event, Reason, Status};
+use worldkeep_client::{Cause, Change, Changes, Client, Config, Event, Reason, Status};
 
 fn pay(frame: Frame, gold: u32) -> Frame {
     (frame.transaction(2, b"tag"))
@@ -507,4 +508,33 @@ fn a_snapshot_reports_what_changed_in_a_column_whose_codec_has_no_way_back() {
     harness.greet();
     let greeting = Frame::from(0).message(crate::frames::welcome(1, 1, 0));
     assert_eq!(changed(&mut harness, snapshot(greeting, 200)), [(1, 200)]);
+}
+
+#[test]
+fn a_row_type_that_another_has_replaced_is_not_read_as_empty() {
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "hero")]
+    struct HeroId {
+        #[key]
+        id: u32,
+    }
+    let mut harness = Harness::live(config().table::<HeroId>().table::<Hero>());
+    let mut changes = Changes::default();
+    let mut note = |_: &mut Client, event: Event<'_>| {
+        if let Event::Update(update) = event {
+            changes = update.changes.clone();
+        }
+    };
+    (harness.client).received(harness.now, &pay(Frame::from(10), 5).0, &mut note);
+    let cache = harness.client.cache();
+    assert_eq!((harness.rows().len(), changes.of::<Hero>().len()), (2, 2));
+    assert!(cache.table::<NextHero>().is_empty(), "it was never given");
+    let reads: [&dyn Fn() -> usize; 2] = [&|| cache.table::<HeroId>().len(), &|| {
+        changes.of::<HeroId>().len()
+    }];
+    for read in reads {
+        let panic = catch_unwind(AssertUnwindSafe(read)).unwrap_err();
+        let text = panic.downcast_ref::<String>().unwrap();
+        assert!(text.starts_with("`hero` is cached as"), "{text}");
+    }
 }

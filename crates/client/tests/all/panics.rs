@@ -5,7 +5,7 @@ use crate::harness::{Harness, Pay, config, hero, heroes};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use worldkeep_client::protocol::{CloseReason, ServerMessage};
 use worldkeep_client::schema::{Codec, DecodeError, Reader, Row, Type, Typed};
-use worldkeep_client::{Change, Client, Effect, Event, Reason, Status};
+use worldkeep_client::{Change, Client, Config, Effect, Event, Reason, Status};
 
 #[test]
 fn what_follows_a_panic_in_a_handler_comes_with_the_next_poll() {
@@ -90,7 +90,9 @@ struct WaryHero {
 fn a_codec_that_fails_or_panics_stops_the_client_before_its_transaction() {
     let table = shape::<WaryHero>(3);
     for (gold, is_insert) in [(13, false), (13, true), (14, false), (14, true)] {
-        let mut harness = Harness::live(config().table::<WaryHero>());
+        let mut config = Config::new(["a", "b", "c"]).table::<WaryHero>();
+        config.seed = Some(1);
+        let mut harness = Harness::live(config);
         let frame = (Frame::from(10).transaction(1, &[])).delete(&table, &hero(1, 100));
         harness.receive(match is_insert {
             true => frame.insert(&table, &hero(3, gold)),

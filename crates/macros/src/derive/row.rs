@@ -21,7 +21,7 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
     let columns = crate::derive::typed::field_list(&data.fields, schema);
     Ok(quote! {
         #[automatically_derived]
-        #[allow(unused_parens, clippy::double_parens, clippy::unused_unit)]
+        #[allow(unreachable_code, unused_parens, clippy::double_parens, clippy::unused_unit)]
         impl #schema::Row for #name {
             const TABLE: &'static str = #table;
             const KEY: &'static [u16] = &[#(#key_positions),*];

@@ -10,6 +10,10 @@ pub struct Receipt {
     pub amount: i64,
 }
 
+/// Its row has no bytes.
+#[event(public)]
+pub struct Bell {}
+
 #[table(rule = "owner = :viewer")]
 pub struct Note {
     #[key]
@@ -100,6 +104,11 @@ fn add_gold(cx: &Context, id: u32, amount: i64) -> Result<i64, Denial> {
         amount,
     });
     Ok(account.gold)
+}
+
+#[call]
+pub fn ring(cx: &Context, times: u8) {
+    (0..times).for_each(|_| cx.emit(&Bell {}));
 }
 
 #[call]

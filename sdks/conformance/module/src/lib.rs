@@ -24,6 +24,6 @@ pub fn open(cx: &Context, id: u32, gold: i64, zone: u16) {
 }
 
 module! {
-    tables: [Account, Receipt, Note, Sample, Pet, Troop],
-    calls: [Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train, Post, March],
+    tables: [Account, Receipt, Note, Sample, Pet, Troop, Bell],
+    calls: [Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train, Post, March, Ring],
 }

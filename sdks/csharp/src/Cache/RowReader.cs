@@ -50,7 +50,10 @@ namespace Worldkeep
                 throw Ending.Incompatible($"`{shape.Name}`: {problem}");
         }
 
-        private int PlaceOf(int own) => table.Columns[own].Member.Counterpart(table.Row.Type.Members, shape.Row.Members);
+        /// <summary>Another column may have the former name of one that was left out.</summary>
+        private int PlaceOf(int own) => shape.IsUnselected(table.Columns[own].Name)
+            ? -1
+            : table.Columns[own].Member.Counterpart(table.Row.Type.Members, shape.Row.Members);
 
         private void Bind(int at, int own)
         {

@@ -42,6 +42,8 @@ namespace Worldkeep
             encoding = new Reader().Over(reader.Buffer, start, reader.Position - start).Raw(reader.Position - start);
         }
 
+        public bool IsUnselected(string column) => Gone.Take(Gone.Length - GoneFields.Length).Contains(column);
+
         public static Shape[] ReadAll(Reader reader) => reader.List(r => new Shape(r));
 
         /// <summary>A publish that adds or drops a column which was not chosen changes <see cref="Gone"/>, and no row.</summary>

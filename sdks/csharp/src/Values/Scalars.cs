@@ -12,7 +12,8 @@ namespace Worldkeep
     {
         private readonly T value;
 
-        public Option(T value) => (this.value, HasValue) = (value, true);
+        /// <summary>Null makes none, since no value of the world's is null.</summary>
+        public Option(T value) => (this.value, HasValue) = (value, value is not null);
 
         public bool HasValue { get; }
 

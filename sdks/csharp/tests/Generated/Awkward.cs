@@ -132,6 +132,36 @@ namespace Bindings
         public sbyte In;
     }
 
+    public partial struct Order
+    {
+        internal Sdk::Option<uint> givenCount;
+        public uint Count
+        {
+            get => givenCount.HasValue ? givenCount.Value : this.Count = Sdk::Codec.U32.Decode(new byte[] { 1 });
+            set => givenCount = new Sdk::Option<uint>(value);
+        }
+        internal Sdk::Option<Sdk::Option<uint>> givenGuild;
+        public Sdk::Option<uint> Guild
+        {
+            get => givenGuild.HasValue ? givenGuild.Value : this.Guild = Sdk::Codec.Option(Sdk::Codec.U32).Decode(new byte[] { 1, 7 });
+            set => givenGuild = new Sdk::Option<Sdk::Option<uint>>(value);
+        }
+        internal Sdk::Option<ushort[]> givenBags;
+        public ushort[] Bags
+        {
+            get => givenBags.HasValue ? givenBags.Value : this.Bags = Sdk::Codec.List(Sdk::Codec.U16).Decode(new byte[] { 1, 4 });
+            set => givenBags = new Sdk::Option<ushort[]>(value);
+        }
+        internal Sdk::Option<string> givenNote;
+        public string Note
+        {
+            get => givenNote.HasValue ? givenNote.Value : this.Note = Sdk::Codec.String.Decode(new byte[] { 0 });
+            set => givenNote = new Sdk::Option<string>(value);
+        }
+        public uint Tip;
+        public Game::Deed Deed;
+    }
+
     public partial struct ValueCall
     {
         public bool Value;
@@ -286,7 +316,12 @@ namespace Bindings
         private Deed() { }
         public sealed partial class Unknown : Game::Deed
         {
-            public byte[] Name;
+            internal Sdk::Option<byte[]> givenName;
+            public byte[] Name
+            {
+                get => givenName.HasValue ? givenName.Value : this.Name = Sdk::Codec.Bytes.Decode(new byte[] { 3, 34, 92, 255 });
+                set => givenName = new Sdk::Option<byte[]>(value);
+            }
         }
         public sealed partial class UnknownVariant : Game::Deed
         {
@@ -458,7 +493,7 @@ namespace Bindings
             "Deed",
             Sdk::Codec.Record(
                 "", () => new Game::Deed.Unknown(),
-                Sdk::Codec.Bytes.Field("name", (ref Game::Deed.Unknown it) => ref it.Name, encodedDefault: new byte[] { 3, 34, 92, 255 }, was: "old")).Variant<Game::Deed>("Unknown"),
+                Sdk::Codec.Bytes.WithDefault(new byte[] { 3, 34, 92, 255 }).Field("name", (ref Game::Deed.Unknown it) => ref it.givenName, encodedDefault: new byte[] { 3, 34, 92, 255 }, was: "old")).Variant<Game::Deed>("Unknown"),
             Sdk::Codec.Unknown<Game::Deed>(name => new Game::Deed.UnknownVariant { NameVariant = name }, it => (it as Game::Deed.UnknownVariant)?.NameVariant)).Renamed("Unknown", was: "old");
         public static readonly Sdk::Codec<Game::Flag> Flag = Sdk::Codec.Enum("Flag", "First", "Number", "__proto__").Map(
             position => position switch
@@ -694,6 +729,18 @@ namespace Bindings
         public static readonly Sdk::CallDef<Sdk::Unit, Sdk::Unit, string> Reset = new(
             "reset",
             Sdk::Codec.Unit,
+            Sdk::Codec.Unit,
+            Sdk::Codec.String);
+        public static readonly Sdk::CallDef<Game::Order, Sdk::Unit, string> Order = new(
+            "order",
+            Sdk::Codec.Struct<Game::Order>(
+                "",
+                Sdk::Codec.U32.WithDefault(new byte[] { 1 }).Field("count", (ref Game::Order it) => ref it.givenCount, encodedDefault: new byte[] { 1 }),
+                Sdk::Codec.Option(Sdk::Codec.U32).WithDefault(new byte[] { 1, 7 }).Field("guild", (ref Game::Order it) => ref it.givenGuild, encodedDefault: new byte[] { 1, 7 }),
+                Sdk::Codec.List(Sdk::Codec.U16).WithDefault(new byte[] { 1, 4 }).Field("bags", (ref Game::Order it) => ref it.givenBags, encodedDefault: new byte[] { 1, 4 }),
+                Sdk::Codec.String.WithDefault(new byte[] { 0 }).Field("note", (ref Game::Order it) => ref it.givenNote, encodedDefault: new byte[] { 0 }),
+                Sdk::Codec.U32.Field("tip", (ref Game::Order it) => ref it.Tip, encodedDefault: new byte[] { 0 }),
+                Game::Codecs.Deed.Field("deed", (ref Game::Order it) => ref it.Deed)),
             Sdk::Codec.Unit,
             Sdk::Codec.String);
         public static readonly Sdk::CallDef<Game::ValueCall, byte, string> Value = new(

@@ -36,7 +36,12 @@ namespace Bindings
     {
         public uint Id;
         public Game::Traits Traits;
-        public byte Luck;
+        internal Sdk::Option<byte> givenLuck;
+        public byte Luck
+        {
+            get => givenLuck.HasValue ? givenLuck.Value : this.Luck = Sdk::Codec.U8.Decode(new byte[] { 7 });
+            set => givenLuck = new Sdk::Option<byte>(value);
+        }
     }
 
     public partial struct Troop
@@ -45,6 +50,8 @@ namespace Bindings
         public float[] At;
         public Sdk::Option<Game::Gear> Gear;
     }
+
+    public partial struct Bell { }
 
     public partial struct Open
     {
@@ -100,7 +107,12 @@ namespace Bindings
     {
         public uint Id;
         public Game::Traits Traits;
-        public byte Luck;
+        internal Sdk::Option<byte> givenLuck;
+        public byte Luck
+        {
+            get => givenLuck.HasValue ? givenLuck.Value : this.Luck = Sdk::Codec.U8.Decode(new byte[] { 7 });
+            set => givenLuck = new Sdk::Option<byte>(value);
+        }
     }
 
     public partial struct Post
@@ -114,6 +126,11 @@ namespace Bindings
     {
         public uint Count;
         public float[] At;
+    }
+
+    public partial struct Ring
+    {
+        public byte Times;
     }
 
     public abstract partial class Shape
@@ -379,7 +396,7 @@ namespace Bindings
             new string[] { "id" },
             Sdk::Codec.U32.Field("id", (ref Game::Pet it) => ref it.Id),
             Game::Codecs.Traits.Field("traits", (ref Game::Pet it) => ref it.Traits),
-            Sdk::Codec.U8.Field("luck", (ref Game::Pet it) => ref it.Luck, encodedDefault: new byte[] { 7 }));
+            Sdk::Codec.U8.WithDefault(new byte[] { 7 }).Field("luck", (ref Game::Pet it) => ref it.givenLuck, encodedDefault: new byte[] { 7 }));
         public static readonly Sdk::TableDef<Game::Troop, uint> Troop = new(
             "troop",
             Sdk::Codec.U32,
@@ -387,7 +404,11 @@ namespace Bindings
             Sdk::Codec.U32.Field("id", (ref Game::Troop it) => ref it.Id),
             Sdk::Codec.ArrayOf(Sdk::Codec.F32, 3).Field("at", (ref Game::Troop it) => ref it.At),
             Sdk::Codec.Option(Game::Codecs.Gear).Field("gear", (ref Game::Troop it) => ref it.Gear));
-        public static readonly Sdk::TableDef[] All = { Account, Receipt, Note, Sample, Pet, Troop };
+        public static readonly Sdk::TableDef<Game::Bell, Sdk::Unit> Bell = new(
+            "bell",
+            Sdk::Codec.Unit,
+            new string[] {  });
+        public static readonly Sdk::TableDef[] All = { Account, Receipt, Note, Sample, Pet, Troop, Bell };
     }
 
     public static class Calls
@@ -474,7 +495,7 @@ namespace Bindings
                 "",
                 Sdk::Codec.U32.Field("id", (ref Game::Train it) => ref it.Id),
                 Game::Codecs.Traits.Field("traits", (ref Game::Train it) => ref it.Traits),
-                Sdk::Codec.U8.Field("luck", (ref Game::Train it) => ref it.Luck, encodedDefault: new byte[] { 7 })),
+                Sdk::Codec.U8.WithDefault(new byte[] { 7 }).Field("luck", (ref Game::Train it) => ref it.givenLuck, encodedDefault: new byte[] { 7 })),
             Game::Codecs.Traits,
             Game::Codecs.Excuse);
         public static readonly Sdk::CallDef<Game::Post, float[], string> Post = new(
@@ -492,6 +513,13 @@ namespace Bindings
                 "",
                 Sdk::Codec.U32.Field("count", (ref Game::March it) => ref it.Count),
                 Sdk::Codec.ArrayOf(Sdk::Codec.F32, 3).Field("at", (ref Game::March it) => ref it.At)),
+            Sdk::Codec.Unit,
+            Sdk::Codec.String);
+        public static readonly Sdk::CallDef<Game::Ring, Sdk::Unit, string> Ring = new(
+            "ring",
+            Sdk::Codec.Struct<Game::Ring>(
+                "",
+                Sdk::Codec.U8.Field("times", (ref Game::Ring it) => ref it.Times)),
             Sdk::Codec.Unit,
             Sdk::Codec.String);
     }

@@ -37,6 +37,9 @@ export interface Troop {
   readonly gear: Gear | null;
 }
 
+export interface Bell {
+}
+
 export interface Open {
   readonly id: number;
   readonly gold: bigint;
@@ -94,6 +97,10 @@ export interface Post {
 export interface March {
   readonly count: number;
   readonly at: readonly [number, number, number];
+}
+
+export interface Ring {
+  readonly times: number;
 }
 
 export type Shape =
@@ -224,6 +231,11 @@ export const tables = {
     ["id"],
     function (row: Troop) { this.id = row.id; this.at = row.at; this.gear = row.gear; },
   ),
+  bell: new worldkeep.TableDef<Bell, never>(
+    "bell",
+    [],
+    [],
+  ),
 };
 
 export const calls = {
@@ -302,6 +314,12 @@ export const calls = {
   march: new worldkeep.CallDef<March, undefined, string>(
     "march",
     [["count", "u32"], ["at", worldkeep.array("f32", 3)]],
+    { struct: [] },
+    "string",
+  ),
+  ring: new worldkeep.CallDef<Ring, undefined, string>(
+    "ring",
+    [["times", "u8"]],
     { struct: [] },
     "string",
   ),

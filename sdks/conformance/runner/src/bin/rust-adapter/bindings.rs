@@ -14,6 +14,7 @@ pub fn with_tables(config: worldkeep_client::Config) -> worldkeep_client::Config
         .table::<Sample>()
         .table::<Pet>()
         .table::<Troop>()
+        .table::<Bell>()
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
@@ -69,6 +70,10 @@ pub struct Troop {
     pub at: [f32; 3],
     pub gear: Option<Gear>,
 }
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "bell")]
+pub struct Bell {}
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
 pub struct Open {
@@ -221,6 +226,17 @@ pub struct March {
 
 impl schema::Call for March {
     const NAME: &'static str = "march";
+    type Value = ();
+    type Error = String;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Ring {
+    pub times: u8,
+}
+
+impl schema::Call for Ring {
+    const NAME: &'static str = "ring";
     type Value = ();
     type Error = String;
 }

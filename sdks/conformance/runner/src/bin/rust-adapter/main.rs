@@ -7,7 +7,8 @@ mod scripted;
 
 use anyhow::{Context, Result, bail};
 use bindings::{
-    Appraise, Crash, Keep, March, Open, Post, Relocate, Remove, Reset, Train, Transfer, WriteNote,
+    Appraise, Crash, Keep, March, Open, Post, Relocate, Remove, Reset, Ring, Train, Transfer,
+    WriteNote,
 };
 use report::{AccountGold, Reporter};
 use serde_json::Value as Json;
@@ -204,6 +205,7 @@ fn call_typed(client: &mut Client, command: &Json) -> Result<Ticket> {
         Train::NAME => call::<Train>(client, command),
         Post::NAME => call::<Post>(client, command),
         March::NAME => call::<March>(client, command),
+        Ring::NAME => call::<Ring>(client, command),
         Keep::NAME => call::<Keep>(client, command),
         Reset::NAME => call::<Reset>(client, command),
         other => bail!("the bindings have no call `{other}`"),

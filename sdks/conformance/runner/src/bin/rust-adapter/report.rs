@@ -1,6 +1,6 @@
 //! Prints a client's events and state as JSON lines.
 
-use crate::bindings::{Account, Note, Pet, Receipt, Sample, Train, Troop};
+use crate::bindings::{Account, Bell, Note, Pet, Receipt, Sample, Train, Troop};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use worldkeep_client::protocol::CloseReason;
@@ -144,6 +144,7 @@ fn update_json(update: &Update<'_>) -> Json {
         changes_of(update.changes, dynamic),
     ];
     let events = update.changes.events::<Receipt>().iter().map(typed);
+    let events = events.chain(update.changes.events::<Bell>().iter().map(typed));
     let events = events.chain(update.changes.dynamic_events().iter().map(dynamic));
     json!({
         "event": event,
