@@ -9,8 +9,8 @@ use worldkeep_schema::{Moment, Offset};
 use crate::agenda::{Agenda, Event, millis};
 use crate::check::{Oracle, Verdict, broken, check};
 use crate::faults::{
-    FIRST_ONE_VOTER_SEED, FIRST_SPARE, FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FaultEvent, Faults,
-    Operator,
+    FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE, FIRST_SPARE_SEED,
+    FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Operator,
 };
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
@@ -74,7 +74,12 @@ impl Simulation {
         let mut agenda = Agenda::new(seed, tracing);
         let mut scenario = Scenario::draw(&mut agenda);
         let surge = (seed >= FIRST_SURGE_SEED).then(|| Surge::draw(&mut scenario, &mut agenda));
-        let has_spare = (FIRST_SPARE_SEED..FIRST_SURGE_SEED).contains(&seed);
+        let has_read_errors = (FIRST_READ_ERROR_SEED..FIRST_SWAP_SEED).contains(&seed);
+        if has_read_errors {
+            scenario.add_read_errors();
+        }
+        scenario.has_swap = (FIRST_SWAP_SEED..FIRST_ONE_VOTER_SEED).contains(&seed);
+        let has_spare = scenario.has_swap || (FIRST_SPARE_SEED..FIRST_SURGE_SEED).contains(&seed);
         if has_spare {
             scenario.add_spare();
         }
@@ -105,7 +110,9 @@ impl Simulation {
             agenda,
             scenario,
         };
-        if (FIRST_ONE_VOTER_SEED..FIRST_STAND_IN_SEED).contains(&seed) {
+        if (FIRST_ONE_VOTER_SEED..FIRST_STAND_IN_SEED).contains(&seed)
+            || has_read_errors && seed % 2 == 1
+        {
             simulation.keep_one_voter();
         }
         simulation
@@ -176,6 +183,12 @@ impl Simulation {
                 self.calm();
             }
             Phase::Squall if is_late => {
+                check!(
+                    Progress,
+                    self.faults.swap.is_none(),
+                    "no advice helped after the swap{}",
+                    self.statuses()
+                );
                 self.enter(Phase::Outage, self.scenario.fault_length_max + PATIENCE);
                 if !self.scenario.has_absences {
                     self.begin_outage();
@@ -199,6 +212,10 @@ impl Simulation {
                     return Ok(true);
                 }
                 Ok(()) if self.oracle.syncs.has_one_voter => return Ok(true),
+                Ok(()) if self.scenario.has_swap => {
+                    self.enter(Phase::Squall, PATIENCE);
+                    self.begin_swap();
+                }
                 Ok(()) if self.scenario.has_stand_in => {
                     self.enter(Phase::Squall, PATIENCE);
                     self.begin_stand_in();

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::process::Command;
 
 use worldkeep_sim::{
-    FIRST_ONE_VOTER_SEED, FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_SURGE_SEED, Tally, run_seed,
-    run_seeds,
+    FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE_SEED, FIRST_STAND_IN_SEED,
+    FIRST_SURGE_SEED, FIRST_SWAP_SEED, Tally, run_seed, run_seeds,
 };
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
@@ -72,7 +72,11 @@ fn the_fixed_seeds_with_a_spare_keep_every_promise() {
 
 #[test]
 fn the_fixed_seeds_with_one_voter_keep_every_promise() {
-    let must_happen = ["HTTP requests sent again", "torn tails trimmed"];
+    let must_happen = [
+        "HTTP requests sent again",
+        "damaged disks noticed",
+        "torn tails trimmed",
+    ];
     assert_kept(
         FIRST_ONE_VOTER_SEED..FIRST_ONE_VOTER_SEED + 100,
         must_happen,
@@ -83,6 +87,24 @@ fn the_fixed_seeds_with_one_voter_keep_every_promise() {
 fn the_fixed_seeds_with_a_stand_in_keep_every_promise() {
     let must_happen = ["disks lost after a stand-in"];
     assert_kept(FIRST_STAND_IN_SEED..FIRST_STAND_IN_SEED + 40, must_happen);
+}
+
+#[test]
+fn the_fixed_seeds_with_read_errors_keep_every_promise() {
+    let must_happen = ["fault: read errors at one start"];
+    assert_kept(
+        FIRST_READ_ERROR_SEED..FIRST_READ_ERROR_SEED + 200,
+        must_happen,
+    );
+}
+
+#[test]
+fn the_fixed_seeds_with_an_interrupted_swap_keep_every_promise() {
+    let must_happen = [
+        "disks lost after an interrupted swap",
+        "voters removed in a swap",
+    ];
+    assert_kept(FIRST_SWAP_SEED..FIRST_SWAP_SEED + 100, must_happen);
 }
 
 fn assert_kept(seeds: Range<u64>, must_happen: impl IntoIterator<Item = &'static str>) {

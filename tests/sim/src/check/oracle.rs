@@ -45,7 +45,8 @@ struct ErasedEnd {
     /// As of the snapshot. Its logs may end with requests that a failover dropped afterwards, and
     /// whose IDs were then used for other calls.
     kept_asks: Asks,
-    had_durable_entries: bool,
+    /// Of the durable entries past that.
+    indexes: BTreeSet<u64>,
 }
 
 fn follow(world: &mut World, batch: &DurableBatch) -> Verdict<u64> {
@@ -127,7 +128,7 @@ impl Oracle {
         self.erased_end = Some(ErasedEnd {
             world: old.replica,
             kept,
-            had_durable_entries: self.syncs.has_durable_after(kept),
+            indexes: self.syncs.durable_after(kept).map(|it| it.index).collect(),
             terms: self.leaders.clone(),
             kept_asks,
         });
@@ -139,7 +140,14 @@ impl Oracle {
 
     /// Whether a rollback has erased a durable entry, even one without a batch.
     pub fn has_erased_entries(&self) -> bool {
-        (self.erased_end.as_ref()).is_some_and(|it| it.had_durable_entries)
+        (self.erased_end.as_ref()).is_some_and(|it| !it.indexes.is_empty())
+    }
+
+    /// Whether one of them had this index, and the new history has no batch yet.
+    pub fn may_wait_for(&self, index: u64) -> bool {
+        let last = self.batches.values().last().map(|it| it.0.position());
+        (self.erased_end.as_ref())
+            .is_some_and(|it| it.indexes.contains(&index) && last <= Some(it.kept))
     }
 
     fn erased_checksum(&self, batch: Position) -> Option<u64> {

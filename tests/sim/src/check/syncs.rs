@@ -57,9 +57,9 @@ impl Syncs {
         *self.machines.entry(position).or_default() |= 1 << machine;
     }
 
-    pub fn has_durable_after(&self, position: Position) -> bool {
-        (self.machines.range(position..))
-            .any(|(it, _)| *it > position && self.check_durable(*it).is_ok())
+    pub fn durable_after(&self, position: Position) -> impl Iterator<Item = Position> {
+        (self.machines.range(position..).map(|(it, _)| *it))
+            .filter(move |it| *it > position && self.check_durable(*it).is_ok())
     }
 
     /// An entry may be committed by the primary of its own term, or of a later one.

@@ -35,6 +35,7 @@ impl Simulation {
     pub fn lose_voter_for_good(&mut self) {
         let gone = self.agenda.pick(&self.operator.voters);
         self.isolate(gone, self.agenda.now + FOR_GOOD);
+        self.faults.gone_for_good = Some(gone);
         self.restart_without(gone);
     }
 

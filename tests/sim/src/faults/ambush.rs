@@ -46,6 +46,7 @@ impl Simulation {
     }
 
     pub fn spring_ambush(&mut self, number: usize, mail: &Mail) {
+        self.interrupt_swap(mail);
         if self.faults.ambush.is_none()
             || self.faults.ambush != Cue::of(mail)
             || self.agenda.one_in(2)

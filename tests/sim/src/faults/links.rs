@@ -16,9 +16,13 @@ impl Simulation {
     /// Isolates a machine so that nothing arrives late either.
     pub(super) fn drop_all_messages(&mut self, machine: usize, until: Moment) {
         for other in 0..self.machines.len() {
-            self.network.cut(machine, other, until, false);
-            self.network.cut(other, machine, until, false);
+            self.drop_messages_between(machine, other, until);
         }
+    }
+
+    pub(super) fn drop_messages_between(&mut self, one: usize, other: usize, until: Moment) {
+        self.network.cut(one, other, until, false);
+        self.network.cut(other, one, until, false);
     }
 
     pub(super) fn cut_both_ways(&mut self, one: usize, other: usize, until: Moment) {

@@ -11,9 +11,11 @@ mod links;
 mod one_voter;
 mod operator;
 mod outage;
+mod read_errors;
 mod rollback;
 mod spare;
 mod stand_in;
+mod swap;
 mod twins;
 
 use std::time::Duration;
@@ -23,9 +25,11 @@ use worldkeep_schema::Moment;
 
 pub use one_voter::FIRST_ONE_VOTER_SEED;
 pub(crate) use operator::Operator;
+pub use read_errors::FIRST_READ_ERROR_SEED;
 pub(crate) use spare::FIRST_SPARE;
 pub use spare::FIRST_SPARE_SEED;
 pub use stand_in::FIRST_STAND_IN_SEED;
+pub use swap::FIRST_SWAP_SEED;
 
 use crate::agenda::{Event, millis};
 use crate::machines::{Death, MachineEvent, Ration, Thread};
@@ -37,6 +41,8 @@ macro_rules! faults {
         #[derive(Clone, Copy, Debug, Eq, PartialEq)]
         pub(crate) enum Fault {
             $($(#[$doc])* $fault,)+
+            /// Only in the seeds that are for it.
+            ReadErrors,
         }
 
         impl Fault {
@@ -45,6 +51,7 @@ macro_rules! faults {
             fn name(self) -> &'static str {
                 match self {
                     $(Fault::$fault => concat!("fault: ", $name),)+
+                    Fault::ReadErrors => "fault: read errors at one start",
                 }
             }
         }
@@ -113,6 +120,8 @@ pub(crate) enum FaultEvent {
     /// The next restart of a voter while this one is gone for good.
     RestartWithout(usize),
     StandIn(stand_in::StandIn),
+    Swap,
+    EndReadErrors(usize),
     Operate,
     CopyDisk,
     /// The second half of [`Fault::Amnesia`].
@@ -153,9 +162,13 @@ pub(crate) struct Faults {
     /// When the last of the faults so far ends.
     pub end: Moment,
     absence_end: Moment,
+    gone_for_good: Option<usize>,
     /// The token of the command, and the machine that stops at its reply.
     clean_stop: Option<(u64, usize)>,
     outage: Option<outage::Outage>,
+    pub read_errors: read_errors::ReadErrors,
+    /// Until the world has gone on after it.
+    pub swap: Option<swap::Swap>,
 }
 
 impl Faults {
@@ -203,6 +216,8 @@ impl Simulation {
             FaultEvent::ErasedDiskReturns(erased) if storms => self.return_erased_disk(erased),
             FaultEvent::EmptyErasedDisk(voter) => self.empty_erased_disk(voter),
             FaultEvent::CopyDisk if storms => self.copy_disk(),
+            FaultEvent::Swap => self.advance_swap(),
+            FaultEvent::EndReadErrors(voter) => self.end_read_errors(voter),
             FaultEvent::Operate => self.operate(),
             FaultEvent::EndTwin => self.end_twin(),
             FaultEvent::FreeDisk(machine) => self.free_disk(machine),
@@ -233,6 +248,10 @@ impl Simulation {
             Fault::PowerCut => self.stop(machine, Death::PowerCut, length),
             Fault::MidWrite => self.doom(machine, length)?,
             Fault::Blackout => self.black_out(),
+            Fault::ReadErrors => self.begin_read_errors(length)?,
+            Fault::DamagedDisk if self.oracle.syncs.has_one_voter => {
+                self.damage_sole_voters_checkpoint(length)?
+            }
             Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => {
                 self.spoil_disk(machine, fault, length)?
             }

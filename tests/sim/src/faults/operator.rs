@@ -25,6 +25,8 @@ pub(crate) struct Operator {
     /// The voter that a second machine runs as.
     pub(super) twin_of: Option<usize>,
     pub(super) next_newcomer: usize,
+    /// With a spare: the machine that was removed for good.
+    pub(super) removed: Option<usize>,
     commands_given: u64,
 }
 
@@ -44,6 +46,7 @@ impl Operator {
             replacement: None,
             twin_of: None,
             next_newcomer: 3,
+            removed: None,
             commands_given: 0,
         }
     }
@@ -57,7 +60,8 @@ impl Operator {
     }
 
     pub fn keeps_log_on(&self, machine: usize) -> bool {
-        self.voters.contains(&machine) || self.has_spare && machine <= FIRST_SPARE
+        (self.voters.contains(&machine) || self.has_spare && machine <= FIRST_SPARE)
+            && self.removed != Some(machine)
     }
 }
 
@@ -129,21 +133,35 @@ impl Simulation {
         }
         if self.operator.has_spare {
             self.follow_seats();
+        }
+        if self.operator.has_spare && self.faults.swap.is_none() {
             self.follow_advice();
         }
-        if self.oracle.has_erased_entries() {
-            self.consent_to_rollback();
+        if self.oracle.has_erased_entries() || self.faults.read_errors.have_passed() {
+            self.consent_to_loss();
         }
     }
 
-    /// Voters heed an edge that has erased entries. No wait gets consent unless there are some.
-    fn consent_to_rollback(&mut self) {
+    /// After a rollback, only a wait for an edge's word of an entry that was erased gets consent, and
+    /// only until the new history has begun.
+    fn consent_to_loss(&mut self) {
         for voter in self.operator.voters {
             let Some(status) = self.status(voter) else {
                 continue;
             };
             let words = status.waiting_for.unwrap_or_default();
-            if words.contains("accept-loss") {
+            let mut told = words
+                .split("knows of entries up to ")
+                .skip(1)
+                .filter_map(|rest| {
+                    rest.split(|it: char| !it.is_ascii_digit())
+                        .next()?
+                        .parse()
+                        .ok()
+                });
+            let has_cause = self.faults.read_errors.have_passed()
+                || self.scenario.edges > 0 && told.any(|index| self.oracle.may_wait_for(index));
+            if words.contains("accept-loss") && has_cause {
                 self.command(voter, Command::AcceptLoss);
             }
         }

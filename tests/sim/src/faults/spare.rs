@@ -44,7 +44,8 @@ impl Simulation {
 
     pub(super) fn follow_seats(&mut self) {
         let statuses = (0..=FIRST_SPARE).filter_map(|machine| self.status(machine));
-        let primaries = statuses.filter(|it| it.role == Role::Primary && it.serving);
+        let primaries =
+            statuses.filter(|it| it.role == Role::Primary && it.serving && it.voters.len() == 3);
         let newest = primaries.filter(|it| it.term >= self.operator.seats_term);
         if let Some(status) = newest.max_by_key(|it| it.term) {
             let voters = std::array::from_fn(|seat| status.voters[seat].member.id.0 as usize - 1);
@@ -77,7 +78,18 @@ impl Simulation {
                     self.agenda.tally.add("voters told to go on without one");
                     self.command(voter, Command::GoOnWithout(id));
                 }
+                if self.faults.gone_for_good == Some(gone) && advises_removal(&words, gone) {
+                    self.operator.removed = Some(gone);
+                    self.command(voter, Command::Remove(id));
+                }
             }
         }
     }
+}
+
+pub(super) fn advises_removal(words: &str, machine: usize) -> bool {
+    let id = member(machine).id;
+    words.contains(&format!(
+        "from {id}; start it, or if it is gone for good, remove it"
+    ))
 }

@@ -249,7 +249,10 @@ impl Simulation {
     /// `None` if the disk failed as it was told to, and another start is planned.
     fn open_disk(&mut self, number: usize) -> Verdict<Option<Storage<MemoryDisk>>> {
         let machine = &mut self.machines[number];
-        match worldkeep_parts::open_storage(machine.disk.clone(), self.scenario.log) {
+        (self.faults.read_errors).strike(number, &machine.disk, &mut self.agenda.random);
+        let opened = worldkeep_parts::open_storage(machine.disk.clone(), self.scenario.log);
+        machine.disk.heal_reads();
+        match opened {
             Ok(storage) => {
                 let found = &storage.recovered;
                 let checkpoint = found
