@@ -14,6 +14,6 @@ A model that tested replication and storage paused voter 3 for 1.5 s while voter
 
 **Cost.** A stop just after another voter has fallen silent takes up to 3 s longer.
 
-**Left.** A pause of over 4 s during the stop still puts that voter out, and the world then needs the stopped voter or `go-on-without`.
+A pause of over 4 s was [mended later](long-silence-during-a-clean-stop.md).
 
 **Tests.** `a_voter_that_pauses_while_another_stops_cleanly_goes_on_with_the_third` and `a_clean_stop_waits_only_briefly_for_a_voter_whose_process_has_ended`.

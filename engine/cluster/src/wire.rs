@@ -290,6 +290,8 @@ pub(crate) struct AbsenceVote {
     /// The sender's monotonic clock, and the last reading that it has had from the receiver.
     pub clock_micros: u64,
     pub echoed_clock_micros: u64,
+    /// The sender's disk does not have the third out, and will not until it restarts.
+    pub is_provisional: Added<bool>,
 }
 
 /// What a running voter has measured of itself.

@@ -12,8 +12,12 @@
 //!
 //! So while one of the pair has the third `Out`, the other refuses it, or has yet to pass the restart
 //! rule and will learn to refuse it there. Each step that rests on the partner's word needs word that
-//! was sent after this voter's own last step, and only what is synced is ever told. The one exception
+//! was sent after this voter's own last step, and only what is synced is ever told. One exception
 //! is a [stand-in](super::stand_in).
+//!
+//! The other is a voter that [stops](super::clean_stop) while the third may only be paused. It tells its
+//! partner `Out`, but its disk stays at `Leaving`. So only the partner's word lets it restart without the
+//! third, and until that word is asked for, the partner may take the third back in alone.
 
 use std::time::Duration;
 
@@ -28,7 +32,7 @@ use crate::VoterId;
 use crate::context::Context;
 use crate::participation::{AbsenceReport, Participation};
 use crate::roster::Seat;
-use crate::wire::{AbsenceVote, Message, Raft};
+use crate::wire::{AbsenceVote, Added, Message, Raft};
 
 /// What one run, from when it has passed the restart rule, keeps about another seat.
 #[derive(Default)]
@@ -52,6 +56,10 @@ pub(super) struct Absence {
     next_message: Moment,
     /// On the primary: its term, and where its log ended when both were known to refuse the third.
     level: Option<(u64, u64)>,
+    /// This run has the third `Out`, and its disk only `Leaving`.
+    is_provisional: bool,
+    /// Whether the partner has said so of itself. It is false, until the next step, once that has restarted.
+    may_readmit: Option<bool>,
 }
 
 impl Absence {
@@ -93,6 +101,17 @@ impl Absence {
             self.vouches_until = Moment(vote.echoed_clock_micros) + cx.tuning.vouch_time;
         }
         self.heard = Some((vote, cx.now));
+    }
+
+    pub fn partner_restarted(&mut self) {
+        self.may_readmit = Some(false);
+    }
+
+    fn participation(&self, store: &VoterStore, seat: Seat) -> Participation {
+        match store.participations().of(seat) {
+            Participation::Leaving if self.is_provisional => Participation::Out,
+            stored => stored,
+        }
     }
 
     fn recent_vote(&self, cx: &Context) -> Option<AbsenceVote> {
@@ -167,7 +186,7 @@ impl Voter {
     pub(super) fn is_settled(&self, cx: &Context, seat: Seat, since: Moment) -> bool {
         let absence = &self.absences[seat.0];
         let report = absence.voter.and_then(|voter| self.reports.get(&voter));
-        match self.store.participations().of(seat) {
+        match absence.participation(&self.store, seat) {
             Participation::In => {
                 absence.answered_at > Some(since)
                     && report.is_some_and(|it| it.is_checked)
@@ -236,13 +255,11 @@ impl Voter {
         let Phase::Running(consensus) = &self.phase else {
             return;
         };
-        let (absence, participation) = (
-            &mut self.absences[third.0],
-            self.store.participations().of(third),
-        );
+        let absence = &mut self.absences[third.0];
         if absence.challenge == 0 || absence.voter != absent {
             *absence = Absence::new(cx, absent);
         }
+        let participation = absence.participation(&self.store, third);
         let is_gone = absence.has_ended || absence.silent_for(cx) >= pause_max(cx);
         let is_urgent = self.clean_stop.is_some() && is_gone
             || absent.is_some() && absent == self.set_aside.asker(cx)
@@ -265,6 +282,9 @@ impl Voter {
                 if is_silent && word.finds_silent =>
             {
                 Participation::Leaving
+            }
+            (Participation::Out, ..) if is_back && absence.may_readmit == Some(true) => {
+                Participation::In
             }
             // It cannot get in without the partner, whose restart would only come to need it.
             (Participation::Leaving | Participation::Out, Some(_), _) if is_back => {
@@ -300,9 +320,20 @@ impl Voter {
                 (Participation::In, Some(voter)) => tracing::info!("{voter} takes part again"),
                 _ => {}
             }
-            self.store.set_participation(cx, third, next);
+            // A partner that stops too could take nobody back in.
+            absence.is_provisional = next == Participation::Out
+                && self.clean_stop.is_some()
+                && !absence.has_ended
+                && word.is_some_and(|it| !it.is_urgent);
+            absence.may_readmit = None;
+            if !absence.is_provisional {
+                self.store.set_participation(cx, third, next);
+            }
             (absence.challenge, absence.level) = (cx.rng.u64(1..), None);
             (absence.returned_at, absence.next_message) = (None, cx.now);
+        }
+        if next == Participation::Out && word.is_some_and(|it| it.is_provisional.0 == Some(true)) {
+            absence.may_readmit.get_or_insert(true);
         }
         let is_asked = absence.is_partner_unsettled(cx);
         // Word of a silence counts for a while, so its end is told for as long.
@@ -321,6 +352,7 @@ impl Voter {
                 echo: absence.heard.map_or(0, |(vote, _)| vote.challenge),
                 clock_micros: cx.clock().now.0,
                 echoed_clock_micros: absence.heard.map_or(0, |(vote, _)| vote.clock_micros),
+                is_provisional: Added(Some(absence.is_provisional)),
             };
             cx.send(partner_id, Message::AbsenceVote(vote));
         }

@@ -58,7 +58,7 @@ impl Voter {
     }
 
     /// The voter that leaves is never sent the change, so it has only its partners' word of it.
-    fn coming_roster(&self, cx: &Context) -> Option<Roster> {
+    pub(super) fn coming_roster(&self, cx: &Context) -> Option<Roster> {
         let logs = self.partners(cx).map(|(_, it)| (it.end, &it.coming_roster));
         coming_in_best_log(&self.store, logs)
     }
@@ -141,9 +141,10 @@ impl Voter {
             _ if self.needs(silent) => {
                 "start it, with an empty directory if its disk is lost".into()
             }
-            partner if partner.is_none() || is_needed_for_roster => {
-                "start it, or if it is gone for good, remove it".into()
+            _ if is_needed_for_roster => {
+                "start it, or if it is gone for good, remove it while the new voter runs".into()
             }
+            None => "start it, or if it is gone for good, remove it".into(),
             _ => format!(
                 "start it, or if neither other voter has an old copy of its disk, run {command} or remove it"
             ),

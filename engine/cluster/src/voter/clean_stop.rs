@@ -1,8 +1,8 @@
 //! Readies a voter to stop, so that it can start again while another stays away.
 //!
 //! Until it ends, a short silence is enough for it and its partner to put the third voter
-//! [out](super::absence). While both others answer, nothing changes. The third could not get back in
-//! without this voter, so one that may only be paused is waited for.
+//! [out](super::absence). While both others answer, nothing changes. A third that may only be
+//! paused is waited for, and can then still get back in without this voter.
 
 use std::time::Duration;
 

@@ -243,8 +243,11 @@ impl Voter {
         Ok(Awaited::Synced(self.store.ticket()))
     }
 
-    fn ask_to_remove(&self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
+    fn ask_to_remove(&mut self, cx: &mut Context, gone: VoterId) -> Result<Awaited, CommandError> {
         let (_, witness) = self.plan_removal(cx, gone)?;
+        if self.is_needed_for_change(cx, gone) {
+            self.store.newcomers.ask_anew(cx);
+        }
         let poll = Poll::new(cx, OrderedChange::Remove(gone), vec![witness]);
         Ok(Awaited::Silence { gone, poll })
     }
@@ -259,6 +262,14 @@ impl Voter {
         }
         if let Some(poll) = self.poll().filter(|poll| !poll.undecided.is_empty()) {
             return poll.ask(cx);
+        }
+        // It may have gone on with the newcomer, and the voter that leaves would then fork the world.
+        let coming = self.coming_roster(cx).filter(|it| it.seat(gone).is_some());
+        if let Some(known) = self.store.roster().cloned()
+            && coming.is_some()
+            && self.store.newcomers.hold_up(&known, coming)
+        {
+            return;
         }
         if let Some(PendingCommand { token, .. }) = self.pending.take() {
             let accepted = self.remove(cx, gone);
@@ -330,6 +341,10 @@ impl Voter {
         )
     }
 
+    pub(super) fn is_removing(&self) -> bool {
+        (self.pending.as_ref()).is_some_and(|it| matches!(it.awaited, Awaited::Silence { .. }))
+    }
+
     pub(super) fn awaits_roster(&self) -> bool {
         matches!(
             self.pending,
@@ -374,6 +389,7 @@ impl Voter {
             self.advance_removal(cx, *gone);
         }
         let (stranger, has_listened) = (self.voter_of_live_world(cx), self.has_listened(cx));
+        let newcomer = self.awaited_newcomer();
         let spare_with_world = self.spare_with_world(cx);
         let Some(pending) = &mut self.pending else {
             return;
@@ -415,6 +431,12 @@ impl Voter {
                     Some(silent) => Err(CommandError::Unanswered(*silent)),
                     None => Err(CommandError::RunsButUnanswered(undecided[0])),
                 }
+            }
+            Awaited::Silence { .. }
+                if let Some(newcomer) = newcomer
+                    && cx.now >= pending.deadline =>
+            {
+                Err(CommandError::Unanswered(newcomer))
             }
             Awaited::NoWorld { poll, .. } if !poll.undecided.is_empty() || !has_listened => {
                 if self.has_seen_no_world && has_listened {

@@ -78,6 +78,7 @@ impl Voter {
                 && is_restart
             {
                 consensus.restarted(cx, seat);
+                self.absences[consensus.seat().third(seat).0].partner_restarted();
             }
         }
         if let Message::Answer(answer) = &message {

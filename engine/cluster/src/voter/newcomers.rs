@@ -24,6 +24,8 @@ pub(super) struct Newcomers {
     awaited: Option<VoterId>,
     /// Those that have answered this run, or that an operator has told it to do without.
     excused: BTreeSet<VoterId>,
+    /// Added to the boot number, it is the nonce of the question.
+    round: u64,
     next_ask: Moment,
 }
 
@@ -33,6 +35,15 @@ impl Newcomers {
         let mut seated = coming.iter().flat_map(Roster::members).map(|it| it.id);
         self.awaited = seated.find(|id| known.seat(*id).is_none() && !self.excused.contains(id));
         self.awaited.is_some()
+    }
+
+    pub fn ask_anew(&mut self, cx: &mut Context) {
+        self.excused.clear();
+        self.round = cx.token();
+    }
+
+    fn nonce(&self, cx: &Context) -> u64 {
+        cx.boot.wrapping_add(self.round)
     }
 
     pub fn excuse(&mut self, newcomer: VoterId) {
@@ -56,7 +67,10 @@ pub(super) fn coming_in_best_log<'a>(
 impl Voter {
     pub(super) fn awaited_newcomer(&self) -> Option<VoterId> {
         let is_recovering = matches!(self.phase, Phase::Recovering(_));
-        let roster = self.store.roster().filter(|_| is_recovering)?;
+        let roster = self
+            .store
+            .roster()
+            .filter(|_| is_recovering || self.is_removing())?;
         (self.store.newcomers.awaited).filter(|id| roster.seat(*id).is_none())
     }
 
@@ -66,7 +80,7 @@ impl Voter {
             && cx.tick(&mut self.store.newcomers.next_ask, cx.tuning.heartbeat)
         {
             let query = Message::Query {
-                nonce: cx.boot,
+                nonce: self.store.newcomers.nonce(cx),
                 is_restart: true,
                 roster: self.store.roster().cloned(),
                 has_primary: false,
@@ -79,7 +93,7 @@ impl Voter {
 
     pub(super) fn hear_newcomer(&mut self, cx: &Context, from: VoterId, answer: &RestartAnswer) {
         let is_seated = (answer.roster.as_ref()).is_some_and(|it| it.seat(from).is_some());
-        if answer.nonce == cx.boot && !is_seated {
+        if answer.nonce == self.store.newcomers.nonce(cx) && !is_seated {
             self.store.newcomers.excuse(from);
         }
     }

@@ -8,7 +8,7 @@ use worldkeep_log::{Entry, Position};
 use worldkeep_schema::{Codec, DecodeError, Reader, WorldId, write_bytes, write_varint};
 
 /// A field at the end of a message, which earlier releases do not send.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Added<T>(pub Option<T>);
 
 impl<T: Codec> Codec for Added<T> {

@@ -346,7 +346,7 @@ fn an_edge_that_is_slower_than_the_log_does_not_stop_its_pruning() {
 /// Expected to fail, as docs/known-issues.md says. The sizes and the limit are the simulator's.
 /// The voter copies all of the log, and only then reads it back, one short read after another.
 #[test]
-#[should_panic(expected = "the node serves")]
+#[should_panic(expected = "it served too late")]
 fn a_voter_whose_reads_are_short_and_slow_applies_a_long_log_within_20_s() {
     let tuning = Tuning {
         entry_bytes_max: 64,
@@ -361,5 +361,8 @@ fn a_voter_whose_reads_are_short_and_slow_applies_a_long_log_within_20_s() {
     }
     (1..=3).for_each(|voter| cluster.machine(voter).disk_latency = ms(13));
     restart_empty(&mut cluster, behind);
-    await_serving(&mut cluster, behind, ms(20_000));
+    let began = cluster.now;
+    await_serving(&mut cluster, behind, ms(120_000));
+    let took = cluster.now.since(began);
+    assert!(took <= ms(20_000), "it served too late: {took:?}");
 }

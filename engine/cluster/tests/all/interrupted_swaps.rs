@@ -151,3 +151,17 @@ fn voters_that_restart_during_a_swap_can_be_told_to_do_without_the_spare() {
     }
     assert!(waits > 0);
 }
+
+#[test]
+fn a_voter_that_may_have_gone_on_with_the_newcomer_cannot_be_removed_without_its_word() {
+    for role in [0, 2] {
+        for (mut cluster, roles @ [_, survivor, _]) in interruptions(1) {
+            if go_on_apart(&mut cluster, roles, Command::GoOnWithout) {
+                let removal = Command::Remove(VoterId(survivor));
+                assert!(cluster.command(roles[role], removal).is_err());
+                cluster.network.cuts.clear();
+                cluster.settle();
+            }
+        }
+    }
+}

@@ -1,10 +1,9 @@
-//! Losses that the voters let pass, and a slow catch-up. Each test is expected to fail, as docs/known-issues.md says.
+//! A loss that the voters let pass, and a slow catch-up. Each test is expected to fail, as docs/known-issues.md says.
 
 use worldkeep_cluster::Tuning;
 
 use crate::harness::{Cluster, FIRST_EDGE, ms};
 use crate::links::import;
-use crate::losses::{copies, restart_from};
 use crate::restarts::with_old_disks;
 
 /// The referee must be as old as the disks, or it would object first.
@@ -12,18 +11,6 @@ fn assert_no_old_world_serves(mut cluster: Cluster) {
     cluster.run(ms(5_000));
     let is_served = (1..=3).any(|voter| cluster.is_serving(voter));
     assert!(!is_served, "an old world serves");
-}
-
-#[test]
-#[should_panic(expected = "an old world serves")]
-fn three_old_disks_lose_no_commit_without_consent() {
-    let mut cluster = Cluster::new(0, Tuning::default(), 0);
-    let (old_disks, old_referee) = (copies(&mut cluster, [1, 2, 3]), cluster.referee.clone());
-    cluster.round_trip(1);
-    assert!(cluster.referee.records() > old_referee.records());
-    cluster.referee = old_referee;
-    restart_from(&mut cluster, old_disks);
-    assert_no_old_world_serves(cluster);
 }
 
 #[test]
@@ -39,7 +26,7 @@ fn replaced_machines_that_no_successor_reaches_do_not_serve() {
 
 /// A link whose round trip is always 100 ms needs 2.5 s.
 #[test]
-#[should_panic(expected = "the edge catches up")]
+#[should_panic(expected = "it caught up too late")]
 fn an_edge_catches_up_quickly_over_a_link_whose_delay_varies() {
     let mut cluster = Cluster::new(1, Tuning::default(), 1);
     cluster.isolate(FIRST_EDGE);
@@ -48,11 +35,12 @@ fn an_edge_catches_up_quickly_over_a_link_whose_delay_varies() {
     cluster.run(ms(4_000));
     cluster.network.cuts.clear();
     cluster.network.packet_loss = 0.005;
-    cluster.run_until(ms(4_000), "the edge catches up", |cluster| {
+    let took = cluster.run_until(ms(60_000), "the edge catches up", |cluster| {
         if cluster.rng.u8(..30) == 0 {
             let round_trip = ms(cluster.rng.u64(12..=132));
             (cluster.network).separate(&[1, 2, 3], &[FIRST_EDGE], round_trip);
         }
         cluster.status(FIRST_EDGE).released == cluster.status(1).durable
     });
+    assert!(took <= ms(4_000), "it caught up too late: {took:?}");
 }

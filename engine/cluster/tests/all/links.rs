@@ -282,7 +282,7 @@ fn play_busily(cluster: &mut Cluster, duration: Duration) {
 /// All that passes it waits ever longer, as when it lacks CPU time.
 #[test]
 fn edges_leave_a_standby_that_is_slow_but_never_silent_and_come_back() {
-    for seed in 0..2 {
+    for seed in 0..3 {
         let mut cluster = Cluster::new(seed, Tuning::default(), 0);
         let edges = edge_names(4);
         add_edges(&mut cluster, &edges);

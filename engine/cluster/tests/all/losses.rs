@@ -633,22 +633,35 @@ fn two_old_disks_that_cannot_reach_the_third_voter_heed_an_edge() {
     }
 }
 
+fn go_back_to_a_stop_while_one_was_out(cluster: &mut Cluster) {
+    put_third_out(cluster);
+    cluster.run(ms(500));
+    VOTERS.into_iter().for_each(|it| cluster.kill(it));
+    let (old, referee) = (copies(cluster, VOTERS), cluster.referee.clone());
+    VOTERS.into_iter().for_each(|it| cluster.start(it));
+    cluster.network.cuts.clear();
+    cluster.settle();
+    cluster.referee = referee;
+    restart_from(cluster, old);
+}
+
 #[test]
 fn three_disks_that_go_back_to_a_stop_while_one_was_out_need_consent_beside_an_edge() {
     for seed in 0..6 {
         let mut cluster = Cluster::new(seed, tiny(), 1);
-        put_third_out(&mut cluster);
-        cluster.run(ms(500));
-        VOTERS.into_iter().for_each(|it| cluster.kill(it));
-        let (old, referee) = (copies(&mut cluster, VOTERS), cluster.referee.clone());
-        VOTERS.into_iter().for_each(|it| cluster.start(it));
-        cluster.network.cuts.clear();
-        cluster.settle();
-        cluster.referee = referee;
+        go_back_to_a_stop_while_one_was_out(&mut cluster);
         cluster.machine(FIRST_EDGE).may_stop = true;
-        restart_from(&mut cluster, old);
         assert_waits_for_operator(&mut cluster, &VOTERS);
         accept_loss(&mut cluster, &VOTERS);
+        VOTERS.into_iter().for_each(|it| _ = cluster.round_trip(it));
+    }
+}
+
+#[test]
+fn three_disks_that_go_back_to_a_stop_while_one_was_out_need_no_consent_without_an_edge() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        go_back_to_a_stop_while_one_was_out(&mut cluster);
         VOTERS.into_iter().for_each(|it| _ = cluster.round_trip(it));
     }
 }

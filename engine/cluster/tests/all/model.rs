@@ -18,6 +18,8 @@ enum Flaw {
     OutBeforeLevel,
     /// It does not ask its partner at all.
     OutAlone,
+    /// It lets its partner take the third back in alone, though its own disk has that one out.
+    StoppedDiskSaysOut,
     SpareSkipsRestartRule,
     /// A machine gets a seat before its disk says that it has lost its last one.
     SpareHasOldRoster,
@@ -309,6 +311,9 @@ impl Steps {
                 (Leaving, Out, In) => is_level && flaw == Some(Flaw::OutAlone),
                 (Leaving, Out, Out) | (Leaving | Out, Returning, _) => true,
                 (Returning, In, In | Returning) => true,
+                // The partner has stopped cleanly, and promised that its disk goes no further.
+                (Out, In, Leaving) => true,
+                (Out, In, Out) => flaw == Some(Flaw::StoppedDiskSaysOut),
                 _ => false,
             };
             self.add(is_allowed && own.runs && theirs.runs, |it| {
@@ -384,6 +389,7 @@ fn each_rule_is_needed() {
     for flaw in [
         Flaw::OutBeforeLevel,
         Flaw::OutAlone,
+        Flaw::StoppedDiskSaysOut,
         Flaw::SpareSkipsRestartRule,
         Flaw::SpareHasOldRoster,
         Flaw::ConsentOutlivesRun,

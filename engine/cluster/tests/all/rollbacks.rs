@@ -662,3 +662,23 @@ fn a_voter_feeds_no_edge_until_its_log_is_checked() {
     cluster.run(ms(2_000));
     assert_eq!(cluster.status(FIRST_EDGE).released, released);
 }
+
+/// This is why no rule can ask for consent to the one without asking after the other.
+#[test]
+fn without_a_witness_a_rollback_of_all_disks_gives_the_very_messages_of_a_restart() {
+    let messages = |erased_commits| {
+        let mut cluster = Cluster::new(0, Tuning::default(), 0);
+        let put_back = snapshot_all(&mut cluster);
+        let began = cluster.now;
+        (0..erased_commits).for_each(|_| _ = cluster.round_trip(1));
+        VOTERS.into_iter().for_each(|voter| cluster.kill(voter));
+        cluster.run(ms(10_000) - cluster.now.since(began));
+        put_back(&mut cluster);
+        cluster.rng.seed(1);
+        cluster.record(|cluster| {
+            VOTERS.into_iter().for_each(|voter| cluster.start(voter));
+            cluster.run_until(ms(5_000), "a primary", |it| it.leader().is_some());
+        })
+    };
+    assert!(messages(0) == messages(10));
+}

@@ -238,7 +238,14 @@ fn a_voter_is_not_told_to_leave_while_only_one_other_knows_why() {
     cluster.network.cuts.clear();
     cluster.run(ms(5_000));
     let remove = Command::Remove(VoterId(witness));
+    let refusal = CommandError::Unanswered(VoterId(4));
+    assert_eq!(cluster.command(primary, remove.clone()), Err(refusal));
+    start_newcomer(&mut cluster, [primary, witness]);
     assert_eq!(cluster.command(primary, remove), Ok(()));
+    cluster.kill(4);
+    cluster.machine(4).disk = MemoryDisk::default();
+    cluster.run(ms(2_000));
+    assert!(cluster.is_up(old));
     start_newcomer(&mut cluster, [primary, witness]);
     cluster.run_until(ms(5_000), "the exit", |cluster| !cluster.is_up(old));
     cluster.settle();

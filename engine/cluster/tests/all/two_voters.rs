@@ -324,3 +324,48 @@ fn a_clean_stop_waits_only_briefly_for_a_voter_whose_process_has_ended() {
     stop_cleanly(&mut cluster, 2);
     assert!(cluster.now.since(began) < ms(2_500));
 }
+
+/// Returns the voter that stays, one that has stopped cleanly, and one that was cut off meanwhile.
+fn stop_beside_a_silent_voter(seed: u64) -> (Cluster, [Name; 3]) {
+    let mut cluster = Cluster::new(seed, tiny(), 0);
+    cluster.run_loaded(ms(100));
+    let mut roles = cluster.roles();
+    cluster.rng.shuffle(&mut roles);
+    cluster.isolate(roles[2]);
+    stop_cleanly(&mut cluster, roles[1]);
+    (cluster, roles)
+}
+
+#[test]
+fn a_voter_that_was_silent_for_a_whole_clean_stop_goes_on_with_the_third() {
+    for (seed, pause) in (0..12).zip([0, 500, 5_000, 60_000].into_iter().cycle()) {
+        let (mut cluster, [stays, stopped, silent]) = stop_beside_a_silent_voter(seed);
+        cluster.run(ms(pause));
+        let old = cluster.machine(stays).disk.copy();
+        cluster.network.cuts.clear();
+        cluster.round_trip(stays);
+
+        // The two disks that had it out must not go on without that commit.
+        cluster.cut_power(silent);
+        restart_from(&mut cluster, stays, old);
+        cluster.start(stopped);
+        cluster.run(ms(15_000));
+        assert_eq!(cluster.leader(), None);
+        cluster.start(silent);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn the_silent_voter_is_not_let_back_in_by_one_alone_once_the_stopped_one_has_restarted() {
+    for seed in 0..6 {
+        let (mut cluster, [stays, stopped, _]) = stop_beside_a_silent_voter(seed);
+        cluster.start(stopped);
+        cluster.round_trip(stays);
+        cluster.cut_power(stopped);
+        cluster.run(ms(2_000));
+        cluster.network.cuts.clear();
+        cluster.run(ms(15_000));
+        assert_eq!(cluster.leader(), None);
+    }
+}

@@ -145,7 +145,7 @@ fn subscribers_keep_up_with_four_changes_a_second_to_a_ban_of_200_000_rows() {
         rig.join(hello(n, &[&format!("SELECT * FROM {query}")]))
     }));
     rig.run_ms(3000);
-    for round in 1..=6 {
+    for round in 1..=12 {
         rig.request(
             moderator,
             calling(&rig, "toggle_ban", forum::AUTHORS.to_bytes()),

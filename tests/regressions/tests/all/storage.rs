@@ -71,7 +71,9 @@ fn writes_are_refused_before_the_disk_fills_and_a_full_one_loses_nothing() {
     assert!(lag.as_secs() < 2, "each looks once a second, not {lag:?}");
     let complaint = status_complaint(&cluster, [0, 1, 2]).unwrap();
     assert!(complaint.contains("disks are full"), "{complaint}");
-    eventually("readiness, for reads", || admin.get_bytes("/readable").is_ok());
+    eventually("readiness, for reads", || {
+        admin.get_bytes("/readable").is_ok()
+    });
 
     // With no byte left, a voter that restarts must come back too.
     assert!(fill(&ballast, usize::MAX));

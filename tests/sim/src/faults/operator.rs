@@ -1,6 +1,7 @@
 //! A patient operator, who founds the world and replaces voters, repeating each command until the
 //! status shows that it has worked.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use worldkeep_cluster::{Command, CommandError, Event as ReplicaEvent, Status};
@@ -26,7 +27,9 @@ pub(crate) struct Operator {
     pub(super) twin_of: Option<usize>,
     pub(super) next_newcomer: usize,
     /// With a spare: the machine that was removed for good.
-    pub(super) removed: Option<usize>,
+    removed: Option<usize>,
+    /// The tokens of such commands, and whom they name.
+    removals: BTreeMap<u64, usize>,
     commands_given: u64,
 }
 
@@ -47,6 +50,7 @@ impl Operator {
             twin_of: None,
             next_newcomer: 3,
             removed: None,
+            removals: BTreeMap::new(),
             commands_given: 0,
         }
     }
@@ -84,6 +88,11 @@ impl Simulation {
 
     pub fn replied(&mut self, token: u64, result: Result<(), CommandError>) {
         self.end_clean_stop(token);
+        if let (Some(machine), Ok(()) | Err(CommandError::TimedOut)) =
+            (self.operator.removals.remove(&token), &result)
+        {
+            self.operator.removed = Some(machine);
+        }
         self.agenda.tally.add(if result.is_ok() {
             "commands carried out"
         } else {
@@ -94,6 +103,11 @@ impl Simulation {
         {
             self.retire(old);
         }
+    }
+
+    pub(super) fn remove_for_good(&mut self, told: usize, gone: usize) {
+        let token = self.command(told, Command::Remove(member(gone).id));
+        self.operator.removals.insert(token, gone);
     }
 
     pub(super) fn found(&mut self, machine: usize) {
@@ -150,15 +164,12 @@ impl Simulation {
                 continue;
             };
             let words = status.waiting_for.unwrap_or_default();
-            let mut told = words
-                .split("knows of entries up to ")
-                .skip(1)
-                .filter_map(|rest| {
-                    rest.split(|it: char| !it.is_ascii_digit())
-                        .next()?
-                        .parse()
-                        .ok()
-                });
+            let mut told = words.split("entries up to ").skip(1).filter_map(|rest| {
+                rest.split(|it: char| !it.is_ascii_digit())
+                    .next()?
+                    .parse()
+                    .ok()
+            });
             let has_cause = self.faults.read_errors.have_passed()
                 || self.scenario.edges > 0 && told.any(|index| self.oracle.may_wait_for(index));
             if words.contains("accept-loss") && has_cause {

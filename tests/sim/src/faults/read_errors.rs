@@ -59,6 +59,7 @@ impl Scenario {
         self.faults.retain(|it| *it != Fault::Rollback);
         let copies = 1 + self.faults.len() / 6;
         (self.faults).extend([Fault::ReadErrors, Fault::FoundAgain].repeat(copies));
+        self.faults.push(Fault::DamagedDisk);
     }
 }
 

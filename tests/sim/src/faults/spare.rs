@@ -79,8 +79,7 @@ impl Simulation {
                     self.command(voter, Command::GoOnWithout(id));
                 }
                 if self.faults.gone_for_good == Some(gone) && advises_removal(&words, gone) {
-                    self.operator.removed = Some(gone);
-                    self.command(voter, Command::Remove(id));
+                    self.remove_for_good(voter, gone);
                 }
             }
         }

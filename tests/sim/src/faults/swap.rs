@@ -10,7 +10,7 @@ use worldkeep_schema::Moment;
 use super::spare::advises_removal;
 use super::{FIRST_SPARE, Fault, FaultEvent};
 use crate::agenda::{Event, millis};
-use crate::machines::member;
+use crate::machines::{MachineEvent, member};
 use crate::simulation::Simulation;
 
 /// The seeds from here up to those with one voter end with such a swap.
@@ -78,7 +78,7 @@ impl Simulation {
         let mut roles = [primary, standbys[0], standbys[1], spare];
         self.agenda.random.shuffle(&mut roles[..2]);
         self.keep_copy(roles[1]);
-        let writes_left = self.agenda.random.u32(..5);
+        let writes_left = self.agenda.pick(&[0, 1, 2, 2, 2, 3, 4]);
         self.faults.swap = Some(Swap::Ordered { roles, writes_left });
         let (old, new) = (member(roles[2]).id, member(spare));
         self.command(primary, Command::Replace { old, new });
@@ -105,6 +105,9 @@ impl Simulation {
                 is_split,
             });
             self.keep_away(roles, is_split);
+            self.agenda.cancel(|event| {
+                matches!(event, Event::Machine(to, MachineEvent::Message { .. }) if [roles[0], roles[2]].contains(to))
+            });
         }
     }
 
@@ -133,8 +136,7 @@ impl Simulation {
             }
         } else if advises_removal(&words, failed) {
             self.agenda.tally.add("voters removed in a swap");
-            self.operator.removed = Some(failed);
-            self.command(reached[0], Command::Remove(id));
+            self.remove_for_good(reached[0], failed);
         }
     }
 
