@@ -44,6 +44,7 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
             Some(new) => {
                 let names = &kept[&old.id].names;
                 plan_for_still_older(world, plan, (&owner, name), names);
+                note_dropped_variants(plan, name, names);
                 check_table(old, &new, plan).and_then(|()| check_meanings(names))
             }
         };
@@ -52,6 +53,17 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
                 name,
                 format!("older clients cannot read `{name}`: {problem}"),
             );
+        }
+    }
+}
+
+fn note_dropped_variants(plan: &mut Plan, table: &str, names: &Correspondence<'_>) {
+    for level in (names.0.iter()).filter(|it| it.kind == Kind::Enum && !it.new.is_empty()) {
+        for Field { name, .. } in level.lost() {
+            plan.note(format!(
+                "older clients' queries that name `{name}` in `{table}{}` are refused",
+                level.path
+            ));
         }
     }
 }

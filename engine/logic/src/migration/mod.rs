@@ -11,6 +11,7 @@ mod calls;
 mod chained_jobs;
 mod clients;
 mod conversions;
+mod converted_rows;
 mod correspondence;
 mod earlier_publishes;
 mod memory;
@@ -30,7 +31,9 @@ pub use report::MigrationStep;
 pub use tables::former_columns;
 
 use crate::{Context, Description, Entry, Failure, Hook, Logic, limits};
+use converted_rows::ConvertedRows;
 use earlier_publishes::Fact;
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
@@ -75,6 +78,8 @@ pub struct Plan {
     room_bytes: usize,
     /// Any other table that has a draft is replaced by it.
     drafts_given_up: Vec<TableId>,
+    /// Applying the plan frees each as it goes.
+    converted_ahead: RefCell<ConvertedRows>,
 }
 
 /// Leaves the world as it is. The error says what the module must add for a plan to exist.
@@ -101,6 +106,7 @@ pub fn plan(
         added_tables: Vec::new(),
         timers: Vec::new(),
         drafts_given_up: Vec::new(),
+        converted_ahead: RefCell::default(),
         rule_indexes: RuleIndexes::default(),
         room_bytes: world.room_for_publish(module_bytes)?,
     };
@@ -173,7 +179,7 @@ impl Plan {
 
     fn convert_rows(&self, world: &World, logic: &mut dyn Logic) -> Result<Migration, String> {
         let mut migration = Migration::new(&self.schema);
-        let (mut row, mut needed) = (Vec::new(), 0);
+        let (mut row, mut needed, mut ahead) = (Vec::new(), 0, self.converted_ahead.take());
         // A table that has been emptied since may need no rewriting, but must not get such a draft.
         for &id in self
             .drafts_given_up
@@ -200,7 +206,13 @@ impl Plan {
             migration.rewrite(id, table.len());
             let (converted, mut key) = (Table::new(self.rule_indexes.declared_in(new)), Vec::new());
             for old_row in table.rows() {
-                rewrite.convert(old_row, logic, &mut row)?;
+                let made = rewrite
+                    .runs_code()
+                    .then(|| ahead.take(id, table.layout().key(old_row, &mut key)));
+                match made.flatten() {
+                    Some(made) => row = made,
+                    None => rewrite.convert(old_row, logic, &mut row)?,
+                }
                 migration.push_row(&row);
                 // Only code can make a row larger than the plan foresaw.
                 needed += memory_to_write(1, row.len());

@@ -133,6 +133,33 @@ impl Plan {
             );
             self.add_loss(format!("rename:{name}"), text);
         }
+        // After a swap of two names, the `was` that began it would take the other's values.
+        for (name, was) in
+            (new.iter().zip(matches)).filter_map(|(name, &found)| Some((name, &old[found?])))
+        {
+            let has_become_it = |other: &&Name<'_>| {
+                let rename = Name {
+                    was: Some(other.current),
+                    ..*was
+                };
+                ![name.current, was.current].contains(&other.current)
+                    && (was.was == rename.was
+                        || scope
+                            .rename(&rename)
+                            .is_some_and(|it| it.is_remembered(world)))
+            };
+            if name.current != was.current
+                && is_remembered(name)
+                && let Some(other) = new.iter().find(has_become_it)
+            {
+                let [name, was, other] = [name, was, other].map(|it| scope.qualify(it.current));
+                let text = format!(
+                    "rename `{was}` to `{name}` although an earlier publish may have, and `{other}` \
+                     has been renamed to `{was}`; to undo a swap, give each name a `was`"
+                );
+                self.add_loss(format!("rename:{name}"), text);
+            }
+        }
         self.remember_renames(scope, old);
         self.remember_renames(scope, new);
     }

@@ -1,6 +1,7 @@
 //! Builds a plan's large indexes and rewrites its large tables, in steps between which calls go on.
 
 use super::Plan;
+use super::tables::Rewrite;
 use crate::{Logic, limits};
 use worldkeep_schema::{IndexDef, TableId};
 use worldkeep_state::{Cause, SlotId, Table, Transaction, TransactionError, World, check_index};
@@ -37,13 +38,14 @@ pub struct Preparation {
 
 /// Why a draft cannot go on.
 enum Halt {
-    /// Rows are kept current by their keys, so such a table is left to be rewritten at once.
+    /// Rows are kept current by their keys, so such a table is left to be rewritten at once. Only its
+    /// conversion's code still runs ahead.
     KeyChanged,
     Failed(String),
 }
 
 impl Preparation {
-    /// Gives the plan back if it has no more than `step_rows` rows to work on.
+    /// Gives the plan back if it has no more than `step_rows` rows to work on, and none for a conversion.
     pub fn begin(
         plan: Plan,
         step_rows: u32,
@@ -68,7 +70,9 @@ impl Preparation {
             let size = table
                 .len()
                 .max(table.row_bytes() * step_rows as usize / RECORD_BYTES);
-            match at_once.checked_sub(size) {
+            // The module's code may take any time for a row.
+            let is_slow = size > 0 && plan.rewrites.get(&new.id).is_some_and(Rewrite::runs_code);
+            match at_once.checked_sub(size).filter(|_| !is_slow) {
                 Some(left) => at_once = left,
                 None if is_rewritten => drafts.push((new.id, table.slot_count())),
                 None => indexes.extend(added.map(|index| (new.id, index.clone()))),
@@ -107,6 +111,7 @@ impl Preparation {
             return Err(OUTDATED.into());
         }
         plan.drafts_given_up = self.plan.drafts_given_up;
+        plan.converted_ahead = self.plan.converted_ahead;
         Ok(())
     }
 
@@ -130,11 +135,15 @@ impl Preparation {
         logic: &mut dyn Logic,
     ) -> Result<(), String> {
         for position in (0..self.drafts.len()).rev() {
-            let keys = records.world().take_written_keys(self.drafts[position].0);
-            self.copy_rows(position, keys, records, logic)?;
+            let id = self.drafts[position].0;
+            if !self.plan.drafts_given_up.contains(&id) {
+                let keys = records.world().take_written_keys(id);
+                self.copy_rows(position, &keys, records, logic, &mut || false)?;
+            }
         }
         for &id in &self.plan.drafts_given_up {
             let keys = records.world().take_written_keys(id);
+            self.plan.converted_ahead.get_mut().forget(id, &keys);
             remove_from_draft(id, &keys, records);
         }
         match records.world().memory_bytes() <= self.memory_bytes_max {
@@ -143,24 +152,36 @@ impl Preparation {
         }
     }
 
+    /// `is_late` is asked between rows that go through the module's code.
     pub fn step(
         &mut self,
         records: &mut impl Records,
         logic: &mut dyn Logic,
+        mut is_late: impl FnMut() -> bool,
     ) -> Result<(), String> {
         if let Some(position) = self.drafts.iter().position(|&(_, slots)| slots > 0) {
             let (id, slot) = &mut self.drafts[position];
             let (table, mut keys, mut bytes) = (table(records.world(), *id), Vec::new(), 0);
+            let (mut slots, runs_code) = (Vec::new(), self.plan.rewrites[id].runs_code());
             *slot = table.slot_count().min(*slot);
             let last = slot.saturating_sub(self.step_rows);
             while *slot > last && bytes < RECORD_BYTES {
                 *slot -= 1;
                 if let Some(row) = table.row_if_any(SlotId(*slot)) {
                     keys.push(table.layout().key(row, &mut Vec::new()).to_vec());
+                    slots.push(*slot);
                     bytes += row.len();
                 }
             }
-            return self.copy_rows(position, keys, records, logic);
+            let (id, is_late) = (*id, &mut || runs_code && is_late());
+            let done = match self.plan.drafts_given_up.contains(&id) {
+                true => self.convert_ahead(table, &keys, logic, is_late)?,
+                false => self.copy_rows(position, &keys, records, logic, is_late)?,
+            };
+            if let Some(next) = slots.get(done) {
+                self.drafts[position].1 = next + 1;
+            }
+            return Ok(());
         }
         self.build_index(records)
     }
@@ -187,44 +208,64 @@ impl Preparation {
         Ok(())
     }
 
+    /// Returns how many of the keys it has dealt with.
+    fn convert_ahead(
+        &mut self,
+        table: &Table,
+        keys: &[Vec<u8>],
+        logic: &mut dyn Logic,
+        is_late: &mut dyn FnMut() -> bool,
+    ) -> Result<usize, String> {
+        let (def, mut done, mut row) = (table.def(), 0, Vec::new());
+        for key in until_late(keys, is_late, &mut done) {
+            let old_row = table.get(key).expect("it was just found");
+            self.plan.rewrites[&def.id].convert(old_row, logic, &mut row)?;
+            let needed = (self.plan.converted_ahead.get_mut()).keep(def.id, key, &row);
+            (self.plan).check_room(needed, || format!("rewriting `{}`", def.name))?;
+        }
+        Ok(done)
+    }
+
+    /// Returns how many of the keys it has dealt with.
     fn copy_rows(
         &mut self,
         position: usize,
-        keys: Vec<Vec<u8>>,
+        keys: &[Vec<u8>],
         records: &mut impl Records,
         logic: &mut dyn Logic,
-    ) -> Result<(), String> {
-        let id = self.drafts[position].0;
+        is_late: &mut dyn FnMut() -> bool,
+    ) -> Result<usize, String> {
+        let (id, mut done) = (self.drafts[position].0, 0);
         // A row may clash with the stale copy of one that comes later, as when two swap names.
         let clashed = self
-            .try_rows(id, &keys, records, logic)
-            .and_then(|clashed| {
-                let keys = Vec::from_iter(clashed.into_iter().map(|(key, _)| key));
-                self.try_rows(id, &keys, records, logic)
-            });
+            .try_rows(id, until_late(keys, is_late, &mut done), records, logic)
+            .and_then(|clashed| self.try_rows(id, clashed.iter().map(|it| &it.0), records, logic));
         match clashed {
             Ok(clashed) => clashed
                 .first()
-                .map_or(Ok(()), |(_, index)| Err(self.clash(id, index))),
+                .map_or(Ok(done), |(_, index)| Err(self.clash(id, index))),
             Err(Halt::KeyChanged) => {
-                self.drafts.remove(position);
+                self.drafts[position].1 = match self.plan.rewrites[&id].runs_code() {
+                    true => table(records.world(), id).slot_count(),
+                    false => 0,
+                };
                 self.plan.drafts_given_up.push(id);
-                remove_from_draft(id, &keys, records);
-                Ok(())
+                remove_from_draft(id, keys, records);
+                Ok(keys.len())
             }
             Err(Halt::Failed(problem)) => Err(problem),
         }
     }
 
     /// Returns the keys whose rows clashed, each with the index. The draft has no row for those.
-    fn try_rows(
+    fn try_rows<'k>(
         &self,
         id: TableId,
-        keys: &[Vec<u8>],
+        keys: impl Iterator<Item = &'k Vec<u8>>,
         records: &mut impl Records,
         logic: &mut dyn Logic,
     ) -> Result<Vec<(Vec<u8>, String)>, Halt> {
-        let (mut keys, mut clashed) = (keys.iter().peekable(), Vec::new());
+        let (mut keys, mut clashed) = (keys.peekable(), Vec::new());
         let (mut row, mut scratch) = (Vec::new(), Vec::new());
         while keys.peek().is_some() {
             let ((mut transaction, batch), mut bytes) = (records.begin(), 0);
@@ -263,6 +304,19 @@ impl Preparation {
             .name;
         format!("rows of `{table}` clash in the unique index `{index}`")
     }
+}
+
+/// Gives one key at least, and counts them in `given`.
+fn until_late<'k>(
+    keys: &'k [Vec<u8>],
+    is_late: &mut dyn FnMut() -> bool,
+    given: &mut usize,
+) -> impl Iterator<Item = &'k Vec<u8>> {
+    keys.iter().take_while(move |_| {
+        let goes_on = *given == 0 || !is_late();
+        *given += usize::from(goes_on);
+        goes_on
+    })
 }
 
 /// A draft that was given up stays until the publish, and must not keep what its table has erased.

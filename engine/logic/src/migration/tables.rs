@@ -409,6 +409,10 @@ pub(super) struct Rewrite {
 }
 
 impl Rewrite {
+    pub fn runs_code(&self) -> bool {
+        matches!(self.method, Method::Code(..))
+    }
+
     /// Where a new column's values come from. `None` if the module's code makes them.
     pub fn source(&self, column: usize) -> Option<&Source> {
         match &self.method {

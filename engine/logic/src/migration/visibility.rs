@@ -2,6 +2,7 @@
 //! since it will have rows.
 
 use super::Plan;
+use super::correspondence::Level;
 use super::recode::changes_nothing;
 use super::tables::KeptTables;
 use worldkeep_schema::{Field, Schema, TableDef, Type, Visibility};
@@ -68,9 +69,32 @@ fn changed_word<'a>(
             // A column that comes or goes in a subquery's table hides or uncovers an outer one.
             let all = (old.columns.iter().chain(&new.columns)).map(|column| &column.name);
             changed.extend(all.filter(|name| !kept.contains(name)));
+            changed.extend(
+                tables[&new.id].names.0[1..]
+                    .iter()
+                    .flat_map(former_names_that_move),
+            );
         }
     }
     words.find(|word| changed.iter().any(|name| name.eq_ignore_ascii_case(word)))
+}
+
+/// A rule may call a field or a variant by its former name, until another answers to that.
+fn former_names_that_move<'a>(level: &'a Level<'_>) -> impl Iterator<Item = &'a String> {
+    let answering = |fields: &[Field], word: &str| {
+        let is_word = |name: &String| name.eq_ignore_ascii_case(word);
+        let present = (0..fields.len()).filter(|&at| is_word(&fields[at].name));
+        let former = (0..fields.len()).filter(|&at| fields[at].was.as_ref().is_some_and(is_word));
+        Vec::from_iter(present.chain(former))
+    };
+    let former_names = level.old.iter().filter_map(|it| it.was.as_ref());
+    former_names.filter(move |was| {
+        let origins = answering(&level.new, was)
+            .into_iter()
+            .map(|at| level.matches[at]);
+        level.old.iter().all(|it| it.name != **was)
+            && origins.ne(answering(&level.old, was).into_iter().map(Some))
+    })
 }
 
 /// An enum whose variants have moved, or whose numbers have changed their order, compares otherwise.

@@ -242,7 +242,8 @@ fn play(seed: u64, counts: &mut Counts) {
             let recode = reading.recode(&next.ty(), &client.ty()).ok();
             let read = recode.and_then(|recode| recode.convert(stored).ok());
             let is_right = read == client.value();
-            let is_told = plan.to_string().contains("clients");
+            let is_told = (plan.steps.iter())
+                .any(|it| it.text.contains("clients") && !it.text.contains("clients' queries"));
             // A rollback brings back a dropped field as a new one, with the name that clients know.
             assert!(
                 is_right || is_told || is_rollback,

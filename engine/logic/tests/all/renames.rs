@@ -259,3 +259,63 @@ fn an_empty_table_is_dropped_unasked_only_if_it_has_given_out_no_id() {
     rig.call(offers::Draw {}).unwrap();
     assert_eq!(plan(&mut rig).consent_needed(), ["offer"]);
 }
+
+secrets!(
+    veiled,
+    Shown,
+    #[was("Hidden")]
+    Veiled
+);
+secrets!(
+    hidden_again,
+    Shown,
+    #[was("Hidden")]
+    Veiled,
+    Hidden
+);
+secrets!(
+    locked,
+    Shown,
+    #[was("Hidden")]
+    Veiled,
+    Locked
+);
+
+#[test]
+fn a_rule_changes_when_the_former_name_that_it_uses_goes_to_a_new_variant() {
+    let mut rig = Rig::new(native(&veiled::MODULE));
+    let plan = rig.plan(&*native(&hidden_again::MODULE)).unwrap();
+    assert!(plan.consent_needed().contains(&"rule:chest"));
+    let plan = rig.plan(&*native(&locked::MODULE)).unwrap();
+    assert!(!plan.consent_needed().contains(&"rule:chest"));
+}
+
+purse!(unswapped, purse, pub gems: u32, pub gold: u32);
+purse!(halfway, purse, #[was("gems")] pub spare: u32, pub gold: u32);
+purse!(swapped, purse, #[was("spare")] pub gold: u32, #[was("gold")] pub gems: u32);
+
+#[test]
+fn going_back_to_the_middle_of_a_swap_needs_consent() {
+    let mut rig = Rig::new(native(&unswapped::MODULE));
+    rig.publish(native(&halfway::MODULE)).unwrap();
+    for module in [&swapped::MODULE, &unswapped::MODULE] {
+        assert!(
+            rig.publish(native(module))
+                .unwrap()
+                .consent_needed()
+                .is_empty()
+        );
+        let back = rig.plan(&*native(&halfway::MODULE)).unwrap();
+        assert_eq!(back.consent_needed(), ["rename:bank.purse.spare"]);
+    }
+}
+
+#[test]
+fn the_plan_says_that_queries_of_a_dropped_variant_are_refused() {
+    let mut rig = Rig::new(native(&locked::MODULE));
+    let plan = rig.plan(&*native(&veiled::MODULE)).unwrap();
+    assert_mentions(
+        &plan.to_string(),
+        "queries that name `Locked` in `chest.state`",
+    );
+}

@@ -226,6 +226,12 @@ impl SharedFrame {
     }
 }
 
+impl From<Bytes> for SharedFrame {
+    fn from(bytes: Bytes) -> Self {
+        SharedFrame::new(bytes, &[])
+    }
+}
+
 impl Buf for SharedFrame {
     fn remaining(&self) -> usize {
         self.remaining

@@ -81,7 +81,10 @@ impl Writer {
             if result.is_err() || work.is_done() || steps.is_overdrawn(now) || took >= SLICE / 2 {
                 break;
             }
-            result = work.step(&mut self.ledger, &mut **logic);
+            result = work.step(&mut self.ledger, &mut **logic, || {
+                took += self.stopwatch.lap();
+                took >= SLICE / 2
+            });
             took += self.stopwatch.lap();
         }
         steps.spend(now, took);

@@ -1,13 +1,13 @@
 //! Migrations of tables that are large for the writer's time, or for the voters' memory.
 
 use crate::memory::set_limit;
-use crate::rig::{ADMIN, Client, HOOK_TIME, Rig, publish};
+use crate::rig::{ADMIN, Client, HOOK_TIME, NODE, Rig, publish};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_module::Module;
 use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::{Codec, Outcome, Reader, Refusal, RequestId};
-use worldkeep_state::{ImageLoader, World};
+use worldkeep_state::{ImageLoader, Input, World};
 use worldkeep_writer::{WriterConfig, with_wait_on_node};
 
 const ROWS: u32 = 20_000;
@@ -119,7 +119,32 @@ mod ruled_converted {
     module! { tables: [Item, Kind], calls: [], conversions: [negate] }
 }
 
-pub static MODULES: [&Module; 11] = [
+const ROW_TIME: Duration = Duration::from_millis(10);
+
+/// A conversion of the plain game that takes [`ROW_TIME`], and adds this to each key.
+macro_rules! slow_game {
+    ($name:ident, $shift:literal) => {
+        game!(
+            $name,
+            { #[key] pub id: u32, pub owner: u32, pub kind: u32, pub mesh: u8 },
+            { mesh: 0 },
+            {
+                fn remesh(old: super::plain::Item) -> Item {
+                    crate::rig::spend(super::ROW_TIME);
+                    Item { id: old.id.wrapping_add($shift), owner: old.owner, kind: old.kind, mesh: 1 }
+                }
+            },
+            { conversions: [remesh] }
+        );
+    };
+}
+
+slow_game!(remeshed, 0);
+slow_game!(moved, 1000);
+
+pub static MODULES: [&Module; 13] = [
+    &remeshed::MODULE,
+    &moved::MODULE,
     &starred::MODULE,
     &titled::MODULE,
     &ruled_converted::MODULE,
@@ -504,4 +529,36 @@ fn columns_are_added_with_no_pass_over_the_rows_and_no_room_for_a_copy() {
     let back = rig.ask(&mut admin, Action::Publish(back));
     assert!(matches!(back, Outcome::Committed { .. }), "{back:?}");
     assert!(kinds(&rig.committed) == before);
+}
+
+#[test]
+fn a_slow_conversion_holds_calls_for_a_few_rows_at_most_and_misses_no_write() {
+    for (module, shift, count) in [
+        (&remeshed::MODULE, 0, 200u32),
+        (&remeshed::MODULE, 0, 600),
+        (&moved::MODULE, 1000, 600),
+    ] {
+        let mut rig = Rig::without_module(WriterConfig::default());
+        let (mut admin, mut player) = (rig.open(ADMIN, false), rig.open(ADMIN, false));
+        rig.ask(&mut admin, Action::Publish(publish(&plain::MODULE)));
+        rig.ask(&mut admin, rig.call("put", (0u32, count, 0u32)));
+        let (mut model, mut has_written) = (kinds(&rig.committed), false);
+        let request = rig.start(&mut admin, Action::Publish(publish(module)));
+        while !rig.outcomes.contains_key(&request) {
+            // The last row is the first to be converted.
+            if !has_written && rig.primary.publish_progress() > Some(0.5) {
+                rig.start(&mut player, rig.call("put", (count - 1, 2u32, 7u32)));
+                model.extend([count - 1, count].map(|id| (id, id + 7)));
+                has_written = true;
+            }
+            let before = rig.clock.now;
+            rig.send(&Input::Alive { node_boot: NODE });
+            rig.poll();
+            assert!(rig.clock.now <= before + 3 * ROW_TIME);
+            rig.pass(ROW_TIME);
+        }
+        assert!(has_written && matches!(rig.outcomes[&request], Outcome::Committed { .. }));
+        let shifted = model.into_iter().map(|(id, kind)| (id + shift, kind));
+        assert_eq!(kinds(&rig.committed), shifted.collect());
+    }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Buf;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use worldkeep_parts::{CommittedPart, ConnectionGroupPart};
 use worldkeep_protocol::ops::{self, Item};
@@ -22,9 +23,10 @@ use worldkeep_state::Stream;
 use super::HttpError;
 use super::shared_schemas;
 use crate::node::Node;
-use crate::threads::sessions::ToSessions;
+use crate::threads::sessions::{InProcessFrame, ToSessions};
 use crate::threads::{Address, Envelope, visit};
 
+const IDLE_FRAME_BYTES_MAX: usize = 64 << 10;
 /// How many of a stream's latest outcomes stay open to look-up.
 const OUTCOMES_KEPT: usize = 64;
 /// Fewer stay if they are large. The writer refuses the calls of a stream that keeps too much, and
@@ -48,7 +50,7 @@ pub(super) struct HttpSession {
     /// Whether to look at the world's ration of outcomes before the next request.
     may_be_rationed: bool,
     number: u64,
-    frames: UnboundedReceiver<Vec<u8>>,
+    frames: UnboundedReceiver<InProcessFrame>,
     heard: VecDeque<Heard>,
     parts: Parts,
     acknowledged: u64,
@@ -105,7 +107,7 @@ impl HttpSession {
         thread: Address<ConnectionGroupPart, ToSessions>,
         committed: Address<CommittedPart>,
         number: u64,
-        frames: UnboundedReceiver<Vec<u8>>,
+        frames: UnboundedReceiver<InProcessFrame>,
     ) -> Self {
         let (heard, schema) = Default::default();
         Self {
@@ -345,7 +347,12 @@ impl HttpSession {
     /// Takes in what came while it was idle, and says whether it is still open.
     pub fn catch_up(&mut self) -> bool {
         while let Ok(frame) = self.frames.try_recv() {
-            self.read(&frame);
+            // Opening again costs less than thousands of sessions that each decode a long schema.
+            if matches!(&frame, InProcessFrame::Shared(it) if it.remaining() > IDLE_FRAME_BYTES_MAX)
+            {
+                return false;
+            }
+            self.read(frame);
         }
         // The thread drops its end of the channel only some time after it has sent the Close.
         let was_closed = self.heard.drain(..).any(
@@ -413,7 +420,7 @@ impl HttpSession {
                         let now = tokio::time::Instant::now();
                         (deadline, heartbeat) = (now + patience, now + CLIENT_HEARTBEAT_PERIOD);
                     }
-                    self.read(&frame);
+                    self.read(frame);
                 }
                 Ok(None) => return Err(HttpError::unavailable("the session ended")),
                 Err(_) if check < deadline.min(heartbeat) => {
@@ -431,8 +438,13 @@ impl HttpSession {
         }
     }
 
-    fn read(&mut self, message: &[u8]) {
-        self.read_items(message).expect("this node wrote the frame");
+    fn read(&mut self, frame: InProcessFrame) {
+        let message = match frame {
+            InProcessFrame::Own(bytes) => bytes.into(),
+            InProcessFrame::Shared(frame) => frame.into_bytes(),
+        };
+        self.read_items(&message)
+            .expect("this node wrote the frame");
     }
 
     fn read_items(&mut self, message: &[u8]) -> Result<(), DecodeError> {
@@ -522,7 +534,16 @@ mod tests {
         assert!(session.catch_up());
         let mut frame = Offset(0).to_bytes();
         ops::write_message(&mut frame, &ServerMessage::Close(CloseReason::Superseded));
-        thread.send(frame).unwrap();
+        thread.send(InProcessFrame::Own(frame)).unwrap();
+        assert!(!session.catch_up());
+    }
+
+    #[test]
+    fn an_idle_session_ends_instead_of_decoding_a_long_schema() {
+        let (thread, frames) = mpsc::unbounded_channel();
+        let mut session = HttpSession::new(Mailbox::new(), Mailbox::new(), 0, frames);
+        let frame = bytes::Bytes::from(vec![0; 1 << 20]);
+        thread.send(InProcessFrame::Shared(frame.into())).unwrap();
         assert!(!session.catch_up());
     }
 
@@ -534,7 +555,9 @@ mod tests {
         let heartbeats = async {
             for _ in 0..60 {
                 tokio::time::sleep(Duration::from_secs(1)).await;
-                thread.send(Offset(0).to_bytes()).unwrap();
+                thread
+                    .send(InProcessFrame::Own(Offset(0).to_bytes()))
+                    .unwrap();
             }
         };
         let (heard, ()) = tokio::join!(session.wait_for(PATIENCE, Some), heartbeats);

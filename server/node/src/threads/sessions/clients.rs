@@ -23,7 +23,7 @@ use worldkeep_transport::datagram::{DATAGRAM_BYTES_MAX, Path, write_address};
 use super::datagrams::{self, DatagramPeer, Datagrams, FRAME_BYTES_KEPT, Output};
 use super::link_survey::LinkSurvey;
 use super::reading::Inbound;
-use super::{NewSocket, ToSessions};
+use super::{InProcessFrame, NewSocket, ToSessions};
 use crate::admission::AdmissionTicket;
 use crate::clock;
 use crate::live_count::LiveCount;
@@ -50,7 +50,7 @@ pub(super) struct Clients {
     sockets_address: usize,
     /// Indexed by connection.
     ends: Vec<End>,
-    in_process: HashMap<u64, (ConnectionSlot, UnboundedSender<Vec<u8>>)>,
+    in_process: HashMap<u64, (ConnectionSlot, UnboundedSender<InProcessFrame>)>,
     /// Sockets to read in the next turn. A key here may have been reused, which costs one idle read.
     unread: Vec<usize>,
     lingering: HashMap<usize, Lingering>,
@@ -143,6 +143,12 @@ impl Clients {
                 }
             }
         }
+    }
+
+    fn send_in_process(&self, number: u64, frame: InProcessFrame) -> Sent {
+        // If the other end is gone, its `Detach` is on the way.
+        _ = self.in_process[&number].1.send(frame);
+        Sent::Done
     }
 
     fn adopt(&mut self, clock: Clock, new: NewSocket, group: &mut ConnectionGroup) {
@@ -502,9 +508,7 @@ impl Sockets for Clients {
         let key = match self.ends[connection.0 as usize] {
             End::Socket(key) => key,
             End::InProcess(number) => {
-                // If the other end is gone, its `Detach` is on the way.
-                _ = self.in_process[&number].1.send(frame.to_vec());
-                return Sent::Done;
+                return self.send_in_process(number, InProcessFrame::Own(frame.into()));
             }
         };
         let now = self.now;
@@ -520,8 +524,11 @@ impl Sockets for Clients {
     }
 
     fn send_shared(&mut self, connection: ConnectionSlot, frame: SharedFrame) -> Sent {
-        let End::Socket(key) = self.ends[connection.0 as usize] else {
-            return self.send(connection, &frame.into_bytes());
+        let key = match self.ends[connection.0 as usize] {
+            End::Socket(key) => key,
+            End::InProcess(number) => {
+                return self.send_in_process(number, InProcessFrame::Shared(frame));
+            }
         };
         let (now, length) = (self.now, frame.remaining());
         let mut frame = Some(frame);

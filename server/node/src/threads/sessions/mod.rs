@@ -15,6 +15,7 @@ use mio::{Events, Poll};
 use tokio::sync::mpsc::UnboundedSender;
 use worldkeep_net::Wire;
 use worldkeep_parts::{ConnectionGroupPart, MailOut, Part};
+use worldkeep_sessions::SharedFrame;
 
 use super::tunnels::{Queued, Tunnel};
 use super::{MailSender, Router, slack};
@@ -24,6 +25,12 @@ use crate::live_count::LiveCount;
 use crate::process::{self, Priority};
 use clients::Clients;
 use datagrams::Datagrams;
+
+/// For a session that serves HTTP. A long schema goes to all of them at once, and idle ones do not read.
+pub(crate) enum InProcessFrame {
+    Own(Vec<u8>),
+    Shared(SharedFrame),
+}
 pub(crate) use datagrams::{Carrier, DatagramCounts, Ports, THREADS_MAX as DATAGRAM_THREADS_MAX};
 
 const EVENTS_PER_TURN: usize = 512;
@@ -36,7 +43,7 @@ pub(crate) enum ToSessions {
     /// A client inside this process, under a number that is never reused.
     Attach {
         number: u64,
-        frames: UnboundedSender<Vec<u8>>,
+        frames: UnboundedSender<InProcessFrame>,
     },
     Message {
         number: u64,

@@ -48,3 +48,16 @@ fn a_clients_last_message_is_read_after_a_write_has_failed() {
     }
     assert!(witness.0.load(Ordering::Relaxed));
 }
+
+#[test]
+fn a_session_in_the_process_gets_no_copy_of_a_shared_frame() {
+    let (poll, witness) = (mio::Poll::new().unwrap(), Arc::new(Witness(false.into())));
+    let mut group = ConnectionGroup::new(0, Config::default(), witness);
+    let mut clients = Clients::new(poll.registry().try_clone().unwrap(), None);
+    let (frames, _unread) = tokio::sync::mpsc::unbounded_channel();
+    let connection = clients.connect(Clock::default(), End::InProcess(0), &mut group);
+    clients.in_process.insert(0, (connection, frames));
+    let schema = Bytes::from(vec![0; 1 << 20]);
+    clients.send_shared(connection, schema.clone().into());
+    assert!(!schema.is_unique());
+}
