@@ -6,6 +6,6 @@
 
 **Cause.** Both were guesses.
 
-**Fix.** Both are refused with advice. Reading the empty cell as a text would spoil PostgreSQL's usual CSV, which people also call a database's.
+**Fix.** Both are refused with advice, and `null` alone is a text unless a column of numbers has it too. Reading the empty cell as a text would spoil PostgreSQL's usual CSV, which people also call a database's.
 
 **Test.** `a_databases_text_is_never_taken_for_none` in `crates/cli`.

@@ -159,9 +159,18 @@ impl Object {
 
     /// After an error, only the object itself tells whether it was stored.
     fn complete(&self, id: &MultipartId, parts: Vec<PartId>, mark: &str) -> Result<()> {
-        let completing = self.creating_store.complete_multipart(&self.key, id, parts);
-        // Some servers ignore the condition.
-        let Err(error) = self.check_absent().and_then(|()| self.wait_for(completing)) else {
+        let complete = |store: &AmazonS3| {
+            self.check_absent()?;
+            self.wait_for(store.complete_multipart(&self.key, id, parts.clone()))
+        };
+        // Some servers ignore the condition, and some refuse it. The library gives their status only as text.
+        let completed = complete(&self.creating_store).or_else(|error| {
+            match error.to_string().contains("501 Not Implemented") {
+                true => complete(&self.store),
+                false => Err(error),
+            }
+        });
+        let Err(error) = completed else {
             return Ok(());
         };
         let aborted = self.wait_for(self.store.abort_multipart(&self.key, id));

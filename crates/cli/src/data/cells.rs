@@ -87,6 +87,7 @@ fn text_of(cell: &Cell<'_>, is_optional: bool, dialect: Dialect) -> Result<Json>
             Habit::Present if dialect.mixes_null_words => bail!(
                 "{text} may be None or a text, since the file has another word for None too; quotes make it a text"
             ),
+            Habit::Present if text == "null" && !dialect.has_lowercase_null => {}
             Habit::Present => return Ok(Json::Null),
             Habit::Absent => {}
             Habit::Open if dialect.is_export => {
@@ -96,6 +97,9 @@ fn text_of(cell: &Cell<'_>, is_optional: bool, dialect: Dialect) -> Result<Json>
             }
             Habit::Open if dialect.has_null_word && !cell.is_quoted => bail!(
                 "{text} may be None, as in other columns; --origin database reads it so, and quotes make it a text"
+            ),
+            Habit::Open if text == "null" && !dialect.has_lowercase_null => bail!(
+                "null may be None or a text; write NULL for None, or give --origin elsewhere for a text"
             ),
             Habit::Open => bail!(
                 "{text} may be None or a text; --origin database reads it as None, and --origin elsewhere \
@@ -191,6 +195,7 @@ mod tests {
         has_null_word: false,
         quotes_null_word: false,
         mixes_null_words: false,
+        has_lowercase_null: false,
         is_named: true,
         is_export: true,
     };

@@ -49,6 +49,8 @@ pub struct Dialect {
     pub quotes_null_word: bool,
     /// A program has one word for `None`, so the others are texts.
     pub mixes_null_words: bool,
+    /// Whether `null` stands where it can only be `None`. Few programs write that, and it is a nickname too.
+    pub has_lowercase_null: bool,
     /// Whether its origin is known, which settles what an empty cell is.
     pub is_named: bool,
     /// An export guards a text that starts with a space, so any other space there was typed.
@@ -111,6 +113,7 @@ impl Dialect {
             has_null_word: signs.has_null_word
                 || null_words == Present && signs.has_null_word_as_text,
             mixes_null_words: signs.null_words.len() > 1,
+            has_lowercase_null: signs.has_lowercase_null,
             is_named: is_export || origin.is_some(),
             quotes_null_word: signs.quotes_null_word
                 && matches!(origin, None | Some(Origin::Database)),
@@ -131,6 +134,7 @@ struct Signs {
     /// In a column that holds no text, where it can mean nothing else.
     has_null_word: bool,
     quotes_null_word: bool,
+    has_lowercase_null: bool,
     has_null_word_as_text: bool,
     /// Without quotes, in any column.
     null_words: HashSet<String>,
@@ -157,6 +161,7 @@ impl Signs {
                     is_typed |= cell.is_padded() && !word.is_empty();
                     let is_null = matches!(ty, Type::Option(inner) if means_null(word, inner));
                     signs.has_null_word |= is_null;
+                    signs.has_lowercase_null |= is_null && word == "null";
                     signs.quotes_null_word |= is_null && cell.is_quoted;
                     continue;
                 }

@@ -35,7 +35,7 @@ impl Unit {
     }
 
     pub fn of(term: &Term, table: &Table, parameter: &impl Fn(usize) -> Unit) -> Unit {
-        use Operator::{Add, Divide, Multiply, Subtract};
+        use Operator::{Add, Divide, Multiply, Remainder, Subtract};
         use Unit::{Duration, NoTime, None, Time};
         let arithmetic = match term {
             Term::Constant(_) | Term::Viewer => return None,
@@ -55,6 +55,9 @@ impl Unit {
             | (Duration, Add | Subtract, Duration)
             | (Duration, Multiply, None)
             | (None, Multiply, Duration) => Duration,
+            (Duration | NoTime, _, Duration | NoTime)
+            | (Duration | NoTime, Multiply | Divide | Remainder, None)
+            | (None, Multiply, NoTime) => NoTime,
             (Time, Add | Subtract, _) | (_, Add, Time) => Time,
             _ => None,
         }

@@ -141,6 +141,7 @@ pub(crate) fn value(
     ty: &Type,
 ) -> Result<(Term, Vec<Parameter>, BTreeSet<String>)> {
     let value = tokens::parse(text, |parser| parser.parse_expr())?;
+    term::check_is_no_date(&value, ty)?;
     let mut resolver = Resolver::new(catalog, PlanBytes::OF_QUERY);
     let term = resolver.term(&value, &ValueKind::of(ty), &scope_of(table, Author::Admin))?;
     Ok((term, resolver.parameters, resolver.quoted_names))

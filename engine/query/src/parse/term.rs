@@ -5,7 +5,7 @@ use crate::Scalar;
 use crate::bind::scalar_of;
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::field_path::FieldPath;
-use crate::scalar::{Operator, is_float};
+use crate::scalar::{Operator, is_float, present_type};
 use crate::tree::{Arithmetic, Overflow, Parameter, Term, ValueKind};
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 use std::sync::Arc;
@@ -64,6 +64,16 @@ fn number_of(digits: &str) -> Result<Scalar> {
     number.ok_or_else(|| invalid(format!("the number `{digits}` is out of range")))
 }
 
+/// For a value that is compared with one of type `ty`, or stored as one.
+pub(super) fn check_is_no_date(expression: &Expr, ty: &Type) -> Result<()> {
+    match *present_type(ty) == Type::Timestamp && is_date(unnested(expression)) {
+        true => Err(invalid(format!(
+            "`{expression}` looks like a date, but would be computed; give a time as a parameter"
+        ))),
+        false => Ok(()),
+    }
+}
+
 /// As in `2027-01-31` or `1/31/2027`.
 fn is_date(expression: &Expr) -> bool {
     let number = |part: &Expr| match literal_of(part).filter(|_| matches!(part, Expr::Value(_))) {
@@ -95,11 +105,17 @@ impl Scope<'_> {
     /// The kind in which to compare `expressions`. A column decides it; else a literal does.
     pub(super) fn kind<'e>(
         &self,
-        expressions: impl IntoIterator<Item = &'e Expr>,
+        expressions: impl IntoIterator<Item = &'e Expr> + Clone,
     ) -> Result<Option<ValueKind>> {
         let mut suggested = None;
-        for expression in expressions.into_iter().map(unnested) {
+        for expression in expressions.clone().into_iter().map(unnested) {
             if let Some((_, path)) = self.named(expression)? {
+                // A stored rule must keep its meaning.
+                if self.author != Author::Rule {
+                    expressions
+                        .into_iter()
+                        .try_for_each(|it| check_is_no_date(it, path.ty()))?;
+                }
                 return Ok(Some(ValueKind::at(path)));
             }
             let ty = match literal_of(expression) {
@@ -166,10 +182,6 @@ impl<'c> Resolver<'c> {
                 literal => (scalar_of(&value_of(literal)?, kind).map(Term::constant))
                     .ok_or_else(|| invalid(format!("`{literal}` is not of type {kind}"))),
             },
-            // A stored rule must keep its meaning.
-            _ if scope.author != Author::Rule && is_date(expression) => Err(invalid(format!(
-                "`{expression}` looks like a date, but would be computed; give a time as a parameter"
-            ))),
             Expr::BinaryOp { left, op, right } if let Some(operator) = operator_of(op) => {
                 self.arithmetic((Some(left), operator, right), kind, scope)
             }

@@ -97,8 +97,10 @@ fn times_durations_and_amounts_are_not_stored_as_each_other() {
         ("2 * :week", [false, true, false]),
         (":now - :now", [false, true, false]),
         (":week / 7", [false, true, true]),
-        ("2027-01-31", [false, false, false]),
-        ("1/31/2027", [false, false, false]),
+        (":week + :week / 2", [false, true, true]),
+        ("3 * (:week / 2)", [false, true, true]),
+        ("2027-01-31", [false, true, true]),
+        ("1/31/2027", [false, true, true]),
     ] {
         let is_stored = columns.clone().map(|(ty, old)| {
             edited(

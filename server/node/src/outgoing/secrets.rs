@@ -14,7 +14,8 @@ use super::escapes;
 const ESCAPE_LAYERS_MAX: usize = 3;
 /// The Base64 or hex of a shorter secret would turn up by chance.
 const ENCODED_BYTES_MIN: usize = 8;
-const KEY_BYTES_MIN: usize = 16;
+/// A password of only these is no secret, as in `KEY:api_token`.
+const FIXED_WORDS: [&str; 8] = ["", "x", "api", "auth", "oauth", "basic", "key", "token"];
 
 /// Names and values.
 pub(super) struct Secrets(Vec<(String, String)>);
@@ -158,10 +159,8 @@ fn basic_login(secret: &str) -> Option<String> {
 /// Honest answers have the other half, so it must stay.
 fn secret_half(login: &str) -> &str {
     let (user, password) = login.split_once(':').expect("a login");
-    let has_digit = |text: &str| text.contains(|it: char| it.is_ascii_digit());
-    let is_key =
-        user.len() >= KEY_BYTES_MIN.max(password.len()) && has_digit(user) && !user.contains('@');
-    match password.is_empty() || is_key && !has_digit(password) {
+    let mut words = password.split(['-', '_']);
+    match words.all(|word| FIXED_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word))) {
         true => user,
         false => password,
     }
@@ -204,7 +203,7 @@ mod tests {
 
     #[test]
     fn only_the_secret_half_of_a_login_is_removed() {
-        let key = "1971800d4d82861d8f2c";
+        let key = "correcthorsebattery";
         for login in [
             "KEY:",
             "KEY:X",

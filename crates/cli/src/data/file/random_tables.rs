@@ -205,3 +205,19 @@ fn a_databases_text_is_never_taken_for_none() {
         assert!(error.contains("quotes make it a text"), "{error}");
     }
 }
+
+#[test]
+fn a_databases_only_null_in_lowercase_is_a_text() {
+    let (mut table, _) = random_table(&mut Rng::with_seed(0));
+    table.columns = vec![
+        Field::new("key", Type::String),
+        Field::new("a", Type::Option(Box::new(Type::String))),
+    ];
+    let rows = read(
+        b"key,a\nk,null\n",
+        &table,
+        Default::default(),
+        Some(Origin::Database),
+    );
+    assert_eq!(table.row_type().json_of(&rows.unwrap()[0].1)["a"], "null");
+}
