@@ -14,3 +14,6 @@ which each client is sent once. So a publish now bounds the schema, unless it is
 
 Arrays of two lengths, or an array and a struct, are matched as fields. Neighbours that must fare alike are one field, so the rules for structs apply
 without a second copy. The TypeScript and C# SDKs still spell arrays out, and the conformance runner's `--recodes` now compares them on arrays too.
+
+The first version gave such a group of options a default, and the plan took that for the game's. So `[Option<u8>; 4]` could shrink to 2 with no word
+on older clients. A model that tried to break the mend found it, and `older_clients` in `engine/logic/tests/all` has the test.

@@ -132,7 +132,12 @@ fn members<'a>(ty: Option<&'a Type>, other: Option<&Type>) -> Cow<'a, [Field]> {
     match ty {
         None => Cow::Borrowed(&[]),
         Some(Type::Struct(inner) | Type::Enum(inner)) => Cow::Borrowed(&inner.fields),
-        Some(array) => Cow::Owned(array.elements_beside(other.unwrap_or(array))),
+        Some(array) => {
+            // The game has declared no default for them, so none may hide that they are dropped.
+            let mut elements = array.elements_beside(other.unwrap_or(array));
+            elements.iter_mut().for_each(|it| it.default = None);
+            Cow::Owned(elements)
+        }
     }
 }
 

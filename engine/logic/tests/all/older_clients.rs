@@ -173,3 +173,13 @@ fn the_schema_keeps_which_renames_came_with_a_conversion() {
     };
     assert!(is_marked(&in_copper::MODULE) && !is_marked(&in_coins::MODULE));
 }
+
+release! { four_slots, [Bag], [], #[table(public)] pub struct Bag { #[key] pub id: u32, pub slots: [Option<u8>; 4] } }
+release! { two_slots, [Bag], [], #[table(public)] pub struct Bag { #[key] pub id: u32, pub slots: [Option<u8>; 2] } }
+
+#[test]
+fn a_shorter_array_stops_clients_unless_a_publish_had_added_the_elements() {
+    let releases = [&two_slots::MODULE, &four_slots::MODULE, &two_slots::MODULE];
+    assert_eq!(plan_of(&releases[1..]).consent_needed(), ["clients:bag"]);
+    assert!(plan_of(&releases).consent_needed().is_empty());
+}
