@@ -15,7 +15,6 @@ Found by a model that tested [the new rule for `None`](unique-none-clashes.md) w
 | Give the old request one row | `filter` would skip rows in silence |
 | Give it all rows | Chosen |
 
-**What no host can tell,** since the requests are the same bytes. A stored module's `cx.find(index, &None)` gives the only such row, as it did, and fails its call once there are two.
-And if its job, while visiting a `None`, itself asks the job's own one-column index for the first row after `None`, that is taken for the loop's scan. A rebuild ends both.
+Two pairs of requests have the same bytes, and were [told apart only later](stored-job-reads-the-wrong-row.md).
 
 **Tests.** `engine/logic/src/job_walk/tests.rs`.

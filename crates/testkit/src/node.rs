@@ -72,11 +72,11 @@ impl Node {
         self.committed.world().expect("it was loaded at the start")
     }
 
-    /// How often work with no caller has panicked, and how many failures are kept. A pass that
+    /// How often work with no caller has panicked, and how much has failed for good. A pass that
     /// returned an error is only among the latter.
     pub fn timer_failures(&self) -> [u64; 2] {
         let panics = self.writer.timer_errors().iter().map(|it| it.failed).sum();
-        [panics, self.world().failure_count() as u64]
+        [panics, self.writer.stats().runs_given_up]
     }
 
     /// Runs each part once, and returns whether any had work.

@@ -6,7 +6,7 @@ use crate::chained_step::{ShortenedStep, with_whole_place};
 use crate::derivations::{Derivations, DerivedKind};
 use crate::fault::Fault;
 use crate::former_calls::FormerCall;
-use crate::job_walk::JobWalk;
+use crate::job_walk::{Doubts, JobWalk, ScanAnswer};
 use crate::limits::Limits;
 use crate::module_log::{ModuleLog, line_text};
 use crate::{Level, TimerId, outgoing};
@@ -76,6 +76,7 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Whether the entry is a [chained step](crate::chained_step).
     pub is_chained_step: bool,
     pub shortened_step: Option<ShortenedStep>,
+    pub doubts: Doubts,
     walk: JobWalk,
     /// Where a chained step stands. It scans only once, so any later scan is the game's own.
     chained_walk: JobWalk,
@@ -102,6 +103,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             is_hook: false,
             is_chained_step: false,
             shortened_step: None,
+            doubts: Doubts::default(),
             walk: JobWalk::default(),
             chained_walk: JobWalk::default(),
             stepped: None,
@@ -137,7 +139,10 @@ impl<'a, 'w> Bridge<'a, 'w> {
             return Ok(());
         };
         tx.set_module_bytes(bytes);
-        Ok(if is_usual { Ok(()) } else { tx.check_memory() }?)
+        match is_usual || tx.has_room_for_module() {
+            true => Ok(()),
+            false => Err(Fault::Other(crate::limits::NO_ROOM.into())),
+        }
     }
 
     /// Serves [`Op::Get`] without a copy.
@@ -160,7 +165,11 @@ impl<'a, 'w> Bridge<'a, 'w> {
         let id = || listed(&binding.tables, subject.table, "table");
         let index = subject.index as usize;
         let tx = match (op, &mut self.transaction) {
-            (Op::Panic, _) => return Err(Fault::Panic(line_text(input))),
+            (Op::Panic, _) => {
+                let text = line_text(input);
+                self.doubts.note_panic(&text);
+                return Err(Fault::Panic(text));
+            }
             (_, None) => return Err(outside_a_call()),
             (_, Some(transaction)) => &mut **transaction,
         };
@@ -177,8 +186,12 @@ impl<'a, 'w> Bridge<'a, 'w> {
             Op::All => write_rows(tx.table(id()?)?.rows(), scan_bytes, output),
             Op::Filter => {
                 let table = tx.indexed_table(id()?)?;
-                index_of(table, index)?;
-                write_rows(table.lookup(index, input), scan_bytes, output)
+                let (is_unique, rows) =
+                    (index_of(table, index)?.unique, table.lookup(index, input));
+                match is_unique && rows.clone().nth(1).is_some() && self.doubts.is_find() {
+                    true => write_rows(rows.take(1), scan_bytes, output),
+                    false => write_rows(rows, scan_bytes, output),
+                }
             }
             Op::Find => {
                 let table = tx.indexed_table(id()?)?;
@@ -202,9 +215,19 @@ impl<'a, 'w> Bridge<'a, 'w> {
                     self.walk = JobWalk::Begun { is_ahead: false };
                 }
                 self.first_scan.get_or_insert(subject);
+                self.doubts.check_scan()?;
                 let Some(lower) = self.walk.start_of_scan(subject, &range) else {
                     return scan(table, index, (&range, 0), scan_bytes, output);
                 };
+                if let JobWalk::At { may_tie: true, .. } = self.walk {
+                    match self.doubts.answer_scan() {
+                        ScanAnswer::NextOfPass => {}
+                        ScanAnswer::AsAsked => {
+                            return scan(table, index, (&range, 0), scan_bytes, output);
+                        }
+                        ScanAnswer::Nothing => return Ok(0),
+                    }
+                }
                 let rows_wanted = std::mem::replace(&mut range.limit, 1);
                 let count = scan(
                     table,
@@ -214,6 +237,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                     output,
                 )?;
                 if count > 0 {
+                    self.doubts.note_row();
                     self.walk = JobWalk::at(subject, table, output);
                     if rows_wanted > 1 {
                         let step = ShortenedStep::new(rows_wanted, table, index, output);
@@ -280,7 +304,14 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 answer(run.place.map(|place| place.values), output)
             }
             Op::EndStep => {
-                let end = StepEnd::from_bytes(input)?;
+                let mut end = StepEnd::from_bytes(input)?;
+                if self.doubts.end_step(end.rows, end.place.is_none())?
+                    && let JobWalk::At { values, .. } = &self.walk
+                {
+                    end.place = Some(values.clone());
+                    // It takes this for a cancelled pass, and so sets no `then`.
+                    return end_step(tx, (id()?, index), &self.walk, end).map(|_| 0);
+                }
                 self.stepped = (end.place.is_none()).then(|| tx.world().timer_of_pass(end.pass.0));
                 end_step(tx, (id()?, index), &self.walk, end)
             }

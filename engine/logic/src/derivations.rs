@@ -6,11 +6,17 @@
 //! data on its own time.
 
 use crate::fault::Fault;
-use worldkeep_schema::TableId;
-use worldkeep_state::{Table, World};
+use crate::limits::{PAST_DEADLINE, PAST_MEMORY};
+use std::time::Duration;
+use worldkeep_schema::{TableId, Timestamp};
+use worldkeep_state::{Table, Transaction, World};
 
 /// Bounds how often one call starts again.
 const KINDS_MAX: u32 = 256;
+
+/// A build may lack memory for what else the module holds, or time on a slow machine. Each new try
+/// can hold all calls for seconds.
+const RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 /// One kind of derived data.
 #[derive(Clone)]
@@ -27,16 +33,20 @@ pub(crate) struct Derivations {
     pub builds_freely: bool,
     /// What has been built since the call first started.
     built_for_call: Vec<u32>,
-    /// The tables that a build under way has read, with their checksums.
+    /// The tables that a build under way has read, with their fingerprints.
     sources: Option<Vec<(TableId, u64)>>,
     /// A build would fail again on the same tables, and take as long to do so.
     failed: Vec<Failed>,
+    /// The `until` of the failure that the build under way has met.
+    inner_failure_ends: Option<Timestamp>,
 }
 
 struct Failed {
     position: u32,
     sources: Vec<(TableId, u64)>,
     fault: Fault,
+    /// Set if the tables alone are not to blame.
+    until: Option<Timestamp>,
 }
 
 impl Derivations {
@@ -51,9 +61,9 @@ impl Derivations {
         self.built_for_call.len() as u32
     }
 
-    /// Returns the table's checksum.
+    /// Returns the table's fingerprint.
     pub fn note_source(&mut self, table: &Table) -> u64 {
-        let source = (table.def().id, table.checksum());
+        let source = (table.def().id, table.fingerprint());
         if let Some(sources) = self.sources.as_mut().filter(|it| !it.contains(&source)) {
             sources.push(source);
         }
@@ -66,9 +76,15 @@ impl Derivations {
             let problem = format!("a module has at most {KINDS_MAX} kinds of derived data");
             return Err(Fault::Other(problem));
         }
-        let holds = |&(id, sum): &_| world.table(id).map(Table::checksum) == Some(sum);
+        let holds = |&(id, sum): &_| world.table(id).map(Table::fingerprint) == Some(sum);
         let failed = self.failed.iter().find(|it| it.position == kind.position);
+        let failed = failed.filter(|it| it.until.is_none_or(|until| world.time() < until));
         if let Some(failed) = failed.filter(|failed| failed.sources.iter().all(holds)) {
+            // The build that needs this data now fails for the same tables.
+            if let Some(sources) = &mut self.sources {
+                sources.extend(&failed.sources);
+                self.inner_failure_ends = failed.until;
+            }
             return Err(failed.fault.clone());
         }
         if self.builds_freely || self.built_for_call.contains(&kind.position) {
@@ -90,13 +106,17 @@ impl Derivations {
         &mut self,
         kind: &DerivedKind,
         built: Result<(), Fault>,
-        has_lacked_memory: bool,
+        transaction: &Transaction<'_>,
     ) -> Result<(), Fault> {
         let sources = self.sources.take().unwrap_or_default();
+        let mut until = self.inner_failure_ends.take();
         let fault = match built {
             Ok(()) | Err(Fault::Host(_)) => return built,
-            Err(_) if has_lacked_memory => return built,
+            Err(_) if transaction.has_lacked_memory() => return built,
             Err(Fault::Other(problem)) => {
+                if problem.starts_with(PAST_MEMORY) || problem.starts_with(PAST_DEADLINE) {
+                    until = Some(transaction.world().time() + RETRY_PAUSE);
+                }
                 Fault::Other(format!("`{}` could not be built: {problem}", kind.name))
             }
             Err(fault) => fault,
@@ -105,6 +125,7 @@ impl Derivations {
             position: kind.position,
             sources,
             fault,
+            until,
         });
         Ok(())
     }

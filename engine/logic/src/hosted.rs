@@ -4,6 +4,7 @@ use crate::bridge::{Binding, Bridge};
 use crate::chained_step::is_chained;
 use crate::derivations::{Derivations, DerivedKind};
 use crate::fault::Fault;
+use crate::job_walk::Doubts;
 use crate::limits::{self, Limits, ModuleLimits};
 use crate::module_log::ModuleLog;
 use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, Logic};
@@ -32,6 +33,9 @@ pub(crate) trait Runtime: Send + 'static {
     fn memory_bytes(&self) -> usize {
         0
     }
+
+    /// As [`Logic::give_back_memory`].
+    fn give_back_memory(&mut self) {}
 }
 
 pub(crate) struct Hosted<R> {
@@ -48,6 +52,8 @@ pub(crate) struct Hosted<R> {
     last_deadline: Duration,
     is_apart: bool,
     derivations: Derivations,
+    /// Kept while a call starts again.
+    doubts: Option<Doubts>,
     log: ModuleLog,
     input: Vec<u8>,
 }
@@ -84,6 +90,7 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         migration_limits: limits::MIGRATION,
         is_apart: false,
         derivations,
+        doubts: None,
         log,
         input: Vec::new(),
     }))
@@ -125,7 +132,7 @@ impl<R: Runtime> Hosted<R> {
             (self.log).write_failure(fault.to_string(), transaction.world().time());
         }
         self.log.end_entry(|| &kind.name);
-        (self.derivations).end_build(kind, built, transaction.has_lacked_memory())
+        self.derivations.end_build(kind, built, transaction)
     }
 
     #[cold]
@@ -191,6 +198,10 @@ impl<R: Runtime> Logic for Hosted<R> {
         self.runtime.memory_bytes()
     }
 
+    fn give_back_memory(&mut self) {
+        self.runtime.give_back_memory();
+    }
+
     fn take_back(&mut self) {
         self.runtime.undo();
     }
@@ -219,7 +230,10 @@ impl<R: Runtime> Logic for Hosted<R> {
         };
         self.input.clear();
         entry.encode(&mut self.input);
-        context.encode(&mut self.input);
+        match self.doubts.as_ref().and_then(|it| it.seed) {
+            Some(seed) => Context { seed, ..*context }.encode(&mut self.input),
+            None => context.encode(&mut self.input),
+        }
         append(&mut self.input, arguments);
         reply.clear();
 
@@ -251,10 +265,21 @@ impl<R: Runtime> Logic for Hosted<R> {
         );
         bridge.is_hook = matches!(entry, abi::Entry::Hook(_));
         bridge.is_chained_step = chained_job.is_some();
+        if let Some(doubts) = self.doubts.take() {
+            bridge.doubts = doubts;
+        }
         bridge.log.backtrace.clear();
         let answer = derived.and_then(|()| self.runtime.enter(&self.input, &mut bridge));
         self.first_scan = bridge.first_scan;
-        let shortened_step = bridge.shortened_step;
+        let (shortened_step, mut doubts) = (bridge.shortened_step, bridge.doubts);
+        let answer = match publishes {
+            // A migration cannot start again.
+            true => answer,
+            false => (doubts.end_try(context.seed, self.derivations.wanted.is_some())).and(answer),
+        };
+        if doubts.seed.is_some() {
+            self.doubts = Some(doubts);
+        }
         let mut accepted =
             answer.and_then(|answer| accept(&self.description, entry, answer, transaction, reply));
         if let (Some(job), Some(step), Ok(Ok(()))) = (chained_job, shortened_step, &accepted) {
@@ -263,6 +288,9 @@ impl<R: Runtime> Logic for Hosted<R> {
         let result = accepted.unwrap_or_else(|fault| Err(self.failure(fault, context, publishes)));
         if result.is_err() {
             self.runtime.undo();
+            if transaction.has_lacked_memory() {
+                self.runtime.give_back_memory();
+            }
         }
         self.log.end_entry(|| name_of(&self.description, entry));
         result

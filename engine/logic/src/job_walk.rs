@@ -4,7 +4,12 @@
 //! one's indexed values, and would so pass over the other rows that share a `None`. The host
 //! therefore remembers the row that it gave, and adds that row's key to those values.
 
+mod doubts;
+
+pub(crate) use doubts::{Doubts, ScanAnswer};
+
 use worldkeep_module::abi::{Edge, Range, Subject};
+use worldkeep_schema::Type;
 use worldkeep_state::{JobCursor, Table};
 
 #[derive(Default, PartialEq)]
@@ -18,6 +23,8 @@ pub(crate) enum JobWalk {
         index: Subject,
         values: Vec<u8>,
         place: Vec<u8>,
+        /// Whether this row or a later one may share its values with others.
+        may_tie: bool,
     },
 }
 
@@ -27,7 +34,10 @@ impl JobWalk {
         let columns = &table.def().indexes[position].columns;
         table.layout().write_columns(row, columns, &mut values);
         let place = JobCursor::values_of(table, position, row);
+        let is_optional =
+            |&it: &u16| matches!(table.layout().column_type(it.into()), Type::Option(_));
         JobWalk::At {
+            may_tie: place != values || (columns.len() > 1 && columns.iter().any(is_optional)),
             index,
             values,
             place,

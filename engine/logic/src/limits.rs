@@ -17,7 +17,7 @@ pub struct Limits {
 /// For calls, timers, and the connect and disconnect hooks.
 pub const CALL: Limits = Limits {
     time: Duration::from_millis(20),
-    memory_bytes: 64 << 20,
+    memory_bytes: worldkeep_state::USUAL_MODULE_BYTES,
     scan_bytes: 4 << 20,
 };
 
@@ -103,6 +103,8 @@ pub const DESCRIPTION: Limits = Limits {
 pub const PAST_DEADLINE: &str = "the module ran past its deadline";
 /// And that of one that ran out of memory.
 pub const PAST_MEMORY: &str = "the module asked for more than";
+/// The failure of one that is within its own limit, but not within what the world leaves.
+pub const NO_ROOM: &str = "the voters have no room for more of the module's memory";
 
 /// A longer line is cut.
 pub const LOG_LINE_BYTES_MAX: usize = 4 << 10;

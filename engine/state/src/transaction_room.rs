@@ -3,7 +3,7 @@
 //! It takes what it adds to the world, and for a while also the means to undo it, its record, and
 //! each row before and after. Most transactions end before they are measured for the first time.
 
-use crate::{Table, Transaction, TransactionError};
+use crate::{MemoryLimit, Table, Transaction, TransactionError};
 use worldkeep_schema::limits::{TRANSACTION_BYTES_MAX, whole_rows_bytes_max};
 
 /// A transaction is measured whenever it has written this many more bytes of rows.
@@ -14,6 +14,16 @@ const CHANGE_BYTES: usize = 256;
 const ROW_COPIES: usize = 4;
 /// In the transaction, its batch, its proposal, the log and the links.
 const RECORD_COPIES: usize = 6;
+
+/// A module may always have this much memory.
+pub const USUAL_MODULE_BYTES: usize = 64 << 20;
+
+impl MemoryLimit {
+    /// What a module of this size holds beyond its share. That counts as part of the world.
+    pub fn excess_of_module(self, bytes: usize) -> usize {
+        bytes.saturating_sub((self.kept_back() / 4).max(USUAL_MODULE_BYTES))
+    }
+}
 
 /// Why a transaction must not commit.
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +38,8 @@ pub enum Shortage<'a> {
 pub(crate) struct TransactionRoom {
     /// The size of the rows written at which it is measured next.
     next_measure: usize,
-    /// By the module, or by whatever else makes its writes.
+    module_bytes: usize,
+    /// By its caller.
     held_bytes: usize,
     /// The world's size at the first measure.
     world_bytes: Option<usize>,
@@ -40,6 +51,7 @@ impl Default for TransactionRoom {
     fn default() -> Self {
         TransactionRoom {
             next_measure: usize::MAX,
+            module_bytes: 0,
             held_bytes: 0,
             world_bytes: None,
             spent_room: None,
@@ -53,12 +65,12 @@ impl Transaction<'_> {
     #[inline]
     pub fn limit_memory(&mut self, module_bytes: usize) {
         let room = &mut self.world.pending.room;
-        (room.next_measure, room.held_bytes) = (STEP_BYTES, module_bytes);
+        (room.next_measure, room.module_bytes) = (STEP_BYTES, module_bytes);
     }
 
     /// Counts the module at this size from now on.
     pub fn set_module_bytes(&mut self, bytes: usize) {
-        self.world.pending.room.held_bytes = bytes;
+        self.world.pending.room.module_bytes = bytes;
     }
 
     /// Counts what its caller holds for it.
@@ -66,12 +78,20 @@ impl Transaction<'_> {
         self.world.pending.room.held_bytes += bytes;
     }
 
-    /// Fails if all that it holds, the module included, is too much.
-    pub fn check_memory(&mut self) -> Result<(), TransactionError> {
-        match self.world.pending.room.next_measure {
-            usize::MAX => Ok(()),
-            _ => self.measure(true),
+    /// The world leaves the module what it has had, so a new primary can build the same data again.
+    pub fn has_room_for_module(&mut self) -> bool {
+        let is_migration = self.world.pending.room_bytes.is_some();
+        let Some(limit) = self.world.memory_limit().filter(|_| !is_migration) else {
+            return true;
+        };
+        let (size, room) = (self.world.memory_bytes(), &mut self.world.pending.room);
+        // A world passes its limit a little before it stops growing.
+        let left = (limit.full + limit.large / 2).saturating_sub(size);
+        let has_room = limit.excess_of_module(room.module_bytes) <= left;
+        if !has_room {
+            (room.world_bytes, room.spent_room) = (Some(size), Some(room.module_bytes));
         }
+        has_room
     }
 
     /// What a transaction of the usual size holds for a while is always there for it, so that rows
@@ -95,11 +115,13 @@ impl Transaction<'_> {
         };
         let (now, pending) = (self.world.memory_bytes(), &mut self.world.pending);
         let before = *pending.room.world_bytes.get_or_insert(now);
-        let work = pending.room.held_bytes
+        let excess = limit.excess_of_module(pending.room.module_bytes);
+        let work = (pending.room.module_bytes - excess)
+            + pending.room.held_bytes
             + pending.change_count() * CHANGE_BYTES
             + size.whole * ROW_COPIES
             + size.changed * RECORD_COPIES;
-        let room = limit.room_for_transaction(before);
+        let room = limit.room_for_transaction(before + excess);
         if now.saturating_sub(before) + if counts_work { work } else { 0 } <= room {
             return Ok(());
         }

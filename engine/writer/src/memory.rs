@@ -12,7 +12,7 @@ use crate::admission::FEW_STREAMS;
 use crate::calls::{RequestTicket, Sender};
 use outcome_share::OutcomeShare;
 use std::collections::BTreeMap;
-use worldkeep_logic::{Failure, limits};
+use worldkeep_logic::Failure;
 use worldkeep_schema::{CallId, Principal, Refusal};
 use worldkeep_state::{Growth, MemoryLimit, Ration, Stream, Timer, Transaction, World, memory_of};
 
@@ -78,13 +78,11 @@ impl Memory {
         let room = (limit.nearly_full.saturating_sub(size)).max(limit.large.saturating_sub(bare));
         self.streams_that_fit = Some(world.stream_count() + World::streams_in(room));
         let excess = self.outcomes.map_or(0, |it| it.excess);
-        // A module's memory never shrinks, so the world must not grow into it.
-        let module_share = (limit.kept_back() / 4).max(limits::CALL.memory_bytes);
-        let of_module = module_bytes.saturating_sub(module_share);
+        let size = size + limit.excess_of_module(module_bytes);
         self.level = match size {
             size if size >= limit.full + limit.large => Level::Overfull,
             size if size >= limit.full => Level::Full,
-            size if size + of_module >= limit.nearly_full + excess => Level::NearlyFull,
+            size if size >= limit.nearly_full + excess => Level::NearlyFull,
             _ => {
                 self.last_refusal = None;
                 Level::Roomy

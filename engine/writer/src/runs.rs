@@ -175,6 +175,7 @@ impl Writer {
         if delay.is_some() {
             return self.record_timers(call, |change| change.put_run(&run));
         }
+        self.stats.runs_given_up += 1;
         if !self.memory.has_room_for_failure(self.world()) {
             if run.timer.repeat.is_none() && run.rows == 0 && run.place.is_none() {
                 return self.keep_as_timer(run.timer);

@@ -13,6 +13,8 @@ pub struct Stats {
     pub failed: u64,
     pub refused: u64,
     pub timers_fired: u64,
+    /// Passes and one-shot timers that have failed, and are not retried.
+    pub runs_given_up: u64,
     pub hooks_run: u64,
     /// Groups of inputs that were malformed or found a queue full.
     pub inputs_dropped: u64,

@@ -349,3 +349,23 @@ fn a_timers_failure_fails_the_test_unless_it_has_read_the_log() {
         "{said}"
     );
 }
+
+version!(audit {
+    #[table] pub struct Book { #[key] #[unique(ordered)] pub id: u32 }
+    #[job(Book::ID, rows = 1)] fn check(_: &Context, _book: Book) -> Result<()> { reject!("cooked") }
+    #[call] pub fn begin(cx: &Context) -> Result<TimerId> {
+        cx.insert(&Book { id: 0 });
+        Ok(cx.at(cx.now(), &Check::start()))
+    }
+    #[call] pub fn stop(cx: &Context, timer: TimerId) { cx.cancel(timer); }
+    module! { tables: [Book], calls: [Check, Begin, Stop] }
+});
+
+#[test]
+#[should_panic(expected = "a timer or a job has failed")]
+fn a_job_that_has_failed_fails_the_test_though_its_timer_is_cancelled() {
+    let world = TestWorld::new(&audit::MODULE);
+    let timer = world.admin().call(audit::Begin {}).unwrap();
+    world.advance(SECOND);
+    world.admin().call(audit::Stop { timer }).unwrap();
+}

@@ -1,7 +1,9 @@
 //! These make the requests that are compiled into stored modules, over five rows with `None`.
 
 use crate::bridge::{Binding, Bridge};
-use crate::{TimerId, limits};
+use crate::fault::Fault;
+use crate::hosted::{self, Runtime};
+use crate::{Context, Entry, Failure, TimerId, limits};
 use worldkeep_module::abi::{Edge, Op, Range, Schedule, StepEnd, Subject};
 use worldkeep_schema::{Codec, Timestamp};
 use worldkeep_state::{Run, Undo, World};
@@ -22,7 +24,10 @@ mod game {
         drop(job_place);
     }
 
-    module! { tables: [Hero], calls: [Muster] }
+    #[call(timer)]
+    fn assign(_cx: &Context) {}
+
+    module! { tables: [Hero], calls: [Muster, Assign] }
 }
 
 /// Runs and keeps one entry.
@@ -135,4 +140,95 @@ fn a_chained_job_with_steps_of_one_row_visits_each_row_with_none() {
         place = Codec::from_bytes(&world.timer(next.0).unwrap().arguments).unwrap();
     }
     assert_eq!(seen, [0, 1, 2, 3, 4, 5]);
+}
+
+/// A stored job that takes steps of four rows. At each it looks for the first hero past `None`, and
+/// for the one with `None`.
+struct StoredJob(Vec<u8>);
+
+impl Runtime for StoredJob {
+    fn enter(&mut self, _: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
+        if self.0.is_empty() {
+            self.0 = (0u8, game::MODULE.describe()).to_bytes();
+            return Ok(&self.0);
+        }
+        let mut ask = |op, input: Vec<u8>| {
+            let mut output = Vec::new();
+            bridge.serve(op, Subject::default(), &input, &mut output)?;
+            Ok::<_, Fault>(output)
+        };
+        let first_past = |place: Option<Vec<u8>>| {
+            let lower = place.map(|values| Edge {
+                values,
+                exclusive: true,
+            });
+            let (lower, upper) = (lower.unwrap_or_default(), Edge::default());
+            Range {
+                lower,
+                upper,
+                descending: false,
+                limit: 1,
+            }
+            .to_bytes()
+        };
+        let (pass, mut rows, none) = (TimerId(1), 0, None::<u8>.to_bytes());
+        let mut place = Option::from_bytes(&ask(Op::StartStep, pass.to_bytes())?)?;
+        while rows < 4
+            && let Ok(hero) = game::Hero::from_bytes(&ask(Op::Scan, first_past(place.take()))?)
+        {
+            (place, rows) = (Some(hero.rank.to_bytes()), rows + 1);
+            let host = game::Hero::from_bytes(&ask(Op::Scan, first_past(Some(none.clone())))?)?;
+            if game::Hero::from_bytes(&ask(Op::Filter, none.clone())?).is_err() {
+                ask(Op::Panic, b"the host sent a value of another type".into())?;
+            }
+            let listed = ask(Op::Filter, none.clone())?.len() / 2;
+            let line = format!("{} {} {listed}", hero.id, host.id);
+            ask(
+                Op::Log,
+                [crate::Level::Info.to_bytes(), line.into()].concat(),
+            )?;
+        }
+        ask(Op::EndStep, StepEnd { pass, rows, place }.to_bytes())?;
+        Ok(&[worldkeep_module::abi::REPLY_OK])
+    }
+
+    fn reset(&mut self) {}
+
+    fn keep(&mut self) {}
+
+    fn undo(&mut self) {}
+}
+
+#[test]
+fn a_stored_jobs_own_requests_for_none_are_told_from_those_with_the_same_bytes() {
+    let (mut world, mut undo) = (heroes(), Undo::default());
+    let mut logic = hosted::load(StoredJob(Vec::new())).unwrap();
+    logic.bind(world.schema());
+    let pass = enter(&mut world, |it| schedule(it, None));
+    let run = Run::new(world.timer(pass.0).unwrap(), Timestamp::default());
+    let (entry, cause) = (
+        Entry::Call(world.schema().call_named("assign").unwrap().id),
+        worldkeep_state::Cause::Timer(run.timer.call),
+    );
+    let mut transaction = world.begin(&mut undo);
+    transaction.put_run(&run).unwrap();
+    transaction.record(&cause, &mut Vec::new());
+    while world.run_count() > 0 {
+        let mut transaction = world.begin(&mut undo);
+        match logic.invoke(
+            entry,
+            &Context::default(),
+            &[],
+            &mut transaction,
+            &mut Vec::new(),
+        ) {
+            Ok(()) => transaction.commit(&cause, &mut Vec::new()),
+            Err(failure) => assert_eq!(failure, Failure::Restart),
+        }
+    }
+    let lines = Vec::from_iter(logic.take_log().into_iter().map(|line| line.text));
+    assert_eq!(
+        lines,
+        Vec::from_iter((0..6).map(|hero| format!("{hero} 5 5")))
+    );
 }

@@ -54,6 +54,19 @@ impl Guest {
         let saved = self.journal.as_ref().map_or(0, |it| it.held_bytes());
         self.meter.memory_bytes() + self.output.capacity() + saved
     }
+
+    /// Asks whether it may hold `more`, with a memory of this size.
+    fn admit(&mut self, more: usize, memory_bytes: usize) -> Result<(), Fault> {
+        let Some(mut bridge) = self.bridge else {
+            return Ok(());
+        };
+        // SAFETY: as in `request`, which neither grows nor saves memory while it uses the bridge.
+        let bridge = unsafe { bridge.as_mut() };
+        bridge.hold_for_module(
+            self.held_bytes() + more,
+            memory_bytes <= limits::CALL.memory_bytes,
+        )
+    }
 }
 
 impl ResourceLimiter for Guest {
@@ -64,12 +77,7 @@ impl ResourceLimiter for Guest {
         _: Option<usize>,
     ) -> wasmtime::Result<bool> {
         self.meter.check_memory(desired)?;
-        let held = self.held_bytes() + desired.saturating_sub(self.meter.memory_bytes());
-        if let Some(mut bridge) = self.bridge {
-            // SAFETY: as in `request`, which grows no memory while it holds the bridge.
-            unsafe { bridge.as_mut() }
-                .hold_for_module(held, desired <= limits::CALL.memory_bytes)?;
-        }
+        self.admit(desired.saturating_sub(self.meter.memory_bytes()), desired)?;
         self.meter.grant_memory(desired);
         Ok(true)
     }
@@ -152,32 +160,40 @@ fn request(
 #[inline(never)]
 fn take_output(mut caller: Caller<'_, Guest>, output: u32) -> wasmtime::Result<()> {
     let length = caller.data().output.len();
-    journal::with(&mut caller, |it, store| {
-        it.save(store, output as usize, length)
-    });
+    save(&mut caller, output as usize, length)?;
     let (memory, guest) = split(&mut caller)?;
     Ok(copy_in(memory, output, &guest.output)?)
 }
 
 #[inline(never)]
 fn serve_journal(
-    caller: Caller<'_, Guest>,
+    mut caller: Caller<'_, Guest>,
     op: u32,
     first: u32,
     second: u32,
 ) -> wasmtime::Result<u64> {
     let served = match op {
         // A module that is starting has no journal yet, and nothing to undo.
-        journal::SAVE => {
-            journal::with(caller, |it, store| {
-                it.save(store, first as usize, second as usize)
-            });
-            Some(Ok(0))
-        }
+        journal::SAVE => Some(save(&mut caller, first as usize, second as usize).map(|()| 0)),
         journal::GROW => journal::with(caller, |it, store| it.grow(store, first)),
         _ => None,
     };
     served.unwrap_or_else(|| Err(Fault::Other(format!("there is no request {op}")).into()))
+}
+
+#[inline]
+fn save(caller: &mut Caller<'_, Guest>, address: usize, length: usize) -> wasmtime::Result<()> {
+    let saved = journal::with(caller, |journal, mut store| {
+        if let Some(bytes) = journal.room_to_save(address, length) {
+            // The journal is out of the store meanwhile, so all of it is more.
+            let guest = store.data_mut();
+            guest.admit(bytes, guest.meter.memory_bytes())?;
+            journal.reserve(bytes);
+        }
+        journal.save(store, address, length);
+        Ok(())
+    });
+    saved.unwrap_or(Ok(()))
 }
 
 #[inline]

@@ -13,6 +13,9 @@ pub(super) const PAGE_BYTES: usize = 1 << 16;
 /// A store looks only at the mark of its first byte, and the widest has 16 bytes.
 const SAVED_BYTES: usize = CARD_BYTES + 16;
 
+/// The room that a larger entry took is given back, since the world may grow into it.
+const KEPT_BYTES_MAX: usize = 8 << 20;
+
 /// Every name that the rewriting exports begins so.
 pub(super) const PREFIX: &str = "worldkeep journal";
 pub(super) const MARKS: &str = "worldkeep journal marks";
@@ -85,6 +88,25 @@ impl Journal {
         self.bytes.capacity()
     }
 
+    /// How much memory the module believes that it has.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// What it must [hold](Journal::reserve) before it saves these bytes, if that is more than now.
+    #[inline]
+    pub fn room_to_save(&self, address: usize, length: usize) -> Option<usize> {
+        let length = length.min(self.kept_size_bytes.saturating_sub(address));
+        let cards =
+            (self.saved.len() + length / CARD_BYTES + 2).min(self.kept_size_bytes / CARD_BYTES);
+        let needed = cards * SAVED_BYTES;
+        (needed > self.bytes.capacity()).then(|| needed + needed / 8)
+    }
+
+    pub fn reserve(&mut self, bytes: usize) {
+        self.bytes.reserve_exact(bytes - self.bytes.len());
+    }
+
     /// Returns the pages that the module had.
     pub fn grow(&mut self, mut store: Context<'_>, pages: u32) -> wasmtime::Result<u64> {
         let wanted = self.size_bytes + pages as usize * PAGE_BYTES;
@@ -102,6 +124,7 @@ impl Journal {
         self.saved.drain(..).for_each(|card| marks[card] = 0);
         self.fresh.drain(..).for_each(|card| marks[card] = 0);
         self.bytes.clear();
+        self.bytes.shrink_to(KEPT_BYTES_MAX);
         self.kept_size_bytes = self.size_bytes;
     }
 

@@ -198,6 +198,14 @@ impl Runtime for Wasm {
         (self.instance.as_ref()).map_or(0, |it| it.store.data().held_bytes())
     }
 
+    fn give_back_memory(&mut self) {
+        self.instance.take_if(|it| {
+            let guest = it.store.data();
+            let used = guest.journal.as_ref().map_or(0, |it| it.size_bytes());
+            guest.held_bytes() > limits::CALL.memory_bytes.max(2 * used)
+        });
+    }
+
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
         let reply = self.run(input, bridge).map_err(|error| {
             (self.instance).take_if(|it| journal::with(&mut it.store, Journal::undo).is_none());

@@ -1,8 +1,9 @@
 //! Derived data is built once, apart from the call that needs it, and is never stale.
 
-use crate::rig::{Rig, assert_mentions, on_both_hosts, wasm_probe};
+use crate::rig::{Rig, assert_mentions, native, on_both_hosts, wasm_probe};
 use probe::Ending::{self, Commit, Panic, Reject};
 use probe::{Open, ReadDerived, Score};
+use worldkeep_schema::Timestamp;
 
 const POINTS: u8 = 0;
 const DOUBLED: u8 = 1;
@@ -90,4 +91,81 @@ fn a_build_has_limits_of_its_own() {
     builds(rig);
     assert_eq!(read(rig, POINTS, &[], Commit), Ok(300_000_000));
     assert_eq!(builds(rig), 0);
+}
+
+#[test]
+fn a_failure_through_other_data_ends_when_that_datas_tables_change() {
+    on_both_hosts(|rig| {
+        rig.insert([score(1, 13)]);
+        for which in [POINTS, DOUBLED] {
+            assert_mentions(&read(rig, which, &[], Commit).unwrap_err(), "unlucky");
+        }
+        rig.insert([score(2, 1)]);
+        assert_eq!(read(rig, DOUBLED, &[], Commit), Ok(28));
+    });
+}
+
+#[test]
+fn a_build_that_ran_out_of_memory_is_tried_again_after_a_while() {
+    let rig = &mut Rig::new(wasm_probe());
+    for (seconds, tries) in [(0, 1), (1, 0), (60, 1)] {
+        rig.set_time(Timestamp(seconds * 1_000_000));
+        read(rig, HUGE, &[], Commit).unwrap_err();
+        assert_eq!(builds(rig), tries);
+    }
+}
+
+mod bare {
+    use worldkeep_module::prelude::*;
+
+    #[table]
+    pub struct Price {
+        #[key]
+        pub id: u32,
+    }
+
+    module! { tables: [Price], calls: [] }
+}
+
+mod priced {
+    use worldkeep_module::prelude::*;
+
+    #[table]
+    pub struct Price {
+        #[key]
+        pub id: u32,
+        #[default(0)]
+        pub gold: u32,
+        #[default(0)]
+        pub gems: u32,
+    }
+
+    pub struct First(u32, u32);
+
+    impl Derived for First {
+        fn build(tables: &Tables) -> Self {
+            let price = tables.get::<Price>(&0).unwrap();
+            First(price.gold, price.gems)
+        }
+    }
+
+    #[call]
+    pub fn set(cx: &Context, gold: u32, gems: u32) -> Result<(u32, u32)> {
+        cx.update(&Price { id: 0, gold, gems });
+        let first = cx.derived::<First>();
+        Ok((first.0, first.1))
+    }
+
+    module! { tables: [Price], calls: [Set], derived: [First] }
+}
+
+/// These two rows have the same checksum.
+#[test]
+fn it_follows_a_value_from_one_added_column_to_another() {
+    let rig = &mut Rig::new(native(&bare::MODULE));
+    rig.insert((0..300).map(|id| bare::Price { id }));
+    rig.publish(native(&priced::MODULE)).unwrap();
+    for (gold, gems) in [(50_000, 0), (0, 33_616)] {
+        assert_eq!(rig.call(priced::Set { gold, gems }), Ok((gold, gems)));
+    }
 }

@@ -5,6 +5,7 @@ mod hostile;
 mod known_issues;
 mod large_schemas;
 mod migrations;
+mod module_memory;
 mod older_clients;
 mod random_names;
 mod random_releases;

@@ -106,6 +106,16 @@ impl Rig {
         Ok(plan)
     }
 
+    pub fn limit_memory(&mut self, bytes: u64) {
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        (self.world.begin(&mut undo)).set_voter_limits(&[(1, bytes)].into(), &mut batch);
+        self.replay(&batch);
+    }
+
+    pub fn set_time(&mut self, time: worldkeep_schema::Timestamp) {
+        self.record(&Cause::Time(time));
+    }
+
     fn record(&mut self, cause: &Cause<'_>) {
         let mut batch = Vec::new();
         self.world.record(cause, &mut Undo::default(), &mut batch);

@@ -77,6 +77,12 @@ impl Fills {
         }
     }
 
+    /// Zero where [`Fills::hash`] is the plain hash already.
+    #[inline(always)]
+    pub(super) fn plain_hash(&self, row: &[u8]) -> u64 {
+        if self.is_empty() { 0 } else { xxh3_64(row) }
+    }
+
     #[inline]
     pub(super) fn is_empty(&self) -> bool {
         self.ranked.is_empty()

@@ -1,11 +1,29 @@
 //! Holds a transaction to the memory that is left, however roomy the world was when it began.
 
 use super::{Level, Memory};
+use crate::Writer;
 use worldkeep_schema::Refusal;
 use worldkeep_state::{Shortage, Transaction};
 
 /// With less, the writer would wait for the log after every few slices.
 const AHEAD_BYTES_MIN: usize = 8 << 20;
+
+impl Writer {
+    #[inline]
+    pub(crate) fn measure_memory(&mut self) {
+        let (memory, world) = (&mut self.memory, &self.ledger.world);
+        let Some(logic) = self.modules.logic() else {
+            return memory.measure(world, 0);
+        };
+        memory.measure(world, logic.memory_bytes());
+        let has_excess =
+            (memory.limit).is_some_and(|it| it.excess_of_module(memory.module_bytes) > 0);
+        if has_excess && memory.is_short() {
+            logic.give_back_memory();
+            memory.measure(world, logic.memory_bytes());
+        }
+    }
+}
 
 impl Memory {
     /// Comes after the engine's own writes, which must not fail. [`Memory::admit`] or

@@ -212,6 +212,7 @@ impl Writer {
             (Hook::Connect | Hook::StartSession, _) | (_, Failure::Host(_)) => {
                 self.deny(&session, failure)
             }
+            _ if failure.lacked_memory() => self.deny(&session, failure),
             _ => {
                 self.report_disconnect_error(&failure);
                 self.ledger.record(&Cause::Session(session));
@@ -236,7 +237,8 @@ impl Writer {
             let left = logic.invoke(entry, &context, login, &mut transaction, &mut self.reply);
             if let Err(failure) = left {
                 drop(transaction);
-                if let Failure::Host(_) | Failure::Restart = failure {
+                if matches!(failure, Failure::Host(_) | Failure::Restart) || failure.lacked_memory()
+                {
                     return self.end_check(session, Err(failure), login);
                 }
                 transaction = self.ledger.begin().0;
@@ -270,6 +272,9 @@ impl Writer {
 
     fn deny(&mut self, session: &Session, failure: Failure) {
         let reason = match failure {
+            Failure::Failed(ref problem) if failure.lacked_memory() => {
+                return self.put_off_hook(*session, problem);
+            }
             Failure::Rejected => {
                 String::from_bytes(&self.reply).expect("a hook's error was checked")
             }

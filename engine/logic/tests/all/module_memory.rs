@@ -1,0 +1,52 @@
+//! A module holds no more than the voter has for it, and gives back what it does not use.
+
+use crate::rig::{Rig, WASM, assert_mentions};
+use std::sync::LazyLock;
+use worldkeep_logic::{Compiler, Entry, Failure, Hook};
+use worldkeep_schema::Codec;
+
+static HOARD: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    worldkeep_devtools::test_game(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/hoard"))
+});
+
+fn limited_to(mib: u64) -> Rig {
+    let mut rig = Rig::new(WASM.compile(&HOARD).unwrap());
+    rig.limit_memory(mib << 20);
+    rig
+}
+
+fn call(rig: &mut Rig, name: &str, mib: u32) -> Result<(), Failure> {
+    rig.invoke(Entry::Call(rig.call_id(name)), &mib.to_bytes())
+        .0
+}
+
+#[track_caller]
+fn assert_lacked_memory(result: Result<(), Failure>) {
+    assert_mentions(&format!("{result:?}"), "the voters have no room");
+}
+
+#[test]
+fn a_refused_call_leaves_none_of_its_memory_behind() {
+    let rig = &mut limited_to(64);
+    assert_lacked_memory(call(rig, "hoard", 200));
+    assert!(rig.logic.memory_bytes() < 64 << 20);
+}
+
+#[test]
+fn a_hook_builds_derived_data_only_within_what_the_world_leaves() {
+    let login = Vec::<u8>::new().to_bytes();
+    let connect = |mib| limited_to(mib).invoke(Entry::Hook(Hook::Connect), &login).0;
+    assert_lacked_memory(connect(16));
+    // A world stops growing where it would leave less than this.
+    assert_eq!(connect(45), Ok(()));
+}
+
+#[test]
+fn the_copy_that_would_undo_a_call_counts_as_it_is_made() {
+    let rig = &mut limited_to(64);
+    (0..20).for_each(|_| call(rig, "hoard", 4).unwrap());
+    assert_lacked_memory(call(rig, "wipe", 80));
+    assert!(rig.logic.memory_bytes() < 110 << 20);
+    // It panics unless all is as it was.
+    assert_eq!(call(rig, "wipe", 4), Ok(()));
+}

@@ -1,0 +1,39 @@
+//! A game whose module takes much memory.
+
+use std::hint::black_box;
+use std::sync::Mutex;
+use worldkeep_module::prelude::*;
+
+static PILES: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
+
+fn mebibytes(count: u32) -> Vec<Vec<u8>> {
+    (0..count).map(|_| black_box(vec![1; 1 << 20])).collect()
+}
+
+pub struct Mesh(Vec<Vec<u8>>);
+
+impl Derived for Mesh {
+    fn build(_: &Tables) -> Self {
+        Mesh(mebibytes(100))
+    }
+}
+
+#[call(admin, deadline_ms = 1000, writes_mib = 1)]
+pub fn hoard(_: &Context, mib: u32) {
+    PILES.lock().unwrap().extend(mebibytes(mib));
+}
+
+#[call(admin, deadline_ms = 1000)]
+pub fn wipe(_: &Context, mib: u32) {
+    for pile in &mut PILES.lock().unwrap()[..mib as usize] {
+        assert_eq!(pile[0], 1);
+        pile.fill(0);
+    }
+}
+
+fn connect(cx: &Context) -> Result<()> {
+    black_box(cx.derived::<Mesh>().0.len());
+    Ok(())
+}
+
+module! { tables: [], calls: [Hoard, Wipe], derived: [Mesh], connect: connect }
