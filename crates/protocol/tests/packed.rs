@@ -170,6 +170,26 @@ fn a_missing_or_doubled_frame_is_noticed_whatever_its_offsets() {
     }
 }
 
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "the loss is not noticed")]
+fn a_run_of_128_missing_frames_is_noticed() {
+    let mut script = Script::default();
+    script.add_table(1, &[Type::U8], &[0]);
+    for id in 0..200 {
+        script.start_frame();
+        script.transaction(5000, 0, &[]);
+        script.change(0, None, Some(&[id]));
+    }
+    let (mut unpacker, room) = (Unpacker::default(), &mut Room::default());
+    let messages = pack(&script.traffic);
+    for message in &messages[..50] {
+        unpacker.unpack(message, room).unwrap();
+    }
+    let next = unpacker.unpack(&messages[50 + 128], room);
+    assert_eq!(next, Err(UnpackError::Gap), "the loss is not noticed");
+}
+
 #[test]
 fn a_snapshot_may_take_the_offset_back_to_where_plain_frames_look_packed() {
     let mut script = Script::default();

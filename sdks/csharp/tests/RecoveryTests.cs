@@ -87,12 +87,13 @@ namespace Worldkeep.Tests
             var options = new ClientOptions { Nodes = new[] { "node" }, Tables = Tables.All, SilenceMax = TimeSpan.FromHours(1) };
             options.OpenLink = (_, _, decoder, arrival) => new PolledLink(() => socket, used = decoder, arrival);
             var client = new Client(options);
+            int pauses = 0;
             while (client.Status != Status.Live)
             {
-                int before = used?.Steps.Count ?? 0;
                 client.Poll(TimeSpan.Zero);
-                Check.Equal(true, used.Steps.Count - before < 10);
+                if (used.IsPaused) pauses++;
             }
+            Check.Equal(true, pauses > 10);
             Check.Equal((1, 10_000), (socket.Sent[0][2] & 1, client.Cache.Table(Tables.Account).Rows.Count));
         }
     }

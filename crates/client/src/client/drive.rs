@@ -472,6 +472,7 @@ impl Client {
         }
         if std::mem::take(&mut self.session.reopens) {
             self.session.wish = None;
+            self.rest.calls.stopped();
             if reason == Reason::Closed {
                 reason = Reason::Dropped;
             }

@@ -3,7 +3,7 @@
 use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, hero, heroes, schema};
 use std::time::Duration;
-use worldkeep_client::protocol::{ClientMessage, Discard, ServerMessage};
+use worldkeep_client::protocol::{ClientMessage, Discard, Features, ServerMessage};
 use worldkeep_client::schema::{Offset, Type};
 use worldkeep_client::{CloseReason, Reason};
 
@@ -70,4 +70,18 @@ fn a_call_that_has_waited_a_second_frees_the_outcomes_that_nobody_wants() {
     let (through, except) = (3, vec![2]);
     let discard = ClientMessage::Discard(Discard { through, except });
     assert_eq!(harness.sent(), [discard, ClientMessage::Acknowledge(1)]);
+}
+
+#[test]
+fn only_a_logout_makes_a_reconnect_a_sign_in() {
+    for logs_out in [false, true] {
+        let mut harness = Harness::live(config());
+        if logs_out {
+            harness.client.close();
+        }
+        harness.client.reconnect();
+        harness.effects();
+        harness.cut();
+        assert_eq!(harness.greet().features.has(Features::CONTINUES), !logs_out);
+    }
 }

@@ -149,6 +149,8 @@ namespace Worldkeep
         /// <summary>Whether the next Hello goes on with a session, and is no sign-in.</summary>
         public bool ContinuesSession => signIn != null;
 
+        public void SignOut() => signIn = null;
+
         public bool MayNumber => nextSequence != 0 && identity != null && !IsLeaving;
 
         public Identity World => world;
@@ -528,7 +530,7 @@ namespace Worldkeep
         /// </summary>
         public void Stop(ConnectionException error)
         {
-            signIn = null;
+            SignOut();
             foreach (var request in pending)
             {
                 if (request.Settle != null || error.Reason == EndReason.Closed) request.Cancel();

@@ -403,6 +403,7 @@ namespace Worldkeep
         public void Lose(ConnectionException reason)
         {
             if (phase == Phase.Closing) reason = reopens ? Dropped() : Ending.Closed();
+            if (reopens) Requests.SignOut();
             if (reopens) (wish, reopens) = (Wish.None, false);
             GiveUpMove();
             ForgetConnection();
