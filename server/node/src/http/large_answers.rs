@@ -1,10 +1,16 @@
 //! Bounds the memory of large answers, from their rows until the socket has taken their text.
+//!
+//! When there is no room, answers that are read slowly give way to a caller who would hold less.
 
 use std::collections::HashMap;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use hyper::body::{Body, Frame, SizeHint};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, Principal};
 
@@ -16,6 +22,8 @@ const ADMINISTRATORS_BYTES: usize = 16 << 20;
 const ADMINISTRATORS_FACTOR: usize = 7;
 /// A text this short needs no room, since a connection has one answer at a time.
 const SMALL_BYTES_MAX: usize = 32 << 10;
+/// An answer is sure of its room for so long after it was written.
+const SURE_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
 pub(super) struct LargeAnswers(Arc<Mutex<Taken>>);
@@ -24,6 +32,43 @@ pub(super) struct LargeAnswers(Arc<Mutex<Taken>>);
 struct Taken {
     by_all: usize,
     by_caller: HashMap<Identity, usize>,
+    sending: HashMap<u64, Sending>,
+    last_number: u64,
+}
+
+struct Sending {
+    bytes: Vec<u8>,
+    room: Room,
+    written_at: Instant,
+    read_at: Instant,
+}
+
+impl Taken {
+    /// Takes out the answers that were read longest ago, if that frees the bytes that are `lacking`.
+    fn give_up_slow(
+        &mut self,
+        lacking: usize,
+        (caller, would_hold): (Principal, usize),
+    ) -> Vec<Sending> {
+        let now = Instant::now();
+        let mut slow = Vec::from_iter(self.sending.iter().filter_map(|(&number, it)| {
+            let Room(answer, bytes) = &it.room;
+            let gives_way = now >= it.written_at + SURE_TIME
+                && (caller.admin || !answer.caller.admin)
+                && self.by_caller[&answer.caller.identity] > would_hold;
+            gives_way.then_some((it.read_at, number, *bytes))
+        }));
+        slow.sort_unstable();
+        let mut freed = 0;
+        let last = slow.iter().position(|it| {
+            freed += it.2;
+            freed >= lacking
+        });
+        let given_up = slow.iter().take(last.map_or(0, |it| it + 1));
+        given_up
+            .filter_map(|it| self.sending.remove(&it.1))
+            .collect()
+    }
 }
 
 impl LargeAnswers {
@@ -50,12 +95,21 @@ impl LargeAnswer {
     pub fn reserve(self: &Arc<Self>, bytes: usize) -> Result<Room, CloseReason> {
         let Principal { identity, admin } = self.caller;
         let mut taken = self.answers.taken();
-        let of_others = taken.by_caller.get(&identity).unwrap_or(&0) - self.bytes.load(Relaxed);
+        let held = taken.by_caller.get(&identity).copied().unwrap_or(0);
+        let of_others = held - self.bytes.load(Relaxed);
         let to_leave = match admin {
             true => of_others / ADMINISTRATORS_FACTOR,
             false => of_others + ADMINISTRATORS_BYTES,
         };
-        if taken.by_all + bytes + to_leave > LARGE_ANSWERS_BYTES_MAX {
+        let lacking = (taken.by_all + bytes + to_leave).saturating_sub(LARGE_ANSWERS_BYTES_MAX);
+        if lacking > 0 {
+            let given_up = taken.give_up_slow(lacking, (self.caller, held + bytes));
+            // Giving their rooms back takes the lock.
+            drop(taken);
+            if !given_up.is_empty() {
+                drop(given_up);
+                return self.reserve(bytes);
+            }
             let problem = "too many large answers are under way";
             return Err(CloseReason::OverLimit(problem.into()));
         }
@@ -114,9 +168,70 @@ impl Text {
         Ok(())
     }
 
-    /// The room is given back when the last of these bytes is dropped.
-    pub fn into_bytes(self) -> Bytes {
-        Bytes::from_owner(self)
+    pub fn into_body(self, now: Instant) -> axum::body::Body {
+        let (Some(room), bytes) = (self.room, &self.bytes) else {
+            return self.bytes.into();
+        };
+        let (answers, unsent) = (self.answer.answers.clone(), 0..bytes.len());
+        let mut taken = self.answer.answers.taken();
+        taken.last_number += 1;
+        let number = taken.last_number;
+        taken.sending.insert(
+            number,
+            Sending {
+                bytes: self.bytes,
+                room,
+                written_at: now,
+                read_at: now,
+            },
+        );
+        axum::body::Body::new(LargeBody {
+            answers,
+            number,
+            unsent,
+        })
+    }
+}
+
+/// Hands out short copies, so that the connection holds no part of a text that is given up.
+struct LargeBody {
+    answers: LargeAnswers,
+    number: u64,
+    unsent: std::ops::Range<usize>,
+}
+
+impl Body for LargeBody {
+    type Data = Bytes;
+    type Error = &'static str;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        let start = self.unsent.start;
+        self.unsent.start = self.unsent.end.min(start + SMALL_BYTES_MAX);
+        let part = start..self.unsent.start;
+        Poll::Ready(match self.answers.taken().sending.get_mut(&self.number) {
+            _ if part.is_empty() => None,
+            Some(sending) => {
+                sending.read_at = Instant::now();
+                Some(Ok(Frame::data(Bytes::copy_from_slice(
+                    &sending.bytes[part],
+                ))))
+            }
+            None => Some(Err("the answer was read too slowly")),
+        })
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.unsent.len() as u64)
+    }
+}
+
+impl Drop for LargeBody {
+    fn drop(&mut self) {
+        // It outlives the lock, which giving its room back takes.
+        let _sending = self.answers.taken().sending.remove(&self.number);
     }
 }
 
@@ -146,4 +261,34 @@ fn no_caller_takes_all_the_room_and_no_crowd_takes_the_administrators() {
     drop(unread);
     assert!(take(1, LARGE_ANSWERS_BYTES_MAX - ADMINISTRATORS_BYTES).is_some());
     assert!(answers.taken().by_caller.is_empty());
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_crowds_unread_answers_give_way_to_a_smaller_one() {
+    use http_body_util::BodyExt;
+    let now = Instant::now();
+    for (written_at, gives_way) in [
+        (now + Duration::from_secs(3600), false),
+        (now - SURE_TIME, true),
+    ] {
+        let answers = LargeAnswers::default();
+        let answer = |number: u16, bytes: usize| {
+            let (identity, admin) = (Identity(u128::from(number).to_le_bytes()), false);
+            let mut text = answers.begin(Principal { identity, admin }).text();
+            text.push(&"x".repeat(bytes)).ok()?;
+            Some(text.into_body(written_at))
+        };
+        let mut unread = Vec::from_iter((1..).map_while(|number| answer(number, 1 << 20)));
+        let smaller = answer(0, 200_000);
+        assert_eq!(smaller.is_some(), gives_way);
+        assert_eq!(unread.remove(0).collect().await.is_err(), gives_way);
+        for (body, bytes) in [(unread.pop(), 1 << 20), (smaller, 200_000)] {
+            if let Some(body) = body {
+                assert_eq!(body.collect().await.unwrap().to_bytes().len(), bytes);
+            }
+        }
+        drop(unread);
+        assert_eq!(answers.taken().by_all, 0);
+    }
 }

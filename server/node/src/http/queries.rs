@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Map, Value as JsonValue, json};
 use worldkeep_protocol::{FRAME_BYTES_MAX, MESSAGE_BYTES_MAX, Query, Rows};
@@ -180,7 +180,7 @@ async fn session_to_read(
 }
 
 /// Written row by row, since a tree of JSON values takes many times the memory of its text.
-fn rows_json(rows: &Rows, mut text: Text) -> Result<Bytes, HttpError> {
+fn rows_json(rows: &Rows, mut text: Text) -> Result<Body, HttpError> {
     let columns: JsonValue = rows
         .shape
         .columns
@@ -210,7 +210,7 @@ fn rows_json(rows: &Rows, mut text: Text) -> Result<Bytes, HttpError> {
         }
     }
     text.push("]}\n")?;
-    Ok(text.into_bytes())
+    Ok(text.into_body(std::time::Instant::now()))
 }
 
 #[derive(Deserialize)]
