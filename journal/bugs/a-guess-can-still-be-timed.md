@@ -55,3 +55,11 @@ in either world, but in another order, and so ended its slices elsewhere. Such a
 The declared one still serves while the copy is built. We expected a join to show far more, by stopping at its first visible partner, but a search that meets hidden rows never stops early.
 
 Seed 3003004 was the test's own fault: it compared visible events as a set. It now compares them in order, and also those that the player gets.
+
+## Open: a flag under a lost permission
+
+With rules such as `a IN (SELECT ...) AND b > 2`, the test fails in 6 of 600 seeds, each time in a resume and by 6 to 36 rows of work. One of those queries has no condition at all.
+By reading, a resume from before the loss of a permission passes the later writes under that key, but only those that pass the flag. So its time shows how many did.
+
+Passing them all would be worse, since it would count the writes of rows that the flag has always hidden, by their keys. A snapshot in place of such a resume would hide the count, but every
+player whose view has moved would lose its transactions. Neither was built. One seed is kept as an expected failure.

@@ -41,6 +41,15 @@ const RULES_WITH_REMAINDER: [&str; 5] = [
     "{a} IN (SELECT value FROM secret WHERE who = :viewer) AND {b} NOT IN (SELECT number FROM secret WHERE who = :viewer)",
 ];
 
+/// Each asks something of a row besides a permission that can be lost.
+const RULES_WITH_FLAG_AND_PERMISSION: [&str; 3] = [
+    "{a} IN (SELECT value FROM secret WHERE who = :viewer) AND {b} > 2",
+    ":viewer NOT IN (SELECT who FROM secret WHERE flag) AND {a} BETWEEN 1 AND 4",
+    ":viewer IN (SELECT who FROM secret WHERE value < 3) AND {a} <> {b}",
+];
+/// The seeds from here on draw those, whether they are plain or rich.
+const FIRST_FLAGGED_SEED: u64 = generate::FIRST_RICH_SEED / 2;
+
 /// A table, with the columns in which its hidden rows may differ.
 type Differing = (TableDef, Vec<usize>);
 
@@ -60,6 +69,8 @@ fn schema(rng: &mut Rng, seed: u64, permissions_change: bool) -> (Schema, Vec<Di
         let (choice, first) = (rng.u8(..6), rng.u8(..2));
         let rules = if choice == 0 {
             &RULES_WITH_REMAINDER[..]
+        } else if seed % generate::FIRST_RICH_SEED >= FIRST_FLAGGED_SEED {
+            &RULES_WITH_FLAG_AND_PERMISSION[..]
         } else {
             &RULES_WITHOUT_REMAINDER
         };
@@ -346,6 +357,22 @@ fn hidden_values_change_no_work() {
             "too few {what}"
         );
     }
+}
+
+#[test]
+fn hidden_values_change_no_work_under_a_flag_and_a_permission() {
+    for seed in plain_and_rich_seeds(100).filter(|&it| it != OPEN_FLAGGED_SEED) {
+        play(FIRST_FLAGGED_SEED + seed, &mut Tally::new());
+    }
+}
+
+/// An open bug: see journal/bugs/a-guess-can-still-be-timed.md.
+const OPEN_FLAGGED_SEED: u64 = 47;
+
+#[test]
+#[should_panic(expected = "failed: seed 500000047, turn 24: a resume, with")]
+fn a_resume_does_not_count_the_writes_that_pass_a_flag_under_a_lost_permission() {
+    play(FIRST_FLAGGED_SEED + OPEN_FLAGGED_SEED, &mut Tally::new());
 }
 
 #[test]

@@ -106,3 +106,10 @@ fn what_others_watch_changes_no_row_or_refusal() {
         assert!(tally[what] > seeds(400).count() / 2, "too few {what}");
     }
 }
+
+#[test]
+fn a_resumed_clients_rows_count_whether_or_not_others_have_read_them() {
+    for seed in [1141, 1703, 3062, 3301, 4100, 5541, 5711] {
+        play(seed, &mut Tally::new());
+    }
+}
