@@ -10,13 +10,25 @@ use worldkeep_schema::{Field, Type, Value};
 pub(super) enum Unit {
     /// A plain number, which may stand for the microseconds of either.
     None,
+    /// The same, but too small for a time that a duration is added to.
+    Small,
     Time,
+    /// A time that was divided.
+    Divided,
     Duration,
     /// Such as a duration that was divided, into a shorter one or into seconds.
     NoTime,
 }
 
 impl Unit {
+    fn of_integer(number: Option<i128>) -> Unit {
+        const MICROSECONDS_UNTIL_1973: i128 = 100_000_000_000_000;
+        match number {
+            Some(..MICROSECONDS_UNTIL_1973) => Unit::Small,
+            _ => Unit::None,
+        }
+    }
+
     fn of_type(ty: &Type) -> Unit {
         match present_type(ty) {
             Type::Timestamp => Unit::Time,
@@ -30,15 +42,16 @@ impl Unit {
             Value::Option(Some(value)) => Unit::of_value(value),
             Value::Timestamp(_) => Unit::Time,
             Value::Duration(_) => Unit::Duration,
-            _ => Unit::None,
+            _ => Unit::of_integer(value.as_integer()),
         }
     }
 
     pub fn of(term: &Term, table: &Table, parameter: &impl Fn(usize) -> Unit) -> Unit {
-        use Operator::{Add, Divide, Multiply, Remainder, Subtract};
-        use Unit::{Duration, NoTime, None, Time};
+        use Operator::{Add, Divide, Multiply, Subtract};
+        use Unit::{Divided, Duration, NoTime, None, Small, Time};
         let arithmetic = match term {
-            Term::Constant(_) | Term::Viewer => return None,
+            Term::Constant(it) => return Unit::of_integer(it.0.as_integer()),
+            Term::Viewer => return None,
             Term::Parameter(position) => return parameter(*position),
             Term::Column(it) => return Unit::of_type(table.column_type(it.position)),
             Term::Field(_, path) => return Unit::of_type(path.ty()),
@@ -50,15 +63,18 @@ impl Unit {
             arithmetic.operator,
             side(&arithmetic.right),
         ) {
-            (Time, Add, Time) | (Duration, Divide, _) => NoTime,
+            // As in `:now / :day * :day`, which rounds a time.
+            (Time, Divide, _) => Divided,
+            (Divided, _, _) | (_, _, Divided) => None,
             (Time, Subtract, Time)
             | (Duration, Add | Subtract, Duration)
-            | (Duration, Multiply, None)
-            | (None, Multiply, Duration) => Duration,
-            (Duration | NoTime, _, Duration | NoTime)
-            | (Duration | NoTime, Multiply | Divide | Remainder, None)
-            | (None, Multiply, NoTime) => NoTime,
+            | (Duration, Multiply, None | Small)
+            | (None | Small, Multiply, Duration) => Duration,
+            (Time, Add, Time) | (Small | Duration | NoTime, Subtract, Time) => NoTime,
             (Time, Add | Subtract, _) | (_, Add, Time) => Time,
+            (Small, _, Small) => Small,
+            (None, Add | Subtract, _) | (_, Add, None) => None,
+            (Duration | NoTime, _, _) | (Small | None, _, Duration | NoTime) => NoTime,
             _ => None,
         }
     }

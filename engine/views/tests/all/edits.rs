@@ -99,6 +99,9 @@ fn times_durations_and_amounts_are_not_stored_as_each_other() {
         (":week / 7", [false, true, true]),
         (":week + :week / 2", [false, true, true]),
         ("3 * (:week / 2)", [false, true, true]),
+        (":week + 5", [false, true, true]),
+        ("1800000000000000 + :week", [true, true, true]),
+        (":now / :week * :week", [true, true, true]),
         ("2027-01-31", [false, true, true]),
         ("1/31/2027", [false, true, true]),
     ] {
