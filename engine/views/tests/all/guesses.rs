@@ -146,13 +146,14 @@ fn missed_events_are_not_bound_to_rows_that_a_publish_erased() {
 fn a_hidden_row_is_read_as_far_for_every_guess() {
     let catalog = Catalog::new(&schema([numbers("unit", "id x y")]));
     let unit = catalog.tables().next().unwrap();
-    let (row, keys) = (encode(unit.definition(), &row![1, 7, 9]), ColumnMask(0b110));
+    let row_of = |values: [u32; 3]| encode(unit.definition(), &values.map(Into::into));
+    let (row, keys) = (row_of([1, 7, 9]), ColumnMask(0b110));
     let [right, wrong] = [7, 8].map(|x| {
         let mut guard = Guard::default();
         guard.gate.keys = keys;
         let guess = Filter {
             equal: keys,
-            key: unit.key_of(&encode(unit.definition(), &row![1, x, 0]), keys),
+            key: unit.key_of(&row_of([1, x, 0]), keys),
             guard: Some(guard.into()),
             ..Filter::all(unit.id())
         };
