@@ -185,9 +185,13 @@ fn write_both(worlds: &mut [World; 2], write: Write) {
 }
 
 fn play(seed: u64, tally: &mut Tally) {
+    play_within(Limits::default(), seed, tally);
+}
+
+fn play_within(mut limits: Limits, seed: u64, tally: &mut Tally) {
     let mut rng = Rng::with_seed(seed);
     let schema = schema(&mut rng);
-    let mut limits = Limits::default();
+
     if rng.bool() {
         limits.brief_work = rng.usize(200..2000);
         limits.topics_max = rng.usize(2..20);
@@ -254,6 +258,17 @@ fn hidden_writes_change_no_answer_order_or_resume() {
     println!("{tally:#?}");
     for what in ["hidden writes", "resumes", "answered", "refused"] {
         assert!(tally[what] > seeds(200).count() / 2, "too few {what}");
+    }
+}
+
+#[test]
+fn hidden_writes_change_no_refusal_under_a_low_limit_on_rows() {
+    for seed in seeds(200) {
+        play_within(
+            super::two_worlds::with_few_rows(seed),
+            seed,
+            &mut Tally::new(),
+        );
     }
 }
 

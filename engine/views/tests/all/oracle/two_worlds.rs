@@ -89,11 +89,27 @@ pub fn ask_and_subscribe(stage: &mut Stage, query: &Query) -> [Seen; 2] {
 
 #[test]
 fn hidden_rows_change_no_answer_or_refusal() {
+    compare(|_| Limits::default());
+}
+
+#[test]
+fn hidden_rows_change_no_refusal_under_a_low_limit_on_rows() {
+    compare(with_few_rows);
+}
+
+pub(super) fn with_few_rows(seed: u64) -> Limits {
+    Limits {
+        player_rows_max: 2 + seed as usize % 18,
+        ..Limits::default()
+    }
+}
+
+fn compare(limits_for: fn(u64) -> Limits) {
     let mut tally = Tally::new();
     for seed in seeds(600) {
         let mut rng = Rng::with_seed(seed);
         let schema = generate::schema(&mut rng);
-        let mut limits = Limits::default();
+        let mut limits = limits_for(seed);
         if rng.bool() {
             limits.brief_work = rng.usize(100..1500);
             limits.topics_max = rng.usize(2..20);
