@@ -20,6 +20,8 @@ pub(crate) struct AwaitedJobs {
     jobs: Vec<(AwaitedJob, Moment)>,
     scrub_asked_at: Option<Moment>,
     reads_took: Duration,
+    /// When the background lane last did something. It is asked for the free space every second.
+    pub background_answered_at: Moment,
 }
 
 impl AwaitedJobs {
@@ -48,6 +50,9 @@ impl AwaitedJobs {
 
     /// Syncs and chunks queue behind others of their kind, so each is late only from its turn on.
     pub fn answered(&mut self, now: Moment, done: &Done) {
+        if let Done::FreeBytes(_) | Done::Chunk { .. } | Done::ChunkWritten { .. } = done {
+            self.background_answered_at = now;
+        }
         match done {
             Done::Scrubbed { .. } => {
                 self.reads_took = now.since(self.scrub_asked_at.take().unwrap_or(now));

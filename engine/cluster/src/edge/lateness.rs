@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::wire::SourceStatus;
 
 const SHUNNED_MIN: Duration = Duration::from_secs(4);
-const SHUNNED_MAX: Duration = Duration::from_secs(128);
+pub(super) const SHUNNED_MAX: Duration = Duration::from_secs(128);
 
 /// A term, and the highest index that was known to be durable in it.
 type Tip = (u64, u64);

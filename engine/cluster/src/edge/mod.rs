@@ -448,6 +448,9 @@ impl Edge {
             self.remembered_commits = self.remembered_commits.preceded_by(&earlier);
         }
         let end = self.log.end().index;
+        if !self.gate.has_room(cx) || self.bootstrap.is_some() {
+            self.upstream.sources().for_each(|source| source.excuse());
+        }
         if self.bootstrap.is_none() {
             self.upstream.advance(
                 cx,

@@ -31,6 +31,8 @@ pub(super) struct Source {
     heard_at: Option<Moment>,
     /// When it last had a route and was not lagging.
     sound_at: Moment,
+    /// A durable index that it has named and not delivered, and since when.
+    owed: Option<(u64, Moment)>,
     gap_found_at: Option<Moment>,
     has_gap_to_report: bool,
     /// The last index that came on this link, and the bytes that came since the last report.
@@ -68,6 +70,7 @@ impl Source {
             lateness: Lateness::default(),
             heard_at: Some(cx.now),
             sound_at: cx.now,
+            owed: None,
             gap_found_at: None,
             has_gap_to_report: false,
             arrived: 0,
@@ -106,6 +109,10 @@ impl Source {
         self.heard_at = Some(cx.now);
         if source_status.is_sound() {
             self.sound_at = cx.now;
+        }
+        self.owed.take_if(|(tip, _)| *tip <= last);
+        if source_status.tip > last {
+            self.owed.get_or_insert((source_status.tip, cx.now));
         }
         self.source_status = Some(source_status);
         self.arrived = last;
@@ -203,11 +210,24 @@ impl Source {
             && cx.now.since(self.sound_at) >= grace
     }
 
+    /// Below a relay there is no second source by which it could be found late.
+    pub fn is_slow_relay(&self, cx: &Context) -> bool {
+        let is_overdue = |(_, since)| cx.now.since(since) >= cx.tuning.patience();
+        !self.is_voter() && self.owed.is_some_and(is_overdue)
+    }
+
+    /// For while this edge is behind through no fault of the source's.
+    pub fn excuse(&mut self) {
+        self.owed = None;
+    }
+
     pub fn is_troubled(&self, cx: &Context) -> bool {
         match self.source_status {
             None => !self.is_alive(cx),
             Some(_) => {
-                self.has_lost_its_way(cx) || !cx.is_recent(self.heard_at(cx), self.silence_max(cx))
+                self.has_lost_its_way(cx)
+                    || self.is_slow_relay(cx)
+                    || !cx.is_recent(self.heard_at(cx), self.silence_max(cx))
             }
         }
     }

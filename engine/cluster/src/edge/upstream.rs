@@ -11,7 +11,7 @@ use std::time::Duration;
 use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
-use super::lateness::Tips;
+use super::lateness::{SHUNNED_MAX, Tips};
 use super::source::{DISTANCE_MARGIN, Source, distance};
 use crate::contacts::Contacts;
 use crate::context::Context;
@@ -36,6 +36,8 @@ pub(super) struct Upstream {
     announced: Option<(Peer, u64)>,
     /// The edge that the main source pointed at, which has not fed this one yet.
     invitation: Option<Invitation>,
+    /// The last relay that was left for being slow, and when.
+    slow_relay: Option<(Peer, Moment)>,
     searching_since: Option<Moment>,
     sought_at: Option<Moment>,
     /// How long after that an edge with a working voter asks again. It is random, since edges that
@@ -67,6 +69,7 @@ impl Upstream {
             source_status: SourceStatus::default(),
             announced: None,
             invitation: None,
+            slow_relay: None,
             searching_since: None,
             sought_at: None,
             review_after: Duration::ZERO,
@@ -186,6 +189,10 @@ impl Upstream {
         alone: Duration,
         log: &RememberedCommits,
     ) {
+        if let Some(main) = self.main.as_ref().filter(|it| it.is_slow_relay(cx)) {
+            self.slow_relay = Some((main.peer, cx.now));
+        }
+        (self.slow_relay).take_if(|(_, left_at)| cx.now.since(*left_at) >= SHUNNED_MAX);
         self.order_sources(cx);
         let is_searching = self.is_searching(cx);
         self.searching_since = is_searching.then(|| self.searching_since.unwrap_or(cx.now));
@@ -327,6 +334,7 @@ impl Upstream {
             && self.invitation.is_none()
             && edge != self.id
             && from != edge.into()
+            && self.slow_relay.is_none_or(|(slow, _)| slow != edge.into())
         {
             cx.emit(Effect::Link(LinkOp::Dial {
                 peer: edge.into(),

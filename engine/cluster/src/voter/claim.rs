@@ -105,7 +105,7 @@ impl Voter {
                 self.recover_again(cx);
             } else if self.phase.consensus().is_none() {
                 // An answer may have come from the run that is now shut out.
-                self.recover_again(cx);
+                self.enter_first_phase(cx);
             }
         }
         let known = self.store.incarnations();
@@ -118,10 +118,14 @@ impl Voter {
 
     pub(super) fn recover_again(&mut self, cx: &mut Context) {
         self.store.was_checked |= self.phase.consensus().is_some();
+        self.enter_first_phase(cx);
+        self.gate.stop_serving(cx);
+    }
+
+    pub(super) fn enter_first_phase(&mut self, cx: &mut Context) {
         if let Some(primary) = self.phase.primary_mut() {
             primary.stop_leading(cx);
         }
-        self.gate.stop_serving(cx);
         self.phase = Phase::first(cx, &self.store, &self.contacts);
     }
 
@@ -265,7 +269,7 @@ impl Voter {
             if self.store.is_sole_voter() {
                 self.claims.step = ClaimStage::Held;
             }
-            self.recover_again(cx);
+            self.enter_first_phase(cx);
         }
         if cx.tick(&mut self.claims.next_ask, cx.tuning.heartbeat) {
             let predecessor = self.claims.predecessor;

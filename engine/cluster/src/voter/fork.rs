@@ -170,6 +170,7 @@ mod tests {
             term: log.end().term,
             end: log.end(),
             lost_through: Position::default(),
+            may_hide_entries: false,
             is_loss_certain: false,
             is_sole: false,
             committed: entries[entries.len() - 1 - open],

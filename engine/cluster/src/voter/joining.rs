@@ -6,13 +6,14 @@
 //! A world that is being founded with this voter's consent is no old one, and may come from anywhere.
 //! A stranger whose world has a working primary shows that a founding would make a second live one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use worldkeep_schema::{Moment, WorldId};
 
 use super::Voter;
 use crate::VoterId;
 use crate::context::Context;
+use crate::roster::Roster;
 use crate::term::FOUNDING;
 use crate::wire::{Message, OrderedChange, Received};
 
@@ -21,6 +22,8 @@ use crate::wire::{Message, OrderedChange, Received};
 pub(super) struct Joining {
     /// What each process that is trusted last said that it holds.
     worlds: BTreeMap<VoterId, Option<WorldId>>,
+    /// Those whose last answer showed a disk that is empty, and not merely unreadable.
+    empty: BTreeSet<VoterId>,
     /// The last other one that spoke of a world.
     stranger: Option<(VoterId, Moment)>,
     /// The last stranger that had a working primary, whichever number it has dialled.
@@ -61,6 +64,12 @@ impl Voter {
         if is_dialled || is_being_founded {
             self.joining.worlds.insert(from, world);
             self.heard_at.insert(from, cx.now);
+            if let Message::Answer(answer) = message {
+                match world.is_none() && answer.may_hide_entries.0 == Some(false) {
+                    true => self.joining.empty.insert(from),
+                    false => self.joining.empty.remove(&from),
+                };
+            }
         } else if world.is_some() {
             self.joining.stranger = Some((from, cx.now));
             if matches!(
@@ -86,6 +95,15 @@ impl Voter {
     pub(super) fn spare_with_world(&self, cx: &Context) -> Option<VoterId> {
         let has_world = |id: &VoterId| matches!(self.joining.worlds.get(id), Some(Some(_)));
         (self.contacts.first_spare()).filter(|id| has_world(id) && !self.is_silent(cx, *id))
+    }
+
+    /// Whether all voters of this roster have lost their disks, and no new world is being founded.
+    pub(super) fn are_all_empty(&self, roster: &Roster) -> bool {
+        let is_empty = |id| id == self.store.id() || self.joining.empty.contains(&id);
+        roster.members().all(|it| is_empty(it.id))
+            && !(self.store.may_hide_a_world()
+                || self.is_founding()
+                || self.joining.founder.is_some())
     }
 
     fn listed_others(&self) -> impl Iterator<Item = VoterId> {

@@ -20,6 +20,8 @@ pub(super) struct DiskSummary {
     pub term: u64,
     pub end: Position,
     pub lost_through: Position,
+    /// Files that it could not read may hold more, or another history than this shows.
+    pub may_hide_entries: bool,
     /// Known only of a voter's own disk.
     pub is_loss_certain: bool,
     /// It is the world's only voter, so what it has lost is on no other disk.
@@ -40,6 +42,7 @@ impl DiskSummary {
             term: store.term(),
             end: store.log.end(),
             lost_through: store.lost_through(),
+            may_hide_entries: store.may_hide_entries(),
             is_loss_certain: store.is_loss_certain,
             is_sole: store.is_sole_voter(),
             committed: store.committed(),
@@ -56,6 +59,7 @@ impl DiskSummary {
             term: answer.term,
             end: answer.end.0,
             lost_through: answer.lost_through.0,
+            may_hide_entries: answer.may_hide_entries.0 != Some(false),
             is_loss_certain: false,
             is_sole: false,
             committed: answer.committed.0,
@@ -93,6 +97,7 @@ pub(super) struct Loss {
     /// Whether the best log may be of another history than some voter's commits.
     pub is_forked: bool,
     pub branch: Option<Branch>,
+    is_spare_ahead: bool,
 }
 
 /// The longest log among those that know of more, if the best log would replace its end. That may be
@@ -117,6 +122,7 @@ impl Loss {
             kept,
             voters,
             is_certain,
+            is_spare_ahead: false,
             is_final: short().all(|disk_summary| disk_summary.end == kept),
             is_forked: Fork::find(disk_summaries).is_some(),
             branch: (short().max_by_key(|it| (it.end, it.voter)))
@@ -130,8 +136,9 @@ impl Loss {
         })
     }
 
-    pub fn beside_spare(mut self, is_spare_ahead: bool) -> Loss {
-        self.is_final &= !is_spare_ahead;
+    pub fn beside_spare(mut self, is_ahead: bool, is_copied: bool) -> Loss {
+        self.is_spare_ahead = is_ahead;
+        self.is_final &= !is_copied;
         self
     }
 
@@ -163,9 +170,15 @@ impl Loss {
             true => "stop any process that has taken the seat of another with its number, ",
             false => "",
         };
+        let spare = match self.is_spare_ahead {
+            true => {
+                "restart or empty each voter with unreadable files, after which the spare's longer log is copied, "
+            }
+            false => "",
+        };
         format!(
             "an operator: confirmed calls may be lost, since the best log ends at entry {}, but {}; \
-             {twin}put a lost disk back, restore a backup whose offset is past these voters', or run \
+             {twin}{spare}put a lost disk back, restore a backup whose offset is past these voters', or run \
              `worldkeep accept-loss`",
             self.kept.index,
             Vec::from_iter(self.voters.iter().map(one)).join(" and "),

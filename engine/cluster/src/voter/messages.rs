@@ -260,7 +260,7 @@ impl Voter {
         if let Some((world, theirs)) = world.zip(theirs) {
             let roster = Roster::merged(self.store.roster(), theirs.clone());
             let is_from_spare = self.contacts.first_spare().is_some()
-                && (self.store.roster().is_some() || self.has_seen_no_world)
+                && (self.store.roster().is_some() || self.are_all_empty(theirs))
                 && theirs.members().count() == VOTERS;
             if roster.seat(from).is_some() || is_from_spare {
                 self.store.hear_of_world(cx);

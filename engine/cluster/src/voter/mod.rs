@@ -424,7 +424,7 @@ impl Voter {
         if !self.is_claiming()
             && !self.listens_for_spare(cx)
             && !self.listens_for_edges()
-            && self.rival_history(cx).is_none()
+            && self.rival_history().is_none()
             && self.coming_stand_in(cx).is_none()
             && let Phase::Recovering(recovery) = &mut self.phase
             && recovery.advance(
@@ -443,7 +443,9 @@ impl Voter {
                 "log checked against the other voters"
             );
             // The checked log holds all that committed before this run began.
-            self.gate.require(self.store.log.end());
+            if !self.gate.is_serving() {
+                self.gate.require(self.store.log.end());
+            }
             self.absences = Default::default();
             // What was released may be pruned, and the library needs the log from its commit on.
             let released = Some(self.gate.boundary()).filter(|it| self.store.log.holds(*it));

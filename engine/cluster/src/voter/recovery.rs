@@ -345,6 +345,9 @@ impl Recovery {
         let own = DiskSummary::own(store);
         let disk_summaries = Vec::from_iter(theirs.chain([own.clone()]));
         let spare = self.spare_ahead_of(cx, &disk_summaries).cloned();
+        let is_spare_ahead = spare.is_some();
+        // Unread files may be all that shows the spare's history to be one that was given up.
+        let spare = spare.filter(|_| disk_summaries.iter().all(|it| !it.may_hide_entries));
         let has_checkpoint = |best: &Position| own.end.max(*best).index > 0 || spare.is_some();
         let best = answers.iter().map(|(_, answer)| answer.end.0).max();
         let best = best.or(store.is_sole_voter().then(|| store.log.end()));
@@ -430,18 +433,20 @@ impl Recovery {
             store.set_participation(cx, third, participation);
         }
         let mut commits = Vec::from_iter(disk_summaries.iter().map(|it| it.committed));
-        self.note_loss(cx, loss.map(|it| it.beside_spare(spare.is_some())));
+        self.note_loss(
+            cx,
+            loss.map(|it| it.beside_spare(is_spare_ahead, spare.is_some())),
+        );
         if let Some(spare) = spare.filter(|_| self.loss.is_some()) {
             // The spare may lack the last commits, so its log must not end the wait for consent.
-            if own.lost_through <= spare.end {
-                store.set_lost_through(cx, Position::UNKNOWN);
-            }
             let waiting = disk_summaries
                 .iter()
                 .filter(|it| it.lost_through > spare.end);
             if waiting.count() >= 2 {
                 (source, best) = (spare.voter, spare.end);
                 commits.push(spare.committed);
+            } else if own.lost_through <= spare.end {
+                store.set_lost_through(cx, Position::UNKNOWN);
             }
         }
         self.nobody_has_a_checkpoint = false;

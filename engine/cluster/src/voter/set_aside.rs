@@ -22,7 +22,7 @@ pub(super) struct SetAside {
     /// While this disk is set aside: the answers to its last question.
     answers: BTreeMap<VoterId, RestartAnswer>,
     next_ask: Moment,
-    /// Another voter whose disk is, and when it last asked.
+    /// Another voter whose disk is, until it says otherwise, and when it last asked.
     asker: Option<(VoterId, Moment)>,
 }
 
@@ -62,6 +62,10 @@ impl Voter {
                 self.set_aside.answers.insert(from, answer.clone());
                 self.heard_at.insert(from, cx.now);
                 self.hear_of_commits(from, false, answer);
+            }
+            Message::Query { .. } => {
+                self.set_aside.asker.take_if(|(voter, _)| *voter == from);
+                return false;
             }
             _ => return false,
         }
@@ -123,15 +127,19 @@ impl Voter {
     }
 
     /// The voter beside whose history this empty one would copy another.
-    pub(super) fn rival_history(&self, cx: &Context) -> Option<VoterId> {
+    pub(super) fn rival_history(&self) -> Option<VoterId> {
         let is_empty =
             matches!(self.phase, Phase::Recovering(_)) && self.store.log.end().index == 0;
-        (self.set_aside.asker(cx)).filter(|it| is_empty && self.other_members().contains(it))
+        let (voter, _) = self.set_aside.asker?;
+        (is_empty
+            && self.other_members().contains(&voter)
+            && self.store.goes_on_without != Some(voter))
+        .then_some(voter)
     }
 
-    pub(super) fn choice_awaits(&self, cx: &Context) -> Option<String> {
+    pub(super) fn choice_awaits(&self) -> Option<String> {
         if !self.is_set_aside() {
-            return Some(Fork::BestIsForeign(self.rival_history(cx)?).describe());
+            return Some(Fork::BestIsForeign(self.rival_history()?).describe());
         }
         let mut answers = self.set_aside.answers.iter();
         let unread = answers.find(|(_, it)| it.may_hide_entries.0 == Some(true));

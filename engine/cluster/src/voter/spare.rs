@@ -169,7 +169,11 @@ impl Voter {
             Some(_) => tracing::info!("this machine has a voter's seat"),
             None => tracing::warn!("this machine has no seat, and is the spare"),
         }
-        self.recover_again(cx);
+        // What it has applied is committed whatever its seat, so its players can stay.
+        match self.gate.is_serving() {
+            true => self.enter_first_phase(cx),
+            false => self.recover_again(cx),
+        }
         (self.store.was_checked, self.store.goes_on_without) = (false, None);
         self.claims = SeatClaims::new(cx, None);
         (self.reported_commit, self.feed, self.reports) = Default::default();
@@ -279,6 +283,8 @@ impl Voter {
             && let Some(roster) = self.store.roster()
             && let Some(seat) = (Seat::all().find(|it| roster.voter(*it).is_none()))
                 .or_else(|| self.phase.consensus()?.primary()?.failing_seat(cx))
+            // Without its seat, an operator could not choose its history.
+            && (self.set_aside.asker(cx)).is_none_or(|it| roster.voter(seat) != Some(it))
         {
             let (old, new) = (roster.tenure(seat).voter, spare.id);
             if self.replace(cx, old, spare).is_ok() {

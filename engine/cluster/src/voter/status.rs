@@ -31,7 +31,7 @@ impl Voter {
             primary: self.primary_id(cx),
             serving: self.gate.is_serving(),
             waiting_for: match (self.checkpoints.download(), &self.phase) {
-                _ if let Some(words) = self.choice_awaits(cx) => Some(words),
+                _ if let Some(words) = self.choice_awaits() => Some(words),
                 (Some(download), _) if !self.gate.is_serving() => Some(download.describe()),
                 _ if let Some(words) = self.stand_in_awaits(cx) => Some(words),
                 _ if self.listens_for_edges() => {

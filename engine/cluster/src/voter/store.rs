@@ -34,6 +34,7 @@ const SYNC_AGE_MAX: Duration = Duration::from_millis(250);
 const SYNCS_BEFORE_CHUNK_MAX: u32 = 8;
 /// An empty world's fits. A larger one came from a backup, and would be written with every vote.
 const FOUNDING_IMAGE_BYTES_MAX: usize = 1024;
+const BACKGROUND_SILENCE_MAX: Duration = Duration::from_secs(30);
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 
 /// Stands for all changes made up to some point.
@@ -602,10 +603,12 @@ impl VoterStore {
         self.waited(cx) > cx.tuning.disk_stall_max
     }
 
-    /// Whether the read of a chunk for a peer hangs. Commits do not need that lane of the disk.
+    /// Whether the read of a chunk for a peer hangs, or for long anything else, such as the scrub. Commits
+    /// do not need that lane of the disk.
     pub fn are_uploads_stalled(&self, cx: &Context) -> bool {
         let usual = SYNCS_BEFORE_CHUNK_MAX * self.last_sync_took + 2 * cx.awaited_jobs.reads_took();
         let allowed = cx.tuning.disk_stall_max + usual;
         cx.awaited_jobs.longest(cx.now, true) > allowed
+            || cx.now.since(cx.awaited_jobs.background_answered_at) > BACKGROUND_SILENCE_MAX + usual
     }
 }

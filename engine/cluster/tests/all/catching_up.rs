@@ -182,6 +182,18 @@ fn a_primary_that_cannot_read_the_checkpoint_for_a_standby_hands_over() {
 }
 
 #[test]
+fn a_primary_whose_scrub_hangs_hands_over_though_no_peer_needs_a_chunk() {
+    let mut cluster = Cluster::new(6, tiny(), 0);
+    let [primary, standby, _] = cluster.roles();
+    cluster.machine(primary).background_stalled_until = cluster.now + ms(600_000);
+    cluster.run(ms(25_000));
+    assert_eq!(cluster.leader(), Some(primary));
+    cluster.run(ms(10_000));
+    cluster.round_trip(standby);
+    assert_ne!(cluster.leader(), Some(primary));
+}
+
+#[test]
 fn a_primary_whose_reads_all_fail_hands_over_for_a_standby_that_needs_them() {
     // The standby needs a checkpoint, or entries that are only on the disk.
     for checkpoint_log_bytes in [32 << 10, 1 << 20] {

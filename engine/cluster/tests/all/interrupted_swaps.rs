@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use worldkeep_cluster::{Command, CommandError, Event, VoterId};
+use worldkeep_cluster::{Command, CommandError, Event, Fatal, VoterId};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, Name, member, ms, tiny};
@@ -83,6 +83,8 @@ fn the_voter_that_left_does_not_make_up_for_a_lost_disk() {
                     cluster.run(ms(5_000));
                     cluster.start(SPARE);
                     cluster.round_trip(survivor);
+                    let fatal = &cluster.machine(failed).fatal;
+                    assert!(matches!(fatal, None | Some(Fatal::Removed(_))));
                 }
             }
         }

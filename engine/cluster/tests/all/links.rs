@@ -820,3 +820,19 @@ fn the_writer_hears_of_a_node_while_a_long_line_of_calls_waits_there() {
         }
     }
 }
+
+#[test]
+fn an_edge_leaves_a_relay_whose_link_carries_less_than_the_log() {
+    let mut cluster = crate::one_voter::world_of_one(1, deep_tree(), 0);
+    let edges = edge_names(3);
+    add_edges(&mut cluster, &edges);
+    let is_below = |edge: &&Name| cluster.source(**edge) >= Some(FIRST_EDGE);
+    let below = *edges.iter().find(is_below).unwrap();
+    let relay = cluster.source(below).unwrap();
+    cluster.network.uplinks.insert(relay, 187_000);
+    for step in 0..12_000 {
+        cluster.submit(1, 1_200);
+        cluster.run(ms(5));
+        assert!(step < 4_000 || cluster.is_serving(below), "at step {step}");
+    }
+}

@@ -1,6 +1,8 @@
 //! All three disks go back to a snapshot and a copy of the erased history turns up.
 
-use worldkeep_cluster::{Command, ErasedEntries, Event, Fatal, Role, Tuning, VoterId};
+use worldkeep_cluster::{
+    Command, CommandError, ErasedEntries, Event, Fatal, Role, Tuning, VoterId,
+};
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, Referee, errors_logged_during, ms, tiny};
@@ -364,6 +366,8 @@ pub fn assert_is_set_aside(cluster: &mut Cluster, voter: u32) {
         "{words}"
     );
     assert!(!status.serving && status.log_end == end);
+    let reply = cluster.command(voter, Command::AcceptLoss);
+    assert_eq!(reply, Err(CommandError::IsSetAside));
 }
 
 #[test]

@@ -7,6 +7,7 @@ use crate::absence::restart_from;
 use crate::faults::run_seeds;
 use crate::harness::{Cluster, FIRST_EDGE, Name, State, WORLD, member, ms, tiny};
 use crate::losses;
+use crate::two_histories::start_with_unreadable;
 
 pub fn with_spare(seed: u64, tuning: Tuning) -> Cluster {
     let mut cluster = Cluster::unfounded(seed, tuning);
@@ -226,6 +227,88 @@ fn the_voters_copy_the_commits_that_only_the_spare_has_and_then_wait_for_consent
         losses::assert_waits_for_operator(&mut cluster, &[1, 2, 3]);
         let consents = [1, 2, 3].map(|voter| cluster.command(voter, Command::AcceptLoss));
         assert!(consents.contains(&Ok(())), "seed {seed}");
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_lost_disk_that_returns_ends_the_wait_though_the_spares_log_was_copied() {
+    for seed in 0..8 {
+        let mut cluster = with_spare(seed, tiny());
+        cluster.kill(3);
+        cluster.round_trip(4);
+        cluster.run(ms(1_000));
+        (1..=2).for_each(|voter| cluster.kill(voter));
+        let lost = losses::copies(&mut cluster, [1]);
+        cluster.start(3);
+        cluster.run(ms(3_000));
+        losses::restart_from(&mut cluster, [1, 2].map(losses::empty));
+        losses::assert_waits_for_operator(&mut cluster, &[1, 2]);
+        losses::restart_from(&mut cluster, lost);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn three_empty_voters_also_copy_a_spare_that_once_had_a_seat() {
+    let mut cluster = with_spare(1, tiny());
+    lose_until_replaced(&mut cluster, 3);
+    cluster.network.cuts.clear();
+    cluster.settle();
+    [1, 2, 4].into_iter().for_each(|voter| cluster.kill(voter));
+    cluster.run(ms(100));
+    losses::restart_from(&mut cluster, [1, 2, 4].map(losses::empty));
+    losses::assert_waits_for_operator(&mut cluster, &[1, 2, 4]);
+    [1, 2, 4]
+        .into_iter()
+        .for_each(|voter| _ = cluster.command(voter, Command::AcceptLoss));
+    cluster.settle();
+}
+
+#[test]
+fn voters_that_cannot_read_their_files_copy_no_spare_over_them() {
+    for prefix in ["", "log-"] {
+        let mut cluster = with_spare(1, Tuning::default());
+        let (old, referee) = (
+            losses::copies(&mut cluster, [1, 2, 3]),
+            cluster.referee.clone(),
+        );
+        (0..10).for_each(|_| _ = cluster.round_trip(4));
+        cluster.run(ms(1_000));
+        cluster.isolate(4);
+        (1..=3).for_each(|voter| cluster.kill(voter));
+        cluster.run(ms(100));
+        cluster.referee = referee;
+        losses::restart_from(&mut cluster, old);
+        cluster.round_trip(1);
+        cluster.network.cuts.clear();
+        cluster.run(ms(2_000));
+        (1..=3).for_each(|voter| cluster.kill(voter));
+        (1..=3).for_each(|voter| start_with_unreadable(&mut cluster, voter, prefix));
+        cluster.run(ms(5_000));
+        (1..=4).for_each(|name| cluster.kill(name));
+        (1..=3).for_each(|voter| cluster.start(voter));
+        cluster.run(ms(5_000));
+        (1..=3).for_each(|voter| _ = cluster.command(voter, Command::AcceptLoss));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn both_machines_serve_throughout_a_planned_swap() {
+    for seed in 0..8 {
+        let mut cluster = with_spare(seed, tiny());
+        let [primary, standby, _] = cluster.roles();
+        cluster.run(ms(1_000));
+        let (old, new) = (VoterId(standby), member(4));
+        let command = Command::Replace { old, new };
+        cluster.inject(primary, Event::Command { token: 0, command });
+        for _ in 0..2_000 {
+            cluster.submit(standby, 10);
+            cluster.run(ms(1));
+            assert!(cluster.is_serving(standby) && cluster.is_serving(4));
+        }
+        assert_eq!(with_role(&cluster, Role::Spare), [standby]);
         cluster.settle();
     }
 }

@@ -33,6 +33,17 @@ fn with_two_histories(
     (cluster, [first, second], referee)
 }
 
+pub fn start_with_unreadable(cluster: &mut Cluster, voter: Name, prefix: &str) {
+    let disk = cluster.machine(voter).disk.clone();
+    let names = disk.list().unwrap().into_iter();
+    (names.filter(|it| it.starts_with(prefix))).for_each(|it| disk.make_unreadable(&it, 0));
+    if prefix.is_empty() {
+        disk.fail_reads();
+    }
+    cluster.start(voter);
+    disk.heal_reads();
+}
+
 #[test]
 fn the_chosen_history_serves_whether_the_other_is_given_up_at_once_or_voter_by_voter() {
     for case in CASES {
@@ -74,17 +85,7 @@ fn voters_that_cannot_read_their_files_do_not_pass_for_emptied_ones() {
                 cluster.kill(3);
                 cluster.start(3);
             }
-            for voter in 1..=2 {
-                let disk = cluster.machine(voter).disk.clone();
-                let names = disk.list().unwrap().into_iter();
-                (names.filter(|it| it.starts_with(prefix)))
-                    .for_each(|it| disk.make_unreadable(&it, 0));
-                if prefix.is_empty() {
-                    disk.fail_reads();
-                }
-                cluster.start(voter);
-                disk.heal_reads();
-            }
+            (1..=2).for_each(|voter| start_with_unreadable(&mut cluster, voter, prefix));
             assert_nobody_serves(&mut cluster);
             let [first, second] = copies(&mut cluster, [1, 2]);
             restart_from(&mut cluster, [first, second, empty(3)]);
@@ -115,4 +116,24 @@ fn both_voters_restart_beside_a_disk_that_is_set_aside_and_out() {
     let disks = copies(&mut cluster, [1, 2]);
     restart_from(&mut cluster, disks);
     cluster.round_trip(1);
+}
+
+#[test]
+fn an_emptied_voter_does_not_forget_the_other_history_while_its_voter_pauses() {
+    let (mut cluster, ..) = with_two_histories((true, 60));
+    restart_from(&mut cluster, [empty(1)]);
+    cluster.run(ms(1_000));
+    cluster.pause(3, cluster.now + ms(3_000));
+    assert_waits_for_operator(&mut cluster, &[1]);
+}
+
+#[test]
+fn the_spare_does_not_get_the_seat_of_a_history_that_may_yet_be_chosen() {
+    let (mut cluster, ..) = with_two_histories((true, 0));
+    cluster.spare = Some(4);
+    let disks = copies(&mut cluster, [1, 2, 3, 4]);
+    restart_from(&mut cluster, disks);
+    cluster.round_trip(4);
+    cluster.run(ms(40_000));
+    assert!(!cluster.status(4).role.is_voter());
 }

@@ -96,6 +96,8 @@ pub struct Machine {
     pub disk_stalled_until: Moment,
     /// The same for reads of a checkpoint alone.
     pub chunks_stalled_until: Moment,
+    /// The same for the background lane alone.
+    pub background_stalled_until: Moment,
     pub app_stalled_until: Moment,
     paused_until: Moment,
     /// No configuration has its address, so it has only the links that it dials.

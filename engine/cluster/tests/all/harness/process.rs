@@ -276,6 +276,9 @@ impl Cluster {
                 if jobs.iter().any(|job| matches!(job, Job::ReadChunk { .. })) {
                     done = done.max(machine.chunks_stalled_until);
                 }
+                if lane == Lane::Background {
+                    done = done.max(machine.background_stalled_until);
+                }
                 self.schedule(done, name, Happening::DiskWork(lane, jobs));
             }
         }

@@ -1,0 +1,9 @@
+# A planned swap disconnected players
+
+A model that checked a record of clients' requests swapped a healthy standby with the spare. All players of that standby were disconnected.
+
+**Cause.** A machine that gained or lost a seat stopped serving, as one does whose log is in doubt.
+
+**Fix.** It goes on serving, since all that it has applied is committed. The usual 3 s without a primary still end that.
+
+**Test.** `both_machines_serve_throughout_a_planned_swap`.
