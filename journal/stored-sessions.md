@@ -5,6 +5,9 @@ A session used to be only a state of its stream. Why it had ended, and which cla
 **What is stored.** Two tables of the engine hold a session's ID, its ending, a digest of its claims and a count of sign-ins. `Session` is logged and hashed, so it could not grow, and a `Stream` fills its two cache lines.
 Rows are undone, replayed and imaged with no further code. This is format 4. A login with a token and a logout each add a small record.
 
+**Nodes of a7d56ffb are refused** at the link's handshake, since they would fail on the new records and inputs. So this upgrade stops all nodes together.
+A rolling one would need the primary to hold the new records back until it knew that every voter, edge and followed backup could read them, and it does not know all edges.
+
 **The digest** is SHA-256 of the stream's ID and the claims, cut to 16 bytes. A keyed one would need a secret that all primaries share and the log lacks. So whoever holds a log can test a guess at all of a session's claims, as with an identity.
 Without the digest, a new primary checked every session again, which expelled players while `connect` refused all logins.
 

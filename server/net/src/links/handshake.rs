@@ -28,9 +28,9 @@ use worldkeep_transport::datagram::{Keys, PathId};
 use crate::{SetupStream, Wire};
 
 /// Changes only if nodes of two versions can no longer work together.
-const MAGIC: &[u8; 8] = b"WKLINK03";
-/// Those of the releases before 0.2.0.
-const OLD_MAGICS: [&[u8]; 2] = [b"WKLINK01", b"WKLINK02"];
+const MAGIC: &[u8; 8] = b"WKLINK04";
+/// Those of earlier releases, which cannot read all of this one's records and inputs.
+const OLD_MAGICS: [&[u8]; 3] = [b"WKLINK01", b"WKLINK02", b"WKLINK03"];
 /// One bit for each addition since [`MAGIC`] that a peer must know of.
 const FEATURES: u64 = 0;
 const HELLO_BYTES: usize = MAGIC.len() + 2 + 8 + 8 + 8 + 16;
@@ -210,7 +210,7 @@ fn explain_hang_up(error: Error) -> Error {
     match error.kind() {
         ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset => older_node(
             "it hung up without a greeting; it may just have stopped, and its log may say why. Only if \
-             it runs a version before 0.2.0,",
+             it runs an earlier release,",
         ),
         _ => error,
     }
@@ -229,7 +229,7 @@ async fn read_hello(
     stream.read_exact(magic).await?;
     if OLD_MAGICS.contains(&&*magic) {
         return Err(older_node(
-            "it runs a version before 0.2.0, which cannot work beside this one:",
+            "it runs an earlier release, which cannot work beside this one:",
         ));
     }
     if magic != MAGIC {
@@ -287,7 +287,7 @@ mod tests {
     async fn an_older_node_is_refused_with_the_steps_of_the_upgrade() {
         for mut greeting in OLD_MAGICS {
             let refusal = read_hello(&mut greeting).await.unwrap_err().to_string();
-            assert!(refusal.contains("before 0.2.0") && refusal.contains("stop all nodes"));
+            assert!(refusal.contains("earlier release") && refusal.contains("stop all nodes"));
         }
     }
 }

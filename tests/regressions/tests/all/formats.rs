@@ -141,7 +141,7 @@ fn an_image_from_0_1_0_is_written_again_with_only_a_new_version() {
             chunks.push(chunk);
         }
     }
-    chunks[0] = [&[1, 3], &chunks[0][2..]].concat().into();
+    chunks[0] = [&[1, 4], &chunks[0][2..]].concat().into();
     let written: Vec<_> = loader.finish().unwrap().image().collect();
     assert_eq!(written.len(), chunks.len());
     for (number, (new, old)) in written.iter().zip(&chunks).enumerate() {
