@@ -9,4 +9,4 @@ A player must not act before a one-shot timer that an outage has made a second o
 | Count all time since the due time, less what the writer spent on work | Chosen. It needs no guess at what kept the writer waiting. |
 
 Repeating timers are left out, and overdue one-shot timers go ahead of them. Otherwise timers that are too much for the disks would hold calls for good.
-One-shot timers that set their own successors are repeating timers in all but name, so calls wait for three generations of them at most.
+One-shot timers that set their own successors are repeating timers in all but name, so calls wait for three generations of them at most. That is counted [for each timer](bugs/one-chain-lets-calls-overtake-all-raids.md).

@@ -25,6 +25,8 @@ pub(crate) struct Binding {
     calls: Vec<CallId>,
     /// Sorted.
     call_positions: Vec<(CallId, u32)>,
+    /// Sorted.
+    pub jobs: Vec<CallId>,
     pub former_calls: BTreeMap<CallId, Arc<FormerCall>>,
 }
 
@@ -46,8 +48,14 @@ impl Binding {
             tables: world.tables.iter().map(|table| table.id).collect(),
             calls,
             call_positions,
+            jobs: Vec::new(),
             former_calls: FormerCall::all_in(world),
         }
+    }
+
+    #[inline]
+    pub fn is_job(&self, call: CallId) -> bool {
+        self.jobs.binary_search(&call).is_ok()
     }
 
     #[inline]
@@ -272,10 +280,10 @@ impl<'a, 'w> Bridge<'a, 'w> {
             Op::Emit => answer(tx.emit(id()?, input)?, output),
             Op::Schedule => {
                 let id = schedule(tx, binding, &self.chained_walk, input)?;
-                let is_one_shot =
-                    |_: &u64| tx.world().timer(id.0).is_some_and(|it| it.repeat.is_none());
-                if let Some(timer) = self.stepped.take().filter(is_one_shot) {
-                    tx.set_then(timer, id.0)?;
+                if let Some(timer) = self.stepped.take()
+                    && let Some(then) = tx.world().timer(id.0).filter(|it| it.repeat.is_none())
+                {
+                    tx.set_then(timer, then.id, binding.is_job(then.call))?;
                 }
                 answer(id, output)
             }

@@ -42,8 +42,6 @@ pub(crate) struct Hosted<R> {
     runtime: R,
     description: Description,
     binding: Binding,
-    /// Sorted.
-    jobs: Vec<CallId>,
     chained_jobs: Vec<CallId>,
     first_scan: Option<Subject>,
     host_has_failed: bool,
@@ -83,7 +81,6 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         description,
         runtime,
         binding,
-        jobs: Vec::new(),
         chained_jobs: Vec::new(),
         first_scan: None,
         host_has_failed: false,
@@ -167,14 +164,14 @@ impl<R: Runtime> Logic for Hosted<R> {
         self.binding = Binding::new(&self.description.schema, schema);
         let jobs = (self.description.call_hints()).filter(|hints| hints.job.is_some());
         let calls = jobs.filter_map(|hints| schema.call_named(&hints.call));
-        self.jobs = calls.map(|call| call.id).collect();
-        self.jobs.sort_unstable();
+        self.binding.jobs = calls.map(|call| call.id).collect();
+        self.binding.jobs.sort_unstable();
         let chained = schema.calls.iter().filter(|call| is_chained(call));
         self.chained_jobs = chained.map(|call| call.id).collect();
     }
 
     fn is_job(&self, call: CallId) -> bool {
-        self.jobs.binary_search(&call).is_ok()
+        self.binding.is_job(call)
     }
 
     fn first_scan(&self) -> Option<Subject> {

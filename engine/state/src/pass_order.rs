@@ -17,6 +17,8 @@ enum Link {
     Retried,
     /// From a pass that has failed to its timer.
     Timer,
+    /// From a `then` that is itself a job to the timer that waits for it.
+    Origin,
 }
 
 impl Link {
@@ -25,6 +27,7 @@ impl Link {
             Link::Then => b"then of ",
             Link::Retried => b"retry of ",
             Link::Timer => b"timer of ",
+            Link::Origin => b"origin of ",
         };
         [kind, &from.to_le_bytes()].concat()
     }
@@ -43,14 +46,17 @@ impl World {
         self.known_table(table).get(&id.to_bytes()).is_some()
     }
 
-    /// The id of the timer that began this pass.
+    /// The timer whose next pass is to wait for this one's `then`.
     pub fn timer_of_pass(&self, pass: u64) -> u64 {
-        self.linked(Link::Timer, pass).unwrap_or(pass)
+        let timer = self.linked(Link::Timer, pass);
+        timer
+            .or_else(|| self.linked(Link::Origin, pass))
+            .unwrap_or(pass)
     }
 
     /// The timer or run that must end before this pass takes its first step, or its first since a retry.
     pub fn work_before_pass(&self, pass: u64) -> Option<u64> {
-        let timer = self.timer_of_pass(pass);
+        let timer = self.linked(Link::Timer, pass).unwrap_or(pass);
         let is_running = |id: &u64| self.is_in(RUNS, *id);
         let then = self.linked(Link::Then, timer);
         let then = then.filter(|id| is_running(id) || self.is_in(TIMERS, *id));
@@ -84,11 +90,26 @@ impl Transaction<'_> {
     }
 
     /// Makes the next pass of `timer`, if there is one, wait for the timer `then`.
-    pub fn set_then(&mut self, timer: u64, then: u64) -> Result<(), TransactionError> {
-        match self.world().is_in(TIMERS, timer) {
-            true => self.link(Link::Then, timer, then),
-            false => Ok(()),
+    pub fn set_then(
+        &mut self,
+        timer: u64,
+        then: u64,
+        is_job: bool,
+    ) -> Result<(), TransactionError> {
+        if !self.world().is_in(TIMERS, timer) {
+            return Ok(());
         }
+        self.forget_origin_of_then(timer)?;
+        if is_job {
+            self.link(Link::Origin, then, timer)?;
+        }
+        self.link(Link::Then, timer, then)
+    }
+
+    /// It is still there if the `then` was cancelled before it fired.
+    fn forget_origin_of_then(&mut self, timer: u64) -> Result<(), TransactionError> {
+        let then = self.world().linked(Link::Then, timer);
+        then.map_or(Ok(()), |then| self.unlink(Link::Origin, then))
     }
 
     /// If this pass was retried, makes the others of its timer wait for it.
@@ -115,7 +136,8 @@ impl Transaction<'_> {
         for pass in Vec::from_iter(self.world().retried_passes(id)) {
             self.cancel(pass)?;
         }
-        let links = [Link::Then, Link::Retried, Link::Timer];
+        self.forget_origin_of_then(id)?;
+        let links = [Link::Then, Link::Retried, Link::Timer, Link::Origin];
         links.into_iter().try_for_each(|link| self.unlink(link, id))
     }
 }

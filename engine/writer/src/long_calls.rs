@@ -66,12 +66,14 @@ impl Writer {
     }
 
     /// A large tick can itself keep the log busy for as long as an outage, each time. So after a wait
-    /// for the log, calls do not wait for its `next` one. `written` is the ledger's count before it.
+    /// for the log that follows one, calls do not wait for its `next`.
+    /// `written` is the ledger's count before it.
     #[inline]
     pub(crate) fn note_if_large(&mut self, id: u64, next: Option<Timestamp>, written: u64) {
         let is_large = self.ledger.written_bytes() - written > TRANSACTION_BYTES_MAX as u64;
         if let Some(due) = next.filter(|_| is_large) {
             (self.lead.after_large_ticks).retain(|&tick| self.ledger.world.awaits(tick));
+            self.lead.last_large_tick = self.ledger.time;
             self.lead.after_large_ticks.insert(Tick { due, id });
         }
     }

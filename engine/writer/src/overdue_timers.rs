@@ -6,7 +6,7 @@
 //! Repeating timers are left out, since those that are too much for the disks are always overdue. So
 //! are one-shot timers that keep setting more, once they have shown that they will not end.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_schema::Timestamp;
 use worldkeep_state::{Tick, Timer, World};
@@ -18,18 +18,22 @@ const GENERATIONS_MAX: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct OverdueTimers {
-    /// Soonest first, among some that have fired or been cancelled since.
-    ticks: VecDeque<Tick>,
-    /// No look passes a timer twice. One that is set to an earlier time has not been kept waiting.
+    /// Among some that have fired or been cancelled since.
+    ticks: BTreeSet<Tick>,
+    /// No look passes a timer twice. One that a call sets to an earlier time has not been kept waiting.
     listed_until: Option<Timestamp>,
     /// How long the writer has worked since the last look.
     worked: Duration,
     /// World times, each with all the waiting up to then. The last is that of the last look.
     marks: VecDeque<(Timestamp, Duration)>,
-    /// Since there was last no overdue timer.
-    generations: u32,
-    /// The last id of the latest generation.
-    last_id: u64,
+    /// For the timers that overdue ones have set, by id: how many overdue ones in a row led to each.
+    generations: BTreeMap<u64, u32>,
+}
+
+/// The timers that an overdue one is about to set.
+pub(crate) struct Successors {
+    first_id: u64,
+    generation: u32,
 }
 
 impl OverdueTimers {
@@ -62,36 +66,56 @@ impl OverdueTimers {
 
     #[inline]
     pub(crate) fn list(&mut self, world: &World, now: Timestamp) {
-        let (known, until) = (self.ticks.len(), self.overdue_until(now));
+        let until = self.overdue_until(now);
         if self.listed_until < Some(until) {
-            let after = self.listed_until.replace(until);
-            self.ticks.extend(world.one_shot_ticks(after, until));
+            let found = world.one_shot_ticks(self.listed_until.replace(until), until);
+            let counts = |tick: &Tick| self.generations.get(&tick.id) < Some(&GENERATIONS_MAX);
+            self.ticks.extend(found.filter(counts));
         }
-        if self.ticks.range(known..).any(|tick| tick.id > self.last_id) {
-            self.generations = self.generations.saturating_add(1);
-            self.last_id = world.last_timer_id();
+        if !self.generations.is_empty() && world.next_timer_due().is_none_or(|due| due > until) {
+            self.generations.clear();
+        } else if self.generations.len() > 2 * world.timer_count() {
+            self.generations.retain(|&id, _| world.timer(id).is_some());
         }
-        self.drop_fired(world);
-        if self.ticks.is_empty() {
-            (self.generations, self.last_id) = (0, 0);
-            self.ticks.shrink_to_fit();
+    }
+
+    /// Comes before a timer fires. If it is overdue, [`OverdueTimers::add_successors`] must follow.
+    #[inline]
+    pub(crate) fn before_firing(&mut self, timer: &Timer, world: &World) -> Option<Successors> {
+        let generation = self.generations.remove(&timer.id).unwrap_or(0);
+        (Some(timer.due) <= self.listed_until).then(|| Successors {
+            first_id: world.last_timer_id() + 1,
+            generation: GENERATIONS_MAX.min(generation + 1),
+        })
+    }
+
+    pub(crate) fn add_successors(&mut self, successors: Successors, world: &World) {
+        let ids = successors.first_id..=world.last_timer_id();
+        for Timer {
+            id, due, repeat, ..
+        } in ids.filter_map(|id| world.timer(id))
+        {
+            self.generations.insert(id, successors.generation);
+            if repeat.is_none()
+                && Some(due) <= self.listed_until
+                && successors.generation < GENERATIONS_MAX
+            {
+                self.ticks.insert(Tick { due, id });
+            }
         }
     }
 
     #[inline]
     pub(crate) fn hold_calls(&mut self, world: &World) -> bool {
-        self.drop_fired(world);
-        !self.ticks.is_empty() && self.generations <= GENERATIONS_MAX
+        while self.ticks.first().is_some_and(|&tick| !world.awaits(tick)) {
+            self.ticks.pop_first();
+        }
+        !self.ticks.is_empty()
     }
 
     /// The next that calls wait for. The caller must fire it.
     pub(crate) fn next(&mut self, world: &World) -> Option<Timer> {
-        let tick = self.hold_calls(world).then(|| self.ticks.pop_front())??;
+        let tick = self.hold_calls(world).then(|| self.ticks.pop_first())??;
         world.timer(tick.id)
-    }
-
-    #[inline]
-    fn drop_fired(&mut self, world: &World) {
-        while (self.ticks.pop_front_if(|tick| !world.awaits(*tick))).is_some() {}
     }
 }

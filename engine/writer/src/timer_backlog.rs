@@ -92,10 +92,12 @@ impl Writer {
                 self.lead.window.is_widened |= outage == Some(Outage::WaitForLog);
             }
             _ if has_round => {
+                let blames_large_tick = outage == Some(Outage::WaitForLog)
+                    && checked_at.since(self.lead.last_large_tick)
+                        <= self.config.run_ahead_max + SLEEP_MAX;
                 self.lead.round = Round::at(world, now, |tick| {
                     self.lead.rests.holds_back(tick, now)
-                        || (outage == Some(Outage::WaitForLog)
-                            && self.lead.after_large_ticks.contains(&tick))
+                        || (blames_large_tick && self.lead.after_large_ticks.contains(&tick))
                 });
             }
             TimerBacklog::Firing(_) => self.lead.window.is_widened |= !waited.is_zero(),

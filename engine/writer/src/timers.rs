@@ -142,7 +142,18 @@ impl Writer {
         Some(first)
     }
 
-    pub(crate) fn fire(&mut self, mut timer: Timer) {
+    #[inline]
+    pub(crate) fn fire(&mut self, timer: Timer) {
+        let successors = self.lead.overdue.before_firing(&timer, &self.ledger.world);
+        self.call_or_begin_pass(timer);
+        if let Some(successors) = successors {
+            self.lead
+                .overdue
+                .add_successors(successors, &self.ledger.world);
+        }
+    }
+
+    fn call_or_begin_pass(&mut self, mut timer: Timer) {
         let now = self.ledger.time;
         if (self.modules.logic()).is_some_and(|logic| logic.is_job(timer.call)) {
             if let Some(earlier) = self.world().work_before_pass(timer.id) {

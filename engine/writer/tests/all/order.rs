@@ -74,6 +74,51 @@ pub mod game {
         (0..count).for_each(|_| _ = cx.every(Duration::from_millis(1500), &Raid { followers: 0 }));
     }
 
+    #[call]
+    pub fn plan_spaced_raids(cx: &Context, count: u32) {
+        for number in 0..u64::from(count) {
+            cx.after(
+                Duration::from_millis(1500 + 9 * number),
+                &Raid { followers: 0 },
+            );
+        }
+    }
+
+    /// Sets a raid for its own due time.
+    #[call(timer)]
+    fn march(cx: &Context) {
+        cx.at(cx.timer().unwrap().due, &Raid { followers: 0 });
+    }
+
+    #[call]
+    pub fn plan_marches(cx: &Context, count: u32) {
+        (0..count).for_each(|_| _ = cx.after(Duration::from_millis(100), &March {}));
+    }
+
+    #[call(timer, writes_mib = 1)]
+    fn siege(cx: &Context) {
+        raid(cx, 0);
+        for _ in 0..5 {
+            let (id, data) = (cx.next_id::<Archive>(), vec![0; 60_000]);
+            cx.insert(&Archive { id, data });
+        }
+    }
+
+    #[call]
+    pub fn repeat_sieges(cx: &Context, count: u32) {
+        (0..count).for_each(|_| _ = cx.every(Duration::from_secs(7), &Siege {}));
+    }
+
+    #[job(House::NAME, rows = 1, then = Rent)]
+    fn assess(cx: &Context, _house: House) {
+        say(cx, "-".into());
+    }
+
+    #[call]
+    pub fn assess_and_collect(cx: &Context) {
+        cx.every(Duration::from_millis(1), &Assess::start());
+    }
+
     #[call(admin, deadline_ms = 1000)]
     pub fn storm(_: &Context) {
         spend(Duration::from_millis(900));
@@ -122,7 +167,8 @@ pub mod game {
         tables: [Note, House, Archive],
         calls: [
             Say, Walk, Raid, PlanRaids, RepeatRaids, Storm, PlanStorm, Build, Raze, Rent, Collected,
-            CollectRent, Abolish,
+            CollectRent, Abolish, March, PlanMarches, Siege, RepeatSieges, Assess, AssessAndCollect,
+            PlanSpacedRaids,
         ],
         derived: [Map],
     }
@@ -255,6 +301,55 @@ fn timers_that_are_overdue_for_good_starve_no_call() {
             game.work_between_pauses(1, millis(400));
         }
     }
+}
+
+#[test]
+fn calls_wait_for_the_overdue_timers_that_overdue_timers_set() {
+    let mut game = Game::new();
+    game.commit("plan_marches", 20u32);
+    game.rig.pass(Duration::from_secs(6));
+    game.rig.fail_over(0);
+    assert_eq!(game.bank(), 20);
+}
+
+#[test]
+fn one_endless_chain_lets_no_call_overtake_other_timers() {
+    let mut game = Game::new();
+    game.commit("plan_raids", (1u32, u32::MAX));
+    game.commit("plan_spaced_raids", 3000u32);
+    game.rig.run_for(millis(1400), millis(100));
+    game.rig.pass(millis(100));
+    game.work_between_pauses(40, millis(400));
+    assert!(game.bank() > 2900);
+}
+
+#[test]
+fn calls_wait_for_a_large_repeating_tick_that_did_not_cause_the_outage() {
+    let mut game = Game::new();
+    game.commit("repeat_sieges", 5u32);
+    game.rig.run_seconds(12);
+    game.rig.log_runs = false;
+    (game.rig).start(&mut game.admin, game.rig.call("raze", String::new()));
+    game.rig.run_seconds(4);
+    game.rig.log_runs = true;
+    assert_eq!(game.bank(), 10);
+}
+
+#[test]
+fn a_pass_waits_for_the_end_of_a_chain_of_jobs() {
+    let mut game = Game::with_rent(Duration::from_secs(100), false);
+    game.commit("assess_and_collect", ());
+    game.rig.run_for(millis(2000), millis(1));
+    let size = game.rig.committed.memory_bytes();
+    set_limit(&mut game.rig, 1, size + size / 10, &[]);
+    game.rig.run_for(millis(300), millis(1));
+    set_limit(&mut game.rig, 1, 100 * size, &[]);
+    game.rig.run_for(millis(1200), millis(1));
+    let passes = game.passes();
+    assert!(
+        passes.len() > 20 && passes.iter().all(|it| it == "----abcd"),
+        "{passes:?}"
+    );
 }
 
 #[test]
