@@ -136,8 +136,8 @@ impl Simulation {
         self.agenda
             .after(LOOK_PERIOD, Event::Fault(FaultEvent::Operate));
         if !self.operator.has_founded {
-            self.operator.has_founded =
-                (0..3).all(|voter| self.status(voter).is_some_and(|status| status.serving));
+            self.operator.has_founded = (self.operator.voters.into_iter())
+                .all(|voter| self.status(voter).is_some_and(|status| status.serving));
             if self.status(0).is_some_and(|status| status.world.is_none()) {
                 self.found(0);
             }
