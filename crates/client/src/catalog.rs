@@ -372,6 +372,15 @@ mod tests {
         assert_eq!(from_each(&[premium])[1..], [None, Some(2)]);
     }
 
+    /// Its bindings are those of a client of the release that has removed the `was`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn the_first_client_never_reaches_a_call_that_has_taken_its_calls_name() {
+        let [buy, _, premium] = calls();
+        let id = reached(&mut Target::described(buy.into()), &[&premium]);
+        assert_eq!(id, None, "known issue: it does once the `was` is gone");
+    }
+
     #[test]
     fn a_saved_call_follows_its_id_to_its_new_name() {
         let [buy, mut pay, premium] = calls();

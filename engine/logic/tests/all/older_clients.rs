@@ -3,6 +3,7 @@
 use crate::rig::{Rig, assert_mentions, native};
 use worldkeep_logic::Module;
 use worldkeep_logic::migration::Plan;
+use worldkeep_schema::Crossing;
 
 macro_rules! release {
     ($name:ident, [$($table:ident),*], [$($call:ident),*], $($source:tt)*) => {
@@ -182,4 +183,53 @@ fn a_shorter_array_stops_clients_unless_a_publish_had_added_the_elements() {
     let releases = [&two_slots::MODULE, &four_slots::MODULE, &two_slots::MODULE];
     assert_eq!(plan_of(&releases[1..]).consent_needed(), ["clients:bag"]);
     assert!(plan_of(&releases).consent_needed().is_empty());
+}
+
+macro_rules! offers {
+    ($name:ident, $($offer:tt)*) => {
+        release! { $name, [Shop], [],
+            #[data] pub struct ItemId(pub u32);
+            #[data] pub struct Gold(pub u32);
+            #[data] pub enum Stall { Offer $($offer)* }
+            #[table(public)] pub struct Shop { #[key] pub id: u32, pub stall: Stall }
+        }
+    };
+}
+
+offers!(id_first, (ItemId, Gold));
+offers!(gold_first, (Gold, ItemId));
+
+/// A wrapper leaves no name in a schema, so the two releases have the same one.
+#[test]
+#[should_panic(expected = "known issue")]
+fn wrappers_of_one_type_change_places_only_with_consent() {
+    let plan = plan_of(&[&id_first::MODULE, &gold_first::MODULE]);
+    assert!(
+        !plan.consent_needed().is_empty(),
+        "known issue: the values keep their positions unasked"
+    );
+}
+
+macro_rules! pets {
+    ($name:ident, { $($pet:tt)* }, { $($hero:tt)* }) => {
+        release! { $name, [Hero], [],
+            #[data] pub struct Pet { pub level: u8, $($pet)* }
+            #[table(public)] pub struct Hero { #[key] pub id: u32, pub pet: Pet, $($hero)* }
+        }
+    };
+}
+
+pets!(named_hero, {}, { pub name: String });
+pets!(nameless, {}, {});
+pets!(named_pet, { #[default] pub name: String }, {});
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_dropped_column_does_not_stop_a_newer_client_with_a_field_of_its_name() {
+    let worlds = &plan_of(&[&named_hero::MODULE, &nameless::MODULE])
+        .schema
+        .tables[0];
+    let own = named_pet::MODULE.describe().schema.tables[0].row_type();
+    let recode = Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own);
+    assert!(recode.is_ok(), "known issue: a name is gone at every depth");
 }

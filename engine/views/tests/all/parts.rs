@@ -76,3 +76,21 @@ fn the_defaults_of_a_querys_parameters_are_bounded() {
     assert!(ask(2).is_ok());
     assert!(ask(1000).unwrap_err().reason.contains("defaults"));
 }
+
+/// A query does not say which release it was written for, so the publish can only ask for consent.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_new_column_does_not_hide_the_outer_one_that_an_older_query_means() {
+    let guilds_found = |columns: &[(&str, Type)], member| {
+        let guild = table("guild", &[("id", Type::U32)]);
+        let mut stage = Stage::new(schema(vec![guild, table("member", columns)]));
+        stage.put("guild", row![1u32]);
+        stage.put("member", member);
+        let query = "SELECT * FROM guild WHERE EXISTS (SELECT 1 FROM member WHERE home = id)";
+        stage.ask(1, query).map(|rows| rows.len()).ok()
+    };
+    let columns = ["who", "home", "id"].map(|name| (name, Type::U32));
+    assert_eq!(guilds_found(&columns[..2], row![7u32, 1u32]), Some(1));
+    let later = guilds_found(&columns, row![7u32, 1u32, 0u32]);
+    assert_eq!(later, Some(1), "known issue: `id` is now the member's");
+}
