@@ -5,7 +5,7 @@ A rule that stopped the harmful run would stop that one too. These are arguments
 
 | The harmful run | The harmless run | Why they are the same |
 | --- | --- | --- |
-| All three disks are put back, with no spare or edge in reach | The world stopped when the copies were taken, and starts now | Every disk has the same bytes. `without_a_witness_a_rollback_of_all_disks_gives_the_very_messages_of_a_restart` compares the messages. It replaces an expected failure that no mend could have passed |
+| All three disks are put back, with no spare or edge in reach | The world stopped when the copies were taken, and starts now | Every disk has the same bytes. `without_a_witness_a_rollback_of_all_disks_gives_the_very_messages_of_a_restart` compares the messages. So no mend can pass the expected failure for this loss |
 | C stops. A and B commit, and go back to copies from before that | C stops, and A and B lose power when the copies were taken | The same three disks. That holds for a sole voter's old disk too |
 | A and B go back to when C was out, and hear neither C nor an edge | C never returned, and A and B lost power then | The same two disks, and silence. This restart is what putting a voter out is for |
 | A stands in for C. B goes back to just before that, and C returns while A is away | Nobody ran the command, and B and C lost power | The command reached only A, and the disk of B that is gone |

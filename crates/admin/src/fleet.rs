@@ -342,7 +342,8 @@ impl Fleet {
 }
 
 fn not_serving(status: &Status) -> Option<String> {
-    (!status.serving).then(|| {
+    // The spare goes on serving while it takes a seat.
+    (!status.serving || status.role == Role::Recovering).then(|| {
         format!(
             "not serving: {}",
             status.waiting_for.as_deref().unwrap_or("loading the world")

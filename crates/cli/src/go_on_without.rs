@@ -83,7 +83,8 @@ impl GoOnWithout {
 
 fn wait_until_serving(pair: &[&Api]) -> Result<()> {
     let obstacle = |node: &&Api| match node.status() {
-        Ok(status) if status.serving => None,
+        // A node serves for some seconds without a primary, also while it takes a seat.
+        Ok(status) if status.serving && status.primary.is_some() => None,
         Ok(status) => Some(status.waiting_for.unwrap_or("the world to load".into())),
         Err(error) => Some(format!("{}: {error}", node.url())),
     };

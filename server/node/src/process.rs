@@ -148,9 +148,37 @@ impl Task {
     }
 }
 
+/// The least limit on tasks of the cgroups that `/proc/self/cgroup` lists as `groups`, and of their parents.
+fn cgroup_tasks_max(root: &Path, groups: &str) -> Option<u64> {
+    let directories = groups.lines().filter_map(|line| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+        // Version 2 names no controller, and version 1 has a directory for each.
+        matches!(controllers, "" | "pids").then(|| Path::new(controllers).join(path))
+    });
+    let read = |directory: &Path| {
+        let text = std::fs::read_to_string(root.join(directory).join("pids.max")).ok()?;
+        text.trim().parse::<u64>().ok()
+    };
+    (directories.filter_map(|it| it.ancestors().filter_map(read).min())).min()
+}
+
+#[test]
+fn a_limit_on_tasks_is_found_in_a_cgroup_or_its_parents() {
+    let root = tempfile::tempdir().unwrap();
+    for (group, limit) in [("a", "24\n"), ("a/b", "max\n"), ("pids/c", "30\n")] {
+        std::fs::create_dir_all(root.path().join(group)).unwrap();
+        std::fs::write(root.path().join(group).join("pids.max"), limit).unwrap();
+    }
+    let found = ["0::/a/b\n", "5:memory:/a\n4:pids:/c\n", "0::/\n"]
+        .map(|it| cgroup_tasks_max(root.path(), it));
+    assert_eq!(found, [Some(24), Some(30), None]);
+}
+
 /// Lets the process load a world on many cores.
 pub fn allow_parallel_loading() {
-    let threads_max = Limit::Threads.get();
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let tasks_max = cgroup_tasks_max(Path::new("/sys/fs/cgroup"), &groups);
+    let threads_max = Limit::Threads.get().into_iter().chain(tasks_max).min();
     let affordable = [
         least_memory_limit().map(|limit| limit / LIMIT_BYTES_PER_HELPER),
         threads_max.map(|limit| limit / LIMIT_THREADS_PER_HELPER),

@@ -1,9 +1,10 @@
-//! A loss that the voters let pass, and a slow catch-up. Each test is expected to fail, as docs/known-issues.md says.
+//! Losses that the voters let pass, and a slow catch-up. Each test is expected to fail, as docs/known-issues.md says.
 
 use worldkeep_cluster::Tuning;
 
 use crate::harness::{Cluster, FIRST_EDGE, ms};
 use crate::links::import;
+use crate::losses::{copies, restart_from};
 use crate::restarts::with_old_disks;
 
 /// The referee must be as old as the disks, or it would object first.
@@ -11,6 +12,18 @@ fn assert_no_old_world_serves(mut cluster: Cluster) {
     cluster.run(ms(5_000));
     let is_served = (1..=3).any(|voter| cluster.is_serving(voter));
     assert!(!is_served, "an old world serves");
+}
+
+#[test]
+#[should_panic(expected = "an old world serves")]
+fn three_old_disks_lose_no_commit_without_consent() {
+    let mut cluster = Cluster::new(0, Tuning::default(), 0);
+    let (old_disks, old_referee) = (copies(&mut cluster, [1, 2, 3]), cluster.referee.clone());
+    cluster.round_trip(1);
+    assert!(cluster.referee.records() > old_referee.records());
+    cluster.referee = old_referee;
+    restart_from(&mut cluster, old_disks);
+    assert_no_old_world_serves(cluster);
 }
 
 #[test]
