@@ -36,6 +36,8 @@ impl Simulation {
         let gone = self.agenda.pick(&self.operator.voters);
         self.isolate(gone, self.agenda.now + FOR_GOOD);
         self.faults.gone_for_good = Some(gone);
+        // A spare shows that only while it serves, and the operator vouches for no disk before.
+        self.note_catching_up();
         self.restart_without(gone);
     }
 

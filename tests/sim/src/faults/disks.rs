@@ -56,13 +56,17 @@ impl Simulation {
         self.are_others_whole(machine) && !self.faults.has_rotted
     }
 
-    pub(super) fn are_others_whole(&mut self, machine: usize) -> bool {
+    pub(super) fn note_catching_up(&mut self) {
         let status = self.faults.untrusted.and_then(|voter| self.status(voter));
         if status.is_some_and(|status| {
             status.serving || ![Role::Recovering, Role::Spare].contains(&status.role)
         }) {
             self.faults.untrusted = None;
         }
+    }
+
+    pub(super) fn are_others_whole(&mut self, machine: usize) -> bool {
+        self.note_catching_up();
         self.operator.is_free()
             && self.operator.keeps_log_on(machine)
             && self.faults.untrusted.is_none_or(|voter| voter == machine)
