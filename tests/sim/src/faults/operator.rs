@@ -28,8 +28,8 @@ pub(crate) struct Operator {
     pub(super) next_newcomer: usize,
     /// With a spare: the machine that was removed for good.
     removed: Option<usize>,
-    /// The tokens of such commands, and whom they name.
-    removals: BTreeMap<u64, usize>,
+    /// The tokens of such commands that have no answer yet, and whom they name.
+    pub(super) removals: BTreeMap<u64, usize>,
     commands_given: u64,
 }
 

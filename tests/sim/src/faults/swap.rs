@@ -53,7 +53,11 @@ impl Simulation {
                 let works = self
                     .status(survivor)
                     .is_some_and(|it| it.serving && it.primary.is_some());
-                if works && self.agenda.now.since(at) > millis(4_000) && self.agenda.one_in(4) {
+                if works
+                    && self.operator.removals.is_empty()
+                    && self.agenda.now.since(at) > millis(4_000)
+                    && self.agenda.one_in(4)
+                {
                     return self.end_swap(roles);
                 }
             }
