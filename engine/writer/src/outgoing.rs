@@ -43,7 +43,7 @@ pub struct Attempt {
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct AttemptId {
     pub host: String,
-    term: u64,
+    pub term: u64,
     request: u64,
 }
 

@@ -113,6 +113,7 @@ pub(crate) struct Model {
     counted: u32,
     /// Each order that a call has made, and whether it has had its answer.
     pub orders: BTreeMap<u64, bool>,
+    pub order_deadlines: BTreeMap<u64, Timestamp>,
     /// When the last tick was due, or ticking began.
     pub last_tick: Option<Timestamp>,
     /// The events of the transaction under way.
@@ -177,7 +178,14 @@ impl Model {
                 return Some(self.fuses_made);
             }
             Step::Douse => return self.fuses.pop_first().map(|_| 1),
-            Step::Order { order, .. } => _ = self.orders.insert(order, false),
+            Step::Order {
+                order,
+                retry_seconds,
+            } => {
+                self.orders.insert(order, false);
+                self.order_deadlines
+                    .insert(order, now + std::time::Duration::from_secs(retry_seconds));
+            }
             Step::StartTicking if self.last_tick.is_none() => self.last_tick = Some(now),
             Step::Sweep if self.sweeps_made < SWEEPS_MAX => {
                 self.sweeps_made += 1;

@@ -303,7 +303,6 @@ impl Oracle {
     }
 
     fn record(&mut self, applied: &Applied, tally: &mut Tally) -> Verdict {
-        self.shop.term = self.replica.history_mark().term;
         match &applied.receipt {
             Some(Receipt::Outcome { request, outcome }) => {
                 tally.add(outcome_kind(outcome));
@@ -314,7 +313,8 @@ impl Oracle {
                     tally.add("timers and hooks");
                     if let Tag::Delivered { order, status } = tag {
                         tally.add("HTTP answers taken");
-                        self.shop.check_answer(order, status)?;
+                        self.shop
+                            .check_answer(order, status, &self.model, &self.replica)?;
                     }
                     self.model.happen(tag, self.replica.time())?;
                 }

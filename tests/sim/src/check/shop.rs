@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use worldkeep_state::World;
+
 use super::model::Model;
 use super::{Verdict, check};
 
@@ -12,10 +14,8 @@ pub(crate) struct Shop {
     orders_by_key: BTreeMap<String, u64>,
     /// Each order with the status that an attempt of it ended in, or none for an error.
     endings: BTreeSet<(u64, Option<u16>)>,
-    /// That of the latest commit.
-    pub term: u64,
-    /// By order, when an attempt of it first ended in a status that is tried again.
-    retried_terms: BTreeMap<u64, u64>,
+    /// By order, the latest term whose primary has made an attempt.
+    terms: BTreeMap<u64, u64>,
 }
 
 impl Shop {
@@ -37,16 +37,23 @@ impl Shop {
         Ok(*count)
     }
 
-    pub fn end_attempt(&mut self, order: u64, status: Option<u16>) {
+    pub fn end_attempt(&mut self, order: u64, status: Option<u16>, term: u64) {
+        let latest = self.terms.entry(order).or_default();
+        *latest = term.max(*latest);
         self.endings.insert((order, status));
-        if status >= Some(500) {
-            self.retried_terms.entry(order).or_insert(self.term);
-        }
     }
 
-    pub fn check_answer(&self, order: u64, status: Option<u16>) -> Verdict {
-        // A later primary cannot know what became of that retry.
-        let may_be_lost = (self.retried_terms.get(&order)).is_some_and(|&term| term != self.term);
+    pub fn check_answer(
+        &self,
+        order: u64,
+        status: Option<u16>,
+        model: &Model,
+        world: &World,
+    ) -> Verdict {
+        // A later primary cannot know what became of a retry, and may make none after the deadline.
+        let may_be_lost = self.endings.contains(&(order, Some(503)))
+            && self.terms[&order] < world.history_mark().term
+            && (model.order_deadlines.get(&order)).is_some_and(|&it| world.time() > it);
         check!(
             Atomic,
             self.endings.contains(&(order, status)) || status.is_none() && may_be_lost,

@@ -26,7 +26,7 @@ impl Simulation {
             true => self.agenda.pick(&[Some(200), Some(404), Some(503), None]),
             false => Some(200),
         };
-        self.oracle.shop.end_attempt(order, status);
+        self.oracle.shop.end_attempt(order, status, id.term);
         let response = status.map(|status| Response {
             status,
             headers: Vec::new(),
