@@ -86,6 +86,8 @@ pub(crate) struct Calls {
     evictions: u8,
     /// The `sign_ins` of this client's first Welcome on the stream since it was made or had stopped.
     sign_in: Option<u64>,
+    /// For the Hello.
+    pub sign_in_id: u32,
     /// Whether another client has signed in on the stream since.
     is_older: bool,
     /// The evictions since the last Welcome.
@@ -313,7 +315,8 @@ impl Calls {
 
     /// The token is now another player's, or may be.
     pub fn switch_player(&mut self) {
-        (self.identity, self.sign_in, self.has_switched) = (None, None, true);
+        self.stopped();
+        (self.identity, self.has_switched) = (None, true);
         // No node has said whose these are, and none will.
         (self.pending.iter_mut())
             .filter(|call| call.owner.is_none() && call.sequence.is_none())
@@ -392,6 +395,12 @@ impl Calls {
     /// Only the program can start the client again, and that is a sign-in.
     pub fn stopped(&mut self) {
         self.sign_in = None;
+        self.sign_in_id = self.sign_in_id.wrapping_add(1).max(1);
+    }
+
+    /// Whether to wait before taking the stream back, so that a newer client can finish its calls and leave.
+    pub fn gives_way(&self) -> bool {
+        self.is_older && self.evictions > EVICTIONS_MAX
     }
 
     /// Whether it is leaving, and no call depends on the stream any more.
@@ -734,6 +743,7 @@ impl Calls {
             withholds: self.withholds,
             queue: std::mem::take(&mut self.queue),
             identity: self.identity,
+            sign_in_id: self.sign_in_id,
             has_switched: self.has_switched,
             left_streams: std::mem::take(&mut self.left_streams),
             ..Calls::new(None, self.manual_acknowledge)

@@ -36,7 +36,7 @@ pub(crate) struct Dialer {
     held_since: Option<Moment>,
     /// Set from when a live node falls silent until another is live.
     connect_patience: Option<Duration>,
-    delay_max: Duration,
+    pub delay_max: Duration,
     random: fastrand::Rng,
 }
 

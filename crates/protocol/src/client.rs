@@ -102,7 +102,7 @@ fn write_variant(out: &mut Vec<u8>, number: u64, fields: &impl Codec) {
     fields.encode(out);
 }
 
-#[derive(Clone, Debug, Codec, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Hello {
     /// First, so that every version can read it.
     pub version: u32,
@@ -130,6 +130,51 @@ pub struct Hello {
     pub has_new_queries: bool,
     /// That of the last Welcome. A node of another build sends a snapshot, whatever the offset.
     pub build: u64,
+    /// A random number that a client keeps until it stops or switches players. It is 0, and not sent,
+    /// without [`Features::SIGN_INS`].
+    pub sign_in_id: u32,
+}
+
+impl Codec for Hello {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.version.encode(out);
+        self.features.encode(out);
+        self.token.encode(out);
+        self.presence.encode(out);
+        self.resume.encode(out);
+        self.schema_hash.encode(out);
+        self.queries.encode(out);
+        self.history.encode(out);
+        self.settled.encode(out);
+        self.suspended.encode(out);
+        self.has_new_queries.encode(out);
+        self.build.encode(out);
+        if self.features.has(Features::SIGN_INS) {
+            self.sign_in_id.encode(out);
+        }
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (version, features): (_, Features) = Codec::decode(reader)?;
+        Ok(Hello {
+            version,
+            features,
+            token: Codec::decode(reader)?,
+            presence: Codec::decode(reader)?,
+            resume: Codec::decode(reader)?,
+            schema_hash: Codec::decode(reader)?,
+            queries: Codec::decode(reader)?,
+            history: Codec::decode(reader)?,
+            settled: Codec::decode(reader)?,
+            suspended: Codec::decode(reader)?,
+            has_new_queries: Codec::decode(reader)?,
+            build: Codec::decode(reader)?,
+            sign_in_id: match features.has(Features::SIGN_INS) {
+                true => Codec::decode(reader)?,
+                false => 0,
+            },
+        })
+    }
 }
 
 impl Hello {
@@ -148,6 +193,7 @@ impl Hello {
             suspended: Vec::new(),
             has_new_queries: false,
             build: 0,
+            sign_in_id: 0,
         }
     }
 }

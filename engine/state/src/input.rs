@@ -27,6 +27,8 @@ pub struct Seen {
     /// Of the stream to attach, or 0.
     epoch: u64,
     pub purpose: Purpose,
+    /// The Hello's, or 0.
+    pub sign_in_id: u32,
 }
 
 /// Why a client connects.
@@ -50,6 +52,7 @@ impl Seen {
             next_stream: world.next_stream(),
             epoch: (stream.and_then(|id| world.stream(id))).map_or(0, Stream::epoch),
             purpose: Purpose::Unknown,
+            sign_in_id: 0,
         }
     }
 

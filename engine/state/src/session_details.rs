@@ -14,13 +14,19 @@ pub struct SessionDetails {
     pub sign_ins: u64,
     /// A digest of the claims that the connect hook has passed, unless there were none.
     pub passed_claims: Option<[u8; 16]>,
-    /// Set from when game logic ends the session until another starts.
+    /// Those of the latest clients of this session.
+    pub sign_in_ids: Vec<u32>,
+    /// The last time that game logic ended a session of this stream.
     pub ending: Option<Ending>,
 }
 
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]
 pub struct Ending {
     pub reason: String,
+    /// Those of its clients, which may not come back even once another session has started.
+    pub sign_in_ids: Vec<u32>,
+    /// Whether no session has started since.
+    pub is_latest: bool,
     /// The first connection that the reason was sent to. It may not have arrived.
     pub sent_to: Option<Attachment>,
 }

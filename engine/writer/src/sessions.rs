@@ -194,7 +194,7 @@ impl Writer {
                     stream,
                     seen,
                 ) {
-                    Ok(session) => self.open_session(session, seen.purpose, claims, when)?,
+                    Ok(session) => self.open_session(session, seen, claims, when)?,
                     Err(reason) => self.ledger.record(&Cause::OpenRefused(attachment, reason)),
                 }
             }
@@ -291,6 +291,9 @@ impl Writer {
             && let Some(reason) =
                 self.missed_ending(stream, principal.identity, attachment, seen.purpose)
         {
+            return Err(CloseReason::Denied(reason));
+        }
+        if let Some(reason) = self.ending_of_sign_in(principal.identity, seen.sign_in_id) {
             return Err(CloseReason::Denied(reason));
         }
         let world = &self.ledger.world;

@@ -50,7 +50,8 @@ namespace Worldkeep.Tests
             (byte, ulong) BuildAndOffsetOfNextHello()
             {
                 node.Close(EndReason.Silent);
-                return (node.Link.Sent[0].Last(), node.Offset);
+                // Only the sign-in's ID, a varint, follows the build.
+                return (Enumerable.Reverse(node.Link.Sent[0]).Skip(1).First(it => it < 0x80), node.Offset);
             }
             Check.Equal(((byte)6, 1ul), BuildAndOffsetOfNextHello());
             node.Build = 7;

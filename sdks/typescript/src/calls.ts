@@ -241,6 +241,8 @@ export class Calls {
   private evictions = 0;
   /** The `signIns` of this client's first Welcome on the stream since it was made or had stopped. */
   private signIn: number | null = null;
+  /** For the Hello. */
+  signInId = 1 + Math.floor(Math.random() * 2 ** 31);
   /** Whether another client has signed in on the stream since. */
   private isOlder = false;
   /** The evictions since the last Welcome. */
@@ -356,6 +358,16 @@ export class Calls {
     return this.signIn !== null;
   }
 
+  private signOut(): void {
+    this.signIn = null;
+    this.signInId++;
+  }
+
+  /** Whether to wait before taking the stream back, so that a newer client can finish its calls and leave. */
+  get givesWay(): boolean {
+    return this.isOlder && this.evictions > EVICTIONS_MAX;
+  }
+
   /** Whether it is leaving, and no call depends on the stream any more. */
   get mustLeaveNow(): boolean {
     return this.isLeaving && !this.pending[0]?.sequence;
@@ -382,7 +394,8 @@ export class Calls {
 
   /** The token is now another player's, or may be. */
   switchPlayer(): void {
-    this.identity = this.signIn = null;
+    this.signOut();
+    this.identity = null;
     this.hasSwitched = true;
     // No node has said whose these are, and none will.
     for (const call of this.pending) if (call.owner === null && !call.sequence) call.cancel();
@@ -831,7 +844,7 @@ export class Calls {
    * stays pending, for a save or a reconnect to tell whether a copy had got through.
    */
   stop(error: ConnectionError): void {
-    this.signIn = null;
+    this.signOut();
     for (const call of this.pending) {
       if (!call.restored || error.kind === "closed") call.cancel();
       call.wasStopped = true;

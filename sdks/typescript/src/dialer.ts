@@ -35,7 +35,7 @@ export class Dialer {
   constructor(
     nodes: readonly string[],
     private readonly preferred: number | undefined,
-    private readonly delayMaxMs: number,
+    readonly delayMaxMs: number,
   ) {
     if (nodes.length === 0) throw new TypeError("the list of nodes is empty");
     this.urls = nodes.map(socketUrl);

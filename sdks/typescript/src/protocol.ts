@@ -144,7 +144,7 @@ const resume = c.struct({
 });
 
 export const historyMark = c.struct({ term: c.u64, offset: c.counter });
-const hello = c.struct({
+const helloStart = c.struct({
   version: c.u32,
   features: c.u64,
   token: c.string,
@@ -158,6 +158,16 @@ const hello = c.struct({
   hasNewQueries: c.bool,
   build: c.u64,
 });
+const hello: c.Codec<c.ValueOf<typeof helloStart> & { readonly signInId: number }> = {
+  read(reader) {
+    const start = helloStart.read(reader);
+    return { ...start, signInId: start.features & Feature.SignIns ? c.u32.read(reader) : 0 };
+  },
+  write(writer, { signInId, ...start }) {
+    helloStart.write(writer, start);
+    if (start.features & Feature.SignIns) c.u32.write(writer, signInId);
+  },
+};
 
 const clientVariants = c.variants({
   Hello: hello,

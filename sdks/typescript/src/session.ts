@@ -314,6 +314,7 @@ export class Session {
       suspended,
       hasNewQueries,
       build: this.state.nodeBuild,
+      signInId: calls.signInId,
     };
     questions.askAgain();
     this.mayTimeCall = calls.length === 0;
@@ -559,7 +560,9 @@ export class Session {
       this.stop(reason);
       return;
     }
-    this.after(this.dialer.lost(recovery === "elsewhere"), () => this.connect());
+    const delayMs = this.dialer.lost(recovery === "elsewhere");
+    const givesWay = reason.close?.tag === "Superseded" && this.state.calls.givesWay;
+    this.after(givesWay ? this.dialer.delayMaxMs : delayMs, () => this.connect());
     this.tellOfLoss(node, reason);
   }
 

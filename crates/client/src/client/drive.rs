@@ -498,6 +498,9 @@ impl Client {
             }
             recovery => {
                 self.session.due = self.rest.dialer.lost(now, recovery == Recovery::Elsewhere);
+                if reason == Reason::Node(CloseReason::Superseded) && self.rest.calls.gives_way() {
+                    self.session.due = now + self.rest.dialer.delay_max;
+                }
                 if recovery == Recovery::SameNode {
                     self.rest.dialer.node = node;
                 }

@@ -121,7 +121,11 @@ impl Client {
     pub fn new(config: Config) -> Self {
         let dialer = Dialer::new(&config);
         let history = config.saved.as_ref().and_then(|saved| saved.history);
-        let calls = Calls::new(config.saved, config.manual_acknowledge);
+        let mut calls = Calls::new(config.saved, config.manual_acknowledge);
+        calls.sign_in_id = (config
+            .seed
+            .map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed))
+        .u32(1..);
         let rest = Rest {
             last_ticket: calls.len() as u64,
             used_at: Moment(0),

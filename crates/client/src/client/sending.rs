@@ -30,6 +30,7 @@ impl Client {
             queries: rest.queries.for_hello(rest.resumable),
             settled: rest.calls.settled(),
             build: rest.node_build,
+            sign_in_id: rest.calls.sign_in_id,
             ..Hello::new(rest.token.clone())
         };
         hello.features.0 |= Features::MOVES.0 * u64::from(rest.allows_moves);

@@ -76,12 +76,39 @@ fn a_call_that_has_waited_a_second_frees_the_outcomes_that_nobody_wants() {
 fn only_a_logout_makes_a_reconnect_a_sign_in() {
     for logs_out in [false, true] {
         let mut harness = Harness::live(config());
+        harness.cut();
+        let first_id = harness.greet().sign_in_id;
         if logs_out {
             harness.client.close();
         }
         harness.client.reconnect();
         harness.effects();
         harness.cut();
-        assert_eq!(harness.greet().features.has(Features::CONTINUES), !logs_out);
+        let hello = harness.greet();
+        assert_eq!(hello.features.has(Features::CONTINUES), !logs_out);
+        assert_eq!(hello.sign_in_id == first_id, !logs_out);
+    }
+}
+
+#[test]
+fn the_older_of_two_clients_on_a_stream_gives_the_newer_time_to_leave() {
+    let mut harness = Harness::live(config());
+    for evictions in 1..=3 {
+        harness.receive(Frame::from(10).message(ServerMessage::Close(CloseReason::Superseded)));
+        let evicted_at = harness.now;
+        harness.greet();
+        assert_eq!(
+            harness.now.since(evicted_at) >= config().retry_delay_max,
+            evictions == 3
+        );
+        let mut message = welcome(1, 1, 0);
+        if let ServerMessage::Welcome(welcome) = &mut message {
+            (welcome.features, welcome.sign_ins) = (Features::SIGN_INS, 1);
+        }
+        harness.receive(
+            Frame::from(10)
+                .message(message)
+                .block(10, true, &[], Frame::default()),
+        );
     }
 }

@@ -67,6 +67,7 @@ impl Opening {
         let stream = hello.resume.as_ref().map(|resume| resume.stream);
         let mut seen = Seen::of(world, stream).after_idling(idle);
         seen.purpose = self.greeting.purpose();
+        seen.sign_in_id = hello.sign_in_id;
         Input::Open {
             attachment: Attachment {
                 node_boot,

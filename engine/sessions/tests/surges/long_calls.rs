@@ -52,8 +52,6 @@ fn long_calls_do_not_keep_a_narrow_feed_to_themselves() {
 #[test]
 #[should_panic(expected = "calm players are refused")]
 fn calls_that_each_take_the_feed_over_half_a_second_spare_calm_players() {
-    for seed in 0..8 {
-        let refused = calm_refused_at_the_end(100_000, 60_000, seed);
-        assert!(refused <= 0.05, "calm players are refused: {refused}");
-    }
+    let refused = calm_refused_at_the_end(100_000, 60_000, 0);
+    assert!(refused <= 0.05, "calm players are refused: {refused}");
 }

@@ -4,13 +4,23 @@ use super::NotYet;
 use super::hooks::When;
 use crate::Writer;
 use worldkeep_schema::StreamId;
-use worldkeep_state::{Purpose, Session, SessionDetails, SessionStatus};
+use worldkeep_state::{Purpose, Seen, Session, SessionDetails, SessionStatus};
+
+/// Each reload of a page adds one to a session.
+const SIGN_IN_IDS_MAX: usize = 8;
+
+pub(super) fn add_sign_in(ids: &mut Vec<u32>, id: u32) {
+    if id != 0 && !ids.contains(&id) {
+        ids.push(id);
+        ids.drain(..ids.len().saturating_sub(SIGN_IN_IDS_MAX));
+    }
+}
 
 impl Writer {
     pub(super) fn open_session(
         &mut self,
         session: Session,
-        purpose: Purpose,
+        seen: Seen,
         claims: &Vec<(String, String)>,
         when: When,
     ) -> Result<(), NotYet> {
@@ -21,11 +31,14 @@ impl Writer {
         self.in_one_batch(|this| {
             // The hook reads the ID. If it turns the client away, that names no session.
             if let Some(before) = before.filter(|it| it.epoch != session.epoch) {
-                this.note_return(&before, &session, purpose);
+                this.note_return(&before, &session, seen.purpose);
             }
             this.change_session(session, claims, when)?;
             if this.session_attached_as(session.attachment).is_some() {
-                this.change_details(session.stream, |it| it.ending = None);
+                this.change_details(session.stream, |it| {
+                    it.ending.iter_mut().for_each(|it| it.is_latest = false);
+                    add_sign_in(&mut it.sign_in_ids, seen.sign_in_id);
+                });
                 let is_resume = before.is_some_and(|it| it.keeps_online());
                 if !is_resume || this.have_passed(&session, claims) {
                     this.keep_claims(&session, claims);

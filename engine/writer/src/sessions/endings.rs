@@ -1,5 +1,6 @@
 //! Ends the sessions that game logic has asked to end.
 
+use super::details::add_sign_in;
 use super::hooks::When;
 use crate::Writer;
 use crate::shares::WorkKind;
@@ -20,7 +21,11 @@ impl Writer {
         self.world()
             .stream(stream)
             .filter(|it| it.owner() == asker)?;
-        let mut ending = self.world().session_details(stream).ending?;
+        let mut ending = self
+            .world()
+            .session_details(stream)
+            .ending
+            .filter(|it| it.is_latest)?;
         let is_first = *ending.sent_to.get_or_insert(attachment) == attachment;
         match purpose {
             Purpose::SignIn => return None,
@@ -34,15 +39,34 @@ impl Writer {
         Some(reason)
     }
 
+    /// On any stream, since a client whose Welcome was lost does not know its own.
+    pub(super) fn ending_of_sign_in(&self, player: Identity, id: u32) -> Option<String> {
+        let world = self.world();
+        let streams = world
+            .streams_of(player, StreamId(0))
+            .take_while(|_| id != 0);
+        let mut endings =
+            streams.filter_map(|it| world.session_details(it.session().stream).ending);
+        Some(endings.find(|it| it.sign_in_ids.contains(&id))?.reason)
+    }
+
     fn keep_reason(&mut self, session: &Session, reason: &str) {
         // After a failover, the sessions of the node that died still count as attached.
         let is_connected = session.status == SessionStatus::Attached
             && (self.lead.sessions.leases).contains_key(&session.attachment.node_boot);
-        let ending = Ending {
-            reason: reason.into(),
-            sent_to: is_connected.then_some(session.attachment),
-        };
-        self.change_details(session.stream, |it| it.ending = Some(ending));
+        self.change_details(session.stream, |details| {
+            let mut sign_in_ids =
+                (details.ending.take()).map_or_else(Vec::new, |it| it.sign_in_ids);
+            for id in details.sign_in_ids.drain(..) {
+                add_sign_in(&mut sign_in_ids, id);
+            }
+            details.ending = Some(Ending {
+                reason: reason.into(),
+                sign_in_ids,
+                is_latest: true,
+                sent_to: is_connected.then_some(session.attachment),
+            });
+        });
     }
 
     /// Must follow any logic before the next call runs, and before the batch is closed. So the

@@ -123,3 +123,24 @@ fn nothing_is_left_of_a_forgotten_stream() {
     rig.run_seconds(retention.as_secs() + 2);
     assert_eq!(rows(&rig), before);
 }
+
+#[test]
+fn an_ended_sign_in_stays_ended_without_its_stream_and_beside_a_later_session() {
+    let mut rig = Rig::without_module(WriterConfig::default());
+    let mut admin = rig.open(ADMIN, false);
+    rig.ask(&mut admin, Action::Publish(publish(&game::MODULE)));
+    let mut open = |id, stream, purpose| {
+        let mut open = rig.open_input(1, true, stream);
+        if let Input::Open { seen, .. } = &mut open {
+            (seen.sign_in_id, seen.purpose) = (id, purpose);
+        }
+        rig.try_open(&open).map(|it| it.stream)
+    };
+    let denied = Err(CloseReason::Denied(REASON.into()));
+    let phone = open(1, None, Purpose::SignIn).ok();
+    open(2, None, Purpose::SignIn).unwrap();
+    assert_eq!(open(1, None, Purpose::SignIn), denied);
+    open(3, phone, Purpose::SignIn).unwrap();
+    assert_eq!(open(1, phone, Purpose::Continue), denied);
+    open(3, phone, Purpose::Continue).unwrap();
+}

@@ -26,6 +26,10 @@ pub struct Adapter {
 /// What the events so far add up to.
 #[derive(Default)]
 struct History {
+    /// Those of the latest token that the client was given.
+    claims: Option<String>,
+    /// Each switch of players may empty the cache once.
+    switches: u32,
     rows: Rows,
     offset: u64,
     /// The stream and number of the last call to finish.
@@ -60,6 +64,11 @@ impl Adapter {
     }
 
     pub fn send(&mut self, command: &Value) -> Result<()> {
+        if let Some(token) = command["token"].as_str() {
+            let claims = token.split('.').nth(1).unwrap_or(token);
+            let last = self.history.claims.replace(claims.into());
+            self.history.switches += u32::from(last.is_some_and(|it| it != claims));
+        }
         (self.input.write_all(format!("{command}\n").as_bytes())).context("the adapter has exited")
     }
 
@@ -99,6 +108,12 @@ impl Adapter {
     fn take_in(&mut self, line: &str) -> Result<()> {
         let mut event: Value = serde_json::from_str(line)?;
         if event["event"] == "snapshot" && event["offset"] == 0 {
+            // No scenario erases commits, which is the only other cause.
+            ensure!(
+                self.history.switches > 0,
+                "the cache was emptied without a switch of players"
+            );
+            self.history.switches -= 1;
             (event["event"], self.history.offset) = (json!("emptied"), 0);
         }
         let kind = event["event"]

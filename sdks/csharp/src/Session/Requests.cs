@@ -149,7 +149,13 @@ namespace Worldkeep
         /// <summary>Whether the next Hello goes on with a session, and is no sign-in.</summary>
         public bool ContinuesSession => signIn != null;
 
-        public void SignOut() => signIn = null;
+        /// <summary>For the Hello.</summary>
+        public uint SignInId { get; private set; } = 1 + (uint)(Guid.NewGuid().GetHashCode() & int.MaxValue);
+
+        /// <summary>Whether to wait before taking the stream back, so that a newer client can finish its calls and leave.</summary>
+        public bool GivesWay => isOlder && evictions > EvictionsMax;
+
+        public void SignOut() => (signIn, SignInId) = (null, SignInId + 1);
 
         public bool MayNumber => nextSequence != 0 && identity != null && !IsLeaving;
 
@@ -177,7 +183,8 @@ namespace Worldkeep
         /// <summary>The token is now another player's, or may be.</summary>
         public void SwitchPlayer()
         {
-            (identity, signIn, hasSwitched) = (null, null, true);
+            SignOut();
+            (identity, hasSwitched) = (null, true);
             // No node has said whose these are, and none will.
             foreach (var request in pending.Where(request => request.Owner == null && !request.HasNumber)) request.Cancel();
         }

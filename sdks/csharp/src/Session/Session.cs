@@ -239,7 +239,7 @@ namespace Worldkeep
             Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
             Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
-            outgoing.Varint(nodeBuild);
+            outgoing.Varint(nodeBuild).Varint(Requests.SignInId);
             Questions.AskAgain();
             ServerClock.Greeted(Clock.Now);
             Send(outgoing.Length);
@@ -416,6 +416,7 @@ namespace Worldkeep
                 Release(reason);
             }
             else connectAt = Dialer.Lost(Clock.Now, recovery == Recovery.Elsewhere);
+            if (reason.Reason == EndReason.Superseded && Requests.GivesWay) connectAt = Clock.Now + options.RetryDelayMax.TotalMilliseconds;
             if (recovery == Recovery.SameNode) Dialer.Node = node;
             if (recovery != Recovery.Stop) EmptyStaleCache();
             client.RaiseEnded(reason, recovery == Recovery.Stop);

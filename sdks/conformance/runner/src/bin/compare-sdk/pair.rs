@@ -85,7 +85,7 @@ fn messages(bytes: &[u8]) -> Result<Vec<String>> {
     while !reader.is_empty() {
         let mut message = ClientMessage::decode(&mut reader)?;
         if let ClientMessage::Hello(hello) = &mut message {
-            hello.features = Features::default();
+            (hello.features, hello.sign_in_id) = (Features::default(), 0);
             hello.queries.sort_by_key(|(id, _)| *id);
         }
         lines.extend((message != ClientMessage::Ping).then(|| format!("{message:?}")));
