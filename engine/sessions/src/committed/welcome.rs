@@ -116,8 +116,10 @@ impl CommittedState {
         let acknowledged =
             acknowledged.max(passed.last().map_or(stream.acknowledged(), |it| it.last));
         let (marks, term) = (stream.marks_after(acknowledged), world.history_mark().term);
+        // That one adds a field, which a client that has not asked for it must not get.
+        let unasked = Features::SIGN_INS.0 & !hello.features.0;
         let welcome = Welcome {
-            features: Features::OFFERED,
+            features: Features(Features::OFFERED.0 & !unasked),
             world: *id,
             identity: principal.identity,
             stream: stream_id,
