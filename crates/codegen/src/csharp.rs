@@ -92,7 +92,9 @@ fn starts_as_zeros(ty: &Type) -> bool {
     match ty {
         _ if ty.as_array().is_some() => false,
         Type::String | Type::Bytes | Type::List(_) | Type::Enum(_) => false,
-        Type::Struct(inner) => inner.fields.iter().all(|it| starts_as_zeros(&it.ty)),
+        Type::Struct(inner) => inner.fields.iter().all(|it| {
+            starts_as_zeros(&it.ty) && it.default.iter().flatten().all(|&byte| byte == 0)
+        }),
         _ => true,
     }
 }
@@ -416,4 +418,15 @@ fn block(head: &str, members: impl IntoIterator<Item = String>) -> String {
 fn indent(text: &str) -> String {
     let indented = |line: &str| format!("    {line}").trim_end().to_owned();
     Vec::from_iter(text.lines().map(indented)).join("\n")
+}
+
+#[test]
+fn a_default_of_zeros_is_kept_for_a_struct_whose_fields_have_other_defaults() {
+    let defaulted = |ty, byte| Field {
+        default: Some(vec![byte]),
+        ..Field::new("it", ty)
+    };
+    let parameter = |own| defaulted(Type::structure("Tip", vec![defaulted(Type::U32, own)]), 0);
+    assert_eq!(default_of_property(&parameter(50), true), Some(&[0][..]));
+    assert_eq!(default_of_property(&parameter(0), true), None);
 }

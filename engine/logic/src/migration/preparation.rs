@@ -47,7 +47,7 @@ enum Halt {
 impl Preparation {
     /// Gives the plan back if it has no more than `step_rows` rows to work on, and none for a conversion.
     pub fn begin(
-        plan: Plan,
+        mut plan: Plan,
         step_rows: u32,
         records: &mut impl Records,
         logic: &mut dyn Logic,
@@ -72,7 +72,13 @@ impl Preparation {
                 .max(table.row_bytes() * step_rows as usize / RECORD_BYTES);
             // The module's code may take any time for a row.
             let is_slow = size > 0 && plan.rewrites.get(&new.id).is_some_and(Rewrite::runs_code);
-            match at_once.checked_sub(size).filter(|_| !is_slow) {
+            match at_once.checked_sub(size) {
+                // Keeping a draft current would convert all that a tick writes, again and again.
+                Some(left) if is_slow => {
+                    at_once = left;
+                    drafts.push((new.id, table.slot_count()));
+                    plan.drafts_given_up.push(new.id);
+                }
                 Some(left) => at_once = left,
                 None if is_rewritten => drafts.push((new.id, table.slot_count())),
                 None => indexes.extend(added.map(|index| (new.id, index.clone()))),

@@ -532,6 +532,26 @@ fn columns_are_added_with_no_pass_over_the_rows_and_no_room_for_a_copy() {
 }
 
 #[test]
+fn a_small_table_that_keeps_being_written_is_converted_twice_at_most() {
+    let (mut rig, count) = (Rig::without_module(WriterConfig::default()), 50u32);
+    let (mut admin, mut player) = (rig.open(ADMIN, false), rig.open(ADMIN, false));
+    rig.ask(&mut admin, Action::Publish(publish(&plain::MODULE)));
+    rig.ask(&mut admin, rig.call("put", (0u32, count, 0u32)));
+    let request = rig.start(&mut admin, Action::Publish(publish(&remeshed::MODULE)));
+    let (mut spent, mut kind) = (std::time::Duration::ZERO, 0u32);
+    while !rig.outcomes.contains_key(&request) {
+        kind += 1;
+        rig.start(&mut player, rig.call("put", (0u32, count, kind)));
+        let before = rig.clock.now;
+        rig.poll();
+        spent += rig.clock.now.since(before);
+        rig.pass(ROW_TIME);
+    }
+    assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }));
+    assert!(spent < 3 * count * ROW_TIME, "{spent:?}");
+}
+
+#[test]
 fn a_slow_conversion_holds_calls_for_a_few_rows_at_most_and_misses_no_write() {
     for (module, shift, count) in [
         (&remeshed::MODULE, 0, 200u32),
