@@ -27,6 +27,10 @@ use crate::{EdgeId, Lane, Peer, VoterId};
 pub(crate) use encoding::{Added, decode, decode_entries, encode};
 
 #[derive(Clone, Debug, Codec)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a message is encoded or handled as soon as it is made"
+)]
 pub(crate) enum Message {
     /// Step 1 of the restart rule. Voters also ask it now and then, to compare rosters.
     Query {
