@@ -4,6 +4,9 @@
 //! entry of its own, which has its own deadline and is kept whatever becomes of the call, and the call
 //! starts again. If the data is stale even then, the call has itself changed a source, and builds the
 //! data on its own time.
+//!
+//! A rebuild overwrites the old data, and so also takes the copy that would undo it. If there is no
+//! room for that, it runs in a new instance, where it takes no more than the first build did.
 
 use crate::fault::Fault;
 use crate::limits::{PAST_DEADLINE, PAST_MEMORY};
@@ -33,6 +36,14 @@ pub(crate) struct Derivations {
     pub builds_freely: bool,
     /// What has been built since the call first started.
     built_for_call: Vec<u32>,
+    /// How many of those went with an instance that was given up.
+    lost_for_call: usize,
+    /// What the instance has built, or is building.
+    held: Vec<u32>,
+    /// How many of those it had before the build under way.
+    held_before_build: usize,
+    /// Whether the last build replaced any of those.
+    is_rebuild: bool,
     /// The tables that a build under way has read, with their fingerprints.
     sources: Option<Vec<(TableId, u64)>>,
     /// A build would fail again on the same tables, and take as long to do so.
@@ -54,6 +65,7 @@ impl Derivations {
     pub fn begin_call(&mut self) {
         if self.wanted.is_none() {
             self.built_for_call.clear();
+            self.lost_for_call = 0;
         }
     }
 
@@ -87,7 +99,12 @@ impl Derivations {
             }
             return Err(failed.fault.clone());
         }
-        if self.builds_freely || self.built_for_call.contains(&kind.position) {
+        if self.builds_freely || self.built_for_call[self.lost_for_call..].contains(&kind.position)
+        {
+            match self.held.iter().position(|&it| it == kind.position) {
+                Some(place) => self.is_rebuild |= place < self.held_before_build,
+                None => self.held.push(kind.position),
+            }
             return Ok(());
         }
         self.wanted = Some(kind);
@@ -98,6 +115,18 @@ impl Derivations {
         self.built_for_call.push(kind.position);
         self.failed.retain(|it| it.position != kind.position);
         (self.builds_freely, self.sources) = (true, Some(Vec::new()));
+        (self.held_before_build, self.is_rebuild) = (self.held.len(), false);
+    }
+
+    /// Whether a build that lacked memory is to run again in a new instance. A first build is not,
+    /// or two kinds that do not fit together would displace each other at every call.
+    pub fn start_anew(&mut self) -> bool {
+        if !self.is_rebuild || self.lost_for_call > 0 {
+            return false;
+        }
+        self.lost_for_call = self.built_for_call.len();
+        self.held.clear();
+        true
     }
 
     /// Returns only a fault for which the voters' memory is to blame. The call meets any other when
@@ -110,6 +139,9 @@ impl Derivations {
     ) -> Result<(), Fault> {
         let sources = self.sources.take().unwrap_or_default();
         let mut until = self.inner_failure_ends.take();
+        if built.is_err() {
+            self.held.truncate(self.held_before_build);
+        }
         let fault = match built {
             Ok(()) | Err(Fault::Host(_)) => return built,
             Err(_) if transaction.has_lacked_memory() => return built,

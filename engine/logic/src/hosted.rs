@@ -122,6 +122,13 @@ impl<R: Runtime> Hosted<R> {
         let input = abi::Entry::Derive(kind.position).to_bytes();
         let built = self.runtime.enter(&input, &mut bridge).map(drop);
         self.runtime.keep();
+        let lacked_memory = matches!(&built, Err(Fault::Other(it)) if it == limits::NO_ROOM);
+        if lacked_memory && self.derivations.start_anew() {
+            self.log.forget_entry();
+            self.runtime.reset();
+            transaction.forget_module();
+            return self.derive(kind, transaction);
+        }
         // The call that needs the data fails in the same words, but in another place.
         if let Err(fault) = &built
             && !self.log.backtrace.is_empty()

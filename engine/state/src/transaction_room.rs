@@ -73,12 +73,18 @@ impl Transaction<'_> {
         self.world.pending.room.module_bytes = bytes;
     }
 
+    /// For an instance that was denied memory, and has been given up for a new one.
+    pub fn forget_module(&mut self) {
+        let room = &mut self.world.pending.room;
+        (room.module_bytes, room.spent_room) = (0, None);
+    }
+
     /// Counts what its caller holds for it.
     pub fn count_held(&mut self, bytes: usize) {
         self.world.pending.room.held_bytes += bytes;
     }
 
-    /// The world leaves the module what it has had, so a new primary can build the same data again.
+    /// The world leaves the module what its present instance holds, but knows nothing of earlier ones.
     pub fn has_room_for_module(&mut self) -> bool {
         let is_migration = self.world.pending.room_bytes.is_some();
         let Some(limit) = self.world.memory_limit().filter(|_| !is_migration) else {

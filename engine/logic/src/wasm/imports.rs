@@ -55,17 +55,14 @@ impl Guest {
         self.meter.memory_bytes() + self.output.capacity() + saved
     }
 
-    /// Asks whether it may hold `more`, with a memory of this size.
-    fn admit(&mut self, more: usize, memory_bytes: usize) -> Result<(), Fault> {
+    /// Asks whether it may hold `more`. What is usual is only counted.
+    fn admit(&mut self, more: usize, is_usual: bool) -> Result<(), Fault> {
         let Some(mut bridge) = self.bridge else {
             return Ok(());
         };
         // SAFETY: as in `request`, which neither grows nor saves memory while it uses the bridge.
         let bridge = unsafe { bridge.as_mut() };
-        bridge.hold_for_module(
-            self.held_bytes() + more,
-            memory_bytes <= limits::CALL.memory_bytes,
-        )
+        bridge.hold_for_module(self.held_bytes() + more, is_usual)
     }
 }
 
@@ -77,7 +74,8 @@ impl ResourceLimiter for Guest {
         _: Option<usize>,
     ) -> wasmtime::Result<bool> {
         self.meter.check_memory(desired)?;
-        self.admit(desired.saturating_sub(self.meter.memory_bytes()), desired)?;
+        let more = desired.saturating_sub(self.meter.memory_bytes());
+        self.admit(more, desired <= limits::CALL.memory_bytes)?;
         self.meter.grant_memory(desired);
         Ok(true)
     }
@@ -187,7 +185,8 @@ fn save(caller: &mut Caller<'_, Guest>, address: usize, length: usize) -> wasmti
         if let Some(bytes) = journal.room_to_save(address, length) {
             // The journal is out of the store meanwhile, so all of it is more.
             let guest = store.data_mut();
-            guest.admit(bytes, guest.meter.memory_bytes())?;
+            let is_small = guest.meter.memory_bytes() <= limits::CALL.memory_bytes;
+            guest.admit(bytes, is_small || bytes <= journal::KEPT_BYTES_MAX)?;
             journal.reserve(bytes);
         }
         journal.save(store, address, length);

@@ -13,8 +13,8 @@ pub(super) const PAGE_BYTES: usize = 1 << 16;
 /// A store looks only at the mark of its first byte, and the widest has 16 bytes.
 const SAVED_BYTES: usize = CARD_BYTES + 16;
 
-/// The room that a larger entry took is given back, since the world may grow into it.
-const KEPT_BYTES_MAX: usize = 8 << 20;
+/// It may always have this much. What a larger entry took is given back, since the world may grow into it.
+pub(super) const KEPT_BYTES_MAX: usize = 8 << 20;
 
 /// Every name that the rewriting exports begins so.
 pub(super) const PREFIX: &str = "worldkeep journal";

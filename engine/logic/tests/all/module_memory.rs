@@ -50,3 +50,26 @@ fn the_copy_that_would_undo_a_call_counts_as_it_is_made() {
     // It panics unless all is as it was.
     assert_eq!(call(rig, "wipe", 4), Ok(()));
 }
+
+#[test]
+fn derived_data_that_fitted_once_is_built_again() {
+    let rig = &mut limited_to(64);
+    for walls in 0..3 {
+        assert_eq!(call(rig, "walk", walls), Ok(()));
+        assert!(rig.logic.memory_bytes() < 128 << 20);
+        call(rig, "add_wall", walls).unwrap();
+    }
+}
+
+#[test]
+fn derived_data_that_never_fitted_does_not_displace_other_data() {
+    let rig = &mut limited_to(64);
+    call(rig, "hoard", 1).unwrap();
+    call(rig, "walk", 0).unwrap();
+    let login = Vec::<u8>::new().to_bytes();
+    for _ in 0..2 {
+        assert_lacked_memory(rig.invoke(Entry::Hook(Hook::Connect), &login).0);
+    }
+    // It panics in a new instance.
+    assert_eq!(call(rig, "wipe", 1), Ok(()));
+}

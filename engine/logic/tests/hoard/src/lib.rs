@@ -18,6 +18,30 @@ impl Derived for Mesh {
     }
 }
 
+#[table]
+pub struct Wall {
+    #[key]
+    pub id: u32,
+}
+
+pub struct Map(Vec<u8>);
+
+impl Derived for Map {
+    fn build(tables: &Tables) -> Self {
+        Map(vec![1 + tables.count::<Wall>() as u8; 100 << 20])
+    }
+}
+
+#[call]
+pub fn add_wall(cx: &Context, id: u32) {
+    cx.insert(&Wall { id });
+}
+
+#[call]
+pub fn walk(cx: &Context, walls: u32) {
+    assert_eq!(u32::from(cx.derived::<Map>().0[7]), 1 + walls);
+}
+
 #[call(admin, deadline_ms = 1000, writes_mib = 1)]
 pub fn hoard(_: &Context, mib: u32) {
     PILES.lock().unwrap().extend(mebibytes(mib));
@@ -36,4 +60,9 @@ fn connect(cx: &Context) -> Result<()> {
     Ok(())
 }
 
-module! { tables: [], calls: [Hoard, Wipe], derived: [Mesh], connect: connect }
+module! {
+    tables: [Wall],
+    calls: [Hoard, Wipe, AddWall, Walk],
+    derived: [Mesh, Map],
+    connect: connect
+}
