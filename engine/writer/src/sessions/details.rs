@@ -35,6 +35,7 @@ impl Writer {
             }
             this.change_session(session, claims, when)?;
             if this.session_attached_as(session.attachment).is_some() {
+                this.take_sign_in_from_other_streams(&session, seen.sign_in_id);
                 this.change_details(session.stream, |it| {
                     it.ending.iter_mut().for_each(|it| it.is_latest = false);
                     add_sign_in(&mut it.sign_in_ids, seen.sign_in_id);
@@ -46,6 +47,20 @@ impl Writer {
             }
             Ok(())
         })
+    }
+
+    /// A client that has lost its Welcome, or left a stream, leaves a session behind. Ending that one
+    /// must not shut it out.
+    fn take_sign_in_from_other_streams(&mut self, session: &Session, id: u32) {
+        let streams = (self.world().streams_of(session.owner, StreamId(0))).take_while(|_| id != 0);
+        let others = (streams.map(|it| it.session().stream)).filter(|&it| it != session.stream);
+        for stream in Vec::from_iter(others) {
+            self.change_details(stream, |details| {
+                let ended = details.ending.iter_mut().map(|it| &mut it.sign_in_ids);
+                (ended.chain([&mut details.sign_in_ids]))
+                    .for_each(|ids| ids.retain(|&it| it != id));
+            });
+        }
     }
 
     fn note_return(&mut self, before: &Session, session: &Session, purpose: Purpose) {

@@ -144,3 +144,20 @@ fn an_ended_sign_in_stays_ended_without_its_stream_and_beside_a_later_session() 
     assert_eq!(open(1, phone, Purpose::Continue), denied);
     open(3, phone, Purpose::Continue).unwrap();
 }
+
+#[test]
+fn a_client_whose_retry_has_ended_its_own_first_session_is_not_denied() {
+    let mut rig = Rig::without_module(WriterConfig::default());
+    let mut admin = rig.open(ADMIN, false);
+    rig.ask(&mut admin, Action::Publish(publish(&game::MODULE)));
+    let mut open = |stream, purpose| {
+        let mut open = rig.open_input(1, true, stream);
+        if let Input::Open { seen, .. } = &mut open {
+            (seen.sign_in_id, seen.purpose) = (7, purpose);
+        }
+        rig.try_open(&open).map(|it| it.stream)
+    };
+    open(None, Purpose::SignIn).unwrap();
+    let retried = open(None, Purpose::SignIn).unwrap();
+    assert_eq!(open(Some(retried), Purpose::Continue), Ok(retried));
+}
