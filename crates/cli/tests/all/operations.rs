@@ -150,7 +150,7 @@ fn a_rolling_restart_refuses_while_a_voter_is_down() {
 fn a_rolling_restart_refuses_while_a_voters_disk_is_nearly_full() {
     let voters = [1, 2, 3].map(|id| json!({ "id": id, "address": "" }));
     let nodes = [1, 2, 3].map(|id| {
-        let status = json!({ "id": id, "serving": true, "disk_low": id == 2, "voters": voters });
+        let status = json!({ "id": id, "role": "standby", "serving": true, "disk_low": id == 2, "voters": voters });
         scripted_node(vec![status])
     });
     let fleet = Fleet {
