@@ -13,6 +13,12 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Timers and jobs as rows](timers-and-jobs.md)
 - [Large ticks, and ticks that fail](large-ticks.md)
 - [Ticks that change more rows](wider-ticks.md)
+- [A transaction measures its own memory](transaction-memory.md)
+- [When calls wait for timers](overdue-timers.md)
+- [Sessions have stored details](stored-sessions.md)
+- [One correspondence of names](one-correspondence.md)
+- [Marks in a schema's `gone`](marks-in-gone.md)
+- [An array's type has its element once](arrays-in-types.md)
 - [World time from three clocks](world-time.md)
 - [Devices, claims and services](devices-and-services.md)
 - [Outgoing HTTP](outgoing-http.md)
@@ -71,6 +77,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 ## Replication and disks
 
 - [Three voters on raft-rs](consensus.md)
+- [Runs that look alike](runs-that-look-alike.md)
 - [A standby sees commits for itself](standby-commits.md)
 - [A shorter way from a call to its result](commit-path.md)
 - [The log: groups over zeros](log-segments.md)
