@@ -92,6 +92,8 @@ pub(crate) struct Voter {
     phase: Phase,
     /// Whether the world was founded during this run.
     has_seen_no_world: bool,
+    /// It has a new seat and still serves as it did as the spare, but has not yet caught up with a primary in that seat.
+    is_taking_seat: bool,
     checkpoints: Checkpoints,
     loader: Option<Loader>,
     uploads: Uploads,
@@ -214,6 +216,7 @@ impl Voter {
             claims: SeatClaims::new(cx, store.incarnations().of(id)),
             phase: Phase::first(cx, &store, &contacts),
             has_seen_no_world: false,
+            is_taking_seat: false,
             store,
             checkpoints,
             loader,
@@ -485,6 +488,8 @@ impl Voter {
             self.checkpoints.image_loaded(&self.gate);
         }
         let contact = self.phase.contact();
+        self.is_taking_seat &= self.gate.is_serving()
+            && contact.is_none_or(|it| self.gate.released() < Some(it.commit));
         if let Some(contact) = contact.filter(|new| self.route.is_none_or(|old| new.at > old.at)) {
             self.gate.sight(cx, contact.commit);
             self.in_touch_at = cx.clock().now;

@@ -174,6 +174,7 @@ impl Voter {
             true => self.enter_first_phase(cx),
             false => self.recover_again(cx),
         }
+        self.is_taking_seat = self.gate.is_serving();
         (self.store.was_checked, self.store.goes_on_without) = (false, None);
         self.claims = SeatClaims::new(cx, None);
         (self.reported_commit, self.feed, self.reports) = Default::default();

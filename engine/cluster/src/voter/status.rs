@@ -25,7 +25,10 @@ impl Voter {
         };
         Status {
             id: self.store.id().into(),
-            role: self.phase.role(),
+            role: match self.phase.role() {
+                crate::Role::Standby if self.is_taking_seat => crate::Role::Recovering,
+                role => role,
+            },
             world: cx.world,
             term: self.store.term(),
             primary: self.primary_id(cx),

@@ -307,6 +307,9 @@ fn both_machines_serve_throughout_a_planned_swap() {
             cluster.submit(standby, 10);
             cluster.run(ms(1));
             assert!(cluster.is_serving(standby) && cluster.is_serving(4));
+            // An operator who sees a serving standby may stop another voter.
+            let status = cluster.status(4);
+            assert!(status.role != Role::Standby || status.primary.is_some());
         }
         assert_eq!(with_role(&cluster, Role::Spare), [standby]);
         cluster.settle();
