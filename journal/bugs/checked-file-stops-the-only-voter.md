@@ -9,3 +9,7 @@
 **Fix.** Both call `Config::check_voter_count`.
 
 **Test.** `it_serves_an_edge_and_survives_a_crash_and_a_restart` in `crates/cli`.
+
+**It came back.** The check read the first metadata of whichever segment the directory listed first. A later mend made a sole voter store its founding image
+before the world's roster, so a young log began with metadata that named no voters, and the check had nothing to compare. The test above missed that, since it
+checks after restarts. The check now takes the last metadata at the head of the newest segment. Test: `three_voters_fail_the_check_while_the_log_still_begins_before_the_founding`.

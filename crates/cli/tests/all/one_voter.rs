@@ -54,6 +54,22 @@ fn it_serves_an_edge_and_survives_a_crash_and_a_restart() {
 }
 
 #[test]
+fn three_voters_fail_the_check_while_the_log_still_begins_before_the_founding() {
+    let mut world = World::without_module(options().voters(1));
+    let file = world.cluster.node_directory(0).join("three.toml");
+    let mut config = world.cluster.config_mut(0).clone();
+    config.peers.voters.extend([2, 3].map(|id| Peer {
+        id,
+        address: format!("voter{id}.invalid:7500"),
+    }));
+    config.save(&file).unwrap();
+    fails(
+        program(&["node", "--check"]).arg(file),
+        "number of voters is 1",
+    );
+}
+
+#[test]
 fn a_restore_goes_from_one_voter_to_three_and_back() {
     let mut world = World::start(options().voters(1));
     for (sales, voters) in [(1, 3), (2, 1)] {
