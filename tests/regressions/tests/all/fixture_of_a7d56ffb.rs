@@ -84,6 +84,10 @@ fn the_backup_restores_to_before_its_last_migration_which_then_runs_as_it_did() 
     }
 }
 
+pub fn requests_have_expired() -> bool {
+    SystemTime::now() > UNIX_EPOCH + REQUESTS_EXPIRE
+}
+
 /// Allows the store only once its port is ours. All worlds share it, and `secret` tells them apart.
 fn store(directory: &Path, secret: &str) -> OutgoingHost {
     static LISTENING: Once = Once::new();
@@ -169,7 +173,7 @@ fn check_requests(admin: &Api, keys: &Value, secret: &str) {
             .iter()
             .any(|it| it["request_key"] == keys[format!("order={id}")])
     };
-    let is_late = SystemTime::now() > UNIX_EPOCH + REQUESTS_EXPIRE;
+    let is_late = requests_have_expired();
     let purchases = (1..=3).flat_map(|release| {
         let tried = if is_late && has_expired(10 * release + 2) {
             "none"

@@ -106,8 +106,10 @@ pub fn check_rows(cluster: &LocalCluster, node: usize, directory: &Path) {
         };
         for (table, recorded) in tables.as_object().unwrap() {
             let mut found = sorted(&rows(&api, table));
-            // These were pending, and fail once their time is up.
-            found.retain(|row| !row["url"].as_str().is_some_and(|it| it.ends_with("/503")));
+            if table == "$failed_requests" && crate::fixture_of_a7d56ffb::requests_have_expired() {
+                // These were pending in a7d56ffb's world.
+                found.retain(|row| !row["url"].as_str().is_some_and(|it| it.ends_with("/503")));
+            }
             assert_eq!(found, sorted(recorded), "{table} for {viewer}");
         }
     }
