@@ -1,11 +1,17 @@
-# One call's scratch memory fills the world
+# One call's scratch memory filled the world
 
-Found by a model that tested [the bound on a module's memory](failover-leaves-no-room-for-derived-data.md), which caused it. **It is still open.**
+Found by a model that tested [the bound on a module's memory](failover-leaves-no-room-for-derived-data.md), which caused it.
 
-**How it shows.** On voters of 512 MiB, a report takes over 200 MiB and frees it. No table may grow afterwards, though the world is under half full.
+**How it showed.** A report took over 200 MiB and freed it. From then on no table could grow, in a world that was under half full.
 
-**Cause.** A module may take its sum with the world to 33/32 of the limit, and the world is full from 32/32. An instance with derived data keeps what a committed call freed.
+**Cause.** A module's memory never shrinks, and one with statics or derived data kept its instance. The host could not tell freed memory from data.
+A second such report was refused too, for the copy that would undo it.
 
-**Fixes considered, none built.** A lower ceiling for calls would refuse the refilling of statics after a failover. Starting the instance anew could rebuild all derived data after each such call.
+**Fix.** When memory is short, the host asks the module's own allocator for a large block, and undoes that. If the block fits, the instance is started anew,
+and a call that lacked memory runs again in it. Stored modules answer too. An instance that keeps growing back is given up ever more rarely, since
+each new one builds its derived data again.
 
-**Test.** `tests/known-issues/writer-mends/one-calls-scratch-memory-fills-the-world`.
+The refusal of a large transaction or module also called an empty world "nearly full". It now says what had no room.
+
+**Tests.** `memory_that_a_call_has_freed_is_given_back_and_none_that_is_in_use`, `a_call_whose_scratch_memory_fitted_once_runs_again`,
+`a_large_transaction_in_an_empty_world_is_told_that_it_is_too_large`.

@@ -39,8 +39,9 @@ pub enum Refusal {
     /// The migration's plan, in answer to a dry run.
     #[error("nothing was published, as asked; the plan is:\n{0}")]
     DryRun(String),
-    /// The call would have made the world larger. This names what it added to.
-    #[error("the world's memory is nearly full, so {0} may not grow")]
+    /// The call would have made the world larger. This names what it added to, as in "the table `x`".
+    /// If the work itself is too large, this begins with "a", as in "a transaction".
+    #[error("{}", lack_of_memory(.0))]
     MemoryFull(String),
     #[error("another publish is under way; try again when it has ended")]
     PublishUnderWay,
@@ -57,6 +58,13 @@ pub struct OtherReason {
     /// Whether trying again may succeed.
     pub is_temporary: bool,
     pub message: String,
+}
+
+fn lack_of_memory(what: &str) -> String {
+    match what.starts_with("a ") {
+        true => format!("the voters' memory has no room for {what}"),
+        false => format!("the world's memory is nearly full, so {what} may not grow"),
+    }
 }
 
 const EXPIRED: &str = "Expired";

@@ -85,6 +85,8 @@ pub(crate) struct Bridge<'a, 'w> {
     pub is_chained_step: bool,
     pub shortened_step: Option<ShortenedStep>,
     pub doubts: Doubts,
+    /// The derived data that an entry without a transaction has asked to build.
+    pub named_kind: Option<String>,
     walk: JobWalk,
     /// Where a chained step stands. It scans only once, so any later scan is the game's own.
     chained_walk: JobWalk,
@@ -112,6 +114,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             is_chained_step: false,
             shortened_step: None,
             doubts: Doubts::default(),
+            named_kind: None,
             walk: JobWalk::default(),
             chained_walk: JobWalk::default(),
             stepped: None,
@@ -177,6 +180,10 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 let text = line_text(input);
                 self.doubts.note_panic(&text);
                 return Err(Fault::Panic(text));
+            }
+            (Op::Build, None) => {
+                self.named_kind = Some(line_text(input));
+                return Err(outside_a_call());
             }
             (_, None) => return Err(outside_a_call()),
             (_, Some(transaction)) => &mut **transaction,

@@ -15,7 +15,7 @@ use worldkeep_schema::{TableId, Timestamp};
 use worldkeep_state::{Table, Transaction, World};
 
 /// Bounds how often one call starts again.
-const KINDS_MAX: u32 = 256;
+pub(crate) const KINDS_MAX: u32 = 256;
 
 /// A build may lack memory for what else the module holds, or time on a slow machine. Each new try
 /// can hold all calls for seconds.
@@ -127,6 +127,11 @@ impl Derivations {
         self.lost_for_call = self.built_for_call.len();
         self.held.clear();
         true
+    }
+
+    /// For an instance that is given up between two builds.
+    pub fn forget_instance(&mut self) {
+        self.held.clear();
     }
 
     /// Returns only a fault for which the voters' memory is to blame. The call meets any other when

@@ -2,7 +2,7 @@
 
 use crate::bridge::{Binding, Bridge};
 use crate::chained_step::is_chained;
-use crate::derivations::{Derivations, DerivedKind};
+use crate::derivations::{Derivations, DerivedKind, KINDS_MAX};
 use crate::fault::Fault;
 use crate::job_walk::Doubts;
 use crate::limits::{self, Limits, ModuleLimits};
@@ -13,10 +13,12 @@ use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED, Subject};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{CallId, Codec, Schema, Type};
-use worldkeep_state::Transaction;
+use worldkeep_state::{BuildSize, Transaction};
 
 /// Runs a module's code.
 pub(crate) trait Runtime: Send + 'static {
+    const MEASURES_MEMORY: bool = false;
+
     /// Returns the module's reply, unchecked. A fault undoes as [`Runtime::undo`] does.
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault>;
 
@@ -34,8 +36,20 @@ pub(crate) trait Runtime: Send + 'static {
         0
     }
 
-    /// As [`Logic::give_back_memory`].
-    fn give_back_memory(&mut self) {}
+    /// Gives up a large instance if undone entries took most of it. Returns whether it did.
+    fn give_back_undone(&mut self) -> bool {
+        false
+    }
+
+    /// The same if calls have freed most of what they took.
+    fn give_back_freed(&mut self) -> bool {
+        false
+    }
+
+    /// Comes between an entry that has built this kind of derived data and [`Runtime::keep`].
+    fn measure_build(&mut self, _position: u32) -> Option<BuildSize> {
+        None
+    }
 }
 
 pub(crate) struct Hosted<R> {
@@ -50,6 +64,10 @@ pub(crate) struct Hosted<R> {
     last_deadline: Duration,
     is_apart: bool,
     derivations: Derivations,
+    derived_kinds: Vec<String>,
+    builds: Vec<(String, BuildSize)>,
+    /// Whether the call under way has had a new instance for want of memory.
+    has_started_anew: bool,
     /// Kept while a call starts again.
     doubts: Option<Doubts>,
     log: ModuleLog,
@@ -79,6 +97,9 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         limits: ModuleLimits::of(&description).map_err(CompileError::Module)?,
         last_deadline: limits::CALL.time,
         description,
+        derived_kinds: derived_kinds(&mut runtime)?,
+        builds: Vec::new(),
+        has_started_anew: false,
         runtime,
         binding,
         chained_jobs: Vec::new(),
@@ -91,6 +112,24 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         log,
         input: Vec::new(),
     }))
+}
+
+/// No description lists them, but a module names each before it builds it, and panics past the last.
+fn derived_kinds<R: Runtime>(runtime: &mut R) -> Result<Vec<String>, CompileError> {
+    let (binding, mut log, mut derivations) = Default::default();
+    let mut kinds = Vec::new();
+    for position in (0..KINDS_MAX).take_while(|_| R::MEASURES_MEMORY) {
+        let limits = &limits::DESCRIPTION;
+        let mut bridge = Bridge::new(None, &binding, &mut log, &mut derivations, limits);
+        let ended = runtime.enter(&abi::Entry::Derive(position).to_bytes(), &mut bridge);
+        match (ended, bridge.named_kind) {
+            (Err(fault @ Fault::Host(_)), _) => return Err(CompileError::Host(fault.to_string())),
+            (_, Some(kind)) => kinds.push(kind),
+            (_, None) => break,
+        }
+    }
+    runtime.reset();
+    Ok(kinds)
 }
 
 fn read_description(reply: &[u8]) -> Result<Description, String> {
@@ -121,6 +160,12 @@ impl<R: Runtime> Hosted<R> {
         );
         let input = abi::Entry::Derive(kind.position).to_bytes();
         let built = self.runtime.enter(&input, &mut bridge).map(drop);
+        if built.is_ok()
+            && let Some(size) = self.runtime.measure_build(kind.position)
+        {
+            self.builds.retain(|(name, _)| *name != kind.name);
+            self.builds.push((kind.name.clone(), size));
+        }
         self.runtime.keep();
         let lacked_memory = matches!(&built, Err(Fault::Other(it)) if it == limits::NO_ROOM);
         if lacked_memory && self.derivations.start_anew() {
@@ -137,6 +182,24 @@ impl<R: Runtime> Hosted<R> {
         }
         self.log.end_entry(|| &kind.name);
         self.derivations.end_build(kind, built, transaction)
+    }
+
+    /// For an entry that lacked memory. Returns whether it is to run again in a new instance, where
+    /// it does not pay for what earlier calls have freed, or for a copy of that as it reuses it.
+    #[cold]
+    fn start_anew(&mut self, transaction: &mut Transaction<'_>) -> bool {
+        if self.runtime.give_back_undone() {
+            self.derivations.forget_instance();
+            return false;
+        }
+        if self.has_started_anew || !self.runtime.give_back_freed() {
+            return false;
+        }
+        self.has_started_anew = true;
+        self.derivations.forget_instance();
+        self.log.forget_entry();
+        transaction.forget_module();
+        true
     }
 
     #[cold]
@@ -202,8 +265,20 @@ impl<R: Runtime> Logic for Hosted<R> {
         self.runtime.memory_bytes()
     }
 
-    fn give_back_memory(&mut self) {
-        self.runtime.give_back_memory();
+    fn give_back_memory(&mut self) -> bool {
+        let is_given_up = self.runtime.give_back_undone() || self.runtime.give_back_freed();
+        if is_given_up {
+            self.derivations.forget_instance();
+        }
+        is_given_up
+    }
+
+    fn derived_kinds(&self) -> &[String] {
+        &self.derived_kinds
+    }
+
+    fn take_builds(&mut self) -> Vec<(String, BuildSize)> {
+        std::mem::take(&mut self.builds)
     }
 
     fn take_back(&mut self) {
@@ -289,13 +364,15 @@ impl<R: Runtime> Logic for Hosted<R> {
         if let (Some(job), Some(step), Ok(Ok(()))) = (chained_job, shortened_step, &accepted) {
             accepted = (step.schedule_next((job, arguments), context.now, transaction)).map(Ok);
         }
-        let result = accepted.unwrap_or_else(|fault| Err(self.failure(fault, context, publishes)));
+        let mut result =
+            accepted.unwrap_or_else(|fault| Err(self.failure(fault, context, publishes)));
         if result.is_err() {
             self.runtime.undo();
-            if transaction.has_lacked_memory() {
-                self.runtime.give_back_memory();
+            if transaction.has_lacked_memory() && self.start_anew(transaction) {
+                result = Err(Failure::Restart);
             }
         }
+        self.has_started_anew &= matches!(result, Err(Failure::Restart));
         self.log.end_entry(|| name_of(&self.description, entry));
         result
     }

@@ -219,10 +219,14 @@ impl World {
         })
     }
 
+    fn taken_of(&self, limit: MemoryLimit) -> usize {
+        self.memory_bytes() + self.module_excess(limit)
+    }
+
     /// How much memory a publish may take, even for a moment, besides a module of this length.
     pub fn room_for_publish(&self, module_bytes: usize) -> Result<usize, String> {
         let room = self.memory_limit().map_or(usize::MAX, |limit| {
-            let left_until = |size: usize| size.saturating_sub(self.memory_bytes());
+            let left_until = |size: usize| size.saturating_sub(self.taken_of(limit));
             let of_reserve = left_until(limit.full).min(limit.large);
             (left_until(limit.nearly_full).max(of_reserve)).max(limit.full / PUBLISH_SHARE_MIN)
         });
@@ -233,14 +237,16 @@ impl World {
     /// Whether a publish of a module of this length may begin.
     pub fn admit_module(&self, module_bytes: usize) -> Result<(), String> {
         self.room_for_publish(module_bytes)?;
-        let data_bytes = self.memory_bytes() - on_a_voter(self.module_bytes(), 0);
-        (self.memory_limit()).map_or(Ok(()), |it| it.check_module(module_bytes, data_bytes))
+        self.memory_limit().map_or(Ok(()), |limit| {
+            let data_bytes = self.taken_of(limit) - on_a_voter(self.module_bytes(), 0);
+            limit.check_module(module_bytes, data_bytes)
+        })
     }
 
     /// Whether the voters can hold a schema of this size, of which they have as many copies as of a module.
     pub fn admit_schema(&self, schema_bytes: usize) -> Result<(), String> {
         self.memory_limit().map_or(Ok(()), |limit| {
-            let left = limit.full.saturating_sub(self.memory_bytes());
+            let left = limit.full.saturating_sub(self.taken_of(limit));
             let room = left.saturating_add(limit.kept_back() / 2);
             let what = || format!("a schema of {} KiB", schema_bytes >> 10);
             room_after(room, schema_bytes * MODULE_COPIES, what).map(drop)
@@ -254,7 +260,7 @@ impl World {
     /// How much more memory a table may take before it is refused new rows.
     pub fn room_for_table(&self, table: &Table) -> usize {
         self.memory_limit().map_or(isize::MAX as usize, |limit| {
-            let left_until = |size: usize| size.saturating_sub(self.memory_bytes());
+            let left_until = |size: usize| size.saturating_sub(self.taken_of(limit));
             let of_reserve =
                 left_until(limit.full).min(limit.large.saturating_sub(memory_of(table)));
             left_until(limit.nearly_full).max(of_reserve)

@@ -108,7 +108,7 @@ impl PendingWrites {
     }
 
     pub(crate) fn reset(&mut self, size_bytes_max: usize) {
-        if self.touched.capacity() > KEPT_KEYS_MAX || self.room.spent_room.is_some() {
+        if self.touched.capacity() > KEPT_KEYS_MAX || self.room.denied.is_some() {
             *self = PendingWrites {
                 committed_endings: std::mem::take(&mut self.committed_endings),
                 ..PendingWrites::default()

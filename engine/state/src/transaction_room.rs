@@ -3,7 +3,7 @@
 //! It takes what it adds to the world, and for a while also the means to undo it, its record, and
 //! each row before and after. Most transactions end before they are measured for the first time.
 
-use crate::{MemoryLimit, Table, Transaction, TransactionError};
+use crate::{Table, Transaction, TransactionError};
 use worldkeep_schema::limits::{TRANSACTION_BYTES_MAX, whole_rows_bytes_max};
 
 /// A transaction is measured whenever it has written this many more bytes of rows.
@@ -15,16 +15,6 @@ const ROW_COPIES: usize = 4;
 /// In the transaction, its batch, its proposal, the log and the links.
 const RECORD_COPIES: usize = 6;
 
-/// A module may always have this much memory.
-pub const USUAL_MODULE_BYTES: usize = 64 << 20;
-
-impl MemoryLimit {
-    /// What a module of this size holds beyond its share. That counts as part of the world.
-    pub fn excess_of_module(self, bytes: usize) -> usize {
-        bytes.saturating_sub((self.kept_back() / 4).max(USUAL_MODULE_BYTES))
-    }
-}
-
 /// Why a transaction must not commit.
 #[derive(Clone, Copy, Debug)]
 pub enum Shortage<'a> {
@@ -32,6 +22,8 @@ pub enum Shortage<'a> {
     ForGrowth(&'a Table),
     /// It needs more than this many bytes while it runs and is applied.
     ForWork(usize),
+    /// The module would hold this many bytes.
+    ForModule(usize),
 }
 
 #[derive(Debug)]
@@ -43,7 +35,7 @@ pub(crate) struct TransactionRoom {
     held_bytes: usize,
     /// The world's size at the first measure.
     world_bytes: Option<usize>,
-    pub(crate) spent_room: Option<usize>,
+    pub(crate) denied: Option<Shortage<'static>>,
 }
 
 impl Default for TransactionRoom {
@@ -54,7 +46,7 @@ impl Default for TransactionRoom {
             module_bytes: 0,
             held_bytes: 0,
             world_bytes: None,
-            spent_room: None,
+            denied: None,
         }
     }
 }
@@ -76,7 +68,7 @@ impl Transaction<'_> {
     /// For an instance that was denied memory, and has been given up for a new one.
     pub fn forget_module(&mut self) {
         let room = &mut self.world.pending.room;
-        (room.module_bytes, room.spent_room) = (0, None);
+        (room.module_bytes, room.denied) = (0, None);
     }
 
     /// Counts what its caller holds for it.
@@ -84,7 +76,6 @@ impl Transaction<'_> {
         self.world.pending.room.held_bytes += bytes;
     }
 
-    /// The world leaves the module what its present instance holds, but knows nothing of earlier ones.
     pub fn has_room_for_module(&mut self) -> bool {
         let is_migration = self.world.pending.room_bytes.is_some();
         let Some(limit) = self.world.memory_limit().filter(|_| !is_migration) else {
@@ -95,7 +86,8 @@ impl Transaction<'_> {
         let left = (limit.full + limit.large / 2).saturating_sub(size);
         let has_room = limit.excess_of_module(room.module_bytes) <= left;
         if !has_room {
-            (room.world_bytes, room.spent_room) = (Some(size), Some(room.module_bytes));
+            room.world_bytes = Some(size);
+            room.denied = Some(Shortage::ForModule(room.module_bytes));
         }
         has_room
     }
@@ -131,7 +123,7 @@ impl Transaction<'_> {
         if now.saturating_sub(before) + if counts_work { work } else { 0 } <= room {
             return Ok(());
         }
-        pending.room.spent_room = Some(room);
+        pending.room.denied = Some(Shortage::ForWork(room));
         Err(TransactionError::NoMemory {
             room_mib: room >> 20,
         })
@@ -141,7 +133,7 @@ impl Transaction<'_> {
     /// of the game's.
     #[inline]
     pub fn has_lacked_memory(&self) -> bool {
-        self.world.pending.room.spent_room.is_some()
+        self.world.pending.room.denied.is_some()
     }
 
     /// It may have grown the world to `size_max` at most.
@@ -149,8 +141,8 @@ impl Transaction<'_> {
     pub fn shortage(&self, size_max: usize) -> Option<Shortage<'_>> {
         let room = &self.world.pending.room;
         let before = room.world_bytes?;
-        if let Some(bytes) = room.spent_room {
-            return Some(Shortage::ForWork(bytes));
+        if room.denied.is_some() {
+            return room.denied;
         }
         let has_outgrown = self.world.memory_bytes() > size_max.max(before);
         let table = has_outgrown.then(|| self.world.pending.most_written_table());

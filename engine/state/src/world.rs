@@ -38,6 +38,7 @@ pub struct World {
     pub(crate) watch: Watch,
     pub(crate) claims: crate::SessionClaims,
     pub(crate) added_indexes: Option<Box<AddedIndexes>>,
+    pub(crate) instance_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
@@ -68,6 +69,7 @@ impl Default for World {
             watch: Watch::default(),
             claims: Default::default(),
             added_indexes: None,
+            instance_bytes: 0,
         }
     }
 }
@@ -89,6 +91,7 @@ impl Clone for World {
             watch: Watch::default(),
             claims: Default::default(),
             added_indexes: None,
+            instance_bytes: 0,
         };
         self.images.ids().for_each(|image| copy.cancel_image(image));
         copy.store

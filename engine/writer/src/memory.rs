@@ -4,12 +4,14 @@
 //! undone and refused if it did. The last eighth of the room is kept from whatever took the rest,
 //! so that one table that grows without end does not stop the whole game.
 
+mod instance;
 mod large_transactions;
 mod outcome_share;
 
 use crate::Writer;
 use crate::admission::FEW_STREAMS;
 use crate::calls::{RequestTicket, Sender};
+use instance::InstanceWatch;
 use outcome_share::OutcomeShare;
 use std::collections::BTreeMap;
 use worldkeep_logic::Failure;
@@ -41,6 +43,9 @@ pub(crate) struct Memory {
     limit: Option<MemoryLimit>,
     /// What the instance of the module holds.
     module_bytes: usize,
+    /// What the world must leave to the module.
+    module_excess: usize,
+    instance_watch: InstanceWatch,
     large_bytes: usize,
     /// The world is short of room, and its streams are large.
     streams_are_crowded: bool,
@@ -78,7 +83,8 @@ impl Memory {
         let room = (limit.nearly_full.saturating_sub(size)).max(limit.large.saturating_sub(bare));
         self.streams_that_fit = Some(world.stream_count() + World::streams_in(room));
         let excess = self.outcomes.map_or(0, |it| it.excess);
-        let size = size + limit.excess_of_module(module_bytes);
+        self.module_excess = world.module_excess(limit);
+        let size = size + self.module_excess;
         self.level = match size {
             size if size >= limit.full + limit.large => Level::Overfull,
             size if size >= limit.full => Level::Full,

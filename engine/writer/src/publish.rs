@@ -250,6 +250,9 @@ impl Writer {
         publishing: &Publishing,
         preparing: Option<Preparing>,
     ) -> Result<Option<Preparing>, Refusal> {
+        if preparing.is_none() {
+            self.take_back_freed_memory();
+        }
         let prepared = preparing.map(Preparing::finish).transpose()?;
         let context = self.context(publishing.publisher);
         let mut plan = self.plan(publishing, &context)?;

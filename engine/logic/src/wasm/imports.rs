@@ -12,6 +12,17 @@ use worldkeep_schema::short;
 
 const TABLE_ELEMENTS_MAX: usize = 1 << 20;
 
+/// An allocator writes far less than this while it looks for room.
+const PROBE_BYTES_MAX: usize = 256 << 10;
+
+/// How far the question has got whether the module can allocate a block without more memory.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Probe {
+    None,
+    Asked,
+    HasRoom,
+}
+
 /// What the imports of one instance share.
 pub(super) struct Guest {
     pub meter: Meter,
@@ -20,6 +31,7 @@ pub(super) struct Guest {
     /// Set between `begin` and `end`. A store's data must be `'static`, hence the pointer.
     bridge: Option<NonNull<Bridge<'static, 'static>>>,
     output: Vec<u8>,
+    probe: Probe,
 }
 
 // SAFETY: `bridge` is set only during an entry, which begins and ends on one thread.
@@ -33,6 +45,7 @@ impl Guest {
             journal: None,
             bridge: None,
             output: Vec::new(),
+            probe: Probe::None,
         }
     }
 
@@ -47,6 +60,17 @@ impl Guest {
     pub fn end(&mut self) {
         self.meter.end();
         self.bridge = None;
+    }
+
+    /// From now on the module is stopped when it asks for more memory, or begins to fill a block.
+    pub fn begin_probe(&mut self) {
+        self.meter.begin(&limits::CALL);
+        self.probe = Probe::Asked;
+    }
+
+    pub fn end_probe(&mut self) -> Probe {
+        self.meter.end();
+        std::mem::replace(&mut self.probe, Probe::None)
     }
 
     /// The module's memory, with the host's buffers that grow as it does.
@@ -173,6 +197,7 @@ fn serve_journal(
     let served = match op {
         // A module that is starting has no journal yet, and nothing to undo.
         journal::SAVE => Some(save(&mut caller, first as usize, second as usize).map(|()| 0)),
+        journal::GROW if caller.data().probe == Probe::Asked => Some(Err(Fault::Restart.into())),
         journal::GROW => journal::with(caller, |it, store| it.grow(store, first)),
         _ => None,
     };
@@ -182,6 +207,11 @@ fn serve_journal(
 #[inline]
 fn save(caller: &mut Caller<'_, Guest>, address: usize, length: usize) -> wasmtime::Result<()> {
     let saved = journal::with(caller, |journal, mut store| {
+        if store.data().probe == Probe::Asked && journal.used_by_entry() + length > PROBE_BYTES_MAX
+        {
+            store.data_mut().probe = Probe::HasRoom;
+            return Err(Fault::Restart.into());
+        }
         if let Some(bytes) = journal.room_to_save(address, length) {
             // The journal is out of the store meanwhile, so all of it is more.
             let guest = store.data_mut();

@@ -93,6 +93,12 @@ impl Journal {
         self.size_bytes
     }
 
+    /// What the entry has written or has grown the memory by, whichever is more.
+    pub fn used_by_entry(&self) -> usize {
+        let written = (self.saved.len() + self.fresh.len()) * CARD_BYTES;
+        written.max(self.size_bytes - self.kept_size_bytes)
+    }
+
     /// What it must [hold](Journal::reserve) before it saves these bytes, if that is more than now.
     #[inline]
     pub fn room_to_save(&self, address: usize, length: usize) -> Option<usize> {

@@ -16,9 +16,10 @@ use crate::fault::Fault;
 use crate::hosted::{self, Runtime};
 use crate::limits::{self, Limits};
 use crate::{CompileError, Compiler, Logic};
-use imports::Guest;
+use imports::{Guest, Probe};
 use journal::Journal;
 use meter::Meter;
+use std::collections::BTreeMap;
 use std::num::NonZero;
 use ticker::Ticker;
 use wasmtime::{
@@ -27,6 +28,7 @@ use wasmtime::{
 use worldkeep_module::abi::names;
 use worldkeep_module::lines::LineMap;
 use worldkeep_schema::{Codec, Reader};
+use worldkeep_state::BuildSize;
 use worldkeep_system::Limit;
 
 /// Enough for the input of most calls.
@@ -37,6 +39,8 @@ const FRAMES_BYTES_MAX: usize = 4 << 20;
 /// Under a limit on addresses, a memory that outgrows a call's limit moves, and gets this much more.
 const GROWTH_BYTES: u64 = 128 << 20;
 const GUARD_BYTES: u64 = 64 << 10;
+/// Less is not worth a new instance.
+const FREED_BYTES_MIN: usize = 8 << 20;
 
 const THREADS_MAX: usize = 8;
 /// Compiling this much takes about a fifth of a second.
@@ -176,6 +180,8 @@ struct Wasm {
 }
 
 impl Runtime for Wasm {
+    const MEASURES_MEMORY: bool = true;
+
     fn reset(&mut self) {
         self.instance = None;
     }
@@ -198,12 +204,27 @@ impl Runtime for Wasm {
         (self.instance.as_ref()).map_or(0, |it| it.store.data().held_bytes())
     }
 
-    fn give_back_memory(&mut self) {
-        self.instance.take_if(|it| {
+    fn give_back_undone(&mut self) -> bool {
+        let is_mostly_undone = |it: &mut Instance| {
             let guest = it.store.data();
             let used = guest.journal.as_ref().map_or(0, |it| it.size_bytes());
             guest.held_bytes() > limits::CALL.memory_bytes.max(2 * used)
-        });
+        };
+        self.instance.take_if(is_mostly_undone).is_some()
+    }
+
+    fn give_back_freed(&mut self) -> bool {
+        self.instance.take_if(Instance::has_freed_much).is_some()
+    }
+
+    fn measure_build(&mut self, position: u32) -> Option<BuildSize> {
+        let instance = self.instance.as_mut()?;
+        let journal = instance.store.data().journal.as_ref()?;
+        (instance.build_bytes).insert(position, journal.used_by_entry());
+        Some(BuildSize {
+            own_mib: (journal.used_by_entry() >> 20) as u32,
+            instance_mib: (journal.size_bytes() >> 20) as u32,
+        })
     }
 
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
@@ -245,6 +266,8 @@ struct Instance {
     enter: TypedFunc<u32, u64>,
     input_address: u32,
     input_capacity: usize,
+    /// What each kind of derived data last took, by its position.
+    build_bytes: BTreeMap<u32, usize>,
 }
 
 impl Instance {
@@ -268,7 +291,26 @@ impl Instance {
             memory,
             input_address: 0,
             input_capacity: 0,
+            build_bytes: BTreeMap::new(),
         })
+    }
+
+    /// Whether it is large, and half of what it took beyond its derived data is free. Only its
+    /// allocator knows, so that is asked for an input of this length, and the request is undone.
+    #[cold]
+    fn has_freed_much(&mut self) -> bool {
+        let size = (self.store.data().journal.as_ref()).map_or(0, |it| it.size_bytes());
+        let length = size.saturating_sub(self.build_bytes.values().sum()) / 2;
+        if size <= limits::CALL.memory_bytes || length < FREED_BYTES_MIN {
+            return false;
+        }
+        journal::with(&mut self.store, Journal::keep);
+        self.store.data_mut().begin_probe();
+        // It is stopped as soon as the answer shows.
+        _ = self.reserve.call(&mut self.store, length as u32);
+        let answer = self.store.data_mut().end_probe();
+        journal::with(&mut self.store, Journal::undo);
+        answer == Probe::HasRoom
     }
 
     #[inline]

@@ -73,3 +73,39 @@ fn derived_data_that_never_fitted_does_not_displace_other_data() {
     // It panics in a new instance.
     assert_eq!(call(rig, "wipe", 1), Ok(()));
 }
+
+#[test]
+fn memory_that_a_call_has_freed_is_given_back_and_none_that_is_in_use() {
+    let rig = &mut limited_to(256);
+    call(rig, "walk", 0).unwrap();
+    assert!(!rig.logic.give_back_memory());
+    call(rig, "hoard", 30).unwrap();
+    let held = rig.logic.memory_bytes();
+    assert!(!rig.logic.give_back_memory());
+    assert!(rig.logic.memory_bytes() < held + (1 << 20));
+    // It panics unless all is as it was.
+    call(rig, "wipe", 30).unwrap();
+    call(rig, "report", 60).unwrap();
+    assert!(rig.logic.give_back_memory());
+    assert_eq!(call(rig, "walk", 0), Ok(()));
+    assert!(rig.logic.memory_bytes() < 110 << 20);
+}
+
+#[test]
+fn a_call_whose_scratch_memory_fitted_once_runs_again() {
+    let rig = &mut limited_to(64);
+    (0..3).for_each(|_| assert_eq!(call(rig, "report", 100), Ok(())));
+    assert_lacked_memory(call(rig, "report", 200));
+}
+
+#[test]
+fn a_build_is_measured_without_what_calls_have_freed() {
+    let rig = &mut limited_to(1024);
+    assert_eq!(rig.logic.derived_kinds(), ["hoard::Mesh", "hoard::Map"]);
+    call(rig, "report", 200).unwrap();
+    call(rig, "walk", 0).unwrap();
+    let [(kind, size)] = &rig.logic.take_builds()[..] else {
+        panic!("one kind was built");
+    };
+    assert_eq!((&kind[..], size.own_mib), ("hoard::Map", 100));
+}

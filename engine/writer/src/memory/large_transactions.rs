@@ -1,29 +1,11 @@
 //! Holds a transaction to the memory that is left, however roomy the world was when it began.
 
 use super::{Level, Memory};
-use crate::Writer;
 use worldkeep_schema::Refusal;
 use worldkeep_state::{Shortage, Transaction};
 
 /// With less, the writer would wait for the log after every few slices.
 const AHEAD_BYTES_MIN: usize = 8 << 20;
-
-impl Writer {
-    #[inline]
-    pub(crate) fn measure_memory(&mut self) {
-        let (memory, world) = (&mut self.memory, &self.ledger.world);
-        let Some(logic) = self.modules.logic() else {
-            return memory.measure(world, 0);
-        };
-        memory.measure(world, logic.memory_bytes());
-        let has_excess =
-            (memory.limit).is_some_and(|it| it.excess_of_module(memory.module_bytes) > 0);
-        if has_excess && memory.is_short() {
-            logic.give_back_memory();
-            memory.measure(world, logic.memory_bytes());
-        }
-    }
-}
 
 impl Memory {
     /// Comes after the engine's own writes, which must not fail. [`Memory::admit`] or
@@ -55,22 +37,25 @@ impl Memory {
     #[inline]
     pub(super) fn size_max(&self) -> usize {
         let excess = self.outcomes.map_or(0, |it| it.excess);
-        match (self.limit, self.level) {
+        let with_module = match (self.limit, self.level) {
             (Some(limit), Level::Roomy) => limit.nearly_full + excess + limit.large / 2,
             (Some(limit), Level::NearlyFull) => limit.full,
             // In a full world, all growth is refused anyway.
             _ => usize::MAX,
-        }
+        };
+        with_module.saturating_sub(self.module_excess)
     }
 
     #[cold]
     fn refuse_for(&mut self, shortage: Shortage<'_>) -> Result<(), Refusal> {
         match shortage {
             Shortage::ForGrowth(table) => self.refuse(format!("the table `{}`", table.def().name)),
-            Shortage::ForWork(room) => self.refuse(format!(
-                "a transaction that has taken the {} MiB left for it",
-                room >> 20
-            )),
+            Shortage::ForWork(room) => {
+                self.refuse(format!("a transaction that takes over {} MiB", room >> 20))
+            }
+            Shortage::ForModule(bytes) => {
+                self.refuse(format!("a module that takes {} MiB", bytes >> 20))
+            }
         }
     }
 

@@ -7,6 +7,7 @@ mod hold;
 mod load;
 mod memory;
 mod migrations;
+mod module_memory;
 mod order;
 mod outages;
 mod outgoing;

@@ -120,7 +120,7 @@ pub fn set_limit(rig: &mut Rig, voter: u32, bytes: usize, voters: &[u32]) {
     });
 }
 
-fn limited_to(bytes: usize) -> (Rig, Client) {
+pub fn limited_to(bytes: usize) -> (Rig, Client) {
     let mut rig = Rig::without_module(WriterConfig::default());
     let mut admin = rig.open(ADMIN, false);
     rig.ask(&mut admin, Action::Publish(publish(&game::MODULE)));
@@ -129,11 +129,11 @@ fn limited_to(bytes: usize) -> (Rig, Client) {
     (rig, player)
 }
 
-fn put(rig: &mut Rig, client: &mut Client, id: u64, bytes: u32) -> Outcome {
+pub fn put(rig: &mut Rig, client: &mut Client, id: u64, bytes: u32) -> Outcome {
     rig.ask(client, rig.call("put", (id, bytes)))
 }
 
-fn is_committed(outcome: &Outcome) -> bool {
+pub fn is_committed(outcome: &Outcome) -> bool {
     matches!(outcome, Outcome::Committed { .. })
 }
 
@@ -142,7 +142,7 @@ fn full(name: &str) -> Outcome {
 }
 
 /// Returns the id that was refused.
-fn fill(rig: &mut Rig, client: &mut Client) -> u64 {
+pub fn fill(rig: &mut Rig, client: &mut Client) -> u64 {
     let refused = (0..1000).find(|&id| !is_committed(&put(rig, client, id, 10_000)));
     refused.expect("there is a limit")
 }

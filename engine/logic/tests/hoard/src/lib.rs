@@ -55,6 +55,11 @@ pub fn wipe(_: &Context, mib: u32) {
     }
 }
 
+#[call(admin, deadline_ms = 1000)]
+pub fn report(_: &Context, mib: u32) {
+    black_box(mebibytes(mib));
+}
+
 fn connect(cx: &Context) -> Result<()> {
     black_box(cx.derived::<Mesh>().0.len());
     Ok(())
@@ -62,7 +67,7 @@ fn connect(cx: &Context) -> Result<()> {
 
 module! {
     tables: [Wall],
-    calls: [Hoard, Wipe, AddWall, Walk],
+    calls: [Hoard, Wipe, AddWall, Walk, Report],
     derived: [Mesh, Map],
     connect: connect
 }
