@@ -28,6 +28,8 @@ const PACED_BYTES_PER_SECOND: u32 = 8 << 20;
 const STEP_PERIOD: Duration = Duration::from_millis(32);
 /// In a quiet world, each entry is followed by a group that records its commit.
 const COMMIT_GROUP_BYTES: u64 = 45;
+/// A window holds this many chunks of the usual size.
+const PULLED_MAX: u64 = 64;
 
 /// A peer's checkpoint is not shown to include this voter's last commit.
 pub(super) struct Unproved;
@@ -428,12 +430,14 @@ impl Writing {
     fn keep_pace(&mut self, cx: &mut Context, logged: u64) {
         let room = (cx.tuning.window_bytes).saturating_sub(self.unwritten.iter().sum());
         let owed = logged.saturating_sub(self.bytes).min(room as u64);
+        // Some chunks have only a few bytes, which says nothing of the next ones.
+        let chunk_bytes_min = (cx.tuning.window_bytes as u64).div_ceil(PULLED_MAX);
         while let CheckpointSource::Image {
             image,
             pulled,
             chunk_bytes: chunk_bytes @ 1..,
         } = &mut self.source
-            && *pulled < owed / *chunk_bytes
+            && *pulled < owed / chunk_bytes_min.max(*chunk_bytes)
         {
             *pulled += 1;
             cx.emit(Effect::PullImage(*image));

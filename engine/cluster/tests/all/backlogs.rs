@@ -45,6 +45,26 @@ fn a_checkpoint_keeps_pace_with_the_log_on_a_standby_that_is_always_behind() {
     assert!(cluster.status(slow).checkpoint.unwrap().index > 1);
 }
 
+/// Its images begin with seven chunks of about 100 bytes.
+#[test]
+fn a_tiny_chunk_does_not_make_a_checkpoint_ask_for_thousands() {
+    let tuning = Tuning {
+        checkpoint_log_bytes: 1 << 20,
+        ..Tuning::default()
+    };
+    let mut cluster = Cluster::new(1, tuning, 0);
+    let [primary, slow, _] = cluster.roles();
+    for _ in 0..8 {
+        cluster.machine(slow).app_stalled_until = cluster.now + ms(101);
+        for _ in 0..100 {
+            cluster.submit(primary, 20_000);
+            cluster.run(ms(1));
+        }
+    }
+    let pulls = cluster.process(slow).app.pulls_max;
+    assert!((8..=8 + 64).contains(&pulls), "{pulls} chunks");
+}
+
 #[test]
 fn a_standby_behind_a_narrow_link_takes_no_more_of_an_edges_calls_than_it_can_pass_on() {
     let mut cluster = Cluster::new(1, Tuning::default(), 1);

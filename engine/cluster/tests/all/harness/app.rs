@@ -67,6 +67,9 @@ pub struct App {
     pub flipped_bits: u64,
     /// Chunks of 256 KiB that are added to its images, and passed over when one is loaded.
     pub ballast_chunks: usize,
+    /// How many chunks it has been asked for since it last took an image, and the most for any image.
+    pulls: usize,
+    pub pulls_max: usize,
     /// The term and the state of a writer that runs ahead.
     pub leading: Option<(u64, State)>,
     pub unbroken_after: Option<u64>,
@@ -151,10 +154,12 @@ impl App {
         let mut chunks = self.committed.expect("an image of nothing").image();
         let ballast = (0..self.ballast_chunks).map(|_| Bytes::from(vec![7; BALLAST_BYTES]));
         chunks.extend(ballast);
-        self.image = Some((image, chunks.into()));
+        (self.image, self.pulls) = (Some((image, chunks.into())), 0);
     }
 
     pub fn pull_image(&mut self, wanted: ImageId) -> Option<Option<Bytes>> {
+        self.pulls += 1;
+        self.pulls_max = self.pulls_max.max(self.pulls);
         self.image
             .as_mut()
             .filter(|(image, _)| *image == wanted)
