@@ -81,11 +81,11 @@ impl ConnectionGroup {
         self.held = self.measure();
         let mut bytes_max = self.room() + self.held.asked.min(ASKED_BYTES_FREE);
         if self.held.bytes > bytes_max || self.held.has_loans {
-            bytes_max += self.lend_to_large_readers();
+            bytes_max += self.lend_to_large_readers(now);
         }
         if self.held.bytes > bytes_max {
             self.frames.iter_mut().for_each(|frame| frame.shrink());
-            let largest_reader = self.close_furthest_behind(now, bytes_max);
+            let largest_reader = self.close_furthest_behind(now, &mut bytes_max);
             self.held = self.measure();
             // The others must not wait for a reader that alone is more than the bound.
             self.held.is_over =
@@ -96,18 +96,19 @@ impl ConnectionGroup {
     }
 
     /// Makes each loan what its connection holds, if that is more than live traffic can come to. Returns their sum.
-    fn lend_to_large_readers(&mut self) -> usize {
+    fn lend_to_large_readers(&mut self, now: Moment) -> usize {
         let (config, mut lent) = (&self.config, 0);
         let lent_max = config.queued_bytes_max - config.queue_room();
         for slot in 0..self.connections.len() {
             let held = self.own_bytes(slot) + self.share_of_buffers(slot)
                 - self.connections[slot].asked_bytes();
-            let loan = &mut self.connections[slot].loan;
+            let Connection { loan, sealed, .. } = &mut self.connections[slot];
             if held <= 2 * config.outbox_bytes_max {
                 *loan = None;
                 continue;
             }
             let loan = loan.get_or_insert_with(|| config.loans.begin());
+            loan.note_download(now, sealed.bytes() - sealed.live_bytes());
             loan.resize(held.min(lent_max - lent), config.loan_room());
             lent += loan.bytes();
         }
@@ -164,8 +165,8 @@ impl ConnectionGroup {
 
     /// Outboxes that wait only for their turn to be written are spared, and the others make room.
     /// Among those that are not behind, or whose end would free little, the largest holders go first.
-    /// Returns what the largest reader holds.
-    fn close_furthest_behind(&mut self, now: Moment, bytes_max: usize) -> usize {
+    /// Returns what the largest reader holds, and adds new loans to `bytes_max`.
+    fn close_furthest_behind(&mut self, now: Moment, bytes_max: &mut usize) -> usize {
         let little = self.room() / self.status.connections.max(1) / 2;
         let (mut holders, mut spared, mut largest_reader) = (Vec::new(), 0, 0);
         for (slot, connection) in self.connections.iter().enumerate() {
@@ -187,13 +188,19 @@ impl ConnectionGroup {
         holders.sort_unstable();
         // One reader always fits, or it would come back for the same bytes and be closed again.
         // Some room is always left for the others.
-        let bytes_max = bytes_max + (spared + largest_reader).saturating_sub(self.room() / 8 * 7);
+        let excess = (spared + largest_reader).saturating_sub(self.room() / 8 * 7);
         let mut own_bytes: usize = (0..self.frames.len())
             .map(|slot| self.own_bytes(slot))
             .sum();
-        while own_bytes + self.shared.bytes() > bytes_max
+        while own_bytes + self.shared.bytes() > *bytes_max + excess
             && let Some((.., slot)) = holders.pop()
         {
+            if let Some(loan) = &mut self.connections[slot].loan
+                && let gained @ 1.. = loan.take_from_slower(self.config.loan_room())
+            {
+                *bytes_max += gained;
+                continue;
+            }
             own_bytes -= self.own_bytes(slot);
             self.close(ConnectionSlot(slot as u32), CloseReason::Lagging);
         }

@@ -287,6 +287,50 @@ fn downloads_past_a_groups_memory_borrow_the_nodes_and_hold_up_nobody() {
     assert!(!rig.wire(again).closed);
 }
 
+/// Readers begin 4.2 s apart, with 12 MB each where two such loans fit. Each reads so many parts every 600 ms.
+/// Returns which are closed.
+fn closed_among_readers(paces: &[usize]) -> Vec<bool> {
+    let mut rig = Rig::new(Config::default());
+    let author = rig.join(hello(0, &[]));
+    for id in 0..240u32 {
+        let text = (id * 12_500..(id + 1) * 12_500).flat_map(u32::to_le_bytes);
+        rig.request(author, rig.writing(id, text.collect()));
+        rig.write(author, 0xffff, 1);
+    }
+    rig.group.set_memory_bytes(8 << 20);
+    let mut readers = Vec::new();
+    for (player, &pace) in (2..).zip(paces) {
+        let (reader, query) = (rig.connect(), format!("{NOTES} WHERE id > {player}"));
+        rig.wire(reader).stalled = true;
+        rig.send(reader, &ClientMessage::Hello(hello(player, &[&query])));
+        readers.push((reader, pace));
+        for _ in 0..7 {
+            rig.run_ms(600);
+            for &(reader, pace) in &readers {
+                for _ in 0..if rig.wire(reader).closed { 0 } else { pace } {
+                    rig.unstall(reader);
+                    rig.wire(reader).stalled = true;
+                    rig.turn();
+                }
+            }
+        }
+    }
+    Vec::from_iter(readers.iter().map(|it| rig.wire(it.0).closed))
+}
+
+#[test]
+fn the_slowest_download_gives_its_loan_to_a_newcomer() {
+    assert_eq!(closed_among_readers(&[1, 2, 30]), [true, false, false]);
+}
+
+#[test]
+fn newcomers_that_are_slower_still_take_only_each_others_loans() {
+    assert_eq!(
+        closed_among_readers(&[4, 3, 1, 1]),
+        [false, true, true, false]
+    );
+}
+
 #[test]
 fn a_snapshot_larger_than_an_outbox_arrives_in_pieces_before_later_transactions() {
     let mut rig = Rig::new(Config::default());
