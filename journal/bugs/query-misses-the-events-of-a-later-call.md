@@ -8,6 +8,7 @@
 
 **Fix.** When a publish drops a table of rows or makes it one of events, later calls wait for all the changes of queries that are then unanswered.
 
-**What remains.** A call that the node passed on just before it heard of the publish can still run after it, and ahead of the subscription.
+A call that the node passed on just before it heard of the publish can still run ahead of the subscription. So if a change that asked for no events when it came
+turns out to ask for some, a snapshot with the mark follows its answer. Making calls wait for every change would slow all games.
 
-**Test.** `a_call_waits_for_a_query_whose_table_becomes_one_of_events_before_its_turn` in `engine/sessions`.
+**Tests.** `a_call_waits_for_a_query_whose_table_becomes_one_of_events_before_its_turn` and the one after it, in `engine/sessions`.

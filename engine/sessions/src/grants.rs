@@ -36,7 +36,9 @@ impl Grant {
 
     pub(crate) fn check_read(&self, read: &Read, schema: &Schema) -> Result<(), CloseReason> {
         match read {
-            Read::Change(change) => self.check(change.set.iter().map(|(_, query)| query), schema),
+            Read::Change(change) | Read::OvertakenChange(change) => {
+                self.check(change.set.iter().map(|(_, query)| query), schema)
+            }
             // One that does not plan may still be answered, as `EXPLAIN` is.
             Read::Query { query, .. } => self.check_valid(vec![query], schema),
             Read::Lookup(_) => Ok(()),

@@ -76,7 +76,12 @@ impl Greeting {
 #[derive(Debug)]
 pub(crate) enum Read {
     Change(QueryChange),
-    Query { ticket: u32, query: Query },
+    /// One that later requests did not wait for when it came.
+    OvertakenChange(QueryChange),
+    Query {
+        ticket: u32,
+        query: Query,
+    },
     Lookup(RequestId),
 }
 

@@ -127,6 +127,9 @@ impl CommittedState {
         let concerns_cache = match std::mem::replace(task, Task::Advance) {
             Task::Welcome(greeting, before) => self.greet(connection, greeting, before),
             Task::Read(Read::Change(change)) => self.ask_for_change(connection, &change),
+            Task::Read(Read::OvertakenChange(change)) => (self.ask_for_change(connection, &change))
+                .then(|| self.views().note_overtaken(connection))
+                .is_some(),
             Task::Read(Read::Lookup(request)) => {
                 self.look_up(connection, request);
                 false

@@ -36,6 +36,10 @@ impl Reads {
         held: usize,
         is_awaited: bool,
     ) -> Result<(), CloseReason> {
+        let read = match read {
+            Read::Change(change) if !is_awaited => Read::OvertakenChange(change),
+            other => other,
+        };
         self.waiting.push_back(Waiting {
             read,
             bytes,
@@ -93,5 +97,5 @@ impl Reads {
 }
 
 fn sets_queries(read: &Read) -> bool {
-    matches!(read, Read::Change(it) if !it.set.is_empty())
+    matches!(read, Read::Change(it) | Read::OvertakenChange(it) if !it.set.is_empty())
 }

@@ -2,7 +2,7 @@
 
 use crate::armoury;
 use crate::players::rig_with_notes;
-use crate::rig::{Peer, Rig, hello, standing};
+use crate::rig::{Peer, Rig, hello, replacing_game, standing};
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
 use worldkeep_schema::{Codec, Outcome};
@@ -138,6 +138,40 @@ fn a_call_waits_for_a_query_whose_table_becomes_one_of_events_before_its_turn() 
     assert_eq!(rig.heard(peer).outcomes, []);
     rig.run_ms(3000);
     assert_eq!(rig.heard(peer).outcomes.len(), 1);
+}
+
+#[test]
+fn a_call_that_overtakes_a_query_whose_table_becomes_one_of_events_leaves_the_mark() {
+    for (table, is_marked) in [("shout", true), ("item", false)] {
+        let mut rig = rig_with_notes(20_000);
+        rig.publish(native_module(&armoury::earlier::MODULE).to_vec());
+        let (peer, admin) = (join(&mut rig, &[]), rig.join(hello(0, &[])));
+        let mut later = Rig::new(Config::default());
+        later.publish(native_module(&armoury::earlier::MODULE).to_vec());
+        let module = native_module(&armoury::shouting::MODULE).to_vec();
+        later.publish(module.clone());
+        let call = later.world().schema().call_named("shout_and_fill").unwrap();
+
+        let before = rig.heard(peer).messages.len();
+        rig.unapplied = Some(Vec::new());
+        rig.request(admin, Action::Publish(replacing_game(module)));
+        rig.run_ms(5);
+        turn_pages(&mut rig, peer, &format!("SELECT * FROM {table}"));
+        let (call, arguments) = (call.id, (7u64, 0u32).to_bytes());
+        rig.request(peer, Action::Call { call, arguments });
+        rig.run_ms(1);
+        rig.committed.apply(&rig.unapplied.take().unwrap()).unwrap();
+        rig.run_ms(3000);
+
+        let heard = rig.heard(peer);
+        assert!(matches!(heard.outcomes[..], [Outcome::Committed { .. }]));
+        let is_mark = |it: &ServerMessage| matches!(it, ServerMessage::Block(it, _) if it.reset && !it.has_all_events);
+        assert_eq!(
+            heard.messages[before..].iter().any(is_mark),
+            is_marked,
+            "{table}"
+        );
+    }
 }
 
 #[test]

@@ -80,6 +80,8 @@ pub(super) struct Change {
     /// Whether it has been tried at once, in vain.
     pub is_long: bool,
     pub work: usize,
+    /// Whether its client's later calls have not waited for it.
+    pub is_overtaken: bool,
 }
 
 impl Change {
@@ -90,6 +92,7 @@ impl Change {
             restores,
             is_long: false,
             work: 0,
+            is_overtaken: false,
         }
     }
 }
@@ -146,6 +149,16 @@ impl Views {
             .entry(connection)
             .or_default()
             .push_back(change);
+    }
+
+    /// Says that the client's later calls do not wait for its latest change, since that asked for no events. If a
+    /// publish has made it ask for some, a snapshot follows its answer, and says that events may be missing.
+    pub fn note_overtaken(&mut self, connection: ConnectionId) {
+        let added = self
+            .changes
+            .get_mut(&connection)
+            .and_then(|it| it.back_mut());
+        added.expect("it has just asked").is_overtaken = true;
     }
 
     /// Asks to serve a suspended query again. There is no answer if it is dropped or replaced first.

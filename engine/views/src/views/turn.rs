@@ -94,10 +94,27 @@ impl Turn<'_> {
         change.is_long = true;
         // A drop must not fail, which the slow way sees to.
         match rows.filter(|rows| rows.is_ok() || !change.set.is_empty()) {
+            Some(Ok(rows))
+                if self.has_missed_events(&change, self.live.subscriber(self.connection)) =>
+            {
+                self.answer(&change, Ok(rows));
+                let catch_up =
+                    CatchUp::detach(&self.slice, self.live, self.connection, self.deltas);
+                let behind = behind.insert(Behind::new(catch_up));
+                behind.lose_cache(EVENTS_WORK_MAX).may_lack_events = true;
+            }
             Some(rows) => self.answer(&change, rows),
             None => self.changes.push_front(change),
         }
         Continue(())
+    }
+
+    /// For a change that `subscriber` has just made.
+    fn has_missed_events(&self, change: &Change, subscriber: &Subscriber) -> bool {
+        let mut added = subscriber.subscriptions.iter().rev().take(change.set.len());
+        let catalog = self.slice.latest.catalog;
+        change.is_overtaken
+            && added.any(|it| catalog.table(it.prepared.plan.table()).holds_events())
     }
 
     /// Makes `subscriber` live, with `set` added. `None` if that is not brief. Only success changes anything.
@@ -150,7 +167,12 @@ impl Turn<'_> {
         let (found, change) = (catch_up.advance(&mut self.slice), &mut self.changes[0]);
         change.work += self.slice.latest.budget.spent() - before;
         match found {
-            Ok(Some(Found::Rows(rows))) => self.answer_first(Ok(rows)),
+            Ok(Some(Found::Rows(rows))) => {
+                if self.has_missed_events(&self.changes[0], catch_up.subscriber()) {
+                    behind.lose_cache(EVENTS_WORK_MAX).may_lack_events = true;
+                }
+                self.answer_first(Ok(rows))
+            }
             Ok(_) => {}
             Err(_)
                 if catch_up.is_outlasted(self.slice.latest)
