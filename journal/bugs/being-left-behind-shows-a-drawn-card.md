@@ -22,9 +22,7 @@ hers alone.
 
 Seed 6 failed because a read of the past counted every write to its table in a small commit. The workload was narrowed for that. Such writes now count for nothing, and the test plays both workloads.
 
-Seeds 39, 1110, 1226 and 1336 of the narrower one are an expected failure, with their exact charges. In one world of each, another player holds one of her public topics, as when two hidden hands come to the
-same list of faces. The topic's work then comes out of the common allowance. So a player could test a guess at what another watches by whether she is left behind.
-Charging every holder in full would leave a crowd behind that shares one ranking. Going by who shares a query's text would let anyone claim the common allowance. Neither was built.
+Seeds 39, 1110, 1226 and 1336 of the narrower one showed [another leak](a-charge-shows-what-hidden-rows-lead-to.md).
 
 **Cost.** A few hundred bytes for each distinct set of topics with a join or a `LIMIT`.
 

@@ -78,6 +78,7 @@ pub(crate) fn answer(
     // Only an administrator could ask a query that names a private table.
     let plan = (catalog.plan(text, false)).or_else(|_| catalog.plan(text, true))?;
     let prepared = Arc::new(Prepared {
+        outline: 0,
         text: text.into(),
         plan,
         cost: Arc::default(),

@@ -88,6 +88,11 @@ impl Limits {
         work / 1000 < self.brief_work
     }
 
+    /// A topic that was never counted is held to the limit on rows each time that it has gained more than this.
+    pub(crate) fn uncounted_growth_max(&self) -> usize {
+        (self.rows_max / 64).min(usize::from(u16::MAX) - 1)
+    }
+
     pub(crate) fn rows_max_for(&self, principal: Principal) -> usize {
         match principal.admin {
             true => self.rows_max,

@@ -1,7 +1,9 @@
 //! Plans each text once, however many clients send it.
 
 use crate::query_costs::{QueryCosts, Tally};
+use foldhash::quality::FixedState;
 use hashbrown::HashMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use worldkeep_protocol::QueryError;
 use worldkeep_query::{Catalog, Plan};
@@ -14,6 +16,8 @@ pub(crate) struct Prepared {
     pub text: Arc<str>,
     pub plan: Plan,
     pub cost: Arc<Tally>,
+    /// The hash of its text without the values.
+    pub outline: u64,
 }
 
 #[derive(Default)]
@@ -46,10 +50,12 @@ impl Plans {
         let mut work = 0;
         let plan = catalog.plan_counting(text, admin, &mut work);
         budget.spend(work);
+        let (plan, outline) = (plan?, catalog.outline(text));
         let prepared = Arc::new(Prepared {
-            plan: plan?,
+            plan,
             text: text.into(),
-            cost: self.costs.tally_of(catalog.outline(text)),
+            outline: FixedState::default().hash_one(&outline),
+            cost: self.costs.tally_of(outline),
         });
         prepared.cost.count_read();
         prepared.cost.add(work);

@@ -7,13 +7,12 @@ use super::routing::{Hit, RowRouter};
 use super::subscription::distinct;
 use super::unions::Unions;
 use super::view_move::ViewMove;
-use super::{SubscriberId, SubscriberSet, TopicIds};
+use super::{SubscriberId, SubscriberSet, TopicIds, row_counts};
 use crate::deltas::{DeltaStep, Sides, Span, TopicId};
 use crate::topics::{Role, Topics};
 use crate::work_cause::WorkCause;
 use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
-use worldkeep_query::Catalog;
 use worldkeep_search::{Budget, WorldAt, work};
 use worldkeep_state::Change;
 use worldkeep_store::{CacheLine, SlotId};
@@ -105,7 +104,7 @@ impl SubscriberSet {
         self.tried += router.tried.get();
         let (mut overgrown, broken) = (false, router.broken.get_mut());
         for hit in &matched.hits {
-            overgrown |= self.count(after.catalog, &matched.rows[hit.row as usize], hit);
+            overgrown |= self.count(after, &matched.rows[hit.row as usize], hit);
         }
         let heeded = std::mem::replace(&mut self.heeded_verdicts, self.loads.verdicts);
         if overgrown || !broken.is_empty() || self.loads.verdicts > heeded {
@@ -236,7 +235,7 @@ impl SubscriberSet {
             if anchors.len() > 2 * self.topics.len() {
                 *anchors = distinct(std::mem::take(anchors));
             }
-            report(router, &mut self.loads, &mut self.topics);
+            report(router, (&mut self.loads, &[]), &mut self.topics);
         }
         has_others
     }
@@ -306,7 +305,7 @@ impl SubscriberSet {
             return (!view_move.new.is_empty()).then_some((id, view_move, movers));
         }
         let subscriber = &mut self.subscribers[SlotId(id)];
-        let old = subscriber.topics();
+        let (old, player) = (subscriber.topics(), subscriber.player());
         // They arrive while the queries are bound.
         old.iter().for_each(|&topic| self.topics.prefetch(topic));
         let (mut movers, mut bound) = (ReboundQueries::new(), Ok(()));
@@ -314,7 +313,10 @@ impl SubscriberSet {
             let is_disturbed = |&topic: &TopicId| anchors.binary_search(&(id, topic)).is_ok();
             if subscription.topics.iter().any(is_disturbed) && bound.is_ok() {
                 let (viewer, bytes) = (subscriber.principal.identity, subscription.topic_bytes);
+                let held = subscription.topics.clone();
                 bound = subscription.bind(after.spending(&budget), &mut self.topics, viewer);
+                let query = (player, &*subscription.prepared);
+                (self.loads).rehold(&self.topics, query, [&held, &subscription.topics]);
                 self.resized
                     .extend((subscription.topic_bytes != bytes).then_some(subscriber.connection));
                 movers.push(position);
@@ -340,13 +342,13 @@ impl SubscriberSet {
 
     /// Keeps a selection's row count, and drops its encoded rows. Returns whether it grew past the limit.
     #[inline]
-    pub(super) fn count(&mut self, catalog: &Catalog, change: &Change, hit: &Hit) -> bool {
+    pub(super) fn count(&mut self, after: WorldAt, change: &Change, hit: &Hit) -> bool {
         self.topics.mark_changed(hit.topic);
-        if hit.sides == Sides::BOTH || catalog.table(change.table).holds_events() {
+        if hit.sides == Sides::BOTH || after.catalog.table(change.table).holds_events() {
             return false;
         }
         let Some(mut count) = self.topics[hit.topic].row_count() else {
-            return false;
+            return row_counts::grow(after, &mut self.topics, hit, &self.limits);
         };
         // A ranking has counted for itself.
         if self.topics[hit.group].form.search.is_some() {
@@ -373,8 +375,11 @@ impl SubscriberSet {
                 .for_each_cause(*id, |it| is_incomplete |= causes.binary_search(&it).is_ok());
             is_incomplete || !topic.listed
         };
-        let rows_max = self.limits.rows_max;
-        let is_overgrown = |topics: &Topics, id: TopicId| topics.sent_rows(id) > rows_max;
+        let (rows_max, growth_max) = (self.limits.rows_max, self.limits.uncounted_growth_max());
+        let is_overgrown = |topics: &Topics, id: TopicId| match topics[id].row_count() {
+            Some(_) => topics.sent_rows(id) > rows_max,
+            None => usize::from(topics[id].growth) > growth_max,
+        };
         let is_broken = |id: &TopicId| {
             let topic = &self.topics[*id];
             is_incomplete(id)

@@ -10,7 +10,7 @@ use crate::deltas::Sides;
 use crate::topics::TopicGroupId;
 use worldkeep_query::Catalog;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
-use worldkeep_search::work;
+use worldkeep_search::{WorldAt, work};
 use worldkeep_state::{Applied, Change, World};
 
 /// One that is yet to be made. All of a commit's are asked for first, so that their waits for memory overlap.
@@ -68,7 +68,7 @@ impl SubscriberSet {
     /// Writes the operations for the same changes. Returns false, and
     /// has then changed nothing, if the commit needs [`SubscriberSet::commit`] after all.
     #[inline]
-    pub fn end_keyed(&mut self, catalog: &Catalog, applied: &Applied, deltas: &mut Deltas) -> bool {
+    pub fn end_keyed(&mut self, after: WorldAt, applied: &Applied, deltas: &mut Deltas) -> bool {
         for &LookUp {
             code,
             row,
@@ -92,11 +92,15 @@ impl SubscriberSet {
             return true;
         }
         let mut hits = std::mem::take(&mut self.hits);
-        let has_room = |count: u32| count as usize + hits.len() <= self.limits.rows_max;
-        let fits = has_room(self.topics.largest_row_count())
-            || hits
-                .iter()
-                .all(|it| self.topics[it.topic].row_count().is_none_or(has_room));
+        let has_room = |hit: &Hit| match (self.topics[hit.topic].row_count(), &self.limits) {
+            (Some(count), limits) => count as usize + hits.len() <= limits.rows_max,
+            // One that this commit takes too far is caught at its next row.
+            (None, limits) => {
+                usize::from(self.topics[hit.topic].growth) <= limits.uncounted_growth_max()
+            }
+        };
+        let fits = (hits.iter().filter(|it| it.sides == Sides::AFTER)).all(has_room);
+        let catalog = after.catalog;
         if fits {
             self.tried += hits.len() * (work::SEARCH + work::HIT);
             sort_rows(catalog, |row| applied.change(row), &mut hits);
@@ -104,7 +108,7 @@ impl SubscriberSet {
                 let change = applied.change(hits[0].row as usize);
                 self.write_shared(catalog, &change, hits, deltas);
                 hits.iter()
-                    .for_each(|hit| _ = self.count(catalog, &change, hit));
+                    .for_each(|hit| _ = self.count(after, &change, hit));
             }
         }
         hits.clear();

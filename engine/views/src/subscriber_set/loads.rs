@@ -4,6 +4,11 @@
 //! for a while. It loses nothing by that, so the counts need only be rough. They are of work rather
 //! than of a clock's time, which would cost more to read than most tries do.
 
+use super::lacking;
+use super::parties::{Asked, Askers, Party, follows_hidden};
+use crate::deltas::TopicId;
+use crate::plans::Prepared;
+use crate::topics::Topics;
 use crate::work_cause::WorkCause;
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -39,6 +44,7 @@ pub(crate) struct Loads {
     /// What written rows have counted as.
     added_micros: u64,
     shared: HashMap<WorkCause, Shared, FixedState>,
+    askers: Askers,
     common_full_at: Moment,
     /// When each player's [`SHARE`] is full again.
     full_at: ByPlayer<Moment>,
@@ -51,10 +57,12 @@ pub(crate) struct Loads {
 
 #[derive(Default)]
 struct Shared {
-    /// With how many times each holds it.
-    holders: ByPlayer<u32>,
+    parties: SmallVec<[Party; 1]>,
+    /// Those of administrators.
+    free_holds: u32,
     work: usize,
-    divided: usize,
+    /// How far [`COMMON`] has paid for that.
+    commonly_paid: usize,
 }
 
 impl Loads {
@@ -78,42 +86,128 @@ impl Loads {
         player.is_some_and(|it| self.heavy_until.get(&it) > Some(&self.time))
     }
 
-    pub fn hold(&mut self, cause: WorkCause, player: Identity) {
-        let holders = &mut self.shared.entry(cause).or_default().holders;
-        *holders.entry(player).or_default() += 1;
+    /// Has one query hold the topics `new` in place of `old`. Both are sorted. An administrator is no `player`.
+    pub fn rehold(
+        &mut self,
+        topics: &Topics,
+        (player, prepared): (Option<Identity>, &Prepared),
+        [old, new]: [&[TopicId]; 2],
+    ) {
+        let [was, is] =
+            [old, new].map(|it| follows_hidden(topics, prepared, it).then_some(prepared.outline));
+        let [kept_old, kept_new] = if was == is { [old, new] } else { [&[][..]; 2] };
+        for topic in lacking(new, kept_old) {
+            let party = |cause| Asked::party_of(cause, topics.group_of(topic), is);
+            topics.for_each_cause(topic, |cause| self.hold(cause, party(cause), player));
+        }
+        for topic in lacking(old, kept_new) {
+            let party = |cause| Asked::party_of(cause, topics.group_of(topic), was);
+            topics.for_each_cause(topic, |cause| self.release(cause, party(cause), player));
+        }
+        match (player, was, is) {
+            (Some(player), None, Some(_)) => self.askers.add(player, prepared),
+            (Some(player), Some(_), None) => self.askers.remove(player, prepared),
+            _ => {}
+        }
     }
 
-    pub fn release(&mut self, cause: WorkCause, player: Identity) {
+    fn hold(&mut self, cause: WorkCause, asked: Option<Asked>, player: Option<Identity>) {
+        let Shared {
+            parties,
+            free_holds,
+            ..
+        } = self.shared.entry(cause).or_default();
+        let Some(player) = player else {
+            return *free_holds += 1;
+        };
+        let position = parties.iter().position(|it| it.asked == asked);
+        let position = position.unwrap_or_else(|| {
+            parties.push(Party {
+                asked,
+                ..Party::default()
+            });
+            parties.len() - 1
+        });
+        parties[position].holders.add(player);
+    }
+
+    fn release(&mut self, cause: WorkCause, asked: Option<Asked>, player: Option<Identity>) {
         let Entry::Occupied(mut shared) = self.shared.entry(cause) else {
             unreachable!("it was held");
         };
-        let holders = &mut shared.get_mut().holders;
-        (holders.entry(player)).and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
-        if holders.is_empty() {
+        let Shared {
+            parties,
+            free_holds,
+            ..
+        } = shared.get_mut();
+        if let Some(player) = player {
+            let position = parties
+                .iter()
+                .position(|it| it.asked == asked)
+                .expect("it was held");
+            parties[position].holders.remove(player);
+            if parties[position].holders.count() == 0 {
+                parties.swap_remove(position);
+            }
+        } else {
+            *free_holds -= 1;
+        }
+        if parties.is_empty() && *free_holds == 0 {
             shared.remove();
         }
     }
 
-    /// Counts work for all who hold `cause`.
+    /// Counts work for all who hold `cause`. If it was for an unwritten row, `reaching` are the causes that have
+    /// reached that, sorted.
     #[inline]
-    pub fn add_shared(&mut self, cause: WorkCause, work: usize) {
+    pub fn add_shared(&mut self, cause: WorkCause, work: usize, reaching: &[WorkCause]) {
+        let excused = self.bystanders(cause, reaching);
         let Some(shared) = self.shared.get_mut(&cause) else {
             return;
         };
         shared.work += work;
-        let (undivided, count) = (shared.work - shared.divided, shared.holders.len());
-        if undivided <= UNDIVIDED_WORK_MAX * count {
-            return;
+        let mut charges = SmallVec::<[_; 4]>::new();
+        for party in (shared.parties.iter_mut()).filter(|it| !excused.contains(&it.asked)) {
+            party.work += work;
+            let (undivided, count) = (party.work - party.divided, party.holders.count());
+            if undivided <= UNDIVIDED_WORK_MAX * count {
+                continue;
+            }
+            party.divided = party.work;
+            let mut common = COMMON.with_full_at(self.common_full_at);
+            let unpaid = undivided.min(shared.work - shared.commonly_paid);
+            if party.may_be_crowd(&self.askers) && common.try_spend(self.time, time_of(unpaid)) {
+                (self.common_full_at, shared.commonly_paid) = (common.full_at(), shared.work);
+                continue;
+            }
+            let part = undivided / count.min(DIVISOR_MAX);
+            charges.extend(party.holders.iter().map(|player| (player, part)));
         }
-        shared.divided = shared.work;
-        let mut common = COMMON.with_full_at(self.common_full_at);
-        if count > 1 && common.try_spend(self.time, time_of(undivided)) {
-            self.common_full_at = common.full_at();
-            return;
+        for (player, part) in charges {
+            self.add_own(player, part);
         }
-        for player in SmallVec::<[_; 4]>::from_iter(shared.holders.keys().copied()) {
-            self.add_own(player, undivided / count.min(DIVISOR_MAX));
-        }
+    }
+
+    /// The parties of one player who holds `cause`, but none of those that have reached a row.
+    #[inline]
+    fn bystanders(&self, cause: WorkCause, reaching: &[WorkCause]) -> Vec<Option<Asked>> {
+        let is_foreign = !reaching.is_empty() && reaching.binary_search(&cause).is_err();
+        let shared = is_foreign.then(|| self.shared.get(&cause)).flatten();
+        let Some(shared) = shared.filter(|it| it.parties.len() > 1) else {
+            return Vec::new();
+        };
+        let has_reached = |player| {
+            let all = reaching.iter().filter_map(|it| self.shared.get(it));
+            all.flat_map(|it| &it.parties)
+                .any(|it| it.holders.has(player))
+        };
+        let alone = shared
+            .parties
+            .iter()
+            .filter(|it| !it.may_be_crowd(&self.askers));
+        (alone.filter(|it| !it.holders.iter().any(has_reached)))
+            .map(|it| it.asked)
+            .collect()
     }
 
     pub fn add_own(&mut self, player: Identity, work: usize) {
@@ -137,15 +231,20 @@ impl Loads {
         }
     }
 
-    /// The causes that no player holds but heavy ones, each with how many times they do.
-    pub fn causes_of_heavy(&self) -> impl Iterator<Item = (WorkCause, u32)> {
-        let all = self.shared.iter();
-        let theirs = all.filter(|(_, it)| it.holders.keys().all(|&it| self.is_heavy(Some(it))));
-        theirs.map(|(&cause, it)| (cause, it.holders.values().sum()))
+    /// The causes that nobody holds but heavy players.
+    pub fn causes_of_heavy(&self) -> impl Iterator<Item = WorkCause> {
+        let theirs = self.shared.iter().filter(|(_, it)| {
+            let mut players = it.parties.iter().flat_map(|it| it.holders.iter());
+            it.free_holds == 0 && players.all(|it| self.is_heavy(Some(it)))
+        });
+        theirs.map(|(&cause, _)| cause)
     }
 
-    pub fn has_one_holder(&self, cause: WorkCause) -> bool {
-        (self.shared.get(&cause)).is_some_and(|it| it.holders.len() == 1)
+    /// What the player answers for alone.
+    pub fn own_work_for(&self, cause: WorkCause, player: Identity) -> usize {
+        let parties = self.shared[&cause].parties.iter();
+        let own = parties.filter(|it| it.holders.has(player) && !it.may_be_crowd(&self.askers));
+        own.map(|it| it.work).sum()
     }
 
     /// Since it was first held.

@@ -36,6 +36,8 @@ pub(super) struct Matching<'a, 'b, 'r> {
     pub hits: Vec<Hit>,
     loads: &'r mut Loads,
     unions: &'r Unions,
+    /// While it tries unwritten rows: the causes that have reached them. Sorted.
+    reaching: Vec<WorkCause>,
     /// The new values of the written rows. Filled only if rows that were not written may be matched.
     written_values: HashSet<(TableId, &'a [u8]), FixedState>,
     /// How many of `rows` were written, and the positions of the others.
@@ -82,6 +84,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
             written: 0,
             unwritten: HashMap::default(),
             reached: Vec::new(),
+            reaching: Vec::new(),
             hit_count: 0,
             hits_max: usize::MAX,
             inputs_hit: false,
@@ -150,7 +153,7 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
 
     #[inline]
     pub fn report(&mut self, topics: &mut Topics) {
-        report(self.router, self.loads, topics);
+        report(self.router, (self.loads, &self.reaching), topics);
     }
 
     /// Tries the groups and topics that are `wanted`. Returns whether any has the row.
@@ -226,9 +229,12 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         for (searches, rows) in by_searches {
             let causes = searches.iter().flat_map(|&it| &reached[it].causes).copied();
             let audience = self.unions.audience(causes.clone());
+            self.reaching.extend(causes.clone());
+            self.reaching.sort_unstable();
             if !self.add_unwritten(topics, (rows, searches.len()), &audience) {
                 self.router.broken.get_mut().extend(causes);
             }
+            self.reaching.clear();
         }
     }
 
@@ -400,10 +406,14 @@ fn copies_for(topics: &Topics, id: TopicId) -> usize {
 /// Hands over the router's readings. The rest of the commit does nothing for the topics that only
 /// heavy players hold.
 #[inline]
-pub(super) fn report(router: &mut RowRouter, loads: &mut Loads, topics: &mut Topics) {
+pub(super) fn report(
+    router: &mut RowRouter,
+    (loads, reaching): (&mut Loads, &[WorkCause]),
+    topics: &mut Topics,
+) {
     let verdicts = loads.verdicts;
     while let Some((cause, work)) = router.readings.get_mut().pop() {
-        loads.add_shared(cause, work);
+        loads.add_shared(cause, work, reaching);
     }
     if loads.verdicts > verdicts {
         unlist_those_of_heavy(loads, topics);
@@ -412,10 +422,8 @@ pub(super) fn report(router: &mut RowRouter, loads: &mut Loads, topics: &mut Top
 
 #[cold]
 fn unlist_those_of_heavy(loads: &Loads, topics: &mut Topics) {
-    for (cause, holds) in loads.causes_of_heavy() {
-        if let WorkCause::Topic(topic) = cause
-            && topics[topic].holders == holds
-        {
+    for cause in loads.causes_of_heavy() {
+        if let WorkCause::Topic(topic) = cause {
             topics.unlist(topic);
         }
     }

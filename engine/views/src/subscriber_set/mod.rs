@@ -10,6 +10,7 @@ mod op_order;
 mod operations;
 mod overlaps;
 mod oversized;
+mod parties;
 mod permission_changes;
 mod routing;
 mod row_counts;
@@ -174,6 +175,7 @@ impl SubscriberSet {
     /// Adds a subscriber that was bound here, or replaces the one for its connection.
     pub fn install(&mut self, mut subscriber: Subscriber, deltas: &mut Deltas) {
         subscriber.subscriptions.shrink_to_fit();
+        self.rehold_loads(&subscriber);
         let new = subscriber.topics();
         let (id, old) = match self.by_connection.entry(subscriber.connection) {
             Entry::Occupied(known) => {
@@ -188,6 +190,24 @@ impl SubscriberSet {
         };
         self.rehold(id, &old, &new, deltas);
         self.topics.sweep();
+    }
+
+    /// Has the loads count the queries of `new` in place of those that its connection has here.
+    fn rehold_loads(&mut self, new: &Subscriber) {
+        let old = self.by_connection.get(&new.connection);
+        let old = old.map_or(&[][..], |&id| &self.subscribers[SlotId(id)].subscriptions);
+        // Those that a change keeps come first, in their old order.
+        let mut added = new.subscriptions.iter().peekable();
+        let dropped = Vec::from_iter(old.iter().filter(|old| {
+            let is_same = |it: &&Subscription| {
+                it.prepared.outline == old.prepared.outline && it.topics == old.topics
+            };
+            added.next_if(is_same).is_none()
+        }));
+        let added = added.map(|it| (it, [&[][..], &it.topics]));
+        for (it, topics) in added.chain(dropped.into_iter().map(|it| (it, [&it.topics, &[][..]]))) {
+            (self.loads).rehold(&self.topics, (new.player(), &it.prepared), topics);
+        }
     }
 
     /// Adds a subscriber that is bound among `others`, at the offset at which this subscriber set stands. It
@@ -221,9 +241,9 @@ impl SubscriberSet {
 
     /// See [`Views::work_for_none_but`](crate::Views::work_for_none_but).
     pub fn work_for_none_but(&self, connection: ConnectionId) -> usize {
-        let causes = self.causes_of(&self.subscriber(connection).topics());
-        let own = causes.filter(|&it| self.loads.has_one_holder(it));
-        own.map(|it| self.loads.work_for(it)).sum()
+        let subscriber = self.subscriber(connection);
+        let own_work = |it| self.loads.own_work_for(it, subscriber.principal.identity);
+        self.causes_of(&subscriber.topics()).map(own_work).sum()
     }
 
     fn causes_of(&self, topics: &[TopicId]) -> impl Iterator<Item = WorkCause> + use<> {
@@ -238,6 +258,8 @@ impl SubscriberSet {
     pub fn evict_altered(&mut self, alterations: Alterations, deltas: &mut Deltas) {
         let mut known = HashMap::new();
         for id in self.subscribers_with(|_| true) {
+            // A binding may now make other topics than a slide, and hidden rows can decide which a move takes.
+            (self.subscribers[SlotId(id)].subscriptions.iter_mut()).for_each(|it| it.window = None);
             let effects = self.subscribers[SlotId(id)].subscriptions.iter().map(|it| {
                 let plan = known.entry((Arc::as_ptr(&it.prepared), it.columns()));
                 *plan.or_insert_with(|| alterations.effect_on(&it.prepared, it.columns()))
@@ -271,7 +293,11 @@ impl SubscriberSet {
             self.topics.prefetch(topic);
             self.topics.prefetch_subject(topic);
         }
-        (subscriber.subscriptions.iter_mut()).for_each(|it| it.topics.clear());
+        let player = subscriber.player();
+        for it in &mut subscriber.subscriptions {
+            (self.loads).rehold(&self.topics, (player, &it.prepared), [&it.topics, &[]]);
+            it.topics.clear();
+        }
         self.rehold(id, &old, &[], deltas);
     }
 
@@ -284,14 +310,6 @@ impl SubscriberSet {
         let (subscriber, topics) = (&self.subscribers[SlotId(id)], &self.topics);
         if old != new {
             self.unions.rehold(topics, old, new);
-        }
-        if let Some(player) = subscriber.player() {
-            for &topic in &added {
-                topics.for_each_cause(topic, |cause| self.loads.hold(cause, player));
-            }
-            for &topic in &removed {
-                topics.for_each_cause(topic, |cause| self.loads.release(cause, player));
-            }
         }
         deltas.rewatch(
             subscriber.connection,

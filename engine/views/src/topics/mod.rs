@@ -77,6 +77,8 @@ pub(crate) struct Topic {
     row_count: Option<u32>,
     /// Whether changed rows and new bindings can find it.
     pub listed: bool,
+    /// While it has no row count: how many rows it has gained since its size was last bounded.
+    pub growth: u16,
     /// How many subscribers hold it.
     pub holders: u32,
     encoded: Encoded,
@@ -431,6 +433,7 @@ impl Topics {
                     born: world_at.offset,
                     row_count: None,
                     listed: false,
+                    growth: 0,
                     holders: 0,
                     encoded: Encoded::default(),
                     dependents: SmallVec::new(),

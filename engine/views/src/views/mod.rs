@@ -142,11 +142,14 @@ impl Views {
             && subscriber_set.begin_keyed(world, &self.past.catalog, changes.clone());
         // Meanwhile the memory for its look-ups arrives.
         self.remember(world, applied, changes);
+        let unlimited = Budget::new(UNLIMITED);
         if has_connections
             && !(is_keyed
-                && self
-                    .subscriber_set
-                    .end_keyed(&self.past.catalog, applied, deltas))
+                && self.subscriber_set.end_keyed(
+                    self.past.latest(world, &unlimited),
+                    applied,
+                    deltas,
+                ))
         {
             self.route(world, applied, deltas);
         }
@@ -293,7 +296,7 @@ impl Views {
         self.subscriber_set.commit_work()
     }
 
-    /// What commits have charged a live connection's player for those of its topics that no other player holds.
+    /// What commits have charged a live connection's player for those of its topics that it answers for alone.
     pub fn work_for_none_but(&self, connection: ConnectionId) -> usize {
         self.subscriber_set.work_for_none_but(connection)
     }

@@ -398,6 +398,37 @@ fn the_rows_that_a_client_resumed_with_count_toward_its_limit() {
 }
 
 #[test]
+fn a_query_that_a_client_resumed_with_is_suspended_when_it_outgrows_the_limit() {
+    for rule in [None, Some("zone < 5")] {
+        for text in ["WHERE zone = 0", "WHERE zone < 1"] {
+            let tile = numbers("tile", "id zone").hashed("zone");
+            let tile = rule.into_iter().fold(tile, |it, rule| it.rule(rule));
+            let limits = Limits {
+                rows_max: 1000,
+                brief_work: 400,
+                ..Limits::default()
+            };
+            let mut stage = Stage::limited(schema([tile]), limits);
+            stage.fill("tile", 900, |n| row![n, 0]);
+            let queries = [(QueryId(0), Query::new(format!("SELECT * FROM tile {text}")))];
+            stage.connect(1, &queries);
+            let cache = stage.disconnect(1);
+            let resumed = stage.resume(1, &queries, stage.world.offset());
+            assert!(resumed.unwrap().is_some());
+            stage.caches.insert(1, cache);
+            let served = (900..1200u32).find(|&n| {
+                stage.put("tile", row![n, 0]);
+                !stage.evicted.is_empty() && stage.resnapshot(1).is_err()
+            });
+            assert!(
+                served.is_some_and(|it| (1000..=1001 + 1000 / 64).contains(&it)),
+                "{served:?} under {rule:?} {text}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_query_may_join_many_times_to_a_table_whose_rule_lists_values() {
     let post = numbers("post", "id author zone")
         .hashed("zone")

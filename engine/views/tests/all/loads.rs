@@ -1,10 +1,11 @@
 //! Commits stop working for a player whose subscribed queries take too much of them, and for nobody else.
 
 use crate::row;
-use crate::stage::{ADMIN, SAME_PLAYER, Stage, connection};
-use crate::tables::{numbers, schema};
+use crate::stage::{ADMIN, SAME_PLAYER, Stage, connection, identity};
+use crate::tables::{numbers, schema, table};
 use std::time::Duration;
 use worldkeep_protocol::Query;
+use worldkeep_schema::Type;
 use worldkeep_views::{Eviction, Limits};
 
 const UNITS: u32 = 20_000;
@@ -151,6 +152,51 @@ fn an_administrator_or_a_topic_that_players_share_is_not_left_behind() {
         (clients.iter()).for_each(|&client| stage.set(client, 0, UNINDEXED_TOP).unwrap());
         assert_eq!(play(&mut stage, 200), None);
     }
+}
+
+/// Each of the `holders` has a token, which only it can see, and watches the ranking that this leads to.
+fn ranked_by_tokens(holders: &[u32], reach: u32) -> Stage {
+    const TOP: &str = "SELECT u.* FROM unit u JOIN token t ON u.x < t.reach WHERE t.id = :me ORDER BY u.y LIMIT 3";
+    let columns = [
+        ("id", Type::U32),
+        ("owner", Type::Identity),
+        ("reach", Type::U32),
+    ];
+    let tables = [
+        numbers("unit", "id x y zone").ordered("x"),
+        numbers("zone", "id owner"),
+        table("token", &columns).rule("owner = :viewer"),
+    ];
+    let limits = Limits {
+        ordered_rows_max: 0,
+        ..Limits::default()
+    };
+    let mut stage = Stage::limited(schema(tables), limits);
+    stage.fill("unit", UNITS, |n| row![n, n, 5, 0]);
+    let moving = "SELECT * FROM unit WHERE id = 0";
+    stage.set(BYSTANDER, 0, moving).unwrap();
+    for &client in holders {
+        stage.put("token", row![client, identity(client), reach]);
+        let query = Query::new(TOP).bind("me", client);
+        stage.set(client, 0, query).unwrap();
+    }
+    stage
+}
+
+#[test]
+fn being_left_behind_does_not_show_which_ranking_a_hidden_row_leads_to() {
+    let [right, wrong] = [5000, 4].map(|reach| {
+        let mut stage = ranked_by_tokens(&[3, 4], reach);
+        stage.set(ABUSER, 0, UNINDEXED_TOP).unwrap();
+        (play(&mut stage, 200), stage.evicted)
+    });
+    assert_eq!(wrong.1, [(ABUSER, Eviction::TooLong)]);
+    assert_eq!(right, wrong);
+}
+
+#[test]
+fn players_whom_hidden_rows_lead_to_one_ranking_are_not_left_behind() {
+    assert_eq!(play(&mut ranked_by_tokens(&[3, 4], 5000), 200), None);
 }
 
 #[test]

@@ -1,0 +1,20 @@
+# A charge showed what another's hidden rows led to
+
+**Found by** the random test of onlookers, which a model wrote.
+
+**How it showed.** Ann's hidden token decided which ranking she watched. Eve subscribed to a guess at that ranking. A wrong guess left her behind after 4 commits, and a right one never did.
+
+**Causes.** Work for a topic with several holders came out of the common allowance, however they had come to it. And after a publish that changed an index, a view that slid kept its cells,
+while one that was bound again got a range. A hidden write in the same commit decided which (seed 39).
+
+**Fix.** A topic's holders are sorted into parties (`subscriber_set/parties.rs`), and each party answers for all the work. Those who follow hidden rows are a party for each outline of query.
+Such a party gets the common allowance if several players have that outline, wherever their rows have led. A lone player pays nothing for unwritten rows that only another party has reached.
+After a change of schema, each view's first move binds it again.
+
+**Wrong guesses.** Seed 39 was first taken for a shared group, and then for a reached row. Both were mended before its charges were printed.
+
+**What it costs.** One player can now draw on the common allowance by copying such an outline, as two accounts always could. A party of one pays in full for a topic that others hold too.
+
+**What cannot be mended.** Shared work is done once, so the node's own time, and how fast the common allowance runs out, still depend on what others watch. The guide has always said so.
+
+**Tests.** `being_left_behind_does_not_show_which_ranking_a_hidden_row_leads_to` and `sharing_a_topic_in_one_world_changes_no_charge` in `engine/views`.
