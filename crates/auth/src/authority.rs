@@ -33,12 +33,7 @@ impl AuthorityStep {
         let keys = pem_blocks(&all.authority_key);
         let certificates = pem_blocks(&all.authority_certificate);
         let newest = *certificates.last().expect("one was just used");
-        let signer_with_newest = WorldKeys {
-            authority_key: keys[0].to_owned(),
-            authority_certificate: newest.to_owned(),
-            ..all.clone()
-        };
-        let has_switched = PeerTls::new(&signer_with_newest).is_ok();
+        let has_switched = all.is_newest_authority(keys[0]);
         let write = |name, blocks: &[&str]| replace(&directory.join(name), &blocks.join("\n"));
         let too_soon = |step| KeyError::malformed(directory, format!("`{step}` comes first"));
         // No key is ever without its certificate, so a step that breaks off can be taken again.
@@ -61,6 +56,32 @@ impl AuthorityStep {
             _ => return Ok(false),
         }
         Ok(true)
+    }
+}
+
+impl WorldKeys {
+    fn is_newest_authority(&self, key: &str) -> bool {
+        (pem_blocks(&self.authority_certificate).last()).is_some_and(|&newest| {
+            let pair = WorldKeys {
+                authority_key: key.to_owned(),
+                authority_certificate: newest.to_owned(),
+                ..self.clone()
+            };
+            PeerTls::new(&pair).is_ok()
+        })
+    }
+
+    /// A node without that key works for now, but refuses the others once they sign with it.
+    pub fn check_newest_authority(&self) -> Result<(), KeyError> {
+        let keys = pem_blocks(&self.authority_key);
+        if keys.iter().any(|key| self.is_newest_authority(key)) {
+            return Ok(());
+        }
+        Err(KeyError::malformed(
+            AUTHORITY_KEY_FILE,
+            "lacks the key of the newest authority in ca.pem; copy both files, \
+             or repeat `worldkeep authority add` if it broke off",
+        ))
     }
 }
 

@@ -97,6 +97,7 @@ pub fn check_files(
     may_be_held: impl Fn(u16) -> bool,
 ) -> Result<(), NodeError> {
     let keys = load_keys(config)?;
+    keys.check_newest_authority().map_err(NodeError::Keys)?;
     if config.clients.encrypted() {
         let tls = ClientTls::new(&keys, &config.clients);
         (tls.and_then(|it| it.check_dates())).map_err(NodeError::Certificate)?;

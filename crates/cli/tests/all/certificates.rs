@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use worldkeep_admin::{Api, LocalCluster};
 use worldkeep_config::Encryption;
 
-use crate::world::{World, eventually, options, program, succeeds};
+use crate::world::{World, eventually, fails, options, program, succeeds};
 
 #[test]
 fn a_renewed_certificate_is_taken_up_once_it_is_whole_and_in_date() {
@@ -101,4 +101,29 @@ fn the_authority_changes_in_rolling_restarts() {
     let player = (world.stranger(0)).with_token(&world.cluster.player_token("ann"));
     assert_eq!(player.call("buy", json!(["stall"])).unwrap()["value"], 1);
     assert!(trusting_the_old.get::<Value>("/health").is_err());
+}
+
+#[test]
+fn a_new_authoritys_certificate_without_its_key_fails_the_check() {
+    let directory = tempfile::tempdir().unwrap();
+    let command = |arguments: &[&str]| {
+        let mut command = program(arguments);
+        command.current_dir(&directory);
+        command
+    };
+    let (add, check) = (["authority", "add"], ["node", "voter1.toml", "--check"]);
+    succeeds(&mut command(&["init", ".", "--voter", "localhost"]));
+    let key = directory.path().join("keys/ca.key");
+    let old = fs::read(&key).unwrap();
+    succeeds(command(&add).args(["--keys", "keys"]));
+    succeeds(&mut command(&check));
+
+    fs::write(&key, old).unwrap();
+    fails(
+        &mut command(&check),
+        "lacks the key of the newest authority",
+    );
+    // An `add` that broke off leaves the same files.
+    succeeds(command(&add).args(["--keys", "keys"]));
+    succeeds(&mut command(&check));
 }

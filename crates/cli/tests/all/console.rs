@@ -4,8 +4,15 @@ use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use serde_json::json;
+use worldkeep_admin::LocalOptions;
+use worldkeep_config::Encryption;
 
 use crate::world::{World, eventually, options, succeeds};
+
+fn with_and_without_tls() -> impl Iterator<Item = LocalOptions> {
+    let with = |tls| options().configure(move |_, config| config.clients.tls = tls);
+    [Encryption::Off, Encryption::On].into_iter().map(with)
+}
 
 fn page_at(link: &str) -> String {
     let profile = tempfile::tempdir().unwrap();
@@ -21,6 +28,8 @@ fn page_at(link: &str) -> String {
     browser.args([
         "--disable-background-networking",
         "--disable-component-update",
+        // As an operator does who passes the warning about the world's own authority.
+        "--ignore-certificate-errors",
     ]);
     browser
         .args(is_root.then_some("--no-sandbox"))
@@ -31,7 +40,11 @@ fn page_at(link: &str) -> String {
 #[test]
 #[ignore = "needs Chromium, so `./test web` runs it"]
 fn the_console_shows_the_nodes_and_keeps_players_text_as_text() {
-    let mut world = World::start(options().edges(1));
+    with_and_without_tls().for_each(check_nodes_and_text);
+}
+
+fn check_nodes_and_text(options: LocalOptions) {
+    let mut world = World::start(options.edges(1));
     world
         .player(0, "mallory")
         .call("buy", json!(["<b id=injected>bold</b>"]))
@@ -53,7 +66,11 @@ fn the_console_shows_the_nodes_and_keeps_players_text_as_text() {
 #[test]
 #[ignore = "needs Chromium, so `./test web` runs it"]
 fn the_console_shows_a_voter_that_is_out_and_an_empty_seat() {
-    let mut world = World::without_module(options());
+    with_and_without_tls().for_each(check_absent_voter);
+}
+
+fn check_absent_voter(options: LocalOptions) {
+    let mut world = World::without_module(options);
     world.cluster.kill(2);
     eventually("the voter to be out", || {
         let voters = world.cluster.admin(0).status().ok()?.voters;

@@ -169,3 +169,17 @@ fn a_command_that_stops_at_an_offset_does_not_break_its_pipe() {
         ));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_backup_whose_last_bytes_are_left_in_the_pipe_is_no_success() {
+    let shell = Shell {
+        world: World::without_module(options()),
+        directory: tempfile::tempdir().unwrap(),
+    };
+    // A world without a module fits in the pipe.
+    let (_reader, unread) = std::io::pipe().unwrap();
+    let mut backup = shell.command("$W backup - --config $NODE");
+    let status = backup.stdout(unread).status().unwrap();
+    assert!(!status.success(), "known issue: nobody has read it");
+}

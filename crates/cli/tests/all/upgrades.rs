@@ -43,3 +43,19 @@ fn a_client_resumes_only_on_the_program_that_filled_its_cache() {
         assert_eq!(next_start(&mut pool), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_rolling_restart_goes_through_the_wrapper_that_started_the_node() {
+    let directory = tempfile::tempdir().unwrap();
+    let wrapper = directory.path().join("wrapper");
+    // A shell writes it, since another thread's child could inherit this process's open file.
+    let script = format!("#!/bin/sh\necho >>\"$0.runs\"\nexec '{PROGRAM}' \"$@\"");
+    let write = r#"echo "$1" >"$0" && chmod +x "$0""#;
+    succeeds((Command::new("sh").args(["-c", write]).arg(&wrapper)).arg(script));
+    let world = World::without_module(LocalOptions::new(&wrapper).threads(2).voters(1));
+    let runs = || std::fs::read(wrapper.with_extension("runs")).unwrap().len();
+    let before = runs();
+    world.run(&["rolling-restart"]);
+    assert!(runs() > before, "known issue: the wrapper was passed over");
+}

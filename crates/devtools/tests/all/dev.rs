@@ -373,6 +373,18 @@ fn an_included_file_is_watched_though_no_build_has_succeeded_with_it() {
 }
 
 #[test]
+#[should_panic(expected = "no the-missing-map")]
+fn the_input_of_a_build_script_that_has_never_succeeded_is_watched() {
+    let files = [
+        ("game/Cargo.toml", ALONE),
+        ("game/build.rs", MAP_SCRIPT),
+        ("game/src/lib.rs", &showing("env!(\"MAP\")")),
+    ];
+    let saves = [("game/map", "the-missing-map")];
+    develop(&files, &saves, &["", "the-missing-map"]);
+}
+
+#[test]
 fn a_lock_file_that_is_saved_during_a_build_is_published() {
     // It stands for `cargo update`.
     let script = r#"fn main() {
