@@ -44,7 +44,7 @@ pub(crate) struct Derivations {
     held_before_build: usize,
     /// Whether the last build replaced any of those.
     is_rebuild: bool,
-    /// The tables that a build under way has read, with their fingerprints.
+    /// The tables that a build under way has read, with their checksums.
     sources: Option<Vec<(TableId, u64)>>,
     /// A build would fail again on the same tables, and take as long to do so.
     failed: Vec<Failed>,
@@ -73,9 +73,9 @@ impl Derivations {
         self.built_for_call.len() as u32
     }
 
-    /// Returns the table's fingerprint.
+    /// Returns the table's checksum.
     pub fn note_source(&mut self, table: &Table) -> u64 {
-        let source = (table.def().id, table.fingerprint());
+        let source = (table.def().id, table.checksum());
         if let Some(sources) = self.sources.as_mut().filter(|it| !it.contains(&source)) {
             sources.push(source);
         }
@@ -88,7 +88,7 @@ impl Derivations {
             let problem = format!("a module has at most {KINDS_MAX} kinds of derived data");
             return Err(Fault::Other(problem));
         }
-        let holds = |&(id, sum): &_| world.table(id).map(Table::fingerprint) == Some(sum);
+        let holds = |&(id, sum): &_| world.table(id).map(Table::checksum) == Some(sum);
         let failed = self.failed.iter().find(|it| it.position == kind.position);
         let failed = failed.filter(|it| it.until.is_none_or(|until| world.time() < until));
         if let Some(failed) = failed.filter(|failed| failed.sources.iter().all(holds)) {

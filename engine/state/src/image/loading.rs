@@ -12,6 +12,7 @@ use crate::terms::Terms;
 use crate::world::WorldPosition;
 use crate::{Module, Stream, TransactionError, World};
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::ops::RangeInclusive;
 use worldkeep_schema::limits::ROW_BYTES_MAX;
 use worldkeep_schema::{Codec, DecodeError, Reader, Schema, TableId, TableKind};
@@ -47,6 +48,8 @@ fn inconsistent(problem: impl ToString) -> ImageError {
 struct Gathered {
     tables: BTreeMap<TableId, Vec<Vec<u8>>>,
     bytes: usize,
+    /// For an image before format 4: how far all its rows so far put its checksum from today's.
+    former_surplus: Option<u64>,
 }
 
 impl Gathered {
@@ -57,13 +60,21 @@ impl Gathered {
             return Err(inconsistent(format!("no table {id} takes rows")));
         }
         let rows = chunk.take(chunk.rest().len())?;
+        if let Some(surplus) = &mut self.former_surplus {
+            *surplus = surplus.wrapping_add(world.known_table(id).former_checksum_surplus(rows)?);
+        }
         self.tables.entry(id).or_default().push(rows.to_vec());
         self.bytes += size_of::<Vec<u8>>() + rows.len();
         Ok(self.bytes >= GATHERED_BYTES_PER_THREAD * parallel::thread_count())
     }
 
+    /// A store's checksum as this image has it.
+    fn as_stored(&self, checksum: u64) -> u64 {
+        checksum.wrapping_add(self.former_surplus.unwrap_or(0))
+    }
+
     fn load_into(&mut self, world: &mut World) -> Result<(), ImageError> {
-        let Gathered { tables, bytes } = std::mem::take(self);
+        let (tables, bytes) = (take(&mut self.tables), take(&mut self.bytes));
         let targets = (world.store.tables_mut()).filter(|it| tables.contains_key(&it.def().id));
         in_each(targets, bytes, |table| {
             let id = table.def().id;
@@ -79,7 +90,7 @@ impl Gathered {
 
     /// Drops the rows, and adds what they are worth to a store's checksum.
     fn add_to(&mut self, checksum: &mut u64, world: &World) -> Result<(), ImageError> {
-        let Gathered { tables, bytes } = std::mem::take(self);
+        let (tables, bytes) = (take(&mut self.tables), take(&mut self.bytes));
         let chunks = (tables.iter())
             .flat_map(|(&id, chunks)| chunks.iter().map(move |it| (world.known_table(id), it)));
         for sum in parallel::map(chunks, bytes, |(table, rows)| table.checksum_of(rows)) {
@@ -146,7 +157,11 @@ impl ImageLoader {
         let room = self.memory_bytes_max.unwrap_or(usize::MAX);
         match (reader.byte()?, &mut self.world) {
             _ if self.complete => return Err(inconsistent("a chunk follows the last")),
-            (HEADER, None) => self.world = Some(load_header(&mut reader)?),
+            (HEADER, None) => {
+                let version = u32::decode(&mut reader)?;
+                self.gathered.former_surplus = (version < 4).then_some(0);
+                self.world = Some(load_header(version, &mut reader)?);
+            }
             (_, None) => return Err(inconsistent("it does not start with a header")),
             (PIECE, Some(world)) => world.staged.push(reader.take(reader.rest().len())?),
             (MODULE, Some(world)) => world.module = Some(Module::new(world.staged.take_pieces())),
@@ -172,7 +187,8 @@ impl ImageLoader {
             (STREAMS, Some(world)) => load_streams(world, &mut reader)?,
             (END, Some(world)) => {
                 self.gathered.load_into(world)?;
-                if reader.varint()? != world.checksum() {
+                let store = self.gathered.as_stored(world.store.checksum());
+                if reader.varint()? != world.checksum_with(store, world.streams.checksum()) {
                     return Err(ImageError::Checksum);
                 }
                 build_indexes(world, room, self.is_for_images)?;
@@ -284,6 +300,7 @@ impl ImageChecker {
             (END, Some(world)) => {
                 self.loader.gathered.add_to(&mut self.rows, world)?;
                 let store = self.rows.wrapping_add(world.store.checksum());
+                let store = self.loader.gathered.as_stored(store);
                 if reader.varint()? != world.checksum_with(store, self.streams) {
                     return Err(ImageError::Checksum);
                 }
@@ -299,8 +316,7 @@ impl ImageChecker {
     }
 }
 
-fn load_header(reader: &mut Reader<'_>) -> Result<World, ImageError> {
-    let version = u32::decode(reader)?;
+fn load_header(version: u32, reader: &mut Reader<'_>) -> Result<World, ImageError> {
     if !VERSIONS_READ.contains(&version) {
         return Err(ImageError::Version(version));
     }

@@ -335,3 +335,29 @@ fn spoiled_fills_are_refused_or_give_a_sound_world() {
     }
     assert!(refused > 500, "only {refused} were refused");
 }
+
+#[test]
+fn the_checksum_tells_which_added_column_holds_a_value() {
+    let mut def = schema().tables.swap_remove(0);
+    def.columns = ["id", "gold", "gems"]
+        .map(|it| Field::new(it, Type::U32))
+        .into();
+    def.indexes.clear();
+    let mut table = worldkeep_state::Table::new(def);
+    assert!(
+        table.load_fills(
+            [1, 2]
+                .map(|column| Fill {
+                    column,
+                    value: vec![0]
+                })
+                .into()
+        )
+    );
+    let mut seen = std::collections::BTreeSet::new();
+    for row in (1..70_000u32).flat_map(|it| [(0u32, it, 0u32), (0, 0, it)]) {
+        let slot = table.insert(&row.to_bytes());
+        assert!(seen.insert(table.checksum()), "{row:?}");
+        table.remove(slot);
+    }
+}

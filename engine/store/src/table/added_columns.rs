@@ -16,6 +16,10 @@ use worldkeep_schema::short::same;
 use worldkeep_schema::{Codec, ColumnMask, Reader, RowLayout, TableDef};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+/// For a short value XXH3 only XORs its seed into the input, so a small rank would merely turn one
+/// small value into another.
+const RANK_SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
+
 type RowBuffer = SmallVec<[u8; 256]>;
 
 /// An added column's position, and the value that it got in the rows that were there before it.
@@ -73,14 +77,13 @@ impl Fills {
     pub(super) fn hash(&self, layout: &RowLayout, row: &[u8]) -> u64 {
         match self.is_empty() {
             true => xxh3_64(row),
-            false => self.hash_around(layout, row),
+            false => self.hash_around(layout, row, RANK_SPREAD),
         }
     }
 
-    /// Zero where [`Fills::hash`] is the plain hash already.
-    #[inline(always)]
-    pub(super) fn plain_hash(&self, row: &[u8]) -> u64 {
-        if self.is_empty() { 0 } else { xxh3_64(row) }
+    /// The hash that images of format 3 have.
+    pub(super) fn former_hash(&self, layout: &RowLayout, row: &[u8]) -> u64 {
+        self.hash_around(layout, row, 1)
     }
 
     #[inline]
@@ -89,7 +92,7 @@ impl Fills {
     }
 
     /// The hash of the first columns, seeded with those added ones that have changed.
-    fn hash_around<'a>(&self, layout: &RowLayout, row: &'a [u8]) -> u64 {
+    fn hash_around<'a>(&self, layout: &RowLayout, row: &'a [u8], spread: u64) -> u64 {
         let (mut values, mut next_column) = (layout.split(row), 0);
         let (mut first, mut joined) = (&row[..0], RowBuffer::new());
         let (mut rest, mut seed) = (row, 0);
@@ -105,7 +108,7 @@ impl Fills {
             let value = values.next().expect("a column of the table");
             keep(piece);
             if !same(value, &fill.value) {
-                seed = xxh3_64_with_seed(value, seed ^ rank);
+                seed = xxh3_64_with_seed(value, seed ^ rank.wrapping_mul(spread));
             }
             (rest, next_column) = (&after[value.len()..], fill.column + 1);
         }

@@ -76,6 +76,18 @@ impl Table {
         Ok(self.weigh(row_sum))
     }
 
+    /// What the rows of such a chunk added to the checksum of format 3, less what they add now.
+    pub fn former_checksum_surplus(&self, chunk: &[u8]) -> Result<u64, DecodeError> {
+        let (mut reader, mut surplus) = (Reader::new(chunk), 0u64);
+        while !self.fills.is_empty() && !reader.is_empty() {
+            let row = reader.bytes()?;
+            self.layout.check(row)?;
+            surplus = (surplus.wrapping_add(self.fills.former_hash(&self.layout, row)))
+                .wrapping_sub(self.fills.hash(&self.layout, row));
+        }
+        Ok(self.weigh(surplus))
+    }
+
     /// Files all rows under their primary keys.
     pub fn index_keys(&mut self) -> Result<(), LoadError> {
         let (layout, rows) = (&self.layout, &self.rows);

@@ -47,8 +47,6 @@ pub struct Table {
     /// The sum of the hashes of the rows and the fills.
     row_sum: u64,
     fills: Fills,
-    /// While it has fills: the plain hashes of the rows written, less those of the rows that they replaced.
-    written_sum: u64,
     lengths: Lengths,
     scratch: Vec<u8>,
 }
@@ -73,7 +71,6 @@ impl Table {
             written_keys: None,
             row_sum: 0,
             fills: Fills::default(),
-            written_sum: 0,
             lengths: Lengths::default(),
             scratch: Vec::new(),
             def,
@@ -143,12 +140,6 @@ impl Table {
     /// Depends on the table's id and rows, and not on their order.
     pub fn checksum(&self) -> u64 {
         self.weigh(self.row_sum)
-    }
-
-    /// Changes with its rows, as the checksum does but for a value that moves between two added
-    /// columns. Copies of a table may differ in it.
-    pub fn fingerprint(&self) -> u64 {
-        self.weigh(self.row_sum ^ self.written_sum.rotate_left(32))
     }
 
     fn weigh(&self, row_sum: u64) -> u64 {
@@ -347,7 +338,6 @@ impl Table {
         self.row_sum = self
             .row_sum
             .wrapping_add(self.fills.hash(&self.layout, row));
-        self.written_sum = self.written_sum.wrapping_add(self.fills.plain_hash(row));
         self.lengths.add(row.len());
         self.by_key
             .insert(self.layout.key(row, &mut self.scratch), slot);
@@ -386,8 +376,6 @@ impl Table {
             .row_sum
             .wrapping_sub(self.fills.hash(&self.layout, stored))
             .wrapping_add(self.fills.hash(&self.layout, row));
-        self.written_sum = (self.written_sum.wrapping_sub(self.fills.plain_hash(stored)))
-            .wrapping_add(self.fills.plain_hash(row));
         if stored.len() != row.len() {
             self.lengths.remove(stored.len());
             self.lengths.add(row.len());
@@ -407,7 +395,6 @@ impl Table {
             .wrapping_sub(self.fills.hash(&self.layout, &row));
         self.by_key
             .remove(self.layout.key(&row, &mut self.scratch), slot);
-        self.written_sum = self.written_sum.wrapping_sub(self.fills.plain_hash(&row));
         self.lengths.remove(row.len());
         while self.rows.is_sparse() {
             self.shorten();
