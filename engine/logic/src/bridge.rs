@@ -84,6 +84,8 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Whether the entry is a [chained step](crate::chained_step).
     pub is_chained_step: bool,
     pub shortened_step: Option<ShortenedStep>,
+    /// Whether no filter is in [doubt](Doubts), as in a native module or one with derived data.
+    pub has_own_find: bool,
     pub doubts: Doubts,
     /// The derived data that an entry without a transaction has asked to build.
     pub named_kind: Option<String>,
@@ -113,6 +115,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             is_hook: false,
             is_chained_step: false,
             shortened_step: None,
+            has_own_find: false,
             doubts: Doubts::default(),
             named_kind: None,
             walk: JobWalk::default(),
@@ -203,10 +206,17 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 let table = tx.indexed_table(id()?)?;
                 let (is_unique, rows) =
                     (index_of(table, index)?.unique, table.lookup(index, input));
-                match is_unique && rows.clone().nth(1).is_some() && self.doubts.is_find() {
-                    true => write_rows(rows.take(1), scan_bytes, output),
-                    false => write_rows(rows, scan_bytes, output),
+                if !is_unique || self.has_own_find || rows.clone().nth(1).is_none() {
+                    return write_rows(rows, scan_bytes, output);
                 }
+                if self.doubts.is_find()? {
+                    return write_rows(rows.take(1), scan_bytes, output);
+                }
+                write_rows(rows.clone(), scan_bytes, output).or_else(|fault| {
+                    self.doubts.note_overflow(fault);
+                    output.clear();
+                    write_rows(rows.take(2), usize::MAX, output)
+                })
             }
             Op::Find => {
                 let table = tx.indexed_table(id()?)?;

@@ -16,6 +16,9 @@ pub(crate) enum Fault {
     Host(String),
     #[error("the call needs derived data or claims first")]
     Restart,
+    /// Ends no entry. The host names the request's [site](crate::job_walk::Doubts), and asks again.
+    #[error("the request must be told apart by its place in the code")]
+    NeedsSite,
 }
 
 impl Fault {
@@ -24,7 +27,7 @@ impl Fault {
         match self {
             Fault::Panic(text) if !admin => text.split(": ").next().unwrap_or_default().into(),
             Fault::Panic(text) | Fault::Other(text) => text,
-            Fault::Host(_) | Fault::Restart => self.to_string(),
+            Fault::Host(_) | Fault::Restart | Fault::NeedsSite => self.to_string(),
         }
     }
 }

@@ -158,6 +158,7 @@ impl<R: Runtime> Hosted<R> {
             &mut self.derivations,
             &self.limits.deriving,
         );
+        bridge.has_own_find = true;
         let input = abi::Entry::Derive(kind.position).to_bytes();
         let built = self.runtime.enter(&input, &mut bridge).map(drop);
         if built.is_ok()
@@ -351,11 +352,7 @@ impl<R: Runtime> Logic for Hosted<R> {
         let answer = derived.and_then(|()| self.runtime.enter(&self.input, &mut bridge));
         self.first_scan = bridge.first_scan;
         let (shortened_step, mut doubts) = (bridge.shortened_step, bridge.doubts);
-        let answer = match publishes {
-            // A migration cannot start again.
-            true => answer,
-            false => (doubts.end_try(context.seed, self.derivations.wanted.is_some())).and(answer),
-        };
+        let answer = (doubts.end_try(context.seed, self.derivations.wanted.is_some())).and(answer);
         if doubts.seed.is_some() {
             self.doubts = Some(doubts);
         }

@@ -144,6 +144,7 @@ impl Runtime for Native {
 impl Host for Bridge<'_, '_> {
     fn request(&mut self, op: Op, subject: Subject, input: &[u8], output: &mut Vec<u8>) -> u32 {
         IN_MODULE.set(false);
+        self.has_own_find = true;
         let served = self.serve(op, subject, input, output);
         IN_MODULE.set(true);
         served.unwrap_or_else(|fault| {

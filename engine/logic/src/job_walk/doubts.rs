@@ -2,7 +2,8 @@
 //!
 //! `find` and `filter` are one request in it, and a job's own scan may look like that of its loop.
 //! What the module does with an answer shows which it was. So the host gives the likelier answer,
-//! and if that was wrong the call is undone and starts again.
+//! and if that was wrong the call is undone and starts again. A `find` is then known by the place
+//! in the module's code that it comes from, however often that runs.
 
 use crate::fault::Fault;
 
@@ -13,8 +14,10 @@ const RESTARTS_MAX: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct Doubts {
-    /// The filters that have proved to be finds, numbered among the doubtful ones.
-    finds: Vec<u32>,
+    /// The sites whose filters have proved to be finds.
+    finds: Vec<u64>,
+    /// Set for a filter that has met [`Fault::NeedsSite`]: a hash of the module's stack of calls.
+    pub site: Option<u64>,
     /// Once a job has been seen to scan as its loop does: how many of those scans have proved its own.
     own_scans: Option<u32>,
     /// Of the first try, so that the next makes the same requests.
@@ -24,7 +27,10 @@ pub(crate) struct Doubts {
 
 #[derive(Default)]
 struct Try {
-    filters: u32,
+    /// The site of the last filter that got several rows.
+    last_filter: Option<u64>,
+    /// Set once a filter has got only two of too many rows, to see whether it is a find.
+    overflow: Option<Fault>,
     scans: u32,
     /// How many rows have been given as if to the loop.
     rows: u32,
@@ -42,14 +48,25 @@ pub(crate) enum ScanAnswer {
 
 impl Doubts {
     /// For a filter by a unique value that several rows have. Returns whether it gets only one.
-    pub fn is_find(&mut self) -> bool {
-        self.this_try.filters += 1;
-        self.finds.contains(&self.this_try.filters)
+    pub fn is_find(&mut self) -> Result<bool, Fault> {
+        if let Some(fault) = &self.this_try.overflow {
+            return Err(fault.clone());
+        }
+        let site = self.site.take().ok_or(Fault::NeedsSite)?;
+        self.this_try.last_filter = (!self.finds.contains(&site)).then_some(site);
+        Ok(self.this_try.last_filter.is_none())
+    }
+
+    /// Unless the last filter proves to be a find, the entry ends with this fault.
+    pub fn note_overflow(&mut self, fault: Fault) {
+        self.this_try.overflow = Some(fault);
     }
 
     pub fn note_panic(&mut self, text: &str) {
-        let last = self.this_try.filters;
-        if last > 0 && text.ends_with(MISTYPED) && !self.this_try.is_probing {
+        if let Some(last) = self.this_try.last_filter
+            && text.ends_with(MISTYPED)
+            && !self.this_try.is_probing
+        {
             self.finds.push(last);
             self.this_try.has_erred = true;
         }
@@ -109,11 +126,12 @@ impl Doubts {
             if self.seed.is_some() && !restarts {
                 *self = Doubts::default();
             }
-            return Ok(());
+            return this_try.overflow.filter(|_| !restarts).map_or(Ok(()), Err);
         }
         if self.finds.len() + self.own_scans.unwrap_or(0) as usize > RESTARTS_MAX {
             *self = Doubts::default();
-            let problem = "the call looks up `None` too often for a module this old; rebuild it";
+            let problem =
+                "the call looks up `None` in too many places for a module this old; rebuild it";
             return Err(Fault::Other(problem.into()));
         }
         self.seed.get_or_insert(seed);

@@ -49,6 +49,7 @@ fn enter<T>(world: &mut World, entry: impl FnOnce(&mut Bridge<'_, '_>) -> T) -> 
 
 fn ask(bridge: &mut Bridge<'_, '_>, op: Op, input: impl Codec) -> (u32, Vec<u8>) {
     let mut output = Vec::new();
+    bridge.doubts.site = Some(0);
     let count = bridge.serve(op, Subject::default(), &input.to_bytes(), &mut output);
     (count.unwrap(), output)
 }
@@ -152,8 +153,13 @@ impl Runtime for StoredJob {
             self.0 = (0u8, game::MODULE.describe()).to_bytes();
             return Ok(&self.0);
         }
+        // Its two filters take turns.
+        let mut sites = (0..2).cycle();
         let mut ask = |op, input: Vec<u8>| {
             let mut output = Vec::new();
+            if let Op::Filter = op {
+                bridge.doubts.site = sites.next();
+            }
             bridge.serve(op, Subject::default(), &input, &mut output)?;
             Ok::<_, Fault>(output)
         };

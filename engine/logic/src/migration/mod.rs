@@ -126,6 +126,9 @@ pub fn plan(
     Ok(plan)
 }
 
+/// A stored module's hook was [misunderstood](crate::job_walk::Doubts), which can happen only so often.
+const STARTS_AGAIN: &str = "the hook starts again";
+
 impl Plan {
     /// Migrates the world, which must not have changed since the plan was made, then binds the
     /// module's `logic` and runs its init or migrate hook. Returns as [`World::migrate`] does.
@@ -139,10 +142,14 @@ impl Plan {
         // The module may have run before, and if this fails it may be the one that carries on.
         logic.reset();
         logic.limit_migrations(limits::for_migration(self.room_bytes));
-        let migrated = self.migrate(world, undo, logic, context);
-        // The hook's heap must be gone before the voter's second copy of the world grows too.
-        logic.reset();
-        migrated
+        loop {
+            let migrated = self.migrate(world, undo, logic, context);
+            // The hook's heap must be gone before the voter's second copy of the world grows too.
+            logic.reset();
+            if !migrated.as_ref().is_err_and(|it| it == STARTS_AGAIN) {
+                return migrated;
+            }
+        }
     }
 
     fn migrate(
@@ -168,7 +175,7 @@ impl Plan {
             ran.map_err(|failure| match failure {
                 Failure::Failed(text) => format!("the {name} hook failed: {text}"),
                 Failure::Host(text) => format!("the {name} hook could not run: {text}"),
-                Failure::Restart => unreachable!("these hooks build their own derived data"),
+                Failure::Restart => STARTS_AGAIN.into(),
                 Failure::Rejected => {
                     let error = String::from_bytes(&reply).expect("a hook's error was checked");
                     format!("the {name} hook said no: {error}")

@@ -5,8 +5,9 @@ use super::meter::Meter;
 use crate::bridge::Bridge;
 use crate::fault::Fault;
 use crate::limits;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ptr::NonNull;
-use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter};
+use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter, WasmBacktrace};
 use worldkeep_module::abi::{Op, Subject, names};
 use worldkeep_schema::short;
 
@@ -152,7 +153,7 @@ fn request(
     // SAFETY: the pointer is set only while `Wasm::run` holds the bridge's exclusive borrow and
     // does not use it. No request runs the module, so there is no second reference.
     let bridge = unsafe { guest.bridge.ok_or_else(too_early)?.as_mut() };
-    let input = slice(memory, input, input_length)?;
+    let (address, input) = (input, slice(memory, input, input_length)?);
     let subject = Subject { table, index };
     let count = match op {
         Op::Get => match bridge.get(subject, input)? {
@@ -167,7 +168,13 @@ fn request(
                 1
             }
         },
-        _ => bridge.serve(op, subject, input, &mut guest.output)?,
+        _ => match bridge.serve(op, subject, input, &mut guest.output) {
+            Err(Fault::NeedsSite) => {
+                let (input, output) = ((address, input_length), (output, output_capacity));
+                return filter_at_site(caller, bridge, subject, input, output);
+            }
+            served => served?,
+        },
     };
     let length = guest.output.len();
     if length > 0 && length <= output_capacity as usize {
@@ -175,6 +182,29 @@ fn request(
             Some(_) => take_output(caller, output)?,
             None => copy_in(memory, output, &guest.output)?,
         }
+    }
+    Ok(u64::from(count) << 32 | length as u64)
+}
+
+#[cold]
+fn filter_at_site(
+    mut caller: Caller<'_, Guest>,
+    bridge: &mut Bridge<'_, '_>,
+    subject: Subject,
+    (input, input_length): (u32, u32),
+    (output, output_capacity): (u32, u32),
+) -> wasmtime::Result<u64> {
+    let mut site = DefaultHasher::new();
+    for frame in WasmBacktrace::force_capture(&caller).frames() {
+        (frame.func_index(), frame.module_offset()).hash(&mut site);
+    }
+    bridge.doubts.site = Some(site.finish());
+    let (memory, guest) = split(&mut caller)?;
+    let input = slice(memory, input, input_length)?;
+    let count = bridge.serve(Op::Filter, subject, input, &mut guest.output)?;
+    let length = guest.output.len();
+    if length <= output_capacity as usize {
+        take_output(caller, output)?;
     }
     Ok(u64::from(count) << 32 | length as u64)
 }

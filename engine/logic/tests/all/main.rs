@@ -14,3 +14,4 @@ mod rig;
 mod sandbox;
 mod sdk;
 mod statics;
+mod stored_finds;
