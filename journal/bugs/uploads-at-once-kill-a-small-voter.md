@@ -20,3 +20,6 @@ So a node takes one message of over 2 MiB at a time, and disconnects a second se
 **Cost.** An upload over HTTP that is silent for a minute is ended, or it would keep its room. Eight SDK clients with 31 MiB each take about 9 s to get their answers. One module by each way can still meet.
 
 **Tests.** `modules_that_are_sent_at_once_share_the_room_of_one` and `long_modules_come_over_websockets_one_at_a_time`, in `crates/cli/tests/all/host_limits.rs`. Without the mend the voter dies.
+
+**One module by each way** was tried later, at all three voters at once, with the longest that is read and the longest that is passed on. Voters of 256 MiB with a full world
+held 230 MiB at most, and none died, so nothing was changed. `long_modules_that_come_both_ways_and_to_all_nodes_end_no_voter_of_a_full_world` keeps that so.

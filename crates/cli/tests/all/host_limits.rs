@@ -228,6 +228,43 @@ fn long_modules_come_over_websockets_one_at_a_time() {
 }
 
 #[test]
+fn long_modules_that_come_both_ways_and_to_all_nodes_end_no_voter_of_a_full_world() {
+    let (_script, options) = after("ulimit -d 419840");
+    let mut world = World::start(options);
+    let limit = eventually("the limit", || {
+        let status = world.cluster.admin(0).status().ok()?;
+        Some(status.world_bytes_max as usize).filter(|&bytes| bytes > 0)
+    });
+    assert_eq!(grow(&mut world, |_| true).unwrap(), "memory_full");
+    let longest_passed_on = (limit + limit / 2) / 32 - SHOP.len() - (64 << 10);
+    for bytes in [31 << 20, longest_passed_on] {
+        let module = &padded(&SHOP, bytes);
+        std::thread::scope(|scope| {
+            for node in 0..3 {
+                let (api, token) = (world.cluster.admin(node), world.cluster.admin_token());
+                let mut client = world.connect(node, &token).unwrap();
+                let request = Publish {
+                    module: module.clone(),
+                    dry_run: false,
+                    allow_data_loss: false,
+                };
+                let check = |it: String| {
+                    let is_crowded_out = it.to_lowercase().contains("overloaded");
+                    assert!(
+                        is_crowded_out || it.contains("of each voter's memory"),
+                        "{it}"
+                    )
+                };
+                scope.spawn(move || check(format!("{:?}", client.publish(request))));
+                scope
+                    .spawn(move || check(format!("{:?}", api.publish(module, Default::default()))));
+            }
+        });
+        world.cluster.check_running().unwrap();
+    }
+}
+
+#[test]
 fn an_edge_that_cannot_hold_the_world_warns_and_stops_with_the_reason() {
     let (_script, options) = after(r#"grep -qs -- '^data =' "$@" || ulimit -d 307200"#);
     let mut world = World::start(options.edges(1));
