@@ -8,4 +8,4 @@ Found by a model that tested transactions, timers and migrations.
 
 **Fix.** [They have a share of the voter's memory.](../transaction-memory.md) On voters that lack it the tick is put off, and the log says why.
 
-**Test.** The load `ManyEvents` in `engine/writer/tests/held_memory.rs`, which adds nothing either, held 103 MiB under a limit of 24 before.
+**Test.** The load `ManyEvents` in `engine/writer/tests/held_memory`, which adds nothing either, held 103 MiB under a limit of 24 before.

@@ -8,4 +8,4 @@ Found by a model that tested transactions, timers and migrations.
 
 **Fix.** [A transaction measures itself as it writes.](../transaction-memory.md) The timer now waits.
 
-**Tests.** The load `LargeTicks` in `engine/writer/tests/held_memory.rs` held 61 MiB under a limit of 24 before. Also `a_large_tick_waits_until_every_voter_has_room_for_it`.
+**Tests.** The load `LargeTicks` in `engine/writer/tests/held_memory` held 61 MiB under a limit of 24 before. Also `a_large_tick_waits_until_every_voter_has_room_for_it`.

@@ -8,4 +8,4 @@ Found by a model that tested the tools for data.
 
 **Fix.** The difference holds only keys and places, and [the writes are measured as they are made](../transaction-memory.md), in a dry run too. Such voters refuse that replacement.
 
-**Test.** The load `Replacements` in `engine/writer/tests/held_memory.rs`.
+**Test.** The load `Replacements` in `engine/writer/tests/held_memory`.

@@ -6,4 +6,4 @@ Found by a model that tested what the project admitted.
 
 **Cause and fix.** As for [a large tick](large-tick-passes-memory-limit.md).
 
-**Test.** The load `Replacements` in `engine/writer/tests/held_memory.rs` held 126 MiB under a limit of 24 before.
+**Test.** The load `Replacements` in `engine/writer/tests/held_memory` held 126 MiB under a limit of 24 before.

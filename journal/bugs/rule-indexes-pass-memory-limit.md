@@ -11,4 +11,4 @@ Measuring every column would be more exact, but each new rule would then take a 
 
 **Cost.** Worlds with such rules count higher. A publish whose rule first indexes a text or a list passes once over that column while calls wait.
 
-**Test.** The load `Letters` in `engine/writer/tests/held_memory.rs`.
+**Test.** The load `Letters` in `engine/writer/tests/held_memory`.

@@ -9,7 +9,7 @@ use crate::system::{COUNTERS, RUNS, TIMERS};
 use crate::timers::stored;
 use crate::{Cause, Stream, Timer, Transaction, World};
 use std::collections::BTreeMap;
-use worldkeep_schema::{CallId, Codec, Identity, TableId};
+use worldkeep_schema::{CallDef, CallId, Codec, Field, Identity, Schema, TableId, Type};
 use worldkeep_store::{Fill, Table};
 
 /// The world is nearly full when less than one part in this many of its limit is left.
@@ -25,6 +25,9 @@ pub const OTHER_USES_BYTES: usize = 512 << 20;
 /// A module that is being published is in the request, the links, the log, both worlds and the
 /// compiler, beside the modules before it. Publishes in a row took up to 25 times its length.
 const MODULE_COPIES: usize = 32;
+/// Each world has its schema, its tables' definitions and their layouts. With the module's
+/// description and what queries keep, random schemas took over nine times their size.
+const SCHEMA_COPIES: usize = 10;
 
 /// Under a [`Ration`], the streams of one identity share room for this many outcomes.
 const HELD_OUTCOMES_MAX: u64 = 4096;
@@ -48,6 +51,22 @@ pub fn memory_of_fills(table: &Table, fills: &[Fill]) -> usize {
 /// What indexes of this size in one copy of the world take of a voter's memory.
 pub fn memory_of_indexes(index_bytes: usize) -> usize {
     on_a_voter(index_bytes, 0)
+}
+
+/// One copy that is encoded, and one that is not.
+pub(crate) fn schema_bytes(schema: &Schema) -> usize {
+    schema.to_bytes().len() + decoded_bytes(schema)
+}
+
+fn decoded_bytes(schema: &Schema) -> usize {
+    fn count(ty: &Type) -> usize {
+        1 + ty.children().into_iter().map(count).sum::<usize>()
+    }
+    let calls = schema.calls.iter().flat_map(CallDef::versions);
+    let columns = schema.tables.iter().flat_map(|it| &it.columns);
+    let fields = columns.chain(calls.clone().flat_map(|it| &it.parameters));
+    let types = (fields.map(|it| &it.ty)).chain(calls.flat_map(|it| [&it.value, &it.error]));
+    types.map(count).sum::<usize>() * size_of::<Field>()
 }
 
 fn memory_of_outcomes(kept_bytes: usize) -> usize {
@@ -173,7 +192,8 @@ impl World {
     /// About what it takes of a voter's memory. It takes a pass over the tables, but not the rows.
     pub fn memory_bytes(&self) -> usize {
         let tables: usize = self.store.tables().map(memory_of).sum();
-        tables + self.stream_memory_bytes() + on_a_voter(self.module_bytes(), 0)
+        let schema = self.catalog.schema_bytes * SCHEMA_COPIES;
+        tables + schema + self.stream_memory_bytes() + on_a_voter(self.module_bytes(), 0)
     }
 
     /// The part of that which is streams, with the outcomes that they keep.
@@ -243,14 +263,19 @@ impl World {
         })
     }
 
-    /// Whether the voters can hold a schema of this size, of which they have as many copies as of a module.
-    pub fn admit_schema(&self, schema_bytes: usize) -> Result<(), String> {
-        self.memory_limit().map_or(Ok(()), |limit| {
-            let left = limit.full.saturating_sub(self.taken_of(limit));
-            let room = left.saturating_add(limit.kept_back() / 2);
-            let what = || format!("a schema of {} KiB", schema_bytes >> 10);
-            room_after(room, schema_bytes * MODULE_COPIES, what).map(drop)
-        })
+    /// Whether the voters can hold this schema, of which they briefly have as many copies as of a module.
+    pub fn admit_schema(&self, schema: &Schema) -> Result<(), String> {
+        let schema_bytes = schema_bytes(schema);
+        let growth = schema_bytes.saturating_sub(self.catalog.schema_bytes);
+        self.memory_limit()
+            .filter(|_| growth > 0)
+            .map_or(Ok(()), |limit| {
+                let left = limit.full.saturating_sub(self.taken_of(limit));
+                let room = left.saturating_add(limit.kept_back() / 2);
+                let what = || format!("a schema of {} KiB", schema_bytes >> 10);
+                room_after(room, schema_bytes * MODULE_COPIES, what)?;
+                room_after(self.room_for_publish(0)?, growth * SCHEMA_COPIES, what).map(drop)
+            })
     }
 
     pub(crate) fn module_bytes(&self) -> usize {

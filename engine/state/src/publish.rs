@@ -68,6 +68,7 @@ impl Staged {
 pub(crate) struct CallCatalog {
     pub(crate) schema: Arc<Schema>,
     pub(crate) checksum: u64,
+    pub(crate) schema_bytes: usize,
     /// For each id: its call's position, which of that call's versions it is, and its place in `arguments`.
     calls: HashMap<CallId, [usize; 3]>,
     /// Parameters as one row, which is quicker to check. The former versions' come last.
@@ -83,6 +84,7 @@ impl CallCatalog {
         let all = current.chain(former);
         CallCatalog {
             checksum: xxh3_64(&schema.to_bytes()),
+            schema_bytes: crate::memory::schema_bytes(&schema),
             calls: (all.clone().enumerate())
                 .map(|(place, (call, at, version))| (call.id, [at, version, place]))
                 .collect(),

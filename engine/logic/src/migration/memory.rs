@@ -2,7 +2,7 @@
 
 use super::Plan;
 use worldkeep_schema::limits::SCHEMA_BYTES_MAX;
-use worldkeep_schema::{CallDef, Codec, Field, Schema, TableDef, Type};
+use worldkeep_schema::{Codec, Schema, TableDef};
 use worldkeep_state::{SlotId, Table, World, memory_of, memory_of_fills, room_after};
 
 /// A sample is this many runs of as many neighbours, since neighbours often share an index's keys.
@@ -32,21 +32,7 @@ pub(super) fn check_schema(world: &World, schema: &Schema) -> Result<(), String>
              an array's type for each element, so use a `Vec` for the largest"
         ));
     }
-    match bytes + decoded_bytes(schema) {
-        both if both > old_bytes + decoded_bytes(world.schema()) => world.admit_schema(both),
-        _ => Ok(()),
-    }
-}
-
-fn decoded_bytes(schema: &Schema) -> usize {
-    fn count(ty: &Type) -> usize {
-        1 + ty.children().into_iter().map(count).sum::<usize>()
-    }
-    let calls = schema.calls.iter().flat_map(CallDef::versions);
-    let columns = schema.tables.iter().flat_map(|it| &it.columns);
-    let fields = columns.chain(calls.clone().flat_map(|it| &it.parameters));
-    let types = (fields.map(|it| &it.ty)).chain(calls.flat_map(|it| [&it.value, &it.error]));
-    types.map(count).sum::<usize>() * size_of::<Field>()
+    world.admit_schema(schema)
 }
 
 /// The old table and indexes stay until the new ones take over.

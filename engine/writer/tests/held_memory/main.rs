@@ -1,11 +1,14 @@
 //! Compares a voter's limit with what its two copies of the world take from the allocator.
 
+mod random_schemas;
+
 use fastrand::Rng;
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
 use std::alloc::System;
 use std::cell::Cell;
+use std::sync::Mutex;
 use std::time::Duration;
-use worldkeep_logic::{Compiler, NativeCompiler, native_module};
+use worldkeep_logic::{Compiler, Logic, NativeCompiler, native_module};
 use worldkeep_protocol::{Action, Publish, Replacement, TableRows};
 use worldkeep_schema::{Clock, Codec, Identity, Moment, Reader, StreamId, Timestamp};
 use worldkeep_state::{Applied, Attachment, Input, Receipt, Seen, World};
@@ -13,6 +16,9 @@ use worldkeep_writer::{Effect, Writer, WriterConfig};
 
 #[global_allocator]
 static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
+
+/// Each test holds it, since the allocator counts for all threads.
+static ALONE: Mutex<()> = Mutex::new(());
 
 const LIMIT: usize = 24 << 20;
 
@@ -145,6 +151,8 @@ struct Voter {
     connections: u64,
     opened: Option<StreamId>,
     allocated_most: usize,
+    /// In place of the fixed game.
+    logic: Option<Box<dyn Logic>>,
 }
 
 impl Voter {
@@ -164,6 +172,7 @@ impl Voter {
             connections: 0,
             opened: None,
             allocated_most: 0,
+            logic: None,
         };
         voter.committed.keep_added_indexes();
         voter.writer.lead(voter.clock, 1);
@@ -188,7 +197,8 @@ impl Voter {
                     Effect::Compile(module) => {
                         let logic =
                             (NativeCompiler::new().with(&game::MODULE)).compile(module.bytes());
-                        (self.writer).compiled(module.digest(), logic);
+                        (self.writer)
+                            .compiled(module.digest(), self.logic.take().map_or(logic, Ok));
                     }
                     Effect::Log(_) => {}
                 }
@@ -348,6 +358,10 @@ fn held_under(loads: &[Load], players: u32, random: &mut Rng) -> usize {
             }
         }
     }
+    most_held(voter, before)
+}
+
+fn most_held(voter: Voter, before: usize) -> usize {
     let held = voter.allocated_most - before;
     drop(voter);
     // Large tables are freed on another thread.
@@ -359,10 +373,10 @@ fn held_under(loads: &[Load], players: u32, random: &mut Rng) -> usize {
     held
 }
 
-/// One test, since the allocator counts for all threads.
 #[test]
 fn no_mix_of_writes_hooks_and_rejections_holds_more_than_the_limit() {
     use Load::*;
+    let _alone = ALONE.lock();
     let all = [
         Rows,
         Hooks,
