@@ -112,6 +112,23 @@ impl Schema {
         self.call_named(name).or_else(renamed)
     }
 
+    /// A module's schema as a world or a client has it: see [`Field::rust_type`].
+    pub fn without_rust_types(&self) -> Schema {
+        let clear = |field: &mut Field| field.rust_type = None;
+        let mut schema = self.clone();
+        let mut fields = Vec::from_iter(schema.tables.iter_mut().flat_map(|it| &mut it.columns));
+        for call in &mut schema.calls {
+            call.value.change_fields(clear);
+            call.error.change_fields(clear);
+            fields.extend(&mut call.parameters);
+        }
+        for field in fields {
+            clear(field);
+            field.ty.change_fields(clear);
+        }
+        schema
+    }
+
     /// The part that a player may know: no private tables, rules, indexes or reserved calls.
     pub fn for_players(&self) -> Schema {
         let tables = self

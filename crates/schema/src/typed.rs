@@ -105,7 +105,7 @@ macro_rules! tuple_typed {
             const SORTS_AS_DERIVED: bool = $($element::SORTS_AS_DERIVED)&&+;
 
             fn ty() -> Type {
-                Type::structure("", vec![$(Field::new(stringify!($position), $element::ty())),+])
+                Type::structure("", vec![$(Field::unnamed::<$element>($position)),+])
             }
         }
     };

@@ -1,7 +1,8 @@
 //! The types that a column, an argument or a result can have.
 
-use crate::{Codec, DecodeError, Reader, arrays, write_varint};
+use crate::{Codec, DecodeError, Reader, Typed, arrays, write_varint};
 use std::fmt;
+use std::hash::{Hash, Hasher};
 
 #[derive(Clone, Debug, Eq, Hash, PartialEq)]
 pub enum Type {
@@ -85,7 +86,7 @@ pub struct Composite {
     pub fields: Vec<Field>,
 }
 
-#[derive(Clone, Debug, Codec, Eq, Hash, PartialEq)]
+#[derive(Clone, Debug, Codec)]
 pub struct Field {
     #[codec(attributes_first)]
     pub name: String,
@@ -102,6 +103,24 @@ pub struct Field {
     /// A Rust client reads the variants that its enum lacks as this one, which has no payload.
     #[codec(attribute = 4)]
     pub is_unknown: bool,
+    /// An unnamed field's type as Rust names it, with the wrappers that `ty` leaves out. Only the plan of
+    /// a publish reads it. No world's schema has it, and fields that differ only in it are equal.
+    #[codec(attribute = 5)]
+    pub rust_type: Option<String>,
+}
+
+impl PartialEq for Field {
+    fn eq(&self, other: &Self) -> bool {
+        self.compared() == other.compared()
+    }
+}
+
+impl Eq for Field {}
+
+impl Hash for Field {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.compared().hash(state);
+    }
 }
 
 impl Field {
@@ -113,7 +132,29 @@ impl Field {
             default: None,
             was: None,
             is_unknown: false,
+            rust_type: None,
         }
+    }
+
+    /// One of a tuple, or of a struct or variant that is written as one.
+    pub fn unnamed<T: Typed>(position: usize) -> Self {
+        Field {
+            rust_type: Some(std::any::type_name::<T>().into()),
+            ..Field::new(position.to_string(), T::ty())
+        }
+    }
+
+    fn compared(&self) -> impl Eq + Hash + '_ {
+        let Field {
+            name,
+            ty,
+            number,
+            default,
+            was,
+            is_unknown,
+            rust_type: _,
+        } = self;
+        (name, ty, number, default, was, is_unknown)
     }
 
     /// Its default, which for an option is `None` unless it has another.

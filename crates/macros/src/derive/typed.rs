@@ -114,10 +114,11 @@ fn describe(name: &str, fields: &Fields, schema: &Tokens) -> Tokens {
 
 pub fn field_list(fields: &Fields, schema: &Tokens) -> Tokens {
     let fields = fields.iter().enumerate().map(|(position, field)| {
-        let name = (field.ident.as_ref())
-            .map_or_else(|| position.to_string(), |ident| ident.unraw().to_string());
         let ty = &field.ty;
-        let plain = quote!(#schema::Field::new(#name, <#ty as #schema::Typed>::ty()));
+        let plain = match field.ident.as_ref().map(|ident| ident.unraw().to_string()) {
+            Some(name) => quote!(#schema::Field::new(#name, <#ty as #schema::Typed>::ty())),
+            None => quote!(#schema::Field::unnamed::<#ty>(#position)),
+        };
         super::versions::describe(plain, &field.attrs, Some(ty), schema)
     });
     quote!(::std::vec![#(#fields),*])

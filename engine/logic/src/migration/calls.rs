@@ -15,11 +15,12 @@ use worldkeep_state::World;
 
 pub(super) fn plan(
     world: &World,
+    old_calls: &[CallDef],
     running: &Description,
     module: &Description,
     plan: &mut Plan,
 ) -> Result<(), String> {
-    let (old_calls, no_hints) = (&world.schema().calls, CallHints::default());
+    let no_hints = CallHints::default();
     let hints = BTreeMap::from_iter(module.call_hints().map(|hints| (&hints.call, hints)));
     let hints_of = |call: &CallDef| *hints.get(&call.name).unwrap_or(&&no_hints);
     let running = BTreeMap::from_iter(running.call_hints().map(|hints| (&hints.call, hints)));
@@ -73,7 +74,7 @@ pub(super) fn plan(
         plan.schema.calls[position].id = id;
         let arguments = Correspondence::new(parameters, &new.parameters, sources.clone());
         // Timers may be many, so they are searched only if there is something to ask.
-        let has_values = arguments.may_be_reordered() && timers::exist(world, old.id);
+        let has_values = arguments.positions().doubt().is_some() && timers::exist(world, old.id);
         plan.ask_about_inner_names(world, (None, name), has_values, &arguments);
         kept.insert(
             old.id,
@@ -91,7 +92,7 @@ pub(super) fn plan(
         successors.insert(old.id, successor);
     }
     timers::plan(world, &successors, plan)?;
-    for old in old_calls {
+    for old in &world.schema().calls {
         clients::plan_call(world, old, kept.get(&old.id), plan);
     }
     clients::mark_reused_call_names(world, plan);

@@ -7,6 +7,8 @@
 use super::Plan;
 use super::correspondence::{Correspondence, Kind, Level};
 use super::earlier_publishes::Fact;
+use super::positions::Positions;
+use super::recode::reorders;
 use super::tables::KeptTables;
 use std::collections::BTreeSet;
 use worldkeep_schema::{
@@ -161,7 +163,10 @@ pub(super) fn plan_call(
         let gone = merged(&old.gone, gone.collect());
         let new = &mut plan.schema.calls[kept.position];
         new.gone = gone;
-        new.former = former_signatures(old, new);
+        // The world's signatures have no wrappers to show this.
+        if (parts.iter()).all(|(_, names)| names.positions() != Positions::Changed) {
+            new.former = former_signatures(old, new);
+        }
         new.id
     });
     if old.access != Access::Anyone {
@@ -230,8 +235,8 @@ fn dropped_field(recode: &Recode) -> Option<&Field> {
 
 /// Finds what a client would match without a complaint, and then misunderstand.
 fn check_meanings(names: &Correspondence<'_>) -> Result<(), String> {
-    if names.may_be_reordered() {
-        return Err("the types of unnamed fields have changed places".into());
+    if let Some(doubt) = names.positions().doubt() {
+        return Err(doubt.into());
     }
     let mut kept = names.0.iter().flat_map(Level::kept);
     kept.try_for_each(|(old, new)| check_option_stays(&old.ty, &new.ty))
@@ -338,7 +343,7 @@ fn former_signatures(old: &CallDef, new: &CallDef) -> Vec<CallDef> {
     });
     let means_the_same = |it: &CallDef| {
         let mut types = it.signature().into_iter().zip(new.signature());
-        types.all(|(old, new)| !Correspondence::of_types(&old, &new).may_be_reordered())
+        types.all(|(old, new)| !reorders(&old, &new))
     };
     (former.filter(|it| new.recodes_for(&it.signature()).is_ok() && means_the_same(it)))
         .take(FORMER_SIGNATURES_MAX)

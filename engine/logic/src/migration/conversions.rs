@@ -7,6 +7,7 @@
 
 use super::Plan;
 use super::earlier_publishes::Fact;
+use super::recode::reorders;
 use crate::Description;
 use worldkeep_module::abi::Conversion;
 use worldkeep_schema::{Codec, Field, Schema, TableDef, TableId, Type};
@@ -103,7 +104,7 @@ impl<'a> Choice<'a> {
         (running, module): (&'a Description, &'a Description),
         (old, new): (&'a TableDef, &TableDef),
     ) -> Self {
-        let stored = old.row_type();
+        let (stored, row) = (old.row_type(), new.row_type());
         Choice {
             world,
             running,
@@ -112,7 +113,7 @@ impl<'a> Choice<'a> {
             own: Vec::from_iter(
                 ((0..).zip(&module.conversions)).filter(|it| it.1.table == new.name),
             ),
-            columns_change: !is_same(&stored, &new.row_type()),
+            columns_change: !is_same(&stored, &row) || reorders(&stored, &row),
             stored,
         }
     }

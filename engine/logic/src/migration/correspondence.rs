@@ -3,6 +3,7 @@
 //! Names are matched by [`match_fields`], as they are when values are converted. So whatever the plan
 //! asks or tells about a name is about the very value that the migration puts under it.
 
+use super::positions::Positions;
 use super::recode::match_fields;
 use std::borrow::Cow;
 use worldkeep_schema::{Field, Matches, Type};
@@ -56,8 +57,8 @@ impl<'a> Correspondence<'a> {
         Correspondence::new(&[], new, vec![None; new.len()])
     }
 
-    pub fn may_be_reordered(&self) -> bool {
-        self.0.iter().any(Level::may_be_reordered)
+    pub fn positions(&self) -> Positions {
+        (self.0.iter().map(Level::positions).max()).unwrap_or(Positions::Kept)
     }
 
     /// `types` are those whose members the level has.
@@ -157,26 +158,10 @@ impl Level<'_> {
         added.map(|(new, _)| new).collect()
     }
 
-    fn lost_positions(&self) -> impl Iterator<Item = usize> + use<> {
+    pub fn lost_positions(&self) -> impl Iterator<Item = usize> + use<> {
         let mut lost = Vec::from_iter((0..self.old.len()).map(Some));
         (self.matches.iter().flatten()).for_each(|&at| lost[at] = None);
         lost.into_iter().flatten()
-    }
-
-    /// Whether an unnamed field has the type that another has given up. Such fields are matched by
-    /// position, and a wrapper leaves no name in a type, so they may well have changed places.
-    pub fn may_be_reordered(&self) -> bool {
-        let is_tuple = |fields: &[Field]| fields.first().is_some_and(|it| it.name == "0");
-        if self.kind != Kind::Struct || !is_tuple(&self.old) || !is_tuple(&self.new) {
-            return false;
-        }
-        let shown = |field: &Field| field.ty.to_string();
-        let retyped = self.kept().filter(|(old, new)| shown(old) != shown(new));
-        let (mut given_up, mut taken): (Vec<_>, Vec<_>) = retyped.unzip();
-        given_up.extend(self.lost());
-        taken.extend(self.added());
-        let given_up = Vec::from_iter(given_up.into_iter().map(shown));
-        taken.iter().any(|new| given_up.contains(&shown(new)))
     }
 
     /// Whether the whole struct has moved into a field of a new one, or out of an old one. That is

@@ -16,6 +16,7 @@ mod correspondence;
 mod earlier_publishes;
 mod memory;
 mod names;
+mod positions;
 mod preparation;
 mod queries;
 mod recode;
@@ -92,10 +93,12 @@ pub fn plan(
     module: &Description,
     module_bytes: usize,
 ) -> Result<Plan, String> {
-    memory::check_schema(world, &module.schema)?;
+    let schema = module.schema.without_rust_types();
+    memory::check_schema(world, &schema)?;
+    let old_schema = positions::with_rust_types(world.schema(), running);
     let tables_numbered = world.counter(TABLES_NUMBERED);
     let mut plan = Plan {
-        schema: module.schema.clone(),
+        schema,
         steps: Vec::new(),
         rewrites: BTreeMap::new(),
         added_columns: BTreeMap::new(),
@@ -113,11 +116,11 @@ pub fn plan(
     if world.module().is_none() {
         plan.begin_remembering_renames();
     }
-    let kept = tables::plan(world, running, module, &mut plan)?;
+    let kept = tables::plan(world, &old_schema.tables, running, module, &mut plan)?;
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
     clients::plan_tables(world, &kept, &mut plan);
     queries::plan(world.schema(), &mut plan);
-    calls::plan(world, running, module, &mut plan)?;
+    calls::plan(world, &old_schema.calls, running, module, &mut plan)?;
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
     visibility::note_searches(world.schema(), &mut plan);
     added_columns::plan(world, &mut plan);

@@ -98,10 +98,10 @@ impl Plan {
             let [old, new] = [&*level.old, &*level.new].map(field_names);
             let scope = NameScope::Inner(table, &path);
             self.ask_about_renames(world, scope, [&old, &new], &level.matches);
-            if has_values && level.may_be_reordered() {
+            if has_values && let Some(doubt) = level.positions().doubt() {
                 let text = format!(
-                    "keep each value of `{path}` in its position, although the types there have \
-                     changed places; to move the values, name the fields, as in #[was(\"0\")]"
+                    "keep each value of `{path}` in its position, although {doubt}; to move the \
+                     values, name the fields, as in #[was(\"0\")]"
                 );
                 self.add_loss(format!("positions:{path}"), text);
             }

@@ -22,12 +22,12 @@ pub(super) struct KeptTable<'a> {
 }
 
 pub(super) fn plan<'a>(
-    world: &'a World,
+    world: &World,
+    old_tables: &'a [TableDef],
     running: &'a Description,
     module: &'a Description,
     plan: &mut Plan,
 ) -> Result<KeptTables<'a>, String> {
-    let old_tables = &world.schema().tables;
     let old_names = table_names(running, old_tables);
     let new_names = table_names(module, &module.schema.tables);
     let matches = (plan.match_names(world, NameScope::Tables, &old_names, &new_names))
@@ -225,7 +225,7 @@ impl<'a> TableChange<'a> {
     }
 
     /// The parameter has the stored names, but it is written in the new module, whose `was` may have
-    /// given some of them to other variants.
+    /// given some of them to other variants, and whose unnamed fields may have changed places.
     fn plan_conversion(
         &self,
         world: &World,
@@ -241,7 +241,7 @@ impl<'a> TableChange<'a> {
             &conversion.from,
             (0..stored.len()).map(Some).collect(),
         );
-        plan.ask_about_inner_names(world, (Some(self.old.id), &self.new.name), false, &names);
+        plan.ask_about_inner_names(world, (Some(self.old.id), &self.new.name), true, &names);
         let mut sources = Vec::new();
         for (at, field) in conversion.from.iter().enumerate() {
             sources.push(self.recode_column(at, field, plan).map_err(|problem| {

@@ -15,3 +15,4 @@ mod sandbox;
 mod sdk;
 mod statics;
 mod stored_finds;
+mod unnamed_fields;

@@ -7,7 +7,7 @@ use worldkeep_schema::Crossing;
 
 macro_rules! release {
     ($name:ident, [$($table:ident),*], [$($call:ident),*], $($source:tt)*) => {
-        #[allow(unused_variables)]
+        #[allow(unused_variables, dead_code)]
         mod $name {
             use worldkeep_module::prelude::*;
             $($source)*
@@ -15,6 +15,8 @@ macro_rules! release {
         }
     };
 }
+
+pub(crate) use release;
 
 /// Publishes each in turn, and returns the last plan.
 fn plan_of(releases: &[&'static Module]) -> Plan {
@@ -183,31 +185,6 @@ fn a_shorter_array_stops_clients_unless_a_publish_had_added_the_elements() {
     let releases = [&two_slots::MODULE, &four_slots::MODULE, &two_slots::MODULE];
     assert_eq!(plan_of(&releases[1..]).consent_needed(), ["clients:bag"]);
     assert!(plan_of(&releases).consent_needed().is_empty());
-}
-
-macro_rules! offers {
-    ($name:ident, $($offer:tt)*) => {
-        release! { $name, [Shop], [],
-            #[data] pub struct ItemId(pub u32);
-            #[data] pub struct Gold(pub u32);
-            #[data] pub enum Stall { Offer $($offer)* }
-            #[table(public)] pub struct Shop { #[key] pub id: u32, pub stall: Stall }
-        }
-    };
-}
-
-offers!(id_first, (ItemId, Gold));
-offers!(gold_first, (Gold, ItemId));
-
-/// A wrapper leaves no name in a schema, so the two releases have the same one.
-#[test]
-#[should_panic(expected = "known issue")]
-fn wrappers_of_one_type_change_places_only_with_consent() {
-    let plan = plan_of(&[&id_first::MODULE, &gold_first::MODULE]);
-    assert!(
-        !plan.consent_needed().is_empty(),
-        "known issue: the values keep their positions unasked"
-    );
 }
 
 macro_rules! pets {

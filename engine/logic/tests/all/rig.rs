@@ -189,6 +189,21 @@ impl Rig {
         self.replay(&batch);
     }
 
+    pub fn put_timer(&mut self, call: &str, arguments: Vec<u8>) {
+        let timer = Timer {
+            id: 1,
+            due: self.context.now,
+            call: self.call_id(call),
+            repeat: None,
+            arguments,
+        };
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        let mut transaction = self.world.begin(&mut undo);
+        transaction.put_timer(&timer).unwrap();
+        transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
+        self.replay(&batch);
+    }
+
     /// Leaves only what an earlier version would have recorded of the world's conversions and renames.
     pub fn replace_record(&mut self, counters: &[&[u8]]) {
         let names = self.world.counter_names();
