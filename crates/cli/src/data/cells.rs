@@ -235,13 +235,40 @@ mod tests {
     fn any_text_comes_back_and_none_is_taken_for_more() {
         let ty = optional(Type::String);
         for text in [
-            "", " ", "=1+1", "+1", "-x", "@a", "007", "1e5", "TRUE", "Sept2", "'", "'tis", "''=a",
-            "Mai 5", "Wahr", "EUR 5", "Mo 1.2.", "März 24", "X-5", "tammi 5", "null", "NULL",
+            "",
+            " ",
+            "=1+1",
+            "+1",
+            "-x",
+            "@a",
+            "007",
+            "1e5",
+            "TRUE",
+            "Sept2",
+            "'",
+            "'tis",
+            "''=a",
+            "Mai 5",
+            "Wahr",
+            "EUR 5",
+            "Mo 1.2.",
+            "März 24",
+            "X-5",
+            "tammi 5",
+            "null",
+            "NULL",
             "Ann ",
+            "hero 7",
+            "ian 5",
+            "Μαΐ 5",
+            "sij 5",
+            "трав 5",
+            "Tháng 5",
+            "五月五日",
         ] {
             assert_eq!(cell_of(Some(text), &ty, false), format!("'{text}"));
         }
-        for text in ["Ann", "é,\"\n", "Null", "hero 7", "a; b"] {
+        for text in ["Ann", "é,\"\n", "Null", "a; b"] {
             assert_eq!(cell_of(Some(text), &ty, false), text);
         }
         for text in [

@@ -1,7 +1,7 @@
 //! Which texts a spreadsheet would run or rewrite, and how they are written instead.
 //!
-//! What passes for a date, an amount or a truth value depends on the spreadsheet's language. The
-//! lists have the languages of Europe that are most used; others write dates with digits first.
+//! What passes for a date or an amount depends on the spreadsheet's language, so any text with a digit
+//! may. A truth value can only change its case, and is known in the languages of Europe that are most used.
 
 use serde_json::Value as Json;
 
@@ -10,14 +10,8 @@ use super::dialect::is_null_word;
 /// Follows the apostrophe of a text that is written as a JSON string.
 const ESCAPED: &str = "json:";
 
-/// The first three letters of their names.
-const MONTHS: &str = "jan feb mar apr may jun jul aug sep oct nov dec jän mär mrz mai okt dez fév avr \
-    jui aoû déc ene abr ago dic gen mag giu lug set ott fev out mrt maa mei maj des sty lut kwi cze lip sie \
-    wrz paź lis gru янв фев мар апр май мая июн июл авг сен окт ноя дек tam hel huh tou kes hei elo syy lok jou led úno bře dub kvě čer srp zář říj pro \
-    már ápr máj jún júl sze oca şub nis haz tem ağu eyl eki kas ara";
-const ROMAN_MONTHS: &str = "i ii iii iv v vi vii viii ix x xi xii";
-/// Those that are not three capitals.
-const CURRENCIES: [&str; 7] = ["r", "fr", "sfr", "kr", "zł", "kč", "ft"];
+/// The month and the hour in Chinese and Japanese, whose numerals count as letters.
+const DATE_SIGNS: [char; 3] = ['月', '时', '時'];
 const TRUE: &str = "true wahr vrai verdadero verdadeiro vero waar sant sann sand tosi prawda pravda igaz doğru истина";
 const FALSE: &str =
     "false falsch faux falso onwaar falskt usann falsk epätosi fałsz nepravda hamis yanlış ложь";
@@ -29,31 +23,6 @@ fn lists(list: &str, word: &str) -> bool {
 pub fn truth_of(word: &str) -> Option<bool> {
     let word = word.trim().to_lowercase();
     (lists(TRUE, &word) || lists(FALSE, &word)).then(|| lists(TRUE, &word))
-}
-
-fn looks_like_a_value(text: &str) -> bool {
-    let numbers = text
-        .split(|c: char| !c.is_numeric())
-        .filter(|it| !it.is_empty())
-        .count();
-    let mut words = text
-        .split(|c: char| !c.is_alphabetic())
-        .filter(|it| !it.is_empty());
-    let is_month = |word: &str| {
-        lists(
-            MONTHS,
-            &String::from_iter(word.to_lowercase().chars().take(3)),
-        )
-    };
-    let is_currency = |word: &str| {
-        word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_uppercase())
-            || CURRENCIES.contains(&&*word.to_lowercase())
-    };
-    numbers > 1
-        || numbers == 1
-            && words.any(|word| {
-                is_month(word) || lists(ROMAN_MONTHS, &word.to_lowercase()) || is_currency(word)
-            })
 }
 
 /// A spreadsheet drops or changes control characters. One that parts cells at semicolons alone takes no
@@ -73,7 +42,7 @@ fn needs_guard(text: &str) -> bool {
         || text.ends_with(' ')
         || is_null_word(text)
         || truth_of(text).is_some()
-        || looks_like_a_value(text)
+        || text.contains(|it: char| it.is_numeric() || DATE_SIGNS.contains(&it))
         || needs_escapes(text)
 }
 

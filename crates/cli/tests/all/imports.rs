@@ -28,6 +28,16 @@ fn export(world: &World, arguments: &[&str]) -> String {
     succeeds(following(world, &["export"]).args(arguments))
 }
 
+/// The export of a sheet whose second column has texts with digits.
+fn guarded(sheet: &str) -> String {
+    let (header, rows) = sheet
+        .trim_start_matches('\u{feff}')
+        .split_once('\n')
+        .unwrap();
+    let rows = String::from_iter(rows.lines().map(|row| row.replacen(',', ",'", 1) + ",\n"));
+    format!("\u{feff}{header},(an apostrophe guards text)\n{rows}")
+}
+
 #[test]
 fn a_spreadsheets_file_reads_like_a_clean_one_and_exports_come_back_the_same() {
     let mut world = guild::start();
@@ -252,7 +262,7 @@ fn a_replacement_may_empty_long_texts_and_swap_unique_names() {
 
     let swapped = sheet(|id| id ^ 1, "");
     succeeds(import(&world, "member", &file(&swapped)).arg("--replace"));
-    assert!(export(&world, &["member"]) == swapped);
+    assert!(export(&world, &["member"]) == guarded(&swapped));
 }
 
 /// One HTTP message whose length is in its head, unless the connection has ended.
@@ -309,7 +319,7 @@ fn a_batch_whose_answer_is_lost_is_not_made_twice() {
     let file = file(format!("{HEADER}{rows}"));
     succeeds(import(&world, "member", &file).env("WORLDKEEP_NODES", address));
     let kept = rows.split_once('\n').unwrap().1;
-    assert!(export(&world, &["member"]) == format!("\u{feff}{HEADER}{kept}"));
+    assert!(export(&world, &["member"]) == guarded(&format!("{HEADER}{kept}")));
 }
 
 #[test]
@@ -338,5 +348,5 @@ fn an_import_goes_on_through_a_failover_while_players_play() {
     assert!(importer.0.wait().unwrap().success());
     world.cluster.restart(primary).unwrap();
     load.finish(&mut world, primary);
-    assert!(export(&world, &["secret"]) == format!("\u{feff}{content}"));
+    assert!(export(&world, &["secret"]) == guarded(&content));
 }
