@@ -9,6 +9,6 @@ copper.
 
 **Fix.** The publish [marks the name](../marks-in-gone.md), at any depth. Import and replace then refuse it. A plain rename still takes old files.
 
-**Cost.** Conversions that an earlier release ran have no mark. One that keeps a column's name cannot be seen in a file at all.
+**Cost.** Conversions that an earlier release ran have no mark. One that keeps a column's name cannot be seen in a file at all. [A later mend](import-overlooks-a-conversion-that-kept-the-name.md) covers both.
 
 **Test.** `data` in `crates/cli/src`, and `older_clients` in `engine/logic/tests/all`.

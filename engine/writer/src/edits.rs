@@ -4,6 +4,7 @@
 use crate::Writer;
 use crate::calls::{RequestTicket, Sender, check_size, request_cause};
 use std::borrow::Borrow;
+use worldkeep_logic::migration::TableConversions;
 use worldkeep_protocol::{Edit, EditEffect, EditError, Query, RowEdit, TableShape};
 use worldkeep_schema::{Codec, Outcome, Refusal, RowLayout, TableId, TableKind};
 use worldkeep_state::{Transaction, TransactionError};
@@ -12,7 +13,16 @@ type Problem = Box<dyn std::error::Error>;
 
 impl Writer {
     pub(crate) fn edit(&mut self, ticket: RequestTicket, sender: Sender, edit: &Edit) {
-        let made = self.try_edit(ticket, sender, edit, edit.by.to_bytes());
+        let mut made = self.try_edit(ticket, sender, edit, edit.by.to_bytes());
+        if let Err(Outcome::Refused(Refusal::DryRun(effect))) = &mut made
+            && edit.rows.is_empty()
+            && let Some(logic) = self.modules.logic()
+            && let Some(table) = self.ledger.world.schema().table(edit.shape.table)
+        {
+            // An import asks this way before it sends rows. Only the running module tells it all.
+            let conversions = TableConversions::of(&self.ledger.world, logic.description(), table);
+            *effect += &format!(" {conversions}");
+        }
         self.end_edit(ticket, made);
     }
 

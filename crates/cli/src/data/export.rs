@@ -4,11 +4,12 @@ use std::io::{self, BufWriter, Write};
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, ValueEnum};
+use worldkeep_logic::migration::Stamp;
 use worldkeep_schema::{Offset, TableDef};
 
 use super::file::json_line;
 use super::replay::{Replayed, Source, WorldReplay};
-use super::{Progress, cells, table_of_rows};
+use super::{Progress, cells, conversions, table_of_rows};
 use crate::terminal::{progress, unless_unread};
 
 #[derive(Args)]
@@ -44,7 +45,7 @@ impl Export {
             stored.layout().write_ordered(row, &table.key, &mut key);
             key
         });
-        unless_unread(self.write(table, &rows))?;
+        unless_unread(self.write(table, &rows, Stamp::of(world, table.id)))?;
         let mark = world.history_mark();
         progress(&format!(
             "{} rows at offset {} of term {}",
@@ -87,7 +88,7 @@ impl Export {
         }
     }
 
-    fn write(&self, table: &TableDef, rows: &[&[u8]]) -> Result<()> {
+    fn write(&self, table: &TableDef, rows: &[&[u8]], stamp: Stamp) -> Result<()> {
         let mut out = BufWriter::new(io::stdout().lock());
         let mut meter = Progress::new("written", rows.len());
         let (all_rows, layout) = (rows, table.layout());
@@ -96,9 +97,9 @@ impl Export {
             .enumerate()
             .map(|(done, row)| (meter.tell(done, format_args!("")), row).1);
         if let ExportFormat::Jsonl = self.format {
-            let ty = table.row_type();
+            let (ty, end) = (table.row_type(), conversions::line_end(stamp));
             for row in rows {
-                writeln!(out, "{}", json_line(&ty.json_of(row), &ty))?;
+                writeln!(out, "{}{end}", json_line(&ty.json_of(row), &ty))?;
             }
             return Ok(out.flush()?);
         }
@@ -126,12 +127,14 @@ impl Export {
                     && cell(position, value).starts_with('\'')
             });
         let names = table.columns.iter().map(|column| column.name.as_str());
-        (out.write_record(names.chain(guards_text.then_some(cells::GUARD_HEADING))))
-            .map_err(io_error)?;
+        let guard = guards_text.then(|| cells::GUARD_HEADING.into());
+        let marks = Vec::from_iter(conversions::heading(stamp).into_iter().chain(guard));
+        (out.write_record(names.chain(marks.iter().map(String::as_str)))).map_err(io_error)?;
         for row in rows {
             let cells =
                 (layout.split(row).enumerate()).map(|(position, value)| cell(position, value));
-            (out.write_record(cells.chain(guards_text.then(String::new)))).map_err(io_error)?;
+            (out.write_record(cells.chain(marks.iter().map(|_| String::new()))))
+                .map_err(io_error)?;
         }
         Ok(out.flush()?)
     }

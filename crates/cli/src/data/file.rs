@@ -6,6 +6,7 @@ use worldkeep_schema::{CallId, Schema, TableDef, Type, Value};
 use worldkeep_state::{Cause, Undo, World};
 
 use super::cells::{self, GUARD_HEADING};
+use super::conversions::stamp_in_heading;
 use super::dialect::{Dialect, Habit, Origin};
 use super::records::{Cell, Csv, Format, Splitting, json_rows};
 use super::spelling::{Spelling, has_doubtful_time};
@@ -161,16 +162,22 @@ fn read_csv(
     Ok(())
 }
 
+/// What a heading must have in common with its column's name.
+pub fn letters(name: &str) -> String {
+    name.replace(['_', '-', ' '], "").to_lowercase()
+}
+
 /// For each cell, the table's column, unless its heading is empty.
 fn read_header(cells: &[Cell<'_>], table: &TableDef, replaces: bool) -> Result<Vec<Option<usize>>> {
     let mut header = Vec::new();
     for name in cells.iter().map(|cell| cell.text.trim()) {
         let mut names = table.columns.iter().map(|column| &column.name);
-        let letters = |name: &str| name.replace(['_', '-', ' '], "").to_lowercase();
         let column = position_named(names.clone(), name)
             .or_else(|| names.position(|it| letters(it) == letters(name)));
         ensure!(
-            column.is_some() || ["", GUARD_HEADING].contains(&name),
+            column.is_some()
+                || ["", GUARD_HEADING].contains(&name)
+                || stamp_in_heading(name).is_some(),
             "`{}` has no column `{name}`",
             table.name
         );

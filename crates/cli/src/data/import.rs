@@ -20,9 +20,9 @@ use crate::request_ids::{Fate, Nodes, is_skip};
 use crate::terminal::{progress, stop_flag};
 
 /// Longer than a node waits for the primary.
-const REQUEST_PATIENCE: Duration = Duration::from_secs(15);
-const BATCH_PATIENCE: Duration = Duration::from_secs(60);
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
+pub const REQUEST_PATIENCE: Duration = Duration::from_secs(15);
+pub const BATCH_PATIENCE: Duration = Duration::from_secs(60);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct Import {
@@ -96,6 +96,10 @@ impl Import {
             None => refusal(),
         };
         let rows = (self.options.rows(&text, table, self.replace)).with_context(refusal)?;
+        (self
+            .options
+            .check_age(&text, table, (&self.editor, &mut nodes)))
+        .with_context(refusal)?;
         let splitting = super::file::splitting(table, self.options.origin);
         let (sizes, cut) = (row_sizes(&text, splitting)?, Cut::of(&text, splitting));
         drop(text);

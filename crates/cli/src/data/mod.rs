@@ -3,6 +3,7 @@
 mod batches;
 mod cells;
 mod changes;
+mod conversions;
 mod copy_text;
 mod dialect;
 mod edit;
@@ -33,6 +34,7 @@ use jiff::tz::TimeZone;
 use worldkeep_admin::Fleet;
 use worldkeep_schema::{Field, Schema, TableDef, TableKind};
 
+use crate::request_ids::Nodes;
 use crate::target::Target;
 use crate::terminal::progress;
 
@@ -70,9 +72,29 @@ struct FileOptions {
     /// The zone of times that have no offset, such as UTC or Europe/Paris
     #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
     time_zone: Option<TimeZone>,
+    /// Take the values as they are, although the file may be from before a conversion of its table
+    #[arg(long)]
+    converted: bool,
 }
 
 impl FileOptions {
+    fn check_age(
+        &self,
+        text: &[u8],
+        table: &TableDef,
+        (editor, nodes): (&Editor, &mut Nodes),
+    ) -> Result<()> {
+        if self.converted {
+            return Ok(());
+        }
+        conversions::check(
+            text,
+            self.origin,
+            table,
+            &conversions::ask(editor, nodes, table)?,
+        )
+    }
+
     fn rows(&self, text: &[u8], table: &TableDef, replaces: bool) -> Result<Vec<file::Numbered>> {
         // An empty table has no JSON Lines, but an export that failed leaves the same file.
         if text.is_empty() && self.origin == Some(dialect::Origin::Export) {
@@ -177,6 +199,7 @@ fn a_file_may_have_a_former_name_unless_a_conversion_came_with_the_rename() {
     let options = FileOptions {
         origin: None,
         time_zone: None,
+        converted: false,
     };
     let read = |table: &TableDef| options.rows(br#"{"gold": 7}"#, table, false);
     assert_eq!(read(&table).unwrap(), [(1, vec![7])]);

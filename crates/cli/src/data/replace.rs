@@ -31,7 +31,7 @@ impl Replace {
         let mut nodes = Nodes::ready_first(self.editor.fleet()?)?;
         let schema = Schema::from_bytes(&nodes.first().get_bytes("/v1/schema?binary=true")?)?;
         let read = |file: &String| {
-            (self.read(file, &schema))
+            (self.read(file, &schema, &mut nodes))
                 .with_context(|| format!("nothing was replaced, because of {file}"))
         };
         let body = Replacement {
@@ -63,7 +63,7 @@ impl Replace {
         written
     }
 
-    fn read(&self, argument: &str, schema: &Schema) -> Result<TableRows> {
+    fn read(&self, argument: &str, schema: &Schema, nodes: &mut Nodes) -> Result<TableRows> {
         let named = argument
             .split_once('=')
             .filter(|(name, _)| !name.contains(['/', '.']));
@@ -76,9 +76,10 @@ impl Replace {
             )
             .context("give it as TABLE=FILE, or name it after its table")?,
         };
-        let rows = self
-            .options
-            .rows(&crate::files::read(&path)?, table, true)?;
+        let text = crate::files::read(&path)?;
+        let rows = self.options.rows(&text, table, true)?;
+        self.options
+            .check_age(&text, table, (&self.editor, nodes))?;
         Ok(TableRows {
             table: table.name.clone(),
             columns: table.columns.clone(),

@@ -21,7 +21,7 @@ const HASHED_FROM: &[u8] = b"conversions recorded from";
 /// That release hashed the name together with the parameter's text, so the name cannot be had back.
 const HASHED: &str = "conversion ";
 
-fn name(conversion: &Conversion) -> &str {
+pub(super) fn name(conversion: &Conversion) -> &str {
     conversion.function.rsplit("::").next().unwrap_or_default()
 }
 
@@ -32,7 +32,7 @@ fn takes(conversion: &Conversion) -> Type {
     parameter
 }
 
-fn by_name(table: TableId, conversion: &Conversion) -> Fact {
+pub(super) fn by_name(table: TableId, conversion: &Conversion) -> Fact {
     let text = format!("{table} {}", name(conversion));
     Fact::new("converted by ", text.as_bytes())
 }
@@ -48,7 +48,7 @@ fn hashed(table: TableId, conversion: &Conversion) -> Fact {
 }
 
 /// The conversions of `module`, each with the id that `schema` has for its table.
-fn with_tables<'a>(
+pub(super) fn with_tables<'a>(
     module: &'a Description,
     schema: &'a Schema,
 ) -> impl Iterator<Item = (TableId, &'a Conversion)> {
@@ -66,13 +66,20 @@ pub(super) fn facts(module: &Description, schema: &Schema) -> Vec<Fact> {
 pub(super) fn first_named_table(world: &World, running: &Description, tables_numbered: u64) -> u64 {
     let from = |counter| world.counter(counter).checked_sub(1);
     from(NAMED_FROM).unwrap_or_else(|| {
-        let named = with_tables(running, world.schema()).map(|(table, it)| hashed(table, it));
-        let named = Vec::from_iter(named);
-        let is_named = |counter: &[u8]| named.iter().any(|fact| fact.counter() == counter);
-        let mut recorded = world.counter_names();
-        let all_named = recorded.all(|it| !it.starts_with(HASHED.as_bytes()) || is_named(&it));
+        let all_named = has_all_that_were_hashed(world, running);
         (from(HASHED_FROM).filter(|_| all_named)).unwrap_or(tables_numbered)
     })
+}
+
+/// One for each conversion that was published after 0.1.0.
+pub(super) fn hashes(world: &World) -> impl Iterator<Item = Vec<u8>> {
+    (world.counter_names()).filter(|it| it.starts_with(HASHED.as_bytes()))
+}
+
+pub(super) fn has_all_that_were_hashed(world: &World, running: &Description) -> bool {
+    let named = with_tables(running, world.schema()).map(|(table, it)| hashed(table, it));
+    let named = Vec::from_iter(named);
+    hashes(world).all(|counter| named.iter().any(|fact| fact.counter() == counter))
 }
 
 pub(super) fn keep_first_named_table(

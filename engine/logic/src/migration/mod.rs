@@ -14,6 +14,7 @@ mod conversions;
 mod converted_rows;
 mod correspondence;
 mod earlier_publishes;
+mod file_ages;
 mod memory;
 mod names;
 mod positions;
@@ -26,6 +27,7 @@ mod timers;
 mod visibility;
 
 pub use chained_jobs::{describe_new, describe_running};
+pub use file_ages::{PARTS, Stamp, TableConversions};
 pub use preparation::{Preparation, Records};
 pub use recode::Retype;
 pub use report::MigrationStep;
@@ -71,6 +73,8 @@ pub struct Plan {
     to_remember: BTreeSet<Fact>,
     /// The tables with lower ids may have gone through conversions whose names the world lacks.
     first_named_table: u64,
+    /// The counters that make up the tables' [`Stamp`]s.
+    stamps: BTreeMap<Vec<u8>, u64>,
     added_tables: Vec<TableId>,
     /// The timers, runs and failures that change, as they are to be.
     timers: Vec<(timers::State, Run)>,
@@ -106,6 +110,7 @@ pub fn plan(
         tables_numbered,
         to_remember: BTreeSet::from_iter(conversions::facts(running, world.schema())),
         first_named_table: conversions::first_named_table(world, running, tables_numbered),
+        stamps: BTreeMap::new(),
         added_tables: Vec::new(),
         timers: Vec::new(),
         drafts_given_up: Vec::new(),
@@ -118,6 +123,7 @@ pub fn plan(
     }
     let kept = tables::plan(world, &old_schema.tables, running, module, &mut plan)?;
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
+    file_ages::plan(world, running, module, &mut plan);
     clients::plan_tables(world, &kept, &mut plan);
     queries::plan(world.schema(), &mut plan);
     calls::plan(world, &old_schema.calls, running, module, &mut plan)?;
@@ -247,6 +253,9 @@ impl Plan {
         }
         earlier_publishes::remember(&self.to_remember, transaction)?;
         conversions::keep_first_named_table(self.first_named_table, transaction)?;
+        for (counter, &value) in &self.stamps {
+            transaction.raise_counter(counter, value)?;
+        }
         transaction.raise_counter(PUBLISHED_AT, published_at)?;
         timers::apply(&self.timers, transaction)?;
         transaction.raise_counter(CALLS_NUMBERED, self.calls_numbered)?;

@@ -1,6 +1,7 @@
 mod backtraces;
 mod conversions;
 mod derived;
+mod file_ages;
 mod hostile;
 mod known_issues;
 mod large_schemas;
