@@ -6,11 +6,21 @@
 
 **Cause.** [A mend of privacy](refusal-locates-a-stealthed-unit.md) had made `<> :viewer` a remainder, under which no condition of a player's may use an index.
 
-**Fix.** It undoes part of that mend. Where nothing else in a branch depends on the viewer, the branch reveals the key and the indexed columns, and the publish plan says so.
-Other columns stay private. A rule with a `REVEALING` of its own keeps to that.
+**The first fix** had such a branch reveal its indexed columns, so a player could again time guesses at her own hidden rows. We believed that no index could skip one seller's rows among the ten cheapest.
 
-**What remains.** A player can time guesses at the indexed values of the rows that such a branch hides from her, as at a7d56ffb. Any other account can simply read them.
-To have both, an index would have to skip one seller's rows without meeting them. An order by item and seller does that for one item, but no index here does it for the ten cheapest.
-Not counting those rows would pass the test, and leave the time as it is.
+**Fix.** The hidden rows are all under one key, so each way of meeting them can be avoided at a price that their values do not decide.
 
-**Tests.** `the_offers_of_others_are_found_by_their_indexes` in `engine/views`. The one beside it is expected to fail, and shows what remains.
+| Where | How |
+| --- | --- |
+| An index | It gets an ordered twin that begins with the seller. Both know each row's rank, so a binary search tells how many rows to skip. It takes the same number of steps for every row that is returned, and for both ends of every range (`search/skipping.rs`). |
+| A commit | The seller's own topics are taken out of their group while her row is looked up (`topics/exclusions.rs`). |
+| The history | As under any remainder, a reader in the past passes all the table's writes. |
+
+Not counting the rows that a search meets would have passed the test, and left the time as it was.
+
+**What it costs.** Up to two ordered indexes for each declared one. A row takes 4 rows of work more for each doubling of the viewer's own rows. A resume passes all the table's writes, and topics
+that join to the table are not filed by it. `REVEALING` the indexed columns avoids all that. A branch with two exclusions is a plain remainder, and scans.
+
+**What the random test found.** In seed 250000296, a commit looked for a hidden row's partners although no topic was left in the group.
+
+**Tests.** `the_offers_of_others_are_found_by_their_indexes` and the one before it, and the two random tests `..._where_rules_hide_rows_from_their_holders`, in `engine/views`.

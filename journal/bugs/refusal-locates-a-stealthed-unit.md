@@ -12,7 +12,7 @@ block list, which searches may steer past.
 **Fix.** Both ways of searching leave the same rows (`narrow_at_once`), and the binder's own sifting is gone. Under a remainder, a player's conditions on the
 window's columns are tests, and pick no cell. `<> :viewer` is a remainder.
 
-**Cost.** Such a query reads the whole window. Scanning a table with `<> :viewer` [stalled logins](not-the-viewer-rule-stalls-logins.md), and was partly undone.
+**Cost.** Such a query reads the whole window. Scanning a table with `<> :viewer` [stalled logins](not-the-viewer-rule-stalls-logins.md), so its hidden rows are now skipped.
 
 **What remains.** A join on the window's columns can still pick a cell. That shows only by timing.
 

@@ -293,7 +293,22 @@ impl Table {
         self.paths.iter().find(fits)
     }
 
-    /// That index, as in [`IndexPath::index`], and what it files `key` under.
+    /// The index in which the rows of `path` that agree in `keys` and in `column` lie together, and in the
+    /// same order. It begins with those columns.
+    pub fn twin_of(
+        &self,
+        path: &IndexPath,
+        (keys, column): (ColumnMask, usize),
+    ) -> Option<&IndexPath> {
+        (path.ordered && path.known_prefix(keys) == keys.count()).then_some(())?;
+        let ((leading, sorted), column) = (path.columns.split_at(keys.count()), column as u16);
+        let columns =
+            (leading.iter().chain([&column])).chain(sorted.iter().filter(|&&it| it != column));
+        (self.paths.iter())
+            .find(|it| it.ordered && it.columns.iter().eq(columns.clone()) && it.flag == path.flag)
+    }
+
+    /// The [hash index](Table::hash_path), as in [`IndexPath::index`], and what it files `key` under.
     #[inline]
     pub fn hashed(&self, columns: ColumnMask, key: &[u8]) -> Option<(Option<usize>, HashKey)> {
         let path = self.hash_path(columns)?;

@@ -4,9 +4,9 @@
 //! guard. The guard tells a search which are the rule's, so that it can apply those first. The
 //! player's conditions then only choose among rows that the player may see.
 
-use crate::{Filter, Key, SemiJoin, SemiJoinKind, Table, Test};
+use crate::{Filter, Key, Scalar, SemiJoin, SemiJoinKind, Table, Test};
 use std::sync::Arc;
-use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_schema::{ColumnMask, Identity, TableId, Type};
 
 /// One branch of a rule, for one viewer.
 #[derive(Clone, Debug, Default, Eq, Hash, PartialEq)]
@@ -22,6 +22,25 @@ pub struct Guard {
     pub revealed: ColumnMask,
     /// Those of its remainder, and of any hints that it lists.
     pub tests: Box<[Test]>,
+    pub exclusion: Option<Exclusion>,
+}
+
+/// A remainder that is only `column <> :viewer`. The rows that it hides are all under one key, so they can be
+/// skipped at a price that does not depend on their values.
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+pub struct Exclusion {
+    pub column: usize,
+    /// It is set once the rule is bound.
+    pub viewer: Identity,
+    /// The columns on which the player may steer whatever skips those rows.
+    pub steered: ColumnMask,
+}
+
+impl Exclusion {
+    /// The value that hides a row.
+    pub fn value(&self) -> Scalar {
+        Scalar::read(&Type::Identity, &self.viewer.0)
+    }
 }
 
 /// The conditions of a branch by which rows can be filed, whoever the viewer is.
@@ -68,6 +87,11 @@ pub enum SemiJoinTurn {
 impl Guard {
     /// The columns by which the rule or the player can ever steer a search.
     pub fn steering_columns(&self) -> ColumnMask {
+        self.passing_columns() | self.exclusion.map_or(ColumnMask(0), |it| it.steered)
+    }
+
+    /// The same for a search that passes the rows which its remainder hides.
+    pub(crate) fn passing_columns(&self) -> ColumnMask {
         match self.has_remainder() {
             true => self.gate.keys | self.compared | self.joined | self.revealed,
             false => ColumnMask::ALL,
@@ -77,7 +101,7 @@ impl Guard {
     /// The columns in whose order a search may pass hidden rows. That order decides where its slices end.
     #[inline]
     pub fn sorting_columns(&self, table: &Table) -> ColumnMask {
-        self.steering_columns() | table.key_columns()
+        self.passing_columns() | table.key_columns()
     }
 
     #[inline]
@@ -239,6 +263,17 @@ impl Filter {
             }
             _ => ColumnMask::ALL,
         }
+    }
+
+    #[inline]
+    pub fn exclusion(&self) -> Option<&Exclusion> {
+        self.guard.as_ref()?.exclusion.as_ref()
+    }
+
+    /// Its [safe columns](Filter::safe_columns) where the rows that its exclusion hides are never looked up.
+    #[inline]
+    pub fn filing_columns(&self) -> ColumnMask {
+        self.safe_columns() | self.exclusion().map_or(ColumnMask(0), |it| it.steered)
     }
 
     /// Its tests of `columns`, which include the rule's, and the rule's tests of all others.

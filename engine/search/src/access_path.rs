@@ -2,9 +2,11 @@
 //!
 //! The player's conditions may narrow an index only if the rule's have left no hidden row in it.
 //! Any other index is narrowed by the rule's conditions and by the columns that the game reveals. A
-//! unique key is the exception: its one row is looked up, and counts as missing if it is hidden.
+//! unique key is the exception: its one row is looked up, and counts as missing if it is hidden. So is an
+//! index whose hidden rows can be [skipped](crate::skipping).
 
 use crate::WorldAt;
+use crate::skipping::Skip;
 use crate::stored_rows::{KeyRange, Stored, step_prefix, write_sort_key};
 use std::ops::Bound::{self, Excluded, Included};
 use worldkeep_query::{Filter, Guard, HashKey, IndexPath, Scalar, SemiJoin, Table, Test};
@@ -37,6 +39,8 @@ pub(crate) struct AccessPath<'a> {
     /// The columns on which all the filter's conditions may narrow it. On others only the rule's do.
     pub steered: ColumnMask,
     pub merit: Merit,
+    /// If it skips the rows that an exclusion hides: the index that has those together.
+    twin: Option<&'a IndexPath>,
 }
 
 /// Greater is better.
@@ -50,6 +54,7 @@ pub(crate) struct Merit {
     /// The order of the hidden rows that it meets shows none of their values.
     has_safe_order: bool,
     is_flagged: bool,
+    skips_nothing: bool,
 }
 
 impl<'a> WorldAt<'a, '_> {
@@ -144,8 +149,16 @@ impl<'a> Sought<'a, '_> {
         let prefix = |known: usize| ColumnMask::of(&path.columns[..known]);
         let next = |known: usize| path.columns.get(known).copied().filter(|_| path.ordered);
         let guard = self.filter.guard.as_deref().filter(|_| !unique);
+        let exclusion = self.filter.exclusion().filter(|_| has_flag && !unique);
+        let twin = exclusion
+            .and_then(|it| {
+                self.table
+                    .twin_of(path, (self.filter.gate().keys, it.column))
+            })
+            .filter(|it| self.stored.has_index(it.index.unwrap_or(0)));
         let steered = match guard {
             None => ColumnMask::ALL,
+            Some(_) if twin.is_some() => self.filter.filing_columns(),
             Some(guard) if !has_flag => self.open_columns(guard),
             Some(_) => {
                 let known = path.known_prefix(self.equal);
@@ -165,14 +178,17 @@ impl<'a> Sought<'a, '_> {
             known_columns,
             ranged,
             has_safe_order: steered == ColumnMask::ALL
+                || twin.is_some()
                 || guard.is_none_or(|it| it.sorting_columns(self.table).includes(path.mask)),
             is_flagged,
+            skips_nothing: twin.is_none(),
         };
         let is_useful = known_columns > 0 || path.ordered || path.columns.is_empty();
         is_useful.then_some(AccessPath {
             path: Some(path),
             steered,
             merit,
+            twin,
         })
     }
 
@@ -218,10 +234,12 @@ impl<'a> Sought<'a, '_> {
         let whole = AccessPath {
             path: None,
             steered: ColumnMask(0),
+            twin: None,
             merit: Merit {
                 is_led_by_rule: guard
                     .is_none_or(|it| it.leading.is_empty() && it.gate.flag.is_none()),
                 has_safe_order: true,
+                skips_nothing: true,
                 ..Merit::default()
             },
         };
@@ -263,10 +281,12 @@ impl<'a> Sought<'a, '_> {
     /// Whether the filter has no test that `access` has not applied.
     pub fn has_all_tests(&self, access: AccessPath) -> bool {
         let flag = access.path.and_then(|it| it.flag.as_deref());
+        let skipped = (access.twin.and(self.filter.exclusion())).map(|it| it.column);
         self.filter.tests.iter().all(|test| {
             test.range()
                 .is_some_and(|range| self.ranges(access).any(|it| usize::from(it.0) == range.0))
                 || flag.is_some_and(|flag| flag.tests.contains(test))
+                || matches!(test, Test::NoneOf { column, values } if values.len() == 1 && Some(*column) == skipped)
         })
     }
 
@@ -342,6 +362,35 @@ impl<'a> Sought<'a, '_> {
         KeyRange { low, high }
     }
 
+    /// `None` unless `access` skips hidden rows.
+    pub fn skip(&self, access: AccessPath) -> Option<Skip> {
+        let (twin, path, exclusion) = (access.twin?, access.path?, self.filter.exclusion()?);
+        let mut prefix = Vec::new();
+        for &column in &twin.columns[..self.filter.gate().keys.count()] {
+            let value = self.filter.value_of(self.table, column.into());
+            write_sort_key(self.table, column, value.expect("a key"), &mut prefix);
+        }
+        (exclusion.value()).write_bound(self.table.column_type(exclusion.column), &mut prefix);
+        Some(Skip {
+            index: path.index?,
+            columns: [&path.columns[..], &self.table.definition().key].concat(),
+            twin: twin.index?,
+            prefix,
+        })
+    }
+
+    /// The rows in a range of its index, if `access` skips hidden ones.
+    pub fn shown_in(
+        &self,
+        access: AccessPath,
+        range: &KeyRange,
+        descending: bool,
+    ) -> Option<Stored<'a>> {
+        let ends = [Included(&range.low[..]), Included(&range.high)];
+        let rows = (self.skip(access)?).open((self.table, self.stored), ends, descending);
+        Some(Stored::Shown(Box::new(rows)))
+    }
+
     #[inline]
     pub fn open(&self, access: AccessPath) -> Stored<'a> {
         let Some(path) = access.path else {
@@ -349,7 +398,11 @@ impl<'a> Sought<'a, '_> {
         };
         match path.index {
             None => Stored::One(self.stored.get(&self.key(path))),
-            Some(index) if path.ordered => self.range(access).rows(self.stored, index).into(),
+            Some(index) if path.ordered => {
+                let range = self.range(access);
+                (self.shown_in(access, &range, false))
+                    .unwrap_or_else(|| range.rows(self.stored, index).into())
+            }
             Some(index) => self.stored.lookup(index, &self.key(path)).into(),
         }
     }

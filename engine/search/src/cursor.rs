@@ -6,11 +6,12 @@
 
 use crate::WorldAt;
 use crate::access_path::{AccessPath, Sought};
-use crate::budget::work;
+use crate::budget::{Budget, SHORT_WORK_MAX, work};
 use crate::hints::HintProgress;
 use crate::ordered::Ties;
 use crate::partners::Known;
 use crate::row_test::RowTest;
+use crate::skipping::Skip;
 use crate::stored_rows::KeyRange;
 use crate::written_rows::WrittenRows;
 use std::ops::Bound::{Excluded, Included};
@@ -45,6 +46,7 @@ enum Rest {
         descending: bool,
         /// The key of the last row that was met.
         past: Option<Vec<u8>>,
+        skip: Option<Skip>,
     },
 }
 
@@ -116,7 +118,11 @@ impl ScanCursor {
         let (mut sought, mut met) = (world_at.seek_without_semi_joins(&self.filter), Vec::new());
         sought.has_passed_semi_joins = self.has_passed_semi_joins;
         let is_by_unique_key = matches!(rest, Rest::Group { index: None, .. });
-        if rest.read((sought.table, sought.stored), count, &mut met) {
+        if rest.read(
+            (sought.table, sought.stored),
+            (count, world_at.budget),
+            &mut met,
+        ) {
             self.rests.pop();
         }
         let mut row_test = RowTest::new(world_at, (&sought, None), (&self.filter, semi_joins));
@@ -156,6 +162,7 @@ impl Rest {
                 range: sought.range(access),
                 descending,
                 past: None,
+                skip: sought.skip(access),
             },
             Some(path) => Rest::group(path.index, sought.key(path)),
         }
@@ -170,7 +177,7 @@ impl Rest {
     fn read<'a>(
         &mut self,
         (table, stored): (&Table, &'a worldkeep_state::Table),
-        count: usize,
+        (mut count, budget): (usize, &Budget),
         out: &mut Vec<&'a [u8]>,
     ) -> bool {
         match self {
@@ -204,16 +211,25 @@ impl Rest {
                 range,
                 descending,
                 past,
+                skip,
             } => {
                 let from = |whole| past.as_deref().map_or(Included(whole), Excluded);
                 let (low, high) = (&range.low[..], &range.high[..]);
-                match descending {
-                    true => out.extend(
-                        (stored.range(*index, Included(low), from(high)).rev()).take(count),
-                    ),
-                    false => {
-                        out.extend(stored.range(*index, from(low), Included(high)).take(count))
+                let [low, high] = match descending {
+                    true => [Included(low), from(high)],
+                    false => [from(low), Included(high)],
+                };
+                match (skip, *descending) {
+                    (Some(skip), _) => {
+                        let rows = skip.open((table, stored), [low, high], *descending);
+                        let (opening_work, work_per_row) =
+                            (rows.opening_work(), rows.work_per_row());
+                        count = count.min((count + SHORT_WORK_MAX).div_ceil(work_per_row));
+                        out.extend(rows.take(count));
+                        budget.spend(opening_work + out.len() * work_per_row);
                     }
+                    (None, true) => out.extend(stored.range(*index, low, high).rev().take(count)),
+                    (None, false) => out.extend(stored.range(*index, low, high).take(count)),
                 }
                 if let Some(last) = out.last() {
                     table

@@ -98,6 +98,14 @@ impl<'a> WorldAt<'a, '_> {
         match sought.open(access) {
             Stored::One(_) => Ok(1),
             Stored::Scattered(rows, _) => Ok(rows.size_hint().0),
+            Stored::Shown(rows) => {
+                self.budget.spend(rows.opening_work());
+                if rows.left() < most {
+                    Ok(rows.left())
+                } else {
+                    Err(most)
+                }
+            }
             Stored::All(_) => Ok(sought.stored.len()),
             Stored::Ranged(rows, _) | Stored::Forward(rows) | Stored::Backward(rows) => {
                 let count = rows.count().min(most);

@@ -323,6 +323,9 @@ impl<'t> OrderedWalk<'t> {
             }
             range.start_at(prefix, self.descending);
         }
+        if let Some(shown) = sought.shown_in(self.access, &range, self.descending) {
+            return shown;
+        }
         let index = self.access.path.and_then(|path| path.index);
         let rows = range.rows(sought.stored, index.expect("an ordered index"));
         match self.descending {

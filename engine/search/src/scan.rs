@@ -32,6 +32,9 @@ impl<'a: 'f, 'f> Scan<'a, 'f> {
         known: Known,
     ) -> Self {
         world_at.budget.spend(work::LOOKUP);
+        if let Stored::Shown(rows) = &stored {
+            world_at.budget.spend(rows.opening_work());
+        }
         let mut scan = Scan {
             row_test: RowTest::new(world_at, (sought, Some(access)), also),
             stored,
@@ -119,6 +122,9 @@ impl<'a> Iterator for Scan<'a, '_> {
         }
         while !self.budget.is_exhausted() {
             let row = self.stored.next()?;
+            if let Stored::Shown(rows) = &self.stored {
+                self.budget.spend(rows.work_per_row());
+            }
             if self.rewritten.contains_key(row) {
                 continue;
             }

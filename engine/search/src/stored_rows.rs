@@ -1,5 +1,6 @@
 //! Reads stored rows through an index, asking the processor for them ahead of time.
 
+use crate::skipping::ShownRows;
 use std::ops::Bound::Included;
 use worldkeep_query::Table;
 use worldkeep_schema::Reader;
@@ -16,6 +17,7 @@ pub(crate) enum Stored<'a> {
     Ranged(Rows<'a>, ReadAhead<'a>),
     Forward(Rows<'a>),
     Backward(Rows<'a>),
+    Shown(Box<ShownRows<'a>>),
     All(Box<dyn Iterator<Item = &'a [u8]> + 'a>),
 }
 
@@ -86,6 +88,7 @@ impl<'a> Iterator for Stored<'a> {
             }
             Stored::Forward(rows) => rows.next(),
             Stored::Backward(rows) => rows.next_back(),
+            Stored::Shown(rows) => rows.next(),
             Stored::All(rows) => rows.next(),
         }
     }

@@ -46,6 +46,11 @@ impl<V: Copy + Default> FlatMap<V> {
     }
 
     #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    #[inline]
     pub fn get(&self, key: u64) -> Option<V> {
         Some(self.entries[self.find(key).ok()?].1)
     }

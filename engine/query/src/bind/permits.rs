@@ -9,7 +9,7 @@ use super::step::{Conditions, Purpose, Selected};
 use super::{Anchors, Binder, Meter, SELECTIONS_MAX, too_many_selections};
 use crate::error::Result;
 use crate::rule::{Parts, Rule, Shape};
-use crate::{Catalog, Filter, Gate, Guard, Hint, Scalar, Selection, Table, Test};
+use crate::{Catalog, Exclusion, Filter, Gate, Guard, Hint, Scalar, Selection, Table, Test};
 use smallvec::SmallVec;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -78,7 +78,7 @@ impl Opened {
 
 impl Conditions<'_> {
     /// What marks this settled permit's conditions in a filter. `None` if it hides nothing.
-    fn guard(&self, parts: &Parts, purpose: Purpose) -> Option<Arc<Guard>> {
+    fn guard(&self, parts: &Parts, purpose: Purpose, viewer: Identity) -> Option<Arc<Guard>> {
         let (common, gate) = (&parts.guard, &parts.guard.gate);
         let lists_hints = matches!(purpose, Purpose::Partners) && !gate.hints().is_empty();
         if !lists_hints && !common.has_remainder() {
@@ -106,6 +106,7 @@ impl Conditions<'_> {
             compared,
             joined: common.joined & joined.map(|on| ColumnMask(1 << on.0)).collect(),
             tests: tests.into(),
+            exclusion: common.exclusion.map(|it| Exclusion { viewer, ..it }),
         }))
     }
 
@@ -234,7 +235,7 @@ impl<'a> Binder<'a, '_, '_> {
             };
             permits.retain(|_| selected.most > 0);
             for both in &mut permits {
-                let guard = both.guard(parts, purpose);
+                let guard = both.guard(parts, purpose, self.viewer);
                 // Where a remainder hides rows in the cells of its window, a guess must not pick among those.
                 let open = parts.guard.gate.keys | parts.guard.revealed | parts.guard.joined;
                 let hiding = guard.as_ref().filter(|it| it.has_remainder());

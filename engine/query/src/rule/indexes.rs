@@ -18,6 +18,8 @@ pub(crate) struct WantedIndex {
     pub must_hash: bool,
     /// The columns by which one that serves may go on to sort.
     pub may_sort_by: ColumnMask,
+    /// Whether one that serves must have just these columns, with the leading ones in the table's order.
+    pub must_match: bool,
 }
 
 impl WantedIndex {
@@ -29,6 +31,7 @@ impl WantedIndex {
             flag: None,
             must_hash: false,
             may_sort_by: ColumnMask::ALL,
+            must_match: false,
         }
     }
 
@@ -40,6 +43,8 @@ impl WantedIndex {
             && (path.ordered || path.mask == self.leading)
             && path.columns[count..].starts_with(&self.sorted)
             && self.may_sort_by.includes(path.mask)
+            && (!self.must_match
+                || path.columns[..count].is_sorted() && path.columns[count..] == self.sorted)
     }
 }
 
@@ -86,6 +91,7 @@ impl Rule {
                 has_keys_alone |= path.ordered;
             }
             wanted.extend((!has_keys_alone).then(|| copy(leading, Vec::new())));
+            copies.extend(self.skipping_indexes(table, parts));
             // A search that lacks the values of the rule's semi-joins falls back on the declared indexes.
             let unjoined = gate.keys | parts.guard.compared | parts.guard.revealed;
             for path in table
@@ -112,6 +118,35 @@ impl Rule {
             wanted.extend((!is_served).then(|| WantedIndex::on(id, columns)));
         }
         wanted.extend(copies);
+        wanted
+    }
+
+    /// Under an exclusion, each declared index needs an ordered form and its [twin](Table::twin_of).
+    fn skipping_indexes(&self, table: &Table, parts: &Parts) -> Vec<WantedIndex> {
+        let (guard, mut wanted) = (&parts.guard, Vec::new());
+        let Some(excluded) = guard.exclusion.map(|it| it.column as u16) else {
+            return wanted;
+        };
+        for path in table.paths() {
+            if !self.is_worth_copying(parts, path)
+                || (guard.leading | guard.revealed).includes(path.mask)
+            {
+                continue;
+            }
+            let sorted =
+                (path.columns.iter().copied()).filter(|&it| !guard.leading.contains(it.into()));
+            let of_twin = [excluded]
+                .into_iter()
+                .chain(sorted.clone().filter(|&it| it != excluded));
+            wanted.extend(
+                [sorted.collect(), of_twin.collect()].map(|sorted| WantedIndex {
+                    sorted,
+                    flag: guard.gate.flag.clone(),
+                    must_match: true,
+                    ..WantedIndex::on(table.id(), guard.leading)
+                }),
+            );
+        }
         wanted
     }
 
@@ -145,23 +180,22 @@ impl Rule {
 
     /// Whether a search could be narrowed by more of the index than the branch's keys.
     fn may_steer(&self, parts: &Parts, path: &IndexPath) -> bool {
-        let (open, leading) = (parts.guard.steering_columns(), parts.guard.leading);
+        let (open, leading) = (parts.guard.passing_columns(), parts.guard.leading);
         !leading.includes(ColumnMask::of(&path.columns[..path.known_prefix(open)]))
     }
 
     /// What the game's programmer should know of searches under it.
     pub fn notes(&self, table: &Table) -> Vec<String> {
         let (name, mut notes) = (table.name(), Vec::new());
-        let revealed = self.revealed | self.parts.iter().map(|it| it.guard.revealed).collect();
-        if !revealed.is_empty() {
-            let columns = table.names_of(revealed);
+        if !self.revealed.is_empty() {
+            let columns = table.names_of(self.revealed);
             notes.push(format!(
                 "let a player who times queries on `{name}` try values of ({columns}) in rows that its rule hides"
             ));
         }
         for parts in self
             .searched_branches(table)
-            .filter(|it| it.guard.has_remainder())
+            .filter(|it| it.guard.has_remainder() && it.guard.exclusion.is_none())
         {
             let guard = &parts.guard;
             // One range of whole numbers is narrowed without meeting a hidden row.

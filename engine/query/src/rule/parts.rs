@@ -10,9 +10,9 @@ use crate::error::Result;
 use crate::plan::{Branch, PlanStep, Subquery};
 use crate::scalar::{is_float, present_type};
 use crate::tree::{Condition, Set, Term};
-use crate::{Catalog, Comparison, Flag, Guard, Plan};
+use crate::{Catalog, Comparison, Exclusion, Flag, Guard, Plan};
 use std::sync::Arc;
-use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_schema::{ColumnMask, Identity, TableId, Type};
 
 #[derive(Debug)]
 pub(crate) struct Parts {
@@ -78,7 +78,6 @@ impl Parts {
             looked_up.push(keys_of(catalog, &semi_join.step));
         }
         let has_checks = !(branch.anchors.is_empty() && branch.checks.is_empty());
-        // Every other account can read what `<> :viewer` alone hides, which is not worth a scan for each query.
         let is_not_viewer =
             |it: &Condition| *it == Condition::Compare(Comparison::NotEqual, Term::Viewer);
         let mut compared = step
@@ -90,10 +89,21 @@ impl Parts {
             && compared
                 .all(|it| is_not_viewer(&it.1) || it.1.is_constant() || is_block_list(plan, &it.1));
         guard.revealed = revealed;
-        if is_open_to_others && revealed.is_empty() {
-            let indexes = table.definition().indexes.iter();
-            guard.revealed =
-                table.key_columns() | indexes.map(|it| ColumnMask::of(&it.columns)).collect();
+        let indexes = table.definition().indexes.iter();
+        let indexed = ColumnMask::from_iter(indexes.map(|it| ColumnMask::of(&it.columns)));
+        let is_present = Condition::Null { negated: true };
+        if is_open_to_others
+            && (revealed.is_empty() || !revealed.includes(indexed))
+            && let [column] = Vec::from_iter(table.positions(guard.compared & !guard.gate.keys))[..]
+        {
+            guard.exclusion = Some(Exclusion {
+                column,
+                viewer: Identity::default(),
+                steered: table.key_columns() | indexed,
+            });
+            // It hides a NULL from everybody.
+            let is_optional = matches!(table.column_type(column), Type::Option(_));
+            tested.extend(is_optional.then_some((column, &is_present)));
         }
         // Where the viewer decides nothing else, a new account could read what a block list hides.
         if has_own_keys || has_checks || guard.has_remainder() && !is_open_to_others {

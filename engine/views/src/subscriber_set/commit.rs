@@ -218,12 +218,18 @@ impl SubscriberSet {
     ) -> bool {
         let mut has_others = false;
         for change in changes {
-            for &id in &self.topics.interest(change.table).anchors {
+            for position in 0..self.topics.interest(change.table).anchors.len() {
+                let id = self.topics.interest(change.table).anchors[position];
                 let group = &self.topics[id];
                 has_others |= group.can_close != can_close;
                 if group.can_close == can_close && group.is_followed_in(&change) {
                     let used = group.uses(change.columns);
-                    router.find_hits((&self.topics, id), (0, &change), |_| true, &mut self.hits);
+                    router.find_hits(
+                        (&mut self.topics, id),
+                        (0, &change),
+                        |_| true,
+                        &mut self.hits,
+                    );
                     let disturbing = self
                         .hits
                         .drain(..)

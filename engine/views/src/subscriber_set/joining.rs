@@ -71,14 +71,15 @@ impl Partner<'_> {
 
 impl<'a> Matching<'a, '_, '_> {
     pub(super) fn add_joined(&mut self, topics: &mut Topics, id: TopicGroupId, change: &Change) {
-        let (group, after) = (&topics[id], self.router.after);
-        let near = after.catalog.table(group.form.table);
+        let after = self.router.after;
+        let near = after.catalog.table(topics[id].form.table);
         self.router.count_look_up(topics, id, change.table);
         let mut searches = Vec::new();
-        for (position, semi_join) in group.search().semi_joins.iter().enumerate() {
+        let semi_joins = topics[id].search().semi_joins.clone();
+        for (position, semi_join) in semi_joins.iter().enumerate() {
             let is_moved =
                 (semi_join.on.iter()).any(|&(_, column)| change.columns.contains(column));
-            let matters = is_moved || change.columns.intersects(group.tested[1 + position]);
+            let matters = is_moved || change.columns.intersects(topics[id].tested[1 + position]);
             if semi_join.table != change.table || !matters || near.holds_events() {
                 continue;
             }
@@ -106,7 +107,10 @@ impl<'a> Matching<'a, '_, '_> {
                     on: if nulls.is_some() { &[] } else { &semi_join.on },
                     changed: (!is_moved).then_some(change.columns),
                 };
-                let causes = self.causes_decided(topics, (group, position), &partner);
+                let (causes, excluded) = topics.without_excluded(id, (far, row), |topics| {
+                    self.causes_decided(topics, (&topics[id], position), &partner)
+                });
+                router.count_refiling(excluded, |_| true);
                 if causes.is_empty() {
                     continue;
                 }
@@ -119,7 +123,12 @@ impl<'a> Matching<'a, '_, '_> {
                     searches.push((vec![joined.into()], causes));
                     continue;
                 }
-                let permitted = |cause| (group.permitted_rows(joined.clone(), cause), vec![cause]);
+                let permitted = |cause| {
+                    (
+                        topics[id].permitted_rows(joined.clone(), cause),
+                        vec![cause],
+                    )
+                };
                 searches.extend(
                     causes
                         .into_iter()

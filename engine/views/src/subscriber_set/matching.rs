@@ -165,17 +165,20 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
         wanted: impl Fn(WorkCause) -> bool,
     ) -> bool {
         let first = self.hits.len();
-        let groups = topics.interest(row.1.table).selecting.iter();
-        for &id in groups.filter(|&&id| wanted(WorkCause::TopicGroup(id))) {
-            let (group, before) = (&topics[id], self.hits.len());
+        for position in 0..topics.interest(row.1.table).selecting.len() {
+            let id = topics.interest(row.1.table).selecting[position];
+            if !wanted(WorkCause::TopicGroup(id)) {
+                continue;
+            }
+            let (role, before) = (topics[id].form.role, self.hits.len());
             let wanted = |topic| wanted(WorkCause::Topic(topic));
             (self.router).find_hits((topics, id), row, wanted, &mut self.hits);
             let new = self.hits[before..].iter();
-            self.hit_count += match group.form.role {
+            self.hit_count += match role {
                 Role::Input => new.map(|hit| copies_for(topics, hit.topic)).sum(),
                 _ => new.len(),
             };
-            self.inputs_hit |= self.hits.len() > before && group.form.role == Role::Input;
+            self.inputs_hit |= self.hits.len() > before && role == Role::Input;
         }
         self.report(topics);
         let is_had = self.hits.len() > first;

@@ -42,7 +42,7 @@ impl Overlaps {
         let group = topics[topic].group;
         let (equal, key) = match &topics[topic].subject {
             Subject::Selection(Selection { filter, .. }) => {
-                let equal = filter.equal & filter.safe_columns();
+                let equal = filter.equal & filter.filing_columns();
                 (equal, filter.key_in(equal, topics[group].table()))
             }
             Subject::Ranking(_) => (ColumnMask(0), Key::new()),

@@ -68,28 +68,29 @@ impl<'a, 'b> RowRouter<'a, 'b> {
     #[inline]
     pub fn find_hits(
         &self,
-        (topics, id): (&Topics, TopicGroupId),
+        (topics, id): (&mut Topics, TopicGroupId),
         (row, change): (u32, &Change),
         wanted: impl Fn(TopicId) -> bool,
         hits: &mut Vec<Hit>,
     ) {
-        let (group, first) = (&topics[id], hits.len());
+        let (tested, first) = (&topics[id].tested, hits.len());
+        let is_untested = !change.columns.intersects(tested[0]) && tested.len() == 1;
+        let table = self.after.catalog.table(change.table);
         self.count_look_up(topics, id, change.table);
         let mut find = |world_at, value, sides| {
-            self.for_each_topic(world_at, (topics, id), value, &wanted, |topic| {
-                hits.push(Hit {
-                    row,
-                    topic,
-                    group: id,
-                    sides,
+            let ((), excluded) = topics.without_excluded(id, (table, value), |topics| {
+                self.for_each_topic(world_at, (topics, id), value, &wanted, |topic| {
+                    hits.push(Hit {
+                        row,
+                        topic,
+                        group: id,
+                        sides,
+                    })
                 })
             });
+            self.count_refiling(excluded, &wanted);
         };
-        if let Some(new) = change.new
-            && !change.columns.intersects(group.tested[0])
-            && change.old.is_some()
-            && group.tested.len() == 1
-        {
+        if let (Some(_), Some(new), true) = (change.old, change.new, is_untested) {
             return find(self.after, new, Sides::BOTH);
         }
         if let Some(old) = change.old {
@@ -310,6 +311,17 @@ impl<'a, 'b> RowRouter<'a, 'b> {
     pub fn count_try(&self, cause: Option<WorkCause>, work: usize) {
         self.tried.set(self.tried.get() + work);
         cause.inspect(|&cause| self.put_down_to(cause, work));
+    }
+
+    /// For topics that were taken out of their group for a moment.
+    #[inline]
+    pub fn count_refiling(&self, topics: Vec<TopicId>, wanted: impl Fn(TopicId) -> bool) {
+        for topic in topics {
+            self.count_try(
+                wanted(topic).then_some(WorkCause::Topic(topic)),
+                work::LOOKUP,
+            );
+        }
     }
 
     /// For looking in a group on behalf of a row of `table`.

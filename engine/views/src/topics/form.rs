@@ -2,6 +2,7 @@
 
 use super::index::{Filing, short_code};
 use crate::encoder::{CacheOutput, Encoder};
+use std::sync::Arc;
 use worldkeep_query::{Gate, Hint, Selection, SemiJoin, SemiJoinKind, SemiJoinTurn, Table};
 use worldkeep_schema::{ColumnMask, TableId};
 
@@ -54,7 +55,7 @@ pub(crate) struct Form {
 pub(crate) struct Search {
     /// A row is tried against this before any topic is looked for.
     pub gate: Gate,
-    pub semi_joins: Box<[Join]>,
+    pub semi_joins: Arc<[Join]>,
     /// The semi-join by whose filter the topics are indexed, unless that is their own.
     pub driver: Option<usize>,
     pub filing: Filing,
@@ -134,8 +135,8 @@ impl Search {
             driver
                 .filter(|_| filter.guard.is_some())
                 .map(|(_, semi_join)| match semi_join.kind.of_rule {
-                    true => filter.safe_columns() | semi_join.columns().0,
-                    false => filter.safe_columns(),
+                    true => filter.filing_columns() | semi_join.columns().0,
+                    false => filter.filing_columns(),
                 });
         let meets_hidden = filter.safe_columns() != ColumnMask::ALL;
         let join = |semi_join: &SemiJoin| Join {
@@ -168,7 +169,9 @@ fn driver_of(selection: &Selection) -> Option<(usize, &SemiJoin)> {
     let narrowness = |semi_join: &SemiJoin| Filing::of(&semi_join.filter).narrowness();
     let is_narrower = |semi_join: &SemiJoin| {
         !semi_join.kind.of_rule
-            && filter.safe_columns().includes(semi_join.columns().0)
+            // A partner that another viewer sees would find the topic.
+            && semi_join.filter.exclusion().is_none()
+            && filter.filing_columns().includes(semi_join.columns().0)
             && narrowness(semi_join) > Filing::of(filter).narrowness()
     };
     let semi_joins = selection.semi_joins.iter().enumerate();

@@ -13,10 +13,11 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use smallvec::SmallVec;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 use std::sync::Arc;
-use worldkeep_query::{Catalog, Filter, Key, Selection, SemiJoin, SemiJoinTurn, Table};
-use worldkeep_schema::{ColumnMask, Offset};
+use worldkeep_query::{Catalog, Filter, Key, Scalar, Selection, SemiJoin, SemiJoinTurn, Table};
+use worldkeep_schema::{ColumnMask, Offset, TableId};
 use worldkeep_search::WorldAt;
 use worldkeep_state::{Change, World};
 
@@ -37,6 +38,8 @@ pub(crate) struct TopicGroup {
     /// Its own and each semi-join's, as they were when its topics were made.
     tables: SmallVec<[Arc<Table>; 1]>,
     joins: Box<Joins>,
+    /// By each column in which `<> :viewer` hides rows from some of its topics, those topics with their viewers.
+    excluded: BTreeMap<(TableId, usize), BTreeSet<(Scalar, TopicId)>>,
 }
 
 /// What only a group with semi-joins needs.
@@ -83,6 +86,15 @@ fn count<K: Eq + Hash>(counts: &mut Counts<K>, key: K, step: isize) -> bool {
     })
 }
 
+fn exclusions(selection: &Selection) -> impl Iterator<Item = ((TableId, usize), Scalar)> {
+    let filters = selection.filters();
+    filters.filter_map(|filter| {
+        filter
+            .exclusion()
+            .map(|it| ((filter.table, it.column), it.value()))
+    })
+}
+
 impl TopicGroup {
     pub fn new(catalog: &Catalog, form: Form) -> TopicGroup {
         let search = form.search.as_ref();
@@ -124,6 +136,7 @@ impl TopicGroup {
             encoder: form.role.encoder(catalog.table(form.table)),
             tested: sides.clone().map(tested).collect(),
             topic_count: 0,
+            excluded: BTreeMap::new(),
             index: TopicIndex::default(),
             tables: sides.map(|(id, _)| catalog.shared_table(id)).collect(),
             joins: Box::new(Joins {
@@ -164,6 +177,9 @@ impl TopicGroup {
                 filter.columns() | filter.gate().flag.iter().map(|it| it.columns()).collect();
         }
         self.file(ids, selection, 1);
+        for (column, viewer) in exclusions(selection) {
+            (self.excluded.entry(column).or_default()).insert((viewer, ids.1));
+        }
         self.for_each_permit(selection, |all, permit| {
             _ = all.insert(world_at, permit, room)
         });
@@ -180,6 +196,9 @@ impl TopicGroup {
         room: &mut usize,
     ) {
         self.file(ids, selection, -1);
+        for (column, viewer) in exclusions(selection) {
+            (self.excluded.entry(column).or_default()).remove(&(viewer, ids.1));
+        }
         self.for_each_permit(selection, |all, permit| _ = all.remove(&permit, room));
         if let Some(permit) = self.own_permit(selection) {
             let permit = self.joins.permits.remove(&permit, room);
@@ -266,8 +285,29 @@ impl TopicGroup {
             || joined().is_none_or(|it| permits.may_have(&semi_join.filter.permit(far).into(), &it))
     }
 
+    /// Its topics from which an exclusion hides `row`. They may repeat.
+    #[inline]
+    pub fn excluded_from(&self, (table, row): (&Table, &[u8])) -> impl Iterator<Item = TopicId> {
+        let own = self.excluded.iter().filter(|it| it.0.0 == table.id());
+        own.flat_map(|(&(_, column), topics)| {
+            let viewer = table.value(row, column);
+            let ids = (viewer.clone(), TopicId(0))..=(viewer, TopicId(u32::MAX));
+            topics.range(ids).map(|it| it.1)
+        })
+    }
+
+    #[inline]
+    pub fn has_exclusions(&self) -> bool {
+        !self.excluded.is_empty()
+    }
+
     /// Adds a topic if `step` is 1, and removes it if that is -1.
-    fn file(&mut self, (id, topic): (TopicGroupId, TopicId), selection: &Selection, step: isize) {
+    pub(super) fn file(
+        &mut self,
+        (id, topic): (TopicGroupId, TopicId),
+        selection: &Selection,
+        step: isize,
+    ) {
         let search = self.form.search.as_ref().expect("a group of selections");
         let (own, tables, joins) = (&selection.filter, &self.tables, &mut *self.joins);
         let driver = search
@@ -296,7 +336,7 @@ impl TopicGroup {
             .map(|semi_join| &semi_join.filter)
             .enumerate();
         for (at, filter) in filters.filter(|(at, _)| search.driver != Some(*at)) {
-            let columns = filter.equal & filter.safe_columns();
+            let columns = filter.equal & filter.filing_columns();
             let counted = (filter.clone(), WorkCause::of_semi_join(id, at, filter));
             update(&mut joins.semi_join_filters[at], columns, |keyed| {
                 update(keyed, filter.key_in(columns, &tables[1 + at]), |it| {
@@ -389,8 +429,9 @@ impl TopicGroup {
     /// The row's values of [`Search::own_key`]. `None` if no topic has those.
     pub fn own_key(&self, table: &Table, row: &[u8]) -> Option<Key> {
         let columns = self.search().own_key;
-        Some(table.key_of(row, columns))
-            .filter(|it| columns.is_empty() || self.joins.own_keys.contains_key(it))
+        Some(table.key_of(row, columns)).filter(|it| {
+            columns.is_empty() && !self.index.is_empty() || self.joins.own_keys.contains_key(it)
+        })
     }
 
     /// As [`TopicGroup::near`], for a partner of a row with `own_key`.
@@ -432,7 +473,7 @@ impl TopicGroup {
         let may_have = |row, own_side, other_side| {
             gate.passes_tests(table, row)
                 && (is_shown(row, own_side) || gate.lists_hints && is_shown(row, other_side))
-                && (driver.is_some() || has_key(row))
+                && (driver.is_some() || self.has_exclusions() || has_key(row))
         };
         let (before, after) = (Offset(world.offset().0 - 1), world.offset());
         change.new.is_some_and(|row| may_have(row, after, before))

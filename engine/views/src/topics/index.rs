@@ -2,7 +2,8 @@
 //! R-tree to those whose ranges hold it.
 //!
 //! A topic is filed only by its [safe columns](Filter::safe_columns), so that which topics a hidden
-//! row finds does not depend on what their players have guessed.
+//! row finds does not depend on what their players have guessed. One under an exclusion is filed by more,
+//! and is [taken out](super::Topics::without_excluded) while a row that is hidden from it is looked up.
 
 use super::r_tree::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
 use crate::FlatMap;
@@ -66,7 +67,7 @@ pub(super) fn safe_ranges(filter: &Filter) -> impl Iterator<Item = (usize, [f64;
         Bound::Unbounded => open,
     };
     let ranges = filter
-        .tests_in(filter.safe_columns())
+        .tests_in(filter.filing_columns())
         .filter_map(Test::range);
     (ranges.take(DIMENSIONS_MAX))
         .map(move |(at, low, high)| (at, [coordinate(low, -FAR), coordinate(high, FAR)]))
@@ -96,7 +97,7 @@ impl Filing {
     pub fn of(filter: &Filter) -> Filing {
         let ends = |(column, [low, high]): (usize, [f64; 2])| (column, low > -FAR, high < FAR);
         Filing {
-            equal: filter.equal & filter.safe_columns(),
+            equal: filter.equal & filter.filing_columns(),
             ranges: safe_ranges(filter).map(ends).collect(),
         }
     }
@@ -151,6 +152,11 @@ impl TopicIndex {
     #[inline]
     pub fn prefetch(&self, code: u64) {
         self.buckets.prefetch(code);
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.buckets.is_empty()
     }
 
     #[inline]

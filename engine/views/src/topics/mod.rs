@@ -4,6 +4,7 @@
 //! it unheld. So work that fails half way leaves nothing behind, and ids stay valid between sweeps.
 
 mod encoded;
+mod exclusions;
 mod form;
 mod group;
 mod index;
@@ -535,7 +536,7 @@ impl Topics {
             Role::Anchor { .. } => return visit(&mut own.anchors),
             _ => visit(&mut own.selecting),
         }
-        for semi_join in &search.semi_joins {
+        for semi_join in search.semi_joins.iter() {
             visit(&mut self.interest_mut(semi_join.table).joining);
         }
     }

@@ -52,9 +52,7 @@ fn a_guess_at_a_row_that_only_its_holder_cannot_see_steers_no_search() {
     });
 }
 
-/// An open bug: see journal/bugs/not-the-viewer-rule-stalls-logins.md.
 #[test]
-#[should_panic(expected = "a right guess costs 1 more")]
 fn a_guess_at_an_indexed_value_that_only_its_holder_cannot_see_costs_no_work() {
     assert_her_own_card_costs_no_work(|it| it.hashed("face").rule("holder <> :viewer"));
 }

@@ -50,6 +50,14 @@ const RULES_WITH_FLAG_AND_PERMISSION: [&str; 3] = [
 /// The seeds from here on draw those, whether they are plain or rich.
 const FIRST_FLAGGED_SEED: u64 = generate::FIRST_RICH_SEED / 2;
 
+/// In each, `{c}` is the table's third column.
+const RULES_WITH_EXCLUSION: [&str; 4] = [
+    "{c} <> :viewer",
+    "{c} <> :viewer AND {a} > 0",
+    "{c} <> :viewer AND {a} IN (1, 2, 3)",
+    "{c} <> :viewer AND {a} NOT IN (SELECT value FROM secret WHERE flag AND number < 2)",
+];
+
 /// A table, with the columns in which its hidden rows may differ.
 type Differing = (TableDef, Vec<usize>);
 
@@ -62,12 +70,15 @@ struct World {
 
 fn schema(rng: &mut Rng, seed: u64, permissions_change: bool) -> (Schema, Vec<Differing>) {
     let (mut schema, has_secrets) = (generate::schema_for(rng, seed), rng.u8(..3) > 0);
+    let has_secrets = has_secrets || generate::is_excluding(seed);
     let mut has_remainder = Vec::new();
     for table in &mut schema.tables {
         // A hidden row could otherwise keep a visible one from being written.
         table.indexes.iter_mut().for_each(|it| it.unique = false);
         let (choice, first) = (rng.u8(..6), rng.u8(..2));
-        let rules = if choice == 0 {
+        let rules = if generate::is_excluding(seed) {
+            &RULES_WITH_EXCLUSION[..]
+        } else if choice == 0 {
             &RULES_WITH_REMAINDER[..]
         } else if seed % generate::FIRST_RICH_SEED >= FIRST_FLAGGED_SEED {
             &RULES_WITH_FLAG_AND_PERMISSION[..]
@@ -79,7 +90,8 @@ fn schema(rng: &mut Rng, seed: u64, permissions_change: bool) -> (Schema, Vec<Di
             .choice(rules)
             .unwrap()
             .replace("{a}", &a)
-            .replace("{b}", &b);
+            .replace("{b}", &b)
+            .replace("{c}", &format!("{}.c2", table.name));
         if has_secrets {
             table.visibility = if choice < 4 {
                 Visibility::Rule(rule)
@@ -89,7 +101,7 @@ fn schema(rng: &mut Rng, seed: u64, permissions_change: bool) -> (Schema, Vec<Di
         }
         let may_have = |rule: &str| rule.contains("SELECT") || rule.contains(":viewer");
         has_remainder.push(if has_secrets {
-            choice == 0
+            choice == 0 || generate::is_excluding(seed)
         } else {
             may_have(rule_of(table))
         });
@@ -363,6 +375,13 @@ fn hidden_values_change_no_work() {
 fn hidden_values_change_no_work_under_a_flag_and_a_permission() {
     for seed in plain_and_rich_seeds(100).filter(|&it| it != OPEN_FLAGGED_SEED) {
         play(FIRST_FLAGGED_SEED + seed, &mut Tally::new());
+    }
+}
+
+#[test]
+fn hidden_values_change_no_work_where_rules_hide_rows_from_their_holders() {
+    for seed in plain_and_rich_seeds(100) {
+        play(generate::EXCLUDING_SEEDS.start + seed, &mut Tally::new());
     }
 }
 

@@ -44,6 +44,20 @@ pub struct Select {
 /// Seeds from here on also draw structs, patterns, comparisons of rows, lists and counts. Lower ones
 /// that once found a bug must go on drawing the same.
 pub const FIRST_RICH_SEED: u64 = 1_000_000_000;
+/// These seeds, plain or rich, give most tables a rule with `c2 <> :viewer`.
+pub const EXCLUDING_SEEDS: std::ops::Range<u64> = 250_000_000..500_000_000;
+const BESIDE_EXCLUSION: [&str; 6] = [
+    "",
+    "",
+    " AND c1 > 0",
+    " AND c1 IN (1, 2, 3)",
+    " OR c1 = 1",
+    " REVEALING c0",
+];
+
+pub fn is_excluding(seed: u64) -> bool {
+    EXCLUDING_SEEDS.contains(&(seed % FIRST_RICH_SEED))
+}
 
 pub fn is_rich(schema: &Schema) -> bool {
     schema.tables[0]
@@ -167,8 +181,19 @@ pub fn schema_for(rng: &mut Rng, seed: u64) -> Schema {
         if seed >= FIRST_RICH_SEED {
             enrich(rng, table);
         }
+        if is_excluding(seed) {
+            table.columns[2].ty = match rng.u8(..4) {
+                0 => Type::Option(Box::new(Type::Identity)),
+                _ => Type::Identity,
+            };
+        }
     }
     (0..schema.tables.len()).for_each(|table| redefine(rng, &mut schema, table, true));
+    for table in schema.tables.iter_mut().filter(|_| is_excluding(seed)) {
+        if let Some(more) = BESIDE_EXCLUSION.get(rng.usize(..8)) {
+            table.visibility = Visibility::Rule(format!("c2 <> :viewer{more}"));
+        }
+    }
     schema
 }
 

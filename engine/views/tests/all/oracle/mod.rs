@@ -117,13 +117,7 @@ fn caches_equal_sqlite_after_every_commit() {
 fn reads_in_slices_equal_sqlite_while_commits_go_on() {
     let (seeds, mut tally) = (plain_and_rich_seeds(150), Tally::new());
     for seed in seeds.clone() {
-        let mut run = Run::new(seed, &mut tally);
-        let limits = Limits {
-            brief_work: run.rng.usize(1..150),
-            ..limits(&mut run.rng)
-        };
-        (run.stage, run.is_sliced) = (Stage::limited(run.schema.clone(), limits), true);
-        run.play();
+        play_in_slices(seed, &mut tally);
     }
     println!("{tally:#?}");
     for what in [
@@ -139,6 +133,24 @@ fn reads_in_slices_equal_sqlite_while_commits_go_on() {
     }
     assert!(tally["commits between slices"] > 50 * seeds.count());
     assert!(tally["refused"] * 5 < tally["changes"]);
+}
+
+#[test]
+fn caches_equal_sqlite_where_rules_hide_rows_from_their_holders() {
+    for seed in plain_and_rich_seeds(40).map(|it| it + generate::EXCLUDING_SEEDS.start) {
+        Run::new(seed, &mut Tally::new()).play();
+        play_in_slices(seed, &mut Tally::new());
+    }
+}
+
+fn play_in_slices(seed: u64, tally: &mut Tally) {
+    let mut run = Run::new(seed, tally);
+    let limits = Limits {
+        brief_work: run.rng.usize(1..150),
+        ..limits(&mut run.rng)
+    };
+    (run.stage, run.is_sliced) = (Stage::limited(run.schema.clone(), limits), true);
+    run.play();
 }
 
 /// Most runs have the real limits; the others reach theirs all the time.

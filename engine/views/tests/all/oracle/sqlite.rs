@@ -57,6 +57,7 @@ impl Select {
         for table in &schema.tables {
             let visible = match &table.visibility {
                 Visibility::Rule(rule) if !admin => {
+                    let rule = rule.split(" REVEALING ").next().unwrap();
                     format!("(SELECT * FROM {} WHERE {rule})", table.name)
                 }
                 _ => table.name.clone(),
