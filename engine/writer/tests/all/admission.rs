@@ -121,3 +121,15 @@ fn hooks_of_new_guests_share_one_account() {
     rig.settle();
     assert_eq!(rig.committed.presences(newcomers[700]), 1);
 }
+
+/// A known issue: nothing tells a flood's guests from one who has come to play.
+#[test]
+#[should_panic = "a new guest is shut out"]
+fn a_flood_of_guests_that_has_left_shuts_out_no_new_guest() {
+    let mut rig = small_world();
+    let crowd = Vec::from_iter((1000..4000).map(|number| guest_as_of_now(&rig, number)));
+    crowd.into_iter().for_each(|who| _ = visit(&mut rig, who));
+    rig.run_seconds(60);
+    let newcomer = guest_as_of_now(&rig, 1);
+    assert!(visit(&mut rig, newcomer).is_ok(), "a new guest is shut out");
+}

@@ -107,3 +107,25 @@ fn timers_wait_while_the_disks_are_full() {
     rig.settle();
     assert_eq!(rig.notes(), ["once 100"]);
 }
+
+/// A known issue: timers fire in the order of their due times, and are charged to nobody.
+#[test]
+#[should_panic = "it waits behind one player's timers"]
+fn one_players_timers_hold_up_no_others() {
+    let (mut rig, mut admin) = Rig::new();
+    let mut player = rig.open(1, false);
+    let timer = ("raid".to_owned(), millis(20_000), None::<Duration>, false);
+    rig.ask(&mut admin, rig.call("remind", timer));
+    for _ in 0..200 {
+        rig.start(&mut player, rig.call("work_forever", 5000u64));
+        rig.send(&worldkeep_state::Input::Alive {
+            node_boot: crate::rig::NODE,
+        });
+        rig.work_for(millis(50));
+    }
+    rig.work_for(millis(20_200) - rig.clock.now.since(Default::default()));
+    assert!(
+        !rig.notes().is_empty(),
+        "it waits behind one player's timers"
+    );
+}
