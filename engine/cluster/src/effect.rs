@@ -133,6 +133,8 @@ pub enum Effect {
     Serving(bool),
     /// Whether the writer must refuse new calls, because the disks that commit are nearly full.
     DiskFull(bool),
+    /// Whether those disks lack even the room for another file of the log.
+    DiskSpent(bool),
     /// For the primary's writer, which should stay only a little ahead of it.
     Applied(ApplyProgress),
     /// For the writer of every voter. `None` while no other voter's clock can be read. The first

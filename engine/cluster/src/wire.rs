@@ -277,6 +277,7 @@ pub(crate) struct Health {
     /// Could lead at once: it is caught up, and its disk has room and answers.
     pub fit: bool,
     pub disk_low: bool,
+    pub disk_spent: bool,
     pub disk_stalled: bool,
 }
 

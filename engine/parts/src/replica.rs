@@ -129,6 +129,7 @@ impl ReplicaPart {
             | Effect::Follow
             | Effect::Inputs(_)
             | Effect::DiskFull(_)
+            | Effect::DiskSpent(_)
             | Effect::Applied(_)
             | Effect::Time(_) => to_writer(effect),
             Effect::Heard(leases) => {

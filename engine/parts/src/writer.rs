@@ -131,6 +131,7 @@ impl WriterPart {
             Effect::Follow => self.writer.follow(),
             Effect::Inputs(inputs) => self.writer.inputs(clock, inputs),
             Effect::DiskFull(full) => self.writer.set_refusing(full),
+            Effect::DiskSpent(spent) => self.writer.set_disks_spent(spent),
             Effect::Applied(apply_progress) => {
                 (self.writer).applied_at(
                     clock.now,

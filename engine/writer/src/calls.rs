@@ -108,6 +108,16 @@ impl Writer {
             return self.set_aside(payer, encoded, turn);
         }
         if let Err(refusal) = self.admit(call, sender, turn) {
+            match &mut self.refusals_left {
+                _ if matches!(payer, Payer::Administrator(_)) => {}
+                // Its node sends it again.
+                Some(0) => {
+                    self.count_work(WorkKind::Players);
+                    return;
+                }
+                Some(left) => *left -= 1,
+                None => {}
+            }
             self.refuse(ticket, Some(call.call), refusal);
             match turn {
                 Turn::Missed => self.count_work(WorkKind::Players),

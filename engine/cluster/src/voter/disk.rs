@@ -131,5 +131,15 @@ impl Voter {
         if std::mem::replace(&mut self.disk_full, disk_full) != disk_full {
             cx.emit(Effect::DiskFull(disk_full));
         }
+        let disks_spent = self.is_disk_spent()
+            || (self.phase.primary_mut()).is_some_and(|primary| primary.standbys_are_spent(cx));
+        if std::mem::replace(&mut self.disks_spent, disks_spent) != disks_spent {
+            cx.emit(Effect::DiskSpent(disks_spent));
+        }
+    }
+
+    pub(super) fn is_disk_spent(&self) -> bool {
+        self.store.disk_low
+            && self.store.free_bytes < worldkeep_log::Config::default().segment_bytes_max
     }
 }

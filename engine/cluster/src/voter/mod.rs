@@ -110,6 +110,7 @@ pub(crate) struct Voter {
     /// By the machine's own clock: when it last heard a working primary, or forgot what it had heard.
     in_touch_at: Moment,
     disk_full: bool,
+    disks_spent: bool,
     next_space_check: Moment,
 
     contacts: Contacts,
@@ -232,6 +233,7 @@ impl Voter {
             route: None,
             in_touch_at: cx.clock().now,
             disk_full: false,
+            disks_spent: false,
             next_space_check: cx.now,
             contacts,
             absences: Default::default(),
@@ -458,6 +460,7 @@ impl Voter {
         }
         self.has_seen_no_world |=
             matches!(&self.phase, Phase::Recovering(recovery) if recovery.nobody_has_a_world());
+        let disk_spent = self.is_disk_spent();
         if let Phase::Running(consensus) = &mut self.phase {
             let disk_low = self.store.disk_low;
             let disk_stalled = self.store.is_stalled(cx) || self.store.are_uploads_stalled(cx);
@@ -469,6 +472,7 @@ impl Voter {
             consensus.set_health(Health {
                 fit: is_current && !disk_low && !disk_stalled && !self.store.is_beyond_repair,
                 disk_low,
+                disk_spent,
                 disk_stalled,
             });
             if self.gate.is_loading() {

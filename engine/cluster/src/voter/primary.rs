@@ -357,4 +357,8 @@ impl Primary {
     pub fn standbys_are_full(&self, cx: &Context) -> bool {
         self.active(cx).next().is_some() && self.active(cx).all(|(_, health)| health.disk_low)
     }
+
+    pub fn standbys_are_spent(&self, cx: &Context) -> bool {
+        self.active(cx).next().is_some() && self.active(cx).all(|(_, health)| health.disk_spent)
+    }
 }

@@ -4,6 +4,7 @@ use crate::games::{first, second};
 use crate::rig::{Client, HOOK_TIME, NODE, Rig, millis, publish};
 use std::time::Duration;
 use worldkeep_protocol::{Action, CloseReason};
+use worldkeep_schema::{Outcome, Refusal};
 use worldkeep_state::Input;
 use worldkeep_writer::WriterConfig;
 
@@ -287,4 +288,24 @@ fn slow_commits_let_no_call_overtake_a_timer_that_is_seconds_overdue() {
     let raids = before.filter(|it| it.starts_with("raid")).count();
     assert!(notes.iter().any(|it| it.starts_with("late")));
     assert_eq!(raids, RAIDS, "a call overtook a timer");
+}
+
+#[test]
+fn once_the_log_cannot_grow_calls_leave_its_room_to_logins_and_run_later() {
+    let (mut rig, mut admin) = Rig::new();
+    let mut player = rig.open(1, false);
+    rig.primary.set_refusing(true);
+    rig.primary.set_disks_spent(true);
+    let refused = Outcome::Refused(Refusal::DiskFull);
+    (0..1024).for_each(|_| assert_eq!(rig.ask(&mut player, rig.say("early")), refused));
+    let (logged, (_, waiting)) = (rig.log.len(), player.request(rig.say("late")));
+    rig.send_and_settle(&waiting);
+    assert_eq!(rig.log.len(), logged);
+    assert_eq!(rig.ask(&mut admin, rig.say("why")), refused);
+    rig.open(2, false);
+
+    rig.primary.set_disks_spent(false);
+    rig.primary.set_refusing(false);
+    rig.send_and_settle(&waiting);
+    assert_eq!(rig.notes(), ["late"]);
 }

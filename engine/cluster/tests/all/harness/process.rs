@@ -223,6 +223,7 @@ impl Cluster {
                 app.serving = serving;
             }
             Effect::DiskFull(full) => app.disk_full = full,
+            Effect::DiskSpent(_) => {}
             Effect::Reply { token, result } => drop(self.replies.insert(token, result)),
             Effect::Fatal(fatal) => {
                 assert!(self.machine(name).may_stop, "node {name} stopped: {fatal}");
