@@ -318,6 +318,33 @@ fn the_allocator_reserves_nothing_under_a_low_limit() {
     assert_eq!(reserves, [false, true]);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn repeated_queries_use_up_no_limit_on_data() {
+    for mib in [700, 1100] {
+        let (_script, options) = after(&format!("ulimit -d {}", mib << 10));
+        let world = World::start(options.voters(1));
+        hide_secrets(&world, 5);
+        let admin = world.cluster.admin(0);
+        let after_queries = |count| {
+            for _ in 0..count {
+                admin.query("SELECT * FROM secret", json!({})).unwrap();
+            }
+            kib_of(&world, 0, "VmData:")
+        };
+        // An arena that is added meanwhile spoils one of these.
+        let mut last = after_queries(20);
+        let growths = [(); 3].map(|()| {
+            let before = std::mem::replace(&mut last, after_queries(150));
+            last.saturating_sub(before)
+        });
+        assert!(
+            growths.iter().any(|&kib| kib < 6 << 10),
+            "{growths:?} KiB under {mib} MiB"
+        );
+    }
+}
+
 #[test]
 fn players_get_in_after_many_releases_under_a_limit_on_addresses() {
     let (_script, options) = after("ulimit -v 4194304");
@@ -332,13 +359,19 @@ fn players_get_in_after_many_releases_under_a_limit_on_addresses() {
     }
 }
 
+#[cfg(target_os = "linux")]
+fn kib_of(world: &World, node: usize, line: &str) -> u64 {
+    let pid = world.cluster.pid(node).unwrap();
+    let sizes = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let size = sizes.lines().find_map(|it| it.strip_prefix(line)).unwrap();
+    size.trim_end_matches("kB").trim().parse().unwrap()
+}
+
 /// Limits a running node to what it has by this line of its status, and `bytes` more.
 #[cfg(target_os = "linux")]
 fn leave_room(world: &World, node: usize, line: &str, bytes: u64) {
     let pid = world.cluster.pid(node).unwrap();
-    let sizes = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let size = sizes.lines().find_map(|it| it.strip_prefix(line)).unwrap();
-    let kib: u64 = size.trim_end_matches("kB").trim().parse().unwrap();
+    let kib = kib_of(world, node, line);
     let (rlim_cur, rlim_max) = ((kib << 10) + bytes, (kib << 10) + bytes);
     let limit = libc::rlimit { rlim_cur, rlim_max };
     let resource = match line {
