@@ -4,7 +4,8 @@ use crate::TimerId;
 use http::{HeaderName, HeaderValue, Method, Uri};
 use std::convert::Infallible;
 use std::time::Duration;
-use worldkeep_module::http::{Part, Text, escape};
+pub use worldkeep_module::http::escape;
+use worldkeep_module::http::{Part, Text};
 use worldkeep_schema::{CallId, Codec};
 use worldkeep_state::{OutgoingSummary, Transaction, TransactionError};
 

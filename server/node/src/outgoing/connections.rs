@@ -9,6 +9,7 @@ use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -57,14 +58,20 @@ struct Owner {
     waiting: watch::Sender<()>,
 }
 
-pub(super) struct Connections(
-    Client<BoxCloneSyncService<Uri, CountedStream<Stream>, BoxError>, Full<Bytes>>,
-);
+type Sender = Client<BoxCloneSyncService<Uri, CountedStream<Stream>, BoxError>, Full<Bytes>>;
+
+pub(super) struct Connections {
+    kept: Sender,
+    /// For a retry that has another address to try. A kept connection may lead to the one that failed.
+    fresh: Sender,
+    has_several_addresses: Arc<AtomicBool>,
+}
 
 impl Connections {
     pub fn new(url: &Url, ca: Option<&Path>, resolver: Resolver) -> Result<Self, String> {
         let tls = Arc::new(tls_for(url, ca)?);
         let sockets = Arc::new(Semaphore::new(HOST_ATTEMPTS_MAX * ATTEMPT_SOCKETS_MAX));
+        let has_several_addresses = Arc::clone(&resolver.has_several_addresses);
         let connector = service_fn(move |uri| {
             let sockets = Arc::clone(&sockets);
             let (owner, resolver, tls) =
@@ -85,7 +92,9 @@ impl Connections {
                 }
             }
         });
-        let client = Client::builder(TokioExecutor::new())
+        let connector = BoxCloneSyncService::new(connector);
+        let mut builder = Client::builder(TokioExecutor::new());
+        builder
             .timer(TokioTimer::new())
             .pool_timer(TokioTimer::new())
             .pool_max_idle_per_host(HOST_ATTEMPTS_MAX)
@@ -94,9 +103,12 @@ impl Connections {
             .http1_allow_spaces_after_header_name_in_responses(true)
             .http2_max_header_list_size(RESPONSE_BYTES_MAX as u32)
             // All attempts share such a connection, and it outlasts their timeouts.
-            .http2_keep_alive_interval(Duration::from_secs(15))
-            .build(BoxCloneSyncService::new(connector));
-        Ok(Connections(client))
+            .http2_keep_alive_interval(Duration::from_secs(15));
+        Ok(Connections {
+            kept: builder.build(connector.clone()),
+            fresh: builder.pool_max_idle_per_host(0).build(connector),
+            has_several_addresses,
+        })
     }
 
     pub async fn send(
@@ -110,7 +122,11 @@ impl Connections {
             failures: attempt.failures,
             waiting,
         };
-        OWNER.scope(owner, self.0.request(message)).await
+        let sender = match attempt.failures > 0 && self.has_several_addresses.load(Relaxed) {
+            true => &self.fresh,
+            false => &self.kept,
+        };
+        OWNER.scope(owner, sender.request(message)).await
     }
 }
 
@@ -168,6 +184,7 @@ fn in_order(addresses: Vec<SocketAddr>, failures: u32) -> Vec<SocketAddr> {
 pub(super) struct Resolver {
     find: Arc<dyn Fn(&str) -> Addresses + Send + Sync>,
     latest: Arc<Mutex<Option<(Instant, Addresses)>>>,
+    has_several_addresses: Arc<AtomicBool>,
 }
 
 impl Resolver {
@@ -181,6 +198,7 @@ impl Resolver {
         Resolver {
             find: Arc::new(find),
             latest: Arc::default(),
+            has_several_addresses: Arc::default(),
         }
     }
 
@@ -192,6 +210,8 @@ impl Resolver {
         }
         let found = tokio::task::spawn_blocking(move || {
             let addresses = (self.find)(&name);
+            let has_several = addresses.as_ref().is_ok_and(|it| it.len() > 1);
+            self.has_several_addresses.store(has_several, Relaxed);
             *latest = Some((Instant::now(), addresses.clone()));
             addresses
         });

@@ -1,6 +1,14 @@
 //! Undoes a text's escapes, and remembers where each byte came from. The text need not be valid in any
 //! format, since it may be a mix of several.
 
+use std::ops::Range;
+
+use html_escape::NAMED_ENTITIES;
+
+const ENTITY_BYTES_MAX: usize = 32;
+/// With the next line's indentation.
+const BREAK_BYTES_MAX: usize = 32;
+
 /// Each reads one escape from the start of a text, and gives its meaning and its length.
 type Reading = fn(&[u8]) -> Option<(Escaped, usize)>;
 
@@ -14,29 +22,58 @@ enum Escaped {
 
 pub(super) struct Unescaped {
     pub text: Vec<u8>,
-    /// For each byte, and for the end: its position in the original.
-    pub origins: Vec<usize>,
+    /// For the end of each escape: its position here, and in the original.
+    ends: Vec<(usize, usize)>,
+}
+
+impl Unescaped {
+    pub fn origin(&self, place: Range<usize>) -> Range<usize> {
+        let [start, end] = [place.start, place.end].map(|at| {
+            let before = &self.ends[..self.ends.partition_point(|it| it.0 <= at)];
+            before
+                .last()
+                .map_or(at, |(here, original)| original + at - here)
+        });
+        start..end
+    }
 }
 
 /// The text without one kind of escapes, for each kind that it has.
 pub(super) fn readings(text: &[u8]) -> impl Iterator<Item = Unescaped> {
-    let kinds = KINDS.into_iter().filter(|kind| text.contains(&kind.0));
-    (kinds.map(|(_, read)| unescape(text, read))).filter(|it| it.text.len() < text.len())
+    (KINDS.into_iter()).filter_map(|(first, read)| unescape(text, [first; 2], read))
 }
 
-fn unescape(original: &[u8], read: Reading) -> Unescaped {
-    let (mut text, mut origins, mut at) = (Vec::new(), Vec::new(), 0);
-    while at < original.len() {
-        let (meaning, length) = read(&original[at..]).unwrap_or((Escaped::Byte(original[at]), 1));
-        match meaning {
-            Escaped::Byte(byte) => text.push(byte),
-            Escaped::Char(char) => text.extend(char.encode_utf8(&mut [0; 4]).bytes()),
+/// The text as one line, if it has several. Base64 and hex are often wrapped.
+pub(super) fn unwrapped(text: &[u8]) -> Option<Unescaped> {
+    unescape(text, *b"\r\n", line_break)
+}
+
+/// It takes in the byte that follows, so that a secret at the end of a line does not take in the break.
+fn line_break(text: &[u8]) -> Option<(Escaped, usize)> {
+    let length = (text.iter().take(BREAK_BYTES_MAX)).position(|it| !it.is_ascii_whitespace())?;
+    Some((Escaped::Byte(text[length]), length + 1))
+}
+
+/// Gives nothing if there is no such escape. Each begins with one of `firsts`.
+fn unescape(original: &[u8], firsts: [u8; 2], read: Reading) -> Option<Unescaped> {
+    let (mut text, mut ends, mut done) = (Vec::new(), Vec::new(), 0);
+    for at in memchr::memchr2_iter(firsts[0], firsts[1], original) {
+        if at >= done
+            && let Some((meaning, length)) = read(&original[at..])
+        {
+            text.extend(&original[done..at]);
+            match meaning {
+                Escaped::Byte(byte) => text.push(byte),
+                Escaped::Char(char) => text.extend(char.encode_utf8(&mut [0; 4]).bytes()),
+            }
+            done = at + length;
+            ends.push((text.len(), done));
         }
-        origins.resize(text.len(), at);
-        at += length;
     }
-    origins.push(at);
-    Unescaped { text, origins }
+    (done > 0).then(|| {
+        text.extend(&original[done..]);
+        Unescaped { text, ends }
+    })
 }
 
 fn percent(text: &[u8]) -> Option<(Escaped, usize)> {
@@ -63,16 +100,17 @@ fn backslash(text: &[u8]) -> Option<(Escaped, usize)> {
 
 fn entity(text: &[u8]) -> Option<(Escaped, usize)> {
     let rest = text.strip_prefix(b"&")?;
-    let name = &rest[..rest.iter().take(10).position(|&it| it == b';')?];
+    let name = &rest[..rest
+        .iter()
+        .take(ENTITY_BYTES_MAX)
+        .position(|&it| it == b';')?];
     let char = match name {
-        b"amp" => '&',
-        b"apos" => '\'',
-        b"gt" => '>',
-        b"lt" => '<',
-        b"quot" => '"',
         [b'#', b'x' | b'X', digits @ ..] => char::from_u32(number(digits, 16)?)?,
         [b'#', digits @ ..] => char::from_u32(number(digits, 10)?)?,
-        _ => return None,
+        _ => {
+            let place = NAMED_ENTITIES.binary_search_by_key(&name, |it| it.0).ok()?;
+            NAMED_ENTITIES[place].1.parse().ok()?
+        }
     };
     Some((Escaped::Char(char), name.len() + 2))
 }

@@ -8,6 +8,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::Method;
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, CONTENT_LENGTH, HeaderValue, LOCATION, USER_AGENT};
+use tokio::sync::Mutex;
 use url::Url;
 use worldkeep_config::OutgoingHost;
 use worldkeep_logic::outgoing::{Filled, RESPONSE_BYTES_MAX, Response};
@@ -22,6 +23,8 @@ pub(super) struct Host {
     pub url: Url,
     connections: Connections,
     settings: OutgoingHost,
+    /// One host's answers take one thread at most.
+    cleaning: Mutex<()>,
 }
 
 impl Host {
@@ -38,6 +41,7 @@ impl Host {
             connections: Connections::new(&url, settings.ca.as_deref(), resolver)?,
             url,
             settings: settings.clone(),
+            cleaning: Mutex::default(),
         })
     }
 
@@ -50,7 +54,11 @@ impl Host {
                 "no answer within {timeout:?}"
             )))
         };
-        secrets.remove_from(result.unwrap_or_else(late))
+        let result = result.unwrap_or_else(late);
+        // A long page takes many passes, and other attempts would time out meanwhile.
+        let _turn = self.cleaning.lock().await;
+        let cleaning = tokio::task::spawn_blocking(move || secrets.remove_from(result));
+        cleaning.await.expect("the search for secrets to end")
     }
 
     async fn exchange(&self, attempt: &Attempt, secrets: &Secrets) -> AttemptResult {

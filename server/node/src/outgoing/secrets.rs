@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE, Engine};
 use worldkeep_config::SecretSource;
-use worldkeep_logic::outgoing::stand_in;
+use worldkeep_logic::outgoing::{escape, stand_in};
 use worldkeep_writer::{AttemptError, AttemptResult};
 
 use super::escapes;
@@ -96,16 +96,27 @@ impl Forms<'_> {
         cleaned
     }
 
-    fn find(&self, text: &[u8], layers: usize) -> Vec<(Range<usize>, &str)> {
+    fn find_plain(&self, text: &[u8]) -> Vec<(Range<usize>, &str)> {
         let mut found = Vec::new();
         for (name, form) in &self.0 {
             let starts = memchr::memmem::find_iter(text, form);
             found.extend(starts.map(|start| (start..start + form.len(), *name)));
         }
+        found
+    }
+
+    fn find(&self, text: &[u8], layers: usize) -> Vec<(Range<usize>, &str)> {
+        let mut found = self.find_plain(text);
+        if let Some(line) = escapes::unwrapped(text) {
+            for (place, name) in self.find_plain(&line.text) {
+                let Range { start, end } = line.origin(place);
+                found.push((end - text[start..end].trim_ascii_start().len()..end, name));
+            }
+        }
         if layers > 0 {
-            for escapes::Unescaped { text, origins } in escapes::readings(text) {
-                let inner = self.find(&text, layers - 1).into_iter();
-                found.extend(inner.map(|(it, name)| (origins[it.start]..origins[it.end], name)));
+            for reading in escapes::readings(text) {
+                let inner = self.find(&reading.text, layers - 1).into_iter();
+                found.extend(inner.map(|(place, name)| (reading.origin(place), name)));
             }
         }
         found
@@ -136,14 +147,12 @@ fn forms_of(secret: &str) -> BTreeSet<Vec<u8>> {
                 .collect::<Result<Vec<_>, _>>(),
         );
         if bytes.len() >= ENCODED_BYTES_MIN {
-            let texts = [
-                text.to_lowercase(),
-                text.to_uppercase(),
-                hex::encode(text),
-                hex::encode_upper(text),
-            ];
-            forms.extend(texts.map(Vec::from));
-            forms.extend(in_base64(bytes));
+            forms.extend([text.to_lowercase(), text.to_uppercase()].map(Vec::from));
+            // A host may encode the request as it was sent.
+            for sent in [text, &escape(text)] {
+                forms.extend([hex::encode(sent), hex::encode_upper(sent)].map(Vec::from));
+                forms.extend(in_base64(sent.as_bytes()));
+            }
         }
     }
     forms
@@ -249,6 +258,11 @@ mod tests {
             ),
             ("password", "[cGFzc3dvcmQ= 70617373776F7264]", "[~K~ ~K~]"),
             ("password", "a2V5PXBhc3N3b3JkJg==", "a2V5PX~K~Jg=="),
+            ("password", "[cGFzc3\r\n dvcmQ=]", "[~K~]"),
+            ("password", r"[cGFzc3\ndvcmQ=]", "[~K~]"),
+            ("pass/word", "[cGFzcyUyRndvcmQ=]", "[~K~]"),
+            ("a/+=ä", "[a&sol;&plus;&equals;&auml;]", "[~K~]"),
+            ("password", "\npassword\n", "\n~K~\n"),
             ("YW5uOnBhc3N3b3Jk", "ann has no password", "ann has no ~K~"),
             (
                 "päss",

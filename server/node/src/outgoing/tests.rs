@@ -13,6 +13,8 @@ use worldkeep_writer::{Attempt, AttemptError, AttemptId, AttemptResult, HOST_ATT
 
 use super::{ATTEMPT_SOCKETS_MAX, Host, Resolver};
 
+const ESCAPES: &str = r"%252541 &amp;amp;amp; \\\\\\\\ ";
+
 fn host(url: &str, addresses: Vec<SocketAddr>) -> Host {
     let settings = OutgoingHost {
         host: url.into(),
@@ -65,6 +67,7 @@ async fn answer(mut stream: TcpStream) -> Option<()> {
                 "a: b\r\n".repeat(1000) + " folded\r\n",
                 String::new(),
             ),
+            "escapes" => ("503", String::new(), ESCAPES.repeat(5_000)),
             "large" => ("503", String::new(), "x".repeat(300_000)),
             status => (status, "location: /\r\n".into(), String::new()),
         };
@@ -201,4 +204,46 @@ async fn the_handshake_offers_p384() {
             .unwrap()
             .contains(&NamedGroup::secp384r1)
     );
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_search_for_secrets_does_not_hold_the_thread_that_sends() {
+    let secret = worldkeep_config::SecretSource::Env("PATH".into());
+    let address = service(usize::MAX);
+    let settings = OutgoingHost {
+        host: format!("http://{address}"),
+        secrets: [("KEY".into(), secret)].into(),
+        ..OutgoingHost::default()
+    };
+    let host = Host::new(&settings, Resolver::new(move |_| Ok(vec![address]))).unwrap();
+    let cpu = |of: &str| crate::process::cpu_time_of(of.as_ref()).unwrap();
+    let [own, all] = ["/proc/thread-self", "/proc/self"].map(|of| {
+        let before = cpu(of);
+        move || cpu(of) - before
+    });
+    while all() < Duration::from_secs(1) {
+        assert_eq!(ask(&host, "GET", "escapes", 0).await.unwrap().status, 503);
+    }
+    assert!(own() < all() / 2, "{:?} of {:?}", own(), all());
+}
+
+#[tokio::test]
+async fn a_retry_leaves_an_address_that_answers_503_on_a_kept_connection() {
+    let (listener, broken) = listen();
+    tokio::spawn(async move {
+        let (reader, mut writer) = listener.accept().await.unwrap().0.into_split();
+        let mut lines = BufReader::new(reader).lines();
+        while let Ok(Some(line)) = lines.next_line().await {
+            if line.is_empty() {
+                let refusal = b"HTTP/1.1 503 X\r\ncontent-length: 0\r\n\r\n";
+                writer.write_all(refusal).await.unwrap();
+            }
+        }
+    });
+    // The healthy one stays out of the first race, which a busy machine could let it win.
+    let addresses = vec![broken, ([127, 0, 0, 1], 0).into(), service(usize::MAX)];
+    let host = host("http://store.test", addresses);
+    assert_eq!(ask(&host, "GET", "", 0).await.unwrap().status, 503);
+    assert_eq!(ask(&host, "GET", "", 1).await.unwrap().status, 200);
 }

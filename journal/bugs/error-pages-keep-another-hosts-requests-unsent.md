@@ -1,0 +1,11 @@
+# One host's error pages kept another's requests unsent
+
+**Found by** a model that tested the connectors.
+
+**How it showed.** While a service answered 400 requests with pages of 240 KB, 17 to 19 of 20 requests to a healthy one timed out before they had left.
+
+**Cause.** The search for escaped secrets made up to 40 passes over each page, on the one thread that sends.
+
+**Fix.** It runs on another thread, one answer at a time for each host, and copies the text between escapes whole.
+
+**Test.** `the_search_for_secrets_does_not_hold_the_thread_that_sends`.
