@@ -1,9 +1,9 @@
 //! What a schema says of the names that publishes have moved.
 //!
-//! Two such facts are marks in a definition's `gone`, in a form that no name can have. A node of an earlier
+//! Such facts are marks in a definition's `gone`, in a form that no name can have. A node of an earlier
 //! release keeps those, where it would drop an attribute and then compute another checksum.
 
-use crate::{CallDef, Schema, TableDef};
+use crate::{CallDef, Field, Schema, TableDef, TableId};
 
 impl Schema {
     /// The call that had this one's name before it, and still says so.
@@ -33,6 +33,70 @@ impl TableDef {
     pub fn mark_as_converted(&mut self, former_name: &str) {
         add_mark(&mut self.gone, format!("converted:{former_name}"));
     }
+
+    /// The tables whose columns of this name a query may mean in place of this table's, or the other way
+    /// round, since a publish has added or dropped this table's. As in a query, case does not matter.
+    pub fn rivals_for(&self, column: &str) -> Vec<TableId> {
+        let prefix = rivals_prefix(column);
+        let lists = self.gone.iter().filter_map(|it| it.strip_prefix(&prefix));
+        let ids = lists.flat_map(|list| list.split(','));
+        ids.filter_map(|id| id.parse().ok().map(TableId)).collect()
+    }
+
+    pub fn set_rivals_for(&mut self, column: &str, rivals: &[TableId]) {
+        let prefix = rivals_prefix(column);
+        self.gone.retain(|it| !it.starts_with(&prefix));
+        let ids = Vec::from_iter(rivals.iter().map(|id| id.0.to_string()));
+        if !ids.is_empty() {
+            add_mark(&mut self.gone, prefix + &ids.join(","));
+        }
+    }
+
+    /// Each is the path of an enum, as in `.item.kind`, and a variant that it had.
+    pub fn dropped_variants(&self) -> impl Iterator<Item = (&str, &str)> {
+        (self.gone.iter()).filter_map(|it| it.strip_prefix("variant:")?.split_once(':'))
+    }
+
+    pub fn set_dropped_variants(&mut self, variants: &[(&str, &str)]) {
+        self.gone.retain(|it| !it.starts_with("variant:"));
+        for (path, name) in variants {
+            add_mark(&mut self.gone, format!("variant:{path}:{name}"));
+        }
+    }
+}
+
+fn rivals_prefix(column: &str) -> String {
+    format!("rivals:{}:", column.to_ascii_lowercase())
+}
+
+impl Field {
+    /// Whether it has or had a name that is gone from its struct. A name in `gone` counts at every depth,
+    /// unless the list has its places too, as in `.pet.name`.
+    pub fn is_gone(&self, gone: &[String]) -> bool {
+        gone.iter().any(|it| match it.strip_prefix('.') {
+            Some(place) => self.answers_to(place),
+            None => self.answers_to(it) && !has_place(gone, it),
+        })
+    }
+}
+
+/// The list as it applies inside the world's `field`. A place leaves out the numbers of unnamed fields.
+pub fn gone_inside(gone: &[String], field: &str) -> Vec<String> {
+    if field.starts_with(|it: char| it.is_ascii_digit()) {
+        return gone.to_vec();
+    }
+    let inner = gone.iter().filter_map(|it| match it.strip_prefix('.') {
+        Some(place) => (place.strip_prefix(field)).filter(|rest| rest.starts_with('.')),
+        None => (!it.contains(':') && !has_place(gone, it)).then_some(&it[..]),
+    });
+    inner.map(String::from).collect()
+}
+
+fn has_place(gone: &[String], name: &str) -> bool {
+    (gone.iter()).any(|it| {
+        it.strip_suffix(name)
+            .is_some_and(|path| path.ends_with('.'))
+    })
 }
 
 fn add_mark(gone: &mut Vec<String>, mark: String) {

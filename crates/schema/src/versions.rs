@@ -1,6 +1,6 @@
 //! Matches two versions of a type, part by part. `docs/internals/protocol.md` states a client's rules.
 
-use crate::{Codec, Field, Recode, Source, Type};
+use crate::{Codec, Field, Recode, Source, Type, gone_inside};
 use std::borrow::Cow;
 
 /// For each field of the second version, its position in the first.
@@ -114,7 +114,16 @@ impl Crossing<'_> {
     }
 
     fn part(self, from: &Field, to: &Field) -> Result<Recode, String> {
-        (self.recode(&from.ty, &to.ty)).map_err(|problem| format!("`{}`: {problem}", to.name))
+        let recode = match self {
+            Crossing::Migrating(_) => self.recode(&from.ty, &to.ty),
+            Crossing::Reading(gone) => {
+                Crossing::Reading(&gone_inside(gone, &from.name)).recode(&from.ty, &to.ty)
+            }
+            Crossing::Sending(gone) => {
+                Crossing::Sending(&gone_inside(gone, &to.name)).recode(&from.ty, &to.ty)
+            }
+        };
+        recode.map_err(|problem| format!("`{}`: {problem}", to.name))
     }
 
     fn matches(self, from: &[Field], to: &[Field]) -> Result<Matches, String> {
@@ -148,7 +157,7 @@ fn reused_name<'a>(earlier: &[Field], later: &'a [Field]) -> Option<&'a str> {
 }
 
 fn check_unmatched(clients: &[Field], worlds: &[Field], gone: &[String]) -> Result<(), String> {
-    let is_gone = |it: &&Field| it.is_among(gone) && counterpart(it, clients, worlds).is_none();
+    let is_gone = |it: &&Field| it.is_gone(gone) && counterpart(it, clients, worlds).is_none();
     if let Some(field) = clients.iter().find(is_gone) {
         return Err(format!("the field `{}` is gone", field.name));
     }

@@ -17,7 +17,11 @@ pub struct FieldPath {
 
 /// The type of the values at a path's end, unless they are NULL.
 #[derive(Clone, Debug)]
-pub(crate) struct TypeAt(pub FieldPath);
+pub(crate) struct TypeAt {
+    pub path: FieldPath,
+    /// Where only equality is tested, these names stand for a value that equals no row's.
+    pub dropped_variants: Vec<String>,
+}
 
 impl Hash for FieldPath {
     fn hash<H: Hasher>(&self, state: &mut H) {
@@ -29,7 +33,7 @@ impl Deref for TypeAt {
     type Target = Type;
 
     fn deref(&self) -> &Type {
-        present_type(self.0.ty())
+        present_type(self.path.ty())
     }
 }
 
@@ -62,6 +66,16 @@ impl FieldPath {
 
     pub(crate) fn ty(&self) -> &Type {
         (self.steps.iter()).fold(&*self.column_type, |ty, &step| part_of(ty, step))
+    }
+
+    /// As a schema writes it, where an array's first element stands for all.
+    pub(crate) fn place(&self, column: &str) -> String {
+        let (mut place, mut ty) = (format!(".{column}"), &*self.column_type);
+        for &step in &self.steps {
+            place.extend([".", fields_of(ty).get(step).map_or("0", |it| &it.name)]);
+            ty = part_of(ty, step);
+        }
+        place
     }
 
     /// From the column's encoding. Every field of a missing struct is NULL.

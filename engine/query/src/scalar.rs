@@ -113,6 +113,16 @@ impl Scalar {
         Scalar::read_present(&Type::String, &text.to_owned().to_bytes())
     }
 
+    /// It sorts after all of an enum's values, and has no encoding.
+    pub(crate) fn no_variant() -> Scalar {
+        let (position, mut key) = (u32::MAX.to_bytes(), Vec::new());
+        (Type::U32.write_query_key(&mut Reader::new(&position), &mut key)).expect("a valid value");
+        Scalar::Other {
+            key_length: key.len() as u32,
+            bytes: key.into(),
+        }
+    }
+
     /// For a value of a string's type. `None` if it is NULL.
     pub(crate) fn as_text(&self) -> Option<&str> {
         let Scalar::Other { bytes, key_length } = self else {
@@ -132,7 +142,8 @@ impl Scalar {
             Scalar::Null => optional,
             Scalar::Other { bytes, key_length } => {
                 out.extend_from_slice(&bytes[*key_length as usize..]);
-                true
+                // Only `no_variant` has a key without an encoding.
+                bytes.is_empty() || bytes.len() > *key_length as usize
             }
             number => (number.as_integer())
                 .is_some_and(|integer| write_integer(present_type(ty), integer, out)),

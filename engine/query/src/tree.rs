@@ -40,12 +40,19 @@ pub(crate) struct Subquery {
 }
 
 /// One use of a parameter. A name has an entry for each kind that it is used as.
-#[derive(Debug, PartialEq)]
+#[derive(Debug)]
 pub(crate) struct Parameter {
     pub name: String,
     pub kind: ValueKind,
     /// Whether it stands in an `IN` list, where a list of values may take its place.
     pub spreads: bool,
+}
+
+impl PartialEq for Parameter {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.name, &self.kind, self.spreads) == (&other.name, &other.kind, other.spreads)
+            && self.kind.dropped_variants() == other.kind.dropped_variants()
+    }
 }
 
 /// Values can be compared if they are of one kind.
@@ -147,7 +154,17 @@ impl ValueKind {
         match present_type(path.ty()) {
             Type::Timestamp | Type::Duration => ValueKind::Number,
             number if number.is_integer() || is_float(number) => ValueKind::Number,
-            _ => ValueKind::Typed(TypeAt(path)),
+            _ => ValueKind::Typed(TypeAt {
+                path,
+                dropped_variants: Vec::new(),
+            }),
+        }
+    }
+
+    pub fn dropped_variants(&self) -> &[String] {
+        match self {
+            ValueKind::Typed(ty) => &ty.dropped_variants,
+            _ => &[],
         }
     }
 }

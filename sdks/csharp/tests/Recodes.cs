@@ -12,7 +12,7 @@ namespace Worldkeep.Tests
             for (; Console.ReadLine() is string line; pairs++)
             {
                 string[] words = line.Split(' ');
-                var crossing = words[0] == "reading" ? Crossing.Reading(words[1]) : Crossing.Sending(words[1]);
+                var crossing = words[0] == "reading" ? Crossing.Reading(words[1].Split(',')) : Crossing.Sending(words[1].Split(','));
                 var recode = crossing.TryRecode(TypeOf(words[2]), TypeOf(words[3]));
                 Check.Equal((line, words[4]), (line, recode == null ? "mismatch" : recode.IsCopy ? "copy" : recode.IsLossy ? "lossy" : "exact"));
                 foreach (string[] value in words.Skip(5).Select(word => word.Split('>')))

@@ -18,8 +18,10 @@ import {
   checkReusedNames,
   convert,
   counterpart,
+  goneInside,
   ifMatching,
   isAmong,
+  isGone,
   isSameType,
   Mismatch,
   type Recode,
@@ -261,7 +263,7 @@ function goneFields({ gone = [], unselected }: Shape): readonly string[] {
 function bindColumn(shape: Shape, worlds: Field, own: Field | undefined): Column {
   const [name, type] = own ?? worlds;
   const [is, not] = [worlds[1], type].map((it) => JSON.stringify(it));
-  const [codec, differs, gone] = [codecFor(type), is !== not, goneFields(shape)];
+  const [codec, differs] = [codecFor(type), is !== not];
   const plain = {
     name,
     codec,
@@ -271,6 +273,7 @@ function bindColumn(shape: Shape, worlds: Field, own: Field | undefined): Column
     originals: null,
   };
   if (!differs) return plain;
+  const gone = goneInside(goneFields(shape), worlds[0]);
   return explaining(`\`${shape.name}.${name}\` is ${is}, not ${not}`, () => {
     const { isLossy } = new Crossing("reading", gone).recode(worlds[1], type);
     const back = isLossy
@@ -285,9 +288,11 @@ function bindColumn(shape: Shape, worlds: Field, own: Field | undefined): Column
   });
 }
 
-function valueWithoutColumn({ name, gone = [] }: Shape, field: Field): unknown {
+function valueWithoutColumn(shape: Shape, field: Field): unknown {
+  const { name, gone = [], unselected = 0 } = shape;
+  const isNeeded = isAmong(field, gone.slice(0, unselected)) || isGone(field, goneFields(shape));
   const bytes = standIn(field);
-  if (bytes && !isAmong(field, gone)) return decode(codecFor(field[1]), bytes);
+  if (bytes && !isNeeded) return decode(codecFor(field[1]), bytes);
   throw incompatible(`\`${name}\` has no column \`${field[0]}\`, or the queries do not select it`);
 }
 

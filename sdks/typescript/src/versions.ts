@@ -42,6 +42,26 @@ export function isAmong(field: Field, names: readonly string[]): boolean {
   return names.some((name) => name === field[0] || name === field.was);
 }
 
+/** A name in `gone` counts at every depth, unless the list has its places too, as in `.pet.name`. */
+export function isGone(field: Field, gone: readonly string[]): boolean {
+  const here = gone.filter((it) => !hasPlace(gone, it)).map((it) => it.replace(/^\./, ""));
+  return isAmong(field, here);
+}
+
+/** The list as it applies inside the world's `field`. A place leaves out the numbers of unnamed fields. */
+export function goneInside(gone: readonly string[], field: string): readonly string[] {
+  if (/^\d/.test(field)) return gone;
+  return gone.flatMap((it) => {
+    if (it.startsWith(`.${field}.`)) return it.slice(field.length + 1);
+    return it.startsWith(".") || hasPlace(gone, it) ? [] : it;
+  });
+}
+
+function hasPlace(gone: readonly string[], name: string): boolean {
+  const end = `.${name}`;
+  return gone.some((it) => it.endsWith(end));
+}
+
 /** The encoded value of a field that the other version lacks. */
 export function standIn(field: Field): Uint8Array | null {
   const bytes = field.default ?? (isOption(field[1]) ? [0] : null);
@@ -187,15 +207,16 @@ export class Crossing {
   }
 
   private part(from: Field, to: Field): Recode {
+    const [worlds] = this.direction === "reading" ? from : to;
     try {
-      return this.recode(from[1], to[1]);
+      return new Crossing(this.direction, goneInside(this.gone, worlds)).recode(from[1], to[1]);
     } catch (error) {
       throw error instanceof Mismatch ? new Mismatch(`\`${to[0]}\`: ${error.message}`) : error;
     }
   }
 
   private checkUnmatched(ours: readonly Field[], worlds: readonly Field[]): void {
-    const gone = ours.find((it) => isAmong(it, this.gone) && counterpart(it, ours, worlds) < 0);
+    const gone = ours.find((it) => counterpart(it, ours, worlds) < 0 && isGone(it, this.gone));
     if (gone) throw new Mismatch(`the field \`${gone[0]}\` is gone`);
     // The payload of `Loot(Reward)` is the reward itself, and that of `Loot(Reward, bool)` a tuple.
     const isOneATuple = ours[0] && worlds[0] && (ours[0][0] === "0") !== (worlds[0][0] === "0");

@@ -19,7 +19,7 @@ function converted(recode: Recode, value: string): string {
 let pairs = 0;
 for await (const line of createInterface({ input: process.stdin })) {
   const [direction, gone = "", from = "", to = "", kind, ...values] = line.split(" ");
-  const crossing = new Crossing(direction as "reading" | "sending", [gone]);
+  const crossing = new Crossing(direction as "reading" | "sending", gone.split(","));
   const recode = ifMatching(() =>
     crossing.recode(decode(typeCodec, fromHex(from)), decode(typeCodec, fromHex(to))),
   );

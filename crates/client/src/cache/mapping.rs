@@ -5,7 +5,7 @@ use std::cell::Cell;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::{
     Crossing, DecodeError, Field, KeyRecodes, Reader, Recode, RecodeError, RowLayout, Source,
-    check_reused_names, counterpart,
+    check_reused_names, counterpart, gone_inside,
 };
 
 pub(super) struct Mapping {
@@ -192,15 +192,18 @@ impl Mapping {
 fn find_source(shape: &TableShape, field: &Field, fields: &[Field]) -> Result<Source, String> {
     let (table, Field { name, ty, .. }) = (&shape.name, field);
     // Another column may have the former name of one that was left out.
-    let is_unselected = (shape.gone.iter().take(shape.unselected.into())).any(|it| it == name);
+    let unselected = &shape.gone[..shape.gone.len() - shape.gone_fields().len()];
+    let is_unselected = unselected.contains(name);
     let Some(at) = counterpart(field, fields, &shape.columns).filter(|_| !is_unselected) else {
-        let default = field.stand_in().filter(|_| !field.is_among(&shape.gone));
+        let is_needed = field.is_among(unselected) || field.is_gone(shape.gone_fields());
+        let default = field.stand_in().filter(|_| !is_needed);
         let missing =
             || format!("`{table}` has no column `{name}`, or the queries do not select it");
         return default.map(Source::Constant).ok_or_else(missing);
     };
     let worlds = &shape.columns[at].ty;
-    match Crossing::Reading(shape.gone_fields()).recode(worlds, ty) {
+    let gone = gone_inside(shape.gone_fields(), &shape.columns[at].name);
+    match Crossing::Reading(&gone).recode(worlds, ty) {
         Ok(recode) => Ok(Source::Old(at, recode)),
         Err(problem) => Err(format!(
             "`{table}.{name}` is {worlds:#}, not {ty:#}: {problem}"

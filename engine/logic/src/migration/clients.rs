@@ -7,10 +7,10 @@
 use super::Plan;
 use super::correspondence::{Correspondence, Kind, Level};
 use super::earlier_publishes::Fact;
+use super::gone::{GoneName, dropped_variants, merged};
 use super::positions::Positions;
 use super::recode::reorders;
 use super::tables::KeptTables;
-use std::collections::BTreeSet;
 use worldkeep_schema::{
     Access, CallDef, Crossing, Field, KeyRecodes, Recode, TableDef, TableKind, Type, Visibility,
     position_known_as,
@@ -29,7 +29,11 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
             let table = &kept[&old.id];
             let gone = names_gone(world, plan, &owner, &table.names, table.is_converted);
             let new = &mut plan.schema.tables[at];
-            new.gone = merged(&old.gone, gone);
+            new.gone = merged(&old.gone, gone, &Vec::from_iter(&table.names.0));
+            new.set_dropped_variants(&match table.is_converted {
+                true => Vec::new(),
+                false => dropped_variants(old, &table.names),
+            });
             for (before, now) in table.names.0.iter().flat_map(Level::kept) {
                 if table.is_converted && before.name != now.name {
                     new.mark_as_converted(&before.name);
@@ -46,7 +50,7 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
             Some(new) => {
                 let names = &kept[&old.id].names;
                 plan_for_still_older(world, plan, (&owner, name), names);
-                note_dropped_variants(plan, name, names);
+                note_dropped_variants(plan, &new, names);
                 check_table(old, &new, plan).and_then(|()| check_meanings(names))
             }
         };
@@ -59,12 +63,16 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
     }
 }
 
-fn note_dropped_variants(plan: &mut Plan, table: &str, names: &Correspondence<'_>) {
+fn note_dropped_variants(plan: &mut Plan, table: &TableDef, names: &Correspondence<'_>) {
     for level in (names.0.iter()).filter(|it| it.kind == Kind::Enum && !it.new.is_empty()) {
         for Field { name, .. } in level.lost() {
+            let exception = match table.dropped_variants().any(|it| it == (&level.path, name)) {
+                true => ", except with =, <> or IN",
+                false => "",
+            };
             plan.note(format!(
-                "older clients' queries that name `{name}` in `{table}{}` are refused",
-                level.path
+                "older clients' queries that name `{name}` in `{}{}` are refused{exception}",
+                table.name, level.path
             ));
         }
     }
@@ -160,7 +168,8 @@ pub(super) fn plan_call(
     let successor = kept.map(|kept| {
         let gone =
             (parts.iter()).flat_map(|(owner, names)| names_gone(world, plan, owner, names, false));
-        let gone = merged(&old.gone, gone.collect());
+        let levels = Vec::from_iter(parts.iter().flat_map(|(_, names)| &names.0));
+        let gone = merged(&old.gone, gone.collect(), &levels);
         let new = &mut plan.schema.calls[kept.position];
         new.gone = gone;
         // The world's signatures have no wrappers to show this.
@@ -373,7 +382,7 @@ fn names_gone(
     owner: &str,
     names: &Correspondence<'_>,
     is_converted: bool,
-) -> Vec<String> {
+) -> Vec<GoneName> {
     let mut gone = Vec::new();
     for level in names.0.iter().filter(|it| it.kind != Kind::Enum) {
         let was_added = |old: &Field| added(owner, &level.old_path, old).is_remembered(world);
@@ -382,20 +391,20 @@ fn names_gone(
         (plan.to_remember).extend(additions.map(|new| added(owner, &level.path, new)));
 
         let has_moved = is_converted || level.changes_depth();
+        let is_lost = level.path.is_empty() && !level.old_path.is_empty();
         let lost = (level.lost().into_iter())
             .filter(|old| has_moved || old.default.is_none() && !was_added(old));
         let renamed = level.kept().filter(|(old, new)| old.name != new.name);
         let freed = (lost.chain(renamed.map(|(old, _)| old)))
             .filter(|old| level.new.iter().all(|new| new.name != old.name));
-        gone.extend(freed.map(|old| old.name.clone()));
+        gone.extend(freed.map(|old| GoneName {
+            name: old.name.clone(),
+            path: (!has_moved && !is_lost).then(|| level.path.clone()),
+        }));
     }
     gone
 }
 
 fn added(owner: &str, path: &str, field: &Field) -> Fact {
     Fact::new("added ", format!("{owner}{path}.{}", field.name).as_bytes())
-}
-
-fn merged(earlier: &[String], names: Vec<String>) -> Vec<String> {
-    Vec::from_iter(BTreeSet::from_iter(earlier.iter().cloned().chain(names)))
 }

@@ -15,6 +15,7 @@ mod converted_rows;
 mod correspondence;
 mod earlier_publishes;
 mod file_ages;
+mod gone;
 mod memory;
 mod names;
 mod positions;
@@ -125,7 +126,7 @@ pub fn plan(
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
     file_ages::plan(world, running, module, &mut plan);
     clients::plan_tables(world, &kept, &mut plan);
-    queries::plan(world.schema(), &mut plan);
+    queries::plan(world, &mut plan);
     calls::plan(world, &old_schema.calls, running, module, &mut plan)?;
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
     visibility::note_searches(world.schema(), &mut plan);

@@ -1,42 +1,71 @@
-//! Asks where a name in a shipped client's query may come to mean another table's column.
+//! Finds where a name in a shipped client's query may come to mean another table's column.
 //!
 //! A query is text, which the world reads in its present schema. In a join or a subquery, a name
-//! without a table belongs to the nearest table that has such a column. The world does not know the
-//! game's queries, so any two tables that players can read may be in one.
+//! without a table belongs to the nearest table that has such a column. So a table that gains or loses a
+//! column lists its rivals for that name, and a query of both is refused unless it says which it means.
+//! The world does not know the game's queries, so any two tables that players can read may be in one.
 
 use super::Plan;
-use worldkeep_schema::{Schema, TableDef, Visibility};
+use super::earlier_publishes::Fact;
+use worldkeep_schema::{Field, TableDef, Type, Visibility};
+use worldkeep_state::World;
 
-pub(super) fn plan(old_schema: &Schema, plan: &mut Plan) {
+fn has(table: &TableDef, name: &str) -> bool {
+    (table.columns.iter()).any(|it| it.name.eq_ignore_ascii_case(name))
+}
+
+fn is_gone(table: &TableDef, name: &str) -> bool {
+    Field::new(name, Type::unit()).is_gone(&table.gone)
+}
+
+/// For a column that a default may stand for, so that the schema does not list it as gone.
+fn lost(table: &TableDef, name: &str) -> Fact {
+    let text = format!("{} {}", table.id, name.to_ascii_lowercase());
+    Fact::new("lost column ", text.as_bytes())
+}
+
+pub(super) fn plan(world: &World, plan: &mut Plan) {
     let is_visible = |table: &&TableDef| table.visibility != Visibility::Private;
-    let tables = (old_schema.tables.iter().filter(is_visible)).filter_map(|old| {
-        let new = plan.schema.table(old.id).filter(is_visible)?;
+    let new_schema = plan.schema.clone();
+    let tables = (world.schema().tables.iter().filter(is_visible)).filter_map(|old| {
+        let new = new_schema.table(old.id).filter(is_visible)?;
         (new.name == old.name).then_some((old, new))
     });
     let tables = Vec::from_iter(tables);
-    let has = |table: &TableDef, name: &str| table.column_named(name).is_some();
-    let mut questions = Vec::new();
     for &(old, new) in &tables {
-        let others = || tables.iter().filter(|(other, _)| other.id != old.id);
-        let added = new.columns.iter().filter(|it| !has(old, &it.name));
-        let hiding = added.filter_map(|column| {
-            let (other, _) = others().find(|(other, _)| has(other, &column.name))?;
-            Some((&column.name, &other.name, &new.name))
-        });
-        let lost = old.columns.iter().filter(|it| !has(new, &it.name));
-        let uncovering = lost.filter_map(|column| {
-            let (_, other) = others().find(|(_, other)| has(other, &column.name))?;
-            Some((&column.name, &old.name, &other.name))
-        });
-        for (column, meant, found) in hiding.chain(uncovering) {
-            let text = format!(
-                "older clients' queries of both `{meant}` and `{found}` go wrong if they write \
-                 `{column}` for `{meant}.{column}`, since that may now mean `{found}.{column}`"
-            );
-            questions.push((old.name.clone(), text));
+        let names = old.columns.iter().chain(&new.columns).map(|it| &it.name);
+        for name in names.filter(|name| has(old, name) != has(new, name)) {
+            // Queries of these have been refused since the change that this one undoes.
+            let is_settled = |other: &TableDef, now: &TableDef| {
+                old.rivals_for(name).contains(&other.id)
+                    || has(other, name) != has(now, name)
+                        && other.rivals_for(name).contains(&old.id)
+            };
+            let rivals = tables.iter().filter(|(other, now)| {
+                let has_had_it = has(other, name)
+                    || is_gone(other, name)
+                    || lost(other, name).is_remembered(world);
+                other.id != old.id && has_had_it && !is_settled(other, now)
+            });
+            let rivals = Vec::from_iter(rivals);
+            for (before, other) in &rivals {
+                if has(if has(new, name) { before } else { other }, name) {
+                    let text = format!(
+                        "older clients' queries of both `{}` and `{}` may be refused if they write \
+                         `{name}` without its table, since that may now mean the other's",
+                        old.name, other.name
+                    );
+                    plan.stop_clients(&old.name, text);
+                }
+            }
+            if has(old, name) && !is_gone(new, name) {
+                plan.to_remember.insert(lost(old, name));
+            }
+            let marked = plan.schema.tables.iter_mut().find(|it| it.id == old.id);
+            let rivals = Vec::from_iter(rivals.iter().map(|(other, _)| other.id));
+            marked
+                .expect("a table that stays")
+                .set_rivals_for(name, &rivals);
         }
-    }
-    for (table, text) in questions {
-        plan.stop_clients(&table, text);
     }
 }

@@ -200,13 +200,75 @@ pets!(named_hero, {}, { pub name: String });
 pets!(nameless, {}, {});
 pets!(named_pet, { #[default] pub name: String }, {});
 
+pets!(pet_with_name, { pub name: String }, {});
+pets!(hero_with_default, {}, { #[default] pub name: String });
+
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_dropped_column_does_not_stop_a_newer_client_with_a_field_of_its_name() {
-    let worlds = &plan_of(&[&named_hero::MODULE, &nameless::MODULE])
-        .schema
-        .tables[0];
-    let own = named_pet::MODULE.describe().schema.tables[0].row_type();
-    let recode = Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own);
-    assert!(recode.is_ok(), "known issue: a name is gone at every depth");
+fn a_dropped_name_stops_only_the_clients_that_have_it_in_its_place() {
+    let readers = |first| {
+        let worlds = &plan_of(&[first, &nameless::MODULE, &nameless::MODULE])
+            .schema
+            .tables[0];
+        [&hero_with_default::MODULE, &named_pet::MODULE].map(|client| {
+            let own = client.describe().schema.tables[0].row_type();
+            (Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own)).is_ok()
+        })
+    };
+    assert_eq!(readers(&named_hero::MODULE), [false, true]);
+    assert_eq!(readers(&pet_with_name::MODULE), [true, false]);
+}
+
+#[test]
+fn a_columns_rivals_are_listed_until_its_change_is_undone() {
+    let rivals =
+        |releases: &[&'static Module]| plan_of(releases).schema.tables[1].rivals_for("id").len();
+    for [first, second] in [
+        [&members::MODULE, &with_id::MODULE],
+        [&with_id::MODULE, &members::MODULE],
+    ] {
+        assert_eq!(rivals(&[first, first]), 0);
+        assert_eq!(rivals(&[first, second, second]), 1);
+        assert_eq!(rivals(&[first, second, first]), 0);
+    }
+}
+
+macro_rules! kinds {
+    ($name:ident, $($variants:tt)*) => {
+        release! { $name, [Offer], [],
+            #[data] pub enum Kind { $($variants)* }
+            #[table(public)] pub struct Offer { #[key] pub id: u32, pub kind: Kind }
+        }
+    };
+}
+
+kinds!(with_axe, Sword, Axe);
+kinds!(without_axe, Sword);
+kinds!(
+    axe_renamed,
+    Sword,
+    #[was("Axe")]
+    Hatchet
+);
+kinds!(with_hatchet, Sword, Hatchet);
+
+#[test]
+fn a_variant_is_listed_as_dropped_only_while_no_row_can_have_it() {
+    let dropped = |releases: &[&'static Module]| {
+        let table = &plan_of(releases).schema.tables[0];
+        Vec::from_iter(
+            table
+                .dropped_variants()
+                .map(|(path, name)| format!("{path} {name}")),
+        )
+    };
+    let releases = [
+        &with_axe::MODULE,
+        &without_axe::MODULE,
+        &without_axe::MODULE,
+        &with_axe::MODULE,
+        &axe_renamed::MODULE,
+        &with_hatchet::MODULE,
+    ];
+    assert_eq!(dropped(&releases[..3]), [".kind Axe"]);
+    assert!(dropped(&releases).is_empty());
 }

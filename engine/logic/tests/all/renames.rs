@@ -215,7 +215,7 @@ fn an_arrays_elements_are_planned_as_one() {
     let mut rig = Rig::new(native(&blocks::MODULE));
     let counters = rig.world.counter_names().count();
     let plan = rig.publish(native(&voxels::MODULE)).unwrap();
-    assert_eq!(plan.schema.tables[0].gone, ["blocks"]);
+    assert_eq!(plan.schema.tables[0].gone, [".blocks", "blocks"]);
     assert_eq!(rig.world.counter_names().count(), counters + 1);
 }
 

@@ -2,6 +2,7 @@
 
 use super::SELECTIONS_MAX;
 use crate::error::{Result, invalid, too_large};
+use crate::field_path::TypeAt;
 use crate::parse::VIEWER;
 use crate::scalar::present_type;
 use crate::tree::{Parameter, ValueKind};
@@ -184,7 +185,17 @@ fn scalar_with(value: &Value, kind: &ValueKind, stand_ins: &mut StandIns) -> Opt
     }
 }
 
-fn typed(value: &Value, ty: &Type, stand_ins: &mut StandIns) -> Option<Scalar> {
+fn typed(value: &Value, ty: &TypeAt, stand_ins: &mut StandIns) -> Option<Scalar> {
+    let is_dropped = match value {
+        Value::String(name) => ty.dropped_variants.contains(name),
+        Value::Named(parts) => {
+            matches!(&parts[..], [(name, _)] if ty.dropped_variants.contains(name))
+        }
+        _ => false,
+    };
+    if is_dropped {
+        return Some(Scalar::no_variant());
+    }
     let mut bytes = Vec::new();
     resolved(value, ty, stand_ins)?.write(ty, &mut bytes).ok()?;
     Some(Scalar::read_present(ty, &bytes))

@@ -167,7 +167,11 @@ impl<'c> Resolver<'c> {
                 )));
             }
         }
-        let kind = scope.kind([left, right])?.unwrap_or(ValueKind::Number);
+        let kind = match comparison {
+            Comparison::Equal | Comparison::NotEqual => scope.kind_to_match([left, right])?,
+            _ => scope.kind([left, right])?,
+        };
+        let kind = kind.unwrap_or(ValueKind::Number);
         let (left, right) = (
             self.term(left, &kind, scope)?,
             self.term(right, &kind, scope)?,
@@ -265,8 +269,8 @@ impl<'c> Resolver<'c> {
                 items.iter().map(equals).collect::<Result<_>>()?,
             ));
         }
-        let kind =
-            (scope.kind(std::iter::once(subject).chain(items))?).unwrap_or(ValueKind::Number);
+        let kind = (scope.kind_to_match(std::iter::once(subject).chain(items))?)
+            .unwrap_or(ValueKind::Number);
         let subject = self.term(subject, &kind, scope)?;
         let comparison = if negated {
             Comparison::NotEqual

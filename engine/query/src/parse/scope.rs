@@ -196,6 +196,9 @@ impl<'c> Scope<'c> {
         };
         let missing = || invalid(format!("there is no column `{expression}`"));
         let (column, mut path) = found.ok_or_else(missing)??;
+        if aliased.is_none() || names.len() == 1 {
+            self.check_has_one_meaning(&names[0], column)?;
+        }
         let unreachable = self.outward().flat_map(|it| &it.unreachable);
         if let (None, [name, _, ..]) = (aliased, names)
             && find_named(name, unreachable, |it| it).is_some()
@@ -224,6 +227,52 @@ impl<'c> Scope<'c> {
             [] => (Term::Column(column), path),
             _ => (Term::Field(column, path.clone().into()), path),
         }))
+    }
+
+    fn source_of(&self, column: Column) -> (usize, &Source<'c>) {
+        let mut sources = self.sources_by_distance();
+        (sources.find(|(_, it)| it.position == column.source)).expect("a column in scope")
+    }
+
+    fn sources_by_distance(&self) -> impl Iterator<Item = (usize, &Source<'c>)> {
+        let scopes = self.outward().enumerate();
+        scopes.flat_map(|(distance, scope)| scope.sources.iter().map(move |it| (distance, it)))
+    }
+
+    /// A query does not say which release it was written for. A rule belongs to the running one.
+    fn check_has_one_meaning(&self, name: &Ident, found: Column) -> Result<()> {
+        let (own_distance, own) = self.source_of(found);
+        let has_rival = |one: &Source, other: &Source| {
+            (one.table.definition().rivals_for(&name.value)).contains(&other.table.id())
+        };
+        let rival = self.sources_by_distance().find(|&(distance, other)| {
+            other.table.id() != own.table.id()
+                && (has_rival(own, other) || distance < own_distance && has_rival(other, own))
+        });
+        match rival.filter(|_| self.author != Author::Rule) {
+            None => Ok(()),
+            Some((_, other)) => Err(invalid(format!(
+                "a publish has changed which table `{name}` belongs to here; write `{}.{name}` or `{}.{name}`",
+                own.alias, other.alias
+            ))),
+        }
+    }
+
+    /// The variants that publishes have dropped, if one of these names an enum in a table.
+    pub fn dropped_variants<'e>(
+        &self,
+        expressions: impl IntoIterator<Item = &'e Expr>,
+    ) -> Vec<String> {
+        let named = (expressions.into_iter()).find_map(|it| self.named(it).ok().flatten());
+        let Some((Term::Column(column) | Term::Field(column, _), path)) = named else {
+            return Vec::new();
+        };
+        let table = self.source_of(column).1.table.definition();
+        let dropped = table.dropped_variants().filter(|(place, _)| {
+            self.author != Author::Rule
+                && *place == path.place(&table.columns[column.position].name)
+        });
+        dropped.map(|(_, name)| name.into()).collect()
     }
 
     /// The one source that `select` chooses from, and the chosen columns with its key.

@@ -132,6 +132,21 @@ impl Scope<'_> {
         }
         Ok(suggested)
     }
+
+    /// The kind in which to test them for equality. An older client may ask for a variant that has been
+    /// dropped, which has no place in the order any more, but surely equals no row's.
+    pub(super) fn kind_to_match<'e>(
+        &self,
+        expressions: impl IntoIterator<Item = &'e Expr> + Clone,
+    ) -> Result<Option<ValueKind>> {
+        let mut kind = self.kind(expressions.clone())?;
+        if let Some(ValueKind::Typed(ty)) = &mut kind
+            && matches!(**ty, Type::Enum(_))
+        {
+            ty.dropped_variants = self.dropped_variants(expressions.into_iter().map(unnested));
+        }
+        Ok(kind)
+    }
 }
 
 impl<'c> Resolver<'c> {
@@ -262,6 +277,9 @@ impl<'c> Resolver<'c> {
                 "a rule's only parameter is `:viewer`, not `:{name}`"
             )));
         }
+        let dropped = kind.dropped_variants().iter();
+        self.bytes
+            .add(dropped.map(|it| size_of::<String>() + it.len()).sum())?;
         let parameter = Parameter {
             name: name.to_owned(),
             kind: kind.clone(),

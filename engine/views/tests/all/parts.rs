@@ -4,7 +4,7 @@ use crate::row;
 use crate::stage::Stage;
 use crate::tables::{schema, table};
 use worldkeep_protocol::Query;
-use worldkeep_schema::{Field, Type, Value};
+use worldkeep_schema::{Field, TableId, Type, Value};
 
 fn with_one_row(ty: &Type, value: &Value) -> Stage {
     let columns = [("id", Type::U32), ("item", ty.clone())];
@@ -77,20 +77,85 @@ fn the_defaults_of_a_querys_parameters_are_bounded() {
     assert!(ask(1000).unwrap_err().reason.contains("defaults"));
 }
 
-/// A query does not say which release it was written for, so the publish can only ask for consent.
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_new_column_does_not_hide_the_outer_one_that_an_older_query_means() {
-    let guilds_found = |columns: &[(&str, Type)], member| {
+fn a_name_that_a_publish_has_given_to_another_table_needs_its_table() {
+    let guilds_found = |columns: &[(&str, Type)], member, rivals: &[TableId], id| {
         let guild = table("guild", &[("id", Type::U32)]);
-        let mut stage = Stage::new(schema(vec![guild, table("member", columns)]));
+        let mut schema = schema(vec![guild, table("member", columns)]);
+        schema.tables[1].set_rivals_for("id", rivals);
+        let mut stage = Stage::new(schema);
         stage.put("guild", row![1u32]);
         stage.put("member", member);
-        let query = "SELECT * FROM guild WHERE EXISTS (SELECT 1 FROM member WHERE home = id)";
-        stage.ask(1, query).map(|rows| rows.len()).ok()
+        [
+            format!("SELECT * FROM guild WHERE EXISTS (SELECT 1 FROM member WHERE home = {id})"),
+            format!("SELECT guild.* FROM guild JOIN member ON home = {id}"),
+        ]
+        .map(|query| stage.ask(1, Query::new(query)).map(|rows| rows.len()).ok())
     };
-    let columns = ["who", "home", "id"].map(|name| (name, Type::U32));
-    assert_eq!(guilds_found(&columns[..2], row![7u32, 1u32]), Some(1));
-    let later = guilds_found(&columns, row![7u32, 1u32, 0u32]);
-    assert_eq!(later, Some(1), "known issue: `id` is now the member's");
+    let (columns, guild) = (
+        ["who", "home", "id"].map(|name| (name, Type::U32)),
+        [TableId(0)],
+    );
+    assert_eq!(
+        guilds_found(&columns[..2], row![7u32, 1u32], &[], "id"),
+        [Some(1); 2]
+    );
+    for (id, found) in [("id", None), ("ID", None), ("guild.id", Some(1))] {
+        assert_eq!(
+            guilds_found(&columns, row![7u32, 1u32, 0u32], &guild, id),
+            [found; 2]
+        );
+        assert_eq!(
+            guilds_found(&columns[..2], row![7u32, 1u32], &guild, id),
+            [found, Some(1)]
+        );
+    }
+}
+
+#[test]
+fn a_dropped_variant_equals_no_rows_and_has_no_order() {
+    let variants = ["Sword", "Bow"].map(|name| Field::new(name, Type::unit()));
+    let kind = Type::Option(Type::enumeration("Kind", variants.into()).into());
+    let gear = Type::structure("Gear", vec![Field::new("kinds", Type::array(&kind, 2))]);
+    let offer = || {
+        table(
+            "offer",
+            &[
+                ("id", Type::U32),
+                ("item", kind.clone()),
+                ("gear", gear.clone()),
+            ],
+        )
+    };
+    for offer in [offer(), offer().hashed("item"), offer().ordered("item id")] {
+        let mut schema = schema([offer]);
+        schema.tables[0].set_dropped_variants(&[(".item", "Axe"), (".gear.kinds.0", "Axe")]);
+        let mut stage = Stage::new(schema);
+        for (id, variant) in [(1u32, Some(0)), (2, Some(1)), (3, None)] {
+            let item =
+                Value::from(variant.map(|at| Value::Enum(at, Value::Struct(Vec::new()).into())));
+            let gear = Value::Struct(vec![Value::Struct(vec![item.clone(); 2])]);
+            stage.put("offer", vec![id.into(), item, gear]);
+        }
+        let axe = Value::Named(vec![("Axe".into(), 3u32.into())]);
+        for (condition, count) in [
+            ("item IN ('Sword', 'Axe')", Some(1)),
+            ("item = :wanted", Some(0)),
+            ("item IN (:wanted) OR id = 3", Some(1)),
+            ("'Axe' <> item", Some(2)),
+            ("item NOT IN ('Bow', :wanted)", Some(1)),
+            ("item = 'Axe' AND id > 0", Some(0)),
+            ("item = 'Ax'", None),
+            ("item >= 'Axe'", None),
+            ("item = :wanted OR item > :wanted", None),
+        ] {
+            for condition in [
+                condition.into(),
+                condition.replace("item", "gear.kinds.\"1\""),
+            ] {
+                let rows = stage.ask(1, offers(&condition, &axe));
+                assert_eq!(rows.map(|it| it.len()).ok(), count, "{condition}");
+            }
+        }
+    }
 }

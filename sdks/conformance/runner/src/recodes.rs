@@ -1,6 +1,6 @@
 //! Prints what Rust makes of random pairs of types, for the other SDKs to compare with.
 //!
-//! A line has `reading` or `sending`, a name that is gone, the two types, and `mismatch`, `copy`,
+//! A line has `reading` or `sending`, what is gone with commas between, the two types, and `mismatch`, `copy`,
 //! `lossy` or `exact`. Values follow as `FROM>TO`, where `!` is a failure. All bytes are hexadecimal.
 
 use crate::random_types::{any_type, change, name, put_in_arrays, value};
@@ -16,9 +16,27 @@ pub fn print() {
     for seed in 0..PAIRS / 4 {
         println!("{}", line(&mut Rng::with_seed(seed), true).join(" "));
     }
+    for seed in 0..PAIRS / 2 {
+        println!("{}", line_with_places(&mut Rng::with_seed(seed)).join(" "));
+    }
 }
 
 fn line(random: &mut Rng, in_arrays: bool) -> Vec<String> {
+    let (types, gone) = (pair(random, in_arrays), [name(random).to_owned()]);
+    describe(random, &types, &gone)
+}
+
+fn line_with_places(random: &mut Rng) -> Vec<String> {
+    let (in_arrays, mut gone) = (random.bool(), Vec::new());
+    for _ in 0..8 {
+        let path = Vec::from_iter((0..random.u8(1..4)).map(|_| name(random)));
+        gone.extend([path[path.len() - 1].into(), format!(".{}", path.join("."))]);
+    }
+    let types = pair(random, in_arrays);
+    describe(random, &types, &gone)
+}
+
+fn pair(random: &mut Rng, in_arrays: bool) -> Vec<Type> {
     let mut types = vec![any_type(random, 3); 2];
     for _ in 0..random.u32(1..3) {
         let is_harmless = random.bool();
@@ -28,12 +46,16 @@ fn line(random: &mut Rng, in_arrays: bool) -> Vec<String> {
         put_in_arrays(random, &mut types);
     }
     random.shuffle(&mut types);
-    let (from, to, gone) = (&types[0], &types[1], [name(random).to_owned()]);
+    types
+}
+
+fn describe(random: &mut Rng, types: &[Type], gone: &[String]) -> Vec<String> {
+    let (from, to) = (&types[0], &types[1]);
     let (direction, crossing) = match random.bool() {
-        true => ("reading", Crossing::Reading(&gone)),
-        false => ("sending", Crossing::Sending(&gone)),
+        true => ("reading", Crossing::Reading(gone)),
+        false => ("sending", Crossing::Sending(gone)),
     };
-    let mut words = vec![direction.into(), gone[0].clone()];
+    let mut words = vec![direction.into(), gone.join(",")];
     words.extend(types.iter().map(|ty| hex::encode(ty.to_bytes())));
     let Ok(mut recode) = crossing.recode(from, to) else {
         return [words, vec!["mismatch".into()]].concat();

@@ -43,12 +43,15 @@ namespace Worldkeep
             {
                 var (field, at) = (table.Columns[own], PlaceOf(own));
                 if (at >= 0) Bind(at, own);
-                else if (field.Member.StandIn is byte[] bytes && !field.Member.IsAmong(shape.Gone)) field.Read(new Reader(bytes), ref blank);
+                else if (field.Member.StandIn is byte[] bytes && !IsNeeded(field.Member)) field.Read(new Reader(bytes), ref blank);
                 else throw Ending.Incompatible($"`{shape.Name}` has no column `{field.Name}`, or the queries do not select it");
             }
             if (Crossing.ReusedNameProblem(shape.Row.Members, table.Row.Type.Members) is string problem)
                 throw Ending.Incompatible($"`{shape.Name}`: {problem}");
         }
+
+        private bool IsNeeded(Member column) =>
+            shape.IsUnselected(column.Name) || shape.IsUnselected(column.Was) || Crossing.Reading(shape.GoneFields).IsGone(column);
 
         /// <summary>Another column may have the former name of one that was left out.</summary>
         private int PlaceOf(int own) => shape.IsUnselected(table.Columns[own].Name)
@@ -61,7 +64,7 @@ namespace Worldkeep
             columns[at].Own = own;
             if (theirs.IsSameAs(ours)) return;
             string difference = $"`{shape.Name}.{table.Columns[own].Name}` is {theirs}, not {ours}";
-            var there = columns[at].There = Match(Crossing.Reading(shape.GoneFields), theirs, ours, difference);
+            var there = columns[at].There = Match(Crossing.Reading(shape.GoneFields).Inside(shape.Row.Members[at].Name), theirs, ours, difference);
             columns[at].Back = there.IsLossy ? null : Crossing.Sending().TryRecode(ours, theirs);
         }
 

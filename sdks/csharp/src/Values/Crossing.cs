@@ -45,6 +45,19 @@ namespace Worldkeep
 
         public static Crossing Sending(params string[] gone) => new Crossing(false, gone);
 
+        /// <summary>For the value of one of the world's fields. A place leaves out the numbers of unnamed fields.</summary>
+        public Crossing Inside(string field)
+        {
+            if (gone.Length == 0 || char.IsDigit(field[0])) return this;
+            var places = gone.Where(it => it.StartsWith($".{field}.", StringComparison.Ordinal)).Select(it => it.Substring(field.Length + 1));
+            return new Crossing(isReading, gone.Where(it => !it.StartsWith(".", StringComparison.Ordinal) && !HasPlace(it)).Concat(places).ToArray());
+        }
+
+        /// <summary>A name that is gone counts at every depth, unless the list has its places too, as in `.pet.name`.</summary>
+        public bool IsGone(Member field) => field.IsAmong(gone.Where(it => !HasPlace(it)).Select(it => it.TrimStart('.')).ToArray());
+
+        private bool HasPlace(string name) => Array.Exists(gone, it => it.EndsWith("." + name, StringComparison.Ordinal));
+
         /// <summary>Null in place of a <see cref="MismatchException"/>.</summary>
         public Recode TryRecode(WireType from, WireType to)
         {
@@ -134,7 +147,7 @@ namespace Worldkeep
         {
             try
             {
-                return Recode(from.Type, to.Type);
+                return Inside(isReading ? from.Name : to.Name).Recode(from.Type, to.Type);
             }
             catch (MismatchException error)
             {
@@ -144,7 +157,7 @@ namespace Worldkeep
 
         private void CheckUnmatched(Member[] ours, Member[] worlds)
         {
-            if (Array.Find(ours, it => it.IsAmong(gone) && it.Counterpart(ours, worlds) < 0) is Member lost)
+            if (Array.Find(ours, it => it.Counterpart(ours, worlds) < 0 && IsGone(it)) is Member lost)
                 throw new MismatchException($"the field `{lost.Name}` is gone");
             // The payload of `Loot(Reward)` is the reward itself, and that of `Loot(Reward, bool)` a tuple.
             bool isOneATuple = ours.Length > 0 && worlds.Length > 0 && (ours[0].Name == "0") != (worlds[0].Name == "0");
