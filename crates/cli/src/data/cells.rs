@@ -23,6 +23,13 @@ pub fn holds_text(ty: &Type) -> bool {
     *ty == Type::String || matches!(ty, Type::Option(inner) if **inner == Type::String)
 }
 
+/// Whether a cell with nothing in it can be a value, and not only `None`.
+pub fn may_be_empty(ty: &Type) -> bool {
+    holds_text(ty)
+        || *ty == Type::Bytes
+        || matches!(ty, Type::Option(inner) if **inner == Type::Bytes)
+}
+
 /// An empty cell is `None`, and a row of them is skipped. So empty text is guarded in an option or a key,
 /// and `None` in a key.
 pub fn write(value: Json, ty: &Type, is_key: bool) -> String {
@@ -58,8 +65,8 @@ pub fn write(value: Json, ty: &Type, is_key: bool) -> String {
 }
 
 pub fn read(cell: &Cell<'_>, ty: &Type, dialect: Dialect, spelling: Spelling<'_>) -> Result<Value> {
-    let mut json = match holds_text(ty) {
-        true => text_of(cell, *ty != Type::String, dialect)?,
+    let mut json = match holds_text(ty) || may_be_empty(ty) && cell.text.is_empty() {
+        true => text_of(cell, matches!(ty, Type::Option(_)), dialect)?,
         false => json_of(&cell.text, ty, spelling)?,
     };
     let spelling = Spelling {
@@ -81,6 +88,11 @@ fn text_of(cell: &Cell<'_>, is_optional: bool, dialect: Dialect) -> Result<Json>
             "the spaces around it may be a part of the text; --origin typed drops them, and --origin elsewhere keeps them"
         ),
     };
+    ensure!(
+        !(is_optional && is_null_word(text) && dialect.may_quote_null_word),
+        "in a file that quotes all its cells, {text} may be None or a text; \
+         take off the quotes for None, or give --origin elsewhere for a text"
+    );
     let may_be_none = !cell.is_quoted || dialect.quotes_null_word;
     if may_be_none && is_null_word(text) {
         match dialect.null_words {
@@ -194,6 +206,7 @@ mod tests {
         quoted_none: Habit::Present,
         has_null_word: false,
         quotes_null_word: false,
+        may_quote_null_word: false,
         mixes_null_words: false,
         has_lowercase_null: false,
         is_named: true,

@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use clap::ValueEnum;
 use worldkeep_schema::Type;
 
-use super::cells::{GUARD_HEADING, holds_text, means_null};
+use super::cells::{GUARD_HEADING, holds_text, may_be_empty, means_null};
 use super::records::{Cell, Csv};
 use super::spreadsheet_text;
 
@@ -47,6 +47,8 @@ pub struct Dialect {
     pub has_null_word: bool,
     /// Whether it has one in quotes, so that quotes do not mark a text.
     pub quotes_null_word: bool,
+    /// Whether it quotes even its numbers, and shows nowhere how it writes `None`.
+    pub may_quote_null_word: bool,
     /// A program has one word for `None`, so the others are texts.
     pub mixes_null_words: bool,
     /// Whether `null` stands where it can only be `None`. Few programs write that, and it is a nickname too.
@@ -117,6 +119,10 @@ impl Dialect {
             is_named: is_export || origin.is_some(),
             quotes_null_word: signs.quotes_null_word
                 && matches!(origin, None | Some(Origin::Database)),
+            may_quote_null_word: origin == Some(Origin::Database)
+                && signs.quotes_other_values
+                && !signs.has_bare_cell
+                && !signs.has_null_word,
             is_export,
         }
     }
@@ -131,6 +137,9 @@ struct Signs {
     /// Spaces follow the delimiters in half of the rows, or fill a column's texts to one width.
     is_laid_out: bool,
     has_guard: bool,
+    has_bare_cell: bool,
+    /// Whether a value that is no text is in quotes.
+    quotes_other_values: bool,
     /// In a column that holds no text, where it can mean nothing else.
     has_null_word: bool,
     quotes_null_word: bool,
@@ -157,7 +166,11 @@ impl Signs {
                 if !cell.is_quoted && is_null_word(word) && !signs.null_words.contains(word) {
                     signs.null_words.insert(word.to_owned());
                 }
+                signs.has_bare_cell |= !cell.is_quoted;
+                signs.empty_cells[usize::from(cell.is_quoted)] |=
+                    cell.text.is_empty() && may_be_empty(ty) && matches!(ty, Type::Option(_));
                 if !holds_text(ty) {
+                    signs.quotes_other_values |= cell.is_quoted;
                     is_typed |= cell.is_padded() && !word.is_empty();
                     let is_null = matches!(ty, Type::Option(inner) if means_null(word, inner));
                     signs.has_null_word |= is_null;
@@ -165,8 +178,6 @@ impl Signs {
                     signs.quotes_null_word |= is_null && cell.is_quoted;
                     continue;
                 }
-                signs.empty_cells[usize::from(cell.is_quoted)] |=
-                    cell.text.is_empty() && **ty != Type::String;
                 signs.has_guard |= spreadsheet_text::is_guarded(cell.text.trim_ascii_start());
                 if cell.is_quoted {
                     is_typed |= cell.is_padded();

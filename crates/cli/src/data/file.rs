@@ -30,7 +30,7 @@ pub fn json_line(row: &Json, ty: &Type) -> String {
 
 pub fn splitting(table: &TableDef, origin: Option<Origin>) -> Splitting {
     let may_be_blank = (0..).zip(&table.columns).all(|(position, column)| {
-        cells::holds_text(&column.ty)
+        cells::may_be_empty(&column.ty)
             || matches!(column.ty, Type::Option(_)) && !table.key.contains(&position)
     });
     match origin {

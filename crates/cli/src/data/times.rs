@@ -11,11 +11,12 @@ use super::spelling::may_count_thousands;
 const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 
 /// Whether this is more likely another way to write a time than its microseconds. Years, spreadsheets'
-/// days, `20270131`, seconds, milliseconds and `20270131180000` would all fall within a year of 1970,
-/// and nanoseconds after the year 10000.
+/// days, `20270131`, seconds, milliseconds and `20270131180000` would all fall before 1980, even if they
+/// stand for "never" with the year 9999, and nanoseconds after the year 10000.
 pub fn is_doubtful(number: i128) -> bool {
     const NANOSECONDS: std::ops::Range<i128> = 300_000_000_000_000_000..4_000_000_000_000_000_000;
-    (1000..30_000_000_000_000).contains(&number.unsigned_abs()) || NANOSECONDS.contains(&number)
+    (-30_000_000_000_000..300_000_000_000_000).contains(&number) && number.abs() >= 1000
+        || NANOSECONDS.contains(&number)
 }
 
 /// In microseconds since 1970. `zone` is for a time that names neither an offset nor a zone.

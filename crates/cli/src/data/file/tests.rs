@@ -310,3 +310,66 @@ fn an_array_is_read_as_it_is_exported_and_only_at_its_own_length() {
         "expected [i32; 3], found [1,2]"
     );
 }
+
+#[test]
+fn empty_bytes_are_told_from_none_as_an_empty_text_is() {
+    for (text, origin, expected) in [
+        (
+            "id,the_value\n1,\"\"\n2,\n",
+            Some(Origin::Elsewhere),
+            Some(json!(["", null])),
+        ),
+        (
+            "id,the_value\n1,\"\"\n2,\n",
+            Some(Origin::Database),
+            Some(json!(["", null])),
+        ),
+        (
+            "id,the_value\n1,\"\"\n2,NULL\n",
+            Some(Origin::Database),
+            Some(json!(["", null])),
+        ),
+        (
+            "id,the_value\n1,\n2,NULL\n",
+            Some(Origin::Database),
+            Some(json!(["", null])),
+        ),
+        (
+            "id\tthe_value\n1\t\n2\t\\N\n",
+            Some(Origin::CopyText),
+            Some(json!(["", null])),
+        ),
+        ("id,the_value\n1,'\n2,\n", None, Some(json!(["", null]))),
+        ("id,the_value\n1,\n2,NULL\n", None, None),
+    ] {
+        let read = read_with(text, &optional(Type::Bytes), Spelling::default(), origin);
+        assert_eq!(read.ok(), expected, "{text}");
+    }
+}
+
+#[test]
+fn a_far_year_in_another_unit_is_no_time_of_the_1970s() {
+    for never in ["253402300799000", "99991231235959", "32503680000000"] {
+        assert!(
+            values(&with_cell(never), &Type::Timestamp).is_err(),
+            "{never}"
+        );
+    }
+    assert!(values(&with_cell("253402300799000000"), &Type::Timestamp).is_ok());
+}
+
+#[test]
+fn a_databases_null_in_quotes_is_refused_if_every_cell_has_them() {
+    let read = |rows: &str| {
+        let (text, ty) = (
+            format!("\"id\",\"the_value\"\n{rows}"),
+            optional(Type::String),
+        );
+        read_with(&text, &ty, Spelling::default(), Some(Origin::Database)).ok()
+    };
+    assert_eq!(read("\"1\",\"NULL\"\n"), None);
+    assert_eq!(
+        read("\"1\",\"NULL\"\n\"2\",NULL\n"),
+        Some(json!(["NULL", null]))
+    );
+}
