@@ -18,3 +18,4 @@ Always telling them once would have made their first `reconnect()` after a `Deni
 Telling it in the reason to close fails if that is lost. A count in each Welcome survives both.
 
 **Left as it is.** A client whose session timed out starts a new one by itself, and the hook for one device takes that for a sign-in. Logic never ended that session, and a game that allows two devices needs the client back.
+It was [mended later](bugs/timed-out-device-throws-out-a-newer-one.md).

@@ -84,7 +84,7 @@ pub(crate) struct Calls {
     left_streams: Vec<LeftStream>,
     /// How often another connection has taken the stream over.
     evictions: u8,
-    /// The `sign_ins` of this client's first Welcome on the stream since it was made or had stopped.
+    /// The `signed_in_at` of this client's first Welcome since it was made, had stopped or left a stream.
     sign_in: Option<u64>,
     /// For the Hello.
     pub sign_in_id: u32,
@@ -387,9 +387,9 @@ impl Calls {
             }
     }
 
-    /// Whether the next Hello goes on with a session, and is no sign-in.
-    pub fn continues_session(&self) -> bool {
-        self.sign_in.is_some()
+    /// `None` if the next Hello is a sign-in.
+    pub fn signed_in_at(&self) -> Option<u64> {
+        self.sign_in
     }
 
     /// Only the program can start the client again, and that is a sign-in.
@@ -512,7 +512,10 @@ impl Calls {
             call.may_have_run = true;
             call.report_unknown(stream);
         }
+        // A client that has slept until its stream expired has not signed in again.
+        let sign_in = self.sign_in.filter(|_| is_gone);
         self.lose_stream();
+        self.sign_in = sign_in;
     }
 
     pub fn welcomed(&mut self, welcome: &Welcome) -> Result<(), Reason> {
@@ -541,8 +544,8 @@ impl Calls {
             self.evictions = EVICTIONS_MAX;
         }
         self.shut_outs = 0;
-        let own_sign_in = *self.sign_in.get_or_insert(welcome.sign_ins);
-        self.is_older = !self.is_leaving() && own_sign_in < welcome.sign_ins;
+        let own_sign_in = *self.sign_in.get_or_insert(welcome.signed_in_at);
+        self.is_older = !self.is_leaving() && own_sign_in < welcome.signed_in_at;
         self.owner = (welcome.token.as_deref()).map_or(self.player_sent, player_hash);
         self.settled = settled;
         self.acknowledged = self.acknowledged.max(welcome.acknowledged);

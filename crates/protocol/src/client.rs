@@ -133,6 +133,8 @@ pub struct Hello {
     /// A random number that a client keeps until it stops or switches players. It is 0, and not sent,
     /// without [`Features::SIGN_INS`].
     pub sign_in_id: u32,
+    /// That of the client's first Welcome. It is 0, and not sent, without [`Features::CONTINUES`].
+    pub signed_in_at: u64,
 }
 
 impl Codec for Hello {
@@ -152,6 +154,9 @@ impl Codec for Hello {
         if self.features.has(Features::SIGN_INS) {
             self.sign_in_id.encode(out);
         }
+        if self.features.has(Features::CONTINUES) {
+            self.signed_in_at.encode(out);
+        }
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -170,6 +175,10 @@ impl Codec for Hello {
             has_new_queries: Codec::decode(reader)?,
             build: Codec::decode(reader)?,
             sign_in_id: match features.has(Features::SIGN_INS) {
+                true => Codec::decode(reader)?,
+                false => 0,
+            },
+            signed_in_at: match features.has(Features::CONTINUES) {
                 true => Codec::decode(reader)?,
                 false => 0,
             },
@@ -194,6 +203,7 @@ impl Hello {
             has_new_queries: false,
             build: 0,
             sign_in_id: 0,
+            signed_in_at: 0,
         }
     }
 }

@@ -19,10 +19,10 @@ impl Features {
     pub const PACKED: Features = Features(32);
     /// A node that does not serve yet may keep the Hello for [a while](crate::HELLO_HOLD), in case it starts to.
     pub const HOLD_HELLO: Features = Features(64);
-    /// The Hello is a sign-in unless it has [`Features::CONTINUES`], and the Welcome has `sign_ins`.
+    /// The Hello is a sign-in unless it has [`Features::CONTINUES`], and the Welcome has `signed_in_at`.
     pub const SIGN_INS: Features = Features(128);
-    /// Only in a Hello. The client has had a Welcome on this stream, and has not stopped since. So it
-    /// is `Denied` if the game has ended its session.
+    /// Only in a Hello, which then has `signed_in_at`. The client has had a Welcome on this stream, or
+    /// on one that is gone, and has not stopped since. So it is `Denied` if the game has ended its session.
     pub const CONTINUES: Features = Features(256);
     /// All that a node offers.
     pub const OFFERED: Features = Features(

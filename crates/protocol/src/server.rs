@@ -89,9 +89,9 @@ pub struct Welcome {
     pub build: u64,
     /// Those among the outcomes that are about to be sent again, in order. Each follows an outcome.
     pub gaps: Vec<Gap>,
-    /// Grows whenever a client signs in on this stream. So of two that share it, the older can tell
-    /// that it is. It is 0, and not sent, without [`Features::SIGN_INS`].
-    pub sign_ins: u64,
+    /// Of the latest sign-in on this stream. It grows with each, so of two clients that share the stream,
+    /// the older can tell that it is. It is 0, and not sent, without [`Features::SIGN_INS`].
+    pub signed_in_at: u64,
 }
 
 impl Codec for Welcome {
@@ -104,7 +104,7 @@ impl Codec for Welcome {
         (self.term, self.time, self.build).encode(out);
         self.gaps.encode(out);
         if self.features.has(Features::SIGN_INS) {
-            self.sign_ins.encode(out);
+            self.signed_in_at.encode(out);
         }
     }
 
@@ -124,7 +124,7 @@ impl Codec for Welcome {
             time: Codec::decode(reader)?,
             build: Codec::decode(reader)?,
             gaps: Codec::decode(reader)?,
-            sign_ins: match features.has(Features::SIGN_INS) {
+            signed_in_at: match features.has(Features::SIGN_INS) {
                 true => reader.varint()?,
                 false => 0,
             },

@@ -60,10 +60,11 @@ impl Greeting {
             features,
             presence,
             build,
+            signed_in_at,
             ..
         } = self.hello;
         if features.has(Features::CONTINUES) || self.is_moving {
-            Purpose::Continue
+            Purpose::Continue(signed_in_at)
         } else if features.has(Features::SIGN_INS) || presence && build == 0 {
             // A client that knows no build has never been welcomed.
             Purpose::SignIn

@@ -38,8 +38,9 @@ pub enum Purpose {
     Unknown,
     /// Its program has just made it, or has started it again after a stop.
     SignIn,
-    /// It has lost or left a connection, and takes its session to be running.
-    Continue,
+    /// It has lost or left a connection, and takes its session to be running. The number is the
+    /// Hello's `signed_in_at`.
+    Continue(u64),
 }
 
 /// Far less than a stream is kept for, so the stream that an earlier copy opened is still there.

@@ -10,8 +10,10 @@ use worldkeep_schema::{Codec, StreamId};
 pub struct SessionDetails {
     /// `None` for a stream's first session, whose ID is the stream's.
     pub id: Option<u64>,
-    /// How many clients have signed in on the stream since the one that it was issued to.
-    pub sign_ins: u64,
+    /// When the latest of the stream's clients signed in, in microseconds. It grows with each.
+    pub signed_in_at: u64,
+    /// Whether the latest session ended because its client stayed away.
+    pub has_timed_out: bool,
     /// A digest of the claims that the connect hook has passed, unless there were none.
     pub passed_claims: Option<[u8; 16]>,
     /// Those of the latest clients of this session.
@@ -25,6 +27,8 @@ pub struct Ending {
     pub reason: String,
     /// Those of its clients, which may not come back even once another session has started.
     pub sign_in_ids: Vec<u32>,
+    /// The stream's at that time. It marks all of its clients that have had a Welcome, however many.
+    pub signed_in_at: u64,
     /// Whether no session has started since.
     pub is_latest: bool,
     /// The first connection that the reason was sent to. It may not have arrived.

@@ -39,6 +39,24 @@ impl Transaction<'_> {
         }
     }
 
+    /// The reason, if this transaction ends one of the player's other sessions by its ID, and a client
+    /// of that one signed in after this time.
+    pub fn ending_of_later_sign_in(&self, player: Identity, signed_in_at: u64) -> Option<String> {
+        let is_later = |stream| {
+            Some(stream) != self.session
+                && (self.world.stream(stream))
+                    .is_some_and(|it| it.owner() == player && it.session().keeps_online())
+                && self.world.session_details(stream).signed_in_at > signed_in_at
+        };
+        let mut endings = self.world.pending.endings.iter();
+        Some(
+            endings
+                .find(|it| it.only.is_some_and(is_later))?
+                .reason
+                .clone(),
+        )
+    }
+
     fn end(
         &mut self,
         player: Identity,

@@ -14,7 +14,7 @@ use crate::admission::{admit_stream, is_newcomer};
 use crate::payer::Payer;
 use crate::shares::WorkKind;
 use crate::turns::Turn;
-use hooks::When;
+use hooks::{Arrival, When};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
@@ -213,7 +213,7 @@ impl Writer {
                     }
                     unchanged => unchanged,
                 };
-                return self.change_session(session, &[], when);
+                return self.change_session(session, Arrival::default(), when);
             }
             Input::Acknowledge {
                 stream,
@@ -287,7 +287,7 @@ impl Writer {
             return Err(CloseReason::Unavailable(reason.into()));
         }
         if let Some(stream) = stream
-            && (presence || seen.purpose == Purpose::Continue)
+            && (presence || matches!(seen.purpose, Purpose::Continue(_)))
             && let Some(reason) =
                 self.missed_ending(stream, principal.identity, attachment, seen.purpose)
         {
@@ -422,7 +422,13 @@ impl Writer {
             });
         }
         let status = SessionStatus::Ended(self.ledger.time);
-        let ended = self.change_session(Session { status, ..session }, &[], When::IfThereIsRoom);
+        let ended = self.in_one_batch(|this| {
+            this.change_details(session.stream, |it| {
+                (it.has_timed_out, it.passed_claims) = (session.presence, None);
+            });
+            let session = Session { status, ..session };
+            this.change_session(session, Arrival::default(), When::IfThereIsRoom)
+        });
         assert!(ended.is_ok(), "a hook may run");
     }
 }

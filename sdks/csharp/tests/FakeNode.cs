@@ -27,7 +27,7 @@ namespace Worldkeep.Tests
         public FakeLink Link;
         /// <summary>The offset that the next frame continues from.</summary>
         public ulong Offset;
-        public ulong Features, Build;
+        public ulong Features, Build, SignedInAt;
         /// <summary>Changes each frame that the node itself gives.</summary>
         public Func<Writer, Writer> Rewrite = frame => frame;
 
@@ -80,7 +80,7 @@ namespace Worldkeep.Tests
         public void Welcome(ulong stream = Stream, ulong nextSequence = 1, Signature call = null)
         {
             Give(Message(ServerMessage.Welcome).Varint(Features).Raw(new byte[32]).Varint(stream).Varint(nextSequence).Varint(0)
-                .Bool(false).Varint(1).Count(0).Varint(1).Zigzag(0).Varint(Build).Count(0).Varint(0));
+                .Bool(false).Varint(1).Count(0).Varint(1).Zigzag(0).Varint(Build).Count(0).Varint(SignedInAt));
             Give(Schema(call ?? Calls.Transfer.Signature, id: 5));
         }
 

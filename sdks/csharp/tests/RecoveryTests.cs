@@ -66,6 +66,13 @@ namespace Worldkeep.Tests
             Check.Equal(false, next.Link == link);
         }
 
+        public static void AClientWhoseStreamHasExpiredDoesNotSignInAgain()
+        {
+            var node = new FakeNode { Features = Wire.SignInsFeature, SignedInAt = 77 }.Live();
+            node.Close(EndReason.StreamGone);
+            Check.Equal((byte)77, node.Link.Sent[0].Last());
+        }
+
         public static void OnlyTheMeaningOfATokensIssuerAndSubjectCounts()
         {
             static string Token(string claims) => $"h.{Convert.ToBase64String(Encoding.UTF8.GetBytes(claims.Replace('\'', '"')))}.s";

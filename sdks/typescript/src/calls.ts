@@ -239,7 +239,7 @@ export class Calls {
   stream: Stream | null = null;
   /** How often another connection has taken the stream over. */
   private evictions = 0;
-  /** The `signIns` of this client's first Welcome on the stream since it was made or had stopped. */
+  /** The `signedInAt` of this client's first Welcome since it was made, had stopped or left a stream. */
   private signIn: number | null = null;
   /** For the Hello. */
   signInId = 1 + Math.floor(Math.random() * 2 ** 31);
@@ -353,9 +353,9 @@ export class Calls {
     return this.evictions >= (this.isOlder ? OLDER_EVICTIONS_MAX : EVICTIONS_MAX);
   }
 
-  /** Whether the next Hello goes on with a session, and is no sign-in. */
-  get continuesSession(): boolean {
-    return this.signIn !== null;
+  /** It is `null` if the next Hello is a sign-in. */
+  get signedInAt(): number | null {
+    return this.signIn;
   }
 
   private signOut(): void {
@@ -652,7 +652,10 @@ export class Calls {
       call.mayHaveRun = true;
       call.reportUnknown();
     }
+    // A client that has slept until its stream expired has not signed in again.
+    const signIn = isGone ? this.signIn : null;
     this.loseStream();
+    this.signIn = signIn;
   }
 
   welcomed(welcome: wire.Welcome): void {
@@ -673,8 +676,8 @@ export class Calls {
     if (this.fencing) this.evictions = EVICTIONS_MAX;
     this.endFencing();
     this.shutOuts = 0;
-    this.signIn ??= welcome.signIns;
-    this.isOlder = !this.isLeaving && this.signIn < welcome.signIns;
+    this.signIn ??= welcome.signedInAt;
+    this.isOlder = !this.isLeaving && this.signIn < welcome.signedInAt;
     this.owner = welcome.token === null ? this.playerSent : playerHash(welcome.token);
     this.settled = settled;
     this.acknowledged = Math.max(this.acknowledged, acknowledged);

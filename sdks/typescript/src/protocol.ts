@@ -158,14 +158,19 @@ const helloStart = c.struct({
   hasNewQueries: c.bool,
   build: c.u64,
 });
-const hello: c.Codec<c.ValueOf<typeof helloStart> & { readonly signInId: number }> = {
+const hello: c.Codec<
+  c.ValueOf<typeof helloStart> & { readonly signInId: number; readonly signedInAt: number }
+> = {
   read(reader) {
     const start = helloStart.read(reader);
-    return { ...start, signInId: start.features & Feature.SignIns ? c.u32.read(reader) : 0 };
+    const signInId = start.features & Feature.SignIns ? c.u32.read(reader) : 0;
+    const signedInAt = start.features & Feature.Continues ? c.counter.read(reader) : 0;
+    return { ...start, signInId, signedInAt };
   },
-  write(writer, { signInId, ...start }) {
+  write(writer, { signInId, signedInAt, ...start }) {
     helloStart.write(writer, start);
     if (start.features & Feature.SignIns) c.u32.write(writer, signInId);
+    if (start.features & Feature.Continues) c.counter.write(writer, signedInAt);
   },
 };
 
@@ -296,14 +301,14 @@ const welcomeStart = c.struct({
   build: c.u64,
   gaps: c.list(c.struct({ first: c.counter, last: c.counter })),
 });
-const welcome: c.Codec<c.ValueOf<typeof welcomeStart> & { readonly signIns: number }> = {
+const welcome: c.Codec<c.ValueOf<typeof welcomeStart> & { readonly signedInAt: number }> = {
   read(reader) {
     const start = welcomeStart.read(reader);
-    return { ...start, signIns: start.features & Feature.SignIns ? c.counter.read(reader) : 0 };
+    return { ...start, signedInAt: start.features & Feature.SignIns ? c.counter.read(reader) : 0 };
   },
-  write(writer, { signIns, ...start }) {
+  write(writer, { signedInAt, ...start }) {
     welcomeStart.write(writer, start);
-    if (start.features & Feature.SignIns) c.counter.write(writer, signIns);
+    if (start.features & Feature.SignIns) c.counter.write(writer, signedInAt);
   },
 };
 const block = c.struct({

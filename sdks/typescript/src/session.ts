@@ -302,7 +302,7 @@ export class Session {
         wire.Feature.Packed |
         wire.Feature.Moves |
         wire.Feature.SignIns |
-        (calls.continuesSession ? wire.Feature.Continues : 0n) |
+        (calls.signedInAt !== null ? wire.Feature.Continues : 0n) |
         (this.dialer.mayHoldHello ? wire.Feature.HoldHello : 0n),
       token,
       presence: this.options.presence,
@@ -315,6 +315,7 @@ export class Session {
       hasNewQueries,
       build: this.state.nodeBuild,
       signInId: calls.signInId,
+      signedInAt: calls.signedInAt ?? 0,
     };
     questions.askAgain();
     this.mayTimeCall = calls.length === 0;

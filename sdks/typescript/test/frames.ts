@@ -92,7 +92,7 @@ export class Frame {
       time: 0n,
       build: 0n,
       gaps: [],
-      signIns: 0,
+      signedInAt: 0,
     };
     return this.message({ tag: "Welcome", value: { ...value, ...fields } });
   }

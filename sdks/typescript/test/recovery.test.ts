@@ -81,3 +81,13 @@ test("slow polls and sleeps are measured away before a deadline is converted", (
     assert.equal(clock.expiry(now), Date.now());
   }
 });
+
+test("a client whose stream has expired does not sign in again", async (context) => {
+  const node = new Scripted();
+  context.after(() => node.stop());
+  const welcome = new Frame(0).welcome(1n, { features: Feature.SignIns, signedInAt: 77 });
+  (await node.accept()).receive(welcome.message({ tag: "Close", value: { tag: "StreamGone" } }));
+  const [hello] = (await node.accept()).sent;
+  assert(hello?.tag === "Hello");
+  assert.deepEqual([hello.value.resume, hello.value.signedInAt], [null, 77]);
+});

@@ -31,10 +31,11 @@ impl Client {
             settled: rest.calls.settled(),
             build: rest.node_build,
             sign_in_id: rest.calls.sign_in_id,
+            signed_in_at: rest.calls.signed_in_at().unwrap_or(0),
             ..Hello::new(rest.token.clone())
         };
         hello.features.0 |= Features::MOVES.0 * u64::from(rest.allows_moves);
-        hello.features.0 |= Features::CONTINUES.0 * u64::from(rest.calls.continues_session());
+        hello.features.0 |= Features::CONTINUES.0 * u64::from(rest.calls.signed_in_at().is_some());
         if may_hold {
             hello.features.0 |= Features::HOLD_HELLO.0;
             self.session.patience = self.session.patience.saturating_add(HELLO_HOLD);

@@ -34,7 +34,7 @@ pub fn welcome(stream: u64, next_sequence: u64, acknowledged: u64) -> ServerMess
         mark: 0,
         marks: Vec::new(),
         gaps: Vec::new(),
-        sign_ins: 0,
+        signed_in_at: 0,
         term: 0,
         time: Timestamp(0),
     })

@@ -103,7 +103,7 @@ fn the_older_of_two_clients_on_a_stream_gives_the_newer_time_to_leave() {
         );
         let mut message = welcome(1, 1, 0);
         if let ServerMessage::Welcome(welcome) = &mut message {
-            (welcome.features, welcome.sign_ins) = (Features::SIGN_INS, 1);
+            (welcome.features, welcome.signed_in_at) = (Features::SIGN_INS, 1);
         }
         harness.receive(
             Frame::from(10)
@@ -111,4 +111,18 @@ fn the_older_of_two_clients_on_a_stream_gives_the_newer_time_to_leave() {
                 .block(10, true, &[], Frame::default()),
         );
     }
+}
+
+#[test]
+fn a_client_whose_stream_has_expired_does_not_sign_in_again() {
+    let mut harness = Harness::new(config());
+    harness.greet();
+    let mut message = welcome(1, 1, 0);
+    if let ServerMessage::Welcome(welcome) = &mut message {
+        (welcome.features, welcome.signed_in_at) = (Features::SIGN_INS, 77);
+    }
+    let gone = ServerMessage::Close(CloseReason::StreamGone);
+    harness.receive(Frame::from(0).message(message).message(gone));
+    let hello = harness.greet();
+    assert_eq!((hello.resume, hello.signed_in_at), (None, 77));
 }

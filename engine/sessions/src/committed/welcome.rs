@@ -133,7 +133,7 @@ impl CommittedState {
             time: world.time(),
             build: self.config.build,
             gaps,
-            sign_ins: world.session_details(stream_id).sign_ins,
+            signed_in_at: world.session_details(stream_id).signed_in_at,
         };
         let schema = match principal.admin {
             true => &schemas.admins,

@@ -1,12 +1,12 @@
 //! Keeps a session's [`SessionDetails`] in step with it.
 
 use super::NotYet;
-use super::hooks::When;
+use super::hooks::{Arrival, When};
 use crate::Writer;
 use worldkeep_schema::StreamId;
 use worldkeep_state::{Purpose, Seen, Session, SessionDetails, SessionStatus};
 
-/// Each reload of a page adds one to a session.
+/// Each reload of a page adds one to a session. Only a client that has had no Welcome depends on them.
 const SIGN_IN_IDS_MAX: usize = 8;
 
 pub(super) fn add_sign_in(ids: &mut Vec<u32>, id: u32) {
@@ -28,25 +28,75 @@ impl Writer {
             return Err(NotYet);
         }
         let before = self.world().stream(session.stream).map(|it| *it.session());
+        let earlier_sign_in = self.earlier_sign_in(&session, seen);
+        let arrival = Arrival {
+            claims,
+            earlier_sign_in,
+        };
         self.in_one_batch(|this| {
+            let old = this.world().session_details(session.stream);
             // The hook reads the ID. If it turns the client away, that names no session.
             if let Some(before) = before.filter(|it| it.epoch != session.epoch) {
                 this.note_return(&before, &session, seen.purpose);
             }
-            this.change_session(session, claims, when)?;
+            // A node may write the Welcome as soon as it has applied the session's own record.
+            if before.is_none_or(|it| it.epoch != session.epoch) {
+                this.note_sign_in(&session, seen, earlier_sign_in);
+            }
+            this.change_session(session, arrival, when)?;
             if this.session_attached_as(session.attachment).is_some() {
                 this.take_sign_in_from_other_streams(&session, seen.sign_in_id);
                 this.change_details(session.stream, |it| {
+                    it.has_timed_out = false;
                     it.ending.iter_mut().for_each(|it| it.is_latest = false);
-                    add_sign_in(&mut it.sign_in_ids, seen.sign_in_id);
                 });
                 let is_resume = before.is_some_and(|it| it.keeps_online());
                 if !is_resume || this.have_passed(&session, claims) {
                     this.keep_claims(&session, claims);
                 }
+            } else {
+                this.change_details(session.stream, |it| {
+                    it.signed_in_at = old.signed_in_at;
+                    it.sign_in_ids.retain(|id| old.sign_in_ids.contains(id));
+                });
             }
             Ok(())
         })
+    }
+
+    fn note_sign_in(&mut self, session: &Session, seen: Seen, earlier_sign_in: Option<u64>) {
+        let stream = self.world().stream(session.stream);
+        let starts_session =
+            session.presence && stream.is_none_or(|it| !it.session().keeps_online());
+        // A client without presence is no device, so it goes ahead of none.
+        let now = self.ledger.time.0.max(0) as u64 * u64::from(session.presence);
+        self.change_details(session.stream, |it| {
+            let signs_in = match seen.purpose {
+                Purpose::SignIn => true,
+                Purpose::Continue(_) => false,
+                Purpose::Unknown => starts_session && !it.has_timed_out,
+            };
+            let at = earlier_sign_in.unwrap_or(if signs_in { now } else { 0 });
+            it.signed_in_at = at.max(it.signed_in_at.saturating_add(signs_in.into()));
+            add_sign_in(&mut it.sign_in_ids, seen.sign_in_id);
+        });
+    }
+
+    /// When the client signed in, unless it does so now.
+    fn earlier_sign_in(&self, session: &Session, seen: Seen) -> Option<u64> {
+        let (world, id) = (self.world(), seen.sign_in_id);
+        let details = match seen.purpose {
+            Purpose::Continue(at @ 1..) => return Some(at),
+            Purpose::Continue(0) => Some(world.session_details(session.stream)),
+            Purpose::Unknown => {
+                Some(world.session_details(session.stream)).filter(|it| it.has_timed_out)
+            }
+            Purpose::SignIn => (world.streams_of(session.owner, StreamId(0)))
+                .take_while(|_| id != 0)
+                .map(|it| world.session_details(it.session().stream))
+                .find(|it| it.sign_in_ids.contains(&id)),
+        };
+        details.map(|it| it.signed_in_at)
     }
 
     /// A client that has lost its Welcome, or left a stream, leaves a session behind. Ending that one
@@ -69,10 +119,7 @@ impl Writer {
         let is_client = session.presence || before.presence || purpose != Purpose::Unknown;
         let is_new = is_client && (has_ended || session.presence != before.presence);
         let id = is_new.then(|| self.world().next_stream().0);
-        self.change_details(session.stream, |details| {
-            details.id = id.or(details.id);
-            details.sign_ins += u64::from(purpose == Purpose::SignIn);
-        });
+        self.change_details(session.stream, |it| it.id = id.or(it.id));
     }
 
     pub(super) fn change_details(

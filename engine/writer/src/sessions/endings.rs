@@ -1,7 +1,7 @@
 //! Ends the sessions that game logic has asked to end.
 
 use super::details::add_sign_in;
-use super::hooks::When;
+use super::hooks::{Arrival, When};
 use crate::Writer;
 use crate::shares::WorkKind;
 use worldkeep_protocol::CloseReason;
@@ -21,18 +21,19 @@ impl Writer {
         self.world()
             .stream(stream)
             .filter(|it| it.owner() == asker)?;
-        let mut ending = self
-            .world()
-            .session_details(stream)
-            .ending
-            .filter(|it| it.is_latest)?;
+        let mut ending = self.world().session_details(stream).ending?;
+        if !ending.is_latest {
+            let was_in_it =
+                matches!(purpose, Purpose::Continue(at @ 1..) if at <= ending.signed_in_at);
+            return was_in_it.then_some(ending.reason);
+        }
         let is_first = *ending.sent_to.get_or_insert(attachment) == attachment;
         match purpose {
             Purpose::SignIn => return None,
             // One connection is told, however often its node asks. If the client then makes another,
             // its program has probably asked it to.
             Purpose::Unknown if !is_first => return None,
-            Purpose::Unknown | Purpose::Continue => {}
+            Purpose::Unknown | Purpose::Continue(_) => {}
         }
         let reason = ending.reason.clone();
         self.change_details(stream, |it| it.ending = Some(ending));
@@ -50,7 +51,7 @@ impl Writer {
         Some(endings.find(|it| it.sign_in_ids.contains(&id))?.reason)
     }
 
-    fn keep_reason(&mut self, session: &Session, reason: &str) {
+    pub(super) fn keep_reason(&mut self, session: &Session, reason: &str) {
         // After a failover, the sessions of the node that died still count as attached.
         let is_connected = session.status == SessionStatus::Attached
             && (self.lead.sessions.leases).contains_key(&session.attachment.node_boot);
@@ -60,9 +61,11 @@ impl Writer {
             for id in details.sign_in_ids.drain(..) {
                 add_sign_in(&mut sign_in_ids, id);
             }
+            details.has_timed_out = false;
             details.ending = Some(Ending {
                 reason: reason.into(),
                 sign_in_ids,
+                signed_in_at: details.signed_in_at,
                 is_latest: true,
                 sent_to: is_connected.then_some(session.attachment),
             });
@@ -102,7 +105,8 @@ impl Writer {
                 .record(&Cause::OpenRefused(session.attachment, denial));
             self.keep_reason(&session, &reason);
             let status = SessionStatus::Ended(self.ledger.time);
-            let ended = self.change_session(Session { status, ..session }, &[], When::Now);
+            let ended =
+                self.change_session(Session { status, ..session }, Arrival::default(), When::Now);
             assert!(ended.is_ok(), "a hook may run");
             self.count_work(WorkKind::Logins);
         }

@@ -35,12 +35,20 @@ pub(super) enum When {
     Now,
 }
 
+/// What a client brings to a session that it opens.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Arrival<'a> {
+    pub claims: &'a [(String, String)],
+    /// When it signed in, if it now comes back by itself.
+    pub earlier_sign_in: Option<u64>,
+}
+
 impl Writer {
     /// Records the session, with the hook that the change calls for.
     pub(super) fn change_session(
         &mut self,
         session: Session,
-        claims: &[(String, String)],
+        arrival: Arrival,
         when: When,
     ) -> Result<(), NotYet> {
         self.ledger.world.claims().forget(session.stream);
@@ -69,7 +77,7 @@ impl Writer {
             Some(Hook::Disconnect) => Vec::new(),
             _ => Login {
                 also_connects,
-                claims: claims.into(),
+                claims: arrival.claims.into(),
             }
             .to_bytes(),
         };
@@ -80,7 +88,7 @@ impl Writer {
                 self.put_off_hook(session, TIMERS_WAIT)
             }
             (Some(Err(failure)), _) => self.deny(&session, failure),
-            (_, Some(hook)) => self.run_hook(hook, session, &login, when),
+            (_, Some(hook)) => self.run_hook(hook, session, arrival, &login, when),
             (_, None) => self.ledger.record(&Cause::Session(session)),
         }
         Ok(())
@@ -168,7 +176,14 @@ impl Writer {
         (self.ledger).record(&Cause::Session(Session { status, ..session }));
     }
 
-    fn run_hook(&mut self, hook: Hook, session: Session, login: &[u8], when: When) {
+    fn run_hook(
+        &mut self,
+        hook: Hook,
+        session: Session,
+        arrival: Arrival,
+        login: &[u8],
+        when: When,
+    ) {
         self.stats.hooks_run += 1;
         let context = self.context(owner_of(&session));
         let entry = Entry::Hook(hook);
@@ -189,6 +204,20 @@ impl Writer {
                 logic.take_back();
                 return self.linger(session);
             }
+            // The hook would have ended this client's session, had that not timed out first.
+            Ok(())
+                if let Some(reason) = (arrival.earlier_sign_in)
+                    .and_then(|at| transaction.ending_of_later_sign_in(session.owner, at)) =>
+            {
+                drop(transaction);
+                logic.take_back();
+                let details = self.world().session_details(session.stream);
+                if details.has_timed_out && arrival.earlier_sign_in >= Some(details.signed_in_at) {
+                    self.keep_reason(&session, &reason);
+                }
+                let refused = Cause::OpenRefused(session.attachment, CloseReason::Denied(reason));
+                return self.ledger.record(&refused);
+            }
             // An administrator must be able to get in.
             Ok(())
                 if hook != Hook::Disconnect
@@ -207,7 +236,7 @@ impl Writer {
         match (hook, &failure) {
             (_, Failure::Restart) => {
                 self.stats.hooks_run -= 1;
-                self.run_hook(hook, session, login, when);
+                self.run_hook(hook, session, arrival, login, when);
             }
             (Hook::Connect | Hook::StartSession, _) | (_, Failure::Host(_)) => {
                 self.deny(&session, failure)

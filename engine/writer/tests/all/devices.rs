@@ -1,6 +1,6 @@
 //! One player's devices under the hook that lets only the newest play.
 
-use crate::rig::{ADMIN, Client, Rig, publish};
+use crate::rig::{ADMIN, Client, Rig, identity, publish};
 use std::collections::BTreeSet;
 use worldkeep_protocol::{Action, CloseReason};
 use worldkeep_schema::{Codec, Outcome, StreamId};
@@ -75,7 +75,7 @@ fn the_last_sign_in_plays_under_an_id_of_its_own() {
                     ids.insert(id);
                     playing = Some((at, id));
                 }
-                1 | 2 => match open(&mut rig, Some(device.stream), Purpose::Continue) {
+                1 | 2 => match open(&mut rig, Some(device.stream), Purpose::Continue(0)) {
                     Ok(back) => {
                         *device = back;
                         assert_eq!(Some(session_of(&mut rig, device)), own_id, "seed {seed}");
@@ -141,8 +141,8 @@ fn an_ended_sign_in_stays_ended_without_its_stream_and_beside_a_later_session() 
     open(2, None, Purpose::SignIn).unwrap();
     assert_eq!(open(1, None, Purpose::SignIn), denied);
     open(3, phone, Purpose::SignIn).unwrap();
-    assert_eq!(open(1, phone, Purpose::Continue), denied);
-    open(3, phone, Purpose::Continue).unwrap();
+    assert_eq!(open(1, phone, Purpose::Continue(0)), denied);
+    open(3, phone, Purpose::Continue(0)).unwrap();
 }
 
 #[test]
@@ -159,5 +159,140 @@ fn a_client_whose_retry_has_ended_its_own_first_session_is_not_denied() {
     };
     open(None, Purpose::SignIn).unwrap();
     let retried = open(None, Purpose::SignIn).unwrap();
-    assert_eq!(open(Some(retried), Purpose::Continue), Ok(retried));
+    assert_eq!(open(Some(retried), Purpose::Continue(0)), Ok(retried));
+}
+
+/// A client that says why it connects.
+#[derive(Clone, Copy)]
+struct Device {
+    sign_in_id: u32,
+    stream: Option<StreamId>,
+    signed_in_at: Option<u64>,
+}
+
+impl Device {
+    fn new(sign_in_id: u32, stream: Option<StreamId>) -> Self {
+        Device {
+            sign_in_id,
+            stream,
+            signed_in_at: None,
+        }
+    }
+
+    /// Returns whether it plays.
+    fn connect(&mut self, rig: &mut Rig) -> bool {
+        let mut open = rig.open_input(1, true, self.stream);
+        if let Input::Open { seen, .. } = &mut open {
+            seen.sign_in_id = self.sign_in_id;
+            seen.purpose = self.signed_in_at.map_or(Purpose::SignIn, Purpose::Continue);
+        }
+        match rig.try_open(&open) {
+            Ok(Client { stream, .. }) => {
+                let details = rig.committed.session_details(stream);
+                self.stream = Some(stream);
+                self.signed_in_at.get_or_insert(details.signed_in_at);
+                true
+            }
+            Err(CloseReason::StreamGone) if self.stream.take().is_some() => self.connect(rig),
+            Err(reason) => {
+                assert_eq!(reason, CloseReason::Denied(REASON.into()));
+                false
+            }
+        }
+    }
+}
+
+/// Cuts all of the player's connections.
+fn stay_away(rig: &mut Rig, seconds: u64) {
+    let streams = rig.committed.streams_of(identity(1), StreamId(0));
+    for (stream, epoch) in Vec::from_iter(streams.map(|it| (it.session().stream, it.epoch()))) {
+        let clean = false;
+        rig.send_and_settle(&Input::Detach {
+            stream,
+            epoch,
+            clean,
+        });
+    }
+    rig.run_seconds(seconds);
+    assert_eq!(rig.committed.presences(identity(1)), 0);
+}
+
+fn rig_with_hook() -> Rig {
+    let mut rig = Rig::without_module(WriterConfig::default());
+    let mut admin = rig.open(ADMIN, false);
+    rig.ask(&mut admin, Action::Publish(publish(&game::MODULE)));
+    rig
+}
+
+#[test]
+fn the_last_sign_in_plays_through_timeouts_and_lost_welcomes() {
+    for seed in 0..30 {
+        let (mut random, mut rig) = (fastrand::Rng::with_seed(seed), rig_with_hook());
+        let mut devices = [1, 2, 3].map(|id| Device::new(id, None));
+        for device in &mut devices {
+            assert!(device.connect(&mut rig));
+            rig.run_seconds(1);
+        }
+        let mut last = 2;
+        for id in 4..60 {
+            let at = random.usize(..devices.len());
+            match random.u8(..6) {
+                0 => {
+                    rig.run_seconds(1);
+                    let mut device = Device::new(id, devices[at].stream.filter(|_| random.bool()));
+                    (devices[at], last) = (device, at);
+                    assert!(device.connect(&mut rig), "seed {seed}");
+                    if random.bool() {
+                        devices[at] = device;
+                    }
+                }
+                1 => stay_away(&mut rig, 15),
+                2 => rig.fail_over(0),
+                3 => assert!(devices[at].connect(&mut rig) || at != last, "seed {seed}"),
+                _ => {
+                    assert!(devices[last].connect(&mut rig), "seed {seed}");
+                    assert_eq!(devices[at].connect(&mut rig), at == last, "seed {seed}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_device_that_slept_until_its_stream_expired_gives_way_to_a_later_sign_in() {
+    let mut rig = rig_with_hook();
+    let [mut laptop, mut phone] = [1, 2].map(|id| Device::new(id, None));
+    assert!(laptop.connect(&mut rig));
+    stay_away(&mut rig, WriterConfig::default().retention.as_secs() + 20);
+    assert!(rig.committed.stream(laptop.stream.unwrap()).is_none());
+    assert!(phone.connect(&mut rig));
+    assert!(!laptop.connect(&mut rig) && phone.connect(&mut rig));
+}
+
+#[test]
+fn a_timed_out_client_that_does_not_say_why_it_connects_gives_way_once() {
+    let mut rig = rig_with_hook();
+    let phone = Some(open(&mut rig, None, Purpose::SignIn).unwrap().stream);
+    stay_away(&mut rig, 15);
+    let pc = open(&mut rig, None, Purpose::SignIn).unwrap();
+    let refusal = open(&mut rig, phone, Purpose::Unknown).err();
+    assert_eq!(refusal, Some(CloseReason::Denied(REASON.into())));
+    rig.send_and_settle(&pc.detach(true));
+    // Only its game brings a client back after a denial or a logout.
+    for stream in [phone, Some(pc.stream)] {
+        rig.run_seconds(1);
+        open(&mut rig, stream, Purpose::Unknown).unwrap();
+    }
+}
+
+#[test]
+fn an_ended_sign_in_stays_ended_however_many_clients_load_its_save() {
+    let mut rig = rig_with_hook();
+    let [mut phone, mut pc] = [1, 2].map(|id| Device::new(id, None));
+    assert!(phone.connect(&mut rig));
+    assert!((3..30).all(|id| Device::new(id, phone.stream).connect(&mut rig)));
+    assert!(pc.connect(&mut rig));
+    let mut reloaded = Device::new(30, phone.stream);
+    assert!(reloaded.connect(&mut rig));
+    assert!(!phone.connect(&mut rig) && reloaded.connect(&mut rig));
 }

@@ -223,7 +223,7 @@ fn a_move_does_not_start_a_session_again_that_the_game_has_just_ended() {
     let arrive = |rig: &mut Rig, stream| {
         let mut open = rig.open_input(1, true, Some(stream));
         if let Input::Open { seen, .. } = &mut open {
-            seen.purpose = worldkeep_state::Purpose::Continue;
+            seen.purpose = worldkeep_state::Purpose::Continue(0);
         }
         rig.try_open(&open)
     };

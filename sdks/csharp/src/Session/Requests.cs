@@ -38,7 +38,7 @@ namespace Worldkeep
 
         /// <summary>How often another connection has taken the stream over.</summary>
         private int evictions;
-        /// <summary>The `SignIns` of this client's first Welcome on the stream since it was made or had stopped.</summary>
+        /// <summary>The `SignedInAt` of this client's first Welcome since it was made, had stopped or left a stream.</summary>
         private ulong? signIn;
         /// <summary>Whether another client has signed in on the stream since.</summary>
         private bool isOlder;
@@ -146,8 +146,8 @@ namespace Worldkeep
         /// <summary>Whether the stream is to be left to another client, so that new calls wait for a new one.</summary>
         private bool IsLeaving => evictions >= (isOlder ? OlderEvictionsMax : EvictionsMax);
 
-        /// <summary>Whether the next Hello goes on with a session, and is no sign-in.</summary>
-        public bool ContinuesSession => signIn != null;
+        /// <summary>It is null if the next Hello is a sign-in.</summary>
+        public ulong? SignedInAt => signIn;
 
         /// <summary>For the Hello.</summary>
         public uint SignInId { get; private set; } = 1 + (uint)(Guid.NewGuid().GetHashCode() & int.MaxValue);
@@ -360,7 +360,10 @@ namespace Worldkeep
                 request.MayHaveRun = true;
                 request.ReportUnknown();
             }
+            // A client that has slept until its stream expired has not signed in again.
+            ulong? signedInAt = isGone ? signIn : null;
             LoseStream();
+            signIn = signedInAt;
         }
 
         public void Welcomed(Welcome welcome)
@@ -375,8 +378,8 @@ namespace Worldkeep
             if (toSend.Where((request, at) => request.Id.Sequence != welcome.NextSequence + (ulong)at).Any())
                 throw new ConnectionException(EndReason.OtherWorld, "the world has lost an outcome");
             if (EndFencing()) evictions = EvictionsMax;
-            signIn ??= welcome.SignIns;
-            isOlder = !IsLeaving && signIn < welcome.SignIns;
+            signIn ??= welcome.SignedInAt;
+            isOlder = !IsLeaving && signIn < welcome.SignedInAt;
             (owner, shutOuts) = (welcome.Token == null ? playerSent : Tokens.PlayerHash(welcome.Token), 0);
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);
             (told, gaps, kept.OwesDiscard) = (welcome.Acknowledged, new(welcome.Gaps), true);

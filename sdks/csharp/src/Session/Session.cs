@@ -232,7 +232,7 @@ namespace Worldkeep
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
             Dialer.Opened(Clock.Now);
             ulong features = Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature | (Dialer.MayHoldHello ? Wire.HoldHelloFeature : 0);
-            features |= Wire.SignInsFeature | (Requests.ContinuesSession ? Wire.ContinuesFeature : 0);
+            features |= Wire.SignInsFeature | (Requests.SignedInAt != null ? Wire.ContinuesFeature : 0);
             if (link.HearsOnlyWholeMessages) features |= Wire.ShortPartsFeature;
             outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(features);
             outgoing.String(token).Bool(options.Presence);
@@ -240,6 +240,7 @@ namespace Worldkeep
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
             Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
             outgoing.Varint(nodeBuild).Varint(Requests.SignInId);
+            if (Requests.SignedInAt is ulong signedInAt) outgoing.Varint(signedInAt);
             Questions.AskAgain();
             ServerClock.Greeted(Clock.Now);
             Send(outgoing.Length);

@@ -61,7 +61,7 @@ namespace Worldkeep
         public readonly ulong[] Marks;
         public readonly (ulong First, ulong Last)[] Gaps;
         /// <summary>Grows whenever a client signs in on the stream.</summary>
-        public readonly ulong SignIns;
+        public readonly ulong SignedInAt;
 
         public Welcome(Reader reader)
         {
@@ -71,7 +71,7 @@ namespace Worldkeep
             (Mark, Marks, Term) = (reader.Varint(), reader.List(r => r.Varint()), reader.Varint());
             (Time, Build) = (reader.Zigzag(ulong.MaxValue), reader.Varint());
             Gaps = reader.List(r => (r.Varint(), r.Varint()));
-            SignIns = (Features & Wire.SignInsFeature) != 0 ? reader.Varint() : 0;
+            SignedInAt = (Features & Wire.SignInsFeature) != 0 ? reader.Varint() : 0;
         }
 
         /// <summary>Null unless the outcome is about to be sent again.</summary>
