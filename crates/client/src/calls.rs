@@ -619,6 +619,14 @@ impl Calls {
         Some(self.pending.get(self.sent)?.ticket)
     }
 
+    /// Whether the next request is a call that this schema lacks, or whose arguments do not fit it.
+    pub fn is_next_unknown_to(&self, catalog: &Catalog) -> bool {
+        self.pending.get(self.sent).is_some_and(|call| {
+            matches!(&call.work, Work::Call { target, arguments }
+                if call.intent_in_effect() == Intent::Run && !catalog.takes(target, arguments))
+        })
+    }
+
     /// The next request that the window has room for, or the `Discard` that makes the room.
     pub fn next_request(
         &mut self,

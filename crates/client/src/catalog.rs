@@ -300,6 +300,13 @@ impl Catalog {
             Crossing::Sending(&version.gone).recode(&signature[0], &version.arguments_type());
         Some((version.id, recode.ok()?.convert(arguments).ok()?))
     }
+
+    /// Whether [`Catalog::address`] finds a version.
+    pub fn takes(&self, target: &Target, arguments: &[u8]) -> bool {
+        self.call_for(target)
+            .is_some_and(|known| known.matches(target))
+            || self.address(&mut target.clone(), arguments).is_some()
+    }
 }
 
 /// The newest schema that any of a group of clients has seen. They hold one copy between them,

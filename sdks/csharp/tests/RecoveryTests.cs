@@ -81,6 +81,34 @@ namespace Worldkeep.Tests
             Check.Equal(false, Tokens.IsSamePlayer(plain, Token("{'iss':'accounts.google.com','sub':'a'}")));
         }
 
+        public static void APolledLinkDecodesPastItsBudgetOnlyForACallThatItsSchemaLacks()
+        {
+            foreach (bool isKnown in new[] { false, true })
+            {
+                var (socket, recorder) = (new ScriptedSocket(), new FakeNode());
+                recorder.Rewrite = frame =>
+                {
+                    socket.Frames.Enqueue(frame.ToArray());
+                    return frame;
+                };
+                var client = new Client(new ClientOptions
+                {
+                    Nodes = new[] { "node" }, Tables = Tables.All, SilenceMax = TimeSpan.FromHours(1), OpenSocket = _ => socket,
+                });
+                while (socket.Sent.Count == 0) client.Poll(TimeSpan.FromHours(1));
+                recorder.Welcome(call: isKnown ? Calls.Transfer.Signature : Calls.Remove.Signature);
+                recorder.Block(1, "account", Tables.Account.Row.Type, new Writer());
+                while (client.Status != Status.Live) client.Poll(TimeSpan.FromHours(1));
+                var rows = Enumerable.Range(0, 10_000).Select(id => new Account { Id = (uint)id });
+                recorder.Give(recorder.Transaction().Raw(FakeNode.Inserts(Tables.Account.Row, rows)));
+                recorder.Give(recorder.Schema(Calls.Transfer.Signature, id: 6));
+                client.Call(Calls.Transfer, new Transfer());
+                client.Flush();
+                recorder.Link.Sent.AddRange(socket.Sent);
+                Check.Equal(isKnown ? "1:5(000000)" : "1:6(000000)", recorder.TakeRequests());
+            }
+        }
+
         public static void APolledLinkAsksForShortPartsAndDecodesASnapshotInSteps()
         {
             var (socket, recorder) = (new ScriptedSocket(), new FakeNode());

@@ -17,12 +17,16 @@ import { Deferred } from "./deferred.js";
 import { CallDef } from "./definitions.js";
 import { broken, CallError, type ConnectionError, closedBy, type Outcome } from "./errors.js";
 import { KeptOutcomes, type WantedBy } from "./kept.js";
+import type { Pacer } from "./pacer.js";
 import type { Prediction } from "./predicted.js";
 import type * as wire from "./protocol.js";
 import { CLIENT_HEARTBEAT_MS, REQUESTS_IN_FLIGHT_MAX } from "./protocol.js";
 import { type Intent, type Saved, writeSave } from "./saved.js";
 import type { Answer, Questions, Subscriptions } from "./subscriptions.js";
 import { playerHash } from "./token.js";
+
+/** A version of a call, and the arguments in its types. */
+type Address = { readonly call: number; readonly arguments: Uint8Array };
 
 /** No module has this call, so the world refuses it, and that refusal is the request's fence. */
 const NO_SUCH_CALL = 0xffff_ffff;
@@ -100,6 +104,8 @@ class Pending implements PendingCall {
   /** The only identity that it may run under, once that is known. */
   owner: string | null = null;
   mayHaveRun = false;
+  /** How many frames had come when it was first found to fit no call of the schema. */
+  framesBefore: number | null = null;
   /** When a save first had it under its number. Its version must stay that of the save. */
   savedOn: number | null = null;
   wasSaved = false;
@@ -727,7 +733,7 @@ export class Calls {
   }
 
   /** The next request that the window has room for, or the `Discard` that makes the room. */
-  next(subscriptions: Subscriptions): wire.ClientMessage | undefined {
+  next(subscriptions: Subscriptions, pacer: Pacer | null): wire.ClientMessage | undefined {
     const call = this.pending[this.sent];
     if (!call?.sequence || call.lookup || call.awaitsClock(this.clock)) return undefined;
     if (subscriptions.holdsUp(call.changesBefore, this.catalog.schema)) return undefined;
@@ -735,12 +741,23 @@ export class Calls {
     const { acknowledged } = this;
     const discard = this.kept.takeDiscard(acknowledged);
     if (discard) return discard;
+    this.adapt(call);
+    const address = this.address(call);
+    if (pacer && address?.call === NO_SUCH_CALL) {
+      // A schema that has it may be among the frames that the budget holds back.
+      call.framesBefore ??= pacer.added;
+      if (pacer.finished < call.framesBefore) return undefined;
+    }
     this.told = acknowledged;
     this.sent++;
-    this.adapt(call);
     call.mayHaveRun = true;
     const mark = call.mark === 0n || call.mark === this.epoch ? null : call.mark;
-    const value = { sequence: call.sequence, acknowledged, mark, action: this.action(call) };
+    const value = {
+      sequence: call.sequence,
+      acknowledged,
+      mark,
+      action: this.action(call, address),
+    };
     return { tag: "Request", value };
   }
 
@@ -763,16 +780,21 @@ export class Calls {
     return true;
   }
 
-  private action(call: Pending): wire.Action {
+  /** It is found for each attempt, since a publish may come between two. Only a call that is to run has one. */
+  private address(call: Pending): Address | null {
     const { work, definition, intent } = call;
-    if (!work || intent !== "Run") return { tag: "Refuse", value: { tag: "Cancelled" } };
-    if ("module" in work) return { tag: "Publish", value: work };
-    // Found for each attempt, since a publish may come between two.
+    if (!work || intent !== "Run" || "module" in work) return null;
     const target = this.catalog.answeringAlike(definition, call.target?.version);
     call.target = target ?? call.target;
     const converted = target?.convert(work.arguments);
     const id = target && converted ? target.version.id : NO_SUCH_CALL;
-    const value = { call: id, arguments: converted ?? work.arguments };
+    return { call: id, arguments: converted ?? work.arguments };
+  }
+
+  private action(call: Pending, value: Address | null): wire.Action {
+    const { work, intent } = call;
+    if (work && intent === "Run" && "module" in work) return { tag: "Publish", value: work };
+    if (!value) return { tag: "Refuse", value: { tag: "Cancelled" } };
     const expires = call.expires(this.clock);
     return expires !== null
       ? { tag: "ExpiringCall", value: { ...value, expires } }

@@ -9,6 +9,8 @@ const BACKLOG_BYTES_MAX = 16 << 20;
 type Work = (deadline: number) => boolean;
 
 export class Pacer {
+  /** How many pieces of work have been added. */
+  added = 0;
   private readonly backlog: { readonly bytes: number; readonly work: Work }[] = [];
   private backlogBytes = 0;
   private periodEnd = 0;
@@ -17,10 +19,16 @@ export class Pacer {
 
   constructor(private readonly budgetMs: number) {}
 
+  /** How many of those are done or forgotten. */
+  get finished(): number {
+    return this.added - this.backlog.length;
+  }
+
   /** Does `work` now if the budget allows, and else after all that is waiting. */
   add(bytes: number, work: Work): void {
     this.backlog.push({ bytes, work });
     this.backlogBytes += bytes;
+    this.added++;
     this.run();
   }
 

@@ -442,7 +442,7 @@ export class Session {
     }
     const messages = [];
     for (const source of calls.isSwitching ? [] : [subscriptions, calls, questions]) {
-      const next = () => source.next(subscriptions);
+      const next = () => source.next(subscriptions, this.pacer);
       for (let message = next(); message; message = next()) messages.push(message);
     }
     const hasRequest = messages.some(({ tag }) => tag === "Request");

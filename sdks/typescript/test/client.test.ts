@@ -397,6 +397,21 @@ test("a burst is applied as whole transactions within a frame's budget", async (
   assert.deepEqual(endings, ["node"], "the node's reason comes before the socket's end");
 });
 
+test("a call that the schema lacks waits for the frames that the budget holds back", async (context) => {
+  const { socket, client } = await live(context, { frameBudgetMs: 0 });
+  const burst = new Frame(10);
+  for (let paid = 1; paid <= 10; paid++) burst.transaction().update(hero(1, 100 - paid));
+  const access = { tag: "Anyone" } as const;
+  const calls = [{ id: 7, name: "new", parameters: [], value: "i8", error: "i8", access }] as const;
+  const schema = { tables: [], calls };
+  socket.receive(burst.message({ tag: "Schema", value: { hash: 9n, schema } }));
+  client.send(new CallDef("new", [], "i8", "i8"), {});
+  const request = () => socket.sent.flatMap((it) => (it.tag === "Request" ? [it.value] : []))[0];
+  while (!request()) await new Promise(setImmediate);
+  const value = { call: 7, arguments: new Uint8Array() };
+  assert.deepEqual(request()?.action, { tag: "Call", value });
+});
+
 test("a call with 8-bit integers is converted for a world with wider ones", async (context) => {
   const { socket, client } = await live(context);
   const small = new CallDef<{ tiles: Uint8Array }, number>("lay", [["tiles", "bytes"]], "i8", "i8");

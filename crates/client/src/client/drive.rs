@@ -78,6 +78,10 @@ pub(super) struct Session {
     pub last_was_packed: bool,
     /// When the calls that a limit of 0 holds are refused.
     pub refusal_due: Option<Moment>,
+    /// Whether frames may have come that are yet to be applied.
+    pub is_behind: bool,
+    /// Since when a call has waited for those, as only a new schema could let it run.
+    pub call_held_since: Option<Moment>,
     wish: Option<Wish>,
     /// The program asked to reconnect while a logout was under way, which ends first.
     reopens: bool,
@@ -121,6 +125,8 @@ impl Session {
             awaits_rest: false,
             last_was_packed: false,
             refusal_due: None,
+            is_behind: false,
+            call_held_since: None,
             wish: None,
             reopens: false,
             must_disconnect: false,
@@ -245,6 +251,20 @@ impl Client {
         let watching = session.listening || session.phase == Phase::Closing;
         (watching && session.is_connected())
             .then(|| session.heard_at + session.patience + session.upload_patience)
+    }
+
+    #[cfg(feature = "net")]
+    #[inline]
+    pub(crate) fn set_behind(&mut self, is_behind: bool) {
+        let session = &mut self.session;
+        session.is_behind = is_behind;
+        session.has_work |= session.call_held_since.take_if(|_| !is_behind).is_some();
+    }
+
+    #[cfg(feature = "net")]
+    #[inline]
+    pub(crate) fn call_held_since(&self) -> Option<Moment> {
+        self.session.call_held_since
     }
 
     /// Whether the next poll gives the node up, unless something is heard first.

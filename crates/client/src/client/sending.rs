@@ -117,6 +117,12 @@ impl Client {
                 if catalog.is_some_and(|catalog| rest.queries.holds_up(call, catalog)) {
                     return None;
                 }
+                if self.session.is_behind
+                    && catalog.is_some_and(|it| rest.calls.is_next_unknown_to(it))
+                {
+                    self.session.call_held_since.get_or_insert(now);
+                    return None;
+                }
                 let request = rest.calls.next_request(now, &rest.clock, catalog);
                 request.inspect(|_| {
                     rest.link_patience.called(now);

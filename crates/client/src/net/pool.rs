@@ -83,6 +83,7 @@ impl Pool {
             now: Moment(0),
             deadline: None,
             only_sends: false,
+            has_looked: false,
         };
         Ok(Pool {
             waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKER)?)),
@@ -286,6 +287,7 @@ impl Pool {
         mut handler: impl FnMut(ClientId, &mut Client, Event<'_>),
     ) -> io::Result<()> {
         let mut handled = false;
+        self.shared.has_looked = false;
         self.serve_waiting(|id, client, event| {
             handled = true;
             handler(id, client, event);
@@ -327,6 +329,7 @@ impl Pool {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.read_clock(),
         }
+        self.shared.has_looked = true;
         // Visiting every slot first lets the processor fetch them side by side.
         for event in &self.events {
             let at = event.token().0 & !(UDP_TOKEN | NEXT_TOKEN);
@@ -348,8 +351,9 @@ impl Pool {
     }
 
     /// Sends what is waiting. It does not wait, and leaves what has come for the next poll.
+    /// A call that fits no call of the last poll's schema is left for that too, as it may bring a new one.
     pub fn flush(&mut self, handler: impl FnMut(ClientId, &mut Client, Event<'_>)) {
-        self.shared.only_sends = true;
+        (self.shared.only_sends, self.shared.has_looked) = (true, false);
         self.serve_waiting(handler);
         self.shared.only_sends = false;
     }
@@ -449,8 +453,9 @@ impl Pool {
         slot.serve(Token(at), &mut self.shared, &mut handler);
 
         let socket = slot.socket.as_ref();
-        let has_input = slot.backlog.is_some() || socket.is_some_and(|socket| socket.has_input());
-        slot.queued = slot.reading && has_input || slot.client.is_interrupted();
+        slot.queued = slot.reading && slot.has_input()
+            || slot.client.is_interrupted()
+            || slot.client.call_held_since().is_some();
         if slot.queued {
             self.queue.push(at);
         }

@@ -10,8 +10,11 @@ use mio::{Registry, Token};
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use worldkeep_schema::{Burst, CacheLine, Moment};
+
+/// For how long a call that the schema lacks waits for a client that is still applying frames.
+const CALL_HOLD_MAX: Duration = Duration::from_secs(1);
 
 /// What all the slots of a pool use in turn.
 pub(super) struct Shared {
@@ -29,6 +32,8 @@ pub(super) struct Shared {
     pub deadline: Option<Instant>,
     /// Set during a flush, which applies nothing.
     pub only_sends: bool,
+    /// Whether this poll has asked the system which sockets have input.
+    pub has_looked: bool,
 }
 
 impl Shared {
@@ -119,10 +124,19 @@ impl Slot {
         {
             self.client.measured_round_trip(round_trip);
         }
+        let may_hold =
+            (self.client.call_held_since()).is_none_or(|at| shared.now.since(at) < CALL_HOLD_MAX);
+        let is_behind = !shared.has_looked || may_hold && self.has_input();
+        self.client.set_behind(self.reading && is_behind);
         self.drive(token, shared, handler);
         if self.tend_move(token, shared) {
             self.drive(token, shared, handler);
         }
+    }
+
+    #[inline]
+    pub fn has_input(&self) -> bool {
+        self.backlog.is_some() || self.socket.as_ref().is_some_and(Socket::has_input)
     }
 
     /// Does all that the client asks for.

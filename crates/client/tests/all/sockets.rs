@@ -272,6 +272,68 @@ fn a_call_after_a_pause_goes_by_a_schema_that_came_meanwhile() {
     }
 }
 
+#[test]
+fn a_call_that_the_schema_lacks_is_not_sent_ahead_of_the_frames_that_have_come() {
+    for has_budget in [false, true] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut config = Config::new([format!("ws://{}", listener.local_addr().unwrap())]);
+        config.silence_max = PATIENCE;
+        let greeter = std::thread::spawn(move || {
+            let mut socket = tungstenite::accept(listener.accept().unwrap().0).unwrap();
+            socket.get_ref().set_nodelay(true).unwrap();
+            socket.read().unwrap();
+            let greeting = Frame::from(0)
+                .message(welcome(1, 1, 0))
+                .message(schema(7, Type::U8))
+                .block(5, true, &[], Frame::default());
+            socket.send(Message::Binary(greeting.0.into())).unwrap();
+            socket
+        });
+        let mut connection =
+            Connection::connect_with(config, SocketOptions::default(), PATIENCE).unwrap();
+        let mut socket = greeter.join().unwrap();
+        let burst = (0..BURST).fold(Frame::from(5), |it, _| it.transaction(1, &[]));
+        let news = burst.message(schema(8, Type::U32));
+        socket.send(Message::Binary(news.0.into())).unwrap();
+        await_delivery(socket.get_ref());
+        let node =
+            std::thread::spawn(move || socket.read().map(|it| (it.into_data(), socket)).unwrap());
+        connection.client_mut().call(&Pay { amount: 1000 }).unwrap();
+        connection.flush(|_, _| {}).unwrap();
+        let started = Instant::now();
+        while !node.is_finished() {
+            assert!(started.elapsed() < PATIENCE);
+            match has_budget {
+                true => _ = connection.poll_within(Duration::ZERO, |_, _| {}).unwrap(),
+                false => connection.poll(Duration::ZERO, |_, _| {}).unwrap(),
+            }
+        }
+        let sent = ClientMessage::from_bytes(&node.join().unwrap().0).unwrap();
+        let ClientMessage::Request(request) = sent else {
+            panic!("{sent:?}");
+        };
+        let (call, arguments) = (CallId(8), 1000_u32.to_bytes());
+        assert_eq!(request.action, Action::Call { call, arguments });
+    }
+}
+
+/// Waits until the other end's kernel has all that was written.
+fn await_delivery(stream: &std::net::TcpStream) {
+    #[cfg(target_os = "linux")]
+    loop {
+        let (socket, mut unconfirmed) = (std::os::fd::AsRawFd::as_raw_fd(stream), 0);
+        // SAFETY: this request writes one `int`.
+        assert_eq!(
+            unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut unconfirmed) },
+            0
+        );
+        if unconfirmed == 0 {
+            return;
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
 /// How many transactions [`paying_node`] sends at a time.
 const BURST: u64 = 10;
 

@@ -53,6 +53,9 @@ namespace Worldkeep
         /// <summary>If so, a long message would look like silence.</summary>
         public virtual bool HearsOnlyWholeMessages => false;
 
+        /// <summary>Whether the last poll's deadline left some of what had come undecoded.</summary>
+        public virtual bool HasPaused => false;
+
         /// <summary>The step that says why may still be waiting.</summary>
         public bool HasEnded => hasEnded;
 

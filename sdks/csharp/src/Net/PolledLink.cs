@@ -50,6 +50,8 @@ namespace Worldkeep
 
         public override bool HearsOnlyWholeMessages => true;
 
+        public override bool HasPaused => Decoder.IsPaused;
+
         public override void Poll(double deadline)
         {
             if (HasEnded || IsClosed) return;

@@ -437,11 +437,18 @@ namespace Worldkeep
             return true;
         }
 
-        /// <summary>The version is found for each attempt, since a publish may come between two.</summary>
+        /// <summary>Whether the next request is a call that this schema lacks, or whose arguments do not fit it.</summary>
+        public bool IsNextUnknownTo(Catalog catalog) => FirstUnsent is { Intent: Intent.Run, IsPublish: false, Body: not null } request
+            && VersionFor(request, catalog)?.Convert(request.Body) == null;
+
+        /// <summary>It is found for each attempt, since a publish may come between two.</summary>
+        private static Target VersionFor(Request request, Catalog catalog) =>
+            catalog?.WithId(request.Signature, request.Target?.Id)
+            ?? catalog?.AnsweringIn(request.Signature, request.Target?.Types ?? request.Signature);
+
         private void WriteCall(Writer writer, Request request, Catalog catalog)
         {
-            var own = request.Signature;
-            var target = catalog?.WithId(own, request.Target?.Id) ?? catalog?.AnsweringIn(own, request.Target?.Types ?? own);
+            var target = VersionFor(request, catalog);
             request.Target = target ?? request.Target;
             byte[] arguments = target?.Convert(request.Body);
             long? expires = request.Expires(clock);

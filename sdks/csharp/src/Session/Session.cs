@@ -344,6 +344,9 @@ namespace Worldkeep
 
         private bool WriteRequest()
         {
+            // A new schema may wait behind rows that the budget has left undecoded. Only a call that needs one pays for them.
+            if (link.HasPaused && Requests.IsNextUnknownTo(link.Decoder.NewestCatalog ?? Requests.Catalog))
+                link.Poll(double.PositiveInfinity);
             // A call that is written into an ended link would count as sent, and so could not follow a new schema.
             if (MustReadAhead() || link.HasEnded) return false;
             // The world would refuse a call under an id that it has given up. The outcome comes after the schema's step.
