@@ -80,11 +80,11 @@ fn field_names(fields: &[Field], taken: &[&str]) -> Vec<String> {
     members(fields.iter().map(|field| &field.name), taken)
 }
 
-/// C# 9 starts every field of a struct as zero. So a field that a call sends, and whose default is
-/// something else, is a property that knows whether it was set.
-fn default_of_property(field: &Field, is_sent: bool) -> Option<&[u8]> {
+/// C# 9 starts every field of a struct as zero. So a field whose default is something else is a
+/// property that knows whether it was set.
+fn default_of_property(field: &Field) -> Option<&[u8]> {
     let is_zero = |bytes: &[u8]| starts_as_zeros(&field.ty) && bytes.iter().all(|&it| it == 0);
-    (field.default.as_deref()).filter(|bytes| is_sent && !is_zero(bytes))
+    (field.default.as_deref()).filter(|bytes| !is_zero(bytes))
 }
 
 /// Whether the type's `default` in C# is encoded as zeros. A null cannot be encoded.
@@ -105,10 +105,9 @@ fn byte_array(bytes: &[u8]) -> String {
 }
 
 fn declare_fields(names: &Names, fields: &[Field], members: &[String]) -> Vec<String> {
-    let is_sent = names.are_sent(fields);
     let declare = |(field, member): (&Field, &String)| {
         let ty = spell(names, &field.ty);
-        let Some(default) = default_of_property(field, is_sent).map(byte_array) else {
+        let Some(default) = default_of_property(field).map(byte_array) else {
             return format!("public {ty} {member};");
         };
         let (given, codec) = (format!("given{member}"), describe(names, &field.ty));
@@ -132,10 +131,9 @@ fn describe_fields(
     fields: &[Field],
     members: &[String],
 ) -> impl Iterator<Item = String> {
-    let is_sent = names.are_sent(fields);
     (fields.iter().zip(members)).map(move |(field, member)| {
         let (codec, name) = (describe(names, &field.ty), &field.name);
-        let (codec, member) = match default_of_property(field, is_sent).map(byte_array) {
+        let (codec, member) = match default_of_property(field).map(byte_array) {
             Some(default) => (
                 format!("{codec}.WithDefault({default})"),
                 format!("given{member}"),
@@ -427,6 +425,19 @@ fn a_default_of_zeros_is_kept_for_a_struct_whose_fields_have_other_defaults() {
         ..Field::new("it", ty)
     };
     let parameter = |own| defaulted(Type::structure("Tip", vec![defaulted(Type::U32, own)]), 0);
-    assert_eq!(default_of_property(&parameter(50), true), Some(&[0][..]));
-    assert_eq!(default_of_property(&parameter(0), true), None);
+    assert_eq!(default_of_property(&parameter(50)), Some(&[0][..]));
+    assert_eq!(default_of_property(&parameter(0)), None);
+}
+
+#[test]
+fn a_row_that_no_call_sends_starts_at_its_defaults() {
+    use worldkeep_conformance_module::MODULE;
+    use worldkeep_logic::{Compiler, NativeCompiler, native_module};
+    let game = NativeCompiler::new()
+        .with(&MODULE)
+        .compile(&native_module(&MODULE));
+    let mut schema = game.unwrap().description().schema.clone();
+    schema.calls.clear();
+    let getter = "givenLuck.Value : this.Luck = Sdk::Codec.U8.Decode(new byte[] { 7 })";
+    assert!(write(&schema).unwrap().contains(getter));
 }

@@ -72,11 +72,6 @@ impl<'a> Names<'a> {
         named.map(|named| named.name.as_str())
     }
 
-    /// Whether these are a call's parameters, or the fields of a type inside them.
-    pub fn are_sent(&self, fields: &[Field]) -> bool {
-        (self.calls.iter()).any(|(_, call)| is_or_contains(&call.parameters, fields))
-    }
-
     fn take(&mut self, wanted: &str, suffix: &str) -> String {
         take_name(&mut self.taken, wanted, suffix)
     }
@@ -127,18 +122,6 @@ impl<'a> Names<'a> {
         };
         self.types.push(NamedType { name, ty, is_row });
     }
-}
-
-fn is_or_contains(outer: &[Field], fields: &[Field]) -> bool {
-    fn contains(ty: &Type, fields: &[Field]) -> bool {
-        match ty {
-            Type::Option(inner) | Type::List(inner) => contains(inner, fields),
-            Type::Array(element, _) => contains(element, fields),
-            Type::Struct(inner) | Type::Enum(inner) => is_or_contains(&inner.fields, fields),
-            _ => false,
-        }
-    }
-    outer == fields || outer.iter().any(|it| contains(&it.ty, fields))
 }
 
 /// A name like `wanted` that was not in `taken`, and now is.

@@ -40,6 +40,9 @@ namespace Worldkeep.Tests
             Check.Equal("7 7 0 0", $"{unset.Luck} {Sent(new Train { Traits = unset.Traits })} {zero.Luck} {Sent(zero)}");
         }
 
+        public static void ARowThatAPredictionBuildsStartsAtItsDefaults() =>
+            Check.Equal("7 0", $"{new Pet { Id = 1 }.Luck} {new Pet { Luck = 0 }.Luck}");
+
         public static void AnEnumHasTheGamesNumbersAndIsSentByPosition()
         {
             Check.Equal((1, 2, 10), ((int)Tier.Wood, (int)Tier.Iron, (int)Tier.Gold));
