@@ -140,6 +140,9 @@ pub enum Input {
         epoch: u64,
         discard: Discard,
     },
+    /// Only has itself refused, like an `Open`. A node that has applied the receipt has every commit
+    /// from before it asked.
+    Barrier(Attachment),
 }
 
 #[derive(Clone, Debug, PartialEq)]

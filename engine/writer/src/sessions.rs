@@ -241,6 +241,9 @@ impl Writer {
                 }
             }
             Input::Claims(attachment, ref claims) => self.hear_claims(attachment, claims, when)?,
+            Input::Barrier(attachment) => {
+                (self.ledger).record(&Cause::OpenRefused(attachment, CloseReason::StreamGone));
+            }
             Input::OpenWorld => self.lead.opens_world = true,
             Input::SkipStreams => {
                 if is_early_stream(self.world().next_stream()) {

@@ -176,6 +176,7 @@ impl CommittedState {
                 }
             }
             Receipt::OpenRefused { attachment, reason } => {
+                self.logins.note_refusal(attachment);
                 let world = &self.loaded.as_ref().expect("a record was applied").world;
                 if let Some((connection, greeting)) = self.logins.opener(attachment) {
                     let reason = match reason {

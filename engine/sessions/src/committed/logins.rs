@@ -4,11 +4,12 @@
 //! its lease runs out and the primary ends its sessions, so none is ever left behind.
 
 use super::late_hellos::PROMPT;
+use super::unissued_streams::UnissuedStreams;
 use crate::messages::Greeting;
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use worldkeep_schema::{Codec, Moment, Principal, StreamId};
+use worldkeep_schema::{Codec, Identity, Moment, Principal, StreamId};
 use worldkeep_state::{Attachment, Input, Seen, SessionStatus, World};
 use worldkeep_views::{ConnectionId, FlatMap};
 
@@ -26,6 +27,7 @@ pub(super) struct Logins {
     by_stream: FlatMap<ConnectionId>,
     /// Keyed by stream and epoch. The value says whether the client said goodbye.
     detaching: BTreeMap<(StreamId, u64), bool>,
+    unissued_streams: UnissuedStreams,
     inputs: Vec<u8>,
     resend_after: Duration,
     resend_at: Moment,
@@ -93,6 +95,7 @@ impl Logins {
             given_up: BTreeSet::new(),
             by_stream: FlatMap::default(),
             detaching: BTreeMap::new(),
+            unissued_streams: UnissuedStreams::default(),
             inputs: Vec::new(),
             resend_after,
             resend_at: Moment(0),
@@ -256,6 +259,33 @@ impl Logins {
         let claims = Codec::from_bytes(&self.logins[&connection].claims).expect("it encoded them");
         Input::Claims(attachment, claims).encode(&mut self.inputs);
         Some(connection)
+    }
+
+    /// Whether a stream above all that this node knows is surely not the world's. If not, it finds out.
+    pub fn is_unissued(&mut self, now: Moment, asker: Identity, stream: StreamId) -> bool {
+        let is_proved = self
+            .unissued_streams
+            .is_proved((asker, stream), self.last_serial);
+        if !is_proved
+            && self
+                .unissued_streams
+                .begin_barrier(now, self.last_serial + 1)
+        {
+            self.last_serial += 1;
+            let (node_boot, connection) = (self.node_boot, self.last_serial);
+            Input::Barrier(Attachment {
+                node_boot,
+                connection,
+            })
+            .encode(&mut self.inputs);
+        }
+        is_proved
+    }
+
+    pub fn note_refusal(&mut self, attachment: Attachment) {
+        if attachment.node_boot == self.node_boot {
+            self.unissued_streams.note_refusal(attachment.connection);
+        }
     }
 
     pub fn resend_all(&mut self) {

@@ -15,6 +15,7 @@ mod reads;
 mod schemas;
 mod suspended;
 mod turns;
+mod unissued_streams;
 mod welcome;
 
 pub use apply::Taken;

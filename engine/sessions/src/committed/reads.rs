@@ -89,8 +89,15 @@ impl CommittedState {
     }
 
     pub(super) fn look_up(&mut self, connection: ConnectionId, request: RequestId) {
-        let world = self.world().expect("logins need a world");
-        let (found, origin) = look_up(world, self.principal_of(connection).identity, request);
+        let asker = self.principal_of(connection).identity;
+        let world = &self.loaded.as_ref().expect("logins need a world").world;
+        // Another node may have seen this stream issued before this one has.
+        let may_be_new = request.stream >= world.next_stream()
+            && !self.logins.is_unissued(self.now, asker, request.stream);
+        let (found, origin) = match may_be_new {
+            true => (Found::Pending, Origin::default()),
+            false => look_up(world, asker, request),
+        };
         let found = ServerMessage::Found {
             request,
             found,
@@ -108,8 +115,6 @@ impl CommittedState {
 
 fn look_up(world: &World, asker: Identity, request: RequestId) -> (Found, Origin) {
     let found = match world.stream(request.stream) {
-        // Another node may have seen this stream issued before this one has.
-        None if request.stream >= world.next_stream() => Found::Pending,
         Some(stream) if stream.owner() == asker => {
             if request.sequence >= stream.next_sequence() - 1 && stream.has_ended() {
                 let (call, mark) = (None, Stream::END_MARK);

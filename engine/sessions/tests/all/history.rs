@@ -2,7 +2,7 @@
 
 use crate::rig::{Heard, NOTES, Peer, Rig, WORLD, hello};
 use worldkeep_protocol::*;
-use worldkeep_schema::{Offset, StreamId};
+use worldkeep_schema::{Offset, RequestId, StreamId};
 use worldkeep_sessions::{Config, ViewsConfig};
 
 /// Player 1 joins in term 1, and another player then makes commits in `term`.
@@ -154,4 +154,28 @@ fn nobody_resumes_from_before_its_stream_or_a_purge() {
     rig.run_ms(3);
     assert!(!resumes(&mut rig, old, early));
     assert!(resumes(&mut rig, old, purged_at));
+}
+
+#[test]
+fn a_look_up_finds_that_an_erased_historys_stream_is_gone() {
+    let mut rig = Rig::new(Default::default());
+    let asker = rig.join(hello(1, &[]));
+    // An erased term may have skipped more IDs than the one that took its place.
+    let stream = StreamId(rig.world().next_stream().0 + (1 << 30));
+    for _ in 0..2 {
+        rig.send(
+            asker,
+            &ClientMessage::Lookup(RequestId {
+                stream,
+                sequence: 1,
+            }),
+        );
+        rig.run_ms(20_000);
+    }
+    let answers = (rig.heard(asker).messages.into_iter()).filter_map(|it| match it {
+        ServerMessage::Found { found, .. } => Some(found),
+        _ => None,
+    });
+    // Before a commit, the node cannot know that it is not behind.
+    assert_eq!(Vec::from_iter(answers), [Found::Pending, Found::Gone]);
 }

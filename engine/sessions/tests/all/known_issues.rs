@@ -2,8 +2,7 @@
 
 use crate::rig::{NOTES, Rig, hello};
 use crate::stalls::{calling, milliseconds_to_outcome_beside};
-use worldkeep_protocol::{ClientMessage, CloseReason, Found, ServerMessage};
-use worldkeep_schema::{RequestId, StreamId};
+use worldkeep_protocol::CloseReason;
 
 /// A reader at 100 Mbit/s watches so many ticks of 6 MB, a tenth of a second apart.
 fn close_reason_after_large_ticks(ticks: usize) -> Option<CloseReason> {
@@ -44,37 +43,5 @@ fn a_slow_view_keeps_up_on_a_busy_node() {
     assert!(
         beside_crowd < 2000,
         "a move takes seconds to show: {beside_crowd} ms"
-    );
-}
-
-#[test]
-#[should_panic(expected = "it stays pending")]
-fn a_look_up_finds_that_an_erased_historys_stream_is_gone() {
-    let mut rig = Rig::new(Default::default());
-    let asker = rig.join(hello(1, &[]));
-    // An erased term may have skipped more IDs than the one that took its place.
-    let stream = StreamId(rig.world().next_stream().0 + (1 << 30));
-    for _ in 0..2 {
-        rig.send(
-            asker,
-            &ClientMessage::Lookup(RequestId {
-                stream,
-                sequence: 1,
-            }),
-        );
-        rig.run_ms(20_000);
-    }
-    let is_gone = |it: &_| {
-        matches!(
-            it,
-            ServerMessage::Found {
-                found: Found::Gone,
-                ..
-            }
-        )
-    };
-    assert!(
-        rig.heard(asker).messages.iter().any(is_gone),
-        "it stays pending"
     );
 }
