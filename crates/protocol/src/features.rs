@@ -24,6 +24,8 @@ impl Features {
     /// Only in a Hello, which then has `signed_in_at`. The client has had a Welcome on this stream, or
     /// on one that is gone, and has not stopped since. So it is `Denied` if the game has ended its session.
     pub const CONTINUES: Features = Features(256);
+    /// Packed frames have their whole count, and not only its low seven bits.
+    pub const WHOLE_COUNTS: Features = Features(512);
     /// All that a node offers.
     pub const OFFERED: Features = Features(
         Self::SHORT_PARTS.0
@@ -32,7 +34,8 @@ impl Features {
             | Self::MOVES.0
             | Self::PACKED.0
             | Self::HOLD_HELLO.0
-            | Self::SIGN_INS.0,
+            | Self::SIGN_INS.0
+            | Self::WHOLE_COUNTS.0,
     );
 
     pub fn has(self, feature: Features) -> bool {

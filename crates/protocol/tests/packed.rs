@@ -4,12 +4,18 @@ mod traffic;
 
 use traffic::{Script, Traffic};
 use worldkeep_protocol::packed::{Layouts, PLAIN_BYTES_MAX, Packer, Room, UnpackError, Unpacker};
-use worldkeep_protocol::{Block, Millis, Parts, ServerMessage, ops};
+use worldkeep_protocol::{Block, Features, Millis, Parts, ServerMessage, ops};
 use worldkeep_schema::{Codec, Offset, Reader, TableId, Type};
 
+fn pack(traffic: &Traffic) -> Vec<Vec<u8>> {
+    pack_for(Features::WHOLE_COUNTS, traffic);
+    pack_for(Features::PACKED, traffic)
+}
+
 /// Checks that each message unpacks to its frame.
-fn pack(Traffic { shapes, frames }: &Traffic) -> Vec<Vec<u8>> {
-    let (mut packer, mut unpacker, mut room) = <(Packer, Unpacker, Room)>::default();
+fn pack_for(features: Features, Traffic { shapes, frames }: &Traffic) -> Vec<Vec<u8>> {
+    let (mut packer, (mut unpacker, mut room)) =
+        (Packer::new(features), <(Unpacker, Room)>::default());
     let layouts = Layouts::new(shapes);
     let each = |frame: &Vec<u8>| {
         let message = packer.pack(frame, &layouts, &mut room).to_vec();
@@ -170,24 +176,17 @@ fn a_missing_or_doubled_frame_is_noticed_whatever_its_offsets() {
     }
 }
 
-/// Expected to fail, as docs/known-issues.md says.
 #[test]
-#[should_panic(expected = "the loss is not noticed")]
-fn a_run_of_128_missing_frames_is_noticed() {
-    let mut script = Script::default();
-    script.add_table(1, &[Type::U8], &[0]);
-    for id in 0..200 {
-        script.start_frame();
-        script.transaction(5000, 0, &[]);
-        script.change(0, None, Some(&[id]));
-    }
+fn a_run_of_missing_frames_is_noticed_whatever_its_length() {
     let (mut unpacker, room) = (Unpacker::default(), &mut Room::default());
-    let messages = pack(&script.traffic);
+    let messages = pack_for(Features::WHOLE_COUNTS, &traffic::inserts(70_000));
     for message in &messages[..50] {
         unpacker.unpack(message, room).unwrap();
     }
-    let next = unpacker.unpack(&messages[50 + 128], room);
-    assert_eq!(next, Err(UnpackError::Gap), "the loss is not noticed");
+    for message in &messages[51..] {
+        let next = unpacker.clone().unpack(message, room);
+        assert_eq!(next, Err(UnpackError::Gap), "the loss is not noticed");
+    }
 }
 
 #[test]

@@ -25,6 +25,7 @@ export const Feature = {
   HoldHello: 64n,
   SignIns: 128n,
   Continues: 256n,
+  WholeCounts: 512n,
 } as const;
 
 /** The low three bits of an item's header. */

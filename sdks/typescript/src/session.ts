@@ -300,6 +300,7 @@ export class Session {
         wire.Feature.ShortParts |
         wire.Feature.Clock |
         wire.Feature.Packed |
+        wire.Feature.WholeCounts |
         wire.Feature.Moves |
         wire.Feature.SignIns |
         (calls.signedInAt !== null ? wire.Feature.Continues : 0n) |

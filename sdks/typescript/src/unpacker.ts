@@ -5,6 +5,8 @@ import { BitReader, bitLength, Series } from "./bits.js";
 
 /** With a 0 after it, this starts a packed frame that names its offset. */
 const PREFIX = 0x83;
+/** In its place on a connection whose frames have their whole count. */
+const WHOLE_COUNT_PREFIX = 0x84;
 /** From this offset on, no plain frame starts with a byte below it. */
 const SHORT_START_MIN = 0x80;
 const PLAIN_BYTES_MAX = 8 << 10;
@@ -17,6 +19,8 @@ const SHORT_COPY_MAX = 128;
 
 const Action = { Copy: 0, TagLength: 1, Forget: 2, New: 3, NewLike: 4, Fill: 6 } as const;
 
+const gap = () => new DecodeError("a packed frame does not continue from the last one");
+
 const input = new BitReader();
 /** Frames are cut from this one after another, since an array for each would cost more than unpacking. */
 let out = new Uint8Array(0);
@@ -27,7 +31,8 @@ export class Unpacker {
   /** Where the last packed frame ended, as far as its heads tell. */
   private offset = 0;
   private hasShortStarts = false;
-  /** Of packed frames, mod 128. */
+  private hasWholeCounts = false;
+  /** Of packed frames. */
   private count = 0;
   private tagLength = 0;
   private spanMs = 0;
@@ -46,17 +51,15 @@ export class Unpacker {
   unpack(frame: Uint8Array): Uint8Array {
     const first = frame[0] ?? PREFIX;
     let countAt = 0;
-    if (first === PREFIX && frame[1] === 0) {
+    if ((first === PREFIX || first === WHOLE_COUNT_PREFIX) && frame[1] === 0) {
+      this.hasWholeCounts = first === WHOLE_COUNT_PREFIX;
       const reader = new Reader(frame);
       reader.skip(2);
       this.offset = reader.number();
       this.hasShortStarts ||= this.offset >= SHORT_START_MIN;
       countAt = reader.position;
     } else if (first >= SHORT_START_MIN || !this.hasShortStarts) return frame;
-    if (frame[countAt] !== this.count)
-      throw new DecodeError("a packed frame does not continue from the last one");
-    this.count = (this.count + 1) % SHORT_START_MIN;
-    input.start(frame, countAt + 1);
+    input.start(frame, this.checkCount(frame, countAt));
 
     if (length + PLAIN_BYTES_MAX + STEP_BYTES_MAX > out.length) {
       out = new Uint8Array(4 * PLAIN_BYTES_MAX);
@@ -67,6 +70,17 @@ export class Unpacker {
     writeOffset(this.offset);
     while (input.hasMore()) this.step(start + PLAIN_BYTES_MAX);
     return out.subarray(start, length);
+  }
+
+  /** Returns where it ends. */
+  private checkCount(frame: Uint8Array, at: number): number {
+    const count = this.count++;
+    if (frame[at] !== count % SHORT_START_MIN) throw gap();
+    if (!this.hasWholeCounts) return at + 1;
+    const reader = new Reader(frame);
+    reader.skip(at + 1);
+    if (reader.number() !== Math.floor(count / SHORT_START_MIN)) throw gap();
+    return reader.position;
   }
 
   private step(lengthMax: number): void {

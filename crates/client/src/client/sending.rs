@@ -23,7 +23,12 @@ impl Client {
         rest.questions.ask_again();
         rest.token_is_new = false;
         let mut hello = Hello {
-            features: Features(Features::CLOCK.0 | Features::PACKED.0 | Features::SIGN_INS.0),
+            features: Features(
+                Features::CLOCK.0
+                    | Features::PACKED.0
+                    | Features::WHOLE_COUNTS.0
+                    | Features::SIGN_INS.0,
+            ),
             presence: rest.presence,
             resume: rest.calls.resume(offset, &rest.token),
             schema_hash: rest.catalog.as_ref().map_or(0, |catalog| catalog.hash),

@@ -27,6 +27,8 @@ pub const PLAIN_BYTES_MAX: usize = 8 << 10;
 
 /// Starts a packed frame that names its offset. Like a part's prefix, it is no varint's shortest form.
 const PREFIX: [u8; 2] = [0x83, 0];
+/// In its place on a connection with [whole counts](crate::Features::WHOLE_COUNTS).
+const WHOLE_COUNT_PREFIX: [u8; 2] = [0x84, 0];
 /// From this offset on, no plain frame starts with a byte below it. So a packed one may.
 const SHORT_START_MIN: u64 = 0x80;
 
@@ -49,8 +51,9 @@ struct Memory {
     /// Whether a packed frame has named a high enough offset. `offset` cannot tell, since a packer with
     /// the wrong layouts may take any bytes for a head.
     has_short_starts: bool,
-    /// Of packed frames, mod 128. Each one repeats it, so that a client notices if one is missing or doubled.
-    count: u8,
+    /// Of packed frames. Each one repeats it, so that a client notices if one is missing or doubled.
+    count: u64,
+    has_whole_counts: bool,
     heads: heads::Heads,
     patterns: patterns::Patterns,
     last_pattern: u16,
@@ -59,8 +62,12 @@ struct Memory {
 }
 
 impl Memory {
+    /// The byte that every packed frame has, and the rest of a whole count.
     #[inline(always)]
-    fn count_frame(&mut self) {
-        self.count = (self.count + 1) % SHORT_START_MIN as u8;
+    fn split_count(&self) -> (u8, Option<u64>) {
+        let rest = self
+            .has_whole_counts
+            .then_some(self.count / SHORT_START_MIN);
+        ((self.count % SHORT_START_MIN) as u8, rest)
     }
 }

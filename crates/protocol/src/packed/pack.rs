@@ -6,8 +6,8 @@ use super::items::{Item, Layouts, Operation};
 use super::learner::{Guesses, Index, RowAccount, first_width, next_width};
 use super::patterns::{WORDS_MAX, Word, first_bytes, hole_bits, overwrite, word_of};
 use super::processor::Processor;
-use super::{Memory, PLAIN_BYTES_MAX, PREFIX, SHORT_START_MIN, action};
-use crate::ops;
+use super::{Memory, PLAIN_BYTES_MAX, PREFIX, SHORT_START_MIN, WHOLE_COUNT_PREFIX, action};
+use crate::{Features, ops};
 use worldkeep_schema::{Burst, Reader};
 
 /// A connection's patterns take at most 32 KiB of a node's memory.
@@ -39,6 +39,13 @@ enum Choice {
 }
 
 impl Packer {
+    /// For a client whose Hello had these features.
+    pub fn new(features: Features) -> Self {
+        let mut packer = Packer::default();
+        packer.memory.has_whole_counts = features.has(Features::WHOLE_COUNTS);
+        packer
+    }
+
     /// Returns the message to send, which is `frame` itself if that is too long or has nothing to pack.
     /// Once a message is dropped, no later one can be unpacked.
     pub fn pack<'a>(&mut self, frame: &'a [u8], layouts: &Layouts, room: &'a mut Room) -> &'a [u8] {
@@ -62,10 +69,17 @@ impl Packer {
         };
         let mut start = ByteWriter::new(room);
         if from != self.memory.offset || !self.memory.has_short_starts {
-            start.bytes(&PREFIX);
+            start.bytes(match self.memory.has_whole_counts {
+                true => &WHOLE_COUNT_PREFIX,
+                false => &PREFIX,
+            });
             start.varint(from);
         }
-        start.word(self.memory.count.into(), 1);
+        let (low_count, high_count) = self.memory.split_count();
+        start.word(low_count.into(), 1);
+        if let Some(count) = high_count {
+            start.varint(count);
+        }
         let (items, mut offset) = (reader.rest(), from);
         let (mut out, mut unwritten) = (BitWriter::new(start), items);
         while let rest @ [first, ..] = reader.rest() {
@@ -116,7 +130,7 @@ impl Packer {
             ) = Default::default();
         }
         self.memory.offset = offset;
-        self.memory.count_frame();
+        self.memory.count += 1;
         self.memory.has_short_starts |= from >= SHORT_START_MIN;
         out.finish()
     }

@@ -3,7 +3,7 @@
 use super::bits::{BitReader, ByteWriter, Room, bit_length};
 use super::patterns::{WORDS_MAX, Word, overwrite};
 use super::processor::Processor;
-use super::{Memory, PLAIN_BYTES_MAX, PREFIX, SHORT_START_MIN, action};
+use super::{Memory, PLAIN_BYTES_MAX, PREFIX, SHORT_START_MIN, WHOLE_COUNT_PREFIX, action};
 use worldkeep_schema::{Burst, DecodeError, Reader};
 
 #[derive(Clone, Debug, Default)]
@@ -36,18 +36,25 @@ impl Unpacker {
         let counted = match frame {
             [..0x80, ..] if self.memory.has_short_starts => frame,
             _ => {
-                let Some(mut reader) = frame.strip_prefix(&PREFIX).map(Reader::new) else {
+                let Some((prefix @ (&PREFIX | &WHOLE_COUNT_PREFIX), rest)) =
+                    frame.split_first_chunk()
+                else {
                     return Ok(frame);
                 };
+                self.memory.has_whole_counts = *prefix == WHOLE_COUNT_PREFIX;
+                let mut reader = Reader::new(rest);
                 self.memory.offset = reader.varint()?;
                 self.memory.has_short_starts |= self.memory.offset >= SHORT_START_MIN;
                 reader.rest()
             }
         };
-        let steps = counted.strip_prefix(&[self.memory.count]);
-        let steps = steps.ok_or(UnpackError::Gap)?;
-        self.memory.count_frame();
-        self.read(steps, room)
+        let (low_count, high_count) = self.memory.split_count();
+        let mut steps = Reader::new(counted.strip_prefix(&[low_count]).ok_or(UnpackError::Gap)?);
+        if high_count.is_some_and(|count| steps.varint() != Ok(count)) {
+            return Err(UnpackError::Gap);
+        }
+        self.memory.count += 1;
+        self.read(steps.rest(), room)
     }
 
     /// Where some of the last frame's first row operations start. It is only a hint.

@@ -144,3 +144,15 @@ pub fn damage(message: &mut Vec<u8>, random: &mut Rng) {
         _ => message[at] ^= 1 << random.u8(..8),
     }
 }
+
+/// Frames of one insert each.
+pub fn inserts(frames: usize) -> Traffic {
+    let mut script = Script::default();
+    script.add_table(1, &[Type::U8], &[0]);
+    for id in 0..frames {
+        script.start_frame();
+        script.transaction(5000, 0, &[]);
+        script.change(0, None, Some(&[id as u8]));
+    }
+    script.traffic
+}

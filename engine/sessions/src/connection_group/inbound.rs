@@ -117,7 +117,7 @@ impl ConnectionGroup {
         connection.phase = Phase::Opening;
         connection.is_known_to_committed = true;
         connection.wants_short_parts = hello.features.has(Features::SHORT_PARTS);
-        connection.packing.is_wanted = hello.features.has(Features::PACKED);
+        connection.packing.use_features(hello.features);
         connection.admin = signed_in.principal.admin;
         connection.grant = signed_in.grant.clone();
         let greeting = Greeting {

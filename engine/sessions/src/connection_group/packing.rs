@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use worldkeep_protocol::ops::{Item, read_item};
 use worldkeep_protocol::packed::{Layouts, PLAIN_BYTES_MAX, Packer, Room};
-use worldkeep_protocol::{ServerMessage, TableShape};
+use worldkeep_protocol::{Features, ServerMessage, TableShape};
 use worldkeep_schema::{Codec, Reader};
 use worldkeep_store::Burst;
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,7 +20,7 @@ const AVERAGED_FRAMES: usize = 64;
 /// One connection's part.
 #[derive(Default)]
 pub(super) struct Packing {
-    pub is_wanted: bool,
+    is_wanted: bool,
     packer: Packer,
     /// Those of the last shapes that went into its outbox. Nothing is packed without them.
     layouts: Option<Arc<Layouts>>,
@@ -59,6 +59,11 @@ impl PackingTime {
 }
 
 impl Packing {
+    /// Takes those of the Hello.
+    pub fn use_features(&mut self, features: Features) {
+        (self.is_wanted, self.packer) = (features.has(Features::PACKED), Packer::new(features));
+    }
+
     pub fn use_shapes(&mut self, shapes: &[TableShape], known: &mut KnownLayouts) {
         if !self.is_wanted {
             return;

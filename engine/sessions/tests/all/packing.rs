@@ -26,6 +26,21 @@ fn unpack(rig: &mut Rig, peer: Peer) -> usize {
     packed
 }
 
+#[test]
+fn only_a_client_that_asks_gets_whole_counts() {
+    let mut rig = Rig::new(Config::default());
+    let author = rig.join(hello(1, &[]));
+    for (extra, prefix) in [(0, 0x83), (Features::WHOLE_COUNTS.0, 0x84)] {
+        let mut hello = asking(2);
+        hello.features.0 |= extra;
+        let subscriber = rig.join(hello);
+        rig.write(author, prefix.into(), 1);
+        rig.run_ms(100);
+        let frames = &rig.wire(subscriber).frames;
+        assert!(frames.iter().any(|it| it.1.starts_with(&[prefix, 0])));
+    }
+}
+
 /// With little room, the subscribers share a transaction's bytes.
 #[test]
 fn short_long_shared_and_held_up_frames_unpack_to_those_that_others_get() {

@@ -232,7 +232,7 @@ namespace Worldkeep
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
             Dialer.Opened(Clock.Now);
             ulong features = Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature | (Dialer.MayHoldHello ? Wire.HoldHelloFeature : 0);
-            features |= Wire.SignInsFeature | (Requests.SignedInAt != null ? Wire.ContinuesFeature : 0);
+            features |= Wire.WholeCountsFeature | Wire.SignInsFeature | (Requests.SignedInAt != null ? Wire.ContinuesFeature : 0);
             if (link.HearsOnlyWholeMessages) features |= Wire.ShortPartsFeature;
             outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(features);
             outgoing.String(token).Bool(options.Presence);

@@ -7,6 +7,8 @@ namespace Worldkeep
     {
         /// <summary>With a 0 after it, this starts a packed frame that names its offset.</summary>
         private const byte Prefix = 0x83;
+        /// <summary>In its place on a connection whose frames have their whole count.</summary>
+        private const byte WholeCountPrefix = 0x84;
         /// <summary>From this offset on, no plain frame starts with a byte below it.</summary>
         private const byte ShortStartMin = 0x80;
         private const int PlainBytesMax = 8 << 10, WordsMax = 4096, SpanMillisMin = 256;
@@ -26,9 +28,9 @@ namespace Worldkeep
         private readonly Trend[] trends = new Trend[5];
         /// <summary>Where the last packed frame ended, as far as its heads tell.</summary>
         private ulong offset;
-        private bool hasShortStarts;
-        /// <summary>Of packed frames, mod 128.</summary>
-        private int frameCount;
+        private bool hasShortStarts, hasWholeCounts;
+        /// <summary>Of packed frames.</summary>
+        private ulong frameCount;
         private int tagLength, spanMillis, elapsedScale, actionScale, lengthScale;
         /// <summary>Eight for each word of the patterns: a byte with zeros in its hole, plus 256 times the hole's width.</summary>
         private ushort[] cells = new ushort[8 * 32];
@@ -40,15 +42,17 @@ namespace Worldkeep
         public Reader Unpack(Reader frame)
         {
             byte first = frame.Left > 0 ? frame.Buffer[frame.Position] : Prefix;
-            if (first == Prefix && frame.Left >= 2 && frame.Buffer[frame.Position + 1] == 0)
+            if (first is Prefix or WholeCountPrefix && frame.Left >= 2 && frame.Buffer[frame.Position + 1] == 0)
             {
+                hasWholeCounts = first == WholeCountPrefix;
                 frame.Skip(2);
                 offset = frame.Varint();
                 hasShortStarts |= offset >= ShortStartMin;
             }
             else if (first >= ShortStartMin || !hasShortStarts) return frame;
-            if (frame.Byte() != frameCount) throw new DecodeException("a packed frame does not continue from the last one");
-            frameCount = (frameCount + 1) % ShortStartMin;
+            if (frame.Byte() != frameCount % ShortStartMin || hasWholeCounts && frame.Varint() != frameCount / ShortStartMin)
+                throw new DecodeException("a packed frame does not continue from the last one");
+            frameCount++;
 
             output.Clear().Varint(offset);
             for (input.Start(frame); input.HasMore();)

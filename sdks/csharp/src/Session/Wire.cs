@@ -24,7 +24,7 @@ namespace Worldkeep
         public const ulong ClockFeature = 2, MovesFeature = 16, PackedFeature = 32, HoldHelloFeature = 64;
         /// <summary>For how many milliseconds a node that does not serve may keep a Hello that has the last of those.</summary>
         public const double HelloHold = 1500;
-        public const ulong ShortPartsFeature = 1, SignInsFeature = 128, ContinuesFeature = 256;
+        public const ulong ShortPartsFeature = 1, SignInsFeature = 128, ContinuesFeature = 256, WholeCountsFeature = 512;
         public const string Path = "/v1/connect";
         public const int MessageBytesMax = 256 << 10;
         /// <summary>All queries must fit in one Hello, beside a token.</summary>
