@@ -51,10 +51,12 @@ pub(crate) enum Edition {
 impl Edition {
     pub const ALL: [Edition; 2] = [Edition::Plain, Edition::Ranked];
 
-    pub fn module(self) -> &'static worldkeep_logic::Module {
-        match self {
-            Edition::Plain => &plain::MODULE,
-            Edition::Ranked => &ranked::MODULE,
+    pub fn module(self, allows_one_device: bool) -> &'static worldkeep_logic::Module {
+        match (self, allows_one_device) {
+            (Edition::Plain, false) => &plain::MODULE,
+            (Edition::Ranked, false) => &ranked::MODULE,
+            (Edition::Plain, true) => &plain_for_one_device::MODULE,
+            (Edition::Ranked, true) => &ranked_for_one_device::MODULE,
         }
     }
 }
@@ -136,10 +138,21 @@ pub(crate) enum Tag {
     Disconnected {
         player: u8,
     },
+    /// A session has ended its player's others.
+    Displaced,
+}
+
+/// The guide's hook for one device.
+fn end_other_sessions(cx: &Context) -> Result<()> {
+    for older in cx.other_sessions(cx.caller()) {
+        cx.set_tag(Tag::Displaced.to_bytes());
+        cx.end_session(older, "you signed in on another device");
+    }
+    Ok(())
 }
 
 macro_rules! edition {
-    ($name:ident, #[$holder_index:meta] $(, $extra:ident)?) => {
+    ($name:ident $(with $start_session:ident)?, #[$holder_index:meta] $(, $extra:ident)?) => {
         pub(crate) mod $name {
             use super::*;
 
@@ -364,6 +377,7 @@ macro_rules! edition {
                 migrate: celebrate,
                 connect: arrive,
                 disconnect: leave,
+                $(start_session: $start_session,)?
             }
         }
     };
@@ -371,3 +385,5 @@ macro_rules! edition {
 
 edition!(plain, #[index]);
 edition!(ranked, #[index(ordered)], rank);
+edition!(plain_for_one_device with end_other_sessions, #[index]);
+edition!(ranked_for_one_device with end_other_sessions, #[index(ordered)], rank);

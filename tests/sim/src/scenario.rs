@@ -88,6 +88,12 @@ impl Scenario {
         self.faults.push(Fault::Kill);
     }
 
+    /// As real nodes do. A late copy of an `Open` is known for a minute only by its stream, and would
+    /// otherwise be a new sign-in.
+    pub fn keep_streams_for_an_hour(&mut self) {
+        self.node.writer.retention = Duration::from_hours(1);
+    }
+
     pub fn add_absences(&mut self) {
         self.has_absences = true;
         self.node.cluster.tuning.silence_max = millis(1_100);

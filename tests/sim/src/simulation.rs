@@ -7,7 +7,7 @@ use worldkeep_parts::MailOut;
 use worldkeep_schema::{Moment, Offset};
 
 use crate::agenda::{Agenda, Event, millis};
-use crate::check::{Oracle, Verdict, broken, check};
+use crate::check::{Devices, FIRST_ONE_DEVICE_SEED, Oracle, Verdict, broken, check};
 use crate::faults::{
     FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE, FIRST_SPARE_SEED,
     FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Operator,
@@ -46,6 +46,8 @@ pub(crate) struct Simulation {
     pub agenda: Agenda,
     pub scenario: Scenario,
     pub surge: Option<Surge>,
+    /// Set if the game lets only one of them play.
+    pub devices: Option<Devices>,
     pub phase: Phase,
     pub phase_start: Moment,
     phase_end: Moment,
@@ -87,7 +89,12 @@ impl Simulation {
             scenario.add_stand_in();
         }
         agenda.trace(format_args!("{scenario:?}, {surge:?}"));
+        let has_devices = seed / 1_000_000_000 == FIRST_ONE_DEVICE_SEED / 1_000_000_000;
+        if has_devices {
+            scenario.keep_streams_for_an_hour();
+        }
         let mut simulation = Simulation {
+            devices: has_devices.then(Devices::default),
             surge,
             phase: Phase::Founding,
             phase_start: agenda.now,
@@ -98,7 +105,9 @@ impl Simulation {
                 .collect(),
             network: Network::default(),
             connections: Vec::new(),
-            players: (0..scenario.players).map(Player::new).collect(),
+            players: (0..scenario.players)
+                .map(|number| Player::new(number, has_devices))
+                .collect(),
             calls_made: 0,
             faults: Faults::default(),
             operator: Operator::new(has_spare),

@@ -4,6 +4,7 @@
 //! then holds all that one client sees against the oracle's history. [`Syncs`] knows what each
 //! voter has really synced.
 
+mod devices;
 mod leases;
 pub(crate) mod model;
 mod oracle;
@@ -13,6 +14,8 @@ mod time;
 mod watch;
 mod witness;
 
+pub use devices::FIRST_ONE_DEVICE_SEED;
+pub(crate) use devices::{Devices, OWNER_OF_DEVICES};
 pub(crate) use leases::Leases;
 pub(crate) use oracle::{Ask, Asks, Oracle};
 pub(crate) use shop::Shop;

@@ -283,6 +283,7 @@ impl Model {
                 );
                 self.gold[0] += 1;
             }
+            Tag::Displaced => self.check_no_timer_is_overtaken(now)?,
             Tag::Connected { player } | Tag::Disconnected { player } => {
                 self.check_no_timer_is_overtaken(now)?;
                 let online = matches!(tag, Tag::Connected { .. });

@@ -209,7 +209,7 @@ impl Simulation {
                 let compiler = Edition::ALL
                     .iter()
                     .fold(NativeCompiler::new(), |all, edition| {
-                        all.with(edition.module())
+                        all.with(edition.module(self.devices.is_some()))
                     });
                 let compiler = Arc::new(deadlines::Deadlines(compiler));
                 Parts::voter(id, &config, storage, compiler, &tokens)

@@ -42,6 +42,11 @@ impl Simulation {
             if self.phase.awaits_recovery() && self.has_left(number) {
                 return;
             }
+            // Or the devices would throw each other out before any had timed out.
+            let is_thrown_out = self.devices.is_some() && self.players[number].client.is_some();
+            if is_thrown_out && number != 0 && !self.agenda.one_in(16) {
+                return;
+            }
             self.start_client(number);
             if has_module {
                 self.change_queries(number);
@@ -64,7 +69,7 @@ impl Simulation {
     /// In some runs, a player whose process is down when the faults stop never comes back.
     pub fn has_left(&self, number: usize) -> bool {
         let player = &self.players[number];
-        number % 2 == 1
+        (number % 2 == 1 || number != 0 && self.devices.is_some())
             && player
                 .client
                 .as_ref()
@@ -127,7 +132,11 @@ impl Simulation {
     }
 
     fn publish(&mut self, number: usize) {
-        let module = native_module(self.agenda.pick(&Edition::ALL).module());
+        let module = native_module(
+            self.agenda
+                .pick(&Edition::ALL)
+                .module(self.devices.is_some()),
+        );
         let publish = Publish {
             module,
             allow_data_loss: false,

@@ -9,7 +9,7 @@ use worldkeep_protocol::{Action, ClientMessage};
 use worldkeep_schema::{Codec, Moment, Reader, RequestId};
 
 use crate::agenda::{Event, millis};
-use crate::check::{Ask, Verdict, Violation, Witness};
+use crate::check::{Ask, OWNER_OF_DEVICES, Verdict, Violation, Witness};
 use crate::game::{Edition, IDENTITIES, plain::Play};
 use crate::machines::{Connection, Downward, Upward};
 use crate::simulation::Simulation;
@@ -43,9 +43,11 @@ pub(crate) struct Player {
 }
 
 impl Player {
-    pub fn new(number: usize) -> Self {
+    pub fn new(number: usize, is_device: bool) -> Self {
         let identity = if number == 0 {
             0
+        } else if is_device {
+            OWNER_OF_DEVICES
         } else {
             1 + (number as u8 - 1) % (IDENTITIES - 1)
         };
@@ -104,6 +106,9 @@ impl Simulation {
         player.client.insert(Client::new(config)).allow_moves();
         player.predates_module = self.oracle.model.edition.is_none();
         player.witness.restart();
+        if let Some(devices) = self.devices.as_mut().filter(|_| number != 0) {
+            devices.sign_in(self.agenda.now, number);
+        }
         self.agenda.trace(format_args!(
             "p{number} starts, on stream {:?}",
             player.saved.as_ref().map(|saved| saved.stream)
@@ -229,7 +234,14 @@ impl Simulation {
                 surge.observe(now, &event);
             }
             if verdict.is_ok() {
-                verdict = witness.observe(client, &event, &self.oracle, &mut self.agenda.tally);
+                let (oracle, tally) = (&self.oracle, &mut self.agenda.tally);
+                let devices = self.devices.as_mut().filter(|_| number != 0);
+                verdict = match devices
+                    .map(|it| it.observe(now, number, &event, &oracle.replica, tally))
+                {
+                    None | Some(Ok(false)) => witness.observe(client, &event, oracle, tally),
+                    Some(denial) => denial.map(drop),
+                };
             }
         });
         verdict.map(|()| Some(result))
@@ -289,8 +301,9 @@ impl Simulation {
                     }
                 }
                 Action::Publish(publish) => {
-                    let is_it =
-                        |edition: &Edition| native_module(edition.module()) == publish.module;
+                    let is_it = |edition: &Edition| {
+                        native_module(edition.module(self.devices.is_some())) == publish.module
+                    };
                     Ask::Publish(Edition::ALL.into_iter().find(is_it).expect("an edition"))
                 }
             };
