@@ -12,3 +12,10 @@ fn the_rust_client_conforms() {
     let status = runner.arg(env!("CARGO_BIN_EXE_rust-adapter")).status();
     assert!(status.unwrap().success());
 }
+
+#[test]
+fn a_program_that_waits_for_its_calls_conforms() {
+    let mut runner = Command::new(env!("CARGO_BIN_EXE_worldkeep-conformance"));
+    let adapter = [env!("CARGO_BIN_EXE_rust-adapter"), "blocking"];
+    assert!(runner.args(adapter).status().unwrap().success());
+}

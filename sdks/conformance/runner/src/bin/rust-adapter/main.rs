@@ -2,266 +2,39 @@
 
 #[rustfmt::skip]
 mod bindings;
+mod blocking;
+mod commands;
+mod game;
 mod report;
 mod scripted;
 
-use anyhow::{Context, Result, bail};
-use bindings::{
-    Appraise, Crash, Keep, March, Open, Post, Relocate, Remove, Reset, Ring, Train, Transfer,
-    WriteNote,
-};
-use report::{AccountGold, Reporter};
-use serde_json::Value as Json;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use anyhow::Result;
+use game::{Game, catch_slip, read_commands};
+use std::sync::mpsc::TryRecvError;
 use std::time::Duration;
-use worldkeep_client::{
-    Client, Config, Event, Pool, Publish, Query, QueryChange, QueryId, Saved, SocketOptions,
-    Ticket, TokenRequest,
-};
-use worldkeep_schema::{Call, Codec, RequestId, StreamId, Value};
-
-/// What a handler panics with on purpose.
-struct Slip;
+use worldkeep_client::{Client, Event, Pool, SocketOptions};
 
 fn main() -> Result<()> {
-    if std::env::args().any(|it| it == "scripted") {
-        return scripted::run();
+    match std::env::args().nth(1).as_deref() {
+        Some("scripted") => scripted::run(),
+        Some("blocking") => blocking::run(),
+        _ => run_pool(),
     }
-    let mut pool = Pool::new()?;
-    let (waker, (sender, lines)) = (pool.waker(), mpsc::channel());
-    std::thread::spawn(move || {
-        for line in std::io::stdin().lines().map_while(Result::ok) {
-            let _ = (sender.send(line), waker.wake());
-        }
-    });
-    let options: Json = serde_json::from_str(&lines.recv()?)?;
-    let (asked, token_requests) = mpsc::channel();
-    let config = configure(&options, asked)?;
+}
+
+fn run_pool() -> Result<()> {
+    let (mut pool, (mut game, config)) = (Pool::new()?, Game::connect()?);
     let id = pool.add(Client::new(config), SocketOptions::default())?;
-    let mut reporter = Reporter::default();
-    for (name, ticket) in options["saved_calls"]
-        .as_array()
-        .into_iter()
-        .flatten()
-        .zip(1..)
-    {
-        reporter.names.insert(Ticket(ticket), text(name)?.into());
-    }
+    let lines = read_commands(pool.waker());
     loop {
         match lines.try_recv() {
-            Ok(line) => obey(
-                &serde_json::from_str(&line)?,
-                pool.uses_datagrams(id),
-                pool.client_mut(id),
-                &options,
-                &token_requests,
-                &mut reporter,
-            )?,
+            Ok(line) => game.obey(&line, Some(pool.uses_datagrams(id)), pool.client_mut(id))?,
             Err(TryRecvError::Disconnected) => return Ok(()),
             Err(TryRecvError::Empty) => {
-                let handler = |_, client: &mut Client, event: Event<'_>| {
-                    let slips = matches!(event, Event::Update(_) | Event::Finished(_));
-                    let is_own = matches!(&event, Event::Update(update) if update.call.is_some());
-                    let saves = match event {
-                        Event::Finished(_) => options["save_on"] == "finished",
-                        Event::Connected { .. } => options["save_on"] == "connected",
-                        _ => false,
-                    };
-                    reporter.event(client, event);
-                    if saves {
-                        report::saved(client);
-                    }
-                    if is_own && options["save_in_updates"] == true {
-                        report::saved(client);
-                        client.acknowledge();
-                    }
-                    if slips && options["throwing_handler"] == true {
-                        resume_unwind(Box::new(Slip));
-                    }
-                };
-                let poll = AssertUnwindSafe(|| pool.poll(Duration::from_secs(1), handler));
-                match catch_unwind(poll) {
-                    Ok(polled) => polled?,
-                    Err(panic) if panic.is::<Slip>() => println!(r#"{{"event": "thrown"}}"#),
-                    Err(panic) => resume_unwind(panic),
-                }
+                let handler =
+                    |_, client: &mut Client, event: Event<'_>| game.handle(client, &event);
+                catch_slip(|| pool.poll(Duration::from_secs(1), handler)).transpose()?;
             }
         }
     }
-}
-
-fn configure(options: &Json, asked: Sender<TokenRequest>) -> Result<Config> {
-    let nodes: Vec<String> = serde_json::from_value(options["nodes"].clone())?;
-    let mut config = Config::new(nodes).token(text(&options["token"])?);
-    config.preferred_node = options["node"].as_u64().map(|node| node as usize);
-    config.presence = options["presence"] != false;
-    config.manual_acknowledge = options["manual_acknowledge"] == true;
-    if let Some(saved) = options["saved"].as_str() {
-        config.saved = Some(Saved::from_bytes(&hex::decode(saved)?)?);
-    }
-    if options["fresh_token"] == true {
-        config = config.fresh_token(move |request| {
-            println!("{}", serde_json::json!({"event": "asked"}));
-            _ = asked.send(request);
-        });
-    }
-    Ok(match options["bindings"].as_str() {
-        Some("none") => config,
-        Some("gold_only") => config.table::<AccountGold>(),
-        _ => bindings::with_tables(config),
-    })
-}
-
-fn obey(
-    command: &Json,
-    uses_datagrams: bool,
-    client: &mut Client,
-    options: &Json,
-    token_requests: &Receiver<TokenRequest>,
-    reporter: &mut Reporter,
-) -> Result<()> {
-    match text(&command["do"])? {
-        "change" => _ = client.change_queries(query_change(command)?)?,
-        "query" => _ = client.query(query(&command["query"])?)?,
-        "call" => {
-            let ticket = match options["bindings"].as_str() {
-                Some("none") => call_dynamic(client, command)?,
-                _ => call_typed(client, command)?,
-            };
-            reporter
-                .names
-                .insert(ticket, text(&command["name"])?.into());
-            if command["cancel"] == true {
-                client.cancel(ticket);
-            }
-            if command["save"] == true {
-                report::saved(client);
-            }
-            if command["close"] == true {
-                client.close();
-            }
-        }
-        "lookup" => {
-            let (stream, sequence) = text(&command["request"])?
-                .split_once('-')
-                .context("bad ID")?;
-            let (stream, sequence) = (StreamId(stream.parse()?), sequence.parse()?);
-            let ticket = client.lookup(RequestId { stream, sequence });
-            reporter
-                .names
-                .insert(ticket, text(&command["name"])?.into());
-        }
-        "publish" => {
-            let module = hex::decode(text(&command["module"])?)?;
-            let consent = vec![text(&command["consent"])?.into()];
-            let publish = Publish {
-                module,
-                allow_data_loss: false,
-                dry_run: false,
-            };
-            client.publish_with_consent(publish, consent)?;
-        }
-        "list" => report::list(
-            client,
-            QueryId(serde_json::from_value(command["query"].clone())?),
-            command["as"].is_string(),
-        )?,
-        "save" => report::saved(client),
-        "report" => report::state(client, uses_datagrams),
-        "token" => client.set_token(text(&command["token"])?),
-        "answer" => (token_requests
-            .try_iter()
-            .last()
-            .context("no token was asked for")?)
-        .answer(text(&command["token"])?),
-        "acknowledge" => client.acknowledge(),
-        "reconnect" => client.reconnect(),
-        "close" => client.close(),
-        other => bail!("unknown command `{other}`"),
-    }
-    Ok(())
-}
-
-fn call_typed(client: &mut Client, command: &Json) -> Result<Ticket> {
-    fn call<C: Call + 'static>(client: &mut Client, command: &Json) -> Result<Ticket> {
-        let mut bytes = Vec::new();
-        Value::from_json(&command["arguments"], &C::ty())?.write(&C::ty(), &mut bytes)?;
-        let label = command["label"].as_u64().unwrap_or(0);
-        let call = C::from_bytes(&bytes)?;
-        Ok(match command["expires_ms"].as_u64() {
-            Some(millis) => client.call_within(&call, Duration::from_millis(millis))?,
-            None => client.call_labelled(&call, label)?,
-        })
-    }
-    match text(&command["name"])? {
-        Open::NAME => call::<Open>(client, command),
-        Remove::NAME => call::<Remove>(client, command),
-        Relocate::NAME => call::<Relocate>(client, command),
-        Transfer::NAME => call::<Transfer>(client, command),
-        Crash::NAME => call::<Crash>(client, command),
-        WriteNote::NAME => call::<WriteNote>(client, command),
-        Appraise::NAME => call::<Appraise>(client, command),
-        Train::NAME => call::<Train>(client, command),
-        Post::NAME => call::<Post>(client, command),
-        March::NAME => call::<March>(client, command),
-        Ring::NAME => call::<Ring>(client, command),
-        Keep::NAME => call::<Keep>(client, command),
-        Reset::NAME => call::<Reset>(client, command),
-        other => bail!("the bindings have no call `{other}`"),
-    }
-}
-
-fn call_dynamic(client: &mut Client, command: &Json) -> Result<Ticket> {
-    let name = text(&command["name"])?;
-    let call = client.schema().and_then(|schema| schema.call_named(name));
-    let ty = call.context("no such call")?.arguments_type();
-    let Value::Struct(arguments) = Value::from_json(&command["arguments"], &ty)? else {
-        unreachable!("arguments are a struct");
-    };
-    Ok(client.call_dynamic(name, arguments)?)
-}
-
-fn query_change(command: &Json) -> Result<QueryChange> {
-    let mut change = QueryChange::default();
-    for id in command["drop"].as_array().into_iter().flatten() {
-        change
-            .drop
-            .push(QueryId(serde_json::from_value(id.clone())?));
-    }
-    for (id, json) in command["set"].as_object().into_iter().flatten() {
-        change.set.push((QueryId(id.parse()?), query(json)?));
-    }
-    Ok(change)
-}
-
-fn query(json: &Json) -> Result<Query> {
-    let new = if json["list"] == true {
-        Query::list
-    } else {
-        Query::new
-    };
-    let mut query = new(text(json.get("text").unwrap_or(json))?);
-    for (name, value) in json["parameters"].as_object().into_iter().flatten() {
-        let value = match (
-            value.as_i64(),
-            value["identity"].as_str(),
-            value["u64"].as_str(),
-        ) {
-            (Some(integer), _, _) => Value::Signed(integer),
-            (_, Some(identity), _) => Value::Identity(identity.parse()?),
-            (_, _, Some(digits)) => Value::Unsigned(digits.parse()?),
-            _ => match value["numbers"].as_i64() {
-                Some(count) => Value::List((1000..1000 + count).map(Value::Signed).collect()),
-                None => text(value)?.into(),
-            },
-        };
-        query = query.bind(name, value);
-    }
-    Ok(query)
-}
-
-fn text(json: &Json) -> Result<&str> {
-    json.as_str()
-        .with_context(|| format!("expected a string, found {json}"))
 }

@@ -29,10 +29,10 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    pub fn event(&mut self, client: &Client, event: Event<'_>) {
-        let line = match event {
-            Event::Update(update) => {
-                println!("{}", update_json(&update));
+    pub fn event(&mut self, client: &Client, event: &Event<'_>) {
+        let line = match *event {
+            Event::Update(ref update) => {
+                println!("{}", update_json(update));
                 match update.cause {
                     Cause::Queries(_) => json!({"event": "changed", "error": null}),
                     Cause::Restored(id) => json!({"event": "restored", "query": id.0}),
@@ -166,7 +166,7 @@ fn changes_of<R: 'static>(changes: &Changes, show: fn(&R) -> Named) -> Vec<Json>
     changes.of::<R>().iter().map(change).collect()
 }
 
-pub fn state(client: &Client, uses_datagrams: bool) {
+pub fn state(client: &Client, uses_datagrams: Option<bool>) {
     let cache = client.cache();
     let rows = (cache.dynamic_rows().map(dynamic))
         .chain(cache.table::<Account>().iter().map(typed))
@@ -178,8 +178,11 @@ pub fn state(client: &Client, uses_datagrams: bool) {
     let mut tables = BTreeMap::<_, Vec<_>>::new();
     rows.for_each(|(table, row)| tables.entry(table).or_default().push(row));
     let identity = client.identity().map(|identity| identity.to_string());
-    let state = json!({"event": "state", "node": client.node(), "identity": identity, "tables": tables,
-"datagrams": uses_datagrams});
+    let mut state =
+        json!({"event": "state", "node": client.node(), "identity": identity, "tables": tables});
+    if let Some(uses_datagrams) = uses_datagrams {
+        state["datagrams"] = json!(uses_datagrams);
+    }
     println!("{state}");
 }
 

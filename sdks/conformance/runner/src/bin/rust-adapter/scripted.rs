@@ -1,7 +1,7 @@
 //! The adapter with a stopped clock, and a link that the commands work.
 
+use crate::commands::{configure, obey, text};
 use crate::report::Reporter;
-use crate::{configure, obey, text};
 use anyhow::{Context, Result};
 use serde_json::{Value as Json, json};
 use std::sync::mpsc;
@@ -36,7 +36,14 @@ pub fn run() -> Result<()> {
                 &mut handler(reporter),
             ),
             "cut" => client.disconnected(NOW, "cut", &mut handler(reporter)),
-            _ => obey(&command, false, client, options, token_requests, reporter)?,
+            _ => obey(
+                &command,
+                Some(false),
+                client,
+                options,
+                token_requests,
+                reporter,
+            )?,
         }
         // A retry waits for a moment, even with no delay set.
         let now = |client: &Client| {
@@ -59,5 +66,5 @@ pub fn run() -> Result<()> {
 }
 
 fn handler(reporter: &mut Reporter) -> impl FnMut(&mut Client, Event<'_>) {
-    |client, event| reporter.event(client, event)
+    |client, event| reporter.event(client, &event)
 }
