@@ -4,6 +4,7 @@
 mod cache;
 mod calls;
 mod connection;
+mod crashes;
 mod expiry;
 mod frames;
 mod harness;

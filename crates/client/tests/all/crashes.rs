@@ -1,0 +1,112 @@
+//! A game records a purchase once, wherever it dies between receiving, reading, saving and acknowledging.
+
+use crate::frames::{Frame, welcome};
+use crate::harness::{Harness, Pay, config, schema};
+use worldkeep_client::protocol::ServerMessage;
+use worldkeep_client::schema::{Offset, Outcome, Type};
+use worldkeep_client::{Client, Config, Event, Saved};
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Receive,
+    Read,
+    Save,
+    Acknowledge,
+}
+
+const STEPS: [Step; 4] = [Step::Receive, Step::Read, Step::Save, Step::Acknowledge];
+const LABEL: u64 = 9;
+const BOUGHT: Outcome = Outcome::Committed {
+    offset: Offset(5),
+    value: Vec::new(),
+};
+
+fn by_hand(saved: Option<Saved>) -> Config {
+    let mut config = config();
+    (config.saved, config.manual_acknowledge) = (saved, true);
+    config
+}
+
+/// What outlasts the game's process.
+struct Remains {
+    saved: Option<Saved>,
+    /// The labels and outcomes that the game stored with that save.
+    recorded: Vec<(u64, Option<Outcome>)>,
+    /// The most that the world may have been told.
+    acknowledged: u64,
+}
+
+fn die_after(steps: &[Step]) -> Remains {
+    let mut harness = Harness::live(by_hand(None));
+    (harness.client.call_labelled(&Pay { amount: 1 }, LABEL)).unwrap();
+    let (mut saved, mut recorded) = (harness.client.save(), Vec::new());
+    harness.sent();
+    let mut frame = Some(Frame::from(10).outcome(1, BOUGHT));
+    let (mut queue, mut read) = (Vec::new(), Vec::new());
+    for step in steps {
+        match step {
+            Step::Receive if let Some(frame) = frame.take() => {
+                let mut pass_on = |client: &mut Client, event: Event<'_>| {
+                    if let Event::Finished(call) = event {
+                        queue.push(client.queue_outcome(call));
+                    }
+                };
+                harness.client.received(harness.now, &frame.0, &mut pass_on);
+            }
+            Step::Read => read.extend(queue.drain(..).map(|it| (it.label, it.outcome.clone()))),
+            Step::Save => {
+                saved = harness.client.save();
+                recorded.append(&mut read);
+            }
+            // The manual has a game store what it has read before it acknowledges.
+            Step::Acknowledge if read.is_empty() => harness.client.acknowledge(),
+            Step::Receive | Step::Acknowledge => {}
+        }
+    }
+    harness.cut();
+    let acknowledged = harness.greet().resume.unwrap().acknowledged;
+    Remains {
+        saved,
+        recorded,
+        acknowledged,
+    }
+}
+
+fn recorded_after_restart(remains: &Remains, acknowledged: u64) -> Vec<(u64, Option<Outcome>)> {
+    let mut harness = Harness::new(by_hand(remains.saved.clone()));
+    let acknowledged = acknowledged.max(harness.greet().resume.unwrap().acknowledged);
+    let mut message = welcome(1, 2, acknowledged);
+    if let (ServerMessage::Welcome(welcome), 0) = (&mut message, acknowledged) {
+        (welcome.marks, welcome.mark) = (vec![welcome.mark], welcome.mark + 1);
+    }
+    let greeting = Frame::from(0)
+        .message(message)
+        .message(schema(7, Type::U32));
+    harness.receive(greeting.block(10, true, &[], Frame::default()));
+    if acknowledged == 0 {
+        harness.receive(Frame::from(10).outcome(1, BOUGHT));
+    }
+    assert_eq!(
+        (harness.sent(), harness.client.pending_calls()),
+        (vec![], 0)
+    );
+    let reported = harness
+        .seen
+        .finished
+        .into_iter()
+        .map(|it| (it.label, it.outcome));
+    remains.recorded.iter().cloned().chain(reported).collect()
+}
+
+#[test]
+fn a_purchase_is_recorded_once_after_a_crash_at_any_step() {
+    // A step that does nothing stands for an earlier crash.
+    for number in 0..4_usize.pow(6) {
+        let steps = [0, 2, 4, 6, 8, 10].map(|shift| STEPS[number >> shift & 3]);
+        let remains = die_after(&steps);
+        for acknowledged in 0..=remains.acknowledged {
+            let recorded = recorded_after_restart(&remains, acknowledged);
+            assert_eq!(recorded, [(LABEL, Some(BOUGHT))], "{steps:?}");
+        }
+    }
+}
