@@ -312,6 +312,12 @@ test("a lost stream leaves sent calls unknown and moves the rest", async (contex
   assert.equal(client.pendingCalls, 2);
   assert.equal(resumeOf(next), null);
   next.receive(new Frame(0).welcome(2n).snapshot(10, START));
+  await new Promise(setImmediate);
+  const actions = next.sent.flatMap((it) => (it.tag === "Request" ? it.value.action : []));
+  assert.deepEqual(
+    actions.map((it) => (it.tag === "Call" ? it.value.arguments : it)),
+    [{ tag: "Refuse", value: { tag: "Cancelled" } }, Uint8Array.of(2)],
+  );
   assert.deepEqual([unsent.request, await sequences(next)], ["2-2", [1, 2]]);
   next.receive(new Frame(10).outcome(1, { tag: "Refused", value: { tag: "Cancelled" } }));
   await assert.rejects(sent, /it may have run/);

@@ -322,6 +322,24 @@ for (const [outcome, most] of [
     }
     assert.equal(saved(), 256);
   });
+
+  test(`unread outcomes with labels are kept until they are taken, and then hold no call up: ${outcome.tag}`, async (context) => {
+    const { client, socket, saved } = await awaiting(context);
+    const calls = [];
+    for (let sequence = 1; sequence <= 300; sequence++) {
+      const call = client.send(pay, { amount: 1 }, sequence);
+      assert.deepEqual(await released(socket), sequence <= 256 ? [0] : []);
+      if (sequence > 256) continue;
+      socket.receive(new Frame(10).outcome(sequence, outcome));
+      await call.finished;
+      calls.push(call);
+      client.acknowledge();
+    }
+    assert.equal(saved(), 300);
+    for (const call of calls) assert((await call.finished).outcome);
+    client.acknowledge();
+    assert.deepEqual([await released(socket), saved()], [Array(44).fill(256), 44]);
+  });
 }
 
 test("unread outcomes get no later calls refused, however large their results", async (context) => {
@@ -388,6 +406,28 @@ test("an unread outcome without a label is acknowledged once a call has waited a
     await new Promise(setImmediate);
   }
   assert.deepEqual([socket.sent.at(-1), saved()], [{ tag: "Acknowledge", value: 1 }, 2]);
+});
+
+test("an unread outcome with a label is acknowledged for a waiting call only once it is taken", async (context) => {
+  let now = Math.ceil(performance.now());
+  context.mock.method(performance, "now", () => now);
+  const { client, socket, commit, saved } = await awaiting(context);
+  const call = client.send(pay, { amount: 1 }, 1);
+  client.send(pay, { amount: 2 }, 2);
+  await commit(1);
+  await call.finished;
+  const sentInASecond = async () => {
+    client.acknowledge();
+    now += 1000;
+    socket.receive(new Frame(10).message({ tag: "Progress", value: 10 }));
+    client.query("SELECT * FROM hero").catch(() => {});
+    await new Promise(setImmediate);
+    return socket.sent.splice(0).filter(({ tag }) => tag !== "Query");
+  };
+  for (let second = 1; second <= 20; second++) assert.deepEqual(await sentInASecond(), []);
+  assert.equal(saved(), 2);
+  assert((await call.finished).outcome);
+  assert.deepEqual([await sentInASecond(), saved()], [[{ tag: "Acknowledge", value: 1 }], 1]);
 });
 
 test("a listener has a call's outcome though a `Promise.all` still waits", async (context) => {

@@ -204,21 +204,27 @@ fn outcomes_that_are_newer_than_the_save_get_no_calls_refused() {
     while sizes.len() < 144 {
         let sent = harness.sent();
         assert_ne!(sent, []);
+        let reported = sizes.len() as u64;
         for message in sent {
             let ClientMessage::Request(request) = message else {
                 let ClientMessage::Discard(discard) = message else {
                     panic!("unexpected {message:?}");
                 };
+                // Only its own outcomes may go, and only those that it has reported.
+                assert_eq!(discard.except, Vec::from_iter(1..=120));
+                assert!((121..=reported).contains(&discard.through));
                 let discarded = sizes.iter_mut().zip(1..).filter(|it| discard.covers(it.1));
                 discarded.for_each(|(size, _)| *size = 0);
                 continue;
             };
-            assert!(sizes[request.acknowledged as usize..].iter().sum::<usize>() <= 512 << 10);
+            assert_eq!(request.acknowledged, 0);
+            assert!(sizes.iter().sum::<usize>() <= 512 << 10);
             sizes.push(16_000);
             let outcome = Outcome::Failed("x".repeat(16_000));
             harness.receive(Frame::from(10).outcome(request.sequence, outcome));
         }
     }
+    assert_eq!(harness.seen.finished.len(), 24);
 }
 
 #[test]
