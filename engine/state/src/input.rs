@@ -72,9 +72,10 @@ impl Seen {
         world.time().since(self.time) > OPEN_AGE_MAX
             || match stream {
                 Some(stream) => stream.epoch() != self.epoch,
-                None => {
-                    (world.streams_of(owner, self.next_stream)).any(|stream| stream.epoch() > 1)
-                }
+                None => (world.streams_of(owner, self.next_stream)).any(|stream| {
+                    let details = world.session_details(stream.session().stream);
+                    stream.epoch() > 1 || details.sign_in_ids.contains(&self.sign_in_id)
+                }),
             }
     }
 }

@@ -296,3 +296,16 @@ fn an_ended_sign_in_stays_ended_however_many_clients_load_its_save() {
     assert!(reloaded.connect(&mut rig));
     assert!(!phone.connect(&mut rig) && reloaded.connect(&mut rig));
 }
+
+#[test]
+fn a_late_open_from_a_dead_node_does_not_end_its_own_clients_session() {
+    let mut rig = rig_with_hook();
+    let mut late = rig.open_input(1, true, None);
+    if let Input::Open { seen, .. } = &mut late {
+        (seen.sign_in_id, seen.purpose) = (7, Purpose::SignIn);
+    }
+    let mut phone = Device::new(7, None);
+    assert!(phone.connect(&mut rig));
+    assert_eq!(rig.try_open(&late).err(), Some(CloseReason::Superseded));
+    assert!(phone.connect(&mut rig));
+}
