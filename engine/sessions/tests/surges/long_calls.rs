@@ -48,10 +48,16 @@ fn long_calls_do_not_keep_a_narrow_feed_to_themselves() {
     }
 }
 
-/// Expected to fail, as docs/known-issues.md says.
 #[test]
-#[should_panic(expected = "calm players are refused")]
 fn calls_that_each_take_the_feed_over_half_a_second_spare_calm_players() {
     let refused = calm_refused_at_the_end(100_000, 60_000, 0);
+    assert!(refused <= 0.05, "calm players are refused: {refused}");
+}
+
+/// Expected to fail, as docs/known-issues.md says. Which seeds do depends on the length of a login.
+#[test]
+#[should_panic(expected = "calm players are refused")]
+fn such_calls_spare_calm_players_in_other_phases_too() {
+    let refused = calm_refused_at_the_end(100_000, 60_000, 1);
     assert!(refused <= 0.05, "calm players are refused: {refused}");
 }
