@@ -215,8 +215,8 @@ impl Node {
         }
     }
 
-    /// Divides the memory for clients, as the world grows and shrinks. Subscriptions may take half, and the
-    /// session threads have what those leave.
+    /// Divides the memory for clients, as the world grows and shrinks. Subscriptions may take half and HTTP answers
+    /// a quarter. The session threads have what those leave.
     pub async fn keep_sharing_memory(self: Arc<Self>) {
         let groups = &self.router.connection_groups;
         // Only an edge starts under limits that leave less than the least.
@@ -233,7 +233,9 @@ impl Node {
             let taken = visit(&self.router.committed, move |it| {
                 it.limit_subscriptions(half)
             });
-            let mib = client_bytes.saturating_sub(taken.await as u64) / MIB;
+            let mib = client_bytes
+                .saturating_sub((taken.await + self.large_answers.limit(half / 2)) as u64)
+                / MIB;
             if told.replace(mib) != Some(mib) {
                 let each = usize::try_from(mib * MIB).unwrap_or(usize::MAX) / groups.len();
                 for group in groups {

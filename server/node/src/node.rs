@@ -57,6 +57,7 @@ pub(crate) struct Node {
     pub history: KeptHistory,
     pub restart: Notify,
     pub http_closing: http::Closing,
+    pub large_answers: http::LargeAnswers,
     draining: Mutex<bool>,
     leaving: AtomicBool,
     /// While it starts: when all its threads last took a turn.
@@ -91,6 +92,7 @@ impl Node {
             history: KeptHistory::default(),
             restart,
             http_closing: Default::default(),
+            large_answers: Default::default(),
             draining,
             leaving,
             starting_turn: Mutex::new(Some(Instant::now())),

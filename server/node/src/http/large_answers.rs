@@ -2,10 +2,10 @@
 //!
 //! When there is no room, answers that are read slowly give way to a caller who would hold less.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -21,15 +21,19 @@ const ADMINISTRATORS_BYTES: usize = 16 << 20;
 /// this many times as much. So one caller who does not read cannot take all the room.
 const ADMINISTRATORS_FACTOR: usize = 7;
 /// A text this short needs no room, since a connection has one answer at a time.
-const SMALL_BYTES_MAX: usize = 32 << 10;
+const PIECE_BYTES: usize = 32 << 10;
 /// An answer is sure of its room for so long after it was written.
 const SURE_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
-pub(super) struct LargeAnswers(Arc<Mutex<Taken>>);
+pub(crate) struct LargeAnswers(Arc<Mutex<Taken>>);
 
 #[derive(Default)]
 struct Taken {
+    /// Their share of the node's memory, once that is known.
+    share: Option<usize>,
+    /// The one answer that may pass the share, so that none is too long for a small node.
+    favoured: Weak<LargeAnswer>,
     by_all: usize,
     by_caller: HashMap<Identity, usize>,
     sending: HashMap<u64, Sending>,
@@ -37,13 +41,25 @@ struct Taken {
 }
 
 struct Sending {
-    bytes: Vec<u8>,
+    pieces: VecDeque<Vec<u8>>,
     room: Room,
     written_at: Instant,
     read_at: Instant,
 }
 
 impl Taken {
+    /// By how much all that is `wanted` passes the share, if an answer takes so many more bytes.
+    fn past_share(&mut self, (answer, more): (&Arc<LargeAnswer>, usize), wanted: usize) -> usize {
+        let share = self.share.unwrap_or(usize::MAX);
+        if self.favoured.strong_count() == 0 && answer.bytes.load(Relaxed) + more > share / 4 {
+            self.favoured = Arc::downgrade(answer);
+        }
+        match self.favoured.upgrade() {
+            Some(favoured) if Arc::ptr_eq(&favoured, answer) => 0,
+            other => (wanted - other.map_or(0, |it| it.bytes.load(Relaxed))).saturating_sub(share),
+        }
+    }
+
     /// Takes out the answers that were read longest ago, if that frees the bytes that are `lacking`.
     fn give_up_slow(
         &mut self,
@@ -72,12 +88,19 @@ impl Taken {
 }
 
 impl LargeAnswers {
-    pub fn begin(&self, caller: Principal) -> Arc<LargeAnswer> {
+    pub(super) fn begin(&self, caller: Principal) -> Arc<LargeAnswer> {
         Arc::new(LargeAnswer {
             answers: self.clone(),
             caller,
             bytes: AtomicUsize::new(0),
         })
+    }
+
+    /// Gives them their share of the node's memory. Returns how much of it they take.
+    pub fn limit(&self, share: usize) -> usize {
+        let mut taken = self.taken();
+        taken.share = Some(share.max(2 * ADMINISTRATORS_BYTES));
+        taken.by_all.min(share)
     }
 
     fn taken(&self) -> MutexGuard<'_, Taken> {
@@ -101,7 +124,9 @@ impl LargeAnswer {
             true => of_others / ADMINISTRATORS_FACTOR,
             false => of_others + ADMINISTRATORS_BYTES,
         };
-        let lacking = (taken.by_all + bytes + to_leave).saturating_sub(LARGE_ANSWERS_BYTES_MAX);
+        let wanted = taken.by_all + bytes + to_leave;
+        let lacking = (wanted.saturating_sub(LARGE_ANSWERS_BYTES_MAX))
+            .max(taken.past_share((self, bytes), wanted));
         if lacking > 0 {
             let given_up = taken.give_up_slow(lacking, (self.caller, held + bytes));
             // Giving their rooms back takes the lock.
@@ -121,9 +146,9 @@ impl LargeAnswer {
 
     pub fn text(self: &Arc<Self>) -> Text {
         Text {
-            bytes: Vec::new(),
-            room: None,
-            answer: Arc::clone(self),
+            pieces: [Vec::new()].into(),
+            bytes: 0,
+            room: Room(Arc::clone(self), 0),
         }
     }
 }
@@ -147,57 +172,68 @@ impl Drop for Room {
     }
 }
 
-/// An answer that has room for its buffer before the buffer grows.
+/// An answer that has room for each piece before that is begun. One buffer would need room for two while it grows.
 pub(super) struct Text {
-    bytes: Vec<u8>,
-    room: Option<Room>,
-    answer: Arc<LargeAnswer>,
+    pieces: VecDeque<Vec<u8>>,
+    bytes: usize,
+    room: Room,
 }
 
 impl Text {
-    pub fn push(&mut self, part: &str) -> Result<(), CloseReason> {
-        let needed = self.bytes.len() + part.len();
-        if needed > self.bytes.capacity() {
-            let capacity = needed + needed / 2;
-            let room = (capacity > SMALL_BYTES_MAX).then(|| self.answer.reserve(capacity));
-            // The old room lasts until its bytes have been moved.
-            let _old_room = std::mem::replace(&mut self.room, room.transpose()?);
-            self.bytes.reserve_exact(capacity - self.bytes.len());
-        }
-        self.bytes.extend_from_slice(part.as_bytes());
-        Ok(())
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
-    pub fn into_body(self, now: Instant) -> axum::body::Body {
-        let (Some(room), bytes) = (self.room, &self.bytes) else {
-            return self.bytes.into();
-        };
-        let (answers, unsent) = (self.answer.answers.clone(), 0..bytes.len());
-        let mut taken = self.answer.answers.taken();
+    pub fn push(&mut self, part: &str) -> Result<(), CloseReason> {
+        let needed = (self.bytes + part.len()).next_multiple_of(PIECE_BYTES);
+        if needed > self.room.1.max(PIECE_BYTES) {
+            let mut more = (self.room.0).reserve(needed - self.room.1)?;
+            self.room.1 += std::mem::take(&mut more.1);
+        }
+        let mut rest = part.as_bytes();
+        loop {
+            let last = self.pieces.back_mut().expect("it begins with one");
+            let (head, tail) = rest.split_at(rest.len().min(PIECE_BYTES - last.len()));
+            last.extend_from_slice(head);
+            (self.bytes, rest) = (self.bytes + head.len(), tail);
+            if rest.is_empty() {
+                return Ok(());
+            }
+            self.pieces.push_back(Vec::with_capacity(PIECE_BYTES));
+        }
+    }
+
+    pub fn into_body(mut self, now: Instant) -> axum::body::Body {
+        if let [only] = self.pieces.make_contiguous() {
+            return std::mem::take(only).into();
+        }
+        let answers = self.room.0.answers.clone();
+        let mut taken = answers.taken();
         taken.last_number += 1;
         let number = taken.last_number;
         taken.sending.insert(
             number,
             Sending {
-                bytes: self.bytes,
-                room,
+                pieces: self.pieces,
+                room: self.room,
                 written_at: now,
                 read_at: now,
             },
         );
+        drop(taken);
         axum::body::Body::new(LargeBody {
             answers,
             number,
-            unsent,
+            unsent_bytes: self.bytes,
         })
     }
 }
 
-/// Hands out short copies, so that the connection holds no part of a text that is given up.
+/// Hands out a piece at a time, so that the connection holds little of a text that is given up.
 struct LargeBody {
     answers: LargeAnswers,
     number: u64,
-    unsent: std::ops::Range<usize>,
+    unsent_bytes: usize,
 }
 
 impl Body for LargeBody {
@@ -208,23 +244,21 @@ impl Body for LargeBody {
         mut self: Pin<&mut Self>,
         _: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        let start = self.unsent.start;
-        self.unsent.start = self.unsent.end.min(start + SMALL_BYTES_MAX);
-        let part = start..self.unsent.start;
-        Poll::Ready(match self.answers.taken().sending.get_mut(&self.number) {
-            _ if part.is_empty() => None,
-            Some(sending) => {
-                sending.read_at = Instant::now();
-                Some(Ok(Frame::data(Bytes::copy_from_slice(
-                    &sending.bytes[part],
-                ))))
+        let piece = (self.answers.taken().sending.get_mut(&self.number)).and_then(|sending| {
+            sending.read_at = Instant::now();
+            sending.pieces.pop_front()
+        });
+        Poll::Ready(match piece {
+            Some(piece) => {
+                self.unsent_bytes -= piece.len();
+                Some(Ok(Frame::data(piece.into())))
             }
-            None => Some(Err("the answer was read too slowly")),
+            None => (self.unsent_bytes > 0).then_some(Err("the answer was read too slowly")),
         })
     }
 
     fn size_hint(&self) -> SizeHint {
-        SizeHint::with_exact(self.unsent.len() as u64)
+        SizeHint::with_exact(self.unsent_bytes as u64)
     }
 }
 
@@ -235,10 +269,21 @@ impl Drop for LargeBody {
     }
 }
 
-impl AsRef<[u8]> for Text {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
+#[test]
+fn answers_keep_to_a_small_nodes_share_but_one_alone_may_be_as_long_as_ever() {
+    let answers = LargeAnswers::default();
+    answers.limit(48 << 20);
+    let answer = |number: u8, mib: usize| {
+        let (identity, admin) = (Identity([number; 16]), false);
+        let mut text = answers.begin(Principal { identity, admin }).text();
+        text.push(&"x".repeat(mib << 20)).ok().map(|()| text)
+    };
+    assert_eq!(
+        Vec::from_iter((1..100).map_while(|it| answer(it, 4))).len(),
+        8
+    );
+    let longest = answer(1, 64);
+    assert!(longest.is_some() && answer(2, 1).is_some());
 }
 
 #[test]

@@ -60,7 +60,7 @@ pub(crate) use closing::Closing;
 use error::HttpError;
 use freshness::Freshness;
 use health::Probe;
-use large_answers::LargeAnswers;
+pub(crate) use large_answers::LargeAnswers;
 use pool::SessionPool;
 use unread_body::DrainOnDrop;
 use uploads::Uploads;
@@ -78,7 +78,6 @@ struct Gateway {
     pool: SessionPool,
     probe: Probe,
     freshness: Freshness,
-    large_answers: LargeAnswers,
     uploads: Uploads,
     check_successor: SuccessorCheck,
     restart_claimant: restart::Claimant,
@@ -91,7 +90,6 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, check_successo
         pool: SessionPool::new(&node),
         probe: Probe::default(),
         freshness: Freshness::default(),
-        large_answers: LargeAnswers::default(),
         uploads: Uploads::default(),
         check_successor,
         restart_claimant: restart::Claimant::default(),

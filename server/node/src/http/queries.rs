@@ -73,7 +73,7 @@ pub(super) async fn query(
         ));
     }
     let bytes = rows.rows.len() * summary.as_ref().map_or(1, |_| Summary::MEMORY_FACTOR);
-    let answer = gateway.large_answers.begin(caller.principal);
+    let answer = gateway.node.large_answers.begin(caller.principal);
     let text = answer.text();
     let write = move || {
         contain_panic(|| match summary {
@@ -199,7 +199,7 @@ fn rows_json(rows: &Rows, mut text: Text) -> Result<Body, HttpError> {
         let row = Value::read(&ty, &mut reader).expect("this node wrote the rows");
         text.push(if number > 0 { "," } else { "" })?;
         text.push(&row.to_json(&ty).to_string())?;
-        if text.as_ref().len() > ANSWER_BYTES_MAX {
+        if text.bytes() > ANSWER_BYTES_MAX {
             let message =
                 format!("the answer is over {ANSWER_BYTES_MAX} bytes of JSON; ask for less");
             return Err(HttpError::new(
