@@ -15,7 +15,6 @@ Summing what each connection counts for its own limit would refuse a crowd whose
 **Cost.** An addition for each topic that is held or released, and a pass over a connection's queries after each of its slices. Session threads lose what subscriptions take.
 The count is 1.3 to 4.6 times what the allocator hands out.
 
-**What remains.** The sum is of real topics. So someone who fills a node with several accounts might tell from a closing what others subscribe to, or which values a rule
-opens to it. Timing shows both already. That was not tried.
+That sum later [located a cloaked player](over-limit-locates-a-cloaked-player.md).
 
 **Tests.** `subscriptions_keep_to_their_share_of_memory_at_the_cost_of_the_largest` in `engine/sessions`, and `engine/views/tests/subscription_memory.rs`.

@@ -10,8 +10,8 @@ use std::sync::{Arc, OnceLock};
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::limits::FIRST_ADDED_INDEX;
 use worldkeep_schema::{
-    ColumnMask, Field, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError, TableDef,
-    TableId, TableKind, Type, Visibility,
+    Codec, ColumnMask, Field, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError,
+    TableDef, TableId, TableKind, Type, Visibility,
 };
 
 /// For one table. A rule that wants more is as safe, but some of its searches are slower.
@@ -29,6 +29,8 @@ pub struct Table {
     layout: RowLayout,
     /// By column, once a query has named it.
     shared_types: Box<[OnceLock<Arc<Type>>]>,
+    /// By column, what its name and type take in a shape.
+    encoded_columns: OnceLock<Box<[usize]>>,
     /// The declared ones, those for rules' partners, and then the added ones.
     paths: Vec<IndexPath>,
     declared_paths: usize,
@@ -184,6 +186,7 @@ impl Table {
             definition: definition.clone(),
             layout: definition.layout(),
             shared_types: vec![OnceLock::new(); definition.columns.len()].into(),
+            encoded_columns: OnceLock::new(),
             declared_paths: paths.len(),
             first_added_path: paths.len(),
             paths,
@@ -430,7 +433,20 @@ impl Table {
         }
     }
 
-    /// That of a count of its rows, which is one row without a key.
+    /// About how long that is when encoded, which repeats an array's type for each element.
+    pub fn shape_bytes(&self, columns: ColumnMask) -> usize {
+        let TableDef {
+            columns: all, gone, ..
+        } = &self.definition;
+        let encoded = (self.encoded_columns)
+            .get_or_init(|| all.iter().map(|it| it.to_bytes().len()).collect());
+        let names = all.iter().map(|it| &it.name).chain(gone).map(String::len);
+        names
+            .chain(self.positions(columns).map(|it| encoded[it]))
+            .sum()
+    }
+
+    /// The shape of a count of its rows, which is one row without a key.
     pub fn count_shape(&self, column: &str) -> TableShape {
         TableShape {
             columns: vec![Field::new(column, Type::U64)],

@@ -202,6 +202,11 @@ impl Plan {
         !self.rules.is_empty()
     }
 
+    /// Whether one of its rules has a remainder.
+    pub fn passes_hidden_rows(&self) -> bool {
+        (self.rules.iter().flat_map(|it| &it.1.parts)).any(|it| it.guard.has_remainder())
+    }
+
     #[inline]
     pub(crate) fn rule(&self, table: TableId) -> Option<&Rule> {
         rule_of(&self.rules, table)

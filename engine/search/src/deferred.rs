@@ -35,6 +35,9 @@ pub struct DeferredSearches {
     /// A count is one row, which is that number.
     found: HashMap<Wanted, PackedRows>,
     under_way: Option<Box<(Wanted, UnderWay)>>,
+    /// Of all that it has found, and the most that the present search has had.
+    found_bytes: usize,
+    most_bytes: usize,
     /// How much more the present attempt may search by itself.
     left: Cell<usize>,
     /// The first search that it went on without, which makes its outcome void.
@@ -48,6 +51,11 @@ impl DeferredSearches {
             UnderWay::Rows(search, ..) => search.bytes(),
             UnderWay::Count(counting) => counting.bytes,
         })
+    }
+
+    /// With those of the searches that have ended.
+    pub fn held_bytes(&self) -> usize {
+        self.found_bytes + self.most_bytes
     }
 
     /// Makes an attempt, which may search for `work`, or takes a step of the search that the last one
@@ -72,9 +80,11 @@ impl DeferredSearches {
             return self.under_way.is_none().then_some(result);
         };
         if let Some(rows) = under_way.step(world_at, work) {
+            (self.found_bytes, self.most_bytes) = (self.found_bytes + rows.bytes(), 0);
             self.found.insert(wanted.clone(), rows);
             self.under_way = None;
         }
+        self.most_bytes = self.most_bytes.max(self.bytes());
         None
     }
 }

@@ -25,6 +25,10 @@ impl PackedRows {
         self.ends.push(self.bytes.len());
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes.capacity() + size_of_val(&self.ends[..])
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
         let mut start = 0;
         (self.ends.iter()).map(move |&end| &self.bytes[std::mem::replace(&mut start, end)..end])

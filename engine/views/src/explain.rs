@@ -79,6 +79,7 @@ pub(crate) fn answer(
     let plan = (catalog.plan(text, false)).or_else(|_| catalog.plan(text, true))?;
     let prepared = Arc::new(Prepared {
         outline: 0,
+        is_personal: true,
         text: text.into(),
         plan,
         cost: Arc::default(),

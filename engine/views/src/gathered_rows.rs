@@ -100,6 +100,11 @@ impl GatheredRows {
         self.key_bytes
     }
 
+    /// Its leaves are half full at worst.
+    pub fn held_bytes(&self) -> usize {
+        2 * (self.bytes + self.key_bytes + self.len * size_of::<[u32; 2]>())
+    }
+
     /// Does nothing, and returns false, if it has that key.
     pub fn insert(&mut self, key: &[u8], value: &[u8]) -> bool {
         if self.leaves.is_empty() {

@@ -88,6 +88,16 @@ impl Limits {
         work / 1000 < self.brief_work
     }
 
+    /// The rows that long reads may have gathered before they wait for each other.
+    pub(crate) fn read_bytes_max(&self) -> usize {
+        self.subscription_bytes_max / 4
+    }
+
+    /// The rows that the rankings of all connections which are behind keep in order. Each takes up to 256 bytes.
+    pub(crate) fn ordered_rows_behind_max(&self) -> usize {
+        self.subscription_bytes_max / 4 / 256
+    }
+
     /// A topic that was never counted is held to the limit on rows each time that it has gained more than this.
     pub(crate) fn uncounted_growth_max(&self) -> usize {
         (self.rows_max / 64).min(usize::from(u16::MAX) - 1)

@@ -7,6 +7,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use worldkeep_protocol::QueryError;
 use worldkeep_query::{Catalog, Plan};
+use worldkeep_schema::Visibility;
 use worldkeep_search::Budget;
 
 /// Plans that no subscription uses are dropped once about this much has been added.
@@ -18,6 +19,8 @@ pub(crate) struct Prepared {
     pub cost: Arc<Tally>,
     /// The hash of its text without the values.
     pub outline: u64,
+    /// False only if it is bound alike for all viewers.
+    pub is_personal: bool,
 }
 
 #[derive(Default)]
@@ -51,7 +54,17 @@ impl Plans {
         let plan = catalog.plan_counting(text, admin, &mut work);
         budget.spend(work);
         let (plan, outline) = (plan?, catalog.outline(text));
+        let rules = plan.tables_read().iter().filter_map(|&it| {
+            match &catalog.table(it).definition().visibility {
+                Visibility::Rule(rule) => Some(&rule[..]),
+                _ => None,
+            }
+        });
+        let is_personal = rules
+            .chain([text])
+            .any(|it| it.to_ascii_lowercase().contains("viewer"));
         let prepared = Arc::new(Prepared {
+            is_personal,
             plan,
             text: text.into(),
             outline: FixedState::default().hash_one(&outline),

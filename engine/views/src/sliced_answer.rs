@@ -52,6 +52,14 @@ impl SlicedAnswer {
         }
     }
 
+    pub fn held_bytes(&self) -> usize {
+        match &self.stage {
+            Stage::Binding(deferred) => deferred.held_bytes(),
+            Stage::Reading(reading) => reading.gathered.held_bytes(),
+            Stage::Joining(left, answer) => left.held_bytes() + answer.rows.capacity(),
+        }
+    }
+
     /// Takes steps until it has the rows, or `latest`'s budget, which must have no limit, has spent `work`.
     pub fn advance(
         &mut self,

@@ -78,6 +78,10 @@ impl Binding {
         self.unbound.is_empty()
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.deferred.held_bytes()
+    }
+
     /// Takes the query that is under way.
     pub fn take_first(&mut self) -> Option<SubscribedQuery> {
         self.deferred = DeferredSearches::default();

@@ -10,13 +10,14 @@ use crate::encoder::Encoder;
 use crate::gathered_rows::GatheredRows;
 use crate::limits::{KEPT_BYTES_MAX, at_most};
 use crate::subscriber_set::{
-    Overlaps, Subscriber, SubscriberSet, Subscription, TopicIds, for_each_row, topics_to_count,
+    OpPlace, Overlaps, Subscriber, SubscriberSet, Subscription, TopicIds, for_each_row,
+    topics_to_count,
 };
 use crate::topics::{Role, Subject, Topics};
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_protocol::{QueryError, QueryId};
-use worldkeep_query::Key;
+use worldkeep_query::{Filter, Key, Table};
 use worldkeep_schema::limits::{ROW_BYTES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Codec, Offset, Principal, TableId};
 use worldkeep_search::{Budget, Search, SharedSearch, WorldAt, primary_key, work};
@@ -45,12 +46,15 @@ pub(super) struct Comparison {
     /// The tables of events that are watched, until all of the commit's have been tried.
     event_tables: Vec<TableId>,
     tried_events: usize,
+    /// A commit's operations wait here for their order.
+    placed: GatheredRows,
     ops: Vec<u8>,
 }
 
 struct ComparedTable {
     table: TableId,
     encoder: Encoder,
+    is_count: bool,
     /// `None` if it has no steady topic.
     steady: Option<Overlaps>,
 }
@@ -132,6 +136,7 @@ impl Comparison {
                 ComparedTable {
                     table,
                     encoder,
+                    is_count: query.role().is_count(),
                     steady,
                 },
             )
@@ -159,8 +164,24 @@ impl Comparison {
             rows: Default::default(),
             bytes_by_query: BTreeMap::new(),
             tried_events: 0,
+            placed: GatheredRows::default(),
             ops: Vec::new(),
         }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        let gathered = self
+            .rows
+            .iter()
+            .chain([&self.placed])
+            .map(GatheredRows::held_bytes);
+        gathered.sum::<usize>()
+            + self.search.as_ref().map_or(0, |it| it.0.bytes())
+            + self.ops.capacity()
+    }
+
+    fn is_of_commit(&self) -> bool {
+        self.offsets[BEFORE] < self.offsets[AFTER]
     }
 
     pub fn present_query(&self) -> Option<QueryId> {
@@ -191,7 +212,7 @@ impl Comparison {
         } else if !self.event_tables.is_empty() {
             self.write_events(slice.latest.at(self.offsets[AFTER]), &subscriber_set.topics);
         } else if self.rows.iter().any(|it| it.first().is_some()) {
-            if self.ops.is_empty() {
+            if self.ops.is_empty() && !self.is_of_commit() {
                 // Growing would copy megabytes in one step.
                 let [before, after] = self
                     .rows
@@ -201,6 +222,10 @@ impl Comparison {
                     .reserve((before + after).min(2 * SNAPSHOT_BYTES_MAX));
             }
             while self.write_row(slice.latest) && !slice.is_over() {}
+        } else if let Some(more) = self.placed.take_first_values() {
+            (slice.latest.budget).spend(more.len() / work::BYTES_PER_ROW);
+            self.ops.reserve(self.placed.bytes() - self.ops.len());
+            self.ops.extend(more);
         } else {
             let ops = std::mem::take(&mut self.ops);
             // A resume may keep thousands of short ones.
@@ -233,7 +258,7 @@ impl Comparison {
         let [before, after] = self.rows.each_ref().map(GatheredRows::bytes);
         let sure_bytes = usize::from(!self.unread.is_empty()) * after.saturating_sub(before);
         at_most(
-            sure_bytes.max(self.ops.len()),
+            sure_bytes.max(self.ops.len()).max(self.placed.bytes()),
             SNAPSHOT_BYTES_MAX,
             "bytes at once",
         )?;
@@ -334,12 +359,19 @@ impl Comparison {
                     &self.tables[&event.table].encoder,
                 );
                 encoder.write_change(table, &event, Sides::AFTER, &mut self.ops);
+                self.place_op(&OpPlace::Event(self.tried_events).sort_key(event.table));
             }
         }
         after.budget.spend(self.tried_events - tried);
         if self.tried_events - tried == EVENTS_PER_STEP {
             self.event_tables = tables;
         }
+    }
+
+    /// For the one operation that has just been written.
+    fn place_op(&mut self, sort_key: &[u8]) {
+        self.placed.insert(sort_key, &self.ops);
+        self.ops.clear();
     }
 
     /// Writes the operation, if any, for the first key that is left. Returns whether there was a key.
@@ -356,16 +388,55 @@ impl Comparison {
             return false;
         };
         latest.budget.spend(1 + row.len() / work::BYTES_PER_ROW);
-        let ComparedTable { table, encoder, .. } =
-            &self.tables[&TableId(u16::from_be_bytes([key[0], key[1]]))];
+        let (shape, key) = (TableId(u16::from_be_bytes([key[0], key[1]])), &key[2..]);
+        let ComparedTable {
+            table,
+            encoder,
+            is_count,
+            ..
+        } = &self.tables[&shape];
         let images = [old, new].map(|it| it.map(|(_, row)| row));
         encoder.write_narrowed(latest.catalog.table(*table), images, &mut self.ops);
         let taken = images.map(|it| it.is_some());
+        if self.is_of_commit() && !self.ops.is_empty() {
+            latest.budget.spend(work::GATHERED_ROW);
+            let place = match is_count {
+                true => OpPlace::Count,
+                false => place_of(
+                    latest.at(self.offsets[BEFORE]),
+                    latest.catalog.table(*table),
+                    key,
+                ),
+            };
+            self.place_op(&place.sort_key(shape));
+        }
         for (rows, _) in self.rows.iter_mut().zip(taken).filter(|it| it.1) {
             rows.pass_first();
         }
         true
     }
+}
+
+/// Of the operation for the row with a primary `key`, in the commit after `before`.
+fn place_of<'k>(before: WorldAt, table: &Table, key: &'k [u8]) -> OpPlace<'k> {
+    let mut place = OpPlace::Keyed(table.id(), key);
+    if table.is_public() {
+        let filter = Filter {
+            equal: table.key_columns(),
+            key: key.into(),
+            ..Filter::all(table.id())
+        };
+        before.changes(
+            (&filter, &[]),
+            (before.offset, before.offset.next()),
+            |(_, position), [old, new]| {
+                if old != new && new.or(old).is_some_and(|it| filter.matches(table, it)) {
+                    place = OpPlace::PublicWrite(position);
+                }
+            },
+        );
+    }
+    place
 }
 
 /// With how many of its rows are the topic's. A ranking's is the one that opened it, and so may be shared.

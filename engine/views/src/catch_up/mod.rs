@@ -169,6 +169,30 @@ impl CatchUp {
             .map_or(0, |it| size_of_val(it) + it.0.subscriber_set.topics.bytes())
     }
 
+    /// Of the rows that it has gathered.
+    pub fn read_bytes(&self) -> usize {
+        match self.stage() {
+            Some(Stage::Binding(binding)) => binding.held_bytes(),
+            Some(Stage::ReadingCommit(read) | Stage::ReadingRequest(read)) => read.held_bytes(),
+            Some(Stage::HistoryWalk(_)) | None => 0,
+        }
+    }
+
+    pub fn boundary_bytes(&self) -> usize {
+        (self.progress.as_deref()).map_or(0, |it| it.0.subscriber_set.topics.boundary_bytes())
+    }
+
+    /// Has its rankings keep at most so many rows in order. Returns how many they keep.
+    pub fn limit_ordered_rows(&mut self, most: usize) -> usize {
+        self.progress.as_deref_mut().map_or(0, |(bound, _)| {
+            let topics = &mut bound.subscriber_set.topics;
+            if topics.ordered_rows() > most {
+                topics.forget_orders(most);
+            }
+            topics.ordered_rows()
+        })
+    }
+
     /// Whether its queries are bound at `offset`, with nothing under way.
     pub fn has_reached(&self, offset: Offset) -> bool {
         self.offset == offset && matches!(self.stage(), Some(Stage::HistoryWalk(_)))

@@ -52,6 +52,10 @@ impl ViewRead {
         }
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.binding.held_bytes() + self.comparison.as_ref().map_or(0, |it| it.held_bytes())
+    }
+
     /// The one that the next step works for.
     pub fn present_query(&self) -> Option<QueryId> {
         let binding = self.binding.unbound.front().map(|it| it.id);

@@ -62,12 +62,14 @@ impl SubscriberSet {
         (mut changes, widen): (C, impl FnOnce(&Topics) -> Option<C>),
         deltas: &mut Deltas,
     ) {
-        let mut router = RowRouter::new(after, &self.limits);
+        let mut written_rows = 0;
         for change in changes.clone() {
+            written_rows += 1;
             change
                 .new
                 .inspect(|row| self.topics.note(after, change.table, row));
         }
+        let mut router = RowRouter::new(after, &self.limits, written_rows);
         // Binding comes first, so that the topics that it makes are matched with all the others.
         let disturbed = self.disturbed_anchors(&mut router, changes.clone());
         let (mut view_moves, mut moves_max, mut apart) = (ViewMoves::new(), 0, None);
@@ -161,7 +163,7 @@ impl SubscriberSet {
         let subscriber = &self.subscribers[SlotId(id)];
         if !subscriber.evicted
             && (self.commit_work() > until
-                || self.topics.bytes() > self.limits.subscription_bytes_max
+                || self.topics.counted_bytes() > self.limits.subscription_bytes_max
                 || self.loads.is_heavy(subscriber.player()))
         {
             self.evict(id, Eviction::TooLong, deltas);
@@ -322,7 +324,7 @@ impl SubscriberSet {
                 let held = subscription.topics.clone();
                 bound = subscription.bind(after.spending(&budget), &mut self.topics, viewer);
                 let query = (player, &*subscription.prepared);
-                (self.loads).rehold(&self.topics, query, [&held, &subscription.topics]);
+                (self.loads).rehold(&mut self.topics, query, [&held, &subscription.topics]);
                 self.resized
                     .extend((subscription.topic_bytes != bytes).then_some(subscriber.connection));
                 movers.push(position);

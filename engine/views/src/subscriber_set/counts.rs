@@ -42,6 +42,6 @@ pub(super) fn write_counts(
         group
             .encoder()
             .write_count(group.table(), counts, out.bytes);
-        out.note(group);
+        out.note(group, None);
     }
 }

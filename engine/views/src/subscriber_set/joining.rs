@@ -11,8 +11,16 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 use worldkeep_query::{Filter, Selection, Table};
 use worldkeep_schema::{ColumnMask, Offset};
-use worldkeep_search::{WorldAt, conceal_order, work};
+use worldkeep_search::{SHORT_WORK_MAX, WorldAt, conceal_order, work};
 use worldkeep_state::Change;
+
+/// The position of a short search that found nothing, which is not worth remembering.
+const NO_ROWS: usize = usize::MAX;
+/// So many answers are remembered in a [`Steady`].
+const STEADY_MAX: usize = 1 << 14;
+/// A remembered selection takes the memory of this many hits, and a row or a cause that of this many.
+const HITS_PER_SELECTION: usize = 16;
+const HITS_PER_REACHED: usize = 4;
 
 /// What one commit has followed so far.
 #[derive(Default)]
@@ -22,6 +30,8 @@ pub(super) struct Joins {
     /// The causes that have counted each, by its hash.
     counted: HashSet<(WorkCause, u64), FixedState>,
     steady: RefCell<Steady>,
+    /// The memory of all that it has reached, in hits.
+    size: usize,
 }
 
 /// Whether the rows with some key have one that passes a filter, both before and after the commit.
@@ -63,6 +73,9 @@ impl Partner<'_> {
         let steady = known.get(&key).copied().unwrap_or_else(|| is_steady(&key));
         // A search that ended early must not mislead one with another budget.
         if !after.budget.is_exhausted() {
+            if known.len() == STEADY_MAX {
+                known.clear();
+            }
             known.insert(key, steady);
         }
         !steady
@@ -71,7 +84,10 @@ impl Partner<'_> {
 
 impl<'a> Matching<'a, '_, '_> {
     pub(super) fn add_joined(&mut self, topics: &mut Topics, id: TopicGroupId, change: &Change) {
-        let after = self.router.after;
+        let (after, Some(before)) = (self.router.after, self.router.begin_try(id)) else {
+            return;
+        };
+        let size_before = self.joins.size;
         let near = after.catalog.table(topics[id].form.table);
         self.router.count_look_up(topics, id, change.table);
         let mut searches = Vec::new();
@@ -139,6 +155,13 @@ impl<'a> Matching<'a, '_, '_> {
         }
         for (joined, causes) in searches {
             let (price, position) = self.reach_rows_of(&joined);
+            // No player is charged for preparing a search, but it takes the commit's time.
+            self.router.count_try(None, work::TOPIC);
+            if position == Some(NO_ROWS) {
+                (causes.into_iter()).for_each(|it| self.router.put_down_to(it, price));
+                continue;
+            }
+            self.joins.size += causes.len() * HITS_PER_REACHED;
             let search = FixedState::default().hash_one(&joined);
             for cause in causes
                 .into_iter()
@@ -151,6 +174,10 @@ impl<'a> Matching<'a, '_, '_> {
                 }
             }
         }
+        if self.joins.size > self.hits_max.max(size_before) {
+            self.router.give_up(id);
+        }
+        self.router.end_try(id, before);
         self.report(topics);
     }
 
@@ -171,6 +198,11 @@ impl<'a> Matching<'a, '_, '_> {
             Some(rows)
         });
         let rows = rows.flatten();
+        if rows.as_ref().is_some_and(Vec::is_empty) && work <= SHORT_WORK_MAX {
+            return (work, Some(NO_ROWS));
+        }
+        self.joins.size += joined.len() * HITS_PER_SELECTION
+            + rows.as_ref().map_or(0, Vec::len) * HITS_PER_REACHED;
         let price = work + rows.as_ref().map_or(0, Vec::len) * work::UNWRITTEN_ROW;
         let found = (price, rows.is_some().then_some(self.reached.len()));
         let causes = Vec::new();

@@ -86,21 +86,25 @@ impl Loads {
         player.is_some_and(|it| self.heavy_until.get(&it) > Some(&self.time))
     }
 
-    /// Has one query hold the topics `new` in place of `old`. Both are sorted. An administrator is no `player`.
+    /// Has one query hold the topics `new` in place of `old`, here and in their count of memory. Both are sorted. An administrator is no `player`.
     pub fn rehold(
         &mut self,
-        topics: &Topics,
+        topics: &mut Topics,
         (player, prepared): (Option<Identity>, &Prepared),
         [old, new]: [&[TopicId]; 2],
     ) {
-        let [was, is] =
-            [old, new].map(|it| follows_hidden(topics, prepared, it).then_some(prepared.outline));
+        let [was, is] = [old, new].map(|it| {
+            (prepared.is_personal && follows_hidden(topics, prepared, it))
+                .then_some(prepared.outline)
+        });
         let [kept_old, kept_new] = if was == is { [old, new] } else { [&[][..]; 2] };
         for topic in lacking(new, kept_old) {
+            topics.count_hold(topic, is.is_some(), 1);
             let party = |cause| Asked::party_of(cause, topics.group_of(topic), is);
             topics.for_each_cause(topic, |cause| self.hold(cause, party(cause), player));
         }
         for topic in lacking(old, kept_new) {
+            topics.count_hold(topic, was.is_some(), -1);
             let party = |cause| Asked::party_of(cause, topics.group_of(topic), was);
             topics.for_each_cause(topic, |cause| self.release(cause, party(cause), player));
         }

@@ -47,7 +47,7 @@ pub(super) struct Matching<'a, 'b, 'r> {
     pub reached: Vec<Reached<'a>>,
     /// What `hits` come to once each on an input is copied for its rankings, and the limit on that.
     hit_count: usize,
-    hits_max: usize,
+    pub(super) hits_max: usize,
     inputs_hit: bool,
     /// Whether `rows` gets those that no listed topic has, too.
     pub keeps_all: bool,
@@ -274,13 +274,23 @@ impl<'a, 'b, 'r> Matching<'a, 'b, 'r> {
 
     /// Moves the boundaries, then replaces the hits on inputs with hits on their rankings.
     fn rank(&mut self, topics: &mut Topics, limits: &Limits) {
-        let mut boundaries_before = Vec::new();
+        let (mut boundaries_before, boundary_bytes) = (Vec::new(), topics.boundary_bytes());
         let work_max = limits.commit_work_max.saturating_mul(LONG_SEARCHES_MAX);
         let mut moving = self.ranking_hits(topics);
         // An input may have been asked about such a row for another ranking's sake.
         moving.retain(|hit| (hit.row as usize) < self.written || hit.sides != Sides::BOTH);
         for hits in moving.chunk_by(|left, right| left.topic == right.topic) {
             if topics[hits[0].topic].listed && self.unions.has(WorkCause::Topic(hits[0].topic)) {
+                // Each boundary that moves may come to a long row.
+                if topics.boundary_bytes() > limits.subscription_bytes_max / 2
+                    && topics.boundary_bytes() > boundary_bytes
+                {
+                    self.router
+                        .broken
+                        .get_mut()
+                        .push(WorkCause::Topic(hits[0].topic));
+                    continue;
+                }
                 boundaries_before.extend(self.move_boundary(topics, hits, work_max));
                 self.report(topics);
             }

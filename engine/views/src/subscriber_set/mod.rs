@@ -21,6 +21,7 @@ mod unions;
 mod view_move;
 
 pub use loads::TIME_SHARE;
+pub(crate) use op_order::OpPlace;
 pub(crate) use overlaps::Overlaps;
 pub(crate) use row_counts::topics_to_count;
 pub(crate) use subscriber::{Subscriber, check_ids};
@@ -36,7 +37,7 @@ use crate::{ConnectionId, Deltas, Limits};
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use loads::Loads;
-use op_order::OwnOps;
+use op_order::{OpOrder, OwnOps};
 use routing::Hit;
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -132,7 +133,7 @@ impl SubscriberSet {
         );
         let (budget, mut ops) = (world_at.budget, Vec::new());
         budget.spend((view_move.old.len() + view_move.new.len()) * work::HELD_TOPIC);
-        let mut own = OwnOps::new(&mut ops, true);
+        let mut own = OwnOps::new(&mut ops, OpOrder::OfRequest);
         let out = (&mut own, budget.bytes_max());
         if !view_move.write_moved_rows(world_at, &mut self.topics, (Touched::default(), None), out)
         {
@@ -206,7 +207,7 @@ impl SubscriberSet {
         }));
         let added = added.map(|it| (it, [&[][..], &it.topics]));
         for (it, topics) in added.chain(dropped.into_iter().map(|it| (it, [&it.topics, &[][..]]))) {
-            (self.loads).rehold(&self.topics, (new.player(), &it.prepared), topics);
+            (self.loads).rehold(&mut self.topics, (new.player(), &it.prepared), topics);
         }
     }
 
@@ -295,7 +296,7 @@ impl SubscriberSet {
         }
         let player = subscriber.player();
         for it in &mut subscriber.subscriptions {
-            (self.loads).rehold(&self.topics, (player, &it.prepared), [&it.topics, &[]]);
+            (self.loads).rehold(&mut self.topics, (player, &it.prepared), [&it.topics, &[]]);
             it.topics.clear();
         }
         self.rehold(id, &old, &[], deltas);

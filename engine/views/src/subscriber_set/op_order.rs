@@ -58,53 +58,98 @@ pub(super) fn sort_rows<'a>(
     hits.copy_from_slice(&sorted);
 }
 
-/// An operation's shape and key, unless it is an event, and where its bytes are.
-type Noted = (Option<(TableId, Key)>, Range<usize>);
+/// Sorts one connection's operations for a commit as [`sort_rows`] and the counts after it do the shared ones. A
+/// hidden write can decide which of the two it gets.
+pub(crate) enum OpPlace<'k> {
+    /// With its position among the commit's changes, or among some of them.
+    PublicWrite(usize),
+    Keyed(TableId, &'k [u8]),
+    Event(usize),
+    Count,
+}
+
+impl OpPlace<'_> {
+    pub fn sort_key(&self, shape: TableId) -> Key {
+        let (kind, number, key) = match *self {
+            OpPlace::PublicWrite(position) => (0, position as u64, &[][..]),
+            OpPlace::Keyed(table, key) => (1, u64::from(table.0) << 32 | key.len() as u64, key),
+            OpPlace::Event(position) => (2, position as u64, &[][..]),
+            OpPlace::Count => (3, 0, &[][..]),
+        };
+        let mut sort_key = Key::from_slice(&(kind << 56 | number).to_be_bytes());
+        sort_key.extend(key.iter().rev().copied().chain(shape.0.to_be_bytes()));
+        sort_key
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OpOrder {
+    AsWritten,
+    /// By shape and key.
+    OfRequest,
+    OfCommit,
+}
 
 /// The operations of one connection, which are appended to a buffer.
 pub(super) struct OwnOps<'o> {
     pub bytes: &'o mut Vec<u8>,
     start: usize,
-    /// `None` if they are written in their final order.
-    noted: Option<Vec<Noted>>,
+    order: OpOrder,
+    /// Each one's sort key, and where its bytes are.
+    noted: Vec<(Key, Range<usize>)>,
 }
 
 impl<'o> OwnOps<'o> {
     #[inline]
-    pub fn new(bytes: &'o mut Vec<u8>, must_sort: bool) -> Self {
-        let (start, noted) = (bytes.len(), must_sort.then(Vec::new));
+    pub fn new(bytes: &'o mut Vec<u8>, order: OpOrder) -> Self {
+        let (start, noted) = (bytes.len(), Vec::new());
         OwnOps {
             bytes,
             start,
+            order,
             noted,
         }
     }
 
     /// Must follow whatever is written for a group's topics: inserts and deletes, or one other operation.
+    /// If the commit wrote that row, it comes with its `position` there.
     #[inline]
-    pub fn note(&mut self, group: &TopicGroup) {
-        let Some(noted) = &mut self.noted else { return };
-        let mut from = noted.last().map_or(self.start, |it| it.1.end);
+    pub fn note(&mut self, group: &TopicGroup, position: Option<usize>) {
+        if self.order == OpOrder::AsWritten {
+            return;
+        }
+        let mut from = self.noted.last().map_or(self.start, |it| it.1.end);
         let (mut reader, encoder) = (Reader::new(&self.bytes[from..]), group.encoder());
+        let (table, shape) = (group.table(), encoder.output().shape);
         while !reader.is_empty() {
-            let key = encoder.read_key_of_op(group.table(), &mut reader);
+            let key = encoder
+                .read_key_of_op(table, &mut reader)
+                .unwrap_or_default();
+            let place = match position {
+                _ if group.form.role.is_count() => OpPlace::Count,
+                Some(position) if table.holds_events() => OpPlace::Event(position),
+                Some(position) if table.is_public() => OpPlace::PublicWrite(position),
+                _ => OpPlace::Keyed(table.id(), &key),
+            };
+            let sort_key = match self.order {
+                OpOrder::OfCommit => place.sort_key(shape),
+                _ => shape.0.to_be_bytes().into_iter().chain(key).collect(),
+            };
             let end = self.bytes.len() - reader.rest().len();
-            noted.push((key.map(|it| (encoder.output().shape, it)), from..end));
+            self.noted.push((sort_key, from..end));
             from = end;
         }
     }
 
     /// Sorts them as a read in slices does, so that they do not show how much work they took either.
     #[inline]
-    pub fn finish(self) {
-        let Some(mut noted) = self.noted.filter(|it| !it.is_sorted_by_key(|it| &it.0)) else {
+    pub fn finish(mut self) {
+        if self.noted.is_sorted_by_key(|it| &it.0) {
             return;
-        };
-        noted.sort_by(|left, right| left.0.cmp(&right.0));
+        }
+        self.noted.sort_by(|left, right| left.0.cmp(&right.0));
         let written = self.start..self.bytes.len();
-        noted
-            .into_iter()
-            .for_each(|it| self.bytes.extend_from_within(it.1));
+        (self.noted.into_iter()).for_each(|it| self.bytes.extend_from_within(it.1));
         self.bytes.drain(written);
     }
 }

@@ -3,7 +3,7 @@
 use super::commit::ViewMoves;
 use super::counts::write_counts;
 use super::matching::Matched;
-use super::op_order::{OwnOps, sort_rows};
+use super::op_order::{OpOrder, OwnOps, sort_rows};
 use super::permission_changes::Apart;
 use super::routing::{Hit, merge};
 use super::subscription::distinct;
@@ -114,7 +114,13 @@ impl SubscriberSet {
                 unwritten: &unwritten,
             };
             merge(&mut hits, 0);
-            let mut ops = OwnOps::new(&mut deltas.ops, view_move.has_all);
+            // A hidden write in the same commit would have bound it again, in place of a slide.
+            let mut queries = self.subscribers[SlotId(id)].subscriptions.iter();
+            let order = match view_move.has_all || queries.any(|it| it.follows_hidden) {
+                true => OpOrder::OfCommit,
+                false => OpOrder::AsWritten,
+            };
+            let mut ops = OwnOps::new(&mut deltas.ops, order);
             self.write_touched(after.catalog, &matching.rows, &mut hits, &mut ops);
             let mut counts = |held| write_counts(&self.topics, held, &matching.counts, &mut ops);
             if view_move.has_all {
@@ -176,7 +182,10 @@ impl SubscriberSet {
             group
                 .encoder()
                 .write_change(table, change, sides, out.bytes);
-            out.note(group);
+            out.note(
+                group,
+                (!change.columns.is_empty()).then_some(hits[0].row as usize),
+            );
         }
     }
 

@@ -19,6 +19,12 @@ pub(super) const SEMI_JOIN_WORK_PER_ROW: usize = 64;
 /// The long searches of one commit may together take this many times what one may.
 pub(super) const LONG_SEARCHES_MAX: usize = 4;
 
+/// What a commit may always spend on trying a written row. Past its limit, a group that takes more is given up.
+const WORK_PER_WRITTEN_ROW: usize = 256;
+/// Besides that, it may take this for each hit that it may list, and so many times what one search may.
+const WORK_PER_HIT: usize = 4;
+const SEARCHES_PER_COMMIT: usize = 10;
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Hit {
     /// A position among the affected rows.
@@ -40,6 +46,11 @@ pub(super) struct RowRouter<'a, 'b> {
     searches_work_max: usize,
     /// What is left for searches that are not short. A short one never fails.
     long_work_left: Cell<usize>,
+    /// For all its work, and for one row in one group once that is spent.
+    work_max: usize,
+    row_work_max: usize,
+    /// Their topics are broken, and no more rows are tried on them.
+    given_up: RefCell<HashSet<TopicGroupId, FixedState>>,
     /// For the loads to take.
     pub readings: RefCell<SmallVec<[(WorkCause, usize); 4]>>,
     /// Too much had to be read to keep the topics with these causes exact.
@@ -51,8 +62,14 @@ pub(super) struct RowRouter<'a, 'b> {
 
 impl<'a, 'b> RowRouter<'a, 'b> {
     #[inline]
-    pub fn new(after: WorldAt<'a, 'b>, limits: &Limits) -> Self {
+    pub fn new(after: WorldAt<'a, 'b>, limits: &Limits, written_rows: usize) -> Self {
+        let row_work_max = WORK_PER_WRITTEN_ROW.min(limits.commit_work_max);
         RowRouter {
+            work_max: (limits.commit_work_max.saturating_mul(SEARCHES_PER_COMMIT))
+                .saturating_add(limits.hits_max.saturating_mul(WORK_PER_HIT))
+                .saturating_add(written_rows * row_work_max),
+            row_work_max,
+            given_up: RefCell::default(),
             after,
             search_work_max: limits.commit_work_max,
             searches_work_max: limits.searches_work_max,
@@ -64,6 +81,28 @@ impl<'a, 'b> RowRouter<'a, 'b> {
         }
     }
 
+    /// Returns the work so far, for [`RowRouter::end_try`], unless the group is given up.
+    #[inline]
+    pub fn begin_try(&self, group: TopicGroupId) -> Option<usize> {
+        (!self.given_up.borrow().contains(&group)).then(|| self.work())
+    }
+
+    /// Players' shares do not bound a commit, since there can be any number of players.
+    #[inline]
+    pub fn end_try(&self, group: TopicGroupId, before: usize) {
+        if self.work() > self.work_max
+            && (self.work() - before > self.row_work_max || self.work() / 2 > self.work_max)
+        {
+            self.give_up(group);
+        }
+    }
+
+    #[cold]
+    pub fn give_up(&self, group: TopicGroupId) {
+        self.given_up.borrow_mut().insert(group);
+        self.broken.borrow_mut().push(WorkCause::TopicGroup(group));
+    }
+
     /// Appends the `wanted` topics of a group that have the row, merging those that have it on both sides.
     #[inline]
     pub fn find_hits(
@@ -73,6 +112,9 @@ impl<'a, 'b> RowRouter<'a, 'b> {
         wanted: impl Fn(TopicId) -> bool,
         hits: &mut Vec<Hit>,
     ) {
+        let Some(before) = self.begin_try(id) else {
+            return;
+        };
         let (tested, first) = (&topics[id].tested, hits.len());
         let is_untested = !change.columns.intersects(tested[0]) && tested.len() == 1;
         let table = self.after.catalog.table(change.table);
@@ -89,6 +131,7 @@ impl<'a, 'b> RowRouter<'a, 'b> {
                 })
             });
             self.count_refiling(excluded, &wanted);
+            self.end_try(id, before);
         };
         if let (Some(_), Some(new), true) = (change.old, change.new, is_untested) {
             return find(self.after, new, Sides::BOTH);

@@ -41,7 +41,13 @@ impl SubscriberSet {
         for (turn, cell) in (0..).zip(self.cells.drain(..)) {
             let topic = self.topics.selection(after, cell.role, cell.selection);
             turns.push((topic, turn));
-            let held = &mut subscriber.subscriptions[cell.query].topics;
+            let query = &mut subscriber.subscriptions[cell.query];
+            (self.topics).count_hold(
+                topic,
+                query.follows_hidden && query.prepared.is_personal,
+                if cell.is_added { 1 } else { -1 },
+            );
+            let held = &mut query.topics;
             match (held.binary_search(&topic), cell.is_added) {
                 (Err(place), true) => {
                     held.insert(place, topic);

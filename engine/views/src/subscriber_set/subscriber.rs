@@ -8,7 +8,7 @@ use hashbrown::HashSet;
 use std::collections::BTreeMap;
 use worldkeep_protocol::{QUERIES_BYTES_MAX, QueryError, QueryErrorKind, QueryId, TableShape};
 use worldkeep_query::Catalog;
-use worldkeep_schema::limits::QUERIES_MAX;
+use worldkeep_schema::limits::{QUERIES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Identity, Principal, TableId};
 
 /// Its topics are those of one subscriber set.
@@ -106,7 +106,13 @@ impl Subscriber {
             });
         }
         self.subscriptions.push(subscription);
-        self.check(limits).map_err(|error| {
+        let shapes = self.subscriptions.iter().map(|it| it.shape_bytes as usize);
+        let fits = at_most(
+            shapes.sum(),
+            SNAPSHOT_BYTES_MAX,
+            "bytes of their lists' types",
+        );
+        fits.and_then(|()| self.check(limits)).map_err(|error| {
             self.subscriptions.pop();
             blame(id, error)
         })

@@ -1,6 +1,7 @@
 //! One subscribed query of one connection, and the topics that it comes to.
 
 use super::TopicIds;
+use super::parties::follows_hidden;
 use crate::anchors::WorstCase;
 use crate::deltas::TopicId;
 use crate::encoder::CacheOutput;
@@ -47,6 +48,9 @@ pub(crate) struct Subscription {
     /// What those count as. Under a rule that is their worst case, since they are hidden.
     topic_count: u32,
     pub(super) topic_bytes: u32,
+    /// For a list: what each block takes to describe it.
+    pub(super) shape_bytes: u32,
+    pub(super) follows_hidden: bool,
     pub(super) move_work: usize,
     /// Set if its topics are that window's cells, each known by its key alone, and the one row that it follows.
     pub(super) window: Option<Window>,
@@ -101,7 +105,7 @@ impl SubscribedQuery {
                 reason: reason.to_owned(),
             });
         }
-        Ok(Subscription {
+        let mut subscription = Subscription {
             query: SubscribedQuery {
                 text: prepared.text.clone(),
                 ..self.clone()
@@ -112,7 +116,15 @@ impl SubscribedQuery {
             topic_bytes: 0,
             move_work: 0,
             window: None,
-        })
+            shape_bytes: 0,
+            follows_hidden: false,
+        };
+        let plan = &subscription.prepared.plan;
+        if self.list.is_some() && plan.count().is_none() {
+            let bytes = (world_at.catalog.table(plan.table())).shape_bytes(subscription.columns());
+            subscription.shape_bytes = bytes.try_into().unwrap_or(u32::MAX);
+        }
+        Ok(subscription)
     }
 
     fn parameters(&self) -> SmallVec<[(&str, Value); 2]> {
@@ -232,6 +244,7 @@ impl Subscription {
         let bound = self.find_topics(&mut finder, connection);
         self.window = bound.map_err(|error| blame(self.query.id, error))?;
         self.topics = distinct(finder.found)[..].into();
+        self.follows_hidden = follows_hidden(finder.topics, &self.prepared, &self.topics);
         if !self.prepared.plan.has_rules() {
             finder.count = self.topics.len();
         }

@@ -152,7 +152,7 @@ impl ViewMove {
                     (out.bytes, bytes_max),
                 );
             }
-            out.note(topics.group_of(topic));
+            out.note(topics.group_of(topic), None);
             if world_at.budget.is_exhausted() || out.bytes.len() > bytes_max {
                 break;
             }

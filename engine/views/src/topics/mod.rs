@@ -60,9 +60,12 @@ pub(crate) struct Topics {
     freshness: Freshness,
     /// How many more rows rankings may keep in order.
     ordered_room: usize,
+    ordered_rows_max: usize,
     /// How many more joined values permits may list.
     joined_room: usize,
     bytes: usize,
+    counted_bytes: usize,
+    boundary_bytes: usize,
 }
 
 type TopicHash = [u8; 8];
@@ -82,6 +85,8 @@ pub(crate) struct Topic {
     pub growth: u16,
     /// How many subscribers hold it.
     pub holders: u32,
+    /// How many queries hold it that follow no hidden row.
+    open_holds: u32,
     encoded: Encoded,
     /// The offset at which it was made.
     pub born: Offset,
@@ -126,7 +131,12 @@ impl Subject {
     fn bytes(&self) -> usize {
         TOPIC_BYTES
             + match self {
-                Subject::Selection(it) if form::is_exact(it) => it.bytes(),
+                // A short key lies in the topic, and its length would tell something of its value.
+                Subject::Selection(it) if form::is_exact(it) => {
+                    it.bytes()
+                        - it.filter.key.len()
+                            * usize::from(it.filter.key.len() <= it.filter.key.inline_size())
+                }
                 Subject::Selection(it) => {
                     2 * it.bytes() + it.filters().count() * TRIED_FILTER_BYTES
                 }
@@ -172,6 +182,11 @@ impl Topic {
         }
     }
 
+    pub fn boundary_bytes(&self) -> usize {
+        self.ranking()
+            .map_or(0, |it| it.state.boundary.long_bytes())
+    }
+
     fn remove_dependent(&mut self, dependent: u32) {
         let position = self.dependents.iter().position(|&other| other == dependent);
         self.dependents.swap_remove(position.expect("a dependent"));
@@ -183,6 +198,7 @@ impl Topics {
         Topics {
             freshness: Freshness::new(limits.encoded_bytes_max),
             ordered_room: limits.ordered_rows_max,
+            ordered_rows_max: limits.ordered_rows_max,
             joined_room: limits.joined_values_max,
             ..Topics::default()
         }
@@ -195,7 +211,33 @@ impl Topics {
     /// Without the rows and values that have limits of their own.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.bytes + self.groups.len() * GROUP_BYTES
+        self.bytes + self.boundary_bytes + self.groups.len() * GROUP_BYTES
+    }
+
+    /// The same as if the queries that follow hidden rows shared no topic. A player can measure this sum by
+    /// filling the node, so it must not show where those rows lead.
+    #[inline]
+    pub fn counted_bytes(&self) -> usize {
+        self.counted_bytes + self.boundary_bytes + self.groups.len() * GROUP_BYTES
+    }
+
+    /// The part of either that is for the long rows at which rankings end.
+    #[inline]
+    pub fn boundary_bytes(&self) -> usize {
+        self.boundary_bytes
+    }
+
+    /// One query takes a topic if `step` is 1, and lets it go if that is -1.
+    #[inline]
+    pub fn count_hold(&mut self, id: TopicId, follows_hidden: bool, step: i32) {
+        let topic = &mut self.topics[id.slot()];
+        let before = topic.open_holds;
+        topic.open_holds = before.strict_add_signed(step * i32::from(!follows_hidden));
+        let mut bytes = hold_bytes(&self.groups[topic.group.slot()].form);
+        if follows_hidden || before.min(topic.open_holds) == 0 {
+            bytes += topic.subject.bytes();
+        }
+        self.counted_bytes = (self.counted_bytes).strict_add_signed(bytes as isize * step as isize);
     }
 
     #[inline]
@@ -436,6 +478,7 @@ impl Topics {
                     listed: false,
                     growth: 0,
                     holders: 0,
+                    open_holds: 0,
                     encoded: Encoded::default(),
                     dependents: SmallVec::new(),
                 })
@@ -490,6 +533,7 @@ impl Topics {
         self.drop_encoded(id);
         let topic = self.topics.remove(id.slot());
         self.bytes -= topic.subject.bytes();
+        self.boundary_bytes -= topic.boundary_bytes();
         self.ordered_room += topic.ranking().map_or(0, |r| r.state.capacity());
         for &input in topic.ranking().iter().flat_map(|r| &r.spec.inputs) {
             self[input].remove_dependent(id.0);

@@ -73,6 +73,11 @@ impl RankingSpec {
 }
 
 impl Boundary {
+    /// Its memory in whole kilobytes. Every ranking counts for a shorter one.
+    pub fn long_bytes(&self) -> usize {
+        (self.0.as_ref()).map_or(0, |it| (it.sort_key.len() + it.row.len()) / 1024 * 1024)
+    }
+
     /// `key` is only lent as a buffer.
     pub fn admits(&self, (table, order): (&Table, &Order), row: &[u8], key: &mut Vec<u8>) -> bool {
         self.0.as_ref().is_none_or(|last| {
@@ -141,6 +146,10 @@ impl RankingState {
     /// How many rows it may keep in order.
     pub fn capacity(&self) -> usize {
         self.kept.as_ref().map_or(0, KeptOrder::capacity)
+    }
+
+    pub fn forget_order(&mut self) {
+        self.kept = None;
     }
 
     /// One for the latest offset, which keeps `room` rows in order at most.

@@ -47,7 +47,24 @@ impl Topics {
             unreachable!("only a ranking stands anywhere")
         };
         self.ordered_room = self.ordered_room + ranking.state.capacity() - state.capacity();
+        self.boundary_bytes =
+            self.boundary_bytes + state.boundary.long_bytes() - ranking.state.boundary.long_bytes();
         std::mem::replace(&mut ranking.state, state)
+    }
+
+    /// How many rows its rankings may keep in order as they are.
+    pub fn ordered_rows(&self) -> usize {
+        self.ordered_rows_max - self.ordered_room
+    }
+
+    /// Its rankings let go of the rows that they keep in order, and will keep only `room` more.
+    pub fn forget_orders(&mut self, room: usize) {
+        for id in Vec::from_iter(self.ids()) {
+            if let Subject::Ranking(ranking) = &mut self[id].subject {
+                ranking.state.forget_order();
+            }
+        }
+        (self.ordered_room, self.ordered_rows_max) = (room, room);
     }
 
     pub fn known_ranking(&self, role: Role, spec: &RankingSpec) -> Option<TopicId> {
@@ -99,6 +116,7 @@ impl Topics {
         row_count: u32,
     ) -> TopicId {
         self.ordered_room -= state.capacity();
+        self.boundary_bytes += state.boundary.long_bytes();
         let form = Form {
             table: spec.table,
             role,

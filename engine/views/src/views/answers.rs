@@ -1,6 +1,7 @@
 //! One-off queries. They have nothing to do with a connection's cache, and go on while that is behind.
 
 use super::Views;
+use super::read_room::Reader;
 use crate::limits::UNSLICED_WORK_MAX;
 use crate::sliced_answer::SlicedAnswer;
 use crate::{ConnectionId, brief_answer, explain, timer_tables};
@@ -17,18 +18,27 @@ impl Views {
         (connection, principal): (ConnectionId, Principal),
         query: &Query,
     ) -> Option<Result<Rows, QueryError>> {
+        if !(self.read_room).may_go_on(Reader::Answer(connection), &self.limits) {
+            return None;
+        }
         let budget = Budget::new(UNLIMITED);
         let result = self
             .answer_within(world, (connection, principal), query, &budget)
             .transpose();
         self.work += budget.spent();
         (self.plans).count_work((&query.text, principal.admin), budget.spent());
+        let bytes = self
+            .answers
+            .get(&connection)
+            .map_or(0, SlicedAnswer::held_bytes);
+        self.read_room.set(Reader::Answer(connection), bytes);
         result.inspect(|_| self.rest_answer(connection))
     }
 
     /// Lets go of the rows that it has found. It begins again, at a later offset.
     pub fn rest_answer(&mut self, connection: ConnectionId) {
         self.answers.remove(&connection);
+        self.read_room.set(Reader::Answer(connection), 0);
     }
 
     fn answer_within(

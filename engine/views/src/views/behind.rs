@@ -69,6 +69,14 @@ impl Behind {
         })
     }
 
+    /// Of the rows that its reads have gathered.
+    pub fn read_bytes(&self) -> usize {
+        match &self.cache {
+            Cache::Lost(it) => self.catch_up.read_bytes() + it.events.read_bytes(),
+            _ => self.catch_up.read_bytes(),
+        }
+    }
+
     /// The oldest offset that it may yet have to read.
     pub fn oldest_offset(&self) -> Option<Offset> {
         match &self.cache {

@@ -1,9 +1,10 @@
 //! Counts the memory of all subscriptions together, and knows who has most of it.
 //!
-//! The sum counts a shared topic or plan once, so that a crowd with the same queries fits. A player's
+//! The sum counts a plan or an openly shared topic once, so that a crowd with the same queries fits. A player's
 //! *weight* counts as if it shared none, so that it is no lighter for what others watch.
 
 use super::Views;
+use super::read_room::Reader;
 use crate::ConnectionId;
 use crate::plans::Prepared;
 use crate::subscriber_set::{SubscribedQuery, Subscriber, Subscription};
@@ -33,12 +34,15 @@ pub(super) struct Holdings {
     plans: HashMap<usize, usize, FixedState>,
     /// All but the live topics.
     bytes: usize,
+    /// The rows that those which are behind keep in order.
+    ordered_rows: usize,
 }
 
 struct Holding {
     identity: Identity,
     unshared_bytes: usize,
     weight: usize,
+    ordered_rows: usize,
     plans: SmallVec<[Arc<Prepared>; 8]>,
 }
 
@@ -62,6 +66,7 @@ impl Holding {
             identity,
             unshared_bytes: CONNECTION_BYTES + bytes,
             weight: bytes,
+            ordered_rows: 0,
             plans: SmallVec::new(),
         };
         for subscription in bound.flat_map(|it| &it.subscriptions) {
@@ -83,6 +88,8 @@ impl Holdings {
             None => (0, 0, &[][..]),
         });
         self.bytes = self.bytes + after.0 - before.0;
+        self.ordered_rows += new.as_ref().map_or(0, |it| it.ordered_rows);
+        self.ordered_rows -= old.as_ref().map_or(0, |it| it.ordered_rows);
         if !before
             .2
             .iter()
@@ -138,7 +145,7 @@ impl Views {
     /// What all connections' queries, plans and topics take.
     #[inline]
     pub fn subscription_bytes(&self) -> usize {
-        self.holdings.bytes + self.subscriber_set.topics.bytes()
+        self.holdings.bytes + self.subscriber_set.topics.counted_bytes()
     }
 
     pub fn set_subscription_bytes_max(&mut self, bytes: usize) {
@@ -160,16 +167,35 @@ impl Views {
 
     /// Must follow whatever changes what a connection holds.
     pub(super) fn count_holding(&mut self, connection: ConnectionId) {
-        let holding = match self.behind.get(&connection).map(|it| &it.catch_up) {
-            Some(it) => {
+        let own = self.holdings.connections.get(&connection);
+        let of_others = self.holdings.ordered_rows - own.map_or(0, |it| it.ordered_rows);
+        let (topics, mut read_bytes) = (&self.subscriber_set.topics, 0);
+        let holding = match self.behind.get_mut(&connection) {
+            Some(behind) => {
+                read_bytes = behind.read_bytes();
+                let it = &mut behind.catch_up;
                 let queries = it.served.iter().chain(&it.suspended);
                 let mut holding = Holding::new(it.principal.identity, queries, it.subscribers());
                 holding.unshared_bytes += it.topic_bytes();
+                holding.weight += it.boundary_bytes();
+                holding.ordered_rows = it.limit_ordered_rows(
+                    self.limits
+                        .ordered_rows_behind_max()
+                        .saturating_sub(of_others),
+                );
                 Some(holding)
             }
-            None => (self.subscriber_set.get(connection))
-                .map(|it| Holding::new(it.principal.identity, it.queries(), [it].into_iter())),
+            None => self.subscriber_set.get(connection).map(|it| {
+                let mut holding =
+                    Holding::new(it.principal.identity, it.queries(), [it].into_iter());
+                if topics.boundary_bytes() > 0 {
+                    let held = it.subscriptions.iter().flat_map(|it| &it.topics);
+                    holding.weight += held.map(|&id| topics[id].boundary_bytes()).sum::<usize>();
+                }
+                holding
+            }),
         };
+        self.read_room.set(Reader::Cache(connection), read_bytes);
         self.holdings
             .set(connection, holding.filter(|it| it.weight > 0));
     }

@@ -5,6 +5,7 @@ use crate::subscriber_set::SubscribedQuery;
 use worldkeep_protocol::QueryId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Offset, TableId};
+use worldkeep_search::UNLIMITED;
 
 const BYTES_MAX: usize = SNAPSHOT_BYTES_MAX / 2;
 /// What finding a transaction may take without counting, and each of its bytes. So their size alone
@@ -49,6 +50,14 @@ impl MissedEvents {
         (may_have_more && self.work_left > 0).then_some(self.catch_up.offset)
     }
 
+    pub fn read_bytes(&self) -> usize {
+        self.catch_up.read_bytes()
+    }
+
+    pub fn rest_unless_following(&mut self) {
+        self.catch_up.rest_unless_following();
+    }
+
     pub fn has_reached(&self, latest: Offset) -> bool {
         self.offset().is_none_or(|offset| offset == latest)
     }
@@ -65,6 +74,10 @@ impl MissedEvents {
                     self.sources
                         .extend((!self.sources.contains(&query.id)).then_some(query.id));
                     catch_up.served.push(query);
+                    // The mark would tell exactly how many hidden rows were passed. So only time limits these.
+                    if it.plan.passes_hidden_rows() {
+                        self.work_left = UNLIMITED;
+                    }
                 }
                 Ok(_) => {}
                 // It may have selected events until a publish made it invalid.

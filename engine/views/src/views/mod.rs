@@ -6,6 +6,7 @@ mod behind;
 mod edits;
 mod holdings;
 mod missed_events;
+mod read_room;
 mod requests;
 mod turn;
 
@@ -39,6 +40,7 @@ pub struct Views {
     event_bytes: usize,
     arrivals: arrivals::Arrivals,
     holdings: holdings::Holdings,
+    read_room: read_room::ReadRoom,
     evicted: Vec<(ConnectionId, Eviction)>,
     changes: HashMap<ConnectionId, VecDeque<requests::Change>>,
     answers: HashMap<ConnectionId, SlicedAnswer>,
@@ -106,6 +108,7 @@ impl Views {
             event_bytes: 0,
             arrivals: Default::default(),
             holdings: Default::default(),
+            read_room: Default::default(),
             evicted: Vec::new(),
             changes: HashMap::new(),
             answers: HashMap::new(),
@@ -225,7 +228,9 @@ impl Views {
         self.subscriber_set.evict_altered(alterations, deltas);
         self.plan_those_behind_again(&without_past, &reshaped_events);
         // No answer may come in a schema that is gone.
-        self.answers.clear();
+        for connection in Vec::from_iter(self.answers.keys().copied()) {
+            self.rest_answer(connection);
+        }
         self.plans = Plans::default();
         self.past.schema_since = world.offset();
         // The rows before it are read as it left them, which is enough to match its own changes.
@@ -272,7 +277,7 @@ impl Views {
     pub fn remove(&mut self, connection: ConnectionId, deltas: &mut Deltas) -> DeltaSteps {
         self.take_behind(connection);
         self.changes.remove(&connection);
-        self.answers.remove(&connection);
+        self.rest_answer(connection);
         let (steps, _) = deltas.record(|deltas| self.subscriber_set.remove(connection, deltas));
         self.count_holding(connection);
         steps

@@ -6,6 +6,7 @@
 use super::Views;
 use super::arrivals::Awaited;
 use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX, Resume};
+use super::read_room::Reader;
 use super::turn::Turn;
 use crate::catch_up::{CacheRows, CatchUp, MissedTransaction, Slice};
 use crate::subscriber_set::{SubscribedQuery, check_ids};
@@ -179,8 +180,11 @@ impl Views {
         updates: &mut Vec<Update>,
     ) -> (DeltaSteps, Need) {
         let budget = Budget::new(UNLIMITED);
+        // A slice that is over before it begins only finds out what the connection needs.
+        let waits = !(self.read_room).may_go_on(Reader::Cache(connection), &self.limits);
+        budget.spend(usize::from(waits) * self.limits.slice_work());
         let behind = self.take_behind(connection);
-        let awaited = behind.as_deref().and_then(Awaited::by);
+        let awaited = behind.as_deref().and_then(Awaited::by).filter(|_| !waits);
         let (steps, (need, mut behind, changes)) = deltas.record(|deltas| {
             let mut turn = Turn {
                 slice: Slice {
@@ -256,6 +260,7 @@ impl Views {
         match (need, catch_up.is_reading_request(), cache) {
             (Need::Reading, true, Cache::Kept) => catch_up.abandon_change(),
             (Need::Reading, true, _) => catch_up.rest(),
+            (_, false, Cache::Lost(it)) => it.events.rest_unless_following(),
             (Need::CatchingUp, false, _) => catch_up.rest_unless_following(),
             _ => {}
         }

@@ -161,3 +161,65 @@ fn a_hidden_row_is_read_as_far_for_every_guess() {
     });
     assert_eq!(right, wrong);
 }
+
+#[test]
+fn a_transaction_has_one_order_whether_or_not_a_hidden_write_binds_the_view_again() {
+    for brief_work in [60, 20_000] {
+        let [right, wrong] = [7, 8].map(|lot| {
+            let tables = [
+                numbers("lot", "id open kind").hashed("kind").rule("open = 1 OR id IN (SELECT lot FROM bid)"),
+                numbers("kind", "id"),
+                numbers("bid", "id lot").hashed("lot").private(),
+                numbers("tally", "id x").hashed("x"),
+                numbers("bell", "bids").events(),
+                numbers("camera", "id x"),
+            ];
+            let mut stage = Stage::limited(schema(tables), Limits { brief_work, ..Limits::default() });
+            stage.fill("lot", 12, |n| row![n, 1, 0]);
+            stage.fill("tally", 40, |n| row![1000 - n, n % 8]);
+            stage.put("camera", row![0, 2]);
+            let texts = [
+                "SELECT t.* FROM tally t JOIN camera c ON t.x BETWEEN c.x - 1 AND c.x + 1 WHERE c.id = 0",
+                "SELECT * FROM bell",
+                "SELECT * FROM kind WHERE id IN (SELECT kind FROM lot WHERE id = 7)",
+            ];
+            let queries = Vec::from_iter((0..).map(QueryId).zip(texts.map(Query::new)));
+            stage.connect(1, &queries);
+            let from = stage.world.offset();
+            let sent = [(0, 2), (1, 3)].map(|(round, x)| {
+                stage.commit(|writes| {
+                    writes.put("bid", row![0, lot + 2 * round]);
+                    writes.put("bell", row![round]);
+                    (0..40).for_each(|n| writes.put("tally", row![n * 7 % 40, 2 + round]));
+                    writes.put("camera", row![0, x]);
+                });
+                stage.catch_up();
+                stage.caches[&1].ops.clone()
+            });
+            let missed = stage.resume(2, &queries, from).unwrap().unwrap().transactions;
+            assert!(missed.iter().map(|it| &it.ops).eq(&sent), "{brief_work}");
+            sent
+        });
+        assert_eq!(right, wrong);
+    }
+}
+
+#[test]
+fn the_hidden_rows_that_a_rule_scans_do_not_decide_the_mark_on_missed_events() {
+    let [near, far] = [1, 2].map(|zone| {
+        let unit = numbers("unit", "id zone stealth").hashed("zone").rule(
+            "EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND unit.zone = me.x AND unit.stealth <= me.x)",
+        );
+        let mut stage = Stage::new(schema([unit, crate::rule_indexes::me(), numbers("shout", "n").events()]));
+        stage.put("me", row![identity(1), 1]);
+        stage.fill("unit", 3000, |n| row![n, zone, 9]);
+        let before = stage.world.offset();
+        stage.put("shout", row![1]);
+        let text = "SELECT * FROM shout WHERE EXISTS (SELECT 1 FROM unit)";
+        let queries = Vec::from_iter((0..100).map(|id| (QueryId(id), Query::new(text))));
+        stage.arrive(1, &queries, (Has::UnfitCache(before), true)).unwrap();
+        stage.caches.entry(1).or_default();
+        matches!(stage.settle(1, |_| {})[..], [Update::Snapshot { has_all_events: true, .. }])
+    });
+    assert_eq!([near, far], [true; 2]);
+}

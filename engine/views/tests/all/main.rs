@@ -13,6 +13,7 @@ mod limits;
 mod lists;
 mod loads;
 mod long_reads;
+mod memory;
 mod oracle;
 mod parts;
 mod publishing;

@@ -1,0 +1,96 @@
+//! Reads and catch-ups keep to a share of memory together. This has its own program, since it counts for a whole process.
+
+#[path = "all"]
+#[expect(dead_code, reason = "the other tests use the rest")]
+mod all {
+    pub mod cache;
+    pub mod stage;
+    pub mod tables;
+}
+
+use all::stage::{Stage, connection};
+use all::{cache, tables};
+use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
+use std::alloc::System;
+use std::sync::Mutex;
+use tables::{numbers, schema, table};
+use worldkeep_protocol::{Query, QueryChange, QueryId};
+use worldkeep_schema::Type;
+use worldkeep_views::{Limits, Need, Update};
+
+#[global_allocator]
+static ALLOCATOR: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
+static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
+
+const SHARE: usize = 32 << 20;
+const CROWD: std::ops::Range<u32> = 10..40;
+
+fn taken(region: &Region<System>) -> usize {
+    let change = region.change();
+    (change.bytes_allocated).saturating_sub(change.bytes_deallocated)
+}
+
+fn limits() -> Limits {
+    Limits {
+        subscription_bytes_max: SHARE,
+        ..Limits::default()
+    }
+}
+
+#[test]
+fn large_reads_wait_for_each_other_and_all_end() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let post = table("post", &[("id", Type::U32), ("text", Type::String)]);
+    let mut stage = Stage::limited(schema([post]), limits());
+    (0..8000).for_each(|n| stage.put("post", row![n, "x".repeat(1000)]));
+    let query = |n: u32| {
+        Query::new("SELECT id FROM post WHERE id > :n ORDER BY text LIMIT 6000").bind("n", n)
+    };
+    for client in CROWD.step_by(2) {
+        stage.connect(client, &[]);
+        let (drop, set) = (Vec::new(), vec![(QueryId(0), query(client))]);
+        stage
+            .views
+            .change(connection(client), &QueryChange { drop, set });
+    }
+    let (region, mut waiting, mut peak) = (Region::new(ALLOCATOR), Vec::from_iter(CROWD), 0);
+    while !waiting.is_empty() {
+        waiting.retain(|&client| {
+            peak = peak.max(taken(&region));
+            if client % 2 == 1 {
+                let answer = stage.answer_slice(client, &query(client));
+                return answer
+                    .map(|it| assert_eq!(it.unwrap().count, 6000))
+                    .is_none();
+            }
+            let (updates, need) = stage.slice(client);
+            assert!(matches!(updates[..], [] | [Update::Changed(Ok(_))]));
+            need != Need::Nothing
+        });
+    }
+    assert!(peak < 2 * SHARE, "{peak}");
+}
+
+#[test]
+fn a_crowd_that_is_behind_does_not_keep_a_rankings_order_once_each() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let mut stage = Stage::limited(schema([numbers("score", "id points")]), limits());
+    stage.fill("score", 30_000, |n| row![n, n]);
+    let queries = [(
+        QueryId(0),
+        Query::new("SELECT id FROM score ORDER BY points LIMIT 29000"),
+    )];
+    let from = stage.world.offset();
+    (0..2000).for_each(|n| stage.put("score", row![29_999, 40_000 + n]));
+    let (region, mut waiting, mut peak) = (Region::new(ALLOCATOR), Vec::from_iter(CROWD), 0);
+    for client in CROWD {
+        stage
+            .arrive(client, &queries, (worldkeep_views::Has::Cache(from), false))
+            .unwrap();
+    }
+    while !waiting.is_empty() {
+        waiting.retain(|&client| stage.slice(client).1 != Need::Nothing);
+        peak = peak.max(taken(&region));
+    }
+    assert!(peak < 2 * SHARE, "{peak}");
+}

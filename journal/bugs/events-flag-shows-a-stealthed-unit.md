@@ -1,0 +1,15 @@
+# The mark on missed events showed a stealthed unit
+
+**Found by** a model that tested what players read.
+
+**How it showed.** A snapshot lost `has_all_events` one commit earlier when a hidden unit was near.
+
+**Cause.** The search for missed events ended at a fixed amount of work, which included the hidden rows that a remainder passes.
+
+**Fix.** Under a rule with a remainder, that search has no limit on work until its client is 5 s late.
+
+**Cost.** A crowd with such queries can take longer to come back.
+
+**What remains.** By reading, the work of any search in the history also counts the writes that it passes, hidden or not. So the mark may show how often hidden rows are written. That was not tried.
+
+**Test.** `the_hidden_rows_that_a_rule_scans_do_not_decide_the_mark_on_missed_events` in `engine/views`.

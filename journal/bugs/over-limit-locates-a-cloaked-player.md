@@ -1,0 +1,15 @@
+# Being closed as `OverLimit` located a cloaked player
+
+**Found by** a model that tested what players read.
+
+**How it showed.** Eve's guests filled a node's memory for subscriptions. She could then watch only the cells around cloaked Ann.
+
+**Cause.** The sum counted a shared topic once, even if a hidden row had led a holder there.
+
+**Fix.** A query that follows hidden rows, and that mentions the viewer itself or through a rule, counts all its topics as its own. Counting them once for each outline would have let Eve walk to Ann with the same query.
+
+**Cost.** Fewer such players fit on a node: 121 cells count about 55 KB each time.
+
+**What remains.** The sum still follows how many topics such queries have, and the length of a ranking's last row in whole kilobytes. Any sum that bounds real memory must, unless each query counts as the largest that is allowed.
+
+**Test.** `the_count_of_memory_does_not_show_where_a_hidden_avatar_is` in `engine/views`.
