@@ -39,6 +39,7 @@ pub struct Background<D: Disk> {
     wanted_segment: Option<(u64, u64)>,
     /// That segment, unless there is no room for it.
     unprepared: Option<Unprepared<D>>,
+    accepts_empty_segment: bool,
     /// Whether long work waits for [`Job::Step`].
     is_stepping: bool,
     /// Whether the long work under way goes on by itself, since it was once allowed to.
@@ -51,6 +52,7 @@ pub struct Background<D: Disk> {
     will_go_on: bool,
     log_stalled: bool,
     space_low: bool,
+    owes_free_bytes: bool,
 }
 
 impl<D: Disk> Background<D> {
@@ -77,6 +79,7 @@ impl<D: Disk> Background<D> {
             unverified: None,
             wanted_segment: None,
             unprepared: None,
+            accepts_empty_segment: false,
             is_stepping: false,
             is_hurried: false,
             backlog: VecDeque::new(),
@@ -84,6 +87,7 @@ impl<D: Disk> Background<D> {
             will_go_on: false,
             log_stalled: false,
             space_low: false,
+            owes_free_bytes: false,
         }
     }
 
@@ -126,6 +130,11 @@ impl<D: Disk> Background<D> {
         // Answers leave when the turn ends, and a chunk must not wait for the scrub.
         if !has_read {
             self.scrub_one_record(output)?;
+        }
+        // Last, since the log may grow by much during a slow turn.
+        if std::mem::take(&mut self.owes_free_bytes) {
+            let free_bytes = self.directory.free_bytes()?;
+            output.done.push(Done::FreeBytes(free_bytes));
         }
         if (self.is_hurried || self.scrubbing.is_some() || !self.backlog.is_empty())
             && !std::mem::replace(&mut self.will_go_on, true)
@@ -174,11 +183,7 @@ impl<D: Disk> Background<D> {
             }
             Job::Inspect { scrub_bytes } => self.inspect(scrub_bytes, output)?,
             Job::CheckSpace => self.catch_up(output)?,
-            Job::TellFreeBytes => {
-                output
-                    .done
-                    .push(Done::FreeBytes(self.directory.free_bytes()?));
-            }
+            Job::TellFreeBytes => self.owes_free_bytes = true,
             Job::Step => {
                 self.is_stepping = true;
                 match self.unprepared {
@@ -353,6 +358,7 @@ impl<D: Disk> Background<D> {
             BackgroundChore::PrepareSegment { number, bytes } => {
                 self.wanted_segment = Some((number, bytes))
             }
+            BackgroundChore::AcceptEmptySegment => self.accepts_empty_segment = true,
             BackgroundChore::Seal(extent) => match segment::seal(&self.directory, extent) {
                 Err(error) if error.is_damage() => {}
                 result => result?,
@@ -389,11 +395,15 @@ impl<D: Disk> Background<D> {
 
     /// Does one step of it.
     fn prepare_segment(&mut self, output: &mut Output) -> Result<(), Error> {
-        let Some((number, bytes)) = self.wanted_segment else {
+        let Some((number, mut bytes)) = self.wanted_segment else {
             return Ok(());
         };
         let begun = match self.unprepared.take() {
             Some(segment) => Ok(segment),
+            None if self.accepts_empty_segment => {
+                bytes = 0;
+                Unprepared::begin(&self.directory, number, bytes)
+            }
             None if self.directory.free_bytes()? < bytes => return Ok(()),
             None => Unprepared::begin(&self.directory, number, bytes),
         };
@@ -402,7 +412,7 @@ impl<D: Disk> Background<D> {
         let fill = |segment: &mut Unprepared<D>| segment.fill(&self.directory, step_bytes);
         match begun.and_then(|mut segment| Ok((fill(&mut segment)?, segment))) {
             Ok((true, _)) => {
-                self.wanted_segment = None;
+                (self.wanted_segment, self.accepts_empty_segment) = (None, false);
                 output.tell_log(LogChore::SegmentReady { bytes });
             }
             Ok((false, segment)) => self.unprepared = Some(segment),

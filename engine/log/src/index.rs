@@ -91,6 +91,10 @@ impl EntryIndex {
         self.slots.iter().map(|slot| slot.position).collect()
     }
 
+    pub fn sizes(&self) -> Vec<u32> {
+        self.slots.iter().map(|slot| slot.record_bytes).collect()
+    }
+
     /// Returns false, and changes nothing, for a record that cannot come next.
     #[must_use]
     pub fn apply(&mut self, segment: u64, located: &Located) -> bool {

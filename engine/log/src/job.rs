@@ -80,6 +80,8 @@ pub struct Recovered {
     pub base: Position,
     /// Without their data, which [`Job::Read`] fetches.
     pub entries: Vec<Position>,
+    /// What each of them takes of the disk.
+    pub entry_bytes: Vec<u32>,
     /// How far the log once went, if that is known to be past its end. [`Position::UNKNOWN`] if the
     /// directory was empty, or the end was lost too. It lasts until a [`Job::LostThrough`].
     pub lost_through: Position,
@@ -155,6 +157,10 @@ pub enum Job {
     Prune {
         through: u64,
     },
+    /// Prunes as if a checkpoint had been saved at this index. Until one is, a start finds the log damaged.
+    DropUnsaved {
+        through: u64,
+    },
 
     /// Starts a checkpoint, taken here or sent by a peer. An unfinished one is abandoned.
     BeginCheckpoint {
@@ -203,6 +209,7 @@ impl Job {
             | Job::Sync { .. }
             | Job::Read { .. }
             | Job::Prune { .. }
+            | Job::DropUnsaved { .. }
             | Job::Upkeep(Upkeep(Chore::ForLog(_))) => Lane::Log,
             Job::BeginCheckpoint { .. }
             | Job::RushCheckpoint
@@ -312,6 +319,8 @@ pub(crate) enum LogChore {
 
 #[derive(Clone, Debug)]
 pub(crate) enum BackgroundChore {
+    /// The next segment is needed to make room, so it may be an empty file that grows.
+    AcceptEmptySegment,
     PrepareSegment {
         number: u64,
         bytes: u64,

@@ -91,6 +91,7 @@ pub(crate) fn recover<D: Disk>(
         older_checkpoint: older.as_ref().map(|saved| saved.checkpoint.clone()),
         base: index.base(),
         entries: index.positions(),
+        entry_bytes: index.sizes(),
         lost_through,
         stranded: stranded.iter().map(as_piece).collect(),
         torn_bytes: if is_sound { scan.tail.torn_bytes } else { 0 },

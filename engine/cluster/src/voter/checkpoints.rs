@@ -50,6 +50,8 @@ pub(super) struct Checkpoints {
     freed_bytes: u64,
     /// Keeps a full disk from being tried without rest.
     not_before: Moment,
+    /// One has failed since the last was saved.
+    has_failed: bool,
     /// Set while the disk does its long work in steps.
     next_step: Option<Moment>,
 }
@@ -95,6 +97,7 @@ impl Checkpoints {
             last_span_bytes: 0,
             freed_bytes: 0,
             not_before: Moment::default(),
+            has_failed: false,
             next_step: None,
         }
     }
@@ -128,6 +131,45 @@ impl Checkpoints {
             self.is_newest_damaged = true;
             self.withdrawn += 1;
         }
+    }
+
+    /// If the disk has proved too full for another, withdraws the newest, which is to be pruned with the
+    /// log `through` that index. Returns whether it did.
+    pub fn give_up_for_room(&mut self, cx: &mut Context, store: &VoterStore, through: u64) -> bool {
+        // A checkpoint is finished only once the log before it is synced.
+        let log_lacks_room = store.is_stalled(cx) && store.free_bytes < self.interval_bytes(cx);
+        let is_stuck = match &self.writing {
+            None => self.has_failed || log_lacks_room,
+            Some(it) => {
+                log_lacks_room && it.is_own && !matches!(it.source, CheckpointSource::Finishing)
+            }
+        };
+        let Some(newest) = self.position().filter(|it| is_stuck && it.index < through) else {
+            return false;
+        };
+        self.abandon(cx);
+        self.damaged(newest);
+        (self.previous, self.not_before, self.has_failed) = (None, cx.now, false);
+        true
+    }
+
+    /// A checkpoint that has failed may fit now.
+    pub fn files_deleted(&mut self, cx: &Context) {
+        self.not_before = self.not_before.min(cx.now);
+    }
+
+    /// What the next checkpoint has yet to take of the disk, if the world has doubled.
+    pub fn room_needed(&self) -> u64 {
+        let size = self.newest.as_ref().map_or(0, |it| it.data_bytes);
+        (2 * size).saturating_sub(self.writing.as_ref().map_or(0, |it| it.bytes))
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writing.is_some()
     }
 
     pub fn is_receiving(&self) -> bool {
@@ -302,6 +344,7 @@ impl Checkpoints {
             self.not_before = cx.now + cx.tuning.patience() * if writing.is_own { 10 } else { 1 };
             // The log that called for this checkpoint is still there.
             self.taken_at_bytes = 0;
+            self.has_failed = true;
             self.abandon(cx);
         }
     }
@@ -309,6 +352,7 @@ impl Checkpoints {
     /// Returns the position of the checkpoint that this one succeeds.
     pub fn saved(&mut self, cx: &mut Context, checkpoint: Checkpoint) -> Option<Position> {
         cx.counters.checkpoints += 1;
+        self.has_failed = false;
         let was_damaged = std::mem::take(&mut self.is_newest_damaged);
         // One at the same position has just been overwritten.
         self.previous =

@@ -26,7 +26,10 @@ impl Voter {
                 self.purges.segment_ended(cx, index);
             }
             Done::SegmentPostponed => self.purges.segment_postponed(cx),
-            Done::Deleted { through } => self.purges.deleted(cx, through),
+            Done::Deleted { through } => {
+                self.checkpoints.files_deleted(cx);
+                self.purges.deleted(cx, through);
+            }
             Done::CheckpointDamaged { position, finding } => {
                 self.checkpoints.damaged(position);
                 self.repairs.checkpoint_damaged(cx, position, &finding);
@@ -72,6 +75,7 @@ impl Voter {
         self.learn(cx, lineage);
         let is_loaded = self.checkpoints.has_loaded(position);
         let previous = self.checkpoints.saved(cx, checkpoint);
+        self.store.unsaved.forget_through(position.index);
         if self.store.log.covers(position) {
             return self.prune(cx, previous);
         }

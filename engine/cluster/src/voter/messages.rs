@@ -94,6 +94,9 @@ impl Voter {
             return Ok(());
         };
         self.heard_at.insert(from, cx.now);
+        if let Message::Answer(answer) = &message {
+            self.note_saved_elsewhere(cx, from, answer);
+        }
         if let Phase::Spare(_) = self.phase {
             return self.hear_as_spare(cx, from, message, payload);
         }
@@ -279,7 +282,7 @@ impl Voter {
     ) -> Result<(), DecodeError> {
         let seat = self.store.roster().and_then(|roster| roster.seat(from));
         let seat = seat.filter(|seat| !self.store.refuses(*seat));
-        let takes_entries = !self.has_too_much_to_apply(cx);
+        let takes_entries = !self.must_save_log_first(cx);
         let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) else {
             return Ok(());
         };
@@ -350,6 +353,7 @@ impl Voter {
                     word: self.reported_commit.to_tell(&self.store),
                     coming_roster: Added(self.store.coming_roster()),
                     may_hide_entries: Added(Some(self.store.may_hide_entries())),
+                    checkpoint: Added(self.checkpoints.manifest(cx).map(|it| it.position)),
                 }),
             );
         }

@@ -46,7 +46,7 @@ mod status;
 mod store;
 mod stranded;
 mod sync_gap;
-mod unapplied;
+mod unsaved_log;
 
 use std::collections::BTreeMap;
 
@@ -111,6 +111,10 @@ pub(crate) struct Voter {
     in_touch_at: Moment,
     disk_full: bool,
     disks_spent: bool,
+    saved_elsewhere: BTreeMap<VoterId, unsaved_log::SavedElsewhere>,
+    /// Its own commits are then applied even before the restart rule, which may need the room.
+    may_drop_log: bool,
+    had_room_at: Moment,
     next_space_check: Moment,
 
     contacts: Contacts,
@@ -234,6 +238,9 @@ impl Voter {
             in_touch_at: cx.clock().now,
             disk_full: false,
             disks_spent: false,
+            saved_elsewhere: BTreeMap::new(),
+            may_drop_log: false,
+            had_room_at: cx.now,
             next_space_check: cx.now,
             contacts,
             absences: Default::default(),
@@ -366,7 +373,9 @@ impl Voter {
         let checkpointed = self.checkpoints.position().unwrap_or_default().index;
         match &self.phase {
             Phase::Running(consensus) => consensus.raft_core().commit(),
-            Phase::Recovering(recovery) if !recovery.shows_commits() => checkpointed,
+            Phase::Recovering(recovery) if !recovery.shows_commits() && !self.may_drop_log => {
+                checkpointed
+            }
             Phase::Recovering(_) | Phase::Spare(_) => {
                 checkpointed.max(self.store.committed().index)
             }
@@ -393,16 +402,10 @@ impl Voter {
         self.advance_command(cx);
         self.admit_stand_in(cx);
         self.advance_claims(cx);
-        let takes_entries = !self.has_too_much_to_apply(cx);
+        self.store.must_save_log_first = self.must_save_log_first(cx);
         if let Phase::Spare(spare) = &mut self.phase {
             let is_current = self.gate.is_serving() && !self.gate.is_lagging(cx);
-            spare.advance(
-                cx,
-                &mut self.store,
-                &self.checkpoints,
-                is_current,
-                takes_entries,
-            );
+            spare.advance(cx, &mut self.store, &self.checkpoints, is_current);
         } else {
             self.look_for_missing_commit(cx);
         }
@@ -419,6 +422,7 @@ impl Voter {
         self.feed_edges(cx);
         self.serve_voters(cx);
         self.ask_newcomer(cx);
+        self.make_room(cx);
         self.repair(cx);
         self.keep_disk(cx);
         self.store.flush(cx);
@@ -470,7 +474,11 @@ impl Voter {
                 None => self.gate.is_serving() && !self.gate.is_lagging(cx),
             };
             consensus.set_health(Health {
-                fit: is_current && !disk_low && !disk_stalled && !self.store.is_beyond_repair,
+                fit: is_current
+                    && !disk_low
+                    && !disk_stalled
+                    && !self.store.is_beyond_repair
+                    && !self.store.must_save_log_first,
                 disk_low,
                 disk_spent,
                 disk_stalled,
@@ -502,7 +510,6 @@ impl Voter {
         self.gate.set_input_delay(round_trip.unwrap_or_default());
         let durable = self.durable();
         self.gate.advance(cx, &self.store.log, durable);
-        (self.store.unapplied).release_through(self.gate.released().unwrap_or(0));
         // A voter leaves only when it is told to, since the others may not know of the commit yet.
         if let Some(roster) = self.gate.take_roster()
             && !(roster.shuts_out(self.store.id()) && self.store.seat().is_some())

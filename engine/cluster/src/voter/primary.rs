@@ -294,8 +294,9 @@ impl Primary {
         times: &CommitTimes,
     ) {
         let is_stalled = store.is_stalled(cx);
-        let cannot_upload = store.are_uploads_stalled(cx) || store.is_beyond_repair;
-        if !(is_stalled || cannot_upload || store.disk_low)
+        let is_unfit =
+            store.are_uploads_stalled(cx) || store.is_beyond_repair || store.must_save_log_first;
+        if !(is_stalled || is_unfit || store.disk_low)
             || matches!(self.duty, Duty::HandingOver { .. })
         {
             return;
@@ -316,7 +317,7 @@ impl Primary {
             });
             let best = working.max_by_key(|(seat, health)| (health.fit, raft_core.matched(*seat)));
             best.map(|(seat, _)| seat)
-        } else if cannot_upload {
+        } else if is_unfit {
             self.best_successor(cx, raft_core)
         } else {
             let has_room = |(_, health): (Seat, Health)| !health.disk_low && !health.disk_stalled;

@@ -68,7 +68,6 @@ impl Spare {
         store: &mut VoterStore,
         checkpoints: &Checkpoints,
         is_current: bool,
-        takes_entries: bool,
     ) {
         // No commit rests on this disk, so in a seat it will only be one that lags.
         if is_current {
@@ -77,7 +76,7 @@ impl Spare {
         let Some(CopySource { copier, nonce, .. }) = &mut self.source else {
             return;
         };
-        if !takes_entries {
+        if store.must_save_log_first {
             return copier.pause(cx);
         }
         if !copier.has_room(cx, store, checkpoints) {

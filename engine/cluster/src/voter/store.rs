@@ -17,11 +17,11 @@ use super::newcomers::Newcomers;
 use super::remembered_commits::{RememberedCommits, are_at_odds, committed_in};
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
-use super::unapplied::Unapplied;
+use super::unsaved_log::UnsavedLog;
 use crate::batch::ROSTER;
 use crate::context::Context;
 use crate::incarnation::Incarnations;
-use crate::log::ReplicaLog;
+use crate::log::{ReplicaLog, weight};
 use crate::participation::{Participation, Participations};
 use crate::roster::{Roster, Seat, Tenure};
 use crate::term::{FOUNDED_TERM, FOUNDING};
@@ -51,8 +51,10 @@ struct Sync {
 pub(super) struct VoterStore {
     pub log: ReplicaLog,
     pub disk_low: bool,
-    /// As of about a second ago.
+    /// As last measured, less the entries since. The lane that measures it may hang.
     pub free_bytes: u64,
+    /// Room is short, and it [takes no entries](super::unsaved_log) for now.
+    pub must_save_log_first: bool,
     /// The disk is damaged, and the checkpoint that would have repaired it has failed.
     pub is_beyond_repair: bool,
     /// What it has lost is [known to be committed](super::reported_commit), so no second voter need say so.
@@ -64,7 +66,7 @@ pub(super) struct VoterStore {
     /// An operator has said that this run needs no answer from that voter, and it has not spoken since.
     pub goes_on_without: Option<VoterId>,
     pub newcomers: Newcomers,
-    pub unapplied: Unapplied,
+    pub unsaved: UnsavedLog,
     metadata: Metadata,
     remembered_commits: RememberedCommits,
     /// From when the latest remembered commit goes with a sync, if the disk lacks it.
@@ -118,7 +120,8 @@ impl VoterStore {
             was_opened_with_damage: !disk.damage.is_empty(),
             prune_due: None,
             newcomers: Newcomers::default(),
-            unapplied: Unapplied::default(),
+            unsaved: UnsavedLog::default(),
+            must_save_log_first: false,
             was_checked: false,
             goes_on_without: None,
             metadata,
@@ -135,6 +138,12 @@ impl VoterStore {
             gap: SyncGap::default(),
             next_sync: cx.now,
         };
+        let saved = disk.checkpoint.as_ref().map_or(0, |it| it.position.index);
+        for (entry, bytes) in disk.entries.iter().zip(&disk.entry_bytes) {
+            if entry.index > saved {
+                store.unsaved.append(cx, entry.index, u64::from(*bytes));
+            }
+        }
         store.lost_commits = store.remembered_commits.forget_lost(&store.log);
         // After damage, or a crash just behind a checkpoint, the metadata can be the older.
         if let Some(checkpoint) = &disk.checkpoint {
@@ -388,7 +397,9 @@ impl VoterStore {
         }
         for entry in &entries {
             self.log.append(entry.clone());
-            self.unapplied.append(entry);
+            let bytes = weight(entry) as u64;
+            self.unsaved.append(cx, entry.position.index, bytes);
+            self.free_bytes = self.free_bytes.saturating_sub(bytes);
         }
         (self.gap).appended(entries.iter().map(|entry| entry.data.len()).sum());
         self.change(cx, Job::Append(entries));
@@ -454,6 +465,7 @@ impl VoterStore {
     pub fn restart_at(&mut self, cx: &mut Context, checkpoint: Position) {
         self.adopt_term(cx, checkpoint.term);
         self.log = ReplicaLog::starting_after(checkpoint);
+        self.unsaved = UnsavedLog::default();
         self.unsync_after(checkpoint.index);
         self.synced_index = checkpoint.index;
         self.change(cx, Job::EndAt(checkpoint));
@@ -471,6 +483,13 @@ impl VoterStore {
         self.log.prune(through);
         self.prune_due = self.prune_due.max(Some(through));
         self.delete_pruned(cx);
+    }
+
+    /// Prunes entries that no checkpoint of this disk covers.
+    pub fn drop_unsaved(&mut self, cx: &mut Context, through: u64) {
+        self.log.prune(through);
+        self.unsaved.forget_through(through);
+        cx.disk(Job::DropUnsaved { through });
     }
 
     fn delete_pruned(&mut self, cx: &mut Context) {

@@ -2,7 +2,7 @@
 
 use worldkeep_cluster::{Role, Tuning};
 
-use crate::harness::{Cluster, FIRST_EDGE, ms, tiny};
+use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
 use crate::links::give_clients;
 use crate::spare::with_spare;
 
@@ -79,5 +79,171 @@ fn a_standby_behind_a_narrow_link_takes_no_more_of_an_edges_calls_than_it_can_pa
     let waited = cluster.round_trip(standby);
     assert!(waited < ms(5_000), "{waited:?}");
     cluster.network.narrow_upward.clear();
+    cluster.settle();
+}
+
+/// Adds about this many intervals between checkpoints to the log.
+fn log_intervals(cluster: &mut Cluster, primary: Name, intervals: u64) {
+    for _ in 0..intervals * tiny().checkpoint_log_bytes / 1_000 {
+        cluster.submit(primary, 1_000);
+        cluster.run(ms(50));
+    }
+}
+
+fn limit_disk(cluster: &mut Cluster, node: Name) -> u64 {
+    let capacity = 14 * tiny().checkpoint_log_bytes;
+    cluster.machine(node).disk.set_capacity(Some(capacity));
+    capacity
+}
+
+#[track_caller]
+fn assert_keeps_room(cluster: &mut Cluster, primary: Name, node: Name) {
+    let capacity = limit_disk(cluster, node);
+    for _ in 0..30 {
+        log_intervals(cluster, primary, 1);
+        let free = capacity - cluster.machine(node).disk.used_bytes();
+        assert!(free > 2 * tiny().checkpoint_log_bytes, "{free} are free");
+    }
+}
+
+#[test]
+fn a_node_whose_checkpoints_hang_keeps_room_for_the_next() {
+    for role in [Role::Standby, Role::Spare, Role::Primary] {
+        let mut cluster = with_spare(1, tiny());
+        let [primary, standby, other] = cluster.roles();
+        let slow = match role {
+            Role::Spare => 4,
+            Role::Primary => primary,
+            _ => standby,
+        };
+        limit_disk(&mut cluster, slow);
+        cluster.run(ms(2_000));
+        cluster.machine(slow).background_stalled_until = cluster.now + ms(50_000);
+        assert_keeps_room(&mut cluster, other, slow);
+        cluster.settle();
+    }
+}
+
+/// Each turn of its disk takes a window of new entries, and reads back only a few old ones.
+#[test]
+fn a_standby_that_reads_its_log_back_slowly_keeps_room_for_a_checkpoint() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    let [primary, slow, _] = cluster.roles();
+    cluster.machine(slow).app_stalled_until = cluster.now + ms(2_000);
+    cluster.machine(slow).disk_latency = ms(150);
+    assert_keeps_room(&mut cluster, primary, slow);
+    cluster.machine(slow).disk_latency = ms(1);
+    cluster.settle();
+}
+
+/// Leaves these nodes ten intervals of log to apply, and not a byte of room.
+fn fill_with_log(cluster: &mut Cluster, primary: Name, nodes: &[Name]) {
+    for node in nodes {
+        cluster.machine(*node).app_stalled_until = cluster.now + ms(22_000);
+    }
+    log_intervals(cluster, primary, 10);
+    for node in nodes {
+        let disk = &cluster.machine(*node).disk;
+        disk.set_capacity(Some(disk.used_bytes()));
+    }
+    log_intervals(cluster, primary, 3);
+}
+
+#[test]
+fn a_node_whose_own_log_has_filled_its_disk_comes_back() {
+    for (is_spare, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = match is_spare {
+            true => with_spare(1, tiny()),
+            false => Cluster::new(1, tiny(), 0),
+        };
+        let [primary, standby, other] = cluster.roles();
+        let full = if is_spare { 4 } else { standby };
+        fill_with_log(&mut cluster, primary, &[full]);
+        if restarts {
+            cluster.kill(full);
+            cluster.machine(full).app_stalled_until = cluster.now;
+            cluster.start(full);
+        }
+        cluster.run(ms(20_000));
+        cluster.settle();
+        assert!(!cluster.status(full).disk_low);
+        cluster.cut_power(full);
+        cluster.start(full);
+        cluster.settle();
+        assert_eq!(cluster.status(full).counters.damage_found, 0);
+        cluster.kill(other);
+        cluster.round_trip(primary);
+    }
+}
+
+#[test]
+fn a_standby_comes_back_though_one_segment_has_filled_its_disk() {
+    for (seed, restarts) in (0..6).zip([false, true].into_iter().cycle()) {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let [primary, full, _] = cluster.roles();
+        cluster.machine(full).background_stalled_until = cluster.now + ms(17_000);
+        log_intervals(&mut cluster, primary, 10);
+        let disk = &cluster.machine(full).disk;
+        disk.set_capacity(Some(disk.used_bytes()));
+        cluster.isolate(full);
+        if restarts {
+            cluster.kill(full);
+            cluster.start(full);
+        }
+        log_intervals(&mut cluster, primary, 3);
+        cluster.network.cuts.clear();
+        cluster.run(ms(20_000));
+        cluster.settle();
+        assert!(!cluster.status(full).disk_low);
+        cluster.cut_power(full);
+        cluster.start(full);
+        cluster.settle();
+        assert_eq!(cluster.status(full).counters.damage_found, 0);
+    }
+}
+
+#[test]
+fn a_disk_that_is_full_for_some_seconds_loses_no_log() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    let [primary, full, _] = cluster.roles();
+    fill_with_log(&mut cluster, primary, &[full]);
+    let used = cluster.machine(full).disk.used_bytes();
+    cluster.run(ms(10_000));
+    assert_eq!(cluster.machine(full).disk.used_bytes(), used);
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_making_room_loses_nothing() {
+    for operations in 0..80 {
+        let mut cluster = Cluster::new(operations, tiny(), 0);
+        let [primary, full, _] = cluster.roles();
+        fill_with_log(&mut cluster, primary, &[full]);
+        let used = cluster.machine(full).disk.used_bytes();
+        cluster.run_until(ms(20_000), "room is made", |cluster| {
+            cluster.machine(full).disk.used_bytes() < used - tiny().checkpoint_log_bytes
+        });
+        cluster.machine(full).disk.fail_after(operations);
+        cluster.run(ms(100));
+        cluster.cut_power(full);
+        cluster.cut_power(primary);
+        cluster.start(full);
+        cluster.start(primary);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_full_standby_keeps_log_that_only_one_other_voters_checkpoint_covers() {
+    let mut cluster = Cluster::new(1, tiny(), 0);
+    let [primary, first, second] = cluster.roles();
+    fill_with_log(&mut cluster, primary, &[first, second]);
+    cluster.run(ms(30_000));
+    for voter in [first, second] {
+        cluster.cut_power(voter);
+        cluster.machine(voter).disk.set_capacity(None);
+        cluster.start(voter);
+        assert_eq!(cluster.status(voter).counters.damage_found, 0);
+        assert_eq!(cluster.status(voter).checkpoint.unwrap().index, 1);
+    }
     cluster.settle();
 }
