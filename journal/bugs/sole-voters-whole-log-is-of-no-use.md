@@ -8,6 +8,14 @@ A model that tried what the documents admit flipped one bit in a young world's o
 
 **Cost.** Some tens of bytes with each vote. Earlier releases cannot open a world of one voter that was founded since.
 
-**Left.** A world that was founded earlier has no such copy until its second checkpoint. A restored one needs its backup.
-
 **Test.** `a_whole_log_is_of_use_without_the_checkpoint_of_an_empty_world`.
+
+## Worlds without that copy
+
+That left worlds which were founded earlier, or restored. Seed 4020000125 of the simulator found a third kind: a start that could not read the metadata wrote it anew, without the image.
+
+**Fix.** A sole voter stores a small first image whenever it loads one. After a larger one it takes a second checkpoint at once, and keeps both.
+
+**Cost.** A restored world of one voter is written twice.
+
+**Tests.** `a_restored_world_soon_does_without_its_first_checkpoint` and the test after it.

@@ -409,7 +409,7 @@ impl Checkpoints {
         {
             self.found(cx, lineage, image.into());
         }
-        if self.writing.is_none() && self.is_due(cx, gate, in_demand) {
+        if self.writing.is_none() && self.is_due(cx, store, gate, in_demand) {
             self.take_now(cx, store, gate);
             (self.writing.iter_mut()).for_each(|writing| writing.is_routine = true);
         }
@@ -438,7 +438,7 @@ impl Checkpoints {
         (cx.tuning.checkpoint_log_bytes).max(self.newest.as_ref().map_or(0, |it| it.data_bytes))
     }
 
-    fn is_due(&self, cx: &Context, gate: &ApplyGate, in_demand: bool) -> bool {
+    fn is_due(&self, cx: &Context, store: &VoterStore, gate: &ApplyGate, in_demand: bool) -> bool {
         let Some(newest) = &self.newest else {
             return false;
         };
@@ -454,9 +454,14 @@ impl Checkpoints {
         };
         let entries = (gate.boundary().index).saturating_sub(newest.position.index);
         let other_bytes = self.freed_bytes + entries * COMMIT_GROUP_BYTES;
+        // The log is of no use without it, and there is no other copy.
+        let is_only_copy = store.is_sole_voter()
+            && newest.position == FOUNDING
+            && !VoterStore::can_keep_founding_image(newest.data_bytes);
         gate.released().is_some()
             && entries > 0
-            && gate.emitted_bytes() - self.taken_at_bytes + other_bytes >= threshold
+            && (is_only_copy
+                || gate.emitted_bytes() - self.taken_at_bytes + other_bytes >= threshold)
     }
 }
 

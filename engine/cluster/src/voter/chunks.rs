@@ -7,9 +7,11 @@ use worldkeep_log::Job;
 use worldkeep_schema::Moment;
 
 use super::checkpoints::Checkpoints;
+use super::store::VoterStore;
 use crate::apply_gate::ApplyGate;
 use crate::context::Context;
 use crate::download::{WINDOW_CHUNKS_MIN, chunks_in_window};
+use crate::term::FOUNDING;
 use crate::wire::{Manifest, Message, Payload};
 use crate::{Fatal, Peer};
 
@@ -22,6 +24,8 @@ pub(super) struct Loader {
     requested: u64,
     /// The tokens of the reads under way, which end in order.
     reads: VecDeque<u64>,
+    /// The chunks so far, if it is a sole voter's image of the empty world.
+    founding_image: Vec<Bytes>,
 }
 
 impl Loader {
@@ -31,6 +35,7 @@ impl Loader {
             manifest,
             requested: 0,
             reads: VecDeque::new(),
+            founding_image: Vec::new(),
         }
     }
 
@@ -60,6 +65,7 @@ impl Loader {
     pub fn chunk_read(
         &mut self,
         cx: &mut Context,
+        store: &mut VoterStore,
         gate: &mut ApplyGate,
         token: u64,
         data: Option<Bytes>,
@@ -70,8 +76,24 @@ impl Loader {
             .is_some()
         {
             match data {
-                Some(data) => gate.image_chunk(cx, data),
+                Some(data) => {
+                    self.keep_founding_image(cx, store, &data);
+                    gate.image_chunk(cx, data);
+                }
                 None => cx.stop(Fatal::Unreadable("the checkpoint".into())),
+            }
+        }
+    }
+
+    /// The log lacks it if an earlier release founded the world, or a start could not read the metadata.
+    fn keep_founding_image(&mut self, cx: &mut Context, store: &mut VoterStore, chunk: &Bytes) {
+        if store.is_sole_voter()
+            && self.manifest.position.0 == FOUNDING
+            && VoterStore::can_keep_founding_image(self.manifest.data_bytes)
+        {
+            self.founding_image.push(chunk.clone());
+            if self.founding_image.len() as u64 == self.manifest.chunk_count {
+                store.keep_founding_image(cx, &self.founding_image);
             }
         }
     }

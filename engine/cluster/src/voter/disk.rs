@@ -48,7 +48,7 @@ impl Voter {
             }
             Done::Chunk { token, data, .. } => {
                 if let Some(loader) = &mut self.loader {
-                    loader.chunk_read(cx, &mut self.gate, token, data.clone());
+                    loader.chunk_read(cx, &mut self.store, &mut self.gate, token, data.clone());
                 }
                 self.uploads.chunk_read(cx, token, data);
             }

@@ -33,7 +33,7 @@ const SYNC_AGE_MAX: Duration = Duration::from_millis(250);
 /// A chunk is answered at the end of the background lane's next turn, so it waits for two turns.
 const SYNCS_BEFORE_CHUNK_MAX: u32 = 8;
 /// An empty world's fits. A larger one came from a backup, and would be written with every vote.
-const FOUNDING_IMAGE_BYTES_MAX: usize = 1024;
+const FOUNDING_IMAGE_BYTES_MAX: u64 = 1024;
 const BACKGROUND_SILENCE_MAX: Duration = Duration::from_secs(30);
 const SLOW_SYNC: Duration = Duration::from_millis(10);
 
@@ -424,8 +424,12 @@ impl VoterStore {
         self.lineage_ticket = self.change(cx, Job::LostThrough(end));
     }
 
+    pub fn can_keep_founding_image(bytes: u64) -> bool {
+        bytes <= FOUNDING_IMAGE_BYTES_MAX
+    }
+
     pub fn keep_founding_image(&mut self, cx: &mut Context, image: &[Bytes]) {
-        let is_small = image.iter().map(Bytes::len).sum::<usize>() <= FOUNDING_IMAGE_BYTES_MAX;
+        let is_small = Self::can_keep_founding_image(image.iter().map(|it| it.len() as u64).sum());
         let kept = FoundingImage(if is_small { image.into() } else { Vec::new() });
         if self.metadata.founding_image != kept {
             self.metadata.founding_image = kept;

@@ -230,3 +230,43 @@ fn a_whole_log_is_of_use_without_the_checkpoint_of_an_empty_world() {
         cluster.settle();
     }
 }
+
+/// Its log holds no copy of that image, as in a world that an earlier release founded.
+#[test]
+fn a_restored_world_soon_does_without_its_first_checkpoint() {
+    let mut cluster = Cluster::unfounded(1, Tuning::default());
+    (2..=3).for_each(|voter| cluster.kill(voter));
+    (cluster.voters, cluster.referee.has_one_voter) = (vec![1], true);
+    restart_from(&mut cluster, [empty(1)]);
+    let (world, mut image) = (WORLD, State::default().image());
+    image.push(vec![7; 256 << 10].into());
+    cluster.command(1, Command::Found { world, image }).unwrap();
+    cluster.settle();
+    (0..20).for_each(|_| _ = cluster.round_trip(1));
+    cluster.cut_power(1);
+    (cluster.machine(1).disk).tamper(FIRST_CHECKPOINT, |content| content[30] ^= 1);
+    cluster.start(1);
+    cluster.settle();
+}
+
+const FIRST_CHECKPOINT: &str = "checkpoint-000000000001";
+
+#[test]
+fn a_start_that_cannot_read_the_log_does_not_lose_the_image_of_the_empty_world() {
+    let mut cluster = world_of_one(1, Tuning::default(), 0);
+    cluster.kill(1);
+    let disk = cluster.machine(1).disk.clone();
+    let mut logs = disk.list().unwrap();
+    logs.retain(|it| it.starts_with("log-"));
+    let flip = |name: &String| disk.tamper(name, |all| all.iter_mut().for_each(|it| *it ^= 1));
+    logs.iter().for_each(flip);
+    cluster.start(1);
+    logs.iter().for_each(flip);
+    cluster.run(ms(100));
+    cluster.kill(1);
+    disk.tamper(FIRST_CHECKPOINT, |content| content[30] ^= 1);
+    cluster.start(1);
+    cluster.run(ms(4_000));
+    cluster.command(1, Command::AcceptLoss).unwrap();
+    cluster.settle();
+}
