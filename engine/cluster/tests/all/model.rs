@@ -2,6 +2,7 @@
 //!
 //! The model has no clocks: a voter may be put out at any moment, so it covers the clean stop. A log
 //! is one bit, which says whether it has every commit, and a step between two machines is atomic.
+//! But a new roster comes into force on one disk at a time.
 //! One disk may become old or empty, and the spare's may be emptied at any time besides. The one
 //! period that matters, for which a voter vouches for its partner, ends just before a stand-in begins.
 
@@ -23,6 +24,10 @@ enum Flaw {
     SpareSkipsRestartRule,
     /// A machine gets a seat before its disk says that it has lost its last one.
     SpareHasOldRoster,
+    /// The restart rule does not ask the machine that a roster in the best log would give a seat.
+    NewcomerIsNotAsked,
+    /// A voter whose log holds a roster still commits with the one that is to leave.
+    LeaverIsSentTheRoster,
     ConsentOutlivesRun,
     /// A voter that was out stands in while the absent one still vouches for its partner.
     StandInDoesNotWait,
@@ -60,6 +65,8 @@ use Standing::*;
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq)]
 struct Disk {
     roster: u8,
+    /// Its log holds the next roster, which is not in force here.
+    has_coming_roster: bool,
     is_whole: bool,
     /// It has a voter out, and lacks a commit that the other of the pair knows of.
     is_behind_partner: bool,
@@ -131,6 +138,25 @@ impl World {
         self.machines[machine].runs && self.seat(machine, other).is_some_and(is_in)
     }
 
+    fn coming_roster(&self, machine: usize) -> Option<[(u8, u8); 3]> {
+        let disk = self.disk(machine);
+        (disk.has_coming_roster).then(|| self.rosters[usize::from(disk.roster) + 1])
+    }
+
+    /// Whether the log of `machine` holds a roster that has no seat for one of the pair.
+    fn will_part(&self, machine: usize, pair: [usize; 2]) -> bool {
+        self.coming_roster(machine).is_some_and(|coming| {
+            (pair.iter()).any(|it| coming.iter().all(|(holder, _)| usize::from(*holder) != *it))
+        })
+    }
+
+    /// Whether the log of `machine` holds a roster whose newcomer would answer with a later one than is in force.
+    fn has_seated_newcomer(&self, machine: usize) -> bool {
+        let known = self.disk(machine).roster;
+        (self.coming_roster(machine).iter().flatten())
+            .any(|(holder, since)| *since > known && self.disk((*holder).into()).roster > known)
+    }
+
     fn commit(&mut self, pair: [usize; 2]) {
         self.has_lost_a_commit |= pair.iter().all(|it| !self.disk(*it).is_whole);
         for (number, machine) in self.machines.iter_mut().enumerate() {
@@ -149,6 +175,7 @@ impl World {
     fn learn(&mut self, machine: usize, roster: u8, flaw: Option<Flaw>) {
         let before = self.tenure(machine);
         self.machines[machine].disk.roster = roster;
+        self.machines[machine].disk.has_coming_roster = false;
         let after = self.tenure(machine);
         let own = &mut self.machines[machine];
         if before != after {
@@ -169,6 +196,7 @@ impl World {
         for &partner in answered {
             let (theirs, third) = (self.disk(roster[partner].0.into()), 3 - own - partner);
             disk.is_whole |= theirs.is_whole;
+            disk.has_coming_roster |= theirs.has_coming_roster;
             disk.participations[third] = match theirs.participations[third] {
                 _ if out == Some(third) => Out,
                 In => In,
@@ -237,8 +265,15 @@ impl Steps {
         let (own, theirs) = (world.machines[one], world.machines[other]);
         let is_news = theirs.disk.roster > own.disk.roster && world.tenure(other).is_some();
         self.add(is_news, |it| it.learn(one, theirs.disk.roster, flaw));
-        let are_linked = world.accepts(one, other) && world.accepts(other, one);
-        self.add(are_linked, |it| it.commit([one, other]));
+        let pair = [one, other];
+        let will_part = pair.iter().any(|it| world.will_part(*it, pair))
+            && flaw != Some(Flaw::LeaverIsSentTheRoster);
+        let are_linked = world.accepts(one, other) && world.accepts(other, one) && !will_part;
+        self.add(are_linked, |it| it.commit(pair));
+        self.add(are_linked && own.disk.has_coming_roster, |it| {
+            it.commit(pair);
+            it.learn(one, own.disk.roster + 1, flaw);
+        });
         let follows = world.tenure(one).is_none() && theirs.runs;
         self.add(are_linked || follows, |it| {
             it.machines[one].disk.is_whole |= theirs.disk.is_whole;
@@ -289,16 +324,26 @@ impl Steps {
         );
         // A machine that is down allows no step that a running one does not, so a restart is one step.
         let absent = world.disk(gone.into());
-        self.add(absent.roster == own.disk.roster, |it| {
-            it.recover(one, &[partner, third], None);
-        });
+        let is_held_up = |machines: &[usize]| {
+            machines.iter().any(|it| world.has_seated_newcomer(*it))
+                && flaw != Some(Flaw::NewcomerIsNotAsked)
+        };
+        self.add(
+            absent.roster == own.disk.roster && !is_held_up(&[one, other, gone.into()]),
+            |it| {
+                it.recover(one, &[partner, third], None);
+            },
+        );
         let is_vouched_for =
             theirs.runs && (!theirs.has_lost_touch || flaw == Some(Flaw::PartnerAlwaysVouches));
         let is_trusted = (ours == Out || theirs.runs && has_agreed(ours))
             && (!own.disk.is_behind_partner || flaw == Some(Flaw::ShortLogIsTrusted));
-        self.add(word == Out && (is_vouched_for || is_trusted), |it| {
-            it.recover(one, &[partner], Some(third));
-        });
+        self.add(
+            word == Out && (is_vouched_for || is_trusted) && !is_held_up(&pair),
+            |it| {
+                it.recover(one, &[partner], Some(third));
+            },
+        );
         self.add(has_consent && !is_refused, |it| {
             it.recover(one, &[partner], None)
         });
@@ -326,7 +371,7 @@ impl Steps {
         let is_ready =
             world.disk(spare).roster == own.disk.roster || flaw == Some(Flaw::SpareHasOldRoster);
         let has_room = world.scope != Scope::StandIns && usize::from(world.newest) + 1 < ROSTERS;
-        let is_due = is_ready && are_linked && has_room;
+        let is_due = is_ready && are_linked && has_room && own.disk.roster == world.newest;
         // The founders are alike, so the first to be replaced is the third.
         self.add(is_due && (third == 2 || world.newest > 0), |it| {
             it.commit([one, other]);
@@ -335,7 +380,7 @@ impl Steps {
             *roster = world.roster(one);
             roster[third] = (spare as u8, it.newest);
             it.learn(one, it.newest, flaw);
-            it.learn(other, it.newest, flaw);
+            it.machines[other].disk.has_coming_roster = true;
         });
     }
 }
@@ -379,7 +424,7 @@ fn no_order_of_events_loses_a_commit() {
 }
 
 #[test]
-#[ignore = "23 million states take minutes and several GB"]
+#[ignore = "tens of millions of states take minutes and several GB"]
 fn no_order_of_stand_ins_and_changes_of_seat_loses_a_commit() {
     assert_no_loss(Scope::All);
 }
@@ -392,6 +437,8 @@ fn each_rule_is_needed() {
         Flaw::StoppedDiskSaysOut,
         Flaw::SpareSkipsRestartRule,
         Flaw::SpareHasOldRoster,
+        Flaw::NewcomerIsNotAsked,
+        Flaw::LeaverIsSentTheRoster,
         Flaw::ConsentOutlivesRun,
     ] {
         assert!(explore(Scope::Spare, Some(flaw)).is_err(), "{flaw:?}");
