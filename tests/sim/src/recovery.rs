@@ -66,12 +66,13 @@ impl Simulation {
         Ok(())
     }
 
-    /// Each must find out, if any voter that it knows of is still one.
+    /// Each must find out, if any voter that it knows of is still one, and it is not cut off for good.
     fn replaced_voters_have_stopped(&self) -> Waiting {
         let current = self.operator.voters.map(member);
         for old in (0..self.machines.len()).filter(|&old| self.operator.has_given_up_on(old)) {
             let known = self.status(old).map_or(Vec::new(), |status| status.voters);
-            let can_ask = known.iter().any(|voter| current.contains(&voter.member));
+            let can_ask = known.iter().any(|voter| current.contains(&voter.member))
+                && self.faults.gone_for_good != Some(old);
             wait_until!(
                 !can_ask,
                 "machine {old} was replaced, and has not been told"

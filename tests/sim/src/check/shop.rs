@@ -65,5 +65,7 @@ impl Shop {
     /// A call that was erased may run again, and then makes a new request.
     pub fn roll_back(&mut self, kept: &Model) {
         (self.attempts).retain(|order, _| kept.orders.contains_key(order));
+        // Each primary from now on is a later one, though its term may be lower.
+        self.terms.values_mut().for_each(|term| *term = 0);
     }
 }

@@ -162,7 +162,7 @@ pub(crate) struct Faults {
     /// When the last of the faults so far ends.
     pub end: Moment,
     absence_end: Moment,
-    gone_for_good: Option<usize>,
+    pub gone_for_good: Option<usize>,
     /// The token of the command, and the machine that stops at its reply.
     clean_stop: Option<(u64, usize)>,
     outage: Option<outage::Outage>,

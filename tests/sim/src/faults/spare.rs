@@ -86,9 +86,10 @@ impl Simulation {
     }
 }
 
+/// Only the advice for an unfinished change of seats. In any other state two voters must go on without that.
 pub(super) fn advises_removal(words: &str, machine: usize) -> bool {
     let id = member(machine).id;
     words.contains(&format!(
-        "from {id}; start it, or if it is gone for good, remove it"
+        "from {id}; start it, or if it is gone for good, remove it while the new voter runs"
     ))
 }

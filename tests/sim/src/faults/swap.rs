@@ -81,6 +81,14 @@ impl Simulation {
         let spare = (0..=FIRST_SPARE).find(|it| !voters.contains(it))?;
         let mut roles = [primary, standbys[0], standbys[1], spare];
         self.agenda.random.shuffle(&mut roles[..2]);
+        // The last order may still be under way, and then decides who leaves.
+        if let Some(Swap::Ordered { roles: earlier, .. }) = self.faults.swap
+            && let Some(stayer) = roles[..2]
+                .iter()
+                .position(|it| *it == earlier[2] && *it != primary)
+        {
+            roles.swap(stayer, 2);
+        }
         self.keep_copy(roles[1]);
         let writes_left = self.agenda.pick(&[0, 1, 2, 2, 2, 3, 4]);
         self.faults.swap = Some(Swap::Ordered { roles, writes_left });

@@ -1,0 +1,26 @@
+# Rare failures of the simulator
+
+A model that ran new seeds of every range read these traces. A change to the code moves a seed's timing, so most of them pass now whether or not their cause is gone.
+
+| Seeds | Cause | Outcome |
+| --- | --- | --- |
+| 4020000125, 4020010041, 4020012437 | A sole voter lost its image of the empty world with its metadata. | [Mended](sole-voters-whole-log-is-of-no-use.md). |
+| 7020001557 and eight more | The check of HTTP answers took a later primary to have a higher term. After a rollback it need not. | The check forgets terms at a rollback. |
+| 8020005601, 8020008545 | The check wanted a removed voter to find out, though it was cut off for good. | That voter is excused. |
+| 5020004916 | The operator ordered a second swap while the first was under way, and then cut off the wrong machines. | A repeated order names the same voter. |
+| 6020002979, 6020010550, 6020010816, 6020011406, 6020012405 | A sole voter's clock can be a year ahead. The world then commits without a pause in the calm, as a timer that catches up would make it. An edge or player that is slower never catches up. | Open. |
+| 5020000994, 7020005827, 7020010265 | [Reads of 128 bytes](standby-still-applies-its-log.md) and no checkpoints. | Open. |
+| 4020008182, 4020009890 | After read errors on all voters, the simulator repeated old messages, and running voters went back to the restart rule. By reading, they had lost their count of runs, so an old claim to a seat passed for a later one. No real message outlives its connection. | Open. |
+| 9020003003 | The p99 in the second after a surge was 1.26 times that before it, and the limit is 1.25. In 58 other surges it was 0.68 to 1.06 times. | Open. No cause was found, and the check is unchanged. |
+
+Seeds 6000020256, 4000000159 and 6000003946 failed on earlier code. All three draw one voter, a wrong clock and a repeating timer too.
+
+## Waits that stay
+
+| Wait | Why |
+| --- | --- |
+| [Two voters need the third](long-silence-during-a-clean-stop.md) after a clean stop and a restart | Their disks are the same as after one was put back, having committed with the third. |
+| Voters ask for `accept-loss` after a read error on all of them has passed | The first start overwrites the note of how far the log was synced, and records no reason for its doubt. A later one cannot tell a whole log from one that lost its last file. |
+| Voters that [forgot terms](../burden-of-proof.md) wait beside one that is far behind | Nothing is left that shows the two to be one history. |
+
+Each has a test that is expected to fail.
