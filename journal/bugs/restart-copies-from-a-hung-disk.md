@@ -14,6 +14,6 @@ still refuses a source that has not reached the best end by then.
 
 **Cost.** An edge waits half a second longer after each failure of its only source.
 
-**Left.** A backup that seeks the oldest checkpoint still stays with the voter that has it, since another would give it less history.
+A backup that seeks the oldest checkpoint at first stayed with the voter that has it. It now turns to another after two failures, as `a_reader_of_the_past_turns_from_voters_whose_checkpoints_hang` shows.
 
 **Tests.** `a_restarted_voter_turns_from_a_source_whose_disk_hangs` and `a_new_edge_turns_from_the_nearest_voter_if_no_chunk_comes_from_there`.

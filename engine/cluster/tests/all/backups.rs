@@ -186,6 +186,23 @@ fn an_edge_starts_from_an_older_checkpoint_though_one_is_being_written() {
     }
 }
 
+#[test]
+fn a_reader_of_the_past_turns_from_voters_whose_checkpoints_hang() {
+    for sound in 1..=3 {
+        let mut cluster = Cluster::new(1, tiny(), 0);
+        cluster.run_loaded(ms(3_000));
+        cluster.settle();
+        for hung in (1..=3).filter(|it| *it != sound) {
+            cluster.machine(hung).chunks_stalled_until = cluster.now + ms(3_600_000);
+        }
+        cluster.start(FIRST_EDGE);
+        cluster.process(FIRST_EDGE).replica.want_past();
+        cluster.run_until(ms(30_000), "an image", |cluster| {
+            cluster.status(FIRST_EDGE).released > 0
+        });
+    }
+}
+
 /// Starts an edge that wants the past, and returns the index of its first image.
 fn start_reader(cluster: &mut Cluster) -> u64 {
     cluster.start(FIRST_EDGE);

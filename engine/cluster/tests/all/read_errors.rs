@@ -135,3 +135,26 @@ fn a_checkpoint_that_was_given_up_is_deleted_and_never_loaded_if_it_is_put_back(
         cluster.settle();
     }
 }
+
+/// A known issue. The first start records that the log may have gone further, and not why.
+#[test]
+#[should_panic(expected = "they wait for an operator")]
+fn voters_that_can_read_their_whole_logs_again_need_no_consent() {
+    let mut cluster = stopped_world(3, Tuning::default());
+    for voter in 1..=3 {
+        let disk = cluster.machine(voter).disk.clone();
+        disk.fail_reads();
+        cluster.start(voter);
+        disk.heal_reads();
+    }
+    cluster.run(ms(4_000));
+    (1..=3).for_each(|voter| cluster.kill(voter));
+    (1..=3).for_each(|voter| cluster.start(voter));
+    cluster.run(ms(10_000));
+    let words = cluster.status(1).waiting_for.unwrap_or_default();
+    assert!(
+        !words.starts_with("an operator"),
+        "they wait for an operator"
+    );
+    cluster.settle();
+}

@@ -512,3 +512,24 @@ fn a_voter_keeps_the_end_of_a_term_that_the_others_have_forgotten() {
         assert!(keeps_commits_beside_old_pair(seed, 0), "seed {seed}");
     }
 }
+
+/// A known issue. No disk shows any longer that the third's commits are part of the others' history.
+#[test]
+#[should_panic(expected = "they wait for an operator")]
+fn voters_that_have_forgotten_terms_restart_beside_one_that_is_far_behind() {
+    let mut cluster = Cluster::new(1, forgetful(), 0);
+    cluster.run(ms(500));
+    cluster.kill(3);
+    pass_terms(&mut cluster, PAIR, 80);
+    cluster.tuning = tiny();
+    let disks = copies(&mut cluster, PAIR);
+    restart_from(&mut cluster, disks);
+    cluster.start(3);
+    cluster.run(ms(10_000));
+    let words = cluster.status(1).waiting_for.unwrap_or_default();
+    assert!(
+        !words.starts_with("an operator"),
+        "they wait for an operator"
+    );
+    cluster.settle();
+}

@@ -369,3 +369,16 @@ fn the_silent_voter_is_not_let_back_in_by_one_alone_once_the_stopped_one_has_res
         assert_eq!(cluster.leader(), None);
     }
 }
+
+/// A known issue. These disks are those that must wait in
+/// `a_voter_that_was_silent_for_a_whole_clean_stop_goes_on_with_the_third`.
+#[test]
+#[should_panic(expected = "the two wait for the third")]
+fn two_voters_go_on_if_one_restarts_after_the_other_stopped_beside_a_silent_third() {
+    let (mut cluster, [stays, stopped, _]) = stop_beside_a_silent_voter(1);
+    cluster.kill(stays);
+    cluster.start(stays);
+    cluster.start(stopped);
+    cluster.run(ms(60_000));
+    assert!(cluster.leader().is_some(), "the two wait for the third");
+}
