@@ -115,6 +115,7 @@ namespace Worldkeep.Tests
 
         public static void ACallIsSentByASchemaThatComesBehindAFullBacklog()
         {
+            using var clock = new StoppedClock();
             var node = new FakeNode().Live();
             var (backlog, schema) = (new Writer().Varint(node.Offset), node.Schema(Calls.Transfer.Signature, id: 6));
             while (backlog.Length <= 1 << 20) backlog.Byte(2 << 3 | (int)ItemKind.Message).Count((int)ServerMessage.Term).Varint(1);
@@ -342,6 +343,7 @@ namespace Worldkeep.Tests
 
         public static void OnlyAnUnreadOutcomeWithALabelOutlasts256LaterCalls()
         {
+            using var clock = new StoppedClock();
             foreach (ulong label in new ulong[] { 0, 1 })
             {
                 var node = Awaiting();
