@@ -17,4 +17,6 @@ After a change of schema, each view's first move binds it again.
 
 **What cannot be mended.** Shared work is done once, so the node's own time, and how fast the common allowance runs out, still depend on what others watch. The guide has always said so.
 
+Of about 740 further seeds, 1269 and 2468 differ. There a change of queries was brief in one world only, so only the other's counters began again, and the test compares their fall when a topic is dropped.
+
 **Tests.** `being_left_behind_does_not_show_which_ranking_a_hidden_row_leads_to` and `sharing_a_topic_in_one_world_changes_no_charge` in `engine/views`.

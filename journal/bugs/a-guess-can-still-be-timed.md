@@ -56,10 +56,19 @@ The declared one still serves while the copy is built. We expected a join to sho
 
 Seed 3003004 was the test's own fault: it compared visible events as a set. It now compares them in order, and also those that the player gets.
 
-## Open: a flag under a lost permission
+## A flag under a lost permission
 
-With rules such as `a IN (SELECT ...) AND b > 2`, the test fails in 6 of 600 seeds, each time in a resume and by 6 to 36 rows of work. One of those queries has no condition at all.
-By reading, a resume from before the loss of a permission passes the later writes under that key, but only those that pass the flag. So its time shows how many did.
+A resume from before the loss of a permission passed the later writes, and visited their commits, only if they passed the rule's flag. So its time showed how many did. That failed 11 of 1,200 seeds, by 2 to 60 rows of work.
 
-Passing them all would be worse, since it would count the writes of rows that the flag has always hidden, by their keys. A snapshot in place of such a resume would hide the count, but every
-player whose view has moved would lose its transactions. Neither was built. One seed is kept as an expected failure.
+**Mended for a branch without keys**, such as `:viewer NOT IN (SELECT ...) AND b > 2`. After a loss, its searches pass the whole table and all its writes. Ignoring the flag in the indexes and the history alone mended no seed: the visits had to follow.
+
+**Open for a branch with keys**, such as `a IN (SELECT ...) AND b > 2`, in 8 of those seeds. One is kept as an expected failure. Rows of the past are read from today's index and the later writes, so a reader meets whatever was written since under the conditions that it narrows by. There are only four choices.
+
+| It narrows by | Result |
+| --- | --- |
+| The keys and the flag | As now. Its time shows how many writes it would have seen, had it kept the key. |
+| The keys | Built, and all 1,200 seeds passed. But its time then counts the rows that the flag has always hidden under each key, such as the cloaked units in a cell. The test gives both worlds as many of those, so it cannot see that. Undone. |
+| The flag | Only reasoned about. It shows the same count for all keys together. |
+| Nothing | Only reasoned about. It shows nothing, but a player whose view moves would scan the table for each missed step, and never catch up. |
+
+A snapshot in place of such a resume would not help, since a player can also have itself left behind, or make a long read. A mend needs indexes that keep their past.

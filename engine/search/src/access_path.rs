@@ -90,7 +90,9 @@ impl<'a> WorldAt<'a, '_> {
             non_null: filter.non_null(table),
             has_passed_semi_joins: false,
             has_lapsed: self.has_lapsed(filter),
-            may_use_flag: filter.gate().flag.is_some() && self.hint_logs(filter).is_some(),
+            may_use_flag: filter.gate().flag.is_some()
+                && self.hint_logs(filter).is_some()
+                && !self.must_ignore_flag(filter),
         }
     }
 }

@@ -74,9 +74,16 @@ impl<'a> WorldAt<'a, '_> {
                 .map(|it| it.known())
                 .collect();
         }
+        let flag = if self.must_ignore_flag(filter) {
+            &None
+        } else {
+            &filter.gate().flag
+        };
         let (key, logs) = (
             filter.key_in(columns, table),
-            self.hint_logs(filter).unwrap_or_default(),
+            flag.as_ref()
+                .and_then(|_| self.hint_logs(filter))
+                .unwrap_or_default(),
         );
         let mut hashes: SmallVec<_> = smallvec![hash(&key)];
         for (log, hint) in logs.iter().zip(filter.gate().hints()) {
@@ -97,7 +104,7 @@ impl<'a> WorldAt<'a, '_> {
             table,
             columns,
             key,
-            flag: &filter.gate().flag,
+            flag,
             logs,
             hashes,
         }

@@ -67,6 +67,19 @@ impl<'a> WorldAt<'a, '_> {
             && (filter.gate().hints().iter().any(is_hiding) || self.has_lost(filter))
     }
 
+    /// Whether a search must pass the rows that fail the filter's flag too. Its time would otherwise show how
+    /// many have passed it since the viewer lost the whole branch. Under keys, it would count those that never have.
+    #[inline]
+    pub fn must_ignore_flag(self, filter: &Filter) -> bool {
+        filter.guard.as_deref().is_some_and(|it| {
+            it.gate.may_lapse
+                && it.gate.flag.is_some()
+                && it.gate.keys.is_empty()
+                && !it.has_remainder()
+                && self.has_lost(filter)
+        })
+    }
+
     fn has_lost(self, filter: &Filter) -> bool {
         (self.lapses).is_some_and(|lapses| {
             self.offset < self.world.offset() && {

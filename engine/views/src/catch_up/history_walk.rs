@@ -233,14 +233,17 @@ pub(super) fn for_each_change(
         .map(|semi_join| (&semi_join.filter, &[][..]));
     for filter in partners.chain([(&selection.filter, &selection.semi_joins[..])]) {
         let has_lapsed = reached.has_lapsed(filter.0);
+        let visits_all = reached.must_ignore_flag(filter.0);
         reached.changes(
             filter,
             (reached.offset, until),
             |(offset, position), rows| {
                 let mut sides = [Offset(offset.0 - 1), offset].into_iter().zip(rows);
-                if sides.any(|(at, row)| {
-                    row.is_some_and(|row| matters(reached.at(at), (filter, has_lapsed), row))
-                }) {
+                if visits_all
+                    || sides.any(|(at, row)| {
+                        row.is_some_and(|row| matters(reached.at(at), (filter, has_lapsed), row))
+                    })
+                {
                     visit((offset, position));
                 }
             },

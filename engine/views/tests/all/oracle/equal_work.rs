@@ -385,6 +385,13 @@ fn hidden_values_change_no_work_where_rules_hide_rows_from_their_holders() {
     }
 }
 
+#[test]
+fn a_resume_does_not_count_the_writes_that_pass_the_flag_of_a_branch_that_was_lost_whole() {
+    for seed in [369, 1_000_000_258, 1_000_000_308] {
+        play(FIRST_FLAGGED_SEED + seed, &mut Tally::new());
+    }
+}
+
 /// An open bug: see journal/bugs/a-guess-can-still-be-timed.md.
 const OPEN_FLAGGED_SEED: u64 = 47;
 
