@@ -57,3 +57,19 @@ fn an_edge_catches_up_quickly_over_a_link_whose_delay_varies() {
     });
     assert!(took <= ms(4_000), "it caught up too late: {took:?}");
 }
+
+/// Its threads answer `status` only once they have applied all that they were given. That is bounded
+/// in bytes, and a step in the building of an index is a tiny entry with much work.
+#[test]
+#[should_panic(expected = "it is given its whole log at once")]
+fn a_restarted_voter_replays_tiny_entries_a_part_at_a_time() {
+    let mut cluster = Cluster::new(1, Tuning::default(), 0);
+    let [primary, standby, _] = cluster.roles();
+    (0..5_000).for_each(|_| _ = cluster.round_trip(primary));
+    cluster.kill(standby);
+    cluster.machine(standby).app_stalled_until = cluster.now + ms(10_000);
+    cluster.start(standby);
+    cluster.run(ms(5_000));
+    let released = cluster.status(standby).released;
+    assert!(released < 5_000, "it is given its whole log at once");
+}
