@@ -12,4 +12,4 @@
 
 **What remains.** The sum still follows how many topics such queries have, and the length of a ranking's last row in whole kilobytes. Any sum that bounds real memory must, unless each query counts as the largest that is allowed.
 
-**Test.** `the_count_of_memory_does_not_show_where_a_hidden_avatar_is` in `engine/views`.
+**Test.** `the_count_of_memory_does_not_show_where_a_hidden_avatar_is` in `engine/views`. The last test in its file is expected to fail, and shows what remains.

@@ -40,6 +40,21 @@ fn a_tick_that_is_too_long_for_one_step_is_replayed_without_a_scan() {
     assert_ticks_are_replayed_without_scans(8000, &[]);
 }
 
+/// An open bug: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a scan for each tick")]
+fn a_tick_of_which_a_client_sees_thousands_of_rows_is_replayed_without_a_scan() {
+    let mut stage = Stage::new(schema([numbers("plot", "id zone age")]));
+    stage.fill("plot", 10 * PLOTS, |n| row![n, n, 0]);
+    let queries = [Query::new("SELECT * FROM plot WHERE zone < 8000")];
+    let resumed = resume_after(&mut stage, &queries, |stage| {
+        stage.commit(|writes| (0..8000).for_each(|n| writes.put("plot", row![n, n, 1])));
+    });
+    assert_eq!(resumed, Ok(Some(1)));
+    let work = stage.views.work();
+    assert!(work < 10 * PLOTS as usize, "a scan for each tick: {work}");
+}
+
 #[test]
 fn a_tick_under_many_views_lists_a_bounded_number_of_hits_and_loses_nothing() {
     let limits = Limits {

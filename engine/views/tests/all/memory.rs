@@ -132,3 +132,21 @@ fn the_shapes_of_a_clients_lists_must_fit_in_a_snapshot() {
     assert!(refusal.reason.contains("lists' types"), "{refusal}");
     lists(512, "SELECT id FROM chunk").unwrap();
 }
+
+/// An open bug: see journal/bugs/over-limit-locates-a-cloaked-player.md.
+#[test]
+#[should_panic(expected = "a larger hand counts for more")]
+fn the_count_of_memory_does_not_show_how_many_keys_hidden_rows_lead_to() {
+    let [small, large] = [1, 2].map(|cards| {
+        let card = table("card", &[("id", Type::U32), ("owner", Type::Identity)]);
+        let mut stage = Stage::new(schema([
+            card.rule("owner = :viewer"),
+            numbers("face", "id"),
+        ]));
+        stage.fill("card", cards, |n| row![n, identity(1)]);
+        let text = "SELECT f.* FROM face f JOIN card c ON f.id = c.id + 1";
+        stage.set(1, 0, text).unwrap();
+        stage.views.subscription_bytes()
+    });
+    assert_eq!(small, large, "a larger hand counts for more");
+}
