@@ -14,6 +14,8 @@ pub struct SessionDetails {
     pub signed_in_at: u64,
     /// Whether the latest session ended because its client stayed away.
     pub has_timed_out: bool,
+    /// Whether the latest session was opened without the presence that its client asked for.
+    pub awaits_hook: bool,
     /// A digest of the claims that the connect hook has passed, unless there were none.
     pub passed_claims: Option<[u8; 16]>,
     /// Those of the latest clients of this session.

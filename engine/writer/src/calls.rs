@@ -90,6 +90,7 @@ impl Writer {
             && (ticket.request.sequence - ticket.acknowledged <= REQUESTS_IN_FLIGHT_MAX
                 || ticket.acknowledged.max(stream.acknowledged())
                     >= stream.acknowledged_to_keep_count(REQUESTS_IN_FLIGHT_MAX - 1))
+            && !self.owes_hook(session)
             && (self.memory).has_room_for_outcome(self.world(), stream, ticket);
         in_turn.then(|| Sender {
             principal: owner_of(session),

@@ -6,6 +6,7 @@
 
 mod claims;
 mod details;
+mod early_readers;
 mod endings;
 mod hooks;
 
@@ -411,7 +412,9 @@ impl Writer {
         let is_over =
             |away: Duration| away.min(self.ledger.now.since(sessions.grace_from)) >= grace;
         match session.status {
-            SessionStatus::Attached => is_over(sessions.silence(session.attachment.node_boot)),
+            SessionStatus::Attached => {
+                is_over(sessions.silence(session.attachment.node_boot)) || self.owes_hook(session)
+            }
             SessionStatus::Lingering(since) => is_over(sessions.time_to_return(since)),
             SessionStatus::Ended(since) => self.ledger.time.since(since) >= self.config.retention,
         }
@@ -427,7 +430,8 @@ impl Writer {
         let status = SessionStatus::Ended(self.ledger.time);
         let ended = self.in_one_batch(|this| {
             this.change_details(session.stream, |it| {
-                (it.has_timed_out, it.passed_claims) = (session.presence, None);
+                it.has_timed_out = session.presence || it.awaits_hook;
+                it.passed_claims = None;
             });
             let session = Session { status, ..session };
             this.change_session(session, Arrival::default(), When::IfThereIsRoom)

@@ -28,6 +28,12 @@ impl Writer {
             return Err(NotYet);
         }
         let before = self.world().stream(session.stream).map(|it| *it.session());
+        let (asked, awaits_hook) = (session, self.must_await_hook(&session));
+        let session = Session {
+            presence: asked.presence && !awaits_hook,
+            ..asked
+        };
+        let is_repeat = before.is_some_and(|it| it.epoch == session.epoch);
         let earlier_sign_in = self.earlier_sign_in(&session, seen);
         let arrival = Arrival {
             claims,
@@ -40,14 +46,15 @@ impl Writer {
                 this.note_return(&before, &session, seen.purpose);
             }
             // A node may write the Welcome as soon as it has applied the session's own record.
-            if before.is_none_or(|it| it.epoch != session.epoch) {
-                this.note_sign_in(&session, seen, earlier_sign_in);
+            if !is_repeat {
+                this.note_sign_in(&asked, seen, earlier_sign_in);
             }
             this.change_session(session, arrival, when)?;
             if this.session_attached_as(session.attachment).is_some() {
                 this.take_sign_in_from_other_streams(&session, seen.sign_in_id);
                 this.change_details(session.stream, |it| {
                     it.has_timed_out = false;
+                    it.awaits_hook = awaits_hook || (is_repeat && it.awaits_hook);
                     it.ending.iter_mut().for_each(|it| it.is_latest = false);
                 });
                 let is_resume = before.is_some_and(|it| it.keeps_online());

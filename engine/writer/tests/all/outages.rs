@@ -1,11 +1,11 @@
 //! Nothing runs ahead of the timers that fell due in an outage, and their backlog harms nothing else.
 
 use crate::games::{first, second};
-use crate::rig::{Client, HOOK_TIME, NODE, Rig, millis, publish};
+use crate::rig::{Client, HOOK_TIME, NODE, Rig, identity, millis, publish};
 use std::time::Duration;
 use worldkeep_protocol::{Action, CloseReason};
 use worldkeep_schema::{Outcome, Refusal};
-use worldkeep_state::Input;
+use worldkeep_state::{Input, Receipt};
 use worldkeep_writer::WriterConfig;
 
 fn set_raids(rig: &mut Rig, admin: &mut Client, count: usize) {
@@ -25,9 +25,8 @@ fn on_full_disks_hooks_wait_once_a_timer_is_due() {
 
     rig.send(&leaving.detach(true));
     rig.send(&silent.detach(false));
-    let login = rig.open_input(3, true, None);
-    let refusal = rig.try_open(&login).err();
-    assert!(matches!(refusal, Some(CloseReason::Unavailable(_))));
+    rig.open(3, true);
+    assert_eq!(rig.committed.presences(identity(3)), 0);
     // A session that only reads changes nothing.
     rig.open(3, false);
     // The timer might have lifted this ban.
@@ -308,4 +307,34 @@ fn once_the_log_cannot_grow_calls_leave_its_room_to_logins_and_run_later() {
     rig.primary.set_refusing(false);
     rig.send_and_settle(&waiting);
     assert_eq!(rig.notes(), ["late"]);
+}
+
+#[test]
+fn on_full_disks_a_player_gets_in_to_read_and_its_hook_runs_before_its_first_call() {
+    let (mut rig, mut admin) = Rig::new();
+    set_raids(&mut rig, &mut admin, 1);
+    rig.primary.set_refusing(true);
+    rig.run_seconds(1);
+    let login = rig.open_input(3, true, None);
+    let mut reader = rig.try_open(&login).unwrap();
+    rig.try_open(&login).unwrap();
+    let banned = rig.open_input(13, true, None);
+    assert!(rig.try_open(&banned).is_err());
+    rig.run_seconds(30);
+    let refused = Outcome::Refused(Refusal::DiskFull);
+    assert_eq!(rig.ask(&mut reader, rig.say("early")), refused);
+
+    // The other voter has room.
+    rig.fail_over(0);
+    rig.start(&mut reader, rig.say("bank"));
+    rig.run_seconds(1);
+    assert_eq!(rig.notes(), ["raid 100"]);
+    assert!(matches!(
+        rig.receipts.last(),
+        Some(Receipt::Detached { .. })
+    ));
+    let mut player = rig.reopen(3, true, &reader).unwrap();
+    assert_eq!(player.next_sequence, 2);
+    rig.ask(&mut player, rig.say("bank"));
+    assert_eq!(rig.notes(), ["raid 100", "hello 3 true", "bank"]);
 }

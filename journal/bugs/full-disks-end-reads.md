@@ -1,0 +1,20 @@
+# Full disks ended reads
+
+Found by a model that tested the project's checks against the manual.
+
+**How it showed.** With 100 MiB free, a game with a connect hook and a repeating timer let no new client in. With no byte free, under 70,000 refusals
+filled the log's last file, and then even an administrator's query failed.
+
+**Cause.** A login [waited for overdue timers](hook-overtakes-timer-on-full-disk.md), which waited for room. And a refusal is a record, as a login and a fresh read are.
+
+**Fix.** Such a login gets a session without presence, which the connect hook only checks. When there is room, that session takes no request and is ended, so the client
+comes back and its hook runs after the timers. Running the hook in place was only reasoned about: a new primary has no claims to give it.
+
+When the log can get no further file, players' calls wait after 1,024 more refusals. Having clients refuse them was only reasoned about: they would say `Overloaded`,
+and each would still cost a record every second or two.
+
+**Cost.** Those calls get no answer until there is room. An early reader reconnects once, and until then sees nothing that its hook would write.
+
+**Still open.** With no byte free, logins and fresh reads themselves fill the last file in the end.
+
+**Tests.** `on_full_disks_a_player_gets_in_to_read_and_its_hook_runs_before_its_first_call`, `once_the_log_cannot_grow_calls_leave_its_room_to_logins_and_run_later`.
