@@ -102,6 +102,11 @@ pub enum Step {
     Spoil {
         panics: bool,
     },
+    /// As so many of [`Step::Light`], whose timers are all due at once.
+    Volley {
+        fuses: u32,
+        delay_millis: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Codec, PartialEq)]
@@ -243,7 +248,11 @@ macro_rules! edition {
                     Step::StartTicking => {
                         ensure!(cx.next_id::<Account>() == 1, "ticking already");
                         let missed = if catches_up(cx.now()) { Missed::CatchUp } else { Missed::Skip };
-                        cx.schedule(cx.now() + TICK, Some(Repeat { period: TICK, missed }), &Tick {});
+                        let (first, repeat) = (cx.now() + TICK, Some(Repeat { period: TICK, missed }));
+                        match cx.now().0 / 4 % 2 {
+                            0 => cx.schedule(first, repeat, &Tick {}),
+                            _ => cx.schedule(first, repeat, &LargeTick {}),
+                        };
                     }
                     Step::Sweep => {
                         let pass = cx.next_id::<Owner>();
@@ -259,6 +268,9 @@ macro_rules! edition {
                         cx.fetch(request.retry_for(Duration::from_secs(retry_seconds)), &Deliver { order })?;
                     }
                     Step::Spoil { panics } => spoil(cx, panics)?,
+                    Step::Volley { fuses, delay_millis } => {
+                        (0..fuses).try_for_each(|_| take_step(cx, Step::Light { delay_millis }).map(drop))?
+                    }
                 }
                 Ok(0)
             }
@@ -297,6 +309,11 @@ macro_rules! edition {
             }
 
             #[call(timer, writes_mib = 1)]
+            fn large_tick(cx: &Context) -> Result<()> {
+                tick(cx)
+            }
+
+            #[call(timer)]
             fn tick(cx: &Context) -> Result<()> {
                 let due = cx.timer().ok_or("not a timer")?.due;
                 cx.set_tag(Tag::Ticked { due }.to_bytes());
@@ -372,7 +389,7 @@ macro_rules! edition {
 
             module! {
                 tables: [Account, Owner, Item, Fuse, Shout, Census],
-                calls: [Play, Burn, Tick, Sweep, EndSweep, Deliver, Count, EndCount],
+                calls: [Play, Burn, Tick, Sweep, EndSweep, Deliver, Count, EndCount, LargeTick],
                 init: found,
                 migrate: celebrate,
                 connect: arrive,

@@ -27,6 +27,8 @@ pub(crate) struct Scenario {
     pub has_stand_in: bool,
     /// Whether it ends with a swap of seats that a fault interrupts.
     pub has_swap: bool,
+    /// Whether memory runs short, and timers come in bursts.
+    pub is_cramped: bool,
     pub action_gap_max: Duration,
     pub turn_delay_max: Duration,
     pub network_delay_max: Duration,
@@ -58,6 +60,7 @@ impl Scenario {
             has_absences: agenda.one_in(5),
             has_stand_in: false,
             has_swap: false,
+            is_cramped: false,
             action_gap_max: millis(agenda.pick(&[100, 200, 400, 1_500])),
             turn_delay_max: Duration::from_micros(agenda.pick(&[20, 300, 3_000])),
             network_delay_max: Duration::from_micros(agenda.pick(&[200, 2_000, 15_000])),

@@ -8,6 +8,7 @@ use worldkeep_schema::{Moment, Offset};
 
 use crate::agenda::{Agenda, Event, millis};
 use crate::check::{Devices, FIRST_ONE_DEVICE_SEED, Oracle, Verdict, broken, check};
+use crate::cramped::FIRST_CRAMPED_SEED;
 use crate::faults::{
     FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE, FIRST_SPARE_SEED,
     FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Operator,
@@ -80,6 +81,7 @@ impl Simulation {
         if has_read_errors {
             scenario.add_read_errors();
         }
+        scenario.is_cramped = (FIRST_CRAMPED_SEED..FIRST_ONE_DEVICE_SEED).contains(&seed);
         scenario.has_swap = (FIRST_SWAP_SEED..FIRST_ONE_VOTER_SEED).contains(&seed);
         let has_spare = scenario.has_swap || (FIRST_SPARE_SEED..FIRST_SURGE_SEED).contains(&seed);
         if has_spare {
@@ -165,6 +167,7 @@ impl Simulation {
     fn inspect(&mut self) -> Verdict<bool> {
         let is_late = self.agenda.now >= self.phase_end;
         self.check_outboxes()?;
+        self.move_memory_limit();
         if self.phase == Phase::Outage && self.players_are_done().is_ok() {
             self.note_players_back();
         }

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::process::Command;
 
 use worldkeep_sim::{
-    FIRST_ONE_DEVICE_SEED, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE_SEED,
-    FIRST_STAND_IN_SEED, FIRST_SURGE_SEED, FIRST_SWAP_SEED, Tally, run_seed, run_seeds,
+    FIRST_CRAMPED_SEED, FIRST_ONE_DEVICE_SEED, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED,
+    FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_SURGE_SEED, FIRST_SWAP_SEED, Tally, run_seed,
+    run_seeds,
 };
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
@@ -114,6 +115,16 @@ fn the_fixed_seeds_with_one_device_keep_every_promise() {
         FIRST_ONE_DEVICE_SEED..FIRST_ONE_DEVICE_SEED + 300,
         must_happen,
     );
+}
+
+#[test]
+fn the_fixed_seeds_with_little_memory_and_bursts_of_timers_keep_every_promise() {
+    let must_happen = [
+        "requests refused: memory full",
+        "bursts of timers asked for",
+        "migrations",
+    ];
+    assert_kept(FIRST_CRAMPED_SEED..FIRST_CRAMPED_SEED + 200, must_happen);
 }
 
 fn assert_kept(seeds: Range<u64>, must_happen: impl IntoIterator<Item = &'static str>) {

@@ -177,6 +177,14 @@ impl Model {
                     .insert(self.fuses_made, (account, now + millis(delay_millis)));
                 return Some(self.fuses_made);
             }
+            Step::Volley {
+                fuses,
+                delay_millis,
+            } => {
+                for _ in 0..fuses {
+                    self.try_step(player, &Step::Light { delay_millis }, now)?;
+                }
+            }
             Step::Douse => return self.fuses.pop_first().map(|_| 1),
             Step::Order {
                 order,

@@ -463,6 +463,7 @@ fn outcome_kind(outcome: &Outcome) -> &'static str {
         Outcome::Rejected(_) => "requests rejected",
         Outcome::Failed(_) => "requests failed",
         Outcome::Refused(Refusal::DiskFull) => "requests refused: disk full",
+        Outcome::Refused(Refusal::MemoryFull(_)) => "requests refused: memory full",
         Outcome::Refused(Refusal::Cancelled) => "requests refused: cancelled",
         Outcome::Refused(Refusal::BadModule(_)) => "requests refused: not published",
         Outcome::Refused(_) => "requests refused: load",

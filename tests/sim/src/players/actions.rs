@@ -110,7 +110,8 @@ impl Simulation {
 
     fn call_at_random(&mut self, number: usize) {
         if self.client(number).pending_calls() < PENDING_MAX {
-            let step = draw_step(&mut self.agenda, self.scenario.ticks);
+            let step = (self.draw_volley())
+                .unwrap_or_else(|| draw_step(&mut self.agenda, self.scenario.ticks));
             self.call(number, step);
         }
     }
