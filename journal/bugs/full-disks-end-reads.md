@@ -15,6 +15,6 @@ and each would still cost a record every second or two.
 
 **Cost.** Those calls get no answer until there is room. An early reader reconnects once, and until then sees nothing that its hook would write.
 
-**Still open.** With no byte free, logins and fresh reads themselves fill the last file in the end.
+**Still open.** With no byte free, logins and fresh reads themselves fill the last file in the end: after about 14,000 HTTP queries in a new world, whose files are the smallest.
 
 **Tests.** `on_full_disks_a_player_gets_in_to_read_and_its_hook_runs_before_its_first_call`, `once_the_log_cannot_grow_calls_leave_its_room_to_logins_and_run_later`.
