@@ -12,16 +12,34 @@ pub struct SessionDetails {
     pub id: Option<u64>,
     /// When the latest of the stream's clients signed in, in microseconds. It grows with each.
     pub signed_in_at: u64,
-    /// Whether the latest session ended because its client stayed away.
-    pub has_timed_out: bool,
-    /// Whether the latest session was opened without the presence that its client asked for.
-    pub awaits_hook: bool,
+    pub absence: Absence,
     /// A digest of the claims that the connect hook has passed, unless there were none.
     pub passed_claims: Option<[u8; 16]>,
     /// Those of the latest clients of this session.
     pub sign_in_ids: Vec<u32>,
     /// The last time that game logic ended a session of this stream.
     pub ending: Option<Ending>,
+}
+
+/// Why a stream's client is not online, though it has not left.
+#[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
+pub enum Absence {
+    #[default]
+    None,
+    /// Its session ended because it stayed away.
+    TimedOut,
+    /// Its session was opened without the presence that it asked for.
+    AwaitsHook,
+}
+
+impl SessionDetails {
+    pub fn has_timed_out(&self) -> bool {
+        self.absence == Absence::TimedOut
+    }
+
+    pub fn awaits_hook(&self) -> bool {
+        self.absence == Absence::AwaitsHook
+    }
 }
 
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]

@@ -21,8 +21,8 @@ use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Principal, Refusal, StreamId, Timestamp};
 use worldkeep_state::{
-    Attachment, Cause, Input, Purpose, Seen, Session, SessionDetails, SessionStatus, Stream,
-    is_early_stream,
+    Absence, Attachment, Cause, Input, Purpose, Seen, Session, SessionDetails, SessionStatus,
+    Stream, is_early_stream,
 };
 
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
@@ -430,7 +430,10 @@ impl Writer {
         let status = SessionStatus::Ended(self.ledger.time);
         let ended = self.in_one_batch(|this| {
             this.change_details(session.stream, |it| {
-                it.has_timed_out = session.presence || it.awaits_hook;
+                it.absence = match session.presence || it.awaits_hook() {
+                    true => Absence::TimedOut,
+                    false => Absence::None,
+                };
                 it.passed_claims = None;
             });
             let session = Session { status, ..session };

@@ -4,7 +4,7 @@ use super::NotYet;
 use super::hooks::{Arrival, When};
 use crate::Writer;
 use worldkeep_schema::StreamId;
-use worldkeep_state::{Purpose, Seen, Session, SessionDetails, SessionStatus};
+use worldkeep_state::{Absence, Purpose, Seen, Session, SessionDetails, SessionStatus};
 
 /// Each reload of a page adds one to a session. Only a client that has had no Welcome depends on them.
 const SIGN_IN_IDS_MAX: usize = 8;
@@ -53,8 +53,10 @@ impl Writer {
             if this.session_attached_as(session.attachment).is_some() {
                 this.take_sign_in_from_other_streams(&session, seen.sign_in_id);
                 this.change_details(session.stream, |it| {
-                    it.has_timed_out = false;
-                    it.awaits_hook = awaits_hook || (is_repeat && it.awaits_hook);
+                    it.absence = match awaits_hook || (is_repeat && it.awaits_hook()) {
+                        true => Absence::AwaitsHook,
+                        false => Absence::None,
+                    };
                     it.ending.iter_mut().for_each(|it| it.is_latest = false);
                 });
                 let is_resume = before.is_some_and(|it| it.keeps_online());
@@ -81,7 +83,7 @@ impl Writer {
             let signs_in = match seen.purpose {
                 Purpose::SignIn => true,
                 Purpose::Continue(_) => false,
-                Purpose::Unknown => starts_session && !it.has_timed_out,
+                Purpose::Unknown => starts_session && !it.has_timed_out(),
             };
             let at = earlier_sign_in.unwrap_or(if signs_in { now } else { 0 });
             it.signed_in_at = at.max(it.signed_in_at.saturating_add(signs_in.into()));
@@ -96,7 +98,7 @@ impl Writer {
             Purpose::Continue(at @ 1..) => return Some(at),
             Purpose::Continue(0) => Some(world.session_details(session.stream)),
             Purpose::Unknown => {
-                Some(world.session_details(session.stream)).filter(|it| it.has_timed_out)
+                Some(world.session_details(session.stream)).filter(|it| it.has_timed_out())
             }
             Purpose::SignIn => (world.streams_of(session.owner, StreamId(0)))
                 .take_while(|_| id != 0)

@@ -22,6 +22,6 @@ impl Writer {
         !session.presence
             && !session.admin
             && !self.disk_full
-            && self.world().session_details(session.stream).awaits_hook
+            && self.world().session_details(session.stream).awaits_hook()
     }
 }

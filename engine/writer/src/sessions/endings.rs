@@ -6,7 +6,9 @@ use crate::Writer;
 use crate::shares::WorkKind;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, StreamId};
-use worldkeep_state::{Attachment, Cause, Ending, Purpose, Session, SessionEnding, SessionStatus};
+use worldkeep_state::{
+    Absence, Attachment, Cause, Ending, Purpose, Session, SessionEnding, SessionStatus,
+};
 
 impl Writer {
     /// Why game logic ended this stream's session, if the client must hear that. Otherwise it would
@@ -61,7 +63,7 @@ impl Writer {
             for id in details.sign_in_ids.drain(..) {
                 add_sign_in(&mut sign_in_ids, id);
             }
-            details.has_timed_out = false;
+            details.absence = Absence::None;
             details.ending = Some(Ending {
                 reason: reason.into(),
                 sign_in_ids,

@@ -212,7 +212,8 @@ impl Writer {
                 drop(transaction);
                 logic.take_back();
                 let details = self.world().session_details(session.stream);
-                if details.has_timed_out && arrival.earlier_sign_in >= Some(details.signed_in_at) {
+                if details.has_timed_out() && arrival.earlier_sign_in >= Some(details.signed_in_at)
+                {
                     self.keep_reason(&session, &reason);
                 }
                 let refused = Cause::OpenRefused(session.attachment, CloseReason::Denied(reason));
