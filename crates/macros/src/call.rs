@@ -251,7 +251,11 @@ impl<'a> Call<'a> {
 
             impl ::worldkeep_module::schema::Call for #arguments {
                 const NAME: &'static str = #name;
-                const REUSES_NAME: ::core::option::Option<::core::primitive::bool> = ::core::option::Option::None;
+                const REUSES_NAME: ::core::option::Option<::core::primitive::bool> = {
+                    #[allow(unused_imports)]
+                    use ::worldkeep_module::declare::Unlisted as _;
+                    Self::WORLDKEEP_REUSES_NAME
+                };
                 #was
                 type Value = #returned::Value;
                 type Error = #returned::Error;

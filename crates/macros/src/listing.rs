@@ -79,8 +79,22 @@ pub fn expand(input: Tokens) -> syn::Result<Tokens> {
             run: |row, reply| ::worldkeep_module::declare::run_conversion(#function, row, reply),
         })
     });
+    let (option, call) = (
+        quote!(::core::option::Option),
+        quote!(::worldkeep_module::schema::Call),
+    );
     Ok(quote! {
         #(#listed)*
+
+        #[allow(dead_code)]
+        const _: () = {
+            const WORLDKEEP_NAMES: &[(&str, #option<&str>)] = &[#((<#calls as #call>::NAME, <#calls as #call>::WAS)),*];
+            #(impl #calls {
+                #[doc(hidden)]
+                pub const WORLDKEEP_REUSES_NAME: #option<::core::primitive::bool> =
+                    #option::Some(::worldkeep_module::declare::reuses_name(<Self as #call>::NAME, WORLDKEEP_NAMES));
+            })*
+        };
 
         /// This module, for hosts that run it natively.
         pub static MODULE: ::worldkeep_module::Module = ::worldkeep_module::Module {

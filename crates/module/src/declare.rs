@@ -32,6 +32,38 @@ pub trait Listed {
     const POSITION: u32;
 }
 
+/// `module!` gives each call that it lists a constant of its own, which hides this one.
+pub trait Unlisted {
+    const WORLDKEEP_REUSES_NAME: Option<bool> = None;
+}
+
+impl<C: Call> Unlisted for C {}
+
+/// `calls` has the name and the `was` of each of a module's calls.
+pub const fn reuses_name(name: &str, mut calls: &[(&str, Option<&str>)]) -> bool {
+    while let [(other, was), rest @ ..] = calls {
+        if let Some(was) = was
+            && is_same(was, name)
+            && !is_same(other, name)
+        {
+            return true;
+        }
+        calls = rest;
+    }
+    false
+}
+
+/// A constant cannot use `==` on strings.
+const fn is_same(left: &str, right: &str) -> bool {
+    let (mut left, mut right) = (left.as_bytes(), right.as_bytes());
+    while let ([one, left_rest @ ..], [other, right_rest @ ..]) = (left, right)
+        && *one == *other
+    {
+        (left, right) = (left_rest, right_rest);
+    }
+    left.is_empty() && right.is_empty()
+}
+
 #[diagnostic::on_unimplemented(message = "`{Self}` is not marked #[table] or #[event]")]
 pub trait Declared: Row + Listed {
     const DECLARATION: TableDeclaration;

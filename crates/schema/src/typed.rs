@@ -48,7 +48,7 @@ pub trait Call: Codec + Typed {
     const NAME: &'static str;
     /// Its name in a world of an earlier release.
     const WAS: Option<&'static str> = None;
-    /// Whether another call of its release says that it had this name. A module's own type cannot tell.
+    /// Whether another call of its release says that it had this name. One that no module lists cannot tell.
     const REUSES_NAME: Option<bool> = Some(false);
     type Value: Codec + Typed;
     type Error: Codec + Typed;

@@ -5,7 +5,7 @@ use super::correspondence::Correspondence;
 use super::names::{Name, NameScope};
 use super::recode::{Recode, Source, between, changes_nothing};
 use super::timers::{self, Successor};
-use super::{Plan, clients};
+use super::{Plan, clients, reused_calls};
 use crate::Description;
 use crate::chained_step::{is_chained, own_parameters};
 use std::collections::BTreeMap;
@@ -95,8 +95,7 @@ pub(super) fn plan(
     for old in &world.schema().calls {
         clients::plan_call(world, old, kept.get(&old.id), plan);
     }
-    clients::mark_reused_call_names(world, plan);
-    Ok(())
+    reused_calls::plan(world, plan)
 }
 
 fn new_id(plan: &mut Plan) -> Result<CallId, String> {

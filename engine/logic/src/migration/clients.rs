@@ -223,20 +223,6 @@ pub(super) fn plan_call(
     }
 }
 
-/// A client must not take such a call for the one that had the name, whose `was` may be gone by then.
-pub(super) fn mark_reused_call_names(world: &World, plan: &mut Plan) {
-    let freed = |name: &String| Fact::new("former call name ", name.as_bytes());
-    let calls = world.schema().calls.iter().chain(&plan.schema.calls);
-    let former_names = calls.filter_map(|it| it.was.as_ref().filter(|was| **was != it.name));
-    plan.to_remember.extend(former_names.map(freed));
-    for call in &mut plan.schema.calls {
-        let fact = freed(&call.name);
-        if plan.to_remember.contains(&fact) || fact.is_remembered(world) {
-            call.mark_name_as_reused();
-        }
-    }
-}
-
 fn dropped_field(recode: &Recode) -> Option<&Field> {
     let inner = || recode.children().into_iter().find_map(dropped_field);
     recode.dropped_fields().pop().or_else(inner)

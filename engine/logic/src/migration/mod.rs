@@ -23,6 +23,7 @@ mod preparation;
 mod queries;
 mod recode;
 mod report;
+mod reused_calls;
 mod tables;
 mod timers;
 mod visibility;

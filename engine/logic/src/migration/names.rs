@@ -70,6 +70,11 @@ impl NameScope<'_> {
     }
 }
 
+pub(super) fn has_renamed_call(world: &World, was: &str, current: &str) -> bool {
+    let was = Some(was);
+    (NameScope::Calls.rename(&Name { current, was })).is_some_and(|it| it.is_remembered(world))
+}
+
 impl Plan {
     /// For each `new` name, the position of its `old` self, which is the running module's.
     pub(super) fn match_names(

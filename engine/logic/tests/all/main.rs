@@ -9,6 +9,7 @@ mod migrations;
 mod module_memory;
 mod older_clients;
 mod random_names;
+mod random_positions;
 mod random_releases;
 mod renames;
 mod rig;

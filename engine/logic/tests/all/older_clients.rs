@@ -3,7 +3,7 @@
 use crate::rig::{Rig, assert_mentions, native};
 use worldkeep_logic::Module;
 use worldkeep_logic::migration::Plan;
-use worldkeep_schema::Crossing;
+use worldkeep_schema::{Call, Crossing};
 
 macro_rules! release {
     ($name:ident, [$($table:ident),*], [$($call:ident),*], $($source:tt)*) => {
@@ -136,13 +136,43 @@ release! { reused_later, [], [Pay, Buy],
     #[call] pub fn buy(cx: &Context) {}
 }
 
+release! { renamed_again, [], [Spend, Buy],
+    #[call(was = "pay")] pub fn spend(cx: &Context) {}
+    #[call] pub fn buy(cx: &Context) {}
+}
+
+#[test]
+fn a_call_says_that_it_had_a_name_for_as_long_as_another_has_it() {
+    for between in [&tidied::MODULE, &reused::MODULE] {
+        let mut rig = Rig::new(native(&buy::MODULE));
+        rig.publish(native(&renamed::MODULE)).unwrap();
+        rig.publish(native(between)).unwrap();
+        let refusal = rig.publish(native(&reused_later::MODULE)).unwrap_err();
+        assert_mentions(&refusal, "`pay` needs #[call(was = \"buy\")]");
+        rig.publish(native(&reused::MODULE)).unwrap();
+        rig.publish(native(&buy::MODULE)).unwrap();
+    }
+}
+
+#[test]
+fn a_modules_own_type_knows_whether_its_release_reuses_its_name() {
+    assert_eq!(
+        [
+            buy::Buy::REUSES_NAME,
+            reused::Pay::REUSES_NAME,
+            reused::Buy::REUSES_NAME
+        ],
+        [false, false, true].map(Some)
+    );
+}
+
 #[test]
 fn the_schema_says_that_a_calls_name_is_reused_after_the_was_is_gone() {
     let plan = plan_of(&[
         &buy::MODULE,
         &renamed::MODULE,
         &tidied::MODULE,
-        &reused_later::MODULE,
+        &renamed_again::MODULE,
     ]);
     let marks = plan.schema.calls.iter().map(|it| it.has_reused_name());
     assert_eq!(Vec::from_iter(marks), [false, true]);

@@ -272,10 +272,15 @@ fn play(seed: u64, counts: &mut Counts) {
     }
 }
 
+/// `RELEASE_SEEDS` asks for more of them.
+pub fn seeds(usual: u64) -> std::ops::Range<u64> {
+    0..std::env::var("RELEASE_SEEDS").map_or(usual, |it| it.parse().unwrap())
+}
+
 #[test]
 fn each_value_stays_with_its_field_or_the_publisher_is_asked() {
     let mut counts = Counts::default();
-    (0..500).for_each(|seed| play(seed, &mut counts));
+    seeds(500).for_each(|seed| play(seed, &mut counts));
     assert!(
         counts.rollbacks > 1000 && counts.conversions > 300 && counts.older_reads > 10_000,
         "{counts:?}"
