@@ -53,14 +53,10 @@ pub(super) fn with_rust_types(worlds: &Schema, running: &Description) -> Schema 
 /// What an unnamed field can be known by.
 struct Signs<'a> {
     ty: String,
-    /// The game's own types in it. `None` if its module does not say.
-    names: Option<BTreeSet<&'a str>>,
-}
-
-impl Signs<'_> {
-    fn is_plain(&self) -> bool {
-        self.names.as_ref().is_some_and(BTreeSet::is_empty)
-    }
+    /// Its Rust type without any paths. `None` if its module does not say.
+    written: Option<String>,
+    /// The game's own types in that.
+    names: BTreeSet<&'a str>,
 }
 
 impl Level<'_> {
@@ -77,26 +73,20 @@ impl Level<'_> {
         pairs.extend(self.lost_positions().map(|at| [Some(&old[at]), None]));
 
         // A wrapper that stays in its place may come to wrap anything.
-        let keeps_wrapper = |pair: &&[Option<&Signs<'_>>; 2]| match pair {
-            [Some(old), Some(new)] => (old.names.as_ref().zip(new.names.as_ref()))
-                .is_some_and(|(old, new)| !old.is_disjoint(new)),
-            _ => false,
-        };
-        let others = pairs.iter().filter(|pair| !keeps_wrapper(pair));
-        if passes_on(others, |it| BTreeSet::from([&it.ty[..]])) {
+        let rewritten = pairs.iter().filter(|pair| {
+            !matches!(pair, [Some(old), Some(new)] if old.written.is_some() && old.written == new.written)
+        });
+        if passes_on(rewritten, |it| BTreeSet::from([&it.ty[..]]))
+            || passes_on(pairs.iter(), |it| {
+                it.written.as_deref().into_iter().collect()
+            })
+            || passes_on(pairs.iter(), |it| it.names.clone())
+        {
             return Positions::Changed;
         }
-        if old.iter().chain(&new).any(|it| it.names.is_none()) {
-            return match differ_only_in_names(&old) || differ_only_in_names(&new) {
-                true => Positions::Unknown,
-                false => Positions::Kept,
-            };
-        }
-        match passes_on(pairs.iter(), |it| match it.is_plain() {
-            true => BTreeSet::from([&it.ty[..]]),
-            false => it.names.clone().unwrap_or_default(),
-        }) {
-            true => Positions::Changed,
+        let is_undescribed = old.iter().chain(&new).any(|it| it.written.is_none());
+        match is_undescribed && (differ_only_in_names(&old) || differ_only_in_names(&new)) {
+            true => Positions::Unknown,
             false => Positions::Kept,
         }
     }
@@ -117,19 +107,35 @@ fn passes_on<'a>(
 }
 
 fn differ_only_in_names(fields: &[Signs<'_>]) -> bool {
-    (fields.iter()).any(|one| (fields.iter()).any(|it| it.ty == one.ty && it.names != one.names))
+    let mut pairs = (fields.iter()).flat_map(|one| fields.iter().map(move |other| (one, other)));
+    pairs.any(|(one, other)| {
+        one.ty == other.ty && (one.written != other.written || one.names != other.names)
+    })
 }
 
 fn signs(fields: &[Field]) -> Vec<Signs<'_>> {
-    Vec::from_iter(fields.iter().map(|field| Signs {
-        ty: field.ty.to_string(),
-        names: (field.rust_type.as_deref()).map(|it| own_paths(it).flat_map(endings).collect()),
+    Vec::from_iter(fields.iter().map(|field| {
+        let rust_type = field.rust_type.as_deref();
+        Signs {
+            ty: field.ty.to_string(),
+            written: rust_type.map(without_paths),
+            names: (rust_type.into_iter().flat_map(own_paths).flat_map(endings)).collect(),
+        }
     }))
+}
+
+fn ends_a_path(sign: char) -> bool {
+    "<>()[],; ".contains(sign)
+}
+
+fn without_paths(rust_type: &str) -> String {
+    let paths = rust_type.split_inclusive(ends_a_path);
+    paths.filter_map(|it| it.rsplit("::").next()).collect()
 }
 
 /// Those in a Rust type's name that are not the language's.
 fn own_paths(rust_type: &str) -> impl Iterator<Item = &str> {
-    let paths = rust_type.split(|it: char| "<>()[],; ".contains(it));
+    let paths = rust_type.split(ends_a_path);
     paths.filter(|path| {
         (path.split_once("::")).is_some_and(|(root, _)| !["core", "alloc", "std"].contains(&root))
     })

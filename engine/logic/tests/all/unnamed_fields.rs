@@ -33,6 +33,8 @@ offers! {
     both_renamed: Ware, Coins;
     swapped_and_renamed: Coins, ItemId;
     swapped_and_optional: Option<Gold>, Option<ItemId>;
+    optional_first: Option<Gold>, Gold;
+    optional_last: Gold, Option<Gold>;
     plain: u32, u32;
     plain_first: u32, Gold;
     plain_last: Coins, u32;
@@ -77,6 +79,15 @@ fn wrappers_of_one_type_change_places_only_with_consent() {
     ] {
         assert_eq!(consent(native(from), native(to)), ALL, "{}", to.name);
     }
+}
+
+#[test]
+fn fields_that_share_a_wrapper_change_places_only_with_consent() {
+    let mut rig = Rig::new(native(&optional_last::MODULE));
+    rig.insert_bytes("shop", [vec![1, 0, 7, 1, 50]]);
+    rig.put_timer("restock", vec![7, 1, 50]);
+    let plan = rig.publish(native(&optional_first::MODULE)).unwrap();
+    assert_eq!(plan.consent_needed(), ALL);
 }
 
 #[test]
