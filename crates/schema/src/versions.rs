@@ -20,11 +20,15 @@ pub enum Crossing<'a> {
 
 /// Where a client's field is among the world's, or the other way round. It is one of `fields`.
 pub fn counterpart(field: &Field, fields: &[Field], others: &[Field]) -> Option<usize> {
+    position(others, &field.name).or_else(|| renamed_as(field, fields, others).next())
+}
+
+/// The positions of the `others` that a `was` on either side ties to `field`.
+fn renamed_as(field: &Field, fields: &[Field], others: &[Field]) -> impl Iterator<Item = usize> {
     let was = |new: &Field, old: &Field| new.was.as_ref() == Some(&old.name);
-    position(others, &field.name).or_else(|| {
-        others.iter().position(|other| {
-            (was(field, other) || was(other, field)) && position(fields, &other.name).is_none()
-        })
+    (0..others.len()).filter(move |&at| {
+        let other = &others[at];
+        (was(field, other) || was(other, field)) && position(fields, &other.name).is_none()
     })
 }
 
@@ -137,7 +141,10 @@ impl Crossing<'_> {
 
 /// Fails if a name means one thing to a client and another to the world.
 pub fn check_reused_names(one: &[Field], other: &[Field]) -> Result<(), String> {
-    match reused_name(one, other).or_else(|| reused_name(other, one)) {
+    let mut both_ways = [(one, other), (other, one)].into_iter();
+    match both_ways
+        .find_map(|(one, other)| reused_name(one, other).or_else(|| name_between(one, other)))
+    {
         Some(name) => Err(format!("the name `{name}` has passed to something else")),
         None => Ok(()),
     }
@@ -153,6 +160,17 @@ fn reused_name<'a>(earlier: &[Field], later: &'a [Field]) -> Option<&'a str> {
         };
         (position(earlier, was).is_some() && is_new(field) && later.iter().any(is_rival))
             .then_some(was)
+    })
+}
+
+/// The former name of a field that `others` lack, if they have both that name and a field that had this one's.
+/// Either side may be the later one.
+fn name_between<'a>(fields: &'a [Field], others: &[Field]) -> Option<&'a str> {
+    fields.iter().find_map(|field| {
+        let was = field.was.as_deref()?;
+        let is_torn = position(others, &field.name).is_none()
+            && renamed_as(field, fields, others).count() > 1;
+        is_torn.then_some(was)
     })
 }
 

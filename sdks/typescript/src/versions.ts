@@ -247,7 +247,14 @@ export function checkReusedNames(from: readonly Field[], to: readonly Field[]): 
     later
       .filter((it) => it.was !== undefined && has(earlier, it.was) && !has(earlier, it[0]))
       .find((it, at, all) => isInBoth(it.was) || all.findIndex(({ was }) => was === it.was) < at);
-  const renamed = reuseIn(from, to) ?? reuseIn(to, from);
+  // The other side has both its former name and a field that had its own, and either may be the later.
+  const tornIn = (fields: readonly Field[], others: readonly Field[]) =>
+    fields.find((it) => {
+      const isTied = (other: Field) =>
+        (it.was === other[0] || other.was === it[0]) && !has(fields, other[0]);
+      return it.was !== undefined && !has(others, it[0]) && others.filter(isTied).length > 1;
+    });
+  const renamed = reuseIn(from, to) ?? reuseIn(to, from) ?? tornIn(from, to) ?? tornIn(to, from);
   if (renamed) throw new Mismatch(`the name \`${renamed.was}\` has passed to something else`);
 }
 

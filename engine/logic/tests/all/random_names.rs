@@ -286,3 +286,10 @@ fn each_value_stays_with_its_field_or_the_publisher_is_asked() {
         "{counts:?}"
     );
 }
+
+#[test]
+fn a_field_between_two_renames_is_not_read_from_the_new_bearer_of_its_first_name() {
+    for seed in [1316, 1671] {
+        play(seed, &mut Counts::default());
+    }
+}

@@ -184,7 +184,10 @@ namespace Worldkeep
                 var all = Array.FindAll(later, it => it.Was != null && Member.Find(earlier, it.Was) >= 0 && Member.Find(earlier, it.Name) < 0);
                 return Array.Find(all, it => IsInBoth(it.Was) || all.Count(other => other.Was == it.Was) > 1);
             }
-            var renamed = ReuseIn(from, to) ?? ReuseIn(to, from);
+            // The other side has both its former name and a field that had its own, and either may be the later.
+            Member TornIn(Member[] fields, Member[] others) => Array.Find(fields, it => it.Was != null && Member.Find(others, it.Name) < 0
+                && others.Count(other => (it.Was == other.Name || other.Was == it.Name) && Member.Find(fields, other.Name) < 0) > 1);
+            var renamed = ReuseIn(from, to) ?? ReuseIn(to, from) ?? TornIn(from, to) ?? TornIn(to, from);
             return renamed == null ? null : $"the name `{renamed.Was}` has passed to something else";
         }
 
