@@ -231,7 +231,9 @@ fn dropped_field(recode: &Recode) -> Option<&Field> {
 /// Finds what a client would match without a complaint, and then misunderstand.
 fn check_meanings(names: &Correspondence<'_>) -> Result<(), String> {
     if let Some(doubt) = names.positions().doubt() {
-        return Err(doubt.into());
+        return Err(format!(
+            "they would go by position, with no error, and {doubt}"
+        ));
     }
     let mut kept = names.0.iter().flat_map(Level::kept);
     kept.try_for_each(|(old, new)| check_option_stays(&old.ty, &new.ty))

@@ -161,6 +161,19 @@ pub(super) fn plan(world: &World, running: &Description, module: &Description, p
         }
     }
     plan.stamps = counters;
+
+    // What a table loses may come back with a conversion, and is then no sign of a newer file.
+    for old in &world.schema().tables {
+        if let Some(new) = plan
+            .schema
+            .table(old.id)
+            .filter(|it| it.columns != old.columns)
+        {
+            let [before, now] = [old, new].map(|it| signs(&it.columns));
+            plan.to_remember
+                .extend(before.difference(&now).map(|&it| taken_fact(old.id, it)));
+        }
+    }
 }
 
 fn sum_of_names(table: TableId) -> Fact {

@@ -5,7 +5,7 @@
 
 use super::correspondence::{Correspondence, Kind, Level};
 use std::collections::BTreeSet;
-use worldkeep_schema::TableDef;
+use worldkeep_schema::{Field, TableDef};
 
 pub(super) struct GoneName {
     pub name: String,
@@ -71,10 +71,10 @@ pub(super) fn dropped_variants<'a>(
         let earlier = old
             .dropped_variants()
             .filter(|(path, _)| *path == level.old_path);
-        let lost = level
-            .lost()
-            .into_iter()
-            .flat_map(|it| it.was.iter().chain([&it.name]));
+        // After a rollback, a client still reads the variant that has its former name as its own.
+        let is_back = |old: &Field| level.new.iter().any(|it| old.answers_to(&it.name));
+        let lost = level.lost().into_iter().filter(|it| !is_back(it));
+        let lost = lost.flat_map(|it| it.was.iter().chain([&it.name]));
         let all = earlier
             .map(|(_, name)| name)
             .chain(lost.map(String::as_str));

@@ -25,10 +25,10 @@ fn lost(table: &TableDef, name: &str) -> Fact {
 }
 
 pub(super) fn plan(world: &World, plan: &mut Plan) {
-    let is_visible = |table: &&TableDef| table.visibility != Visibility::Private;
+    let is_visible = |table: &TableDef| table.visibility != Visibility::Private;
     let new_schema = plan.schema.clone();
-    let tables = (world.schema().tables.iter().filter(is_visible)).filter_map(|old| {
-        let new = new_schema.table(old.id).filter(is_visible)?;
+    let tables = world.schema().tables.iter().filter_map(|old| {
+        let new = new_schema.table(old.id)?;
         (new.name == old.name).then_some((old, new))
     });
     let tables = Vec::from_iter(tables);
@@ -45,11 +45,15 @@ pub(super) fn plan(world: &World, plan: &mut Plan) {
                 let has_had_it = has(other, name)
                     || is_gone(other, name)
                     || lost(other, name).is_remembered(world);
-                other.id != old.id && has_had_it && !is_settled(other, now)
+                // Players are sent the list, and must learn nothing of a private table.
+                let may_be_listed = is_visible(now) || !is_visible(new);
+                other.id != old.id && may_be_listed && has_had_it && !is_settled(other, now)
             });
             let rivals = Vec::from_iter(rivals);
             for (before, other) in &rivals {
-                if has(if has(new, name) { before } else { other }, name) {
+                if [old, new, before, other].into_iter().all(is_visible)
+                    && has(if has(new, name) { before } else { other }, name)
+                {
                     let text = format!(
                         "older clients' queries of both `{}` and `{}` may be refused if they write \
                          `{name}` without its table, since that may now mean the other's",

@@ -85,3 +85,14 @@ fn an_earlier_versions_conversion_is_known_before_and_after_the_next_publish() {
         }
     }
 }
+
+release! { with_gems, [Hero, Pet], [],
+    #[table] pub struct Hero { #[key] pub id: u32, pub gold: u32, pub gems: Option<u32> }
+    #[table] pub struct Pet { #[key] pub id: u32 }
+}
+
+#[test]
+fn a_column_that_comes_back_with_a_conversion_is_no_sign_of_a_newer_file() {
+    let rig = after(&[&with_gems::MODULE, &in_gold::MODULE, &converting::MODULE]);
+    assert_eq!(told(&rig, "hero").newer_signs, Some(Vec::new()));
+}

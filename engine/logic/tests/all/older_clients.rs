@@ -302,3 +302,36 @@ fn a_variant_is_listed_as_dropped_only_while_no_row_can_have_it() {
     assert_eq!(dropped(&releases[..3]), [".kind Axe"]);
     assert!(dropped(&releases).is_empty());
 }
+
+#[test]
+fn a_variant_whose_rename_is_rolled_back_is_not_dropped() {
+    let plan = plan_of(&[&with_axe::MODULE, &axe_renamed::MODULE, &with_axe::MODULE]);
+    assert_eq!(plan.schema.tables[0].dropped_variants().count(), 0);
+}
+
+release! { secret_with_id, [Guild, Secret], [],
+    #[table(public)] pub struct Guild { #[key] pub id: u32 }
+    #[table] pub struct Secret { #[key] pub rank: u32, #[default] pub id: u32 }
+}
+
+#[test]
+fn a_private_tables_new_column_has_rivals_too() {
+    let tables = plan_of(&[&members::MODULE, &secret_with_id::MODULE])
+        .schema
+        .tables;
+    assert_eq!(tables[1].rivals_for("id"), [tables[0].id]);
+}
+
+/// Players are sent a readable table's list, so it cannot name a private one.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_readable_tables_new_column_does_not_hide_a_private_tables_from_a_service() {
+    let tables = plan_of(&[&members::MODULE, &with_rank::MODULE])
+        .schema
+        .tables;
+    let is_marked = tables.iter().any(|it| !it.rivals_for("rank").is_empty());
+    assert!(
+        is_marked,
+        "known issue: a service's `rank` may now be the member's"
+    );
+}

@@ -206,3 +206,16 @@ fn a_wrapper_may_widen_to_the_type_that_its_neighbour_had() {
     let plan = rig.publish(native(&wide::MODULE)).unwrap();
     assert!(plan.consent_needed().is_empty(), "{plan}");
 }
+
+/// Bindings have no wrappers, so those of the two releases are the same.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_older_client_is_stopped_after_consent_to_a_swap() {
+    let plan = stocked(native(&id_first::MODULE)).publish(native(&gold_first::MODULE));
+    let [own, worlds] = [id_first::MODULE.describe().schema, plan.unwrap().schema];
+    let recodes = worlds.calls[1].recodes_for(&own.calls[1].signature());
+    assert!(
+        recodes.is_err(),
+        "known issue: it sends its item as the price"
+    );
+}
