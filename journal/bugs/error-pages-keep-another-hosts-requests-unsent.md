@@ -6,6 +6,9 @@
 
 **Cause.** The search for escaped secrets made up to 40 passes over each page, on the one thread that sends.
 
-**Fix.** It runs on another thread, one answer at a time for each host, and copies the text between escapes whole.
+**Fix.** Other attempts now go on between its passes. It takes one answer at a time for each host, and copies the text between escapes whole.
+
+**What failed.** The first mend gave each host's search a thread. A model that tested it found that no allowance counted those: ten hosts that answered at once
+stopped voters under `ulimit -v` (`answers-of-many-hosts-kill-voters-under-ulimit`).
 
 **Test.** `the_search_for_secrets_does_not_hold_the_thread_that_sends`.

@@ -23,7 +23,7 @@ pub(super) struct Host {
     pub url: Url,
     connections: Connections,
     settings: OutgoingHost,
-    /// One host's answers take one thread at most.
+    /// Its answers are searched one at a time, so other hosts' attempts wait for one pass at most.
     cleaning: Mutex<()>,
 }
 
@@ -55,10 +55,8 @@ impl Host {
             )))
         };
         let result = result.unwrap_or_else(late);
-        // A long page takes many passes, and other attempts would time out meanwhile.
         let _turn = self.cleaning.lock().await;
-        let cleaning = tokio::task::spawn_blocking(move || secrets.remove_from(result));
-        cleaning.await.expect("the search for secrets to end")
+        secrets.remove_from(result).await
     }
 
     async fn exchange(&self, attempt: &Attempt, secrets: &Secrets) -> AttemptResult {

@@ -12,6 +12,8 @@ use super::escapes;
 
 /// As in JSON that quotes JSON that quotes a URL.
 const ESCAPE_LAYERS_MAX: usize = 3;
+/// A text can take 80 passes, on the thread that sends. Other attempts go on between those of a longer one.
+const UNINTERRUPTED_BYTES_MAX: usize = 4 << 10;
 /// The Base64 or hex of a shorter secret would turn up by chance.
 const ENCODED_BYTES_MIN: usize = 8;
 /// A password of only these is no secret, as in `KEY:api_token`.
@@ -47,21 +49,20 @@ impl Secrets {
     }
 
     /// Hosts quote keys in their errors and redirects, and the result goes into the log.
-    pub fn remove_from(&self, mut result: AttemptResult) -> AttemptResult {
+    pub async fn remove_from(&self, mut result: AttemptResult) -> AttemptResult {
         let forms = self.forms();
-        let clean = |text: &mut String| {
-            *text = String::from_utf8_lossy(&forms.cleaned(text.as_bytes())).into();
-        };
         match &mut result {
             _ if self.0.is_empty() => {}
             Ok(response) | Err(AttemptError::TooLarge(response)) => {
                 for (name, value) in &mut response.headers {
-                    clean(name);
-                    clean(value);
+                    forms.clean(name).await;
+                    forms.clean(value).await;
                 }
-                response.body = forms.cleaned(&response.body);
+                response.body = forms.cleaned(&response.body).await;
             }
-            Err(AttemptError::Passing(error) | AttemptError::Final(error)) => clean(error),
+            Err(AttemptError::Passing(error) | AttemptError::Final(error)) => {
+                forms.clean(error).await
+            }
         }
         result
     }
@@ -80,8 +81,12 @@ impl Secrets {
 struct Forms<'a>(Vec<(&'a str, Vec<u8>)>);
 
 impl Forms<'_> {
-    fn cleaned(&self, text: &[u8]) -> Vec<u8> {
-        let mut found = self.find(text, ESCAPE_LAYERS_MAX);
+    async fn clean(&self, text: &mut String) {
+        *text = String::from_utf8_lossy(&self.cleaned(text.as_bytes()).await).into();
+    }
+
+    async fn cleaned(&self, text: &[u8]) -> Vec<u8> {
+        let mut found = self.find(text, ESCAPE_LAYERS_MAX).await;
         // One secret may begin with another.
         found.sort_by_key(|(place, _)| (place.start, std::cmp::Reverse(place.end)));
         let (mut cleaned, mut done) = (Vec::with_capacity(text.len()), 0);
@@ -105,7 +110,10 @@ impl Forms<'_> {
         found
     }
 
-    fn find(&self, text: &[u8], layers: usize) -> Vec<(Range<usize>, &str)> {
+    async fn find(&self, text: &[u8], layers: usize) -> Vec<(Range<usize>, &str)> {
+        if text.len() > UNINTERRUPTED_BYTES_MAX {
+            tokio::task::yield_now().await;
+        }
         let mut found = self.find_plain(text);
         if let Some(line) = escapes::unwrapped(text) {
             for (place, name) in self.find_plain(&line.text) {
@@ -115,8 +123,12 @@ impl Forms<'_> {
         }
         if layers > 0 {
             for reading in escapes::readings(text) {
-                let inner = self.find(&reading.text, layers - 1).into_iter();
-                found.extend(inner.map(|(place, name)| (reading.origin(place), name)));
+                let inner = Box::pin(self.find(&reading.text, layers - 1)).await;
+                found.extend(
+                    inner
+                        .into_iter()
+                        .map(|(place, name)| (reading.origin(place), name)),
+                );
             }
         }
         found
@@ -193,8 +205,8 @@ fn in_base64(bytes: &[u8]) -> Vec<Vec<u8>> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_secret_is_removed_however_a_url_or_json_spells_it() {
+    #[tokio::test]
+    async fn a_secret_is_removed_however_a_url_or_json_spells_it() {
         let secrets = [("LONG", "a/b c%25"), ("SHORT", "a/b")];
         let secrets = Secrets(secrets.map(|(name, it)| (name.into(), it.into())).into());
         for (text, expected) in [
@@ -204,14 +216,14 @@ mod tests {
             ("a%2Fc a/ a%2", "a%2Fc a/ a%2"),
         ] {
             assert_eq!(
-                secrets.forms().cleaned(text.as_bytes()),
+                secrets.forms().cleaned(text.as_bytes()).await,
                 expected.as_bytes()
             );
         }
     }
 
-    #[test]
-    fn only_the_secret_half_of_a_login_is_removed() {
+    #[tokio::test]
+    async fn only_the_secret_half_of_a_login_is_removed() {
         let key = "correcthorsebattery";
         for login in [
             "KEY:",
@@ -224,7 +236,10 @@ mod tests {
             let secret = BASE64_STANDARD.encode(login.replace("KEY", key));
             let secrets = Secrets(vec![("K".into(), secret)]);
             let text = login.replace(':', " and ");
-            let cleaned = secrets.forms().cleaned(text.replace("KEY", key).as_bytes());
+            let cleaned = secrets
+                .forms()
+                .cleaned(text.replace("KEY", key).as_bytes())
+                .await;
             assert_eq!(
                 String::from_utf8_lossy(&cleaned),
                 text.replace("KEY", "~K~")
@@ -232,16 +247,16 @@ mod tests {
         }
     }
 
-    #[test]
+    #[tokio::test]
     #[should_panic(expected = "known issue")]
-    fn a_secret_that_is_cut_short_is_removed() {
+    async fn a_secret_that_is_cut_short_is_removed() {
         let secrets = Secrets(vec![("K".into(), "correcthorsebattery".into())]);
         let text = b"no such key: correcthorsebat...";
-        assert_ne!(secrets.forms().cleaned(text), text, "known issue");
+        assert_ne!(secrets.forms().cleaned(text).await, text, "known issue");
     }
 
-    #[test]
-    fn a_secret_is_removed_in_each_common_encoding() {
+    #[tokio::test]
+    async fn a_secret_is_removed_in_each_common_encoding() {
         for (secret, text, expected) in [
             ("päss", r"[p\u00e4ss]", "[~K~]"),
             ("a\t€😀", r"[a\t\u20AC\ud83d\ude00]", "[~K~]"),
@@ -271,7 +286,7 @@ mod tests {
             ),
         ] {
             let secrets = Secrets(vec![("K".into(), secret.into())]);
-            let cleaned = secrets.forms().cleaned(text.as_bytes());
+            let cleaned = secrets.forms().cleaned(text.as_bytes()).await;
             assert_eq!(String::from_utf8_lossy(&cleaned), expected);
         }
     }

@@ -8,9 +8,10 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use worldkeep_config::OutgoingHost;
-use worldkeep_logic::outgoing::Request;
+use worldkeep_logic::outgoing::{Request, Response};
 use worldkeep_writer::{Attempt, AttemptError, AttemptId, AttemptResult, HOST_ATTEMPTS_MAX};
 
+use super::secrets::Secrets;
 use super::{ATTEMPT_SOCKETS_MAX, Host, Resolver};
 
 const ESCAPES: &str = r"%252541 &amp;amp;amp; \\\\\\\\ ";
@@ -67,7 +68,6 @@ async fn answer(mut stream: TcpStream) -> Option<()> {
                 "a: b\r\n".repeat(1000) + " folded\r\n",
                 String::new(),
             ),
-            "escapes" => ("503", String::new(), ESCAPES.repeat(5_000)),
             "large" => ("503", String::new(), "x".repeat(300_000)),
             status => (status, "location: /\r\n".into(), String::new()),
         };
@@ -206,26 +206,23 @@ async fn the_handshake_offers_p384() {
     );
 }
 
-#[cfg(target_os = "linux")]
 #[tokio::test]
 async fn the_search_for_secrets_does_not_hold_the_thread_that_sends() {
     let secret = worldkeep_config::SecretSource::Env("PATH".into());
-    let address = service(usize::MAX);
-    let settings = OutgoingHost {
-        host: format!("http://{address}"),
-        secrets: [("KEY".into(), secret)].into(),
-        ..OutgoingHost::default()
+    let secrets = Secrets::read(&[("KEY".into(), secret)].into()).unwrap();
+    let page = Response {
+        status: 503,
+        headers: Vec::new(),
+        body: ESCAPES.repeat(5_000).into(),
     };
-    let host = Host::new(&settings, Resolver::new(move |_| Ok(vec![address]))).unwrap();
-    let cpu = |of: &str| crate::process::cpu_time_of(of.as_ref()).unwrap();
-    let [own, all] = ["/proc/thread-self", "/proc/self"].map(|of| {
-        let before = cpu(of);
-        move || cpu(of) - before
-    });
-    while all() < Duration::from_secs(1) {
-        assert_eq!(ask(&host, "GET", "escapes", 0).await.unwrap().status, 503);
+    let search = tokio::spawn(async move { secrets.remove_from(Ok(page)).await });
+    let mut turns = 0;
+    while !search.is_finished() {
+        tokio::task::yield_now().await;
+        turns += 1;
     }
-    assert!(own() < all() / 2, "{:?} of {:?}", own(), all());
+    // Three kinds of escapes in three layers make 40 readings.
+    assert!(turns >= 39, "{turns}");
 }
 
 #[tokio::test]
