@@ -201,7 +201,7 @@ impl SubscriberSet {
         let mut added = new.subscriptions.iter().peekable();
         let dropped = Vec::from_iter(old.iter().filter(|old| {
             let is_same = |it: &&Subscription| {
-                it.prepared.outline == old.prepared.outline && it.topics == old.topics
+                Arc::ptr_eq(&it.prepared, &old.prepared) && it.topics == old.topics
             };
             added.next_if(is_same).is_none()
         }));

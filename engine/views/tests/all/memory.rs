@@ -78,6 +78,20 @@ fn the_count_of_memory_does_not_show_where_a_hidden_avatar_is() {
 }
 
 #[test]
+fn a_query_is_counted_anew_when_one_with_the_same_outline_and_topics_replaces_it() {
+    let guild = table("guild", &[("id", Type::U32), ("name", Type::String)]);
+    let mut stage = Stage::new(schema([guild.rule("id < 5"), numbers("hall", "id")]));
+    for name in ["Reviewer", "Smith", "Reviewer", "Smith"] {
+        let text = format!(
+            "SELECT h.* FROM hall h JOIN guild g ON h.id = g.id + 1 WHERE g.id = 1 AND '{name}' <> ''"
+        );
+        stage.set(1, 0, &*text).unwrap();
+    }
+    stage.disconnect(1);
+    assert_eq!(stage.views.subscription_bytes(), 0);
+}
+
+#[test]
 fn the_long_rows_at_which_rankings_end_are_counted_and_no_commit_makes_too_many() {
     const SHARE: usize = 4 << 20;
     let level = table(
