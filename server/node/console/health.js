@@ -26,6 +26,8 @@ export const primaryOf = (nodes) =>
 
 const nameOf = ({ url, id }) => (id ? `voter ${id}` : new URL(url).host);
 
+let shownHealth;
+
 export function showHealth(nodes) {
   const newest = newestOf(nodes)?.status;
   const voters = unaskedVoters(nodes);
@@ -45,7 +47,9 @@ export function showHealth(nodes) {
       : ["well", voters.length ? "These nodes serve, and they hear the other voters." : "Every node serves."];
   // Selected text is left alone, but it must not hide a change of health.
   const isHeld = isSelected(element("verdict")) || isSelected(element("nodes"));
-  if (isHeld && !element("verdict").classList.contains(tone)) getSelection().removeAllRanges();
+  const health = JSON.stringify([tone, problems.size, nodes.map(({ status }) => status?.serving)]);
+  if (isHeld && health !== shownHealth) getSelection().removeAllRanges();
+  shownHealth = health;
   showTable("nodes", COLUMNS, [...nodes.map((node) => nodeRow(node, newest)), ...voters.map(voterRow)]);
   element("verdict").className = `whole ${tone}`;
   const hasOneVoter = answering(nodes).some(({ status }) => status.has_one_voter);

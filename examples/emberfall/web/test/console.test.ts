@@ -216,6 +216,15 @@ test("neither a selection nor a history that never comes hides that an edge has 
   await page.locator("#timeline").getByText("stopped answering").first().waitFor();
 });
 
+test("a selection does not hide a second trouble", async () => {
+  let isFrozen = false;
+  const page = await withStatus(() => (isFrozen ? undefined : { disk_low: true }));
+  await page.locator("#verdict", { hasText: "nearly full" }).waitFor();
+  await page.evaluate(() => getSelection()?.selectAllChildren(document.body));
+  isFrozen = true;
+  await page.locator("#verdict", { hasText: "no answer" }).waitFor();
+});
+
 test("errors show each place of a panic, and timers that failed", async () => {
   const panic = { call: "boom", outcome: "failed", reason: "panic", count: 1 };
   const page = await withStatus(() => ({

@@ -144,7 +144,8 @@ impl HttpSession {
         let replica = node.replica_status().await;
         let Some(world) = replica.world.filter(|_| replica.serving) else {
             return Err(CloseReason::Unavailable(
-                replica.waiting_for.unwrap_or("it is starting".into()),
+                (replica.waiting_for)
+                    .map_or("it is starting".into(), |it| format!("it waits for {it}")),
             )
             .into());
         };
