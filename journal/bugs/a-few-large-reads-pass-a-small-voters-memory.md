@@ -6,7 +6,7 @@
 
 **Cause.** Each read had its own limits, and up to 40 were under way.
 
-**Fix.** What they have gathered is summed (`views/read_room.rs`). Past an eighth of the clients' memory, one read of over 1 MiB goes on to its end, and the others of that size wait. The same voter takes 388 MiB, and serves all 24.
+**Fix.** What they have gathered is summed (`views/read_room.rs`). Past an eighth of the clients' memory, one read of over 1 MiB goes on, and the others of that size wait. The same voter takes 388 MiB, and serves all 24.
 
 **Cost.** Large reads wait for each other on a small node. One read still comes on top of the share, within its own limits.
 

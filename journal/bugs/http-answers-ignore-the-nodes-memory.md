@@ -6,7 +6,7 @@
 
 **Cause.** Answers could take 256 MiB on any node, on top of all shares.
 
-**Fix.** They get a quarter of the clients' memory, which the session threads give up. One long answer may pass that, so the limit of 64 MiB holds on a small node too. A text is now kept in pieces, since one buffer needed 2.5 times its length to grow.
+**Fix.** They get a quarter of the clients' memory, which the session threads give up. The largest answer may pass that, so the limit of 64 MiB holds on a small node too. A text is now kept in pieces, since one buffer needed 2.5 times its length to grow.
 
 **Cost.** A node of under 2 GiB sends fewer large answers at once.
 

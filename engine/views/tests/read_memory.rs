@@ -72,6 +72,45 @@ fn large_reads_wait_for_each_other_and_all_end() {
 }
 
 #[test]
+fn large_reads_that_take_seconds_give_way_to_a_quick_one_and_still_end() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let post = table("post", &[("id", Type::U32), ("text", Type::String)]);
+    let limits = Limits {
+        brief_work: 500,
+        subscription_bytes_max: SHARE / 8,
+        ..limits()
+    };
+    let mut stage = Stage::limited(schema([post]), limits);
+    (0..8000).for_each(|n| stage.put("post", row![n, "x".repeat(1000)]));
+    let mut ask = |client, scans: u32| {
+        stage.connect(client, &[]);
+        let texts = (0..scans).map(|n| format!("SELECT * FROM post WHERE text = '{n}'"));
+        let texts = ["SELECT * FROM post WHERE id < 2000".to_owned()]
+            .into_iter()
+            .chain(texts);
+        let (drop, set) = (
+            Vec::new(),
+            (0..).map(QueryId).zip(texts.map(Query::new)).collect(),
+        );
+        stage
+            .views
+            .change(connection(client), &QueryChange { drop, set });
+    };
+    [(10, 300), (11, 300), (12, 300), (13, 0)]
+        .into_iter()
+        .for_each(|it| ask(it.0, it.1));
+    let (mut waiting, mut ended) = (vec![10, 11, 12], Vec::new());
+    for round in 0.. {
+        waiting.extend((round == 2000).then_some(13));
+        ended.extend(waiting.extract_if(.., |it| stage.slice(*it).1 == Need::Nothing));
+        if waiting.is_empty() {
+            break;
+        }
+    }
+    assert_eq!((ended[0], ended.len()), (13, 4));
+}
+
+#[test]
 fn a_crowd_that_is_behind_does_not_keep_a_rankings_order_once_each() {
     let _alone = ONE_AT_A_TIME.lock();
     let mut stage = Stage::limited(schema([numbers("score", "id points")]), limits());

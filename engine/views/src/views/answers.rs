@@ -18,7 +18,7 @@ impl Views {
         (connection, principal): (ConnectionId, Principal),
         query: &Query,
     ) -> Option<Result<Rows, QueryError>> {
-        if !(self.read_room).may_go_on(Reader::Answer(connection), &self.limits) {
+        if !self.may_go_on(Reader::Answer(connection)) {
             return None;
         }
         let budget = Budget::new(UNLIMITED);
@@ -32,6 +32,7 @@ impl Views {
             .get(&connection)
             .map_or(0, SlicedAnswer::held_bytes);
         self.read_room.set(Reader::Answer(connection), bytes);
+        (self.read_room).count_work(Reader::Answer(connection), budget.spent(), result.is_some());
         result.inspect(|_| self.rest_answer(connection))
     }
 

@@ -277,6 +277,7 @@ impl Views {
     pub fn remove(&mut self, connection: ConnectionId, deltas: &mut Deltas) -> DeltaSteps {
         self.take_behind(connection);
         self.changes.remove(&connection);
+        self.read_room.forget(connection);
         self.rest_answer(connection);
         let (steps, _) = deltas.record(|deltas| self.subscriber_set.remove(connection, deltas));
         self.count_holding(connection);

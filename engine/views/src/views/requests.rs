@@ -181,7 +181,7 @@ impl Views {
     ) -> (DeltaSteps, Need) {
         let budget = Budget::new(UNLIMITED);
         // A slice that is over before it begins only finds out what the connection needs.
-        let waits = !(self.read_room).may_go_on(Reader::Cache(connection), &self.limits);
+        let waits = !self.may_go_on(Reader::Cache(connection));
         budget.spend(usize::from(waits) * self.limits.slice_work());
         let behind = self.take_behind(connection);
         let awaited = behind.as_deref().and_then(Awaited::by).filter(|_| !waits);
@@ -203,6 +203,12 @@ impl Views {
             (need, behind, turn.changes)
         });
         self.work += budget.spent();
+        let is_done = matches!(need, Need::Nothing | Need::NextCommit);
+        (self.read_room).count_work(
+            Reader::Cache(connection),
+            usize::from(!waits) * budget.spent(),
+            is_done,
+        );
         if let Some(behind) = &mut behind
             && self.arrivals.holds_up_others(behind, self.resuming.len())
         {

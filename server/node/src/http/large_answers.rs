@@ -1,11 +1,11 @@
 //! Bounds the memory of large answers, from their rows until the socket has taken their text.
 //!
-//! When there is no room, answers that are read slowly give way to a caller who would hold less.
+//! When there is no room, answers that are read slowly give way to a caller who would hold less, and players' to an administrator.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::pin::Pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -32,8 +32,8 @@ pub(crate) struct LargeAnswers(Arc<Mutex<Taken>>);
 struct Taken {
     /// Their share of the node's memory, once that is known.
     share: Option<usize>,
-    /// The one answer that may pass the share, so that none is too long for a small node.
-    favoured: Weak<LargeAnswer>,
+    /// Each answer's, with its address.
+    sizes: BTreeSet<(usize, usize)>,
     by_all: usize,
     by_caller: HashMap<Identity, usize>,
     sending: HashMap<u64, Sending>,
@@ -48,16 +48,18 @@ struct Sending {
 }
 
 impl Taken {
-    /// By how much all that is `wanted` passes the share, if an answer takes so many more bytes.
-    fn past_share(&mut self, (answer, more): (&Arc<LargeAnswer>, usize), wanted: usize) -> usize {
-        let share = self.share.unwrap_or(usize::MAX);
-        if self.favoured.strong_count() == 0 && answer.bytes.load(Relaxed) + more > share / 4 {
-            self.favoured = Arc::downgrade(answer);
-        }
-        match self.favoured.upgrade() {
-            Some(favoured) if Arc::ptr_eq(&favoured, answer) => 0,
-            other => (wanted - other.map_or(0, |it| it.bytes.load(Relaxed))).saturating_sub(share),
-        }
+    /// By how much all that is `wanted` passes the share, if one answer comes to `own` bytes. The largest comes on
+    /// top of the share, so that none is too long for a small node.
+    fn past_share(&self, own: usize, wanted: usize) -> usize {
+        let largest = self.sizes.last().map_or(own, |it| own.max(it.0));
+        (wanted - largest).saturating_sub(self.share.unwrap_or(usize::MAX))
+    }
+
+    fn resize(&mut self, answer: &LargeAnswer, bytes: usize) {
+        let address = std::ptr::from_ref(answer).addr();
+        self.sizes
+            .remove(&(answer.bytes.swap(bytes, Relaxed), address));
+        self.sizes.extend((bytes > 0).then_some((bytes, address)));
     }
 
     /// Takes out the answers that were read longest ago, if that frees the bytes that are `lacking`.
@@ -70,8 +72,11 @@ impl Taken {
         let mut slow = Vec::from_iter(self.sending.iter().filter_map(|(&number, it)| {
             let Room(answer, bytes) = &it.room;
             let gives_way = now >= it.written_at + SURE_TIME
-                && (caller.admin || !answer.caller.admin)
-                && self.by_caller[&answer.caller.identity] > would_hold;
+                && match (caller.admin, answer.caller.admin) {
+                    (true, false) => true,
+                    (false, true) => false,
+                    _ => self.by_caller[&answer.caller.identity] > would_hold,
+                };
             gives_way.then_some((it.read_at, number, *bytes))
         }));
         slow.sort_unstable();
@@ -124,9 +129,10 @@ impl LargeAnswer {
             true => of_others / ADMINISTRATORS_FACTOR,
             false => of_others + ADMINISTRATORS_BYTES,
         };
+        let own = self.bytes.load(Relaxed) + bytes;
         let wanted = taken.by_all + bytes + to_leave;
-        let lacking = (wanted.saturating_sub(LARGE_ANSWERS_BYTES_MAX))
-            .max(taken.past_share((self, bytes), wanted));
+        let lacking =
+            (wanted.saturating_sub(LARGE_ANSWERS_BYTES_MAX)).max(taken.past_share(own, wanted));
         if lacking > 0 {
             let given_up = taken.give_up_slow(lacking, (self.caller, held + bytes));
             // Giving their rooms back takes the lock.
@@ -140,7 +146,7 @@ impl LargeAnswer {
         }
         taken.by_all += bytes;
         *taken.by_caller.entry(identity).or_default() += bytes;
-        self.bytes.fetch_add(bytes, Relaxed);
+        taken.resize(self, own);
         Ok(Room(Arc::clone(self), bytes))
     }
 
@@ -160,7 +166,7 @@ impl Drop for Room {
     fn drop(&mut self) {
         let Room(answer, bytes) = &*self;
         let (mut taken, identity) = (answer.answers.taken(), answer.caller.identity);
-        answer.bytes.fetch_sub(*bytes, Relaxed);
+        taken.resize(answer, answer.bytes.load(Relaxed) - bytes);
         taken.by_all -= bytes;
         if let Some(held) = taken
             .by_caller
@@ -280,8 +286,9 @@ fn answers_keep_to_a_small_nodes_share_but_one_alone_may_be_as_long_as_ever() {
     };
     assert_eq!(
         Vec::from_iter((1..100).map_while(|it| answer(it, 4))).len(),
-        8
+        8 + 1
     );
+    let _unread = answer(3, 15).unwrap();
     let longest = answer(1, 64);
     assert!(longest.is_some() && answer(2, 1).is_some());
 }
