@@ -6,10 +6,10 @@
 
 **Cause.** The search for missed events ended at a fixed amount of work, which included the hidden rows that a remainder passes.
 
-**Fix.** Under a rule with a remainder, that search has no limit on work until its client is 5 s late.
+**Fix.** For a query on events that reads a table with a remainder, the limit counts the writes of the commits that are passed.
 
-**Cost.** A crowd with such queries can take longer to come back.
+**Cost.** In a busy world, such a query gets the mark sooner.
 
-**What remains.** By reading, the work of any search in the history also counts the writes that it passes, hidden or not. So the mark may show how often hidden rows are written. That was not tried.
+**What remains.** By reading, the work of any search in the history also counts the writes that it passes, hidden or not. So the mark may show how often hidden rows or events are written. That was not tried.
 
 **Test.** `the_hidden_rows_that_a_rule_scans_do_not_decide_the_mark_on_missed_events` in `engine/views`.

@@ -202,9 +202,10 @@ impl Plan {
         !self.rules.is_empty()
     }
 
-    /// Whether one of its rules has a remainder.
-    pub fn passes_hidden_rows(&self) -> bool {
-        (self.rules.iter().flat_map(|it| &it.1.parts)).any(|it| it.guard.has_remainder())
+    /// Whether it reads another table than its own, whose rule has a remainder.
+    pub fn joins_a_remainder(&self) -> bool {
+        let others = self.rules.iter().filter(|it| it.0 != self.table);
+        (others.flat_map(|it| &it.1.parts)).any(|it| it.guard.has_remainder())
     }
 
     #[inline]

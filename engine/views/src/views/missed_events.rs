@@ -5,7 +5,6 @@ use crate::subscriber_set::SubscribedQuery;
 use worldkeep_protocol::QueryId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_schema::{Offset, TableId};
-use worldkeep_search::UNLIMITED;
 
 const BYTES_MAX: usize = SNAPSHOT_BYTES_MAX / 2;
 /// What finding a transaction may take without counting, and each of its bytes. So their size alone
@@ -21,6 +20,9 @@ pub(super) struct MissedEvents {
     unplanned: Vec<SubscribedQuery>,
     /// Queries on events can be too slow to catch up, and must not hold the snapshot back for ever.
     work_left: usize,
+    /// If so, that counts the writes of the commits that it passes. With real work, the mark would tell exactly how
+    /// many hidden rows a rule has scanned.
+    counts_writes: bool,
     /// Once it is late: its part of the work for all who wait, of which none is free.
     part_left: usize,
     pub ops: Vec<u8>,
@@ -37,6 +39,7 @@ impl MissedEvents {
             catch_up: CatchUp::new(rows.connection, rows.principal, after),
             unplanned: rows.served.clone(),
             work_left: work_max,
+            counts_writes: false,
             part_left: usize::MAX,
             sources: Vec::new(),
             ops: Vec::new(),
@@ -74,10 +77,7 @@ impl MissedEvents {
                     self.sources
                         .extend((!self.sources.contains(&query.id)).then_some(query.id));
                     catch_up.served.push(query);
-                    // The mark would tell exactly how many hidden rows were passed. So only time limits these.
-                    if it.plan.passes_hidden_rows() {
-                        self.work_left = UNLIMITED;
-                    }
+                    self.counts_writes |= it.plan.joins_a_remainder();
                 }
                 Ok(_) => {}
                 // It may have selected events until a publish made it invalid.
@@ -94,9 +94,16 @@ impl MissedEvents {
         if catch_up.offset == start && start < latest.offset {
             catch_up.begin_with_next_events(slice.limits);
         }
-        let before = latest.budget.spent();
+        let (before, first) = (latest.budget.spent(), catch_up.offset.next());
         let found = catch_up.advance(slice);
         let work = latest.budget.spent() - before;
+        let counted = match self.counts_writes {
+            true => (first.0..=catch_up.offset.0)
+                .take(self.work_left)
+                .map(|it| 1 + latest.history.change_count(Offset(it)))
+                .sum(),
+            false => work,
+        };
         match found {
             Ok(Some(Found::Transaction(it))) if self.ops.len() + it.ops.len() <= BYTES_MAX => {
                 self.work_left += FREE_WORK_PER_TRANSACTION + it.ops.len() * FREE_WORK_PER_BYTE;
@@ -107,7 +114,7 @@ impl MissedEvents {
         }
         self.part_left = self.part_left.saturating_sub(work);
         self.work_left = if self.part_left > 0 {
-            self.work_left.saturating_sub(work)
+            self.work_left.saturating_sub(counted)
         } else {
             0
         };

@@ -130,3 +130,29 @@ fn a_resume_that_must_pass_every_row_gives_way_to_a_snapshot_in_a_crowd() {
     assert!(matches!(updates[..], [Update::Snapshot { .. }]));
     assert!(work < 100 * 500, "{work}");
 }
+
+#[test]
+fn the_search_for_missed_events_has_a_limit_under_any_rule() {
+    for text in [
+        "SELECT * FROM shout",
+        "SELECT * FROM shout WHERE NOT EXISTS (SELECT 1 FROM unit)",
+    ] {
+        let rule = |name| {
+            format!("EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND {name}.stealth <= me.x)")
+        };
+        let mut stage = Stage::new(schema([
+            numbers("shout", "stealth").events().rule(&rule("shout")),
+            numbers("unit", "id stealth").rule(&rule("unit")),
+            crate::rule_indexes::me(),
+        ]));
+        stage.put("me", row![crate::stage::identity(1), 1]);
+        let has = Has::UnfitCache(stage.world.offset());
+        stage.fill("shout", 600_000, |_| row![9]);
+        stage
+            .arrive(1, &[(QueryId(0), Query::new(text))], (has, true))
+            .unwrap();
+        stage.caches.entry(1).or_default();
+        let work = stage.work(|it| _ = it.settle(1, |_| {}));
+        assert!(work < 600_000, "{work} for {text}");
+    }
+}
