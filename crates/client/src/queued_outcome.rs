@@ -1,14 +1,16 @@
 //! Outcomes that a handler has put in a queue, such as an engine's messages, for the game to read later.
 
 use crate::Finished;
-use std::ops::Deref;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::ops::{Deref, RangeInclusive};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, ThreadId};
 
 /// A [`Finished`] that stays in saves, and unacknowledged, until the game has read it.
 ///
 /// Several readers may go through one queue, and any may be the one that records outcomes. So reading
-/// an earlier outcome puts the later ones back into saves, until they are read again or dropped.
+/// an earlier outcome puts the later ones back into saves, until they are read again or dropped. Readers
+/// may run side by side, so that holds for the saves which the reader's own thread makes.
 pub struct QueuedOutcome {
     finished: Finished,
     reads: Arc<Reads>,
@@ -19,7 +21,7 @@ impl Deref for QueuedOutcome {
 
     fn deref(&self) -> &Finished {
         self.reads.was_read.store(true, SeqCst);
-        self.reads.last_read.store(self.reads.ticket, SeqCst);
+        self.reads.queue.lock().note_read(self.reads.ticket);
         &self.finished
     }
 }
@@ -27,8 +29,29 @@ impl Deref for QueuedOutcome {
 struct Reads {
     ticket: u64,
     was_read: AtomicBool,
-    /// The ticket of the queue's outcome that was read last.
-    last_read: Arc<AtomicU64>,
+    queue: OutcomeQueue,
+}
+
+#[derive(Default)]
+struct Readers {
+    newest_ticket: u64,
+    /// The threads that are partway through the queue, with the tickets that each has yet to come to.
+    partway: Vec<(ThreadId, RangeInclusive<u64>)>,
+}
+
+impl Readers {
+    fn note_read(&mut self, ticket: u64) {
+        let own = thread::current().id();
+        self.partway.retain(|(reader, _)| *reader != own);
+        if ticket < self.newest_ticket {
+            self.partway.push((own, ticket + 1..=self.newest_ticket));
+        }
+    }
+
+    fn is_ahead_of_this_thread(&self, ticket: u64) -> bool {
+        let own = thread::current().id();
+        (self.partway.iter()).any(|(reader, ahead)| *reader == own && ahead.contains(&ticket))
+    }
 }
 
 /// Tells the client what has become of a [`QueuedOutcome`].
@@ -39,9 +62,9 @@ impl Receipt {
         self.0.was_read.load(SeqCst)
     }
 
-    /// Whether the latest reader has come as far as this outcome.
+    /// Whether it was read, and this thread's latest reader is not still on its way to it.
     pub fn is_passed(&self) -> bool {
-        self.was_read() && self.0.ticket <= self.0.last_read.load(SeqCst)
+        self.was_read() && !self.0.queue.lock().is_ahead_of_this_thread(self.0.ticket)
     }
 
     pub fn is_dropped(&self) -> bool {
@@ -49,17 +72,20 @@ impl Receipt {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct OutcomeQueue {
-    last_read: Arc<AtomicU64>,
-}
+#[derive(Clone, Default)]
+pub(crate) struct OutcomeQueue(Arc<Mutex<Readers>>);
 
 impl OutcomeQueue {
+    fn lock(&self) -> MutexGuard<'_, Readers> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub fn push(&self, finished: Finished) -> (QueuedOutcome, Receipt) {
+        self.lock().newest_ticket = finished.ticket.0;
         let reads = Arc::new(Reads {
             ticket: finished.ticket.0,
             was_read: AtomicBool::new(false),
-            last_read: self.last_read.clone(),
+            queue: self.clone(),
         });
         let receipt = Receipt(reads.clone());
         (QueuedOutcome { finished, reads }, receipt)

@@ -609,3 +609,32 @@ fn a_queued_outcome_stays_in_saves_until_the_latest_reader_has_come_to_it() {
     client.acknowledge();
     assert_eq!(saved(client), (3, vec![4]));
 }
+
+#[test]
+fn a_reader_on_another_thread_changes_no_save_of_the_one_that_records() {
+    let mut harness = by_hand();
+    epoch(1).meet(&mut harness);
+    for label in 1..=3 {
+        (harness.client.call_labelled(&Pay { amount: 1 }, label)).unwrap();
+    }
+    harness.sent();
+    let (client, mut queue) = (&mut harness.client, Vec::new());
+    let mut pass_on = |client: &mut Client, event: Event<'_>| {
+        if let Event::Finished(call) = event {
+            queue.push(client.queue_outcome(call));
+        }
+    };
+    client.received(harness.now, &cancelled(&[1, 2, 3]).0, &mut pass_on);
+    for recorded in queue.iter().map(|it| it.label) {
+        for shown in &queue {
+            std::thread::scope(|scope| _ = scope.spawn(|| shown.label));
+            let saved = client.save().unwrap();
+            let labels = Vec::from_iter(saved.requests.iter().map(|it| it.label));
+            assert_eq!(
+                (saved.settled, labels),
+                (recorded, Vec::from_iter(recorded + 1..=3))
+            );
+        }
+        client.acknowledge();
+    }
+}
