@@ -1,6 +1,6 @@
 # A device was thrown out by its own earlier attempt
 
-Found by the simulator's new seeds for one device, as 3000000225. A model wrote them.
+Found by the simulator's new seeds for one device, as 3000000225. A model wrote them. One that tested the SDKs showed it on real nodes, by pausing a voter for 4 s, as `paused-node-throws-out-the-only-device`.
 
 **How it showed.** A node died just after it had passed a Hello on. The client signed in at another node, played, and was then `Denied` though no other device had come.
 

@@ -43,7 +43,7 @@ const NO_REQUEST: RequestId = RequestId {
 };
 /// One eviction may be by a late copy of this client's own Hello. Two mean another client.
 const EVICTIONS_MAX: u8 = 2;
-/// Whoever leaves starts a session, which a game takes for the latest sign-in. So the client that
+/// Whoever leaves starts a session, and a game may then end the one left behind. So the client that
 /// signed in first waits this long for the other to leave.
 const OLDER_EVICTIONS_MAX: u8 = 8;
 /// A client without presence cannot take a stream from one that is online. So many attempts outlast
@@ -84,7 +84,7 @@ pub(crate) struct Calls {
     left_streams: Vec<LeftStream>,
     /// How often another connection has taken the stream over.
     evictions: u8,
-    /// The `signed_in_at` of this client's first Welcome since it was made, had stopped or left a stream.
+    /// The `signed_in_at` of this client's first Welcome since it was made, had stopped or was shut out.
     sign_in: Option<u64>,
     /// For the Hello.
     pub sign_in_id: u32,
@@ -116,6 +116,10 @@ pub(crate) struct Calls {
     gaps: VecDeque<Gap>,
     /// Whether the calls that are reported now stay in `unseen`.
     withholds: bool,
+    /// Whether the outcomes that only a listener has heard count as unseen.
+    awaits_poll: bool,
+    /// What `settled` was when the program last acknowledged.
+    settled_when_acknowledged: u64,
     /// Finished calls, in order, whose outcomes the program has yet to be handed. Saves keep them,
     /// and they are not acknowledged. It is empty unless the program acknowledges by hand.
     unseen: VecDeque<PendingCall>,
@@ -157,12 +161,9 @@ impl Calls {
     }
 
     pub fn acknowledge(&mut self, now: Moment) {
-        self.unseen.retain(|call| !call.is_taken());
-        let unseen = BTreeSet::from_iter(self.unseen.iter().flat_map(|call| call.sequence));
-        self.kept
-            .release(now, |sequence| unseen.contains(&sequence));
-        self.acknowledged = self.acknowledged.max(self.releasable());
-        self.forgettable = self.forgettable.max(self.seen());
+        self.settled_when_acknowledged = self.settled;
+        self.unseen.retain(|call| !call.is_taken(self.awaits_poll));
+        self.release(now, u64::MAX);
     }
 
     /// Nobody will ask for the outcomes up to here once the program has recorded those that it has had.
@@ -172,7 +173,9 @@ impl Calls {
     }
 
     fn untaken(&self) -> impl Iterator<Item = &PendingCall> {
-        self.unseen.iter().filter(|call| !call.is_taken())
+        self.unseen
+            .iter()
+            .filter(|call| !call.is_taken(self.awaits_poll))
     }
 
     /// How long after the last request or acknowledgement an acknowledgement is due.
@@ -212,6 +215,39 @@ impl Calls {
         self.withholds = withholds;
     }
 
+    /// Returns the setting that it replaces.
+    #[cfg(feature = "net")]
+    pub fn await_poll(&mut self, awaits: bool) -> bool {
+        std::mem::replace(&mut self.awaits_poll, awaits)
+    }
+
+    /// Its `Finished` is about to go to a listener.
+    #[cfg(feature = "net")]
+    pub fn hearing(&mut self, ticket: Ticket) {
+        if let Some(call) = self.unseen.iter_mut().rfind(|call| call.ticket == ticket) {
+            call.was_heard = true;
+        }
+    }
+
+    /// A program that has its outcomes from a listener may never poll again. So before its calls
+    /// stall, its last acknowledgement counts for those too.
+    fn release_heard(&mut self, now: Moment) {
+        let (through, before) = (self.settled_when_acknowledged, self.unseen.len());
+        (self.unseen).retain(|call| !call.was_heard || call.sequence.is_none_or(|it| it > through));
+        if self.unseen.len() < before {
+            self.release(now, through);
+        }
+    }
+
+    fn release(&mut self, now: Moment, through: u64) {
+        let unseen = BTreeSet::from_iter(self.unseen.iter().flat_map(|call| call.sequence));
+        (self.kept).release(now, |sequence| {
+            sequence > through || unseen.contains(&sequence)
+        });
+        self.acknowledged = self.acknowledged.max(self.releasable().min(through));
+        self.forgettable = self.forgettable.max(self.seen().min(through));
+    }
+
     /// Its `Finished` is about to go to a handler.
     pub fn reporting(&mut self, ticket: Ticket) {
         if !self.withholds {
@@ -232,7 +268,7 @@ impl Calls {
             .handed_over
             .take_if(|call| call.ticket == finished.ticket)
         {
-            call.receipt = Some(receipt);
+            (call.receipt, call.was_heard) = (Some(receipt), false);
             let at = self.unseen.partition_point(|it| it.ticket < call.ticket);
             self.unseen.insert(at, *call);
         }
@@ -267,6 +303,7 @@ impl Calls {
             expiry: Expiry::default(),
             prediction: None,
             receipt: None,
+            was_heard: false,
             work,
         });
     }
@@ -513,9 +550,8 @@ impl Calls {
             call.report_unknown(stream);
         }
         // A client that has slept until its stream expired has not signed in again.
-        let sign_in = self.sign_in.filter(|_| is_gone);
+        self.sign_in = self.sign_in.filter(|_| is_gone);
         self.lose_stream();
-        self.sign_in = sign_in;
     }
 
     pub fn welcomed(&mut self, welcome: &Welcome) -> Result<(), Reason> {
@@ -638,7 +674,10 @@ impl Calls {
         let waits = call.awaits_lookup() || call.expiry.awaits_clock(now, clock);
         let sequence = call.sequence.filter(|_| !waits)?;
         if !self.make_room_for(sequence) {
-            return None;
+            self.release_heard(now);
+            if !self.make_room_for(sequence) {
+                return None;
+            }
         }
         if let Some(discard) = self.kept.take_discard(self.acknowledged) {
             return Some(ClientMessage::Discard(discard));
@@ -752,8 +791,10 @@ impl Calls {
             pending,
             unseen,
             withholds: self.withholds,
+            awaits_poll: self.awaits_poll,
             queue: std::mem::take(&mut self.queue),
             identity: self.identity,
+            sign_in: self.sign_in,
             sign_in_id: self.sign_in_id,
             has_switched: self.has_switched,
             left_streams: std::mem::take(&mut self.left_streams),

@@ -73,6 +73,14 @@ namespace Worldkeep.Tests
             Check.Equal((byte)77, node.Link.Sent[0].Last());
         }
 
+        public static void AClientThatLeavesASharedStreamDoesNotSignInAgain()
+        {
+            var node = new FakeNode { Features = Wire.SignInsFeature, SignedInAt = 77 }.Live();
+            node.Close(EndReason.Superseded);
+            node.Close(EndReason.Superseded);
+            Check.Equal((byte)77, node.Link.Sent[0].Last());
+        }
+
         public static void OnlyTheMeaningOfATokensIssuerAndSubjectCounts()
         {
             static string Token(string claims) => $"h.{Convert.ToBase64String(Encoding.UTF8.GetBytes(claims.Replace('\'', '"')))}.s";

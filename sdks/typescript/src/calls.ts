@@ -35,7 +35,7 @@ const NO_STREAM = { world: "00".repeat(16), stream: 0n };
 /** One eviction may be by a late copy of this client's own Hello. Two mean another client. */
 const EVICTIONS_MAX = 2;
 /**
- * Whoever leaves starts a session, which a game takes for the latest sign-in. So the client that
+ * Whoever leaves starts a session, and a game may then end the one left behind. So the client that
  * signed in first waits this long for the other to leave.
  */
 const OLDER_EVICTIONS_MAX = 8;
@@ -245,7 +245,7 @@ export class Calls {
   stream: Stream | null = null;
   /** How often another connection has taken the stream over. */
   private evictions = 0;
-  /** The `signedInAt` of this client's first Welcome since it was made, had stopped or left a stream. */
+  /** The `signedInAt` of this client's first Welcome since it was made, had stopped or was shut out. */
   private signIn: number | null = null;
   /** For the Hello. */
   signInId = 1 + Math.floor(Math.random() * 2 ** 31);
@@ -659,9 +659,8 @@ export class Calls {
       call.reportUnknown();
     }
     // A client that has slept until its stream expired has not signed in again.
-    const signIn = isGone ? this.signIn : null;
+    if (!isGone) this.signIn = null;
     this.loseStream();
-    this.signIn = signIn;
   }
 
   welcomed(welcome: wire.Welcome): void {
@@ -846,7 +845,7 @@ export class Calls {
       call.reportUnknown();
       call.sequence = null;
     }
-    this.stream = this.nextSequence = this.signIn = null;
+    this.stream = this.nextSequence = null;
     this.isOlder = false;
     this.sent = this.settled = this.acknowledged = this.forgettable = this.evictions = 0;
     this.kept = new KeptOutcomes();

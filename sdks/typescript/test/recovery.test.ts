@@ -91,3 +91,15 @@ test("a client whose stream has expired does not sign in again", async (context)
   assert(hello?.tag === "Hello");
   assert.deepEqual([hello.value.resume, hello.value.signedInAt], [null, 77]);
 });
+
+test("a client that leaves a shared stream does not sign in again", async (context) => {
+  const node = new Scripted();
+  context.after(() => node.stop());
+  for (let evictions = 0; evictions < 2; evictions++) {
+    const welcome = new Frame(0).welcome(1n, { features: Feature.SignIns, signedInAt: 77 });
+    (await node.accept()).receive(welcome.message({ tag: "Close", value: { tag: "Superseded" } }));
+  }
+  const [hello] = (await node.accept()).sent;
+  assert(hello?.tag === "Hello");
+  assert.deepEqual([hello.value.resume, hello.value.signedInAt], [null, 77]);
+});

@@ -46,12 +46,16 @@ pub(super) struct PendingCall {
     pub prediction: Option<Prediction>,
     /// Set once it has finished, if its handler has only put the outcome in a queue.
     pub receipt: Option<Receipt>,
+    /// A listener has had its outcome, which still waits for a poll.
+    pub was_heard: bool,
     pub work: Work,
 }
 
 impl PendingCall {
-    pub fn is_taken(&self) -> bool {
-        self.is_taken_for_good() || self.receipt.as_ref().is_some_and(Receipt::is_passed)
+    pub fn is_taken(&self, awaits_poll: bool) -> bool {
+        (self.was_heard && !awaits_poll)
+            || self.is_taken_for_good()
+            || self.receipt.as_ref().is_some_and(Receipt::is_passed)
     }
 
     /// A labelled outcome that left its queue unread stays in saves, for the next process to report.
@@ -156,6 +160,7 @@ impl PendingCall {
             expiry: expires.map(Expiry::at).unwrap_or_default(),
             prediction: None,
             receipt: None,
+            was_heard: false,
             work,
         }
     }

@@ -86,6 +86,12 @@ impl Connection {
         self.listener = Some(Box::new(listener));
     }
 
+    /// Says that the program polls, as its first poll does too. An outcome that the listener hears
+    /// while a request waits then stays in saves until a poll's handler has had it.
+    pub fn expect_polls(&mut self) {
+        self.client_mut().calls_mut().await_poll(true);
+    }
+
     pub fn client(&self) -> &Client {
         self.pool.client(self.id)
     }
@@ -282,10 +288,7 @@ impl Connection {
         run: impl FnOnce(&mut Self, &mut dyn FnMut(&mut Client, Event<'_>)) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut held = std::mem::take(&mut self.held);
-        let is_unwatched = self.listener.is_none();
-        self.client_mut()
-            .calls_mut()
-            .withhold_outcomes(is_unwatched);
+        self.client_mut().calls_mut().withhold_outcomes(true);
         let mut hold = |client: &mut Client, event: Event<'_>| {
             if !take(&event) {
                 held.push(client, event);
@@ -309,6 +312,7 @@ impl Connection {
         mut timeout: Duration,
         mut handler: impl FnMut(&mut Client, Event<'_>),
     ) -> Result<(), Error> {
+        self.expect_polls();
         if !self.held.is_empty() {
             self.deliver_held(Duration::MAX, &mut handler);
             if self.client().status() == Status::Stopped {
@@ -325,6 +329,7 @@ impl Connection {
         mut budget: Duration,
         mut handler: impl FnMut(&mut Client, Event<'_>),
     ) -> Result<bool, Error> {
+        self.expect_polls();
         if !self.held.is_empty() {
             budget = self.deliver_held(budget, &mut handler);
             if !self.held.is_empty() || self.client().status() == Status::Stopped {
@@ -410,8 +415,9 @@ impl Connection {
                     }
                     _ => {}
                 }
-                let listen = || listener.iter_mut().for_each(|it| it(client, &event));
-                let listened = catch_unwind(AssertUnwindSafe(listen));
+                let listened = listener
+                    .as_mut()
+                    .map_or(Ok(()), |it| tell(it, client, &event));
                 handler(client, event);
                 listened.unwrap_or_else(|panic| resume_unwind(panic));
             },
@@ -423,6 +429,24 @@ impl Connection {
         self.client_mut().close();
         self.wait_until(|client| client.status() == Status::Stopped)
     }
+}
+
+/// A listener that saves or acknowledges on hearing an outcome is the one that records outcomes.
+fn tell(
+    listener: &mut Listener,
+    client: &mut Client,
+    event: &Event<'_>,
+) -> std::thread::Result<()> {
+    let mut listen =
+        |client: &mut Client| catch_unwind(AssertUnwindSafe(|| listener(client, event)));
+    let Event::Finished(call) = event else {
+        return listen(client);
+    };
+    client.calls_mut().hearing(call.ticket);
+    let awaits_poll = client.calls_mut().await_poll(false);
+    let listened = listen(client);
+    client.calls_mut().await_poll(awaits_poll);
+    listened
 }
 
 impl Drop for Connection {

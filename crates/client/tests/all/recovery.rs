@@ -126,3 +126,19 @@ fn a_client_whose_stream_has_expired_does_not_sign_in_again() {
     let hello = harness.greet();
     assert_eq!((hello.resume, hello.signed_in_at), (None, 77));
 }
+
+#[test]
+fn a_client_that_leaves_a_shared_stream_does_not_sign_in_again() {
+    let mut harness = Harness::new(config());
+    for _ in 0..2 {
+        harness.greet();
+        let mut message = welcome(1, 1, 0);
+        if let ServerMessage::Welcome(welcome) = &mut message {
+            (welcome.features, welcome.signed_in_at) = (Features::SIGN_INS, 77);
+        }
+        let evicted = ServerMessage::Close(CloseReason::Superseded);
+        harness.receive(Frame::from(0).message(message).message(evicted));
+    }
+    let hello = harness.greet();
+    assert_eq!((hello.resume, hello.signed_in_at), (None, 77));
+}

@@ -340,8 +340,13 @@ const BURST: u64 = 10;
 /// Follows its snapshot with a burst, and commits each call at the end of another. The receiver
 /// hears of each call once it has been answered.
 fn paying_node(length: u64) -> (Connection, mpsc::Receiver<()>) {
+    paying_node_with(length, |_| {})
+}
+
+pub fn paying_node_with(length: u64, adjust: fn(&mut Config)) -> (Connection, mpsc::Receiver<()>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut config = Config::new([format!("ws://{}", listener.local_addr().unwrap())]);
+    adjust(&mut config);
     config.silence_max = PATIENCE;
     let (answered, answers) = mpsc::channel();
     std::thread::spawn(move || -> Option<()> {

@@ -309,3 +309,32 @@ fn a_late_open_from_a_dead_node_does_not_end_its_own_clients_session() {
     assert_eq!(rig.try_open(&late).err(), Some(CloseReason::Superseded));
     assert!(phone.connect(&mut rig));
 }
+
+#[test]
+fn only_the_newest_of_three_clients_with_one_save_can_leave_its_stream() {
+    let (mut rig, mut stream) = (rig_with_hook(), None);
+    let [mut first, mut second, mut third] = [1, 2, 3].map(|id| {
+        let mut tab = Device::new(id, stream);
+        assert!(tab.connect(&mut rig));
+        stream = tab.stream;
+        tab
+    });
+    (second.stream, third.stream) = (None, None);
+    assert!(!second.connect(&mut rig) && third.connect(&mut rig));
+    assert!(!first.connect(&mut rig) && third.connect(&mut rig));
+}
+
+/// A known issue. Such a client sends the same Hello whether it or its game reconnects.
+#[test]
+#[should_panic(expected = "the older device threw out the newer")]
+fn a_client_of_a7d56ffb_whose_denial_is_lost_spares_a_newer_device() {
+    let mut rig = rig_with_hook();
+    let phone = Some(open(&mut rig, None, Purpose::SignIn).unwrap().stream);
+    stay_away(&mut rig, 15);
+    let mut pc = Device::new(1, None);
+    assert!(pc.connect(&mut rig));
+    let lost = open(&mut rig, phone, Purpose::Unknown).err();
+    assert_eq!(lost, Some(CloseReason::Denied(REASON.into())));
+    _ = open(&mut rig, phone, Purpose::Unknown);
+    assert!(pc.connect(&mut rig), "the older device threw out the newer");
+}

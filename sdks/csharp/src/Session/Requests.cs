@@ -18,7 +18,7 @@ namespace Worldkeep
         /// <summary>One eviction may be by a late copy of this client's own Hello. Two mean another client.</summary>
         private const int EvictionsMax = 2;
         /// <summary>
-        /// Whoever leaves starts a session, which a game takes for the latest sign-in. So the client that signed in first waits
+        /// Whoever leaves starts a session, and a game may then end the one left behind. So the client that signed in first waits
         /// this long for the other to leave.
         /// </summary>
         private const int OlderEvictionsMax = 8;
@@ -38,7 +38,7 @@ namespace Worldkeep
 
         /// <summary>How often another connection has taken the stream over.</summary>
         private int evictions;
-        /// <summary>The `SignedInAt` of this client's first Welcome since it was made, had stopped or left a stream.</summary>
+        /// <summary>The `SignedInAt` of this client's first Welcome since it was made, had stopped or was shut out.</summary>
         private ulong? signIn;
         /// <summary>Whether another client has signed in on the stream since.</summary>
         private bool isOlder;
@@ -361,9 +361,8 @@ namespace Worldkeep
                 request.ReportUnknown();
             }
             // A client that has slept until its stream expired has not signed in again.
-            ulong? signedInAt = isGone ? signIn : null;
+            if (!isGone) signIn = null;
             LoseStream();
-            signIn = signedInAt;
         }
 
         public void Welcomed(Welcome welcome)
@@ -525,7 +524,7 @@ namespace Worldkeep
                 request.ReportUnknown();
                 request.Id = default;
             }
-            (kept, signIn, isOlder) = (new KeptOutcomes(), null, false);
+            (kept, isOlder) = (new KeptOutcomes(), false);
             (world, stream, nextSequence, sent, Settled, Acknowledged, forgettable, evictions) = (default, 0, 0, 0, 0, 0, 0, 0);
         }
 
