@@ -2,7 +2,7 @@
 
 **Found by** a model that tested [the mend of the mark on events](events-flag-shows-a-stealthed-unit.md), which caused it. No release has it.
 
-**How it showed.** 2,000 players who watched events under a remainder were cut off for 3 s, and were not all back within 15 s.
+**How it showed.** 2,000 players who watched events under a remainder were cut off for 3 s, and took 12.9 s to come back where they had taken 5.9. Another pair of runs gave 22.8 and 15.1, so its finder counted it only as a lead.
 
 **Cause.** That mend had lifted the limit on work for every rule with a remainder, so each search grew with the wait for the others.
 

@@ -187,7 +187,17 @@ impl<'a, 'b> RowRouter<'a, 'b> {
             && let Some(joined) = Filter::joining(far, (table, row), semi_join.on.iter().copied())
         {
             let mut tried = HashSet::<_, FixedState>::default();
+            let is_excluded = |topic: TopicId, partner: &[u8]| {
+                let filter =
+                    &topics[topic].selection().semi_joins[search.driver.expect("just seen")].filter;
+                filter
+                    .exclusion()
+                    .is_some_and(|it| far.value(partner, it.column) == it.value())
+            };
             let mut check = |topic, fit, partner| match fit {
+                _ if group.has_exclusions() && is_excluded(topic, partner) => {
+                    self.count_try(None, work::SEARCH)
+                }
                 Fit::Maybe if !tried.insert(topic) => check(topic, Fit::No, None),
                 _ => check(topic, fit, Some(partner)),
             };

@@ -169,8 +169,6 @@ fn driver_of(selection: &Selection) -> Option<(usize, &SemiJoin)> {
     let narrowness = |semi_join: &SemiJoin| Filing::of(&semi_join.filter).narrowness();
     let is_narrower = |semi_join: &SemiJoin| {
         !semi_join.kind.of_rule
-            // A partner that another viewer sees would find the topic.
-            && semi_join.filter.exclusion().is_none()
             && filter.filing_columns().includes(semi_join.columns().0)
             && narrowness(semi_join) > Filing::of(filter).narrowness()
     };

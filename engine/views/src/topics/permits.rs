@@ -129,6 +129,8 @@ impl Permits {
         } = &selection.filter;
         self.keys = *equal;
         self.revealed = guard.as_ref().map_or(ColumnMask(0), |it| it.revealed);
+        // What an exclusion hides from one of many viewers, the others see.
+        self.revealed |= (selection.filter.exclusion()).map_or(ColumnMask(0), |it| it.steered);
         let SlotId(id) = self.all.insert(Permit {
             selection: selection.clone(),
             topics: 1,

@@ -78,6 +78,58 @@ fn the_offers_of_others_are_found_by_their_indexes() {
     }
 }
 
+/// Each of the players watches the items that others offer in a band of prices of its own.
+fn market_of_items(players: std::ops::Range<u32>) -> Stage {
+    let columns = [
+        ("id", Type::U32),
+        ("seller", Type::Identity),
+        ("item", Type::U32),
+        ("price", Type::U32),
+    ];
+    let offer = table("offer", &columns).hashed("item").ordered("price");
+    let mut stage = Stage::new(schema([
+        offer.rule("seller <> :viewer"),
+        numbers("item", "id stock"),
+    ]));
+    stage.put("item", row![1, 0]);
+    let text =
+        "SELECT i.* FROM item i JOIN offer o ON o.item = i.id WHERE o.price BETWEEN :n AND :n + 5";
+    for player in players {
+        stage
+            .set(player, 0, Query::new(text).bind("n", 10 * player))
+            .unwrap();
+    }
+    stage
+}
+
+#[test]
+fn an_offer_is_not_tried_on_all_who_join_to_the_offers_of_others() {
+    let mut stage = market_of_items(10..2010);
+    let before = stage.views.commit_work();
+    stage.put("offer", row![1, identity(10), 1, 702]);
+    assert_eq!(stage.told(70), "+item 1 0");
+    let work = stage.views.commit_work() - before;
+    assert!(work < 1000, "{work}");
+}
+
+/// An open bug: see journal/bugs/joins-to-others-offers-fall-behind.md.
+#[test]
+#[should_panic(expected = "a right guess costs")]
+fn a_join_that_others_have_too_does_not_meet_a_players_own_offer() {
+    let [right, wrong] = [102, 902].map(|price| {
+        let mut stage = market_of_items(10..12);
+        for end in 110..150 {
+            let text = format!("SELECT i.* FROM item i JOIN offer o ON o.item = i.id WHERE o.price BETWEEN 100 AND {end}");
+            stage.set(10, end, &*text).unwrap();
+        }
+        stage.put("offer", row![1, identity(10), 1, price]);
+        let before = stage.views.commit_work();
+        stage.put("item", row![1, 1]);
+        stage.views.commit_work() - before
+    });
+    assert!(right == wrong, "a right guess costs {} more", right - wrong);
+}
+
 #[test]
 fn a_guess_picks_none_of_the_cells_that_a_remainder_scans() {
     let unit = numbers("unit", "id x y stealth").hashed("x y").rule(
