@@ -6,10 +6,11 @@
 
 **Cause.** The search for missed events ended at a fixed amount of work, which included the hidden rows that a remainder passes.
 
-**Fix.** For a query on events that reads a table with a remainder, the limit counts the writes of the commits that are passed.
+**Fix.** For a query on events that reads a table with a remainder, the limit counts the writes of the commits that are passed, in steps of 64.
 
 **Cost.** In a busy world, such a query gets the mark sooner.
 
-**What remains.** By reading, the work of any search in the history also counts the writes that it passes, hidden or not. So the mark may show how often hidden rows or events are written. That was not tried.
+**What remains.** Any search in the history also counts the hidden writes that it passes, so the mark shows how many there were. Only time could limit it without that, and [that was too slow](crowd-with-ruled-events-comes-back-slowly.md).
+`the_mark_on_missed_events_does_not_show_how_many_were_hidden` is expected to fail.
 
 **Test.** `the_hidden_rows_that_a_rule_scans_do_not_decide_the_mark_on_missed_events` in `engine/views`.

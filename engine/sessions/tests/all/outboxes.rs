@@ -287,10 +287,9 @@ fn downloads_past_a_groups_memory_borrow_the_nodes_and_hold_up_nobody() {
     assert!(!rig.wire(again).closed);
 }
 
-/// Readers begin 4.2 s apart, with 12 MB each where two such loans fit. Each reads so many parts every 600 ms.
-/// Returns which are closed.
-fn closed_among_readers(paces: &[usize]) -> Vec<bool> {
-    let mut rig = Rig::new(Config::default());
+/// Two loans of its table's 12 MB fit.
+fn small_rig_with_a_large_table(config: Config) -> Rig {
+    let mut rig = Rig::new(config);
     let author = rig.join(hello(0, &[]));
     for id in 0..240u32 {
         let text = (id * 12_500..(id + 1) * 12_500).flat_map(u32::to_le_bytes);
@@ -298,22 +297,34 @@ fn closed_among_readers(paces: &[usize]) -> Vec<bool> {
         rig.write(author, 0xffff, 1);
     }
     rig.group.set_memory_bytes(8 << 20);
-    let mut readers = Vec::new();
-    for (player, &pace) in (2..).zip(paces) {
-        let (reader, query) = (rig.connect(), format!("{NOTES} WHERE id > {player}"));
-        rig.wire(reader).stalled = true;
-        rig.send(reader, &ClientMessage::Hello(hello(player, &[&query])));
-        readers.push((reader, pace));
-        for _ in 0..7 {
-            rig.run_ms(600);
-            for &(reader, pace) in &readers {
-                for _ in 0..if rig.wire(reader).closed { 0 } else { pace } {
-                    rig.unstall(reader);
-                    rig.wire(reader).stalled = true;
-                    rig.turn();
-                }
-            }
+    rig
+}
+
+fn begin_download(rig: &mut Rig, player: u32) -> Peer {
+    let (reader, query) = (rig.connect(), format!("{NOTES} WHERE id > {player}"));
+    rig.wire(reader).stalled = true;
+    rig.send(reader, &ClientMessage::Hello(hello(player, &[&query])));
+    reader
+}
+
+/// Each reader takes so many parts.
+fn read_after_600_ms(rig: &mut Rig, readers: &[(Peer, usize)]) {
+    rig.run_ms(600);
+    for &(reader, pace) in readers {
+        for _ in 0..if rig.wire(reader).closed { 0 } else { pace } {
+            rig.unstall(reader);
+            rig.wire(reader).stalled = true;
+            rig.turn();
         }
+    }
+}
+
+/// Readers begin 4.2 s apart. Returns which are closed.
+fn closed_among_readers(paces: &[usize]) -> Vec<bool> {
+    let (mut rig, mut readers) = (small_rig_with_a_large_table(Config::default()), Vec::new());
+    for (player, &pace) in (2..).zip(paces) {
+        readers.push((begin_download(&mut rig, player), pace));
+        (0..7).for_each(|_| read_after_600_ms(&mut rig, &readers));
     }
     Vec::from_iter(readers.iter().map(|it| rig.wire(it.0).closed))
 }
@@ -321,6 +332,26 @@ fn closed_among_readers(paces: &[usize]) -> Vec<bool> {
 #[test]
 fn the_slowest_download_gives_its_loan_to_a_newcomer() {
     assert_eq!(closed_among_readers(&[1, 2, 30]), [true, false, false]);
+}
+
+#[test]
+fn a_loan_is_recalled_from_a_download_in_another_group() {
+    let config = Config::default();
+    let mut rigs = [(); 3].map(|()| small_rig_with_a_large_table(config.clone()));
+    let mut readers = Vec::new();
+    for (at, pace) in [1, 2, 30].into_iter().enumerate() {
+        readers.push((begin_download(&mut rigs[at], 2), pace));
+        for _ in 0..7 {
+            for (rig, reader) in rigs.iter_mut().zip(&readers) {
+                read_after_600_ms(rig, &[*reader]);
+            }
+        }
+    }
+    let closed = rigs
+        .iter_mut()
+        .zip(readers)
+        .map(|(rig, it)| rig.wire(it.0).closed);
+    assert_eq!(Vec::from_iter(closed), [true, false, false]);
 }
 
 #[test]

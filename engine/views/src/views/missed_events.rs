@@ -11,6 +11,8 @@ const BYTES_MAX: usize = SNAPSHOT_BYTES_MAX / 2;
 /// limits events that are easy to find.
 const FREE_WORK_PER_TRANSACTION: usize = 32;
 const FREE_WORK_PER_BYTE: usize = 4;
+/// A commit's writes count only in such steps, since their number may be hidden too.
+const WRITES_PER_STEP: usize = 64;
 
 pub(super) struct MissedEvents {
     /// The last offset whose events the client has.
@@ -100,7 +102,9 @@ impl MissedEvents {
         let counted = match self.counts_writes {
             true => (first.0..=catch_up.offset.0)
                 .take(self.work_left)
-                .map(|it| 1 + latest.history.change_count(Offset(it)))
+                .map(|it| {
+                    1 + latest.history.change_count(Offset(it)) / WRITES_PER_STEP * WRITES_PER_STEP
+                })
                 .sum(),
             false => work,
         };

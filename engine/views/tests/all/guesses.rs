@@ -275,3 +275,47 @@ fn the_hidden_rows_that_a_rule_scans_do_not_decide_the_mark_on_missed_events() {
     });
     assert_eq!([near, far], [true; 2]);
 }
+
+/// Whether a player who has missed so many commits, of so many hidden events each, is told that it has all events.
+fn has_all_events_beside_hidden_ones(text: &str, commits: u32, events: u32) -> bool {
+    let rule = "EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND unit.stealth <= me.x)";
+    let mut stage = Stage::new(schema([
+        numbers("unit", "id stealth").rule(rule),
+        crate::rule_indexes::me(),
+        table("whisper", &[("hearer", Type::Identity)])
+            .events()
+            .rule("hearer = :viewer"),
+    ]));
+    let has = Has::UnfitCache(stage.world.offset());
+    (0..commits).for_each(|_| stage.fill("whisper", events, |_| row![identity(2)]));
+    stage
+        .arrive(1, &[(QueryId(0), Query::new(text))], (has, true))
+        .unwrap();
+    stage.caches.entry(1).or_default();
+    matches!(
+        stage.settle(1, |_| {})[..],
+        [Update::Snapshot {
+            has_all_events: true,
+            ..
+        }]
+    )
+}
+
+#[test]
+fn counting_writes_in_place_of_work_does_not_show_the_size_of_small_commits() {
+    let text = "SELECT * FROM whisper WHERE NOT EXISTS (SELECT 1 FROM unit)";
+    assert_eq!(
+        [1, 60].map(|it| has_all_events_beside_hidden_ones(text, 4000, it)),
+        [true; 2]
+    );
+}
+
+/// An open bug: see journal/bugs/events-flag-shows-a-stealthed-unit.md.
+#[test]
+#[should_panic(expected = "hidden events bring the mark")]
+fn the_mark_on_missed_events_does_not_show_how_many_were_hidden() {
+    let [few, many] =
+        [1, 60].map(|it| has_all_events_beside_hidden_ones("SELECT * FROM whisper", 4000, it));
+    assert!(few);
+    assert!(many, "hidden events bring the mark");
+}

@@ -44,6 +44,12 @@ enum HiddenWrites {
     AsMany,
 }
 
+/// What ends the player's queries. With the second they have outlines of their own, so that she answers alone
+/// for the topics to which her hidden rows lead.
+const ENDINGS: [&str; 2] = ["", ";"];
+
+type Play = (u64, HiddenWrites, &'static str);
+
 fn game(rng: &mut Rng, hidden: HiddenWrites) -> Schema {
     let mut columns = vec![
         ("id", Type::U32),
@@ -71,11 +77,10 @@ fn game(rng: &mut Rng, hidden: HiddenWrites) -> Schema {
     ])
 }
 
-fn query(rng: &mut Rng, client: u32, id: u32) -> Query {
+fn query(rng: &mut Rng, (client, ending): (u32, &str), id: u32) -> Query {
     let text = rng.choice(QUERIES).unwrap();
     let is_list = text.contains("COUNT") || rng.u8(..4) == 0;
-    // With an outline of her own, she answers alone for the topics to which her hidden rows lead.
-    let text = [text, if client == PLAYER { ";" } else { "" }].concat();
+    let text = [text, ending].concat();
     Query {
         list: is_list.then_some(id as u16),
         ..Query::new(text).bind("n", 1000 + client)
@@ -129,7 +134,7 @@ fn write(
 }
 
 /// All that the player is sent, step by step, and what each commit charges her.
-fn play(seed: u64, hidden_seed: u64, first_other: u32, hidden: HiddenWrites) -> [Vec<String>; 2] {
+fn play((seed, hidden, ending): Play, hidden_seed: u64, first_other: u32) -> [Vec<String>; 2] {
     let mut shared = Rng::with_seed(seed);
     let limits = Limits {
         paced: false,
@@ -143,7 +148,9 @@ fn play(seed: u64, hidden_seed: u64, first_other: u32, hidden: HiddenWrites) -> 
     stage.fill("face", FACES, |n| row![n, n % 6]);
     stage.fill("lot", LOTS + 2, |n| row![n, u32::from(n < OPEN_LOTS), 0]);
     for (&client, id) in others.iter().flat_map(|it| (0..5).map(move |id| (it, id))) {
-        stage.set(client, id, query(shared, client, id)).unwrap();
+        stage
+            .set(client, id, query(shared, (client, ""), id))
+            .unwrap();
     }
     let (mut sent, mut charged, mut queries) = (Vec::new(), Vec::new(), BTreeMap::new());
     stage.connect(PLAYER, &[]);
@@ -152,7 +159,7 @@ fn play(seed: u64, hidden_seed: u64, first_other: u32, hidden: HiddenWrites) -> 
         let step = match shared.u8(..16) {
             0..3 => {
                 let id = shared.u32(..3);
-                let query = query(shared, PLAYER, id);
+                let query = query(shared, (PLAYER, ending), id);
                 queries.insert(QueryId(id), query.clone());
                 format!("{:?}", stage.set(PLAYER, id, query))
             }
@@ -196,21 +203,19 @@ fn play(seed: u64, hidden_seed: u64, first_other: u32, hidden: HiddenWrites) -> 
 }
 
 /// The first step at which the two worlds differ.
-fn difference(
-    (seed, hidden): (u64, HiddenWrites),
-    part: usize,
-    first_other: u32,
-) -> Option<(String, String)> {
+fn difference(which: Play, part: usize, first_other: u32) -> Option<(String, String)> {
     let [left, right] =
-        [1, 2].map(|it| play(seed, !seed ^ it << 32, first_other, hidden)[part].clone());
+        [1, 2].map(|it| play(which, !which.0 ^ it << 32, first_other)[part].clone());
     assert_eq!(left.len(), right.len());
     left.into_iter()
         .zip(right)
         .find(|(left, right)| left != right)
 }
 
-fn plays() -> impl Iterator<Item = (u64, HiddenWrites)> {
-    seeds(100).flat_map(|it| [(it, HiddenWrites::AnyNumber), (it, HiddenWrites::AsMany)])
+fn plays() -> impl Iterator<Item = Play> {
+    let workloads =
+        seeds(100).flat_map(|it| [(it, HiddenWrites::AnyNumber), (it, HiddenWrites::AsMany)]);
+    workloads.flat_map(|(seed, hidden)| ENDINGS.map(|ending| (seed, hidden, ending)))
 }
 
 #[test]
@@ -220,7 +225,7 @@ fn rows_that_others_watch_change_no_byte_that_a_player_is_sent() {
     }
 }
 
-fn different_charges(play: (u64, HiddenWrites)) -> Option<[u32; 2]> {
+fn different_charges(play: Play) -> Option<[u32; 2]> {
     // The loads know no administrator, so they would take a topic that she shares with one for hers alone.
     let (left, right) = difference(play, 1, ADMIN + 1)?;
     println!("{left}");
@@ -237,6 +242,9 @@ fn rows_that_others_watch_change_nothing_that_a_player_is_charged() {
 /// In one world of each of these, another player comes to share one of her topics.
 #[test]
 fn sharing_a_topic_in_one_world_changes_no_charge() {
-    let found = [39, 1110, 1226, 1336].map(|it| different_charges((it, HiddenWrites::AsMany)));
-    assert_eq!(found, [None; 4]);
+    for ending in ENDINGS {
+        let found =
+            [39, 1110, 1226, 1336].map(|it| different_charges((it, HiddenWrites::AsMany, ending)));
+        assert_eq!(found, [None; 4]);
+    }
 }
