@@ -323,10 +323,8 @@ fn await_delivery(stream: &std::net::TcpStream) {
     loop {
         let (socket, mut unconfirmed) = (std::os::fd::AsRawFd::as_raw_fd(stream), 0);
         // SAFETY: this request writes one `int`.
-        assert_eq!(
-            unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut unconfirmed) },
-            0
-        );
+        let status = unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut unconfirmed) };
+        assert_eq!(status, 0);
         if unconfirmed == 0 {
             return;
         }
