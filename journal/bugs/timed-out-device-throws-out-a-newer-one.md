@@ -22,7 +22,7 @@ My first version recorded the time after the session. A node that applied only p
 **The eight IDs.** An ending kept the IDs of only eight sign-ins, so a ninth reload from a shared save let the first client back in. An ending now also has the stream's time, which covers every client that had a Welcome.
 
 **What no node can tell.** A client of a7d56ffb sends the same Hello whether it or its game reconnects. So it still throws out a newer device if the denial is lost too, or after its stream has expired.
-`a_client_of_a7d56ffb_whose_denial_is_lost_spares_a_newer_device` is expected to fail.
+`a_client_of_a7d56ffb_whose_denial_is_lost_spares_a_newer_device` is expected to fail. So is `a_client_of_a7d56ffb_that_was_closed_offline_can_sign_in_again`: this fix denies that sign-in once.
 
 **Cost.** Up to 8 more bytes in a Welcome, a Hello and a session's row. A guest of a7d56ffb now has such a row, and so one more record at its login. A login that a hook turns away has two more. None of it was timed.
 

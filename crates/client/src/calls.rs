@@ -84,7 +84,7 @@ pub(crate) struct Calls {
     left_streams: Vec<LeftStream>,
     /// How often another connection has taken the stream over.
     evictions: u8,
-    /// The `signed_in_at` of this client's first Welcome since it was made, had stopped or was shut out.
+    /// The `signed_in_at` of this client's first Welcome since it was made, had stopped or switched players.
     sign_in: Option<u64>,
     /// For the Hello.
     pub sign_in_id: u32,
@@ -549,8 +549,6 @@ impl Calls {
             call.may_have_run = true;
             call.report_unknown(stream);
         }
-        // A client that has slept until its stream expired has not signed in again.
-        self.sign_in = self.sign_in.filter(|_| is_gone);
         self.lose_stream();
     }
 
@@ -580,8 +578,11 @@ impl Calls {
             self.evictions = EVICTIONS_MAX;
         }
         self.shut_outs = 0;
-        let own_sign_in = *self.sign_in.get_or_insert(welcome.signed_in_at);
-        self.is_older = !self.is_leaving() && own_sign_in < welcome.signed_in_at;
+        if !self.has_switched {
+            self.sign_in.get_or_insert(welcome.signed_in_at);
+        }
+        self.is_older =
+            !self.is_leaving() && self.sign_in.is_some_and(|it| it < welcome.signed_in_at);
         self.owner = (welcome.token.as_deref()).map_or(self.player_sent, player_hash);
         self.settled = settled;
         self.acknowledged = self.acknowledged.max(welcome.acknowledged);

@@ -81,6 +81,21 @@ namespace Worldkeep.Tests
             Check.Equal((byte)77, node.Link.Sent[0].Last());
         }
 
+        public static void ASignInOutlastsARestore()
+        {
+            var node = new FakeNode { Features = Wire.SignInsFeature, SignedInAt = 77 }.Live();
+            node.Close(EndReason.OtherWorld);
+            Check.Equal((byte)77, node.Link.Sent[0].Last());
+        }
+
+        public static void ASwitchOfPlayersDuringAHelloIsANewSignIn()
+        {
+            var node = new FakeNode { Features = Wire.SignInsFeature, SignedInAt = ulong.MaxValue };
+            node.Client.Token = "another player's";
+            node.Live().Close(EndReason.StreamGone);
+            Check.Equal(false, BitConverter.ToString(node.Link.Sent[0]).EndsWith("FF-FF-FF-FF-FF-FF-01"));
+        }
+
         public static void OnlyTheMeaningOfATokensIssuerAndSubjectCounts()
         {
             static string Token(string claims) => $"h.{Convert.ToBase64String(Encoding.UTF8.GetBytes(claims.Replace('\'', '"')))}.s";

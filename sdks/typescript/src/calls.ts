@@ -104,7 +104,7 @@ class Pending implements PendingCall {
   /** The only identity that it may run under, once that is known. */
   owner: string | null = null;
   mayHaveRun = false;
-  /** How many frames had come when it was first found to fit no call of the schema. */
+  /** How many frames had come when it, or one before it, first fitted no call of the schema. */
   framesBefore: number | null = null;
   /** When a save first had it under its number. Its version must stay that of the save. */
   savedOn: number | null = null;
@@ -245,7 +245,7 @@ export class Calls {
   stream: Stream | null = null;
   /** How often another connection has taken the stream over. */
   private evictions = 0;
-  /** The `signedInAt` of this client's first Welcome since it was made, had stopped or was shut out. */
+  /** The `signedInAt` of this client's first Welcome since it was made, had stopped or switched players. */
   private signIn: number | null = null;
   /** For the Hello. */
   signInId = 1 + Math.floor(Math.random() * 2 ** 31);
@@ -658,8 +658,6 @@ export class Calls {
       call.mayHaveRun = true;
       call.reportUnknown();
     }
-    // A client that has slept until its stream expired has not signed in again.
-    if (!isGone) this.signIn = null;
     this.loseStream();
   }
 
@@ -681,8 +679,8 @@ export class Calls {
     if (this.fencing) this.evictions = EVICTIONS_MAX;
     this.endFencing();
     this.shutOuts = 0;
-    this.signIn ??= welcome.signedInAt;
-    this.isOlder = !this.isLeaving && this.signIn < welcome.signedInAt;
+    if (!this.hasSwitched) this.signIn ??= welcome.signedInAt;
+    this.isOlder = !this.isLeaving && this.signIn !== null && this.signIn < welcome.signedInAt;
     this.owner = welcome.token === null ? this.playerSent : playerHash(welcome.token);
     this.settled = settled;
     this.acknowledged = Math.max(this.acknowledged, acknowledged);
@@ -745,6 +743,10 @@ export class Calls {
     if (pacer && address?.call === NO_SUCH_CALL) {
       // A schema that has it may be among the frames that the budget holds back.
       call.framesBefore ??= pacer.added;
+      // The calls behind it wait at the same time, or their waits would add up.
+      for (let at = this.pending.length - 1; this.pending[at]?.framesBefore === null; at--) {
+        (this.pending[at] as Pending).framesBefore = pacer.added;
+      }
       if (pacer.finished < call.framesBefore) return undefined;
     }
     this.told = acknowledged;

@@ -557,3 +557,21 @@ test("a quick call takes back the patience that a slow handshake gave", async (c
   });
   assert.equal(lost, "silent");
 });
+
+test("calls that the schema lacks wait for one backlog together", async (context) => {
+  const { socket, client } = await live(context, { frameBudgetMs: 0 });
+  let offset = 10;
+  const grow = () => {
+    const frame = new Frame(offset++);
+    frame.transaction().update(hero(1, offset));
+    socket.receive(frame);
+  };
+  for (let count = 0; count < 10; count++) grow();
+  const requests = () => socket.sent.filter((it) => it.tag === "Request").length;
+  client.on("update", () => {
+    if (requests() === 0) queueMicrotask(grow);
+  });
+  for (let count = 0; count < 3; count++) client.send(new CallDef("new", [], "i8", "i8"), {});
+  while (requests() === 0) await new Promise(setImmediate);
+  assert.equal(requests(), 3);
+});

@@ -103,3 +103,20 @@ test("a client that leaves a shared stream does not sign in again", async (conte
   assert(hello?.tag === "Hello");
   assert.deepEqual([hello.value.resume, hello.value.signedInAt], [null, 77]);
 });
+
+for (const [name, tag, kept] of [
+  ["a sign-in outlasts a restore", "OtherWorld", 77],
+  ["a switch of players during a Hello is a new sign-in", "StreamGone", 0],
+] as const) {
+  test(name, async (context) => {
+    const node = new Scripted();
+    context.after(() => node.stop());
+    const socket = await node.accept();
+    if (kept === 0) node.client.token = "another player's";
+    const welcome = new Frame(0).welcome(1n, { features: Feature.SignIns, signedInAt: 77 });
+    socket.receive(welcome.message({ tag: "Close", value: { tag } }));
+    const [hello] = (await node.accept()).sent;
+    assert(hello?.tag === "Hello");
+    assert.equal(hello.value.signedInAt, kept);
+  });
+}

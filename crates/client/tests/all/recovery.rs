@@ -142,3 +142,24 @@ fn a_client_that_leaves_a_shared_stream_does_not_sign_in_again() {
     let hello = harness.greet();
     assert_eq!((hello.resume, hello.signed_in_at), (None, 77));
 }
+
+#[test]
+fn a_sign_in_outlasts_a_restore_but_not_a_switch_during_its_hello() {
+    for (reason, kept) in [(CloseReason::OtherWorld, 77), (CloseReason::StreamGone, 0)] {
+        let mut harness = Harness::new(config());
+        harness.greet();
+        if kept == 0 {
+            harness.client.set_token("another player's");
+        }
+        let mut message = welcome(1, 1, 0);
+        if let ServerMessage::Welcome(welcome) = &mut message {
+            (welcome.features, welcome.signed_in_at) = (Features::SIGN_INS, 77);
+        }
+        harness.receive(
+            Frame::from(0)
+                .message(message)
+                .message(ServerMessage::Close(reason)),
+        );
+        assert_eq!(harness.greet().signed_in_at, kept);
+    }
+}

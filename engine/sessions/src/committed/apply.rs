@@ -181,7 +181,7 @@ impl CommittedState {
                 if let Some((connection, greeting)) = self.logins.opener(attachment) {
                     let reason = match reason {
                         CloseReason::Superseded => {
-                            match self.recent_logins.judge(greeting, world) {
+                            match self.recent_logins.judge(self.now, greeting, world) {
                                 Ok(()) => return self.logins.open_again(attachment, world),
                                 Err(reason) => reason,
                             }

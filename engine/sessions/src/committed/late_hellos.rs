@@ -12,8 +12,10 @@ use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, Moment, StreamId};
 use worldkeep_state::{Session, World};
 
-/// A Hello that comes sooner is never late, so that a player's clients can log in side by side.
+/// A Hello that comes sooner was not held up on its way, so that a player's clients can log in side by side.
 pub(super) const PROMPT: Duration = Duration::from_millis(250);
+/// A client may have given up a Hello that its node has had for so long, as in a pause.
+const HELD_UP: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum LoginKey {
@@ -65,10 +67,16 @@ impl RecentLogins {
         }
     }
 
-    pub fn judge(&self, greeting: &Greeting, world: &World) -> Result<(), CloseReason> {
+    pub fn judge(
+        &self,
+        now: Moment,
+        greeting: &Greeting,
+        world: &World,
+    ) -> Result<(), CloseReason> {
+        let is_late = greeting.came_after >= PROMPT || now.since(greeting.accepted_at) >= HELD_UP;
         let came_first = |login| {
             let is_since = |&at: &Moment| at >= greeting.accepted_at;
-            greeting.came_after >= PROMPT
+            is_late
                 && (self.latest.get(&login).is_some_and(is_since) || self.undated.contains(&login))
         };
         let hello = &greeting.hello;

@@ -339,7 +339,8 @@ impl CommittedState {
             let queries = greeting.hello.queries.iter().map(|(_, query)| query);
             grant.check(queries, loaded.world.schema())?;
         }
-        self.recent_logins.judge(greeting, &loaded.world)?;
+        self.recent_logins
+            .judge(self.now, greeting, &loaded.world)?;
         if !self.players.admit(self.now, greeting) {
             return Err(CloseReason::OverLimit(format!(
                 "a player may connect to a node {LOGINS_AT_ONCE} times at once, \

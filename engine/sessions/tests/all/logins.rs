@@ -77,6 +77,28 @@ fn a_late_hello_with_a_stream_does_not_log_in_a_player_who_has_left_on_another()
 }
 
 #[test]
+fn a_prompt_hello_that_its_own_node_held_up_does_not_follow_a_later_login() {
+    for (held_ms, is_late) in [(10, false), (3000, true)] {
+        let mut rig = Rig::new(Config::default());
+        rig.unapplied = Some(Vec::new());
+        let [_, second] = [(); 2].map(|()| {
+            let peer = rig.connect();
+            let hello = Hello {
+                features: Features::SIGN_INS,
+                sign_in_id: 7,
+                ..hello(1, &[])
+            };
+            deliver(&mut rig, peer, hello);
+            peer
+        });
+        rig.run_ms(held_ms);
+        let records = rig.unapplied.take().unwrap();
+        rig.committed.apply(&records).unwrap();
+        assert_eq!(is_turned_away(&mut rig, second), is_late);
+    }
+}
+
+#[test]
 fn a_players_far_clients_come_back_side_by_side() {
     let mut rig = Rig::new(Config::default());
     let hellos = [(); 2].map(|()| {

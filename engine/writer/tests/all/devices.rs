@@ -299,14 +299,29 @@ fn an_ended_sign_in_stays_ended_however_many_clients_load_its_save() {
 
 #[test]
 fn a_late_open_from_a_dead_node_does_not_end_its_own_clients_session() {
+    open_late(7);
+}
+
+/// A known issue, for clients of a7d56ffb.
+#[test]
+#[should_panic(expected = "the late Open got in")]
+fn a_late_open_does_not_end_the_session_of_a_client_without_a_sign_in_id() {
+    open_late(0);
+}
+
+fn open_late(sign_in_id: u32) {
     let mut rig = rig_with_hook();
     let mut late = rig.open_input(1, true, None);
     if let Input::Open { seen, .. } = &mut late {
-        (seen.sign_in_id, seen.purpose) = (7, Purpose::SignIn);
+        (seen.sign_in_id, seen.purpose) = (sign_in_id, Purpose::SignIn);
     }
-    let mut phone = Device::new(7, None);
+    let mut phone = Device::new(sign_in_id, None);
     assert!(phone.connect(&mut rig));
-    assert_eq!(rig.try_open(&late).err(), Some(CloseReason::Superseded));
+    assert_eq!(
+        rig.try_open(&late).err(),
+        Some(CloseReason::Superseded),
+        "the late Open got in"
+    );
     assert!(phone.connect(&mut rig));
 }
 
@@ -337,4 +352,16 @@ fn a_client_of_a7d56ffb_whose_denial_is_lost_spares_a_newer_device() {
     assert_eq!(lost, Some(CloseReason::Denied(REASON.into())));
     _ = open(&mut rig, phone, Purpose::Unknown);
     assert!(pc.connect(&mut rig), "the older device threw out the newer");
+}
+
+/// A known issue. Its Hello is that of a client which comes back by itself.
+#[test]
+#[should_panic(expected = "the latest sign-in was denied")]
+fn a_client_of_a7d56ffb_that_was_closed_offline_can_sign_in_again() {
+    let mut rig = rig_with_hook();
+    let phone = Some(open(&mut rig, None, Purpose::SignIn).unwrap().stream);
+    stay_away(&mut rig, 15);
+    open(&mut rig, None, Purpose::SignIn).unwrap();
+    let again = open(&mut rig, phone, Purpose::Unknown);
+    assert!(again.is_ok(), "the latest sign-in was denied");
 }

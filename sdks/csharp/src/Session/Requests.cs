@@ -38,7 +38,7 @@ namespace Worldkeep
 
         /// <summary>How often another connection has taken the stream over.</summary>
         private int evictions;
-        /// <summary>The `SignedInAt` of this client's first Welcome since it was made, had stopped or was shut out.</summary>
+        /// <summary>The `SignedInAt` of this client's first Welcome since it was made, had stopped or switched players.</summary>
         private ulong? signIn;
         /// <summary>Whether another client has signed in on the stream since.</summary>
         private bool isOlder;
@@ -360,8 +360,6 @@ namespace Worldkeep
                 request.MayHaveRun = true;
                 request.ReportUnknown();
             }
-            // A client that has slept until its stream expired has not signed in again.
-            if (!isGone) signIn = null;
             LoseStream();
         }
 
@@ -377,7 +375,7 @@ namespace Worldkeep
             if (toSend.Where((request, at) => request.Id.Sequence != welcome.NextSequence + (ulong)at).Any())
                 throw new ConnectionException(EndReason.OtherWorld, "the world has lost an outcome");
             if (EndFencing()) evictions = EvictionsMax;
-            signIn ??= welcome.SignedInAt;
+            if (!hasSwitched) signIn ??= welcome.SignedInAt;
             isOlder = !IsLeaving && signIn < welcome.SignedInAt;
             (owner, shutOuts) = (welcome.Token == null ? playerSent : Tokens.PlayerHash(welcome.Token), 0);
             (Settled, Acknowledged, Expected) = (settled, Math.Max(Acknowledged, welcome.Acknowledged), welcome.Acknowledged + 1);

@@ -50,11 +50,6 @@ impl Devices {
         let own = self.latest[&player];
         match event {
             Event::Connected { .. } => _ = self.sign_ins[own].welcomed.get_or_insert(now),
-            // Its sign-in may have been erased, and then takes effect again.
-            Event::Disconnected {
-                reason: Reason::Node(CloseReason::OtherWorld),
-                ..
-            } => self.sign_ins[own].welcomed = None,
             Event::Stopped(Reason::Node(CloseReason::Denied(_))) => {
                 let began = self.sign_ins[own].began;
                 let may_be_later = |(at, other): (usize, &SignIn)| {
