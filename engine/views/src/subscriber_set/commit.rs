@@ -50,7 +50,7 @@ impl SubscriberSet {
         changes: impl Iterator<Item = Change<'a>> + Clone,
         deltas: &mut Deltas,
     ) {
-        self.commit_part(after, (changes.clone(), |_| Some(changes)), deltas);
+        self.commit_changes(after, (changes.clone(), |_| Some(changes)), true, deltas);
     }
 
     /// The same for only the `changes` that concern the present topics. If views have been bound again,
@@ -59,7 +59,18 @@ impl SubscriberSet {
     pub fn commit_part<'a, C: Iterator<Item = Change<'a>> + Clone>(
         &mut self,
         after: WorldAt<'a, '_>,
+        changes: (C, impl FnOnce(&Topics) -> Option<C>),
+        deltas: &mut Deltas,
+    ) {
+        self.commit_changes(after, changes, false, deltas);
+    }
+
+    #[inline]
+    fn commit_changes<'a, C: Iterator<Item = Change<'a>> + Clone>(
+        &mut self,
+        after: WorldAt<'a, '_>,
         (mut changes, widen): (C, impl FnOnce(&Topics) -> Option<C>),
+        is_whole: bool,
         deltas: &mut Deltas,
     ) {
         let mut written_rows = 0;
@@ -73,6 +84,9 @@ impl SubscriberSet {
         // Binding comes first, so that the topics that it makes are matched with all the others.
         let disturbed = self.disturbed_anchors(&mut router, changes.clone());
         let (mut view_moves, mut moves_max, mut apart) = (ViewMoves::new(), 0, None);
+        let is_public = |change: Change| after.catalog.table(change.table).is_public();
+        let writes_only_public =
+            is_whole && !disturbed.is_empty() && changes.clone().all(is_public);
         if !disturbed.is_empty() {
             // Once for binding them, and once for their rows.
             moves_max = self.limits.commit_work_max / 2
@@ -124,6 +138,7 @@ impl SubscriberSet {
             self.write_view_moves(
                 (after, &matched, apart.as_ref()),
                 (&view_moves, self.commit_work() + moves_max),
+                writes_only_public,
                 deltas,
             );
         }

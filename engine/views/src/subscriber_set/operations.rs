@@ -70,6 +70,7 @@ impl SubscriberSet {
         &mut self,
         (after, matching, apart): (WorldAt, &Matched, Option<&Apart>),
         (view_moves, until): (&ViewMoves, usize),
+        writes_only_public: bool,
         deltas: &mut Deltas,
     ) {
         let mut by_topic = SmallVec::<[Hit; 8]>::from_slice(&matching.hits);
@@ -115,8 +116,10 @@ impl SubscriberSet {
             };
             merge(&mut hits, 0);
             // A hidden write in the same commit would have bound it again, in place of a slide.
+            // Sorting every slide would double a node's work at an action game's pace.
             let mut queries = self.subscribers[SlotId(id)].subscriptions.iter();
-            let order = match view_move.has_all || queries.any(|it| it.follows_hidden) {
+            let may_differ = !writes_only_public && queries.any(|it| it.follows_hidden);
+            let order = match view_move.has_all || may_differ {
                 true => OpOrder::OfCommit,
                 false => OpOrder::AsWritten,
             };

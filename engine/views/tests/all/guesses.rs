@@ -257,6 +257,39 @@ fn a_transaction_has_one_order_whether_or_not_a_hidden_write_binds_the_view_agai
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_slide_has_one_order_whether_or_not_its_commit_writes_any_hidden_row() {
+    let [with, without] = [true, false].map(|bids| {
+        let mut stage = Stage::new(schema([
+            (numbers("lot", "id kind").hashed("kind")).rule("id IN (SELECT lot FROM bid)"),
+            numbers("kind", "id"),
+            numbers("bid", "id lot").hashed("lot").private(),
+            numbers("tally", "id x").hashed("x"),
+            numbers("camera", "id x"),
+        ]));
+        stage.fill("tally", 40, |n| row![1000 - n, n % 8]);
+        stage.put("camera", row![0, 2]);
+        let texts = [
+            "SELECT t.* FROM tally t JOIN camera c ON t.x BETWEEN c.x - 1 AND c.x + 1 \
+             WHERE c.id = 0",
+            "SELECT * FROM kind WHERE id IN (SELECT kind FROM lot WHERE id = 7)",
+        ];
+        let queries = Vec::from_iter((0..).map(QueryId).zip(texts.map(Query::new)));
+        stage.connect(1, &queries);
+        stage.commit(|writes| {
+            if bids {
+                writes.put("bid", row![0, 8]);
+            }
+            writes.put("camera", row![0, 3]);
+        });
+        stage.catch_up();
+        stage.caches[&1].ops.clone()
+    });
+    assert!(!with.is_empty() && with.len() == without.len());
+    assert_eq!(with, without, "known issue");
+}
+
+#[test]
 fn the_hidden_rows_that_a_rule_scans_do_not_decide_the_mark_on_missed_events() {
     let [near, far] = [1, 2].map(|zone| {
         let unit = numbers("unit", "id zone stealth").hashed("zone").rule(
