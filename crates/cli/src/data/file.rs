@@ -10,7 +10,7 @@ use super::conversions::stamp_in_heading;
 use super::dialect::{Dialect, Habit, Origin};
 use super::records::{Cell, Csv, Format, Splitting, json_rows};
 use super::spelling::{Spelling, has_doubtful_time};
-use super::{copy_text, position_named};
+use super::{copy_text, position_named, stray_lines};
 use crate::terminal::printable_line;
 
 /// Ends an exported line whose times might not pass for microseconds. Other readers of JSON skip the tab.
@@ -145,7 +145,10 @@ fn read_csv(
     let types = Vec::from_iter(header.iter().map(|at| at.map(|at| &table.columns[at].ty)));
     let dialect = Dialect::of(&cells, &types, csv.clone(), origin);
     spelling.has_decimal_comma = csv.delimiter == b';';
+    let (headings, mut is_first) = (std::mem::take(&mut cells), true);
     while let Some(number) = csv.next_row(&mut cells)? {
+        stray_lines::check(&cells, &headings, std::mem::take(&mut is_first), origin)
+            .with_context(|| format!("row {number}"))?;
         let is_meant = |cell: &Cell<'_>| {
             cell.has_text() || cell.is_quoted && dialect.quoted_none == Habit::Absent
         };

@@ -16,6 +16,7 @@ mod replay;
 mod rollback;
 mod spelling;
 mod spreadsheet_text;
+mod stray_lines;
 mod times;
 
 pub use changes::Changes;

@@ -373,3 +373,61 @@ fn a_databases_null_in_quotes_is_refused_if_every_cell_has_them() {
         Some(json!(["NULL", null]))
     );
 }
+
+/// How many rows a table of only texts gets, or the error.
+fn count_texts(columns: &[&str], text: &str, origin: Option<Origin>) -> Result<usize, String> {
+    let table = TableDef {
+        id: TableId(0),
+        name: "phrase".into(),
+        kind: TableKind::Rows,
+        visibility: Visibility::Public,
+        columns: Vec::from_iter(columns.iter().map(|&it| Field::new(it, Type::String))),
+        key: vec![0],
+        indexes: Vec::new(),
+        gone: Vec::new(),
+    };
+    let rows = read(text.as_bytes(), &table, Spelling::default(), origin);
+    rows.map(|it| it.len()).map_err(|it| format!("{it:#}"))
+}
+
+#[test]
+fn stray_lines_do_not_become_rows_of_texts() {
+    let (one, two) = (&["word"][..], &["word", "text"][..]);
+    for (columns, text, problem) in [
+        (
+            two,
+            "| word | text |\n|---|:-:|\n| a | b |\n",
+            "row 2: it may be a line",
+        ),
+        (
+            two,
+            "word,text\n----,----\na,b\n",
+            "row 2: it may be a line",
+        ),
+        (one, " word\n------\n a\n", "row 2: it may be a line"),
+        (one, "word\na\n(1 row)\n", "row 3: it may be a count"),
+        (two, "word,text\na,b\nword,text\nc,d\n", "row 3: it repeats"),
+        (one, "\"word\"\n\"a\"\n\"word\"\n", "row 3: it repeats"),
+    ] {
+        for origin in [None, Some(Origin::Typed), Some(Origin::Database)] {
+            let error = count_texts(columns, text, origin).unwrap_err();
+            assert!(error.contains(problem), "{text}: {error}");
+        }
+    }
+    let joined = format!("\u{feff}word,{GUARD_HEADING}\n'1,\n\u{feff}word\nb\n");
+    let error = count_texts(one, &joined, Some(Origin::Export)).unwrap_err();
+    assert!(error.contains("row 3: it repeats"), "{error}");
+}
+
+#[test]
+fn texts_that_resemble_stray_lines_can_be_imported() {
+    let (one, two) = (&["word"][..], &["word", "text"][..]);
+    for (columns, text, origin) in [
+        (one, "word\n\"---\"\n\"word\"\n\"(1 row)\"\n", None),
+        (one, "word\n:-\n---\nWord\n", None),
+        (one, "word\n'---\nword\n'(1 row)\n", Some(Origin::Export)),
+        (two, "word,text\n---,a\nword,b\n(1 row),text\n", None),
+    ] {
+        assert_eq!(count_texts(columns, text, origin), Ok(3), "{text}");
+    }
+}
