@@ -4,7 +4,7 @@ use crate::plans::Prepared;
 use hashbrown::HashMap;
 use std::collections::BTreeSet;
 use worldkeep_query::{Catalog, Table};
-use worldkeep_schema::{ColumnMask, Field, TableDef, TableId, Visibility};
+use worldkeep_schema::{ColumnMask, Field, TableDef, TableId, Visibility, former_orders};
 use worldkeep_state::Published;
 
 /// The tables that queries cannot go on reading as they were planned.
@@ -121,6 +121,7 @@ fn unique_keys_of(table: &TableDef) -> BTreeSet<&[u16]> {
 fn is_same_but_for_columns(old: &TableDef, new: &TableDef) -> bool {
     (&old.name, old.kind, &old.visibility) == (&new.name, new.kind, &new.visibility)
         && key_of(old).eq(key_of(new))
+        && former_orders(&old.gone) == former_orders(&new.gone)
 }
 
 fn key_of(table: &TableDef) -> impl Iterator<Item = &Field> {

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use worldkeep_protocol::TableShape;
 use worldkeep_schema::{
     Crossing, DecodeError, Field, KeyRecodes, Reader, Recode, RecodeError, RowLayout, Source,
-    check_reused_names, counterpart, gone_inside,
+    check_reused_names, counterpart, former_orders, gone_inside,
 };
 
 pub(super) struct Mapping {
@@ -30,7 +30,7 @@ impl Mapping {
         key: Option<&[u16]>,
     ) -> Result<Option<Self>, Reason> {
         let is_key_same = key.is_none_or(|key| shape.key == key);
-        if is_key_same && fields == shape.columns {
+        if is_key_same && fields == shape.columns && former_orders(&shape.gone).is_empty() {
             return Ok(None);
         }
         let keys = key.map(|key| {

@@ -538,3 +538,24 @@ fn a_row_type_that_another_has_replaced_is_not_read_as_empty() {
         assert!(text.starts_with("`hero` is cached as"), "{text}");
     }
 }
+
+#[derive(Clone, Codec, Row)]
+#[row(table = "shop")]
+struct Shop {
+    #[key]
+    id: u32,
+    offer: (u32, u32),
+}
+
+#[test]
+fn a_former_order_of_unnamed_fields_stops_even_a_client_that_holds_the_table() {
+    let mut shop = shape::<Shop>(4);
+    let mut harness = Harness::live(config().table::<Shop>());
+    shop.gone = vec!["(u32, game/Gold)".into()];
+    harness.receive(Frame::from(10).block(11, true, &[shop.clone()], Frame::default()));
+    assert!(harness.client.stop_reason().is_none());
+    shop.gone.push("(u32, u32)".into());
+    harness.receive(Frame::from(11).block(12, true, &[shop], Frame::default()));
+    let reason = harness.client.stop_reason().unwrap().to_string();
+    assert!(reason.contains("have changed places"), "{reason}");
+}

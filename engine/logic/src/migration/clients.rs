@@ -51,7 +51,12 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
                 let names = &kept[&old.id].names;
                 plan_for_still_older(world, plan, (&owner, name), names);
                 note_dropped_variants(plan, &new, names);
-                check_table(old, &new, plan).and_then(|()| check_meanings(names))
+                let rows = Crossing::Reading(&new.gone).recode(&new.row_type(), &old.row_type());
+                if rows.is_ok() {
+                    ask_about_positions(plan, name, names.positions());
+                }
+                rows.and_then(|rows| check_table(old, &new, &rows, plan))
+                    .and_then(|()| check_meanings(names))
             }
         };
         if let Err(problem) = checked {
@@ -78,15 +83,19 @@ fn note_dropped_variants(plan: &mut Plan, table: &TableDef, names: &Corresponden
     }
 }
 
-fn check_table(old: &TableDef, new: &TableDef, plan: &mut Plan) -> Result<(), String> {
-    let rows = Crossing::Reading(&new.gone).recode(&new.row_type(), &old.row_type())?;
+fn check_table(
+    old: &TableDef,
+    new: &TableDef,
+    rows: &Recode,
+    plan: &mut Plan,
+) -> Result<(), String> {
     let keys = KeyRecodes::new(
         (&new.columns, &new.key),
         (&old.columns, &old.key),
         &new.gone,
     )
     .map_err(|problem| format!("its key {problem}"))?;
-    check_usual_values_fit(&rows)?;
+    check_usual_values_fit(rows)?;
     let name = &old.name;
     for (at, column) in (0..).zip(&old.columns) {
         let renamed = |it: &Field| it.was.as_ref() == Some(&column.name);
@@ -108,7 +117,7 @@ fn check_table(old: &TableDef, new: &TableDef, plan: &mut Plan) -> Result<(), St
         return Err("their types cannot hold all of its keys".into());
     }
     // An event that a client cannot read is reported as missing, and stops nothing.
-    match unreadable_variant(&rows, &new.row_type()).filter(|_| new.kind == TableKind::Rows) {
+    match unreadable_variant(rows, &new.row_type()).filter(|_| new.kind == TableKind::Rows) {
         None => Ok(()),
         Some(variant) => Err(format!(
             "those in Rust stop at a row with `{variant}`, unless their enum has an #[unknown] variant"
@@ -193,19 +202,25 @@ pub(super) fn plan_call(
             Some(_) => ask_about_reuse(plan, name, name, was),
         }
     }
+    // Like generated bindings, the world's own definition has no wrappers.
+    let generated = world.schema().calls.iter().find(|it| it.id == old.id);
+    let (generated, mut positions) = (generated.unwrap_or(old), None);
     let reached = plan.schema.call_known_as(name);
     let checked = match reached.filter(|new| Some(new.id) == successor) {
         None => Err("it is gone".into()),
         Some(new) if new.access != Access::Anyone => Err("it is not for players".into()),
-        Some(new) => (new.recodes_for(&old.signature())).and_then(|recodes| {
+        Some(new) => (new.recodes_for(&generated.signature())).and_then(|recodes| {
+            positions = parts.iter().map(|(_, names)| names.positions()).max();
             recodes.iter().try_for_each(check_usual_values_fit)?;
             (parts.iter()).try_for_each(|(_, names)| check_meanings(names))?;
             check_option_stays(&old.value, &new.value)?;
             check_option_stays(&old.error, &new.error).map(|()| recodes)
         }),
     };
+    let positions = positions.unwrap_or(Positions::Kept);
+    ask_about_positions(plan, name, positions);
     match checked {
-        Ok(_) if successor == Some(old.id) => {}
+        Ok(_) if successor == Some(old.id) || positions != Positions::Kept => {}
         Ok([arguments, ..]) => plan.note(match dropped_field(&arguments) {
             None => format!("older clients can still call `{name}`"),
             Some(Field { name: field, .. }) => {
@@ -228,13 +243,20 @@ fn dropped_field(recode: &Recode) -> Option<&Field> {
     recode.dropped_fields().pop().or_else(inner)
 }
 
+/// For a table or call whose types older clients still match. Generated bindings cannot show the order.
+fn ask_about_positions(plan: &mut Plan, subject: &str, positions: Positions) {
+    if let Some(doubt) = positions.doubt() {
+        let text = format!(
+            "older clients may go on using `{subject}` by position, with no error, and mix up its \
+             values: {doubt}. To reorder fields safely, give them names, each with its former \
+             position, as in #[was(\"1\")]"
+        );
+        plan.mislead_clients(subject, text);
+    }
+}
+
 /// Finds what a client would match without a complaint, and then misunderstand.
 fn check_meanings(names: &Correspondence<'_>) -> Result<(), String> {
-    if let Some(doubt) = names.positions().doubt() {
-        return Err(format!(
-            "they would go by position, with no error, and {doubt}"
-        ));
-    }
     let mut kept = names.0.iter().flat_map(Level::kept);
     kept.try_for_each(|(old, new)| check_option_stays(&old.ty, &new.ty))
 }

@@ -7,7 +7,7 @@
 use super::correspondence::{Kind, Level};
 use crate::Description;
 use std::collections::BTreeSet;
-use worldkeep_schema::{Field, Schema};
+use worldkeep_schema::{Field, Schema, order_mark};
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 pub(super) enum Positions {
@@ -48,6 +48,19 @@ pub(super) fn with_rust_types(worlds: &Schema, running: &Description) -> Schema 
         take(&mut call.error, &described.error);
     }
     schema
+}
+
+/// Stops the clients that share the module's types and have an order that is given up. `levels` are all
+/// those of the table or call. An order that any of them has, as after a rollback, must stop nobody.
+pub(super) fn mark_former_orders(gone: &mut BTreeSet<String>, levels: &[&Level<'_>]) {
+    // Newer generated bindings may write some other wrappers as `(u16, u32)`.
+    let has_own_type = |fields: &[Field]| signs(fields).iter().any(|it| !it.names.is_empty());
+    let changed =
+        (levels.iter()).filter(|it| it.positions() == Positions::Changed && has_own_type(&it.old));
+    gone.extend(changed.filter_map(|it| order_mark(&it.old)));
+    for order in levels.iter().filter_map(|it| order_mark(&it.new)) {
+        gone.remove(&order);
+    }
 }
 
 /// What an unnamed field can be known by.

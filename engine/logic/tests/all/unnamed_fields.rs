@@ -4,7 +4,7 @@ use crate::older_clients::release;
 use crate::random_releases::Built;
 use crate::rig::{Rig, assert_mentions, native};
 use worldkeep_logic::{Logic, Module};
-use worldkeep_schema::Codec;
+use worldkeep_schema::{Codec, Crossing, Schema};
 
 /// Each has its two types in a row, a timer, an argument and a result.
 macro_rules! offers {
@@ -207,15 +207,57 @@ fn a_wrapper_may_widen_to_the_type_that_its_neighbour_had() {
     assert!(plan.consent_needed().is_empty(), "{plan}");
 }
 
+/// Whether a client with these types can read `shop`, call `buy` and call `quote`.
+fn usable(own: &Schema, rig: &Rig) -> [bool; 3] {
+    let worlds = rig.world.schema();
+    let (shop, own_row) = (&worlds.tables[0], own.tables[0].row_type());
+    let rows = Crossing::Reading(&shop.gone).recode(&shop.row_type(), &own_row);
+    let call = |at: usize| worlds.calls[at].recodes_for(&own.calls[at].signature());
+    [rows.is_ok(), call(1).is_ok(), call(2).is_ok()]
+}
+
+#[test]
+fn an_older_client_is_stopped_after_consent_to_a_swap() {
+    for (first, second) in [
+        (&id_first::MODULE, &gold_first::MODULE),
+        (&plain_first::MODULE, &plain_last::MODULE),
+        (&amount_of_id::MODULE, &amount_of_gold::MODULE),
+        (&item_first::MODULE, &hero_first::MODULE),
+    ] {
+        let mut rig = stocked(native(first));
+        // The swap, a later publish, and a rollback.
+        for (running, other) in [(second, first), (second, first), (first, second)] {
+            rig.publish(native(running)).unwrap();
+            let own = running.describe().schema;
+            assert_eq!(usable(&other.describe().schema, &rig), [false; 3]);
+            assert_eq!(usable(&own, &rig), [true; 3]);
+            assert_eq!(usable(&own.without_rust_types(), &rig), [true; 3]);
+        }
+    }
+}
+
+#[test]
+fn the_plan_does_not_say_that_a_swap_stops_clients() {
+    let plan = stocked(native(&id_first::MODULE)).publish(native(&gold_first::MODULE));
+    let text = plan.unwrap().to_string();
+    assert_mentions(&text, "may go on using `buy` by position, with no error");
+    assert_mentions(&text, "#[was(\"1\")] (may mislead clients)");
+    assert!(
+        !text.contains("cannot call") && !text.contains("stops clients"),
+        "{text}"
+    );
+}
+
 /// Bindings have no wrappers, so those of the two releases are the same.
 #[test]
 #[should_panic(expected = "known issue")]
-fn an_older_client_is_stopped_after_consent_to_a_swap() {
-    let plan = stocked(native(&id_first::MODULE)).publish(native(&gold_first::MODULE));
-    let [own, worlds] = [id_first::MODULE.describe().schema, plan.unwrap().schema];
-    let recodes = worlds.calls[1].recodes_for(&own.calls[1].signature());
-    assert!(
-        recodes.is_err(),
+fn older_generated_bindings_are_stopped_after_consent_to_a_swap() {
+    let mut rig = stocked(native(&id_first::MODULE));
+    rig.publish(native(&gold_first::MODULE)).unwrap();
+    let own = id_first::MODULE.describe().schema.without_rust_types();
+    assert_eq!(
+        usable(&own, &rig),
+        [false; 3],
         "known issue: it sends its item as the price"
     );
 }

@@ -281,6 +281,20 @@ fn a_publish_ends_only_the_replays_of_the_tables_that_it_alters() {
 }
 
 #[test]
+fn a_former_order_of_unnamed_fields_reaches_those_who_hold_the_table() {
+    let mut tables = schema([numbers("shop", "id offer")]);
+    let mut stage = Stage::new(tables.clone());
+    stage.set(1, 0, "SELECT * FROM shop").unwrap();
+    tables.tables[0].gone = vec!["(game/ItemId, game/Gold)".into()];
+    stage.publish(Migration::new(&tables), |_| {});
+    let updates = stage.settle(1, |_| {});
+    let Some(Update::Snapshot { rows, .. }) = updates.last() else {
+        panic!("the client was not told");
+    };
+    assert_eq!(rows.shapes[0].gone, tables.tables[0].gone);
+}
+
+#[test]
 fn a_client_with_thousands_of_keys_catches_up_although_commits_never_pause() {
     let mut stage = Stage::new(schema([numbers("unit", "id x")]));
     stage.fill("unit", 5000, |n| row![n, 0]);
