@@ -2,6 +2,8 @@ using System;
 using System.Collections;
 using System.Collections.Generic;
 using System.Linq;
+using System.Runtime.CompilerServices;
+using System.Text;
 using System.Text.RegularExpressions;
 
 namespace Worldkeep.Tests
@@ -15,6 +17,7 @@ namespace Worldkeep.Tests
     internal static class Json
     {
         private static readonly Regex Token = new Regex(@"""(?:[^""\\]|\\.)*""|[\[\]{}]|[^\s,:\[\]{}]+");
+        private static readonly ConditionalWeakTable<WireType, Codec<object>> DynamicCodecs = new();
         private const long ExactMax = (1L << 53) - 1;
 
         public static object Parse(string text) =>
@@ -39,21 +42,48 @@ namespace Worldkeep.Tests
             }
         }
 
-        public static string Format(object json) => json switch
+        public static string Format(object json) => Write(new StringBuilder(), json).ToString();
+
+        // A transaction can have 100,000 rows, so no part is copied or goes through a regular expression.
+        private static StringBuilder Write(StringBuilder text, object json)
         {
-            null => "null",
-            bool flag => flag ? "true" : "false",
-            string or Enum or RequestId or Identity =>
-                $"\"{Regex.Replace(json.ToString(), @"[^ !#-\[\]-~]", odd => $"\\u{(int)odd.Value[0]:x4}")}\"",
-            JsonObject fields => $"{{{string.Join(",", fields.Select(field => $"{Format(field.Key)}:{Format(field.Value)}"))}}}",
-            IEnumerable items => $"[{string.Join(",", items.Cast<object>().Select(Format))}]",
-            double number => number.ToString("R"),
-            _ => json.ToString(),
-        };
+            string comma = "";
+            switch (json)
+            {
+                case null: return text.Append("null");
+                case bool flag: return text.Append(flag ? "true" : "false");
+                case string or Enum or RequestId or Identity:
+                    text.Append('"');
+                    foreach (char letter in json.ToString())
+                    {
+                        if (letter is < ' ' or > '~' or '"' or '\\') text.Append($"\\u{(int)letter:x4}");
+                        else text.Append(letter);
+                    }
+                    return text.Append('"');
+                case JsonObject fields:
+                    text.Append('{');
+                    foreach (var field in fields)
+                    {
+                        Write(Write(text.Append(comma), field.Key).Append(':'), field.Value);
+                        comma = ",";
+                    }
+                    return text.Append('}');
+                case IEnumerable items:
+                    text.Append('[');
+                    foreach (object item in items)
+                    {
+                        Write(text.Append(comma), item);
+                        comma = ",";
+                    }
+                    return text.Append(']');
+                case double number: return text.Append(number.ToString("R"));
+                default: return text.Append(json);
+            }
+        }
 
         /// <summary>As the HTTP API writes it, which is how the conformance scenarios do.</summary>
         public static object From<T>(Codec<T> codec, T value) =>
-            FromDynamic(Dynamic.CodecOf(codec.Type).Decode(codec.Encode(value)));
+            FromDynamic(DynamicCodecs.GetValue(codec.Type, Dynamic.CodecOf).Decode(codec.Encode(value)));
 
         public static T To<T>(Codec<T> codec, object json) =>
             codec.Decode(Dynamic.CodecOf(codec.Type).Encode(ToDynamic(codec.Type, json)));
