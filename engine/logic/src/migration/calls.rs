@@ -95,7 +95,8 @@ pub(super) fn plan(
     for old in &world.schema().calls {
         clients::plan_call(world, old, kept.get(&old.id), plan);
     }
-    reused_calls::plan(world, plan)
+    reused_calls::plan(world, plan);
+    Ok(())
 }
 
 fn new_id(plan: &mut Plan) -> Result<CallId, String> {

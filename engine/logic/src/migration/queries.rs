@@ -24,6 +24,11 @@ fn lost(table: &TableDef, name: &str) -> Fact {
     Fact::new("lost column ", text.as_bytes())
 }
 
+fn names_with_rivals(table: &TableDef) -> Vec<String> {
+    let marks = (table.gone.iter()).filter_map(|it| it.strip_prefix("rivals:")?.split_once(':'));
+    marks.map(|(name, _)| name.into()).collect()
+}
+
 pub(super) fn plan(world: &World, plan: &mut Plan) {
     let is_visible = |table: &TableDef| table.visibility != Visibility::Private;
     let new_schema = plan.schema.clone();
@@ -70,6 +75,17 @@ pub(super) fn plan(world: &World, plan: &mut Plan) {
             marked
                 .expect("a table that stays")
                 .set_rivals_for(name, &rivals);
+        }
+    }
+    // While it was private, a table could list other private ones.
+    let was_private = |id| world.schema().table(id).is_some_and(|it| !is_visible(it));
+    for table in &mut plan.schema.tables {
+        if is_visible(table) && was_private(table.id) {
+            for name in names_with_rivals(table) {
+                let mut rivals = table.rivals_for(&name);
+                rivals.retain(|&id| new_schema.table(id).is_some_and(is_visible));
+                table.set_rivals_for(&name, &rivals);
+            }
         }
     }
 }

@@ -6,24 +6,26 @@ use super::names::has_renamed_call;
 use worldkeep_schema::{Access, CallDef, Schema};
 use worldkeep_state::World;
 
-pub(super) fn plan(world: &World, plan: &mut Plan) -> Result<(), String> {
+pub(super) fn plan(world: &World, plan: &mut Plan) {
     // An earlier version of Worldkeep allowed it, so such clients are shipped, and a rollback must work.
     let allowed = |call: &CallDef| Fact::new("call name reused unsaid ", call.name.as_bytes());
     let running = unsaid_reuses(world, [world.schema(), &plan.schema]);
     plan.to_remember
         .extend(running.map(|(call, _)| allowed(call)));
-    for (call, renamed) in unsaid_reuses(world, [&plan.schema, world.schema()]) {
+    let schema = plan.schema.clone();
+    for (call, renamed) in unsaid_reuses(world, [&schema, world.schema()]) {
         let fact = allowed(call);
         if !plan.to_remember.contains(&fact) && !fact.is_remembered(world) {
-            return Err(format!(
+            // A rollback can look the same, and cannot add a `was`. So this only asks.
+            let text = format!(
                 "the call `{1}` needs #[call(was = \"{0}\")] for as long as another call has that \
-                 name; without it, older clients would reach the new `{0}`",
+                 name; without it, older clients may reach the new `{0}`",
                 call.name, renamed.name
-            ));
+            );
+            plan.mislead_clients(&call.name, text);
         }
     }
     mark_names(world, plan);
-    Ok(())
 }
 
 /// Each is a call, and one that had its name and could say so. Only that `was` makes the bindings of

@@ -147,11 +147,45 @@ fn a_call_says_that_it_had_a_name_for_as_long_as_another_has_it() {
         let mut rig = Rig::new(native(&buy::MODULE));
         rig.publish(native(&renamed::MODULE)).unwrap();
         rig.publish(native(between)).unwrap();
-        let refusal = rig.publish(native(&reused_later::MODULE)).unwrap_err();
-        assert_mentions(&refusal, "`pay` needs #[call(was = \"buy\")]");
+        let plan = rig.plan(&*native(&reused_later::MODULE)).unwrap();
+        assert!(plan.consent_needed().contains(&"clients:buy"), "{plan}");
+        assert_mentions(&plan.to_string(), "`pay` needs #[call(was = \"buy\")]");
         rig.publish(native(&reused::MODULE)).unwrap();
         rig.publish(native(&buy::MODULE)).unwrap();
     }
+}
+
+release! { on_trial, [], [Buy, BuyNew],
+    #[call] pub fn buy(cx: &Context) {}
+    #[call] pub fn buy_new(cx: &Context) {}
+}
+release! { promoted, [], [BuyOld, Buy],
+    #[call(was = "buy")] pub fn buy_old(cx: &Context) {}
+    #[call(was = "buy_new")] pub fn buy(cx: &Context) {}
+}
+
+#[test]
+fn a_reused_name_refuses_no_rollback_and_no_release_after_one() {
+    for releases in [
+        &[&on_trial::MODULE, &promoted::MODULE, &on_trial::MODULE][..],
+        &[
+            &buy::MODULE,
+            &renamed::MODULE,
+            &buy::MODULE,
+            &reused_later::MODULE,
+        ],
+    ] {
+        let calls = plan_of(releases).schema.calls;
+        assert!(calls.len() == 2 && calls.iter().all(|it| it.was.is_none()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_older_client_is_told_apart_after_consent_to_reuse_a_name_without_a_was() {
+    let schema = plan_of(&[&buy::MODULE, &renamed::MODULE, &reused_later::MODULE]).schema;
+    let former = schema.former_bearer(schema.call_named("buy").unwrap());
+    assert!(former.is_some(), "known issue: it reaches the new `buy`");
 }
 
 #[test]
@@ -334,4 +368,29 @@ fn a_readable_tables_new_column_does_not_hide_a_private_tables_from_a_service() 
         is_marked,
         "known issue: a service's `rank` may now be the member's"
     );
+}
+
+macro_rules! cheaters {
+    ($name:ident, $table:meta, $($columns:tt)*) => {
+        release! { $name, [Cheater, Guild, Hero], [],
+            #[table] pub struct Cheater { #[key] pub score: u32 }
+            #[table(public)] pub struct Guild { #[key] pub score: u32 }
+            #[$table] pub struct Hero { #[key] pub id: u32, $($columns)* }
+        }
+    };
+}
+
+cheaters!(unscored, table,);
+cheaters!(scored, table, #[default] pub score: u32);
+cheaters!(scored_in_public, table(public), #[default] pub score: u32);
+
+#[test]
+fn a_table_that_becomes_readable_lists_no_private_rival() {
+    let releases = [
+        &unscored::MODULE,
+        &scored::MODULE,
+        &scored_in_public::MODULE,
+    ];
+    let tables = plan_of(&releases).schema.tables;
+    assert_eq!(tables[2].rivals_for("score"), [tables[1].id]);
 }

@@ -1,0 +1,13 @@
+# A guest learned of a private table's column
+
+A model that tested the latest mends found it.
+
+**How it showed.** A private table gained a column and later became public. Its schema then gave the number of a private table with such a column.
+
+**Cause.** Private rivals were left out only when the column came or went.
+
+**Fix.** A table that becomes readable drops them from its lists.
+
+**Cost.** A service's query that names such a column without its table is no longer refused, as for any readable table.
+
+**Test.** `a_table_that_becomes_readable_lists_no_private_rival` in `engine/logic/tests/all/older_clients.rs`.
