@@ -22,7 +22,7 @@ Both stay. `remove-voter` is the operator's word for which story is true. The ma
 | Case | Verdict |
 | --- | --- |
 | A twin starts while the holder is unheard | The others cannot tell a silent holder from a dead one. But the holder can tell afterwards, and [now does](bugs/displaced-holder-is-told-to-empty-its-disk.md). If it is heard before the restarts end, the voters can tell too, and [now wait](bugs/voters-go-on-without-a-commit-they-heard-of.md). |
-| All disks go back | Every voter is in a state that it once had after a power cut. Edges, backups and clients can tell, and stop or start afresh. The voters cannot wait for their word, since none of them need exist. They could heed an edge that happens to call before the election, and do so [if one voter has kept running](bugs/voters-go-on-without-a-commit-they-heard-of.md). After all have restarted they do so only [beside a disk that has lost data](bugs/restarted-voters-ignore-an-edge.md), and that is a choice: `edge-outlives-rollback` requires that they serve unasked beside such an edge. They now report the loss. `an_edge_stops_rather_than_join_two_histories` holds what the edge does. |
+| All disks go back | Every voter is in a state that it once had after a power cut. Edges, backups and clients can tell, and stop or start afresh. The voters cannot wait for their word, since none of them need exist. They could heed an edge that happens to call before the election, and do so [if one voter has kept running](bugs/voters-go-on-without-a-commit-they-heard-of.md). After all have restarted they do so only [beside a disk that has lost data](bugs/restarted-voters-ignore-an-edge.md), and that is a choice: `edge-outlives-rollback` requires that they serve unasked beside such an edge. They then reported the loss, and [now wait for consent](bugs/old-pair-ignores-the-edge-after-a-failover.md). `an_edge_stops_rather_than_join_two_histories` holds what the edge does. |
 | `remove-voter` or `accept-loss` gives up calls | Both need `--accept-risk`, and `after_two_lost_disks_an_operator_can_go_on_from_the_survivor` holds the wait before it. What a node can get wrong is the advice, and one such case is [mended](bugs/upgraded-voter-passes-for-a-newcomer.md). |
 | A very old disk and configuration join two replaced machines | Those three disks and their configurations are a whole cluster of an earlier day, so this is all disks going back. A successor that reaches voter 3 passes on the roster, but that came too late and [did not stop the other two](bugs/replaced-pair-serves-an-old-world.md). It now does. |
 | 0.1.0 lost a last segment, or ended a backup early | The files are those of a shorter log, byte for byte. One such disk is mended by the restart rule, as any old one is. |

@@ -1,4 +1,4 @@
-# Four tests of the SDKs depended on the clock
+# Three tests of the SDKs depended on the clock
 
 Looked into by a model that checked the SDKs' tests for failures on a busy machine.
 
@@ -8,5 +8,6 @@ seemed to have heard the node. An experiment bears that out: with no gap 1,101 o
 **Two C# tests** would fail if the machine paused for a second: `ACallIsSentByASchemaThatComesBehindAFullBacklog` and `OnlyAnUnreadOutcomeWithALabelOutlasts256LaterCalls`. They showed when the SDK's clock ran 1,000 times as fast.
 Both now stop that clock, and no assertion changed. Three more failed at that speed. By reading they meet the limits of 15 or 90 s, and were left.
 
-**`poll_does_not_wait_for_a_stalled_uplink`** failed if a poll took 500 ms, for whatever reason. The uplink now passes next to nothing until the game has played over 800 more frames, so a poll that waits for it hangs.
-Its calls are shorter: my first version kept the long ones, which filled the window first, and it passed without the fix. The test also checks that the socket became full, which the old one did not. A wait with a timeout shows in the kernel's count of the thread's sleeps. One that happens only once, and ends by itself, would now pass.
+**Still timed.** `poll_does_not_wait_for_a_stalled_uplink` fails if a poll takes 500 ms, for whatever reason.
+
+An untimed `poll_does_not_wait_for_a_stalled_uplink` was tried and taken back. A model that checked it found that a single long wait would pass.
