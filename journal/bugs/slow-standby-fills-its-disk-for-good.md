@@ -23,7 +23,7 @@ That thread also measures the free space, so the figure was oldest when it matte
 
 **Fix.** The bound now counts all log since the newest saved checkpoint, that of earlier runs too. It holds while any work is under way that will free log. Entries are subtracted from the free space as they come. A primary in that state hands over.
 
-A disk that is full anyway now has a way back:
+A way back for a disk that is full anyway was built, and [taken out again](standby-without-a-checkpoint-looks-healthy.md):
 
 | Option | Outcome |
 | --- | --- |
@@ -37,8 +37,8 @@ The first version kept the voter's own checkpoint, and failed on real nodes. The
 Now the checkpoint goes too, and that room serves for a segment that begins as an empty file.
 Seed 907 of the simulator then showed a voter giving up its copy for a disk that was full for two seconds. It now waits for 20, which is longer than the simulator's faults last.
 
-**Left.** Such a file goes only once both other voters have a checkpoint past its end, which in a quiet world can take long.
+**Left.** A disk that is full anyway needs room from an operator.
 
-**Cost.** A voter's answers name its checkpoint. If both standbys are short of room and slow to save, commits wait for their checkpoints.
+**Cost.** If both standbys are short of room and slow to save, commits wait for their checkpoints.
 
-**Tests.** `a_node_whose_checkpoints_hang_keeps_room_for_the_next` and the six after it.
+**Tests.** `a_node_whose_checkpoints_hang_keeps_room_for_the_next` and the one after it.

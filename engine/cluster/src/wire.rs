@@ -351,8 +351,6 @@ pub(crate) struct RestartAnswer {
     pub coming_roster: Added<Roster>,
     /// Files that it could not read may hold more than this says.
     pub may_hide_entries: Added<bool>,
-    /// Its newest, if that is not known to be damaged.
-    pub checkpoint: Added<WirePosition>,
 }
 
 /// Asks for the entries that follow `after`.

@@ -39,7 +39,6 @@ pub struct Background<D: Disk> {
     wanted_segment: Option<(u64, u64)>,
     /// That segment, unless there is no room for it.
     unprepared: Option<Unprepared<D>>,
-    accepts_empty_segment: bool,
     /// Whether long work waits for [`Job::Step`].
     is_stepping: bool,
     /// Whether the long work under way goes on by itself, since it was once allowed to.
@@ -79,7 +78,6 @@ impl<D: Disk> Background<D> {
             unverified: None,
             wanted_segment: None,
             unprepared: None,
-            accepts_empty_segment: false,
             is_stepping: false,
             is_hurried: false,
             backlog: VecDeque::new(),
@@ -358,7 +356,6 @@ impl<D: Disk> Background<D> {
             BackgroundChore::PrepareSegment { number, bytes } => {
                 self.wanted_segment = Some((number, bytes))
             }
-            BackgroundChore::AcceptEmptySegment => self.accepts_empty_segment = true,
             BackgroundChore::Seal(extent) => match segment::seal(&self.directory, extent) {
                 Err(error) if error.is_damage() => {}
                 result => result?,
@@ -395,15 +392,11 @@ impl<D: Disk> Background<D> {
 
     /// Does one step of it.
     fn prepare_segment(&mut self, output: &mut Output) -> Result<(), Error> {
-        let Some((number, mut bytes)) = self.wanted_segment else {
+        let Some((number, bytes)) = self.wanted_segment else {
             return Ok(());
         };
         let begun = match self.unprepared.take() {
             Some(segment) => Ok(segment),
-            None if self.accepts_empty_segment => {
-                bytes = 0;
-                Unprepared::begin(&self.directory, number, bytes)
-            }
             None if self.directory.free_bytes()? < bytes => return Ok(()),
             None => Unprepared::begin(&self.directory, number, bytes),
         };
@@ -412,7 +405,7 @@ impl<D: Disk> Background<D> {
         let fill = |segment: &mut Unprepared<D>| segment.fill(&self.directory, step_bytes);
         match begun.and_then(|mut segment| Ok((fill(&mut segment)?, segment))) {
             Ok((true, _)) => {
-                (self.wanted_segment, self.accepts_empty_segment) = (None, false);
+                self.wanted_segment = None;
                 output.tell_log(LogChore::SegmentReady { bytes });
             }
             Ok((false, segment)) => self.unprepared = Some(segment),

@@ -157,10 +157,6 @@ pub enum Job {
     Prune {
         through: u64,
     },
-    /// Prunes as if a checkpoint had been saved at this index. Until one is, a start finds the log damaged.
-    DropUnsaved {
-        through: u64,
-    },
 
     /// Starts a checkpoint, taken here or sent by a peer. An unfinished one is abandoned.
     BeginCheckpoint {
@@ -209,7 +205,6 @@ impl Job {
             | Job::Sync { .. }
             | Job::Read { .. }
             | Job::Prune { .. }
-            | Job::DropUnsaved { .. }
             | Job::Upkeep(Upkeep(Chore::ForLog(_))) => Lane::Log,
             Job::BeginCheckpoint { .. }
             | Job::RushCheckpoint
@@ -319,8 +314,6 @@ pub(crate) enum LogChore {
 
 #[derive(Clone, Debug)]
 pub(crate) enum BackgroundChore {
-    /// The next segment is needed to make room, so it may be an empty file that grows.
-    AcceptEmptySegment,
     PrepareSegment {
         number: u64,
         bytes: u64,

@@ -133,26 +133,6 @@ impl Checkpoints {
         }
     }
 
-    /// If the disk has proved too full for another, withdraws the newest, which is to be pruned with the
-    /// log `through` that index. Returns whether it did.
-    pub fn give_up_for_room(&mut self, cx: &mut Context, store: &VoterStore, through: u64) -> bool {
-        // A checkpoint is finished only once the log before it is synced.
-        let log_lacks_room = store.is_stalled(cx) && store.free_bytes < self.interval_bytes(cx);
-        let is_stuck = match &self.writing {
-            None => self.has_failed || log_lacks_room,
-            Some(it) => {
-                log_lacks_room && it.is_own && !matches!(it.source, CheckpointSource::Finishing)
-            }
-        };
-        let Some(newest) = self.position().filter(|it| is_stuck && it.index < through) else {
-            return false;
-        };
-        self.abandon(cx);
-        self.damaged(newest);
-        (self.previous, self.not_before, self.has_failed) = (None, cx.now, false);
-        true
-    }
-
     /// A checkpoint that has failed may fit now.
     pub fn files_deleted(&mut self, cx: &Context) {
         self.not_before = self.not_before.min(cx.now);

@@ -94,9 +94,6 @@ impl Voter {
             return Ok(());
         };
         self.heard_at.insert(from, cx.now);
-        if let Message::Answer(answer) = &message {
-            self.note_saved_elsewhere(cx, from, answer);
-        }
         if let Phase::Spare(_) = self.phase {
             return self.hear_as_spare(cx, from, message, payload);
         }
@@ -353,7 +350,6 @@ impl Voter {
                     word: self.reported_commit.to_tell(&self.store),
                     coming_roster: Added(self.store.coming_roster()),
                     may_hide_entries: Added(Some(self.store.may_hide_entries())),
-                    checkpoint: Added(self.checkpoints.manifest(cx).map(|it| it.position)),
                 }),
             );
         }

@@ -111,10 +111,6 @@ pub(crate) struct Voter {
     in_touch_at: Moment,
     disk_full: bool,
     disks_spent: bool,
-    saved_elsewhere: BTreeMap<VoterId, unsaved_log::SavedElsewhere>,
-    /// Its own commits are then applied even before the restart rule, which may need the room.
-    may_drop_log: bool,
-    had_room_at: Moment,
     next_space_check: Moment,
 
     contacts: Contacts,
@@ -238,9 +234,6 @@ impl Voter {
             in_touch_at: cx.clock().now,
             disk_full: false,
             disks_spent: false,
-            saved_elsewhere: BTreeMap::new(),
-            may_drop_log: false,
-            had_room_at: cx.now,
             next_space_check: cx.now,
             contacts,
             absences: Default::default(),
@@ -373,9 +366,7 @@ impl Voter {
         let checkpointed = self.checkpoints.position().unwrap_or_default().index;
         match &self.phase {
             Phase::Running(consensus) => consensus.raft_core().commit(),
-            Phase::Recovering(recovery) if !recovery.shows_commits() && !self.may_drop_log => {
-                checkpointed
-            }
+            Phase::Recovering(recovery) if !recovery.shows_commits() => checkpointed,
             Phase::Recovering(_) | Phase::Spare(_) => {
                 checkpointed.max(self.store.committed().index)
             }
@@ -422,7 +413,6 @@ impl Voter {
         self.feed_edges(cx);
         self.serve_voters(cx);
         self.ask_newcomer(cx);
-        self.make_room(cx);
         self.repair(cx);
         self.keep_disk(cx);
         self.store.flush(cx);

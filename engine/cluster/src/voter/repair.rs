@@ -70,10 +70,6 @@ impl Repairs {
         self.prune_through.insert(position.index);
     }
 
-    pub fn log_dropped(&mut self, through: u64) {
-        self.prune_through.insert(through);
-    }
-
     pub fn scrubbed(&mut self, cx: &mut Context, bytes: u64, is_pass_finished: bool) {
         cx.counters.scrubbed_bytes += bytes;
         if is_pass_finished {

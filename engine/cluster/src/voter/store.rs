@@ -489,13 +489,6 @@ impl VoterStore {
         self.delete_pruned(cx);
     }
 
-    /// Prunes entries that no checkpoint of this disk covers.
-    pub fn drop_unsaved(&mut self, cx: &mut Context, through: u64) {
-        self.log.prune(through);
-        self.unsaved.forget_through(through);
-        cx.disk(Job::DropUnsaved { through });
-    }
-
     fn delete_pruned(&mut self, cx: &mut Context) {
         if !self.is_in_doubt()
             && let Some(through) = self.prune_due.take()

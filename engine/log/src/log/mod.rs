@@ -169,7 +169,6 @@ impl<D: Disk> Log<D> {
                 Job::Prune { through } => {
                     self.prune_allowed = self.prune_allowed.max(Some(through))
                 }
-                Job::DropUnsaved { through } => self.drop_unsaved(through, output),
                 Job::Upkeep(Upkeep(Chore::ForLog(chore))) => self.note(chore, output),
                 other => panic!("the log lane was given {other:?}"),
             }
@@ -207,17 +206,6 @@ impl<D: Disk> Log<D> {
         if segment > self.unwanted && segment >= self.content.segments[0].number {
             output.done.push(Done::SegmentDamaged { finding });
             self.give_up_segments(segment);
-        }
-    }
-
-    /// If the background lane was slow, nearly all of the log is in the active segment.
-    fn drop_unsaved(&mut self, through: u64, output: &mut Output) {
-        self.prune_allowed = self.prune_allowed.max(Some(through));
-        self.content.checkpoint_index = self.content.checkpoint_index.max(through);
-        let last = self.content.index.get(through);
-        if last.is_some_and(|slot| slot.segment == self.active.number) {
-            self.give_up_segments(self.active.number);
-            output.tell_background(BackgroundChore::AcceptEmptySegment);
         }
     }
 
