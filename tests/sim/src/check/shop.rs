@@ -66,6 +66,10 @@ impl Shop {
     pub fn roll_back(&mut self, kept: &Model) {
         (self.attempts).retain(|order, _| kept.orders.contains_key(order));
         // Each primary from now on is a later one, though its term may be lower.
-        self.terms.values_mut().for_each(|term| *term = 0);
+        for (order, term) in &mut self.terms {
+            if kept.orders.get(order) == Some(&false) {
+                *term = 0;
+            }
+        }
     }
 }
