@@ -2,8 +2,14 @@
 
 **Found by** a model that tested the mends of `import`.
 
-**How it showed.** Two CSV files with byte order marks and quoted cells were joined. The second header was stored as a row.
+**How it showed.** Two CSV files with byte order marks and quoted cells were joined. The second header was stored as a row. If it had its columns in
+another order, the values below it changed places too. Joined files of PostgreSQL's text format did the same.
 
-**Cause,** by reading. Only the first mark is stripped, so the second header's first cell counts as unquoted, and differs.
+**Cause.** A second header was known only if it equalled the first in order, spelling and quotes. A mark before a quote also made its cell count as bare.
 
-**Not mended,** for want of time. Its script in `tests/known-issues/data` is expected to fail.
+**Fix.** A line is a header if its cells name several of the table's columns, each once, in any spelling and order. A real row of that kind is marked by
+quoting only one cell. A mark at the start of any other line is refused too, unless quotes or an origin show that it is text. With one column, only the
+very same heading or a marked one counts, because word lists are common. Such a list that has its own heading is ambiguous, and the error says how to mark it.
+
+**Test.** `joined_files_are_refused` joins random tables as six programs write them, and `stray_lines_do_not_become_rows_of_texts` has two more
+cases. Both failed before the fix.

@@ -3,14 +3,17 @@
 use anyhow::{Result, bail};
 
 use super::dialect::Origin;
+use super::file::letters;
 use super::records::Cell;
 
 /// Joined files each bring their own.
 const BYTE_ORDER_MARK: char = '\u{feff}';
 
+/// `columns` are the [`letters`] of the table's columns.
 pub fn check(
     cells: &[Cell<'_>],
     headings: &[Cell<'_>],
+    columns: &[String],
     is_first: bool,
     origin: Option<Origin>,
 ) -> Result<()> {
@@ -22,12 +25,23 @@ pub fn check(
     if is_bare && matches!(cells, [only] if is_count(&only.text)) {
         bail!("it may be a count of the rows; {ADVICE}");
     }
-    let is_vouched_for = matches!(origin, Some(Origin::Export | Origin::CopyText))
-        && !cells[0].text.starts_with(BYTE_ORDER_MARK);
-    if !is_vouched_for && repeats(cells, headings) {
+    let after_mark = cells[0].text.strip_prefix(BYTE_ORDER_MARK);
+    let is_vouched_for = origin == Some(Origin::Export) && after_mark.is_none();
+    if !is_vouched_for && repeats(cells, headings, columns) {
+        let advice = match (origin, names(headings).count()) {
+            (Some(Origin::CopyText), _) => "write the table as CSV or JSON",
+            (_, 1) => "put only one of the two in quotes, or give --origin export for an export",
+            _ => "put only one of its cells in quotes, or give --origin export for an export",
+        };
         bail!(
-            "it repeats the headings; delete it, or if it is a row, put only one of the two in \
-             quotes, or give --origin export for an export"
+            "it repeats the headings; import joined files one by one, or if it is a row, {advice}"
+        );
+    }
+    // No program writes a text that has a quote without quotes around it.
+    if !cells[0].is_quoted && after_mark.is_some_and(|it| origin.is_none() || it.starts_with('"')) {
+        bail!(
+            "it starts with a byte order mark, as a joined file does; delete the mark, or if it is \
+             part of a text, put that cell in quotes"
         );
     }
     Ok(())
@@ -48,13 +62,34 @@ fn is_count(text: &str) -> bool {
     })
 }
 
-/// Two exports may differ in the marks that follow their columns' names.
-fn repeats(cells: &[Cell<'_>], headings: &[Cell<'_>]) -> bool {
-    let mut names = (headings.iter().enumerate()).filter(|(_, it)| !it.text.starts_with('('));
-    names.all(|(place, heading)| {
-        cells.get(place).is_some_and(|cell| {
-            cell.is_quoted == heading.is_quoted
-                && cell.text.trim_start_matches(BYTE_ORDER_MARK).trim() == heading.text.trim()
-        })
-    })
+/// Another program may spell, order and quote its headings otherwise, or leave out other columns.
+fn repeats(cells: &[Cell<'_>], headings: &[Cell<'_>], columns: &[String]) -> bool {
+    let mut seen = Vec::new();
+    for name in names(cells).map(|it| letters(it.0)) {
+        if seen.contains(&name) || !columns.contains(&name) {
+            return false;
+        }
+        seen.push(name);
+    }
+    let quotes = |line| names(line).map(|it| it.1);
+    let has_mark = cells[0].text.starts_with(BYTE_ORDER_MARK);
+    match seen.len() {
+        0 => false,
+        // A list of words may well have its heading among them.
+        1 => names(headings).count() == 1 && (has_mark || names(cells).eq(names(headings))),
+        count => {
+            let quoted = quotes(cells).filter(|&it| it).count();
+            has_mark || [0, count].contains(&quoted) || quotes(cells).eq(quotes(headings))
+        }
+    }
+}
+
+/// The cells that may name columns, unlike an export's marks, and whether each is in quotes.
+fn names<'a>(cells: &'a [Cell<'a>]) -> impl Iterator<Item = (&'a str, bool)> {
+    let names = cells.iter().map(|cell| {
+        let after_mark = cell.text.strip_prefix(BYTE_ORDER_MARK);
+        let name = after_mark.map_or(&*cell.text, |it| it.trim_matches('"'));
+        (name.trim(), cell.is_quoted)
+    });
+    names.filter(|(name, _)| !name.is_empty() && !name.starts_with('('))
 }

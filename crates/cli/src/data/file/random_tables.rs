@@ -221,3 +221,32 @@ fn a_databases_only_null_in_lowercase_is_a_text() {
     );
     assert_eq!(table.row_type().json_of(&rows.unwrap()[0].1)["a"], "null");
 }
+
+#[test]
+fn joined_files_are_refused() {
+    use Writer::*;
+    let writers = [Psql, PgAdmin, Workbench, Copy, SpaceAfterComma, Export];
+    for seed in 0..4000 {
+        let rng = &mut Rng::with_seed(seed);
+        let (table, rows) = random_table(rng);
+        let (early, late) = rows.split_at(rng.usize(..rows.len()));
+        let (first, mut reordered) = (rng.choice(writers).unwrap(), table.clone());
+        rng.shuffle(&mut reordered.columns);
+        // In a single column, other quotes are how a user marks a row that equals the heading.
+        let second = match table.columns.len() {
+            1 => first,
+            _ => rng.choice(writers).unwrap(),
+        };
+        let mark = rng.choice(["", "\u{feff}"]).unwrap();
+        let file = [first.file(&table, early), second.file(&reordered, late)]
+            .map(|part| format!("{mark}{}", part.trim_start_matches(mark)))
+            .concat();
+        // An export may have any row, so this origin vouches for all that lack the mark.
+        let is_vouched_for = matches!(first, Export) && file.matches('\u{feff}').count() == 1;
+        let named = Origin::from_str(first.origin(), false).ok();
+        for origin in [None, named.filter(|_| !is_vouched_for)] {
+            let read = read(file.as_bytes(), &table, Default::default(), origin);
+            assert!(read.is_err(), "{origin:?} reads {file:?}");
+        }
+    }
+}

@@ -408,6 +408,8 @@ fn stray_lines_do_not_become_rows_of_texts() {
         (one, "word\na\n(1 row)\n", "row 3: it may be a count"),
         (two, "word,text\na,b\nword,text\nc,d\n", "row 3: it repeats"),
         (one, "\"word\"\n\"a\"\n\"word\"\n", "row 3: it repeats"),
+        (two, "word,text\na,b\nText,Word\nd,c\n", "row 3: it repeats"),
+        (one, "word\na\n\u{feff}\"b\"\n", "row 3: it starts with"),
     ] {
         for origin in [None, Some(Origin::Typed), Some(Origin::Database)] {
             let error = count_texts(columns, text, origin).unwrap_err();
@@ -427,6 +429,8 @@ fn texts_that_resemble_stray_lines_can_be_imported() {
         (one, "word\n:-\n---\nWord\n", None),
         (one, "word\n'---\nword\n'(1 row)\n", Some(Origin::Export)),
         (two, "word,text\n---,a\nword,b\n(1 row),text\n", None),
+        (two, "word,text\n\"word\",text\ntext,text\nWord,(a)\n", None),
+        (one, "word\na\n\u{feff}b\nc\n", Some(Origin::Elsewhere)),
     ] {
         assert_eq!(count_texts(columns, text, origin), Ok(3), "{text}");
     }
