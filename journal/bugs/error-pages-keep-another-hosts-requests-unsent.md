@@ -11,4 +11,4 @@
 **What failed.** The first mend gave each host's search a thread. A model that tested it found that no allowance counted those: ten hosts that answered at once
 stopped voters under `ulimit -v` (`answers-of-many-hosts-kill-voters-under-ulimit`).
 
-**Test.** `the_search_for_secrets_does_not_hold_the_thread_that_sends`.
+**Tests.** `the_search_for_secrets_does_not_hold_the_thread_that_sends`, and through the whole sender `an_attempt_gives_way_while_its_answer_is_searched`.

@@ -68,6 +68,7 @@ async fn answer(mut stream: TcpStream) -> Option<()> {
                 "a: b\r\n".repeat(1000) + " folded\r\n",
                 String::new(),
             ),
+            "escapes" => ("503", String::new(), ESCAPES.repeat(5_000)),
             "large" => ("503", String::new(), "x".repeat(300_000)),
             status => (status, "location: /\r\n".into(), String::new()),
         };
@@ -222,6 +223,25 @@ async fn the_search_for_secrets_does_not_hold_the_thread_that_sends() {
         turns += 1;
     }
     // Three kinds of escapes in three layers make 40 readings.
+    assert!(turns >= 39, "{turns}");
+}
+
+#[tokio::test]
+async fn an_attempt_gives_way_while_its_answer_is_searched() {
+    let secret = worldkeep_config::SecretSource::Env("PATH".into());
+    let address = service(usize::MAX);
+    let settings = OutgoingHost {
+        host: format!("http://{address}"),
+        secrets: [("KEY".into(), secret)].into(),
+        ..OutgoingHost::default()
+    };
+    let host = Host::new(&settings, Resolver::new(move |_| Ok(vec![address]))).unwrap();
+    let (mut attempt, mut turns) = (std::pin::pin!(ask(&host, "GET", "escapes", 0)), 0);
+    let counted = std::future::poll_fn(|context| {
+        turns += 1;
+        attempt.as_mut().poll(context)
+    });
+    assert_eq!(counted.await.unwrap().status, 503);
     assert!(turns >= 39, "{turns}");
 }
 

@@ -4,6 +4,8 @@ set -eu
 [ -n "${HAS_OWN_NETWORK:-}" ] || HAS_OWN_NETWORK=1 exec unshare --net sh -c 'ip link set lo up || exit 2; exec "$0"' "$0"
 checkout=$PWD work=$(mktemp -d) status=2 started=()
 finish() {
+    # A crash would cause the same symptoms.
+    for node in "${started[@]}"; do kill -0 "$node" || status=2; done
     [ ${#started[@]} = 0 ] || { kill -9 "${started[@]}"; wait "${started[@]}"; } 2>/dev/null || true
     cd "$checkout" && rm -rf "$work"
     exit $status
