@@ -6,10 +6,12 @@
 //! data on its own time.
 //!
 //! A rebuild overwrites the old data, and so also takes the copy that would undo it. If there is no
-//! room for that, it runs in a new instance, where it takes no more than the first build did.
+//! room for that, it runs in a new instance, where it takes no more than the first build did. So does
+//! a large one, which could not be [measured](crate::build_meter) otherwise.
 
 use crate::fault::Fault;
 use crate::limits::{PAST_DEADLINE, PAST_MEMORY};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::{TableId, Timestamp};
 use worldkeep_state::{Table, Transaction, World};
@@ -20,6 +22,9 @@ pub(crate) const KINDS_MAX: u32 = 256;
 /// A build may lack memory for what else the module holds, or time on a slow machine. Each new try
 /// can hold all calls for seconds.
 const RETRY_PAUSE: Duration = Duration::from_secs(60);
+
+/// The tables that a build has read, with their checksums.
+pub(crate) type Sources = Vec<(TableId, u64)>;
 
 /// One kind of derived data.
 #[derive(Clone)]
@@ -44,8 +49,14 @@ pub(crate) struct Derivations {
     held_before_build: usize,
     /// Whether the last build replaced any of those.
     is_rebuild: bool,
-    /// The tables that a build under way has read, with their checksums.
-    sources: Option<Vec<(TableId, u64)>>,
+    /// Those of them that the build under way must not replace. It is stopped when it tries.
+    large: Vec<u32>,
+    /// When each kind's first build may next have a new instance.
+    next_starts: BTreeMap<u32, Timestamp>,
+    /// What the entry under way has begun to build, in order.
+    pub built_by_entry: Vec<u32>,
+    /// Those of the build under way.
+    pub sources: Option<Sources>,
     /// A build would fail again on the same tables, and take as long to do so.
     failed: Vec<Failed>,
     /// The `until` of the failure that the build under way has met.
@@ -54,7 +65,7 @@ pub(crate) struct Derivations {
 
 struct Failed {
     position: u32,
-    sources: Vec<(TableId, u64)>,
+    sources: Sources,
     fault: Fault,
     /// Set if the tables alone are not to blame.
     until: Option<Timestamp>,
@@ -105,28 +116,45 @@ impl Derivations {
                 Some(place) => self.is_rebuild |= place < self.held_before_build,
                 None => self.held.push(kind.position),
             }
-            return Ok(());
+            if !self.built_by_entry.contains(&kind.position) {
+                self.built_by_entry.push(kind.position);
+            }
+            return match self.large.contains(&kind.position) {
+                true => Err(Fault::Restart),
+                false => Ok(()),
+            };
         }
         self.wanted = Some(kind);
         Err(Fault::Restart)
     }
 
-    pub fn begin_build(&mut self, kind: &DerivedKind) {
+    pub fn begin_build(&mut self, kind: &DerivedKind, is_large: impl Fn(u32) -> bool) {
+        self.large = Vec::from_iter(self.held.iter().copied().filter(|&it| is_large(it)));
         self.built_for_call.push(kind.position);
         self.failed.retain(|it| it.position != kind.position);
         (self.builds_freely, self.sources) = (true, Some(Vec::new()));
         (self.held_before_build, self.is_rebuild) = (self.held.len(), false);
     }
 
-    /// Whether a build that lacked memory is to run again in a new instance. A first build is not,
-    /// or two kinds that do not fit together would displace each other at every call.
-    pub fn start_anew(&mut self) -> bool {
-        if !self.is_rebuild || self.lost_for_call > 0 {
-            return false;
+    /// Whether a build that lacked memory is to run again in a new instance. A first build is only if its
+    /// kind has fitted before, and seldom, or two kinds that do not fit together would displace each other
+    /// at every call.
+    pub fn may_start_anew(&mut self, kind: &DerivedKind, has_fitted: bool, now: Timestamp) -> bool {
+        if self.is_rebuild && self.lost_for_call == 0 {
+            return true;
         }
+        let next = self.next_starts.entry(kind.position).or_insert(now);
+        let may_start = has_fitted && *next <= now;
+        if may_start {
+            *next = now + RETRY_PAUSE;
+        }
+        may_start
+    }
+
+    /// For a build that is to run again in a new instance.
+    pub fn start_anew(&mut self) {
         self.lost_for_call = self.built_for_call.len();
         self.held.clear();
-        true
     }
 
     /// For an instance that is given up between two builds.
@@ -143,6 +171,7 @@ impl Derivations {
         transaction: &Transaction<'_>,
     ) -> Result<(), Fault> {
         let sources = self.sources.take().unwrap_or_default();
+        self.large.clear();
         let mut until = self.inner_failure_ends.take();
         if built.is_err() {
             self.held.truncate(self.held_before_build);

@@ -1,6 +1,7 @@
 //! All of [`Logic`] that the two hosts share: ids, limits, the log and the checking of replies.
 
 use crate::bridge::{Binding, Bridge};
+use crate::build_meter::{BuildMeter, EntryMemory};
 use crate::chained_step::is_chained;
 use crate::derivations::{Derivations, DerivedKind, KINDS_MAX};
 use crate::fault::Fault;
@@ -46,10 +47,13 @@ pub(crate) trait Runtime: Send + 'static {
         false
     }
 
-    /// Comes between an entry that has built this kind of derived data and [`Runtime::keep`].
-    fn measure_build(&mut self, _position: u32) -> Option<BuildSize> {
+    /// Comes between an entry and [`Runtime::keep`].
+    fn entry_memory(&self) -> Option<EntryMemory> {
         None
     }
+
+    /// This much is never worth giving back, since the next build of that kind would take it again.
+    fn count_as_derived(&mut self, _position: u32, _bytes: usize) {}
 }
 
 pub(crate) struct Hosted<R> {
@@ -64,8 +68,7 @@ pub(crate) struct Hosted<R> {
     last_deadline: Duration,
     is_apart: bool,
     derivations: Derivations,
-    derived_kinds: Vec<String>,
-    builds: Vec<(String, BuildSize)>,
+    build_meter: BuildMeter,
     /// Whether the call under way has had a new instance for want of memory.
     has_started_anew: bool,
     /// Kept while a call starts again.
@@ -93,12 +96,12 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         .and_then(|reply| read_description(reply).map_err(CompileError::Module));
     runtime.reset();
     let description = description?;
+    let limits = ModuleLimits::of(&description).map_err(CompileError::Module)?;
     Ok(Box::new(Hosted {
-        limits: ModuleLimits::of(&description).map_err(CompileError::Module)?,
+        build_meter: BuildMeter::new(derived_kinds(&mut runtime)?, limits.deriving.memory_bytes),
+        limits,
         last_deadline: limits::CALL.time,
         description,
-        derived_kinds: derived_kinds(&mut runtime)?,
-        builds: Vec::new(),
         has_started_anew: false,
         runtime,
         binding,
@@ -150,7 +153,12 @@ impl<R: Runtime> Hosted<R> {
         kind: &DerivedKind,
         transaction: &mut Transaction<'_>,
     ) -> Result<(), Fault> {
-        self.derivations.begin_build(kind);
+        let instance_bytes = self.runtime.memory_bytes();
+        let is_large = |it| {
+            self.build_meter
+                .is_large(it, instance_bytes, transaction.world())
+        };
+        self.derivations.begin_build(kind, is_large);
         let mut bridge = Bridge::new(
             Some(transaction),
             &self.binding,
@@ -160,20 +168,31 @@ impl<R: Runtime> Hosted<R> {
         );
         bridge.has_own_find = true;
         let input = abi::Entry::Derive(kind.position).to_bytes();
-        let built = self.runtime.enter(&input, &mut bridge).map(drop);
-        if built.is_ok()
-            && let Some(size) = self.runtime.measure_build(kind.position)
-        {
-            self.builds.retain(|(name, _)| *name != kind.name);
-            self.builds.push((kind.name.clone(), size));
+        let mut built = self.runtime.enter(&input, &mut bridge).map(drop);
+        let kinds = std::mem::take(&mut self.derivations.built_by_entry);
+        if let Err(Fault::Restart) = built {
+            let inner = self.build_meter.inner_kinds(&kinds);
+            return self.derive_anew(&inner, kind, transaction);
+        }
+        if built.is_ok() {
+            match self.count_build(&kinds, instance_bytes == 0, transaction) {
+                Some(counted) => built = counted,
+                None => return self.derive_anew(&[], kind, transaction),
+            }
         }
         self.runtime.keep();
         let lacked_memory = matches!(&built, Err(Fault::Other(it)) if it == limits::NO_ROOM);
-        if lacked_memory && self.derivations.start_anew() {
-            self.log.forget_entry();
-            self.runtime.reset();
-            transaction.forget_module();
-            return self.derive(kind, transaction);
+        if lacked_memory && instance_bytes > 0 {
+            let world = transaction.world();
+            let has_fitted = kinds
+                .iter()
+                .any(|&it| self.build_meter.has_fitted(it, world));
+            if self
+                .derivations
+                .may_start_anew(kind, has_fitted, world.time())
+            {
+                return self.derive_anew(&[], kind, transaction);
+            }
         }
         // The call that needs the data fails in the same words, but in another place.
         if let Err(fault) = &built
@@ -183,6 +202,59 @@ impl<R: Runtime> Hosted<R> {
         }
         self.log.end_entry(|| &kind.name);
         self.derivations.end_build(kind, built, transaction)
+    }
+
+    /// The `inner` kinds are built first, so that a small kind does not pass for large by theirs.
+    fn derive_anew(
+        &mut self,
+        inner: &[DerivedKind],
+        kind: &DerivedKind,
+        transaction: &mut Transaction<'_>,
+    ) -> Result<(), Fault> {
+        self.derivations.start_anew();
+        self.log.forget_entry();
+        self.runtime.reset();
+        transaction.forget_module();
+        (inner.iter().chain([kind])).try_for_each(|it| self.derive(it, transaction))
+    }
+
+    /// Finds room for what the last entry has built, or undoes it. `None` if it could not be measured.
+    fn count_build(
+        &mut self,
+        kinds: &[u32],
+        is_new_instance: bool,
+        transaction: &mut Transaction<'_>,
+    ) -> Option<Result<(), Fault>> {
+        let (Some(memory), &[position, ref inner @ ..]) = (self.runtime.entry_memory(), kinds)
+        else {
+            return Some(Ok(()));
+        };
+        let (meter, world) = (&mut self.build_meter, transaction.world());
+        let sources = self
+            .derivations
+            .sources
+            .as_ref()
+            .expect("a build is under way");
+        let size = meter.measure((position, inner), sources, memory, is_new_instance, world)?;
+        // The sum may hold kinds that no call needs any more, which must not keep this one out.
+        let needed = meter
+            .total_with(position, &size, world)
+            .min(memory.total + memory.overwritten);
+        if size.own_mib > 0 && !transaction.has_room_for_derived(needed) {
+            self.runtime.undo();
+            return Some(Err(Fault::Other(limits::NO_ROOM.into())));
+        }
+        meter.note(position, size);
+        (self.runtime).count_as_derived(position, memory.grown + memory.overwritten);
+        Some(Ok(()))
+    }
+
+    #[cold]
+    fn count_builds_of_call(&mut self, has_succeeded: bool) {
+        let kinds = std::mem::take(&mut self.derivations.built_by_entry);
+        if has_succeeded && let Some(memory) = self.runtime.entry_memory() {
+            self.build_meter.estimate((kinds[0], &kinds[1..]), memory);
+        }
     }
 
     /// For an entry that lacked memory. Returns whether it is to run again in a new instance, where
@@ -256,6 +328,7 @@ impl<R: Runtime> Logic for Hosted<R> {
     fn reset(&mut self) {
         self.runtime.reset();
         self.derivations = Derivations::default();
+        self.build_meter.unrecorded.clear();
     }
 
     fn time_allowed(&self) -> Duration {
@@ -275,11 +348,11 @@ impl<R: Runtime> Logic for Hosted<R> {
     }
 
     fn derived_kinds(&self) -> &[String] {
-        &self.derived_kinds
+        &self.build_meter.kinds
     }
 
     fn take_builds(&mut self) -> Vec<(String, BuildSize)> {
-        std::mem::take(&mut self.builds)
+        std::mem::take(&mut self.build_meter.unrecorded)
     }
 
     fn take_back(&mut self) {
@@ -363,6 +436,9 @@ impl<R: Runtime> Logic for Hosted<R> {
         }
         let mut result =
             accepted.unwrap_or_else(|fault| Err(self.failure(fault, context, publishes)));
+        if !self.derivations.built_by_entry.is_empty() {
+            self.count_builds_of_call(result.is_ok());
+        }
         if result.is_err() {
             self.runtime.undo();
             if transaction.has_lacked_memory() && self.start_anew(transaction) {

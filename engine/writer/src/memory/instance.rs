@@ -45,7 +45,11 @@ impl Writer {
         }
         let (watch, now) = (&mut self.memory.instance_watch, self.ledger.now);
         watch.next_look = now + LOOK_PERIOD;
-        if logic.give_back_memory() {
+        let fills_the_world = self.ledger.world.is_filled_by_instance(limit);
+        if fills_the_world {
+            logic.reset();
+        }
+        if fills_the_world || logic.give_back_memory() {
             watch.pause = match now.since(watch.given_up_at) < 4 * watch.pause {
                 true => PAUSE_MAX.min(2 * watch.pause),
                 false => LOOK_PERIOD,
@@ -69,7 +73,7 @@ impl Writer {
         }
         let known = self.ledger.world.build_sizes();
         let mut sizes = known.clone();
-        (builds.iter()).for_each(|(kind, size)| sizes.set(kind, *size));
+        (builds.iter()).for_each(|(kind, size)| sizes.set(kind, size));
         sizes.keep_only(logic.derived_kinds());
         if sizes != known {
             let (transaction, batch) = self.ledger.begin();
