@@ -1,9 +1,18 @@
-# A listener drops a burst of purchases
+# A listener dropped a burst of purchases
 
-**Found by** a model that tested the mends of the SDKs.
+Found by a model that tested the mends of the SDKs.
 
 **How it showed.** A game with a logging listener made 300 labelled purchases, acknowledged between two blocking requests, and crashed. Only 45 were reported.
 
-**Cause,** by reading. `release_heard` lets outcomes go that only a listener has heard, so that a program which never polls does not stall.
+**Cause.** [An earlier fix](listener-takes-a-purchase-out-of-saves.md) kept an exception. When a stream was full, the last acknowledgement also counted for outcomes that only a listener had heard.
 
-**Not mended,** for want of time. Its script in `tests/known-issues/sdks` is expected to fail.
+**Fix.** The exception is gone. In a program that polls, a listener now takes an outcome only by saving or acknowledging when it hears it.
+
+**Cost.** A program may poll once, record in its listener, acknowledge elsewhere, and never poll again. Its calls now wait after 256 labelled or saved ones, until it polls or its listener acknowledges.
+It makes the same requests of the SDK as the game above, so one of the two had to give way.
+
+**A false lead.** The finder saw the script run for over 40 s without its listener, and suspected that a blocking `subscribe` hangs behind 300 calls. That variant passes in 25 s, its builds included.
+
+**The other SDKs**, by reading. TypeScript and C# release a labelled outcome only in `acknowledge`, once it is taken. C has no listener.
+
+**Test.** `each_purchase_of_a_burst_is_recorded_or_can_be_asked_for_after_a_crash_at_any_step` failed before the fix.

@@ -118,8 +118,6 @@ pub(crate) struct Calls {
     withholds: bool,
     /// Whether the outcomes that only a listener has heard count as unseen.
     awaits_poll: bool,
-    /// What `settled` was when the program last acknowledged.
-    settled_when_acknowledged: u64,
     /// Finished calls, in order, whose outcomes the program has yet to be handed. Saves keep them,
     /// and they are not acknowledged. It is empty unless the program acknowledges by hand.
     unseen: VecDeque<PendingCall>,
@@ -161,9 +159,11 @@ impl Calls {
     }
 
     pub fn acknowledge(&mut self, now: Moment) {
-        self.settled_when_acknowledged = self.settled;
         self.unseen.retain(|call| !call.is_taken(self.awaits_poll));
-        self.release(now, u64::MAX);
+        let unseen = BTreeSet::from_iter(self.unseen.iter().flat_map(|call| call.sequence));
+        (self.kept).release(now, |sequence| unseen.contains(&sequence));
+        self.acknowledged = self.acknowledged.max(self.releasable());
+        self.forgettable = self.forgettable.max(self.seen());
     }
 
     /// Nobody will ask for the outcomes up to here once the program has recorded those that it has had.
@@ -227,25 +227,6 @@ impl Calls {
         if let Some(call) = self.unseen.iter_mut().rfind(|call| call.ticket == ticket) {
             call.was_heard = true;
         }
-    }
-
-    /// A program that has its outcomes from a listener may never poll again. So before its calls
-    /// stall, its last acknowledgement counts for those too.
-    fn release_heard(&mut self, now: Moment) {
-        let (through, before) = (self.settled_when_acknowledged, self.unseen.len());
-        (self.unseen).retain(|call| !call.was_heard || call.sequence.is_none_or(|it| it > through));
-        if self.unseen.len() < before {
-            self.release(now, through);
-        }
-    }
-
-    fn release(&mut self, now: Moment, through: u64) {
-        let unseen = BTreeSet::from_iter(self.unseen.iter().flat_map(|call| call.sequence));
-        (self.kept).release(now, |sequence| {
-            sequence > through || unseen.contains(&sequence)
-        });
-        self.acknowledged = self.acknowledged.max(self.releasable().min(through));
-        self.forgettable = self.forgettable.max(self.seen().min(through));
     }
 
     /// Its `Finished` is about to go to a handler.
@@ -675,10 +656,7 @@ impl Calls {
         let waits = call.awaits_lookup() || call.expiry.awaits_clock(now, clock);
         let sequence = call.sequence.filter(|_| !waits)?;
         if !self.make_room_for(sequence) {
-            self.release_heard(now);
-            if !self.make_room_for(sequence) {
-                return None;
-            }
+            return None;
         }
         if let Some(discard) = self.kept.take_discard(self.acknowledged) {
             return Some(ClientMessage::Discard(discard));

@@ -2,7 +2,10 @@
 
 use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, schema};
+use crate::sockets::paying_node_with;
+use std::time::Duration;
 use worldkeep_client::protocol::ServerMessage;
+use worldkeep_client::schema::limits::REQUESTS_IN_FLIGHT_MAX;
 use worldkeep_client::schema::{Offset, Outcome, Type};
 use worldkeep_client::{Client, Config, Event, Saved};
 
@@ -108,5 +111,71 @@ fn a_purchase_is_recorded_once_after_a_crash_at_any_step() {
             let recorded = recorded_after_restart(&remains, acknowledged);
             assert_eq!(recorded, [(LABEL, Some(BOUGHT))], "{steps:?}");
         }
+    }
+}
+
+/// More than a stream has room for.
+const BURST: u64 = REQUESTS_IN_FLIGHT_MAX + 44;
+
+/// The game's listener only logs. It receives in blocking requests, and reads one outcome at a time.
+fn die_in_a_burst_after(steps: &[Step]) -> Remains {
+    let (mut game, _answers) = paying_node_with(1, |it| it.manual_acknowledge = true);
+    game.on_event(|_, _| {});
+    game.expect_polls();
+    game.wait_until(Client::is_synced).unwrap();
+    for label in 1..=BURST {
+        (game.client_mut().call_labelled(&Pay { amount: 1 }, label)).unwrap();
+    }
+    let (mut saved, mut recorded, mut read) = (game.client().save(), Vec::new(), Vec::new());
+    let mut without_room = (BURST - REQUESTS_IN_FLIGHT_MAX) as usize;
+    for step in [Step::Receive].iter().chain(steps) {
+        match step {
+            Step::Receive => {
+                (game.wait_until(|it| it.pending_calls() <= without_room)).unwrap();
+                game.flush(|_, event| panic!("{event:?}")).unwrap();
+            }
+            Step::Read => {
+                let before = read.len();
+                while read.len() == before {
+                    let note = |_: &mut Client, event: Event<'_>| {
+                        if let Event::Finished(call) = event {
+                            read.push((call.label, call.outcome.clone()));
+                        }
+                    };
+                    assert!(game.poll_within(Duration::ZERO, note).unwrap());
+                }
+            }
+            Step::Save => {
+                saved = game.client().save();
+                recorded.append(&mut read);
+            }
+            Step::Acknowledge if read.is_empty() => {
+                game.client_mut().acknowledge();
+                without_room = (BURST - REQUESTS_IN_FLIGHT_MAX) as usize - recorded.len();
+            }
+            Step::Acknowledge => {}
+        }
+    }
+    let mut harness = Harness::new(config());
+    std::mem::swap(&mut harness.client, game.client_mut());
+    harness.cut();
+    Remains {
+        saved,
+        recorded,
+        acknowledged: harness.greet().resume.unwrap().acknowledged,
+    }
+}
+
+#[test]
+fn each_purchase_of_a_burst_is_recorded_or_can_be_asked_for_after_a_crash_at_any_step() {
+    for number in 0..4_usize.pow(4) {
+        let steps = [0, 2, 4, 6].map(|shift| STEPS[number >> shift & 3]);
+        let remains = die_in_a_burst_after(&steps);
+        let saved = remains.saved.unwrap();
+        let recorded = remains.recorded.iter().map(|it| it.0);
+        let labels = recorded.chain(saved.requests.iter().map(|it| it.label));
+        assert!(labels.eq(1..=BURST), "{steps:?}");
+        let released = remains.acknowledged.max(saved.settled);
+        assert!(released <= remains.recorded.len() as u64, "{steps:?}");
     }
 }

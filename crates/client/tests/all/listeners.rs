@@ -68,6 +68,8 @@ fn a_program_with_a_listener_need_not_poll_to_keep_its_calls_going() {
         let (mut connection, _answers) = with_listener();
         if has_polled {
             connection.poll(Duration::ZERO, |_, _| {}).unwrap();
+            // Nothing else tells it from a listener that only logs.
+            connection.on_event(|client, _| client.acknowledge());
         }
         for _ in 0..200 {
             buy_three(&mut connection);
