@@ -1,6 +1,7 @@
 //! Outcomes that a handler has put in a queue, such as an engine's messages, for the game to read later.
 
 use crate::Finished;
+use std::cell::Cell;
 use std::ops::{Deref, RangeInclusive};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -14,6 +15,26 @@ use std::thread::{self, ThreadId};
 pub struct QueuedOutcome {
     finished: Finished,
     reads: Arc<Reads>,
+}
+
+thread_local! {
+    /// How many readers have ended on this thread, and how many outcomes it has read.
+    static READER: Cell<u64> = const { Cell::new(0) };
+    static READS: Cell<u64> = const { Cell::new(0) };
+}
+
+impl QueuedOutcome {
+    /// For an engine whose readers take turns on a thread. Once `read` has returned, the thread's saves
+    /// no longer go by the place where it stopped.
+    pub fn as_one_reader<T>(read: impl FnOnce() -> T) -> T {
+        let before = READS.get();
+        let result = read();
+        // Otherwise the place may be that of a reader which has called this one.
+        if READS.get() > before {
+            READER.set(READER.get() + 1);
+        }
+        result
+    }
 }
 
 impl Deref for QueuedOutcome {
@@ -35,22 +56,26 @@ struct Reads {
 #[derive(Default)]
 struct Readers {
     newest_ticket: u64,
-    /// The threads that are partway through the queue, with the tickets that each has yet to come to.
-    partway: Vec<(ThreadId, RangeInclusive<u64>)>,
+    /// The threads that are partway through the queue, each with its [`READER`] and the tickets that it has yet
+    /// to come to.
+    partway: Vec<(ThreadId, u64, RangeInclusive<u64>)>,
 }
 
 impl Readers {
     fn note_read(&mut self, ticket: u64) {
         let own = thread::current().id();
-        self.partway.retain(|(reader, _)| *reader != own);
+        READS.set(READS.get() + 1);
+        self.partway.retain(|(thread, ..)| *thread != own);
         if ticket < self.newest_ticket {
-            self.partway.push((own, ticket + 1..=self.newest_ticket));
+            self.partway
+                .push((own, READER.get(), ticket + 1..=self.newest_ticket));
         }
     }
 
     fn is_ahead_of_this_thread(&self, ticket: u64) -> bool {
-        let own = thread::current().id();
-        (self.partway.iter()).any(|(reader, ahead)| *reader == own && ahead.contains(&ticket))
+        let own = (thread::current().id(), READER.get());
+        (self.partway.iter())
+            .any(|(thread, reader, ahead)| (*thread, *reader) == own && ahead.contains(&ticket))
     }
 }
 
