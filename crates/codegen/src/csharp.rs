@@ -105,23 +105,31 @@ fn byte_array(bytes: &[u8]) -> String {
 }
 
 fn declare_fields(names: &Names, fields: &[Field], members: &[String]) -> Vec<String> {
-    let declare = |(field, member): (&Field, &String)| {
+    let (mut plain, mut properties) = (Vec::new(), Vec::new());
+    for (field, member) in fields.iter().zip(members) {
         let ty = spell(names, &field.ty);
         let Some(default) = default_of_property(field).map(byte_array) else {
-            return format!("public {ty} {member};");
+            plain.push(format!("public {ty} {member};"));
+            continue;
         };
-        let (given, codec) = (format!("given{member}"), describe(names, &field.ty));
-        // The default is stored once it is read, so that a change to its elements is not lost.
+        let codec = describe(names, &field.ty);
         let accessors = [
-            format!(
-                "get => {given}.HasValue ? {given}.Value : this.{member} = {codec}.Decode({default});"
-            ),
-            format!("set => {given} = new Sdk::Option<{ty}>(value);"),
+            format!("get => given{member}.Read();"),
+            format!("set => given{member} = new(value);"),
         ];
-        let property = block(&format!("public {ty} {member}"), accessors);
-        format!("internal Sdk::Option<{ty}> {given};\n{property}")
-    };
-    fields.iter().zip(members).map(declare).collect()
+        let parts = [
+            format!("public Sdk::Codec<{ty}> Codec => {codec};"),
+            format!("public byte[] Encoded => {default};"),
+        ];
+        let head = format!("internal struct default{member} : Sdk::IDefault<{ty}>");
+        properties.extend([
+            block(&format!("public {ty} {member}"), accessors),
+            format!("internal Sdk::Defaulted<{ty}, default{member}> given{member};"),
+            block(&head, parts),
+        ]);
+    }
+    // .NET hashes a struct by its first field, and before .NET 9 all `Defaulted` ones hash alike there.
+    [plain, properties].concat()
 }
 
 /// The arguments that say where each field is in `owner`.
@@ -133,9 +141,9 @@ fn describe_fields(
 ) -> impl Iterator<Item = String> {
     (fields.iter().zip(members)).map(move |(field, member)| {
         let (codec, name) = (describe(names, &field.ty), &field.name);
-        let (codec, member) = match default_of_property(field).map(byte_array) {
-            Some(default) => (
-                format!("{codec}.WithDefault({default})"),
+        let (codec, member) = match default_of_property(field) {
+            Some(_) => (
+                format!("{codec}.WithDefault<{owner}.default{member}>()"),
                 format!("given{member}"),
             ),
             None => (codec, member.clone()),
@@ -438,6 +446,7 @@ fn a_row_that_no_call_sends_starts_at_its_defaults() {
         .compile(&native_module(&MODULE));
     let mut schema = game.unwrap().description().schema.clone();
     schema.calls.clear();
-    let getter = "givenLuck.Value : this.Luck = Sdk::Codec.U8.Decode(new byte[] { 7 })";
-    assert!(write(&schema).unwrap().contains(getter));
+    let bindings = write(&schema).unwrap();
+    assert!(bindings.contains("get => givenLuck.Read();"));
+    assert!(bindings.contains("Encoded => new byte[] { 7 };"));
 }

@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Generic;
 using System.Linq;
 using Bindings;
 
@@ -42,6 +43,40 @@ namespace Worldkeep.Tests
 
         public static void ARowThatAPredictionBuildsStartsAtItsDefaults() =>
             Check.Equal("7 0", $"{new Pet { Id = 1 }.Luck} {new Pet { Luck = 0 }.Luck}");
+
+        public static void ReadingADefaultLeavesAKeyAsItWas()
+        {
+            var key = new Pet { Id = 1 };
+            var keys = new HashSet<Pet> { key };
+            Check.Equal("7 True", $"{key.Luck} {keys.Contains(key)}");
+        }
+
+        public static void AMemberThatIsNotSetEqualsItsDefault()
+        {
+            var keys = new HashSet<Pet> { new Pet() };
+            Check.Equal("True False", $"{keys.Contains(new Pet { Luck = 7 })} {keys.Contains(new Pet { Luck = 0 })}");
+        }
+
+        private struct OneFour : IDefault<byte[]>
+        {
+            public Codec<byte[]> Codec => Worldkeep.Codec.Bytes;
+            public byte[] Encoded => new byte[] { 1, 4 };
+        }
+
+        private struct Bag
+        {
+            public Defaulted<byte, Pet.defaultLuck> Luck;
+            public Defaulted<byte[], OneFour> Items;
+        }
+
+        public static void AKeyOfDefaultsAloneIsFoundUntilItIsChanged()
+        {
+            var key = new Bag { Luck = new(7), Items = default };
+            var keys = new HashSet<Bag> { new Bag() };
+            Check.Equal("4 True", $"{key.Items.Read()[0]} {keys.Contains(key)}");
+            key.Items.Read()[0] = 5;
+            Check.Equal("5 False 4", $"{key.Items.Read()[0]} {keys.Contains(key)} {new Bag().Items.Read()[0]}");
+        }
 
         public static void AnEnumHasTheGamesNumbersAndIsSentByPosition()
         {

@@ -37,8 +37,8 @@ namespace Worldkeep
         public Codec<TOther> Map<TOther>(Func<T, TOther> to, Func<TOther, T> from) => As(to, from, isMapped: true);
 
         /// <summary>The same bytes, from a field that may never have been set. It is then written as its default.</summary>
-        public Codec<Option<T>> WithDefault(byte[] encodedDefault) =>
-            Wrap(value => new Option<T>(value), given => given.HasValue ? given.Value : Decode(encodedDefault));
+        public Codec<Defaulted<T, TDefault>> WithDefault<TDefault>() where TDefault : struct, IDefault<T> =>
+            Wrap(value => new Defaulted<T, TDefault>(value), given => given.Read());
 
         /// <summary>A map of the SDK's own, which loses nothing.</summary>
         internal Codec<TOther> Wrap<TOther>(Func<T, TOther> to, Func<TOther, T> from) => As(to, from, IsMapped);

@@ -134,32 +134,52 @@ namespace Bindings
 
     public partial struct Order
     {
-        internal Sdk::Option<uint> givenCount;
-        public uint Count
-        {
-            get => givenCount.HasValue ? givenCount.Value : this.Count = Sdk::Codec.U32.Decode(new byte[] { 1 });
-            set => givenCount = new Sdk::Option<uint>(value);
-        }
-        internal Sdk::Option<Sdk::Option<uint>> givenGuild;
-        public Sdk::Option<uint> Guild
-        {
-            get => givenGuild.HasValue ? givenGuild.Value : this.Guild = Sdk::Codec.Option(Sdk::Codec.U32).Decode(new byte[] { 1, 7 });
-            set => givenGuild = new Sdk::Option<Sdk::Option<uint>>(value);
-        }
-        internal Sdk::Option<ushort[]> givenBags;
-        public ushort[] Bags
-        {
-            get => givenBags.HasValue ? givenBags.Value : this.Bags = Sdk::Codec.List(Sdk::Codec.U16).Decode(new byte[] { 1, 4 });
-            set => givenBags = new Sdk::Option<ushort[]>(value);
-        }
-        internal Sdk::Option<string> givenNote;
-        public string Note
-        {
-            get => givenNote.HasValue ? givenNote.Value : this.Note = Sdk::Codec.String.Decode(new byte[] { 0 });
-            set => givenNote = new Sdk::Option<string>(value);
-        }
         public uint Tip;
         public Game::Deed Deed;
+        public uint Count
+        {
+            get => givenCount.Read();
+            set => givenCount = new(value);
+        }
+        internal Sdk::Defaulted<uint, defaultCount> givenCount;
+        internal struct defaultCount : Sdk::IDefault<uint>
+        {
+            public Sdk::Codec<uint> Codec => Sdk::Codec.U32;
+            public byte[] Encoded => new byte[] { 1 };
+        }
+        public Sdk::Option<uint> Guild
+        {
+            get => givenGuild.Read();
+            set => givenGuild = new(value);
+        }
+        internal Sdk::Defaulted<Sdk::Option<uint>, defaultGuild> givenGuild;
+        internal struct defaultGuild : Sdk::IDefault<Sdk::Option<uint>>
+        {
+            public Sdk::Codec<Sdk::Option<uint>> Codec => Sdk::Codec.Option(Sdk::Codec.U32);
+            public byte[] Encoded => new byte[] { 1, 7 };
+        }
+        public ushort[] Bags
+        {
+            get => givenBags.Read();
+            set => givenBags = new(value);
+        }
+        internal Sdk::Defaulted<ushort[], defaultBags> givenBags;
+        internal struct defaultBags : Sdk::IDefault<ushort[]>
+        {
+            public Sdk::Codec<ushort[]> Codec => Sdk::Codec.List(Sdk::Codec.U16);
+            public byte[] Encoded => new byte[] { 1, 4 };
+        }
+        public string Note
+        {
+            get => givenNote.Read();
+            set => givenNote = new(value);
+        }
+        internal Sdk::Defaulted<string, defaultNote> givenNote;
+        internal struct defaultNote : Sdk::IDefault<string>
+        {
+            public Sdk::Codec<string> Codec => Sdk::Codec.String;
+            public byte[] Encoded => new byte[] { 0 };
+        }
     }
 
     public partial struct ValueCall
@@ -316,11 +336,16 @@ namespace Bindings
         private Deed() { }
         public sealed partial class Unknown : Game::Deed
         {
-            internal Sdk::Option<byte[]> givenName;
             public byte[] Name
             {
-                get => givenName.HasValue ? givenName.Value : this.Name = Sdk::Codec.Bytes.Decode(new byte[] { 3, 34, 92, 255 });
-                set => givenName = new Sdk::Option<byte[]>(value);
+                get => givenName.Read();
+                set => givenName = new(value);
+            }
+            internal Sdk::Defaulted<byte[], defaultName> givenName;
+            internal struct defaultName : Sdk::IDefault<byte[]>
+            {
+                public Sdk::Codec<byte[]> Codec => Sdk::Codec.Bytes;
+                public byte[] Encoded => new byte[] { 3, 34, 92, 255 };
             }
         }
         public sealed partial class UnknownVariant : Game::Deed
@@ -493,7 +518,7 @@ namespace Bindings
             "Deed",
             Sdk::Codec.Record(
                 "", () => new Game::Deed.Unknown(),
-                Sdk::Codec.Bytes.WithDefault(new byte[] { 3, 34, 92, 255 }).Field("name", (ref Game::Deed.Unknown it) => ref it.givenName, encodedDefault: new byte[] { 3, 34, 92, 255 }, was: "old")).Variant<Game::Deed>("Unknown"),
+                Sdk::Codec.Bytes.WithDefault<Game::Deed.Unknown.defaultName>().Field("name", (ref Game::Deed.Unknown it) => ref it.givenName, encodedDefault: new byte[] { 3, 34, 92, 255 }, was: "old")).Variant<Game::Deed>("Unknown"),
             Sdk::Codec.Unknown<Game::Deed>(name => new Game::Deed.UnknownVariant { NameVariant = name }, it => (it as Game::Deed.UnknownVariant)?.NameVariant)).Renamed("Unknown", was: "old");
         public static readonly Sdk::Codec<Game::Flag> Flag = Sdk::Codec.Enum("Flag", "First", "Number", "__proto__").Map(
             position => position switch
@@ -735,10 +760,10 @@ namespace Bindings
             "order",
             Sdk::Codec.Struct<Game::Order>(
                 "",
-                Sdk::Codec.U32.WithDefault(new byte[] { 1 }).Field("count", (ref Game::Order it) => ref it.givenCount, encodedDefault: new byte[] { 1 }),
-                Sdk::Codec.Option(Sdk::Codec.U32).WithDefault(new byte[] { 1, 7 }).Field("guild", (ref Game::Order it) => ref it.givenGuild, encodedDefault: new byte[] { 1, 7 }),
-                Sdk::Codec.List(Sdk::Codec.U16).WithDefault(new byte[] { 1, 4 }).Field("bags", (ref Game::Order it) => ref it.givenBags, encodedDefault: new byte[] { 1, 4 }),
-                Sdk::Codec.String.WithDefault(new byte[] { 0 }).Field("note", (ref Game::Order it) => ref it.givenNote, encodedDefault: new byte[] { 0 }),
+                Sdk::Codec.U32.WithDefault<Game::Order.defaultCount>().Field("count", (ref Game::Order it) => ref it.givenCount, encodedDefault: new byte[] { 1 }),
+                Sdk::Codec.Option(Sdk::Codec.U32).WithDefault<Game::Order.defaultGuild>().Field("guild", (ref Game::Order it) => ref it.givenGuild, encodedDefault: new byte[] { 1, 7 }),
+                Sdk::Codec.List(Sdk::Codec.U16).WithDefault<Game::Order.defaultBags>().Field("bags", (ref Game::Order it) => ref it.givenBags, encodedDefault: new byte[] { 1, 4 }),
+                Sdk::Codec.String.WithDefault<Game::Order.defaultNote>().Field("note", (ref Game::Order it) => ref it.givenNote, encodedDefault: new byte[] { 0 }),
                 Sdk::Codec.U32.Field("tip", (ref Game::Order it) => ref it.Tip, encodedDefault: new byte[] { 0 }),
                 Game::Codecs.Deed.Field("deed", (ref Game::Order it) => ref it.Deed)),
             Sdk::Codec.Unit,

@@ -36,11 +36,16 @@ namespace Bindings
     {
         public uint Id;
         public Game::Traits Traits;
-        internal Sdk::Option<byte> givenLuck;
         public byte Luck
         {
-            get => givenLuck.HasValue ? givenLuck.Value : this.Luck = Sdk::Codec.U8.Decode(new byte[] { 7 });
-            set => givenLuck = new Sdk::Option<byte>(value);
+            get => givenLuck.Read();
+            set => givenLuck = new(value);
+        }
+        internal Sdk::Defaulted<byte, defaultLuck> givenLuck;
+        internal struct defaultLuck : Sdk::IDefault<byte>
+        {
+            public Sdk::Codec<byte> Codec => Sdk::Codec.U8;
+            public byte[] Encoded => new byte[] { 7 };
         }
     }
 
@@ -107,11 +112,16 @@ namespace Bindings
     {
         public uint Id;
         public Game::Traits Traits;
-        internal Sdk::Option<byte> givenLuck;
         public byte Luck
         {
-            get => givenLuck.HasValue ? givenLuck.Value : this.Luck = Sdk::Codec.U8.Decode(new byte[] { 7 });
-            set => givenLuck = new Sdk::Option<byte>(value);
+            get => givenLuck.Read();
+            set => givenLuck = new(value);
+        }
+        internal Sdk::Defaulted<byte, defaultLuck> givenLuck;
+        internal struct defaultLuck : Sdk::IDefault<byte>
+        {
+            public Sdk::Codec<byte> Codec => Sdk::Codec.U8;
+            public byte[] Encoded => new byte[] { 7 };
         }
     }
 
@@ -396,7 +406,7 @@ namespace Bindings
             new string[] { "id" },
             Sdk::Codec.U32.Field("id", (ref Game::Pet it) => ref it.Id),
             Game::Codecs.Traits.Field("traits", (ref Game::Pet it) => ref it.Traits),
-            Sdk::Codec.U8.WithDefault(new byte[] { 7 }).Field("luck", (ref Game::Pet it) => ref it.givenLuck, encodedDefault: new byte[] { 7 }));
+            Sdk::Codec.U8.WithDefault<Game::Pet.defaultLuck>().Field("luck", (ref Game::Pet it) => ref it.givenLuck, encodedDefault: new byte[] { 7 }));
         public static readonly Sdk::TableDef<Game::Troop, uint> Troop = new(
             "troop",
             Sdk::Codec.U32,
@@ -495,7 +505,7 @@ namespace Bindings
                 "",
                 Sdk::Codec.U32.Field("id", (ref Game::Train it) => ref it.Id),
                 Game::Codecs.Traits.Field("traits", (ref Game::Train it) => ref it.Traits),
-                Sdk::Codec.U8.WithDefault(new byte[] { 7 }).Field("luck", (ref Game::Train it) => ref it.givenLuck, encodedDefault: new byte[] { 7 })),
+                Sdk::Codec.U8.WithDefault<Game::Train.defaultLuck>().Field("luck", (ref Game::Train it) => ref it.givenLuck, encodedDefault: new byte[] { 7 })),
             Game::Codecs.Traits,
             Game::Codecs.Excuse);
         public static readonly Sdk::CallDef<Game::Post, float[], string> Post = new(
