@@ -17,6 +17,13 @@ After a change of schema, each view's first move binds it again.
 
 **What cannot be mended.** Shared work is done once, so the node's own time, and how fast the common allowance runs out, still depend on what others watch. The guide has always said so.
 
+**The test and crowds.** That mend had the test of onlookers leave out every party that may be a crowd. Counting all such a party's work fails at once (seeds 6 and 22), but that work is paid in common, and is no charge of hers.
+The test now counts what a crowd's members are really charged. That is nothing while the common allowance lasts.
+
+Once it is spent, a topic's work is divided among its holders, so a player with Ann's outline is left behind at another commit if she has guessed Ann's topic. Only a clock shows that, since she gets the same transactions.
+Dividing among all who have the outline would hide the holders, but would charge a player an eighth of a topic that is hers alone. Not dividing would leave honest crowds behind.
+`a_crowds_charges_do_not_show_where_hidden_rows_lead_once_the_common_time_is_spent` is expected to fail.
+
 Of about 740 further seeds, 1269 and 2468 differ. There a change of queries was brief in one world only, so only the other's counters began again, and the test compares their fall when a topic is dropped.
 
 **Tests.** `being_left_behind_does_not_show_which_ranking_a_hidden_row_leads_to` and `sharing_a_topic_in_one_world_changes_no_charge` in `engine/views`.

@@ -185,6 +185,7 @@ impl Loads {
                 continue;
             }
             let part = undivided / count.min(DIVISOR_MAX);
+            party.charged += part;
             charges.extend(party.holders.iter().map(|player| (player, part)));
         }
         for (player, part) in charges {
@@ -244,11 +245,15 @@ impl Loads {
         theirs.map(|(&cause, _)| cause)
     }
 
-    /// What the player answers for alone.
+    /// What the player answers for alone, and what it has been charged as one of a crowd.
     pub fn own_work_for(&self, cause: WorkCause, player: Identity) -> usize {
         let parties = self.shared[&cause].parties.iter();
-        let own = parties.filter(|it| it.holders.has(player) && !it.may_be_crowd(&self.askers));
-        own.map(|it| it.work).sum()
+        let own = parties.filter(|it| it.holders.has(player));
+        let work = |it: &Party| match it.may_be_crowd(&self.askers) {
+            true => it.charged,
+            false => it.work,
+        };
+        own.map(work).sum()
     }
 
     /// Since it was first held.

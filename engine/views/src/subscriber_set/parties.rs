@@ -33,6 +33,8 @@ pub(super) struct Party {
     pub holders: Players,
     pub work: usize,
     pub divided: usize,
+    /// What each holder has been charged of that.
+    pub charged: usize,
 }
 
 /// Whether a query with these topics follows rows that not everybody sees. Its first such row is picked openly.

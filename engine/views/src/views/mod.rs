@@ -302,7 +302,7 @@ impl Views {
         self.subscriber_set.commit_work()
     }
 
-    /// What commits have charged a live connection's player for those of its topics that it answers for alone.
+    /// What commits have charged a live connection's player for its topics. What all pay in common is left out.
     pub fn work_for_none_but(&self, connection: ConnectionId) -> usize {
         self.subscriber_set.work_for_none_but(connection)
     }

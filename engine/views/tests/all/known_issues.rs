@@ -157,3 +157,35 @@ fn a_ranking_of_over_2048_rows_catches_up_in_one_pass() {
 fn a_ranking_by_long_names_catches_up_in_one_pass() {
     assert_a_ranking_catches_up_in_one_pass(100, 140);
 }
+
+/// One tick gives each score a point. Sorting those would tell every count how it changes.
+fn assert_a_tick_under_ranks_costs_by_its_rows(watchers: u32) {
+    const SCORES: u32 = 6000;
+    let mut stage = Stage::new(schema([numbers("score", "id points").ordered("points")]));
+    stage.fill("score", SCORES, |n| row![n, n]);
+    for n in 0..watchers {
+        let above = Query::new("SELECT COUNT(*) FROM score WHERE points > :mine");
+        let rank = Query {
+            list: Some(0),
+            ..above.bind("mine", n * SCORES / watchers)
+        };
+        stage.set(10 + n, 0, rank).unwrap();
+    }
+    let before = stage.views.commit_work();
+    stage.commit(|writes| (0..SCORES).for_each(|n| writes.put("score", row![n, n + 1])));
+    let work = stage.views.commit_work() - before + stage.work(|it| _ = it.catch_up());
+    assert!(stage.evicted.is_empty() && stage.caches.values().all(|it| it.told.len() == 1));
+    let most = 200 * (SCORES + watchers) as usize;
+    assert!(work < most, "each count passes the rows: {work}");
+}
+
+#[test]
+fn a_tick_under_a_few_ranks_costs_by_its_rows() {
+    assert_a_tick_under_ranks_costs_by_its_rows(4);
+}
+
+#[test]
+#[should_panic(expected = "each count passes the rows")]
+fn a_tick_under_thousands_of_ranks_costs_by_its_rows() {
+    assert_a_tick_under_ranks_costs_by_its_rows(2000);
+}

@@ -154,9 +154,11 @@ fn an_administrator_or_a_topic_that_players_share_is_not_left_behind() {
     }
 }
 
+const TOKENS_TOP: &str =
+    "SELECT u.* FROM unit u JOIN token t ON u.x < t.reach WHERE t.id = :me ORDER BY u.y LIMIT 3";
+
 /// Each of the `holders` has a token, which only it can see, and watches the ranking that this leads to.
 fn ranked_by_tokens(holders: &[u32], reach: u32) -> Stage {
-    const TOP: &str = "SELECT u.* FROM unit u JOIN token t ON u.x < t.reach WHERE t.id = :me ORDER BY u.y LIMIT 3";
     let columns = [
         ("id", Type::U32),
         ("owner", Type::Identity),
@@ -177,7 +179,7 @@ fn ranked_by_tokens(holders: &[u32], reach: u32) -> Stage {
     stage.set(BYSTANDER, 0, moving).unwrap();
     for &client in holders {
         stage.put("token", row![client, identity(client), reach]);
-        let query = Query::new(TOP).bind("me", client);
+        let query = Query::new(TOKENS_TOP).bind("me", client);
         stage.set(client, 0, query).unwrap();
     }
     stage
@@ -192,6 +194,23 @@ fn being_left_behind_does_not_show_which_ranking_a_hidden_row_leads_to() {
     });
     assert_eq!(wrong.1, [(ABUSER, Eviction::TooLong)]);
     assert_eq!(right, wrong);
+}
+
+/// An open bug: see journal/bugs/a-charge-shows-what-hidden-rows-lead-to.md.
+#[test]
+#[should_panic(expected = "a right guess is left behind at another commit")]
+fn a_crowds_charges_do_not_show_where_hidden_rows_lead_once_the_common_time_is_spent() {
+    let [right, wrong] = [5000, 4].map(|reach| {
+        let mut stage = ranked_by_tokens(&[3, 4], reach);
+        stage.put("token", row![ABUSER, identity(ABUSER), 5000]);
+        let guess = Query::new(TOKENS_TOP).bind("me", ABUSER);
+        stage.set(ABUSER, 0, guess).unwrap();
+        play(&mut stage, 10_000).unwrap()
+    });
+    assert_eq!(
+        right, wrong,
+        "a right guess is left behind at another commit"
+    );
 }
 
 #[test]
