@@ -10,7 +10,6 @@
 
 **Cost.** In a busy world, such a query gets the mark sooner.
 
-**What remains.** Any search in the history also counts the hidden writes that it passes, so the mark shows how many there were. Only time could limit it without that, and [that was too slow](crowd-with-ruled-events-comes-back-slowly.md).
-`the_mark_on_missed_events_does_not_show_how_many_were_hidden` is expected to fail.
+**What remained.** Any search in the history also counted the hidden writes that it passed. That has [its own file](mark-on-events-counts-hidden-writes.md).
 
 **Test.** `the_hidden_rows_that_a_rule_scans_do_not_decide_the_mark_on_missed_events` in `engine/views`.

@@ -17,5 +17,4 @@
 Every Emberfall player has a query that follows her own character, so every slide was sorted. In three runs of `action.toml` in turn with a7d56ffb, the committed threads
 went from 52% to 96 to 98% busy. The p99 rose from 43 to 59 ms to 192 ms and more, and one run refused 6.4% of its calls. No test showed that. A profile named the sort.
 
-A slide is now sorted only if its commit writes a table that is not public. So its order no longer tells which hidden row was written, but still tells whether any was.
-`a_slide_has_one_order_whether_or_not_its_commit_writes_any_hidden_row` is expected to fail. A whole mend would let one query slide while another is bound again.
+A slide was then sorted only if its commit wrote a table that is not public. That still told whether it did, and was [mended later](a-slides-order-shows-a-hidden-write.md).

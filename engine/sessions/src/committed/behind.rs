@@ -48,6 +48,11 @@ impl Behind {
         }
     }
 
+    /// Since its deadline was set.
+    pub fn waited(&self, now: Moment) -> Duration {
+        (now + CATCHING_UP_MAX).since(self.deadline)
+    }
+
     /// Keeps heartbeats from telling it of the node's offset. Call it after sending it anything.
     pub fn hold(&mut self, delta_batch: &mut DeltaBatch) {
         if self.greeting.is_none() && !std::mem::replace(&mut self.is_held, true) {

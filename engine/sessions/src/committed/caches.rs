@@ -13,6 +13,9 @@ impl CommittedState {
     pub(super) fn advance(&mut self, connection: ConnectionId, may_read: bool) -> Need {
         let Loaded { world, views, .. } = self.loaded.as_mut().expect("logins need a world");
         let (delta_batch, mut updates) = (&mut self.delta_batches.open, Vec::new());
+        if let Some(behind) = self.behind.get(&connection) {
+            views.note_wait(connection, self.now, behind.waited(self.now));
+        }
         let (steps, need) = views.advance(
             world,
             (connection, may_read),

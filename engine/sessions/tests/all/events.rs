@@ -3,6 +3,7 @@
 use crate::armoury;
 use crate::players::rig_with_notes;
 use crate::rig::{Peer, Rig, hello, replacing_game, standing};
+use std::time::Duration;
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
 use worldkeep_schema::{Codec, Outcome};
@@ -193,5 +194,44 @@ fn calls_that_wait_for_a_query_take_nobody_elses_room() {
             [.., Outcome::Committed { .. }, Outcome::Committed { .. }]
         ));
         assert_eq!(rig.heard(hog).close_reason(), reason);
+    }
+}
+
+#[test]
+fn a_long_search_for_missed_events_ends_only_once_its_client_has_waited() {
+    for (stall_ms, expected) in [(0, true), (1000, false)] {
+        let (mut rig, shouter) = rig_with_shouts(Config::default());
+        let texts = (1000..1400).map(|n| format!("SELECT * FROM shout WHERE loudness <> {n}"));
+        let texts = Vec::from_iter(texts);
+        let texts = Vec::from_iter(texts.iter().map(String::as_str));
+        let first = rig.join(hello(2, &[]));
+        let (world, stream) = {
+            let heard = rig.heard(first);
+            (heard.welcome().world, heard.welcome().stream)
+        };
+        let (acknowledged, offset) = (0, Some(rig.world().offset()));
+        rig.hang_up(first);
+        for _ in 0..250 {
+            shout(&mut rig, shouter, (7u64, 0u32).to_bytes());
+            rig.run_ms(10);
+        }
+        let second = rig.join(Hello {
+            resume: Some(Resume {
+                world,
+                stream,
+                acknowledged,
+                offset,
+            }),
+            build: 1,
+            ..standing(2, &texts)
+        });
+        rig.clock.now = rig.clock.now + Duration::from_millis(stall_ms);
+        rig.run_ms(500);
+        let mut messages = rig.heard(second).messages.into_iter();
+        let has_all = messages.find_map(|it| match it {
+            ServerMessage::Block(block, _) => Some(block.has_all_events),
+            _ => None,
+        });
+        assert_eq!(has_all, Some(expected));
     }
 }

@@ -5,6 +5,7 @@
 //! only if it must be counted.
 
 use super::Slice;
+use super::window_order::WindowOrder;
 use crate::deltas::{Sides, TopicId};
 use crate::encoder::Encoder;
 use crate::gathered_rows::GatheredRows;
@@ -48,6 +49,7 @@ pub(super) struct Comparison {
     tried_events: usize,
     /// A commit's operations wait here for their order.
     placed: GatheredRows,
+    window_order: WindowOrder,
     ops: Vec<u8>,
 }
 
@@ -82,6 +84,10 @@ impl Comparison {
         let old = subscriber_set.staying(subscriber, catalog);
         let new = TopicIds::from_iter(subscriber_set.watched(&subscriber.topics()));
         (slice.latest.budget).spend((old.len() + new.len()) * work::HELD_TOPIC);
+        let window_order = match offsets[BEFORE] < offsets[AFTER] {
+            true => WindowOrder::new(topics, [&old, &new], &subscriber.windows()),
+            false => WindowOrder::default(),
+        };
         let mut steady = new.clone();
         steady.retain(|id| {
             is_on_events(*id) || old.binary_search(id).is_ok() && !touched.contains(id)
@@ -165,6 +171,7 @@ impl Comparison {
             bytes_by_query: BTreeMap::new(),
             tried_events: 0,
             placed: GatheredRows::default(),
+            window_order,
             ops: Vec::new(),
         }
     }
@@ -177,6 +184,7 @@ impl Comparison {
             .map(GatheredRows::held_bytes);
         gathered.sum::<usize>()
             + self.search.as_ref().map_or(0, |it| it.0.bytes())
+            + self.window_order.held_bytes()
             + self.ops.capacity()
     }
 
@@ -211,6 +219,8 @@ impl Comparison {
             }
         } else if !self.event_tables.is_empty() {
             self.write_events(slice.latest.at(self.offsets[AFTER]), &subscriber_set.topics);
+        } else if !self.window_order.is_found() {
+            (self.window_order).step(slice, self.offsets[AFTER], &subscriber_set.topics);
         } else if self.rows.iter().any(|it| it.first().is_some()) {
             if self.ops.is_empty() && !self.is_of_commit() {
                 // Growing would copy megabytes in one step.
@@ -402,11 +412,13 @@ impl Comparison {
             latest.budget.spend(work::GATHERED_ROW);
             let place = match is_count {
                 true => OpPlace::Count,
-                false => place_of(
+                false => place_of_public_write(
                     latest.at(self.offsets[BEFORE]),
                     latest.catalog.table(*table),
                     key,
-                ),
+                )
+                .or_else(|| (self.window_order.place_of(shape, key)).map(OpPlace::InWindow))
+                .unwrap_or(OpPlace::Keyed(*table, key)),
             };
             self.place_op(&place.sort_key(shape));
         }
@@ -417,9 +429,9 @@ impl Comparison {
     }
 }
 
-/// Of the operation for the row with a primary `key`, in the commit after `before`.
-fn place_of<'k>(before: WorldAt, table: &Table, key: &'k [u8]) -> OpPlace<'k> {
-    let mut place = OpPlace::Keyed(table.id(), key);
+/// Of the operation for the row with a primary `key`, in the commit after `before`, if that is a public write.
+fn place_of_public_write<'k>(before: WorldAt, table: &Table, key: &'k [u8]) -> Option<OpPlace<'k>> {
+    let mut place = None;
     if table.is_public() {
         let filter = Filter {
             equal: table.key_columns(),
@@ -430,8 +442,11 @@ fn place_of<'k>(before: WorldAt, table: &Table, key: &'k [u8]) -> OpPlace<'k> {
             (&filter, &[]),
             (before.offset, before.offset.next()),
             |(_, position), [old, new]| {
-                if old != new && new.or(old).is_some_and(|it| filter.matches(table, it)) {
-                    place = OpPlace::PublicWrite(position);
+                if new.or(old).is_some_and(|it| filter.matches(table, it)) {
+                    place = Some(match old == new {
+                        true => OpPlace::Keyed(table.id(), key),
+                        false => OpPlace::PublicWrite(position),
+                    });
                 }
             },
         );

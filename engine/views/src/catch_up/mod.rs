@@ -10,6 +10,7 @@ mod commit_work;
 mod comparison;
 mod history_walk;
 mod read;
+mod window_order;
 
 use crate::limits::outlasted_history;
 use crate::plans::Plans;

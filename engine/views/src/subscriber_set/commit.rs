@@ -21,7 +21,7 @@ use worldkeep_store::{CacheLine, SlotId};
 /// it moves takes its own view along, however many they are.
 const MOVE_WORK_PER_WRITTEN_ROW: usize = 2048;
 /// One connection's own move gets less than a search that many may share.
-const MOVE_WORK_MAX: usize = 25_000;
+pub(crate) const MOVE_WORK_MAX: usize = 25_000;
 
 type AnchorIds = SmallVec<[TopicId; 4]>;
 pub(super) type ViewMoves = Vec<(SubscriberId, ViewMove, ReboundQueries)>;
@@ -50,7 +50,7 @@ impl SubscriberSet {
         changes: impl Iterator<Item = Change<'a>> + Clone,
         deltas: &mut Deltas,
     ) {
-        self.commit_changes(after, (changes.clone(), |_| Some(changes)), true, deltas);
+        self.commit_part(after, (changes.clone(), |_| Some(changes)), deltas);
     }
 
     /// The same for only the `changes` that concern the present topics. If views have been bound again,
@@ -59,18 +59,7 @@ impl SubscriberSet {
     pub fn commit_part<'a, C: Iterator<Item = Change<'a>> + Clone>(
         &mut self,
         after: WorldAt<'a, '_>,
-        changes: (C, impl FnOnce(&Topics) -> Option<C>),
-        deltas: &mut Deltas,
-    ) {
-        self.commit_changes(after, changes, false, deltas);
-    }
-
-    #[inline]
-    fn commit_changes<'a, C: Iterator<Item = Change<'a>> + Clone>(
-        &mut self,
-        after: WorldAt<'a, '_>,
         (mut changes, widen): (C, impl FnOnce(&Topics) -> Option<C>),
-        is_whole: bool,
         deltas: &mut Deltas,
     ) {
         let mut written_rows = 0;
@@ -84,9 +73,6 @@ impl SubscriberSet {
         // Binding comes first, so that the topics that it makes are matched with all the others.
         let disturbed = self.disturbed_anchors(&mut router, changes.clone());
         let (mut view_moves, mut moves_max, mut apart) = (ViewMoves::new(), 0, None);
-        let is_public = |change: Change| after.catalog.table(change.table).is_public();
-        let writes_only_public =
-            is_whole && !disturbed.is_empty() && changes.clone().all(is_public);
         if !disturbed.is_empty() {
             // Once for binding them, and once for their rows.
             moves_max = self.limits.commit_work_max / 2
@@ -138,7 +124,6 @@ impl SubscriberSet {
             self.write_view_moves(
                 (after, &matched, apart.as_ref()),
                 (&view_moves, self.commit_work() + moves_max),
-                writes_only_public,
                 deltas,
             );
         }
@@ -360,7 +345,10 @@ impl SubscriberSet {
             return None;
         }
         let [old, new]: [TopicIds; 2] = [old, new].map(|held| self.watched(&held).collect());
-        (old != new).then(|| (id, ViewMove::new(&self.topics, old, new), movers))
+        (old != new).then(|| {
+            let windows = self.subscribers[SlotId(id)].windows();
+            (id, ViewMove::new(&self.topics, old, new, windows), movers)
+        })
     }
 
     /// Keeps a selection's row count, and drops its encoded rows. Returns whether it grew past the limit.

@@ -20,13 +20,14 @@ mod subscription;
 mod unions;
 mod view_move;
 
+pub(crate) use commit::MOVE_WORK_MAX;
 pub use loads::TIME_SHARE;
 pub(crate) use op_order::OpPlace;
 pub(crate) use overlaps::Overlaps;
 pub(crate) use row_counts::topics_to_count;
 pub(crate) use subscriber::{Subscriber, check_ids};
 pub(crate) use subscription::{SubscribedQuery, Subscription, blame};
-pub(crate) use view_move::for_each_row;
+pub(crate) use view_move::{for_each_row, turn_for};
 
 use crate::alterations::{Alterations, Effect};
 use crate::deltas::TopicId;
@@ -130,6 +131,7 @@ impl SubscriberSet {
             &self.topics,
             old,
             self.watched(&subscriber.topics()).collect(),
+            SmallVec::new(),
         );
         let (budget, mut ops) = (world_at.budget, Vec::new());
         budget.spend((view_move.old.len() + view_move.new.len()) * work::HELD_TOPIC);
@@ -146,7 +148,7 @@ impl SubscriberSet {
             &[],
             &mut own,
         );
-        own.finish();
+        own.end_sorting();
         budget.spend(ops.len() / work::BYTES_PER_ROW);
         row_counts::complete(world_at, &mut self.topics, subscriber, &self.limits);
         budget.check()?;
@@ -352,7 +354,7 @@ impl SubscriberSet {
 }
 
 /// The topics of `these` that `those` lack. Both are sorted.
-fn lacking(these: &[TopicId], mut those: &[TopicId]) -> impl Iterator<Item = TopicId> {
+pub(crate) fn lacking(these: &[TopicId], mut those: &[TopicId]) -> impl Iterator<Item = TopicId> {
     these.iter().copied().filter(move |topic| {
         while those.first().is_some_and(|other| other < topic) {
             those = &those[1..];

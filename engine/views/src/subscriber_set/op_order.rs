@@ -66,6 +66,9 @@ pub(crate) enum OpPlace<'k> {
     Keyed(TableId, &'k [u8]),
     Event(usize),
     Count,
+    /// With its place among the unwritten rows that windows of cells gain or lose. Those stay as they are read,
+    /// since sorting them would double a node's work at an action game's pace. No rule has a say in them.
+    InWindow(usize),
 }
 
 impl OpPlace<'_> {
@@ -75,6 +78,7 @@ impl OpPlace<'_> {
             OpPlace::Keyed(table, key) => (1, u64::from(table.0) << 32 | key.len() as u64, key),
             OpPlace::Event(position) => (2, position as u64, &[][..]),
             OpPlace::Count => (3, 0, &[][..]),
+            OpPlace::InWindow(place) => (4, place as u64, &[][..]),
         };
         let mut sort_key = Key::from_slice(&(kind << 56 | number).to_be_bytes());
         sort_key.extend(key.iter().rev().copied().chain(shape.0.to_be_bytes()));
@@ -142,14 +146,16 @@ impl<'o> OwnOps<'o> {
     }
 
     /// Sorts them as a read in slices does, so that they do not show how much work they took either.
+    /// Any later ones stay as they are written.
     #[inline]
-    pub fn finish(mut self) {
-        if self.noted.is_sorted_by_key(|it| &it.0) {
+    pub fn end_sorting(&mut self) {
+        let order = std::mem::replace(&mut self.order, OpOrder::AsWritten);
+        if order == OpOrder::AsWritten || self.noted.is_sorted_by_key(|it| &it.0) {
             return;
         }
         self.noted.sort_by(|left, right| left.0.cmp(&right.0));
         let written = self.start..self.bytes.len();
-        (self.noted.into_iter()).for_each(|it| self.bytes.extend_from_within(it.1));
+        (self.noted.drain(..)).for_each(|it| self.bytes.extend_from_within(it.1));
         self.bytes.drain(written);
     }
 }

@@ -70,7 +70,6 @@ impl SubscriberSet {
         &mut self,
         (after, matching, apart): (WorldAt, &Matched, Option<&Apart>),
         (view_moves, until): (&ViewMoves, usize),
-        writes_only_public: bool,
         deltas: &mut Deltas,
     ) {
         let mut by_topic = SmallVec::<[Hit; 8]>::from_slice(&matching.hits);
@@ -115,11 +114,10 @@ impl SubscriberSet {
                 unwritten: &unwritten,
             };
             merge(&mut hits, 0);
-            // A hidden write in the same commit would have bound it again, in place of a slide.
-            // Sorting every slide would double a node's work at an action game's pace.
+            // A slide writes all but its counts in order.
             let mut queries = self.subscribers[SlotId(id)].subscriptions.iter();
-            let may_differ = !writes_only_public && queries.any(|it| it.follows_hidden);
-            let order = match view_move.has_all || may_differ {
+            let has_counts = !matching.counts.is_empty() && queries.any(|it| it.role().is_count());
+            let order = match view_move.has_all || has_counts {
                 true => OpOrder::OfCommit,
                 false => OpOrder::AsWritten,
             };
@@ -128,7 +126,7 @@ impl SubscriberSet {
             let mut counts = |held| write_counts(&self.topics, held, &matching.counts, &mut ops);
             if view_move.has_all {
                 counts([&view_move.old, &view_move.new]);
-            } else if !matching.counts.is_empty() {
+            } else if has_counts {
                 (self.subscribers[SlotId(id)].subscriptions.iter())
                     .for_each(|it| counts([&it.topics; 2]));
             }
@@ -138,7 +136,7 @@ impl SubscriberSet {
                 (touched, rows.as_ref().filter(|it| !it.by_topic.is_empty())),
                 (&mut ops, SNAPSHOT_BYTES_MAX),
             );
-            ops.finish();
+            ops.end_sorting();
             row_counts::complete(
                 own,
                 &mut self.topics,

@@ -4,13 +4,14 @@
 //! come and go. They are as many and of the same groups, so the connection's limits and loads stay as they are.
 
 use super::commit::ReboundQueries;
-use super::view_move::ViewMove;
-use super::{SubscriberId, SubscriberSet, TopicIds};
+use super::view_move::{ViewMove, turn_for_cell};
+use super::{Subscriber, SubscriberId, SubscriberSet, Subscription, TopicIds};
 use crate::Deltas;
 use crate::deltas::TopicId;
 use crate::topics::{Role, sole_code};
 use smallvec::SmallVec;
 use worldkeep_query::{Selection, Window};
+use worldkeep_schema::TableId;
 use worldkeep_search::{WorldAt, work};
 use worldkeep_store::SlotId;
 
@@ -21,6 +22,27 @@ pub(super) struct Cell {
     is_added: bool,
     role: Role,
     selection: Selection,
+}
+
+/// The shapes of those of a connection's queries that can slide.
+pub(crate) type Windows = SmallVec<[TableId; 4]>;
+
+/// Another query in its shape may have some of the same rows.
+#[inline]
+fn is_alone_in_shape(query: &Subscription, all: &[Subscription]) -> bool {
+    let alike = all.iter().filter(|it| it.shape_id() == query.shape_id());
+    alike.count() == 1
+}
+
+impl Subscriber {
+    pub fn windows(&self) -> Windows {
+        let all = &self.subscriptions;
+        let can_slide = |it: &&Subscription| it.window.is_some() && is_alone_in_shape(it, all);
+        all.iter()
+            .filter(can_slide)
+            .map(|it| it.shape_id())
+            .collect()
+    }
 }
 
 impl SubscriberSet {
@@ -38,7 +60,8 @@ impl SubscriberSet {
         let subscriber = &mut self.subscribers[SlotId(id)];
         let (mut old, mut new) = (TopicIds::new(), TopicIds::new());
         let mut turns = SmallVec::new();
-        for (turn, cell) in (0..).zip(self.cells.drain(..)) {
+        for cell in self.cells.drain(..) {
+            let turn = turn_for_cell(cell.role, &cell.selection).expect("its key is all it asks");
             let topic = self.topics.selection(after, cell.role, cell.selection);
             turns.push((topic, turn));
             let query = &mut subscriber.subscriptions[cell.query];
@@ -80,6 +103,7 @@ impl SubscriberSet {
                 new,
                 turns,
                 has_all: false,
+                windows: Windows::new(),
             },
             movers,
         ))
@@ -101,13 +125,7 @@ impl SubscriberSet {
             .filter(|it| it.1.topics.contains(&anchor))
         {
             let (old, plan) = (it.window.as_ref()?, &it.prepared.plan);
-            // Another query in its shape may have some of the same rows.
-            (queries
-                .iter()
-                .filter(|other| other.shape_id() == it.shape_id())
-                .count()
-                == 1)
-                .then_some(())?;
+            is_alone_in_shape(it, queries).then_some(())?;
             if followed.is_none() {
                 let filter = &self.topics[anchor].selection().filter;
                 followed = Some((

@@ -3,13 +3,15 @@
 use super::op_order::OwnOps;
 use super::overlaps::Overlaps;
 use super::permission_changes::RowsApart;
+use super::sliding::Windows;
 use super::subscription::distinct;
 use super::{TopicIds, lacking};
 use crate::deltas::TopicId;
-use crate::topics::{ENCODED_BYTES_MAX, RankingReader, Subject, Topics};
+use crate::topics::{ENCODED_BYTES_MAX, RankingReader, Role, Subject, Topics, sole_code};
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, Hash, Hasher};
+use worldkeep_query::Selection;
 use worldkeep_schema::TableId;
 use worldkeep_search::{WorldAt, conceal_order, work};
 use worldkeep_state::Rows;
@@ -26,6 +28,8 @@ pub(super) struct ViewMove {
     /// Otherwise it slides over a public table. It then leaves out the topics that stay, of which none has
     /// a row of those that move.
     pub has_all: bool,
+    /// Their rows come last. A slide names none, since it moves nothing else.
+    pub windows: Windows,
 }
 
 /// The rows whose operations a commit has written already. Both are sorted.
@@ -48,26 +52,15 @@ struct Besides<'a, 'b> {
 }
 
 impl ViewMove {
-    pub fn new(topics: &Topics, old: TopicIds, new: TopicIds) -> ViewMove {
-        let turn = |id: TopicId| {
-            let mut hasher = FixedState::default().build_hasher();
-            match &topics[id].subject {
-                Subject::Selection(selection) => selection.hash(&mut hasher),
-                Subject::Ranking(it) => {
-                    (&it.spec.order, it.spec.limit).hash(&mut hasher);
-                    topics.inputs(&it.spec).for_each(|it| it.hash(&mut hasher));
-                }
-            }
-            topics.role(id).hash(&mut hasher);
-            (id, hasher.finish())
-        };
+    pub fn new(topics: &Topics, old: TopicIds, new: TopicIds, windows: Windows) -> ViewMove {
         let moved = lacking(&old, &new).chain(lacking(&new, &old));
-        let turns = distinct(moved.map(turn).collect());
+        let turns = distinct(moved.map(|id| (id, turn_for(topics, id))).collect());
         ViewMove {
             old,
             new,
             turns,
             has_all: true,
+            windows,
         }
     }
 
@@ -99,6 +92,10 @@ impl ViewMove {
             moved.retain(|it: &mut Moved| !topics.role(it.1.1).is_count());
         }
         moved.sort_unstable();
+        let is_window = |shape| !self.has_all || self.windows.contains(&shape);
+        if !self.windows.is_empty() {
+            moved.sort_by_key(|it| topics.role(it.1.1).shape().is_some_and(is_window));
+        }
         let found = prefetch(world_at, topics, if apart.is_none() { &moved } else { &[] });
         let least_rows = |(position, &(added, (_, id))): (usize, &Moved)| match found.get(position)
         {
@@ -115,6 +112,9 @@ impl ViewMove {
             let found = found.next().flatten();
             let table = topics.group_of(topic).form.table;
             let shape = topics.role(topic).shape().expect("it is watched");
+            if is_window(shape) {
+                out.end_sorting();
+            }
             let position = known.iter().position(|(id, _)| *id == shape);
             let position = position.unwrap_or_else(|| {
                 let held = self
@@ -251,6 +251,30 @@ impl ViewMove {
         }
         topics.set_row_count(topic, read.map_or(count, |it| it.1));
     }
+}
+
+/// When a topic that comes or goes is read, whether or not it slides.
+pub(crate) fn turn_for(topics: &Topics, id: TopicId) -> u64 {
+    let (mut hasher, role) = (FixedState::default().build_hasher(), topics.role(id));
+    match &topics[id].subject {
+        Subject::Selection(selection) => match turn_for_cell(role, selection) {
+            Some(turn) => return turn,
+            None => selection.hash(&mut hasher),
+        },
+        Subject::Ranking(it) => {
+            (&it.spec.order, it.spec.limit).hash(&mut hasher);
+            topics.inputs(&it.spec).for_each(|it| it.hash(&mut hasher));
+        }
+    }
+    role.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// The cells of one shape stay together.
+#[inline]
+pub(super) fn turn_for_cell(role: Role, selection: &Selection) -> Option<u64> {
+    let code = sole_code(selection).filter(|_| selection.filter.guard.is_none())?;
+    Some(u64::from(role.shape()?.0) << 48 | FixedState::default().hash_one(code) >> 16)
 }
 
 /// Asks for memory in rounds, so that the waits of all the topics overlap. Returns what [`WorldAt::prefetch`] does.

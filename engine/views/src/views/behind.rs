@@ -102,6 +102,11 @@ impl Behind {
         self.cache.replacement()
     }
 
+    /// The same for one of a crowd, which has no time for unlimited searches.
+    pub fn lose_cache_in_crowd(&mut self, events_work_max: usize) {
+        self.lose_cache(events_work_max).events.is_limited = true;
+    }
+
     /// Has the cache replaced by a snapshot without these queries.
     pub fn lose_queries(&mut self, ids: &[QueryId], reason: &str) {
         self.catch_up.suspend(ids);

@@ -1,10 +1,16 @@
 //! Collects the events of the transactions that a snapshot stands for.
+//!
+//! The search passes hidden rows too, so its limit on work must tell a client no more than its own clock does. That
+//! limit holds only once the client has waited, or comes with a crowd, and has a margin that no client knows.
 
 use crate::catch_up::{CatchUp, Found, Slice};
 use crate::subscriber_set::SubscribedQuery;
+use foldhash::quality::FixedState;
+use std::hash::BuildHasher;
+use std::time::Duration;
 use worldkeep_protocol::QueryId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
-use worldkeep_schema::{Offset, TableId};
+use worldkeep_schema::{Moment, Offset, TableId};
 
 const BYTES_MAX: usize = SNAPSHOT_BYTES_MAX / 2;
 /// What finding a transaction may take without counting, and each of its bytes. So their size alone
@@ -13,6 +19,10 @@ const FREE_WORK_PER_TRANSACTION: usize = 32;
 const FREE_WORK_PER_BYTE: usize = 4;
 /// A commit's writes count only in such steps, since their number may be hidden too.
 const WRITES_PER_STEP: usize = 64;
+/// Until its client has waited this long, a search goes on whatever work it takes.
+const UNLIMITED_FOR: Duration = Duration::from_secs(1);
+/// The margin is up to one part in this many of the limit.
+const LIMIT_PER_MARGIN: usize = 4;
 
 pub(super) struct MissedEvents {
     /// The last offset whose events the client has.
@@ -21,7 +31,14 @@ pub(super) struct MissedEvents {
     catch_up: CatchUp,
     unplanned: Vec<SubscribedQuery>,
     /// Queries on events can be too slow to catch up, and must not hold the snapshot back for ever.
-    work_left: usize,
+    work_max: usize,
+    /// What has counted toward that, and what its finds have made free.
+    work: usize,
+    free_work: usize,
+    pub is_limited: bool,
+    /// Decides the margin.
+    noise: Option<usize>,
+    has_given_up: bool,
     /// If so, that counts the writes of the commits that it passes. With real work, the mark would tell exactly how
     /// many hidden rows a rule has scanned.
     counts_writes: bool,
@@ -40,7 +57,12 @@ impl MissedEvents {
             after,
             catch_up: CatchUp::new(rows.connection, rows.principal, after),
             unplanned: rows.served.clone(),
-            work_left: work_max,
+            work_max,
+            work: 0,
+            free_work: 0,
+            is_limited: false,
+            noise: None,
+            has_given_up: false,
             counts_writes: false,
             part_left: usize::MAX,
             sources: Vec::new(),
@@ -52,7 +74,7 @@ impl MissedEvents {
     /// The offset up to which it has the events, unless it needs no more of the history.
     pub fn offset(&self) -> Option<Offset> {
         let may_have_more = !(self.unplanned.is_empty() && self.catch_up.served.is_empty());
-        (may_have_more && self.work_left > 0).then_some(self.catch_up.offset)
+        (may_have_more && !self.has_given_up).then_some(self.catch_up.offset)
     }
 
     pub fn read_bytes(&self) -> usize {
@@ -101,7 +123,7 @@ impl MissedEvents {
         let work = latest.budget.spent() - before;
         let counted = match self.counts_writes {
             true => (first.0..=catch_up.offset.0)
-                .take(self.work_left)
+                .take(self.work_max)
                 .map(|it| {
                     1 + latest.history.change_count(Offset(it)) / WRITES_PER_STEP * WRITES_PER_STEP
                 })
@@ -110,28 +132,36 @@ impl MissedEvents {
         };
         match found {
             Ok(Some(Found::Transaction(it))) if self.ops.len() + it.ops.len() <= BYTES_MAX => {
-                self.work_left += FREE_WORK_PER_TRANSACTION + it.ops.len() * FREE_WORK_PER_BYTE;
+                self.free_work += FREE_WORK_PER_TRANSACTION + it.ops.len() * FREE_WORK_PER_BYTE;
                 self.ops.extend(it.ops);
             }
             Ok(None) => {}
-            _ => self.work_left = 0,
+            _ => self.has_given_up = true,
         }
         self.part_left = self.part_left.saturating_sub(work);
-        self.work_left = if self.part_left > 0 {
-            self.work_left.saturating_sub(counted)
-        } else {
-            0
-        };
-        self.has_all &= self.work_left > 0;
+        self.work += counted;
+        let is_over_limit = self.work >= self.with_margin(self.work_max) + self.free_work;
+        self.has_given_up |= self.part_left == 0 || self.is_limited && is_over_limit;
+        self.has_all &= !self.has_given_up;
+    }
+
+    fn with_margin(&self, work: usize) -> usize {
+        work + self.noise.unwrap_or(0) % (work / LIMIT_PER_MARGIN + 1)
+    }
+
+    pub fn note_wait(&mut self, now: Moment, waited: Duration) {
+        // No client knows the node's clock to the microsecond.
+        (self.noise).get_or_insert_with(|| FixedState::default().hash_one(now.0) as usize);
+        self.is_limited |= waited >= UNLIMITED_FOR;
     }
 
     /// Leaves it only so much more work, until this is called again.
     pub fn hurry(&mut self, work: usize) {
-        self.part_left = work;
+        (self.part_left, self.is_limited) = (self.with_margin(work), true);
     }
 
     pub fn give_up(&mut self) {
-        (self.ops, self.work_left, self.has_all) = (Vec::new(), 0, false);
+        (self.ops, self.has_given_up, self.has_all) = (Vec::new(), true, false);
     }
 
     /// Begins again if any of these queries, which `rows` has suspended, is its own. The client must
@@ -143,6 +173,7 @@ impl MissedEvents {
             *self = MissedEvents {
                 has_all: false,
                 part_left: self.part_left,
+                is_limited: self.is_limited,
                 ..MissedEvents::new(rows, self.after, work_max)
             };
         }

@@ -11,8 +11,9 @@ use super::turn::Turn;
 use crate::catch_up::{CacheRows, CatchUp, MissedTransaction, Slice};
 use crate::subscriber_set::{SubscribedQuery, check_ids};
 use crate::{ConnectionId, DeltaSteps, Deltas};
+use std::time::Duration;
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, TableShape};
-use worldkeep_schema::{Offset, Principal};
+use worldkeep_schema::{Moment, Offset, Principal};
 use worldkeep_search::{Budget, UNLIMITED};
 use worldkeep_state::World;
 
@@ -127,7 +128,7 @@ impl Views {
                 self.resuming.len(),
             ) =>
             {
-                _ = behind.lose_cache(self.limits.brief_work)
+                behind.lose_cache_in_crowd(self.limits.brief_work)
             }
             _ => {
                 let (transactions, bytes) = (Vec::new(), 0);
@@ -171,6 +172,14 @@ impl Views {
             .push_back(change);
     }
 
+    /// Says how long a connection has been behind. Call it before each slice: after a while, its snapshot
+    /// goes without the events that are slow to find.
+    pub fn note_wait(&mut self, connection: ConnectionId, now: Moment, waited: Duration) {
+        if let Some(Cache::Lost(it)) = self.behind.get_mut(&connection).map(|it| &mut it.cache) {
+            it.events.note_wait(now, waited);
+        }
+    }
+
     /// Does a slice of a connection's work. Run the steps in turn with all others; they deliver nothing.
     pub fn advance(
         &mut self,
@@ -212,7 +221,7 @@ impl Views {
         if let Some(behind) = &mut behind
             && self.arrivals.holds_up_others(behind, self.resuming.len())
         {
-            behind.lose_cache(self.limits.brief_work);
+            behind.lose_cache_in_crowd(self.limits.brief_work);
         }
         self.arrivals
             .count(awaited, budget.spent(), behind.as_deref_mut());

@@ -1,12 +1,14 @@
 //! A right guess at a hidden value gets the same refusals and flags as a wrong one.
 
 use crate::row;
-use crate::stage::{Stage, identity};
+use crate::stage::{Stage, connection, identity};
 use crate::tables::{Table, encode, numbers, schema, table};
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_query::{Catalog, Filter, Guard};
-use worldkeep_schema::{ColumnMask, Type};
+use worldkeep_schema::{ColumnMask, Moment, Type};
 use worldkeep_state::Migration;
 use worldkeep_views::{Has, Limits, Update};
 
@@ -257,7 +259,6 @@ fn a_transaction_has_one_order_whether_or_not_a_hidden_write_binds_the_view_agai
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_slide_has_one_order_whether_or_not_its_commit_writes_any_hidden_row() {
     let [with, without] = [true, false].map(|bids| {
         let mut stage = Stage::new(schema([
@@ -286,7 +287,7 @@ fn a_slide_has_one_order_whether_or_not_its_commit_writes_any_hidden_row() {
         stage.caches[&1].ops.clone()
     });
     assert!(!with.is_empty() && with.len() == without.len());
-    assert_eq!(with, without, "known issue");
+    assert_eq!(with, without);
 }
 
 #[test]
@@ -343,12 +344,49 @@ fn counting_writes_in_place_of_work_does_not_show_the_size_of_small_commits() {
     );
 }
 
-/// An open bug: see journal/bugs/events-flag-shows-a-stealthed-unit.md.
 #[test]
-#[should_panic(expected = "hidden events bring the mark")]
 fn the_mark_on_missed_events_does_not_show_how_many_were_hidden() {
     let [few, many] =
         [1, 60].map(|it| has_all_events_beside_hidden_ones("SELECT * FROM whisper", 4000, it));
     assert!(few);
     assert!(many, "hidden events bring the mark");
+}
+
+#[test]
+fn a_client_that_has_waited_cannot_tell_where_the_limit_on_its_search_lies() {
+    let rule = "EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND shout.stealth <= me.x)";
+    let found = BTreeSet::from_iter((0..10).map(|now| {
+        let shout = numbers("shout", "stealth").events().rule(rule);
+        let mut stage = Stage::new(schema([shout, crate::rule_indexes::me()]));
+        stage.put("me", row![identity(1), 0]);
+        let has = Has::UnfitCache(stage.world.offset());
+        stage.fill("shout", 600_000, |n| row![n % 1000]);
+        let queries = [(QueryId(0), Query::new("SELECT * FROM shout"))];
+        stage.arrive(1, &queries, (has, true)).unwrap();
+        stage.caches.entry(1).or_default();
+        (stage.views).note_wait(connection(1), Moment(now), Duration::from_secs(1));
+        stage.settle(1, |_| {});
+        stage.disconnect(1).events.len()
+    }));
+    assert!(found.len() > 2 && found.last() < Some(&600), "{found:?}");
+}
+
+/// An open bug: see journal/bugs/mark-on-events-counts-hidden-writes.md.
+#[test]
+#[should_panic(expected = "hidden writes bring the snapshot")]
+fn a_snapshot_does_not_show_that_hidden_writes_have_filled_the_history() {
+    let [few, many] = [1, 1000].map(|rows| {
+        let limits = Limits {
+            history_bytes_max: 1 << 20,
+            ..Limits::default()
+        };
+        let tables = [numbers("bid", "id round").rule("round > 1000")];
+        let mut stage = Stage::limited(schema(tables), limits);
+        let from = stage.world.offset();
+        (0..300).for_each(|round| stage.fill("bid", rows, |id| row![id, round]));
+        let queries = [(QueryId(0), Query::new("SELECT * FROM bid"))];
+        stage.resume(1, &queries, from).unwrap().is_some()
+    });
+    assert!(few);
+    assert!(many, "hidden writes bring the snapshot");
 }

@@ -2,9 +2,11 @@
 
 use crate::resumes::resume_after;
 use crate::row;
-use crate::stage::Stage;
+use crate::stage::{Stage, connection};
 use crate::tables::{numbers, schema};
+use std::time::Duration;
 use worldkeep_protocol::{Query, QueryId};
+use worldkeep_schema::Moment;
 use worldkeep_views::{Has, Limits, Update};
 
 const PLOTS: u32 = 50_000;
@@ -152,6 +154,7 @@ fn the_search_for_missed_events_has_a_limit_under_any_rule() {
             .arrive(1, &[(QueryId(0), Query::new(text))], (has, true))
             .unwrap();
         stage.caches.entry(1).or_default();
+        (stage.views).note_wait(connection(1), Moment(0), Duration::from_secs(1));
         let work = stage.work(|it| _ = it.settle(1, |_| {}));
         assert!(work < 600_000, "{work} for {text}");
     }

@@ -4,6 +4,7 @@
 
 mod equal_work;
 mod generate;
+mod hidden_writes;
 mod index_changes;
 mod odd_schemas;
 mod onlookers;
