@@ -24,4 +24,4 @@ first connects with the pool full.
 
 A model that tested these mends found the test for a full socket weaker than the script, since it fills a TCP socket and never calls `Poll`. So
 `poll_does_not_wait_for_a_stalled_uplink` now plays the script's game, with its stall and its limit of 500 ms, in a network of its own. The longest `Poll` takes 5 ms on Mono
-and 7 ms on .NET, and 1,965 ms on Mono without the fix. It times only the frames from the stall on, so that a slow start on a busy machine does not count.
+and 7 ms on .NET, and 1,965 ms on Mono without the fix. It times only the frames from the stall on, so that a slow start on a busy machine does not count. [It has since stopped timing them](sdk-tests-depend-on-the-clock.md).

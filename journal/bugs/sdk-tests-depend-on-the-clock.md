@@ -8,6 +8,13 @@ seemed to have heard the node. An experiment bears that out: with no gap 1,101 o
 **Two C# tests** would fail if the machine paused for a second: `ACallIsSentByASchemaThatComesBehindAFullBacklog` and `OnlyAnUnreadOutcomeWithALabelOutlasts256LaterCalls`. They showed when the SDK's clock ran 1,000 times as fast.
 Both now stop that clock, and no assertion changed. Three more failed at that speed. By reading they meet the limits of 15 or 90 s, and were left.
 
-**Still timed.** `poll_does_not_wait_for_a_stalled_uplink` fails if a poll takes 500 ms, for whatever reason.
+**`poll_does_not_wait_for_a_stalled_uplink`** failed if a poll took 500 ms, for whatever reason. A first replacement was taken back, since a model that checked it found that a single long wait would pass.
+Now a thread counts the naps of 10 ms that one poll outlasts, but only those in which the process slept or used CPU time. The game and the stall are as they were, and 30 naps fail the test.
 
-An untimed `poll_does_not_wait_for_a_stalled_uplink` was tried and taken back. A model that checked it found that a single long wait would pass.
+| Change to the program | Naps on .NET | On Mono |
+| --- | --- | --- |
+| None | 0 | 0 |
+| The fix is taken out, which only Mono needs | 0 | 240 |
+| One poll sleeps for 500 ms | 44 | 45 |
+| One poll spins for 500 ms | 40 | 44 |
+| The process is stopped for 1.5 s in a poll | 0 | 0 |

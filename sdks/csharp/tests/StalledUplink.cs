@@ -10,32 +10,31 @@ namespace Worldkeep.Tests
     /// </summary>
     internal static class StalledUplink
     {
-        private const double PollMsMax = 500;
+        private const int NapsMax = 30;
         private static readonly TimeSpan Patience = TimeSpan.FromMinutes(2), Budget = TimeSpan.FromMilliseconds(2);
 
         public static void Run(string[] nodes, string token)
         {
             using var client = new Client(new ClientOptions { Nodes = nodes, Token = token, Tables = Tables.All });
             client.Wait(client.Subscribe("SELECT * FROM note"), Patience);
-            double Frame()
+            var witness = new WaitWitness();
+            void Frame()
             {
                 string text = Clock.Now.ToString().PadRight(180);
                 client.Call(Calls.WriteNote, new WriteNote { Owner = client.Identity.Value, Text = text });
-                double start = Clock.Now;
-                client.Poll(Budget);
-                double took = Clock.Now - start;
+                witness.Watch(() => client.Poll(Budget));
                 Thread.Sleep(6);
-                return took;
             }
             for (int frame = 0; frame < 300; frame++) Frame();
             Check.Equal(true, client.PollUntil(() => client.UsesDatagrams, Patience));
             var input = new Thread(() => Console.In.ReadToEnd());
             input.Start();
+            witness.Start();
             Console.WriteLine("playing");
-            double longest = 0;
-            while (input.IsAlive) longest = Math.Max(longest, Frame());
-            Console.Error.WriteLine($"the longest Poll took {longest:F0} ms");
-            Check.Equal(true, longest < PollMsMax);
+            while (input.IsAlive) Frame();
+            int longest = witness.Stop();
+            Console.Error.WriteLine($"the longest Poll outlasted {longest} naps");
+            Check.Equal(true, longest < NapsMax);
         }
     }
 }
