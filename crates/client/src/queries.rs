@@ -47,6 +47,8 @@ struct PendingQuery {
     bytes: usize,
     /// It asks for events, and a later call may have run on a connection that lost its answer.
     may_be_overtaken: bool,
+    /// What it asked for on such a connection. Only the next schema may show that those are events.
+    overtaken_texts: BTreeSet<String>,
     /// It went in a Hello that got no snapshot. The connect hook may have run for that one.
     was_in_lost_hello: bool,
 }
@@ -108,6 +110,7 @@ impl Queries {
             change,
             bytes: 1 + own_bytes,
             may_be_overtaken: false,
+            overtaken_texts: BTreeSet::new(),
             was_in_lost_hello: false,
         });
         if !only_drops && let Err(error) = self.check_size() {
@@ -166,6 +169,7 @@ impl Queries {
             let earlier = self.changes.remove(at).expect("just found");
             let later = &mut self.changes[last - 1];
             later.may_be_overtaken |= earlier.may_be_overtaken;
+            later.overtaken_texts.extend(earlier.overtaken_texts);
             later.was_in_lost_hello |= earlier.was_in_lost_hello;
             let own_tickets = std::mem::replace(&mut later.tickets, earlier.tickets);
             later.tickets.extend(own_tickets);
@@ -243,6 +247,10 @@ impl Queries {
     pub fn note_calls_in_doubt(&mut self, last: Ticket, catalog: &Catalog) {
         for pending in self.changes.iter_mut().take(self.sent).skip(self.in_hello) {
             pending.may_be_overtaken |= pending.names_events_before(last, catalog);
+            if pending.tickets[0] < last {
+                let texts = pending.change.set.iter().map(|(_, it)| it.text.clone());
+                pending.overtaken_texts.extend(texts);
+            }
         }
     }
 
@@ -254,6 +262,7 @@ impl Queries {
         };
         (self.changes.iter().take(answered)).any(|it| {
             it.may_be_overtaken
+                || (it.overtaken_texts.iter()).any(|text| catalog.has_event_table_named_in(text))
                 || it.was_in_lost_hello && it.names_events_before(Ticket(u64::MAX), catalog)
         })
     }

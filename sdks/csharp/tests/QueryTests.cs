@@ -106,6 +106,22 @@ namespace Worldkeep.Tests
             }
         }
 
+        public static void AChangeOnEventsThatOnlyTheNextSchemaHasLacksEventsAfterACut()
+        {
+            var node = new FakeNode().Live();
+            node.Client.ReplaceQuery(0, "SELECT * FROM hit");
+            node.Client.Call(Bindings.Calls.Transfer, new Bindings.Transfer());
+            node.Poll();
+            node.Close(EndReason.Silent);
+            node.Client.ReplaceQuery(0, "SELECT id FROM hit");
+            WithEventTable(node.Live());
+            string marks = "";
+            node.Client.Updated += update => marks += update.LacksEvents;
+            node.Block(1, "account", Bindings.Tables.Account.Row.Type, new Writer(), isSnapshot: false);
+            node.Poll();
+            Check.Equal("True", marks);
+        }
+
         public static void AChangeOnEventsInAHelloThatGotNoSnapshotLacksEvents()
         {
             foreach (string table in new[] { "hit", "hero" })

@@ -40,6 +40,8 @@ interface Pending {
   number: number;
   /** It asks for events, and a later call may have run on a connection that lost its answer. */
   mayBeOvertaken?: boolean;
+  /** What it asked for on such a connection. Only the next schema may show that those are events. */
+  overtaken?: Set<wire.WireChange>;
   /** It went in a Hello that got no snapshot. The connect hook may have run for that one. */
   wasInLostHello?: boolean;
 }
@@ -132,6 +134,8 @@ export class Subscriptions {
         next.waiting = waiting;
         next.number = number;
         if (mayBeOvertaken) next.mayBeOvertaken = true;
+        if (earlier.overtaken)
+          next.overtaken = new Set([...earlier.overtaken, ...(next.overtaken ?? [])]);
         if (wasInLostHello) next.wasInLostHello = true;
       }
       return;
@@ -200,8 +204,10 @@ export class Subscriptions {
    * those will take effect only on the next connection.
    */
   noteCallsInDoubt(count: number, schema: wire.Schema | null): void {
-    for (const pending of this.changes.slice(this.inHello, this.sent).filter(eventTest(schema))) {
-      if (pending.number <= count) pending.mayBeOvertaken = true;
+    for (const pending of this.changes.slice(this.inHello, this.sent)) {
+      if (pending.number > count) continue;
+      pending.mayBeOvertaken ||= eventTest(schema)(pending);
+      pending.overtaken = new Set(pending.overtaken).add(pending.change);
     }
   }
 
@@ -210,7 +216,12 @@ export class Subscriptions {
     const answered = reset ? this.inHello : Number(this.announced.restored === null);
     return this.changes
       .slice(0, answered)
-      .some((it) => it.mayBeOvertaken || (it.wasInLostHello && eventTest(schema)(it)));
+      .some(
+        (it) =>
+          it.mayBeOvertaken ||
+          [...(it.overtaken ?? [])].some((change) => eventTest(schema)({ change })) ||
+          (it.wasInLostHello && eventTest(schema)(it)),
+      );
   }
 
   next(): wire.ClientMessage | undefined {
@@ -281,7 +292,7 @@ export class Subscriptions {
 }
 
 /** Tells whether a change names an event table. */
-function eventTest(schema: wire.Schema | null): (pending: Pending) => boolean {
+function eventTest(schema: wire.Schema | null): (pending: Pick<Pending, "change">) => boolean {
   const names = schema?.tables.filter(({ kind }) => kind.tag === "Events").map(({ name }) => name);
   if (!names?.length) return () => false;
   // A name has only letters, digits and underscores.

@@ -156,6 +156,24 @@ for (const [table, made, isMarked] of [
   });
 }
 
+test("a change on events that only the next schema has lacks events after a cut", async (context) => {
+  const node = new Scripted();
+  context.after(() => node.stop());
+  (await node.accept()).receive(new Frame(0).welcome().snapshot(10, []));
+  node.client.replaceQuery(0, "SELECT * FROM hit").catch(() => {});
+  node.client.call(calls.transfer, { from: 1, to: 2, amount: 1n }).catch(() => {});
+  await new Promise(setImmediate);
+  node.client.reconnect();
+  node.client.replaceQuery(0, "SELECT id FROM hit").catch(() => {});
+  const socket = await node.accept();
+  socket.receive(new Frame(10).welcome().message(schemaWithEvents()).snapshot(10, []));
+  await new Promise(setImmediate);
+  const marks: boolean[] = [];
+  node.client.on("update", ({ lacksEvents }) => marks.push(lacksEvents));
+  socket.receive(new Frame(10).block());
+  assert.deepEqual(marks, [true]);
+});
+
 for (const table of ["hit", "hero"]) {
   test(`a change in a Hello that got no snapshot may lack events: ${table}`, async (context) => {
     const node = new Scripted();

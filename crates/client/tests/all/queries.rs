@@ -242,6 +242,24 @@ fn a_change_on_events_in_a_hello_that_got_no_snapshot_lacks_events() {
     }
 }
 
+#[test]
+fn a_change_on_events_that_only_the_next_schema_has_lacks_events_after_a_cut() {
+    let mut harness = Harness::live(config());
+    let (id, _) = harness.client.subscribe("SELECT * FROM hit").unwrap();
+    harness.client.call(&Pay { amount: 1 }).unwrap();
+    harness.sent();
+    harness.cut();
+    (harness.client.replace_query(id, "SELECT id FROM hit")).unwrap();
+    harness.greet();
+    let greeting = Frame::from(10)
+        .message(welcome(1, 1, 0))
+        .message(schema_with_events());
+    harness.receive(greeting.block(10, true, &[], Frame::default()));
+    harness.sent();
+    let answer = Frame::from(10).block(10, false, &[], Frame::default());
+    assert_eq!(marks_of(harness, answer), [true, false]);
+}
+
 fn marks_after_a_cut(mut harness: Harness, id: QueryId) -> Vec<bool> {
     harness.sent();
     harness.cut();

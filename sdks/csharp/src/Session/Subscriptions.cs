@@ -24,6 +24,8 @@ namespace Worldkeep
             public long Number;
             /// <summary>It asks for events, and a later call may have run on a connection that lost its answer.</summary>
             public bool MayBeOvertaken;
+            /// <summary>What it asked for on such a connection. Only the next schema may show that those are events.</summary>
+            public string[] OvertakenTexts = Array.Empty<string>();
             /// <summary>It went in a Hello that got no snapshot. The connect hook may have run for that one.</summary>
             public bool WasInLostHello;
 
@@ -116,6 +118,7 @@ namespace Worldkeep
                 earlier.Waiting.AddRange(next.Waiting);
                 (next.Waiting, next.Number) = (earlier.Waiting, earlier.Number);
                 next.MayBeOvertaken |= earlier.MayBeOvertaken;
+                next.OvertakenTexts = next.OvertakenTexts.Union(earlier.OvertakenTexts).ToArray();
                 next.WasInLostHello |= earlier.WasInLostHello;
                 return;
             }
@@ -193,13 +196,18 @@ namespace Worldkeep
         public void NoteCallsInDoubt(Request last, Catalog catalog)
         {
             for (int at = inHello; catalog != null && at < Math.Min(sent, changes.Count); at++)
-                changes[at].MayBeOvertaken |= changes[at].NamesEventsBefore(last, catalog);
+            {
+                var change = changes[at];
+                change.MayBeOvertaken |= change.NamesEventsBefore(last, catalog);
+                if (change.Number <= last.ChangesBefore) change.OvertakenTexts = change.OvertakenTexts.Union(change.Texts).ToArray();
+            }
         }
 
         /// <summary>Whether the block answers a change that may have missed the events of a call or a login.</summary>
         public bool MayBeOvertaken(Block block, Catalog catalog) =>
             changes.Take(block.IsSnapshot ? inHello : announced.Restored == null ? 1 : 0).Any(change =>
-                change.MayBeOvertaken || change.WasInLostHello && catalog != null && change.Texts.Any(catalog.HasEventTableNamedIn));
+                change.MayBeOvertaken || catalog != null && change.OvertakenTexts.Any(catalog.HasEventTableNamedIn)
+                || change.WasInLostHello && catalog != null && change.Texts.Any(catalog.HasEventTableNamedIn));
 
         public bool WriteNext(Writer writer) => Unanswered.WriteNext(writer, changes, change => change.Message, ref sent);
 
