@@ -279,6 +279,7 @@ impl Calls {
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,
+            is_later_version: false,
             lookup: None,
             intent: Intent::Run,
             expiry: Expiry::default(),
@@ -383,13 +384,18 @@ impl Calls {
 
     /// Returns false if it was the program that asked.
     pub fn take_found(&mut self, ticket: Ticket, found: &Found, origin: Origin) -> bool {
-        let lookup = (self.position(ticket)).and_then(|at| self.pending[at].lookup.as_deref_mut());
-        let Some(lookup @ &mut Lookup::Asked { mark }) = lookup else {
+        let Some(call) = self.position(ticket).map(|at| &mut self.pending[at]) else {
             return false;
         };
+        let Some(lookup @ &mut Lookup::Asked { mark }) = call.lookup.as_deref_mut() else {
+            return false;
+        };
+        call.is_later_version = origin.mark == later_mark(mark);
         *lookup = Lookup::Answered(match found {
             // Release 0.1.0 saved no mark, and any twin's connection came after the stream's first.
-            Found::Outcome(outcome) if origin.mark == mark.max(1) => Some(outcome.clone()),
+            Found::Outcome(outcome) if origin.mark == mark.max(1) || call.is_later_version => {
+                Some(outcome.clone())
+            }
             _ => None,
         });
         true
@@ -586,12 +592,15 @@ impl Calls {
                 Some(sequence) => {
                     // A client with the same save may have sent it.
                     call.may_have_run |= sequence < welcome.next_sequence;
-                    call.id_taken =
-                        mark_of_outcome(welcome, sequence).is_some_and(|mark| match call.mark {
-                            // Any twin's connection came after the stream's first.
-                            0 => mark != 1 && self.epoch > 2,
-                            own => mark != own,
-                        });
+                    let kept = mark_of_outcome(welcome, sequence);
+                    if call.lookup.is_none() {
+                        call.is_later_version = kept == Some(later_mark(call.mark));
+                    }
+                    call.id_taken = kept.is_some_and(|mark| match call.mark {
+                        // Any twin's connection came after the stream's first.
+                        0 => mark != 1 && self.epoch > 2,
+                        own => mark != own && mark != later_mark(own),
+                    });
                 }
                 None if may_number => {
                     (call.sequence, call.mark) = (Some(take_number(&mut next)), self.epoch);
@@ -637,11 +646,11 @@ impl Calls {
         Some(self.pending.get(self.sent)?.ticket)
     }
 
-    /// Whether the next request is a call that this schema lacks, or whose arguments do not fit it.
+    /// Whether the next request is a call that this schema lacks, or whose arguments or results do not fit it.
     pub fn is_next_unknown_to(&self, catalog: &Catalog) -> bool {
         self.pending.get(self.sent).is_some_and(|call| {
             matches!(&call.work, Work::Call { target, arguments }
-                if call.intent_in_effect() == Intent::Run && !catalog.takes(target, arguments))
+                if call.intent_in_effect() == Intent::Run && !catalog.serves(target, arguments))
         })
     }
 
@@ -665,10 +674,16 @@ impl Calls {
         self.sent += 1;
         call.adapt(catalog);
         call.may_have_run = true;
-        let expires = call.expiry.time(now, clock);
+        let (expires, mut mark) = (call.expiry.time(now, clock), call.mark);
         let action = match (call.intent_in_effect(), &mut call.work) {
             (Intent::Run, Work::Call { target, arguments }) => {
-                let (call, arguments) = (catalog.and_then(|it| it.address(target, arguments)))
+                let later = (catalog.filter(|_| call.mark != 0))
+                    .and_then(|it| it.later_address(target, arguments));
+                call.is_later_version = later.is_some();
+                if call.is_later_version {
+                    mark = later_mark(mark);
+                }
+                let (call, arguments) = (later.or_else(|| catalog?.address(target, arguments)))
                     .unwrap_or_else(|| (NO_SUCH_CALL, arguments.clone()));
                 match expires {
                     None => Action::Call { call, arguments },
@@ -686,7 +701,7 @@ impl Calls {
         Some(ClientMessage::Request(Request {
             sequence,
             acknowledged: self.acknowledged,
-            mark: Some(call.mark).filter(|&mark| mark != 0 && mark != self.epoch),
+            mark: Some(mark).filter(|&mark| mark != 0 && mark != self.epoch),
             action,
         }))
     }
@@ -793,6 +808,7 @@ impl Calls {
             id_taken: call.id_taken && outcome != Some(Outcome::Refused(Refusal::Cancelled)),
             outcome,
             target: match &call.work {
+                Work::Call { target, .. } if call.is_later_version => Some(target.in_own_types()),
                 Work::Call { target, .. } => Some(target.clone()),
                 Work::Publish(_) => None,
             },
@@ -817,6 +833,12 @@ impl Calls {
         }
         finished
     }
+}
+
+/// The mark of a call that goes to a later version than its saves name. It tells whoever loads one of
+/// them that the result is in the call's own types.
+fn later_mark(mark: u64) -> u64 {
+    mark ^ (1 << 30)
 }
 
 /// `None` unless the outcome is about to be sent again.

@@ -4,7 +4,9 @@ use std::any::TypeId;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use worldkeep_schema::{Call, CallDef, CallId, Crossing, Recode, Schema, TableKind, Type, Typed};
+use worldkeep_schema::{
+    Call, CallDef, CallId, Crossing, Recode, Schema, Source, TableKind, Type, Typed,
+};
 
 pub(crate) struct Catalog {
     pub hash: u64,
@@ -177,6 +179,30 @@ impl Target {
         recode.ok()?.convert(bytes).ok()
     }
 
+    /// The same call, for a result that is in the program's own types.
+    pub fn in_own_types(&self) -> Self {
+        let [_, value, error] = self.own_signature();
+        let version = (self.version.as_ref())
+            .map(|it| Arc::new(CallDef::new(it.id, &it.name, Vec::new(), value, error)));
+        let (own, id) = (self.own.clone(), self.id);
+        Target { own, id, version }
+    }
+
+    /// Whether its version's results lack a field that the program reads.
+    fn lacks_a_field(&self) -> bool {
+        let is_default = |source: &Source| matches!(source, Source::Constant(_));
+        let fills =
+            |it: &Recode| matches!(it, Recode::Struct { new, .. } if new.iter().any(is_default));
+        let lacks = |worlds: &Type, own: &Type| {
+            worlds.is_empty() && !own.is_empty()
+                || (Crossing::Reading(&[]).recode(worlds, own)).is_ok_and(|it| it.contains(&fills))
+        };
+        self.version.as_ref().is_some_and(|version| {
+            let [_, value, error] = self.own_signature();
+            lacks(&version.value, &value) || lacks(&version.error, &error)
+        })
+    }
+
     fn ask_for(&mut self, version: Option<&Arc<CallDef>>) {
         (self.id, self.version) = (version.map(|it| it.id), version.cloned());
     }
@@ -301,11 +327,28 @@ impl Catalog {
         Some((version.id, recode.ok()?.convert(arguments).ok()?))
     }
 
-    /// Whether [`Catalog::address`] finds a version.
-    pub fn takes(&self, target: &Target, arguments: &[u8]) -> bool {
-        self.call_for(target)
-            .is_some_and(|known| known.matches(target))
-            || self.address(&mut target.clone(), arguments).is_some()
+    /// Whether [`Catalog::address`] finds a version, and its results have all that the program reads.
+    pub fn serves(&self, target: &Target, arguments: &[u8]) -> bool {
+        let is_current =
+            |known: &KnownCall| target.id == Some(known.versions[0].id) && known.matches(target);
+        self.call_for(target).is_some_and(is_current)
+            || self.address(&mut target.clone(), arguments).is_some() && !target.lacks_a_field()
+    }
+
+    /// The current version's address, if that answers in the program's own types, and the target is
+    /// fixed to a former one that does not serve it.
+    pub fn later_address(&self, target: &Target, arguments: &[u8]) -> Option<(CallId, Vec<u8>)> {
+        target.version.as_ref()?;
+        let (current, former) = self.call_for(target)?.versions.split_first()?;
+        if !former.iter().any(|it| Some(it.id) == target.id)
+            || self.serves(target, arguments)
+            || !answers_in(current, &target.own_signature())
+        {
+            return None;
+        }
+        let mut later = target.clone();
+        later.ask_for(Some(current));
+        self.address(&mut later, arguments)
     }
 }
 

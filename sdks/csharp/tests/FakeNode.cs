@@ -27,7 +27,7 @@ namespace Worldkeep.Tests
         public FakeLink Link;
         /// <summary>The offset that the next frame continues from.</summary>
         public ulong Offset;
-        public ulong Features, Build, SignedInAt;
+        public ulong Features, Build, SignedInAt, LastMark;
         /// <summary>Changes each frame that the node itself gives.</summary>
         public Func<Writer, Writer> Rewrite = frame => frame;
 
@@ -77,10 +77,10 @@ namespace Worldkeep.Tests
         }
 
         /// <summary>A Welcome and a schema whose only call is `transfer`.</summary>
-        public void Welcome(ulong stream = Stream, ulong nextSequence = 1, Signature call = null)
+        public void Welcome(ulong stream = Stream, ulong nextSequence = 1, Signature call = null, params ulong[] marks)
         {
             Give(Message(ServerMessage.Welcome).Varint(Features).Raw(new byte[32]).Varint(stream).Varint(nextSequence).Varint(0)
-                .Bool(false).Varint(1).Count(0).Varint(1).Zigzag(0).Varint(Build).Count(0).Varint(SignedInAt));
+                .Bool(false).Varint(1).Raw(Codec.List(Codec.U64).Encode(marks)).Varint(1).Zigzag(0).Varint(Build).Count(0).Varint(SignedInAt));
             Give(Schema(call ?? Calls.Transfer.Signature, id: 5));
         }
 
@@ -142,7 +142,7 @@ namespace Worldkeep.Tests
                     if (reader.Left == 0) break;
                     if ((ClientMessage)reader.Int() != ClientMessage.Request) continue;
                     var (sequence, through) = (reader.Varint(), reader.Varint());
-                    if (reader.Bool()) reader.Varint();
+                    LastMark = reader.Bool() ? reader.Varint() : 1;
                     var (action, id) = ((RequestAction)reader.Int(), reader.U32());
                     acknowledged?.Add(through);
                     requests.Add(action == RequestAction.Call ? $"{sequence}:{id}({Hex.Format(reader.Bytes())})" : $"{sequence}:{(Refusal)id}");

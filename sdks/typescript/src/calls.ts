@@ -122,6 +122,8 @@ class Pending implements PendingCall {
   wasStopped = false;
   /** The outcome under its number is another request's, or may be if it has no mark. */
   idTaken = false;
+  /** It was last sent, or has its outcome, under `laterMark`. */
+  isLaterVersion = false;
   /** The ID under which a twin may have run it, on a stream that is gone. */
   formerId: wire.RequestId | null = null;
   /** Set from when its stream is left to another client until a look-up has told what it did there. */
@@ -158,7 +160,7 @@ class Pending implements PendingCall {
   }
 
   get readers(): ResultReaders {
-    return this.target?.readers ?? this.definition.codecs;
+    return this.target && !this.isLaterVersion ? this.target.readers : this.definition.codecs;
   }
 
   /** Whether it may have an outcome in the version that it has asked for. */
@@ -344,7 +346,9 @@ export class Calls {
       lookup.isAsked = true;
       questions.push({ tag: "Lookup", value: lookup.request }).then(
         (answer) => {
-          call.found = ownOutcome(answer, lookup.mark);
+          const later = ownOutcome(answer, laterMark(lookup.mark));
+          call.isLaterVersion = later !== null;
+          call.found = later ?? ownOutcome(answer, lookup.mark);
           call.lookup = null;
         },
         () => {
@@ -702,7 +706,8 @@ export class Calls {
         const kept = markOfOutcome(welcome, call.sequence);
         // Any twin's connection came after the stream's first.
         const isOwn = call.mark ? kept === call.mark : kept === 1n || epoch <= 2n;
-        call.idTaken = kept !== undefined && !isOwn;
+        if (call.hasOwnId) call.isLaterVersion = kept === laterMark(call.mark);
+        call.idTaken = kept !== undefined && !isOwn && kept !== laterMark(call.mark);
       } else if (this.mayNumber) {
         call.assign(stream, next++, epoch);
       }
@@ -740,8 +745,8 @@ export class Calls {
     if (discard) return discard;
     this.adapt(call);
     const address = this.address(call);
-    if (pacer && address?.call === NO_SUCH_CALL) {
-      // A schema that has it may be among the frames that the budget holds back.
+    if (pacer && address && (address.call === NO_SUCH_CALL || call.target?.lacksField)) {
+      // A schema that has all of it may be among the frames that the budget holds back.
       call.framesBefore ??= pacer.added;
       // The calls behind it wait at the same time, or their waits would add up.
       for (let at = this.pending.length - 1; this.pending[at]?.framesBefore === null; at--) {
@@ -752,7 +757,8 @@ export class Calls {
     this.told = acknowledged;
     this.sent++;
     call.mayHaveRun = true;
-    const mark = call.mark === 0n || call.mark === this.epoch ? null : call.mark;
+    const own = address && call.isLaterVersion ? laterMark(call.mark) : call.mark;
+    const mark = own === 0n || own === this.epoch ? null : own;
     const value = {
       sequence: call.sequence,
       acknowledged,
@@ -785,8 +791,12 @@ export class Calls {
   private address(call: Pending): Address | null {
     const { work, definition, intent } = call;
     if (!work || intent !== "Run" || "module" in work) return null;
-    const target = this.catalog.answeringAlike(definition, call.target?.version);
-    call.target = target ?? call.target;
+    const fixed = this.catalog.answeringAlike(definition, call.target?.version);
+    call.target = fixed ?? call.target;
+    const later =
+      fixed && call.mark ? this.catalog.laterThan(fixed, definition, work.arguments) : null;
+    call.isLaterVersion = later !== null;
+    const target = later ?? fixed;
     const converted = target?.convert(work.arguments);
     const id = target && converted ? target.version.id : NO_SUCH_CALL;
     return { call: id, arguments: converted ?? work.arguments };
@@ -877,6 +887,14 @@ export class Calls {
       call.done.reject(error);
     }
   }
+}
+
+/**
+ * The mark of a call that goes to a later version than its saves name. It tells whoever loads one of
+ * them that the result is in the call's own types.
+ */
+function laterMark(mark: bigint): bigint {
+  return mark ^ (1n << 30n);
 }
 
 /** Release 0.1.0 saved no mark, and any twin's connection came after the stream's first. */

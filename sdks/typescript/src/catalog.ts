@@ -5,7 +5,7 @@ import type { Codec } from "./codec.js";
 import type { CallDef } from "./definitions.js";
 import type { Schema } from "./protocol.js";
 import type { Field, Type } from "./types.js";
-import { Crossing, convert, ifMatching, isSameType, readerAcross } from "./versions.js";
+import { Crossing, convert, ifMatching, isSameType, lacksField, readerAcross } from "./versions.js";
 
 export type ResultReaders<V = unknown, E = unknown> = {
   readonly value: Pick<Codec<V>, "read">;
@@ -32,6 +32,8 @@ export class Target {
   readonly readers: ResultReaders;
   /** Whether there is a way for its arguments and for its results. */
   readonly fits: boolean;
+  /** Whether its results lack a field that the program reads. */
+  readonly lacksField: boolean;
   private readonly send: ((bytes: Uint8Array) => Uint8Array) | null;
 
   constructor(
@@ -50,6 +52,7 @@ export class Target {
       return (bytes: Uint8Array) => (isSame ? bytes : convert(recode, bytes));
     });
     this.fits = this.send !== null && !Object.values(this.readers).includes(OTHER_TYPES);
+    this.lacksField = lacksField(version.value, value) || lacksField(version.error, error);
   }
 
   /** The arguments in the world's types, or `null` if those have no such value. */
@@ -92,6 +95,14 @@ export class Catalog {
       encodeAlike(version.value, earlier?.value ?? value) &&
       encodeAlike(version.error, earlier?.error ?? error);
     return this.withId(call, earlier?.id) ?? this.versionsOf(call).find(isAlike) ?? null;
+  }
+
+  /** The current version, if it answers in the program's own types and `fixed` does not serve the call. */
+  laterThan(fixed: Target, call: CallDef, bytes: Uint8Array): Target | null {
+    const versions = this.versionsOf(call);
+    if (!versions.includes(fixed, 1) || (!fixed.lacksField && fixed.convert(bytes))) return null;
+    const later = this.answeringAlike(call, undefined);
+    return later === versions[0] && later.convert(bytes) ? later : null;
   }
 
   /** The current one first. */

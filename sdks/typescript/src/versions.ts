@@ -38,6 +38,22 @@ export function counterpart(field: Field, fields: readonly Field[], others: read
   return at >= 0 ? at : others.findIndex(isRenamed);
 }
 
+/** Whether reading the world's type as the program's fills in a default. */
+export function lacksField(worlds: Type, ours: Type): boolean {
+  if (isEmpty(worlds)) return !isEmpty(ours);
+  if (isOption(worlds)) return lacksField(worlds.option, ours);
+  if (isOption(ours)) return lacksField(worlds, ours.option);
+  if (typeof worlds !== "object" || typeof ours !== "object") return false;
+  const lacks = (theirs: readonly Field[], own: readonly Field[], ifMissing: boolean) =>
+    own.some((field) => {
+      const other = theirs[counterpart(field, own, theirs)];
+      return other ? lacksField(other[1], field[1]) : ifMissing;
+    });
+  if ("struct" in worlds && "struct" in ours) return lacks(worlds.struct, ours.struct, true);
+  if ("enum" in worlds && "enum" in ours) return lacks(worlds.enum, ours.enum, false);
+  return "list" in worlds && "list" in ours && lacksField(worlds.list, ours.list);
+}
+
 export function isAmong(field: Field, names: readonly string[]): boolean {
   return names.some((name) => name === field[0] || name === field.was);
 }

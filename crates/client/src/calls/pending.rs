@@ -39,6 +39,8 @@ pub(super) struct PendingCall {
     pub barred_by_limit: Cell<bool>,
     /// The outcome under its number is another request's, or may be if it has no mark.
     pub id_taken: bool,
+    /// It was last sent, or has its outcome, under [`later_mark`](super::later_mark).
+    pub is_later_version: bool,
     /// Set if its stream was left to another client.
     pub lookup: Option<Box<Lookup>>,
     pub intent: Intent,
@@ -152,6 +154,7 @@ impl PendingCall {
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,
+            is_later_version: false,
             lookup: None,
             intent: match (sequence, saved.intent) {
                 (None, Intent::Run) => Intent::ReportUnknown,

@@ -10,6 +10,7 @@ mod frames;
 mod harness;
 mod known_issues;
 mod later_nodes;
+mod later_versions;
 mod listeners;
 mod movement;
 mod moves;

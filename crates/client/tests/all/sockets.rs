@@ -2,6 +2,7 @@
 
 use crate::frames::{Frame, welcome};
 use crate::harness::{Hero, Pay, hero, heroes, schema};
+use crate::later_versions::{Open, releases};
 use rustls::pki_types::PrivateKeyDer;
 use std::io::{Read, Write};
 use std::net::TcpListener;
@@ -10,7 +11,7 @@ use std::sync::{Arc, Barrier, mpsc};
 use std::time::{Duration, Instant};
 use tungstenite::Message;
 use worldkeep_client::protocol::{Action, ClientMessage, Found, Move, Origin, ServerMessage};
-use worldkeep_client::schema::{CallId, Codec, Outcome, Reader, Refusal, Type};
+use worldkeep_client::schema::{Call, CallId, Codec, Outcome, Reader, Refusal, Type};
 use worldkeep_client::{
     Client, Conditions, Config, Connection, Error, Event, Pool, SocketOptions, Status, Trust,
 };
@@ -274,17 +275,28 @@ fn a_call_after_a_pause_goes_by_a_schema_that_came_meanwhile() {
 
 #[test]
 fn a_call_that_the_schema_lacks_is_not_sent_ahead_of_the_frames_that_have_come() {
+    let schemas = [schema(7, Type::U8), schema(8, Type::U32)];
+    check_that_it_awaits_the_schema(&Pay { amount: 1000 }, schemas);
+}
+
+#[test]
+fn a_call_whose_result_lacks_a_field_is_not_sent_ahead_of_the_frames_that_have_come() {
+    check_that_it_awaits_the_schema(&Open { count: 1 }, releases(false));
+}
+
+fn check_that_it_awaits_the_schema(made: &(impl Call + 'static), schemas: [ServerMessage; 2]) {
     for has_budget in [false, true] {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut config = Config::new([format!("ws://{}", listener.local_addr().unwrap())]);
         config.silence_max = PATIENCE;
+        let [first, second] = schemas.clone();
         let greeter = std::thread::spawn(move || {
             let mut socket = tungstenite::accept(listener.accept().unwrap().0).unwrap();
             socket.get_ref().set_nodelay(true).unwrap();
             socket.read().unwrap();
             let greeting = Frame::from(0)
                 .message(welcome(1, 1, 0))
-                .message(schema(7, Type::U8))
+                .message(first)
                 .block(5, true, &[], Frame::default());
             socket.send(Message::Binary(greeting.0.into())).unwrap();
             socket
@@ -293,12 +305,12 @@ fn a_call_that_the_schema_lacks_is_not_sent_ahead_of_the_frames_that_have_come()
             Connection::connect_with(config, SocketOptions::default(), PATIENCE).unwrap();
         let mut socket = greeter.join().unwrap();
         let burst = (0..BURST).fold(Frame::from(5), |it, _| it.transaction(1, &[]));
-        let news = burst.message(schema(8, Type::U32));
+        let news = burst.message(second);
         socket.send(Message::Binary(news.0.into())).unwrap();
         await_delivery(socket.get_ref());
         let node =
             std::thread::spawn(move || socket.read().map(|it| (it.into_data(), socket)).unwrap());
-        connection.client_mut().call(&Pay { amount: 1000 }).unwrap();
+        connection.client_mut().call(made).unwrap();
         connection.flush(|_, _| {}).unwrap();
         let started = Instant::now();
         while !node.is_finished() {
@@ -312,7 +324,7 @@ fn a_call_that_the_schema_lacks_is_not_sent_ahead_of_the_frames_that_have_come()
         let ClientMessage::Request(request) = sent else {
             panic!("{sent:?}");
         };
-        let (call, arguments) = (CallId(8), 1000_u32.to_bytes());
+        let (call, arguments) = (CallId(8), made.to_bytes());
         assert_eq!(request.action, Action::Call { call, arguments });
     }
 }

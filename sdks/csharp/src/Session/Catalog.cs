@@ -28,10 +28,16 @@ namespace Worldkeep
             send = Crossing.Sending(worlds.Gone).TryRecode(own.Arguments, worlds.Arguments);
             var reading = Crossing.Reading(worlds.Gone);
             Fits = send != null && reading.TryRecode(worlds.Value, own.Value) != null && reading.TryRecode(worlds.Error, own.Error) != null;
+            LacksField = Crossing.LacksField(worlds.Value, own.Value) || Crossing.LacksField(worlds.Error, own.Error);
         }
 
         /// <summary>Whether there is a way for the arguments and for the results.</summary>
         public bool Fits { get; }
+
+        private bool LacksField { get; }
+
+        /// <summary>Whether it takes the arguments, and its results have all that the game reads.</summary>
+        public bool Serves(byte[] arguments) => !LacksField && Convert(arguments) != null;
 
         /// <summary>The arguments in the world's types, or null if those have no such value.</summary>
         public byte[] Convert(byte[] arguments)
@@ -139,6 +145,14 @@ namespace Worldkeep
 
         /// <summary>For a call whose results must have the bytes that they would have had in these types.</summary>
         public Target AnsweringIn(Signature own, Signature types) => Array.Find(VersionsOf(own), it => it.AnswersIn(types));
+
+        /// <summary>The current version, if it answers in the game's own types and the former one does not serve the call.</summary>
+        public Target LaterThan(Target former, Signature own, byte[] arguments)
+        {
+            var versions = VersionsOf(own);
+            if (Array.IndexOf(versions, former) < 1 || former.Serves(arguments)) return null;
+            return versions[0].AnswersIn(own) && versions[0].Convert(arguments) != null ? versions[0] : null;
+        }
 
         private Definition Find(string name) =>
             Array.Find(calls, it => it.Signature.Name == name) ?? Array.Find(calls, it => it.Was == name);

@@ -58,6 +58,8 @@ namespace Worldkeep
         public bool WasSaved;
         /// <summary>The outcome under its number is another request's, or may be if it has no mark.</summary>
         public bool IsIdTaken;
+        /// <summary>It was last sent, or has its outcome, under <see cref="LaterMark"/>.</summary>
+        public bool IsLaterVersion;
         /// <summary>The ID under which a twin may have run it, on a stream that is gone.</summary>
         public RequestId FormerId;
         /// <summary>Set from when its stream is left to another client until a look-up has told what it did there.</summary>
@@ -89,6 +91,18 @@ namespace Worldkeep
         /// <summary>Whether the game has shown that it will ask for the outcome, however late.</summary>
         public bool MustBeTaken => Label != 0;
 
+        /// <summary>
+        /// The mark of a call that goes to a later version than its saves name. It tells whoever loads one of them that the result
+        /// is in the call's own types.
+        /// </summary>
+        public static ulong LaterMark(ulong mark) => mark ^ (1 << 30);
+
+        public void TakeFound(Func<ulong, WireOutcome> outcomeMarked)
+        {
+            var later = outcomeMarked(LaterMark(MarkToLookUp.Value));
+            (Found, IsLaterVersion, MarkToLookUp) = (later ?? outcomeMarked(MarkToLookUp.Value), later != null, null);
+        }
+
         /// <summary>In microseconds.</summary>
         public long? Expires(ServerClock clock) => Deadline is double deadline && clock.Expiry(Clock.Now, deadline) is Timestamp time
             ? Math.Min(time.Micros, ExpiresAtLatest?.Micros ?? long.MaxValue)
@@ -117,7 +131,8 @@ namespace Worldkeep
             if (Intent == Intent.ReportUnknown) wire = wire == WireOutcome.Unknown ? wire : Found ?? WireOutcome.Unknown;
             else if (Intent == Intent.ReportOverloaded) wire = WireOutcome.Refused(Refusal.Overloaded);
             else if (IsIdTaken && !isCancelled) wire = Mark == 0 ? WireOutcome.Unknown : WireOutcome.IdTaken;
-            var outcome = new Outcome(ReportedId, Label, Target?.Types ?? Signature, wire);
+            var target = IsLaterVersion ? new Target(Signature, 0, Signature, Target?.Types.LaterName) : Target;
+            var outcome = new Outcome(ReportedId, Label, target?.Types ?? Signature, wire);
             Settle?.Invoke(outcome, null);
             return outcome;
         }

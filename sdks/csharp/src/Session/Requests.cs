@@ -138,7 +138,7 @@ namespace Worldkeep
                 request.IsLookupAsked = true;
                 questions.LookUp(
                     request.FormerId,
-                    found => (request.Found, request.MarkToLookUp) = (found.OutcomeMarked(request.MarkToLookUp.Value), null),
+                    found => request.TakeFound(found.OutcomeMarked),
                     _ => request.IsLookupAsked = false);
             }
         }
@@ -389,8 +389,11 @@ namespace Worldkeep
                 if (!request.HasNumber) continue;
                 // A client with the same save may have sent it.
                 request.MayHaveRun |= request.Id.Sequence < welcome.NextSequence;
+                ulong? marked = welcome.MarkOfOutcome(request.Id.Sequence);
+                bool isLater = marked == Request.LaterMark(request.Mark);
+                if (request.HasOwnId) request.IsLaterVersion = isLater;
                 // Any twin's connection came after the stream's first.
-                request.IsIdTaken = welcome.MarkOfOutcome(request.Id.Sequence) is ulong mark
+                request.IsIdTaken = marked is ulong mark && !isLater
                     && (request.Mark == 0 ? mark != 1 && epoch > 2 : mark != request.Mark);
             }
             sent = pending.Count(request => request.HasNumber && request.Id.Sequence < welcome.NextSequence);
@@ -423,30 +426,39 @@ namespace Worldkeep
             sent++;
             Adapt(request, catalog);
             request.MayHaveRun = true;
-            bool isMarked = request.Mark != 0 && request.Mark != epoch;
+            bool isCall = request is { Intent: Intent.Run, IsPublish: false, Body: not null };
+            var target = isCall ? ChooseVersion(request, catalog) : null;
+            ulong mark = isCall && request.IsLaterVersion ? Request.LaterMark(request.Mark) : request.Mark;
+            bool isMarked = mark != 0 && mark != epoch;
             writer.Start(ClientMessage.Request).Varint(request.Id.Sequence).Varint(told = Acknowledged).Bool(isMarked);
-            if (isMarked) writer.Varint(request.Mark);
+            if (isMarked) writer.Varint(mark);
             if (request.Body == null || request.Intent != Intent.Run)
                 writer.Count((int)RequestAction.Refuse).Count((int)Refusal.Cancelled);
             else if (request.IsPublish) writer.Count((int)RequestAction.Publish).Raw(request.Body);
-            else WriteCall(writer, request, catalog);
+            else WriteCall(writer, request, target);
             writer.End();
             return true;
         }
 
-        /// <summary>Whether the next request is a call that this schema lacks, or whose arguments do not fit it.</summary>
+        /// <summary>Whether the next request is a call that this schema lacks, or whose arguments or results do not fit it.</summary>
         public bool IsNextUnknownTo(Catalog catalog) => FirstUnsent is { Intent: Intent.Run, IsPublish: false, Body: not null } request
-            && VersionFor(request, catalog)?.Convert(request.Body) == null;
+            && VersionFor(request, catalog)?.Serves(request.Body) != true;
 
         /// <summary>It is found for each attempt, since a publish may come between two.</summary>
         private static Target VersionFor(Request request, Catalog catalog) =>
             catalog?.WithId(request.Signature, request.Target?.Id)
             ?? catalog?.AnsweringIn(request.Signature, request.Target?.Types ?? request.Signature);
 
-        private void WriteCall(Writer writer, Request request, Catalog catalog)
+        private static Target ChooseVersion(Request request, Catalog catalog)
         {
             var target = VersionFor(request, catalog);
-            request.Target = target ?? request.Target;
+            var later = target != null && request.Mark != 0 ? catalog.LaterThan(target, request.Signature, request.Body) : null;
+            (request.Target, request.IsLaterVersion) = (target ?? request.Target, later != null);
+            return later ?? target;
+        }
+
+        private void WriteCall(Writer writer, Request request, Target target)
+        {
             byte[] arguments = target?.Convert(request.Body);
             long? expires = request.Expires(clock);
             writer.Count((int)(expires == null ? RequestAction.Call : RequestAction.ExpiringCall));

@@ -1,0 +1,11 @@
+# A saved call was refused after its module was published
+
+Found by a model that tested a studio's releases.
+
+**How it showed.** A client of release 2 was offline during the publish, bought five of an item with a new parameter, and saved. It came back, read the new schema, and was told `UnknownCall`.
+
+**Cause.** The save had fixed the call to the former version, which cannot take that argument.
+
+**Fix.** [Such a call goes to the current version](updated-client-reads-a-bonus-of-zero.md), in every SDK.
+
+**Tests.** `a_call_that_was_saved_before_the_schema_came_has_its_whole_result_in_any_process`, and its likes in TypeScript and C#.
