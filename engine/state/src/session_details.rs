@@ -30,11 +30,13 @@ pub enum Absence {
     TimedOut,
     /// Its session was opened without the presence that it asked for.
     AwaitsHook,
+    /// Such a session has ended, so that its client comes back for the hook. Game logic may still end it.
+    SentForHook,
 }
 
 impl SessionDetails {
     pub fn has_timed_out(&self) -> bool {
-        self.absence == Absence::TimedOut
+        matches!(self.absence, Absence::TimedOut | Absence::SentForHook)
     }
 
     pub fn awaits_hook(&self) -> bool {

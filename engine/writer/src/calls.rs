@@ -109,15 +109,8 @@ impl Writer {
             return self.set_aside(payer, encoded, turn);
         }
         if let Err(refusal) = self.admit(call, sender, turn) {
-            match &mut self.refusals_left {
-                _ if matches!(payer, Payer::Administrator(_)) => {}
-                // Its node sends it again.
-                Some(0) => {
-                    self.count_work(WorkKind::Players);
-                    return;
-                }
-                Some(left) => *left -= 1,
-                None => {}
+            if !self.take_room_for_refusal(payer) {
+                return;
             }
             self.refuse(ticket, Some(call.call), refusal);
             match turn {
@@ -139,6 +132,21 @@ impl Writer {
         }
     }
 
+    /// A request for whose refusal the log has no room is left unread, and its node sends it again.
+    #[inline]
+    fn take_room_for_refusal(&mut self, payer: Payer) -> bool {
+        match &mut self.refusals_left {
+            _ if matches!(payer, Payer::Administrator(_)) => {}
+            Some(0) => {
+                self.count_work(WorkKind::Players);
+                return false;
+            }
+            Some(left) => *left -= 1,
+            None => {}
+        }
+        true
+    }
+
     pub(crate) fn request_other(
         &mut self,
         ticket: RequestTicket,
@@ -149,11 +157,17 @@ impl Writer {
         let Some(sender) = self.sender_in_turn(ticket) else {
             return self.keep_if_early(ticket, encoded, turn);
         };
+        let payer = payer_of(sender.principal, ticket.request.stream);
         match action {
             Action::Call { .. } | Action::ExpiringCall { .. } => {
                 unreachable!("calls are parsed apart")
             }
-            Action::Refuse(refusal) => self.refuse(ticket, None, refusal),
+            // A node makes sure that a read is fresh by a cancelled request.
+            Action::Refuse(Refusal::Cancelled) => self.refuse(ticket, None, Refusal::Cancelled),
+            Action::Refuse(refusal) => match self.take_room_for_refusal(payer) {
+                true => self.refuse(ticket, None, refusal),
+                false => return,
+            },
             Action::Purge => self.purge(ticket, sender),
             Action::Edit(edit) => self.edit(ticket, sender, &edit),
             Action::Replace(replacement) => self.replace_tables(ticket, sender, &replacement),
@@ -165,7 +179,7 @@ impl Writer {
             Action::Timer(command) => self.command_timer(ticket, sender, command),
             Action::Publish(publish) => self.begin_publish(ticket, sender.principal, publish),
         }
-        self.charge(payer_of(sender.principal, ticket.request.stream));
+        self.charge(payer);
     }
 
     /// A request that is out of turn may be so only because the one before it waits here.

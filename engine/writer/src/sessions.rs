@@ -378,10 +378,7 @@ impl Writer {
             else {
                 continue;
             };
-            // The disconnect hook may be what a held world is being mended for.
-            let expired =
-                self.has_expired(&session) && !(session.keeps_online() && self.world().is_held());
-            if expired {
+            if self.has_expired(&session) && !(session.keeps_online() && self.logouts_wait()) {
                 self.expire(session);
                 self.count_work(WorkKind::Logins);
                 if self.slice_is_spent() {
@@ -404,6 +401,12 @@ impl Writer {
             let clock = sessions.lease_clock;
             sessions.leases.retain(|_, heard| clock - *heard < grace);
         }
+    }
+
+    /// The disconnect hook may be what a held world is being mended for. And an overdue timer may end a
+    /// session, whose client must hear of that.
+    fn logouts_wait(&self) -> bool {
+        self.world().is_held() || (self.disk_full && self.timers_wait())
     }
 
     #[inline]
@@ -430,9 +433,10 @@ impl Writer {
         let status = SessionStatus::Ended(self.ledger.time);
         let ended = self.in_one_batch(|this| {
             this.change_details(session.stream, |it| {
-                it.absence = match session.presence || it.awaits_hook() {
-                    true => Absence::TimedOut,
-                    false => Absence::None,
+                it.absence = match it.absence {
+                    Absence::AwaitsHook => Absence::SentForHook,
+                    _ if session.presence => Absence::TimedOut,
+                    _ => Absence::None,
                 };
                 it.passed_claims = None;
             });

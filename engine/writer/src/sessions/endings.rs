@@ -99,9 +99,14 @@ impl Writer {
     ) {
         let streams = self.world().streams_of(player, StreamId(0));
         let sessions = streams.map(|stream| *stream.session());
-        let open = sessions.filter(|session| !matches!(session.status, SessionStatus::Ended(_)));
-        let open = open.filter(|session| only.is_none_or(|only| only == session.stream));
-        for session in open.collect::<Vec<_>>() {
+        let meant = sessions.filter(|session| only.is_none_or(|only| only == session.stream));
+        for session in meant.collect::<Vec<_>>() {
+            if let SessionStatus::Ended(_) = session.status {
+                if self.world().session_details(session.stream).absence == Absence::SentForHook {
+                    self.keep_reason(&session, &reason);
+                }
+                continue;
+            }
             let denial = CloseReason::Denied(reason.clone());
             self.ledger
                 .record(&Cause::OpenRefused(session.attachment, denial));

@@ -133,3 +133,22 @@ fn a_flood_of_guests_that_has_left_shuts_out_no_new_guest() {
     let newcomer = guest_as_of_now(&rig, 1);
     assert!(visit(&mut rig, newcomer).is_ok(), "a new guest is shut out");
 }
+
+/// A known issue, for the same reason.
+#[test]
+#[should_panic = "a new guest waits behind the flood"]
+fn the_hooks_of_a_flood_of_guests_hold_up_no_other_new_guest() {
+    let (mut rig, _) = Rig::new();
+    let regular = guest_as_of_now(&rig, 1);
+    visit(&mut rig, regular).unwrap();
+    rig.run_seconds(60);
+    HOOK_TIME.set(millis(1));
+    let crowd = Vec::from_iter((1000..2000).map(|number| guest_as_of_now(&rig, number)));
+    for who in crowd.into_iter().chain([regular]) {
+        let open = open_input(&mut rig, who, true);
+        rig.send(&open);
+    }
+    rig.work_for(millis(500));
+    let is_in = rig.committed.presences(regular) == 1;
+    assert!(is_in, "a new guest waits behind the flood");
+}

@@ -81,6 +81,9 @@ pub mod first {
         if text == "slow" {
             spend(Duration::from_millis(5));
         }
+        if text == "curfew" {
+            cx.end_sessions(crate::rig::identity(3), &text);
+        }
         if text == "cancel" {
             cx.cancel(timer.id);
         }

@@ -477,6 +477,23 @@ fn outcomes_that_others_left_refuse_no_lone_reply_while_the_world_has_room() {
     assert!(is_committed(&shorter), "{shorter:?}");
 }
 
+/// A known issue: nothing tells a player who will read a reply from one who will leave it.
+#[test]
+#[should_panic = "a lone reply is refused"]
+fn outcomes_that_others_left_refuse_no_lone_reply_in_a_nearly_full_world() {
+    let (mut rig, _) = limited_to(LIMIT);
+    for player in 100..1000 {
+        let mut leaver = rig.open(player, false);
+        if !is_committed(&rig.ask(&mut leaver, rig.call("echo", 5000u32))) {
+            break;
+        }
+    }
+    assert!(rig.committed.memory_bytes() < LIMIT);
+    let mut newcomer = rig.open(3, true);
+    let lone = rig.ask(&mut newcomer, rig.call("echo", 5000u32));
+    assert!(is_committed(&lone), "a lone reply is refused: {lone:?}");
+}
+
 #[test]
 fn a_request_with_no_room_for_its_outcome_runs_once_the_earlier_ones_are_acknowledged() {
     let (mut rig, mut player) = limited_to(LIMIT);

@@ -338,3 +338,84 @@ fn on_full_disks_a_player_gets_in_to_read_and_its_hook_runs_before_its_first_cal
     rig.ask(&mut player, rig.say("bank"));
     assert_eq!(rig.notes(), ["raid 100", "hello 3 true", "bank"]);
 }
+
+#[test]
+fn an_overdue_ending_reaches_clients_that_went_away_on_full_disks() {
+    let (mut rig, mut admin) = Rig::new();
+    let curfew = ("curfew".to_owned(), millis(100), None::<Duration>, false);
+    for is_early_reader in [true, false] {
+        rig.ask(&mut admin, rig.call("remind", curfew.clone()));
+        rig.primary.set_refusing(true);
+        rig.run_seconds(is_early_reader.into());
+        // The first of them to time out needs no hook.
+        let devices = [rig.open(3, true), rig.open(3, true)];
+        devices.iter().for_each(|it| rig.send(&it.detach(false)));
+        rig.run_seconds(30);
+        rig.primary.set_refusing(false);
+        rig.run_seconds(1);
+        for device in &devices {
+            let denial = CloseReason::Denied("curfew".into());
+            assert_eq!(rig.reopen(3, true, device).err(), Some(denial));
+        }
+    }
+}
+
+#[test]
+fn an_ending_reaches_an_early_reader_that_was_sent_away_for_its_hook() {
+    let (mut rig, mut admin) = Rig::new();
+    set_raids(&mut rig, &mut admin, 1);
+    rig.primary.set_refusing(true);
+    rig.run_seconds(1);
+    let reader = rig.open(3, true);
+    rig.primary.set_refusing(false);
+    rig.run_seconds(1);
+    rig.fail_over(0);
+    rig.ask(
+        &mut admin,
+        rig.call("kick", (identity(3), "cheat".to_owned())),
+    );
+    let denial = CloseReason::Denied("cheat".into());
+    assert_eq!(rig.reopen(3, true, &reader).err(), Some(denial));
+    assert!(rig.reopen(3, true, &reader).is_ok(), "it may sign in again");
+}
+
+fn on_spent_disks() -> (Rig, Client) {
+    let (mut rig, _) = Rig::new();
+    let player = rig.open(1, false);
+    rig.primary.set_refusing(true);
+    rig.primary.set_disks_spent(true);
+    (rig, player)
+}
+
+#[test]
+fn once_the_log_cannot_grow_the_nodes_own_refusals_leave_its_room_to_reads() {
+    let (mut rig, mut player) = on_spent_disks();
+    let overloaded = || Action::Refuse(Refusal::Overloaded);
+    (0..1024).for_each(|_| _ = rig.ask(&mut player, overloaded()));
+    let (logged, (request, waiting)) = (rig.log.len(), player.request(overloaded()));
+    rig.send_and_settle(&waiting);
+    assert_eq!(rig.log.len(), logged);
+    let mut node = rig.open(2, false);
+    let round_trip = rig.ask(&mut node, Action::Refuse(Refusal::Cancelled));
+    assert_eq!(round_trip, Outcome::Refused(Refusal::Cancelled));
+
+    rig.primary.set_disks_spent(false);
+    rig.send_and_settle(&waiting);
+    assert_eq!(
+        rig.outcomes[&request],
+        Outcome::Refused(Refusal::Overloaded)
+    );
+}
+
+/// A known issue: a refusal is a record, and the log has only so much room left.
+#[test]
+#[should_panic = "a call gets no answer"]
+fn once_the_log_cannot_grow_every_call_is_still_refused() {
+    let (mut rig, mut player) = on_spent_disks();
+    for _ in 0..2000 {
+        let request = rig.start(&mut player, rig.say("hello"));
+        rig.settle();
+        let outcome = rig.outcomes.get(&request).expect("a call gets no answer");
+        assert_eq!(*outcome, Outcome::Refused(Refusal::DiskFull));
+    }
+}
