@@ -54,7 +54,9 @@ impl Part for ConnectionGroupPart {
                 Effect::RouteChanged => self.sessions.route_changed(clock.now),
                 _ => unreachable!("{effect:?} is not for a connection group"),
             },
-            ToConnectionGroup::AgreedTime(time) => self.sessions.set_agreed_time(time),
+            ToConnectionGroup::AgreedTime(time, spread) => {
+                self.sessions.set_agreed_time(time, spread)
+            }
             ToConnectionGroup::Directions(directions) => self.sessions.follow(directions),
         }
     }

@@ -82,8 +82,8 @@ pub enum ToConnectionGroup {
     DeltaBatch(Arc<DeltaBatch>),
     /// From the replica.
     Effect(Effect),
-    /// The time on which the voters' clocks agree.
-    AgreedTime(worldkeep_schema::Clock),
+    /// The time on which the voters' clocks agree, and how much later it may be.
+    AgreedTime(worldkeep_schema::Clock, std::time::Duration),
     Directions(Directions),
 }
 

@@ -22,7 +22,7 @@ pub struct ReplicaPart {
     writer_reached: Option<Watermark>,
     committed_reached: Option<Watermark>,
     /// The agreed time that the connection groups were last told.
-    told_time: Option<Clock>,
+    told_time: Option<TimeBounds>,
 }
 
 impl ReplicaPart {
@@ -85,20 +85,24 @@ impl ReplicaPart {
     }
 
     fn tell_agreed_time(&mut self, mail_out: &mut MailOut) {
-        let Some(TimeBounds {
-            at: now,
-            earliest: wall,
-            ..
-        }) = self.agreed_time()
-        else {
+        let Some(agreed) = self.agreed_time() else {
             return;
         };
-        let has_moved = |told: Clock| told.at(now).wall.0.abs_diff(wall.0) >= TIME_STEP_MICROS_MIN;
+        let (now, wall) = (agreed.at, agreed.earliest);
+        let has_moved = |told: TimeBounds| {
+            [(told.earliest, wall), (told.latest, agreed.latest)]
+                .iter()
+                .any(|&(old, new)| {
+                    (old + now.since(told.at)).0.abs_diff(new.0) >= TIME_STEP_MICROS_MIN
+                })
+        };
         if self.told_time.is_none_or(has_moved) {
-            let time = *self.told_time.insert(Clock { now, wall });
+            self.told_time = Some(agreed);
+            let (time, spread) = (Clock { now, wall }, agreed.latest.since(wall));
             mail_out.extend(
-                (0..self.connection_groups)
-                    .map(|it| Mail::ConnectionGroup(it, ToConnectionGroup::AgreedTime(time))),
+                (0..self.connection_groups).map(|it| {
+                    Mail::ConnectionGroup(it, ToConnectionGroup::AgreedTime(time, spread))
+                }),
             );
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! A reading is kept on this voter's monotonic clock, so a jump of its own wall clock moves none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use worldkeep_schema::{Clock, Moment, Timestamp};
@@ -14,8 +14,10 @@ use crate::{Effect, TimeBounds, VoterId};
 const READING_PERIOD: Duration = Duration::from_millis(500);
 /// A clock that was wrong when it was last read counts for no longer than this.
 const READING_LASTS: Duration = Duration::from_secs(2);
-/// However slow its answer was, a peer vouches for no later time than its reading and this.
+/// However far away it is, a peer vouches for no later time than its reading and this.
 const TRAVEL_MAX: Duration = Duration::from_millis(250);
+/// The quickest of so many answers shows how far away the others are. Slower ones were held up.
+const ROUND_TRIPS_KEPT: usize = 8;
 /// A clock that is further than this from all others is reported.
 pub const CLOCK_ERROR_MAX: Duration = Duration::from_secs(1);
 
@@ -35,6 +37,7 @@ pub(crate) struct Clocks {
     timekeepers: Timekeepers,
     readings: BTreeMap<VoterId, ClockReading>,
     asked_at: BTreeMap<VoterId, Moment>,
+    round_trips: VecDeque<Duration>,
     next_round: Moment,
     has_news: bool,
     has_told_bounds: bool,
@@ -98,6 +101,8 @@ impl Clocks {
                 asked_at,
                 answered_at: cx.clock().now,
             };
+            self.round_trips.truncate(ROUND_TRIPS_KEPT - 1);
+            (self.round_trips).push_front(reading.answered_at.since(asked_at));
             self.readings.insert(from, reading);
             self.has_news = true;
         }
@@ -143,9 +148,11 @@ impl Clocks {
 
     fn bounds(&self, Clock { now, wall }: Clock) -> Option<TimeBounds> {
         let (mut reached, mut ceilings) = (vec![wall], vec![wall]);
+        let travel = self.round_trips.iter().copied().fold(TRAVEL_MAX, Ord::min);
         for (least, most) in self.ranges(now) {
             // Clocks that cannot be told apart count as equal, so distance makes no timer late.
-            reached.push(wall.min(most).min(least + TRAVEL_MAX).max(least));
+            let is_equal = (least..=most.min(least + travel)).contains(&wall);
+            reached.push(if is_equal { wall } else { least });
             ceilings.push(most);
         }
         let chosen = match self.timekeepers {

@@ -39,6 +39,31 @@ fn one_wrong_clock_moves_no_bound_and_is_reported() {
 }
 
 #[test]
+fn slow_answers_let_no_clock_that_is_ahead_move_the_time() {
+    for seed in 0..40 {
+        let mut cluster = Cluster::new(seed, tiny(), 0);
+        let [wrong, slow, third] = cluster.roles();
+        let skews = [YEAR, cluster.rng.i64(20_000..400_000)];
+        cluster.machine(wrong).wall_skew_micros = skews[seed as usize % 2];
+        for _ in 0..5 {
+            // If all answers stay slow, the voters might as well be far apart.
+            let (far, lasts) = match cluster.rng.bool() {
+                true => (vec![slow], 300),
+                false => (vec![slow, third], 80),
+            };
+            for (round_trip, steps) in [(cluster.rng.u64(20..400), lasts), (0, 100)] {
+                cluster.network.separate(&[wrong], &far, ms(round_trip));
+                for _ in 0..steps {
+                    cluster.run(ms(10));
+                    let ahead = bounds(&mut cluster, wrong)[0];
+                    assert!(ahead <= 0, "seed {seed}: {ahead} ms ahead");
+                }
+            }
+        }
+    }
+}
+
+#[test]
 fn two_voters_that_disagree_commit_and_vouch_for_neither_clock() {
     let mut cluster = Cluster::new(2, tiny(), 0);
     let [primary, ahead, right] = cluster.roles();

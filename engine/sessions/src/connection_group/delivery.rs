@@ -5,6 +5,7 @@ use super::outbox::{OpenFrame, PORTION_BYTES, TransactionHead};
 use super::reads::Reads;
 use super::requests::Requests;
 use super::shared_bytes::Portion;
+use super::world_time::ToldTimes;
 use super::{ConnectionGroup, ConnectionSlot, LiveState, Phase};
 use crate::event_tables::EventTables;
 use crate::messages::{BatchEntry, DeltaBatch, ToConnection};
@@ -278,9 +279,10 @@ impl ConnectionGroup {
                     requests: Requests::new(welcome, *epoch, window.clone()),
                     reads: Reads::default(),
                     event_tables: event_tables.clone(),
+                    told_times: Box::new(ToldTimes::new(time)),
                 });
                 frame.message(&ServerMessage::Welcome(Welcome {
-                    time,
+                    time: time.clock.wall,
                     ..welcome.clone()
                 }));
             }

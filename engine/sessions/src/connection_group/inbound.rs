@@ -6,8 +6,8 @@ use super::screening::screen;
 use super::{ConnectionGroup, ConnectionSlot, Phase};
 use crate::messages::{Greeting, Intent, Read};
 use worldkeep_protocol::{
-    ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, MoveRequest, ServerMessage,
-    VERSION,
+    Action, ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, MoveRequest,
+    ServerMessage, VERSION,
 };
 use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
 
@@ -181,9 +181,15 @@ impl ConnectionGroup {
                 if let Some(grant) = &connection.grant {
                     request.action = grant.screen(request.action, &live.event_tables.schema);
                 }
+                if let Action::ExpiringCall { expires, .. } = &mut request.action
+                    && self.world_time.has_run_slow()
+                {
+                    let told = live.told_times.known(connection.written_at);
+                    *expires = self.world_time.correct(self.clock, told, *expires);
+                }
                 self.status.requests += 1;
                 // A publish may take minutes, and no player waits for it.
-                if !matches!(request.action, worldkeep_protocol::Action::Publish(_)) {
+                if !matches!(request.action, Action::Publish(_)) {
                     self.traces
                         .arrived(now, self.number, slot, request.sequence);
                 }
@@ -205,7 +211,9 @@ impl ConnectionGroup {
             }
             ClientMessage::Ping => {
                 let frame = &mut self.frames[slot as usize];
-                frame.message(&ServerMessage::Pong(self.world_time.read(self.clock)));
+                let time = self.world_time.read(self.clock);
+                live.told_times.push(time);
+                frame.message(&ServerMessage::Pong(time.clock.wall));
                 self.pacer.hurry(slot, frame);
                 Worth::Nothing
             }

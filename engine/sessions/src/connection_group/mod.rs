@@ -52,7 +52,7 @@ use std::time::Duration;
 use sweep::Sweep;
 use trace::Traces;
 use uplink::GroupUplink;
-use world_time::WorldTime;
+use world_time::{ToldTimes, WorldTime};
 use worldkeep_protocol::{
     ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX, ServerMessage, ops,
 };
@@ -227,6 +227,7 @@ struct LiveState {
     requests: Requests,
     reads: Reads,
     event_tables: EventTables,
+    told_times: Box<ToldTimes>,
 }
 
 impl ConnectionGroup {

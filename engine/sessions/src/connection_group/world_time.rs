@@ -1,15 +1,65 @@
 //! The world's time, as a node tells it to its clients.
 //!
 //! The writer judges a call's expiry by that time, so one machine's wrong clock must not move it.
+//!
+//! A client counts on from the last time that it was told, at its own steady pace. After two clocks
+//! were set back the world runs slower than that, so the node takes the difference off each expiry.
 
 use super::ConnectionGroup;
-use worldkeep_schema::{Clock, Timestamp};
+use std::time::Duration;
+use worldkeep_schema::{Clock, Moment, Timestamp};
+
+/// The log may seem so far ahead of the voters' clocks only because messages take time.
+const LEAD_MIN: Duration = Duration::from_millis(50);
+/// What the world can lose before a node has read the voters' clocks again.
+const UNNOTICED_LOSS_MAX: Duration = Duration::from_millis(70);
 
 #[derive(Default)]
 pub(super) struct WorldTime {
     agreed: Option<Clock>,
+    spread: Duration,
     /// The latest time in the log, and when that arrived.
     logged: Clock,
+    slowdown: Slowdown,
+}
+
+/// At `since` the world was `lead` ahead of the voters' clocks, which it loses from then on.
+#[derive(Default)]
+struct Slowdown {
+    since: Moment,
+    lead: Duration,
+    lost_before: Duration,
+}
+
+impl Slowdown {
+    /// All that the world has lost by then, while this node ran.
+    fn lost(&self, at: Moment) -> Duration {
+        self.lost_before + self.lead.min(at.since(self.since) / Clock::WORLD_SLEW)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub clock: Clock,
+    lost: Duration,
+}
+
+/// The last two readings that one client was sent.
+pub(super) struct ToldTimes([Reading; 2]);
+
+impl ToldTimes {
+    pub fn new(first: Reading) -> Self {
+        ToldTimes([first; 2])
+    }
+
+    pub fn push(&mut self, reading: Reading) {
+        self.0 = [self.0[1], reading];
+    }
+
+    /// The last one that can have reached the client.
+    pub fn known(&self, written_at: Moment) -> Reading {
+        self.0[usize::from(self.0[1].clock.now <= written_at)]
+    }
 }
 
 impl WorldTime {
@@ -17,24 +67,64 @@ impl WorldTime {
     pub fn note_logged(&mut self, logged: Clock) {
         if logged.wall != self.logged.wall {
             self.logged = logged;
+            self.measure_lead(logged.now);
         }
     }
 
-    /// This machine's clock counts only if no voter's has been read.
-    pub fn read(&self, own: Clock) -> Timestamp {
+    fn measure_lead(&mut self, now: Moment) {
         let Some(agreed) = self.agreed else {
-            return own.wall;
+            return;
         };
-        // After two clocks were set back, the world stays ahead of them for a while, and runs slow.
-        let passed = own.now.since(self.logged.now);
-        let slowed = self.logged.wall + (passed - passed / Clock::WORLD_SLEW);
-        slowed.max(agreed.at(own.now).wall)
+        let now = now.max(agreed.now).max(self.logged.now);
+        let lead = self.slowed(now).since(agreed.at(now).wall + self.spread);
+        if lead.max(self.slowdown.lead) > LEAD_MIN {
+            self.slowdown = Slowdown {
+                since: now,
+                lead,
+                lost_before: self.slowdown.lost(now),
+            };
+        }
+    }
+
+    /// After two clocks were set back, the world stays ahead of them for a while, and runs slow.
+    fn slowed(&self, now: Moment) -> Timestamp {
+        let passed = now.since(self.logged.now);
+        self.logged.wall + (passed - passed / Clock::WORLD_SLEW)
+    }
+
+    /// This machine's clock counts only if no voter's has been read.
+    pub fn read(&self, own: Clock) -> Reading {
+        let now = own.now;
+        let wall = (self.agreed).map_or(own.wall, |it| self.slowed(now).max(it.at(now).wall));
+        Reading {
+            clock: Clock { now, wall },
+            lost: self.slowdown.lost(now),
+        }
+    }
+
+    #[inline]
+    pub fn has_run_slow(&self) -> bool {
+        self.slowdown.since != Moment::default()
+    }
+
+    /// The world's time when a client that counts on from `told` reaches `expires`.
+    pub fn correct(&self, own: Clock, told: Reading, expires: Timestamp) -> Timestamp {
+        if self.slowdown.lost_before + self.slowdown.lead == told.lost {
+            return expires;
+        }
+        let Reading { clock, lost } = self.read(own);
+        // This machine's steady clock may be fast, so it counts only as far as the lead bears it out.
+        let behind = told.clock.at(clock.now).wall.since(clock.wall);
+        let expires = expires - behind.min(lost.saturating_sub(told.lost) + UNNOTICED_LOSS_MAX);
+        let deadline = clock.now + expires.since(clock.wall);
+        expires - (self.slowdown.lost(deadline) - lost)
     }
 }
 
 impl ConnectionGroup {
-    /// The time on which the voters' clocks agree.
-    pub fn set_agreed_time(&mut self, time: Clock) {
-        self.world_time.agreed = Some(time);
+    /// The time on which the voters' clocks agree. If only two can be read, it may be up to `spread` later.
+    pub fn set_agreed_time(&mut self, time: Clock, spread: Duration) {
+        (self.world_time.agreed, self.world_time.spread) = (Some(time), spread);
+        self.world_time.measure_lead(time.now);
     }
 }
