@@ -158,3 +158,42 @@ fn voters_that_can_read_their_whole_logs_again_need_no_consent() {
     );
     cluster.settle();
 }
+
+/// A known issue. They have lost their count of runs, so an earlier run's claim passes for a later one.
+#[test]
+#[should_panic(expected = "old messages stop the two")]
+fn voters_that_could_not_read_their_logs_ignore_the_messages_of_earlier_runs() {
+    let mut cluster = stopped_world(3, tiny());
+    let restart = |cluster: &mut Cluster| {
+        cluster.up().into_iter().for_each(|it| cluster.kill(it));
+        (1..=3).for_each(|voter| cluster.start(voter));
+        cluster.run(ms(4_000));
+    };
+    (0..4).for_each(|_| restart(&mut cluster));
+    let old = cluster.record(|cluster| cluster.run(ms(100)));
+    (1..=3).for_each(|voter| cluster.kill(voter));
+    // Its checkpoint is then all that any of them knows of the world.
+    for name in files(&mut cluster, 3, "log-") {
+        cluster.machine(3).disk.tamper(&name, |it| it.fill(1));
+    }
+    cluster.start(3);
+    for voter in 1..=2 {
+        let disk = cluster.machine(voter).disk.clone();
+        disk.fail_reads();
+        cluster.start(voter);
+        disk.heal_reads();
+    }
+    cluster.run(ms(4_000));
+    restart(&mut cluster);
+    (1..=3).for_each(|voter| _ = cluster.command(voter, Command::AcceptLoss));
+    cluster.settle();
+    cluster.kill(1);
+    cluster.settle();
+    (2..=3).for_each(|voter| cluster.replay(&old, voter));
+    cluster.run(ms(20_000));
+    assert!(
+        cluster.is_serving(2),
+        "old messages stop the two: {:?}",
+        cluster.status(2).waiting_for
+    );
+}
