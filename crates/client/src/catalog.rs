@@ -5,7 +5,8 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use worldkeep_schema::{
-    Call, CallDef, CallId, Crossing, Recode, Schema, Source, TableKind, Type, Typed,
+    Call, CallDef, CallId, Crossing, Orders, Recode, Schema, Source, TableKind, Type, Typed,
+    former_orders,
 };
 
 pub(crate) struct Catalog {
@@ -22,6 +23,7 @@ struct KnownCall {
     name: NameUse,
     /// Another call that says that it had this name.
     rival: Option<String>,
+    has_former_orders: bool,
 }
 
 /// What the name under which a call is known is to it.
@@ -62,6 +64,7 @@ struct Names<'a> {
     name: &'a str,
     was: Option<&'a str>,
     reuses_name: Option<bool>,
+    orders: &'a [&'a str],
 }
 
 impl Target {
@@ -71,6 +74,7 @@ impl Target {
                 name: C::NAME,
                 was: C::WAS,
                 reuses_name: C::REUSES_NAME,
+                orders: C::ORDERS,
             },
             rust_type: TypeId::of::<C>(),
             signature: signature_of::<C>,
@@ -117,11 +121,13 @@ impl Target {
                 name: &call.name,
                 was: call.was.as_deref(),
                 reuses_name: Some(call.has_reused_name()),
+                orders: &[],
             },
             Own::Named(named) => Names {
                 name: &named.0,
                 was: None,
                 reuses_name: Some(false),
+                orders: &[],
             },
         }
     }
@@ -238,7 +244,29 @@ impl KnownCall {
             rival: (schema.calls.iter())
                 .find(|it| it.id != call.id && it.was.as_deref() == Some(name))
                 .map(|it| it.name.clone()),
+            has_former_orders: !former_orders(&call.gone).is_empty(),
         })
+    }
+
+    /// Whether the target may have unnamed fields in an order that a publish has given up.
+    fn is_reordered_for(&self, target: &Target) -> bool {
+        // Such a publish leaves the call none of its ids.
+        if !self.has_former_orders || self.versions.iter().any(|it| Some(it.id) == target.id) {
+            return false;
+        }
+        let own = match &target.own {
+            Own::Typed { rust_type, .. } if self.matching_type.get() == Some(rust_type) => {
+                return false;
+            }
+            Own::Typed { names, .. } if !names.orders.is_empty() => {
+                names.orders.iter().map(|&it| it.into()).collect()
+            }
+            Own::Described(call) => call.orders(),
+            _ => Orders::Compiled.in_call(target.name(), &target.own_signature()),
+        };
+        // A save does not keep the marks of bindings.
+        own.is_empty() && matches!(target.own, Own::Named(_))
+            || own.iter().any(|it| self.versions[0].gone.contains(it))
     }
 
     /// Whether the target's own types need no conversion for the current version.
@@ -278,8 +306,12 @@ impl Catalog {
             .any(|table| (words.clone()).any(|word| word.eq_ignore_ascii_case(&table.name)))
     }
 
-    /// `None` also if the name may mean another call to the program than to the world.
     fn call_for(&self, target: &Target) -> Option<&KnownCall> {
+        (self.call_meant_by(target)).filter(|known| !known.is_reordered_for(target))
+    }
+
+    /// `None` also if the name may mean another call to the program than to the world.
+    fn call_meant_by(&self, target: &Target) -> Option<&KnownCall> {
         let names = target.names();
         let Some(known) = self.calls.get(names.name) else {
             return (self.calls.get(names.was?)).filter(|it| it.name == NameUse::Own);
@@ -429,6 +461,26 @@ mod tests {
         let [buy, _, premium] = calls();
         let id = reached(&mut Target::described(buy.into()), &[&premium]);
         assert_eq!(id, None, "known issue: it does once the `was` is gone");
+    }
+
+    #[test]
+    fn a_call_with_a_former_order_of_unnamed_fields_reaches_none() {
+        let mut before = call(0, "quote", None);
+        before.value = <(u32, u64)>::ty();
+        let swapped = CallDef {
+            id: CallId(1),
+            gone: before.orders(),
+            value: <(u64, u32)>::ty(),
+            ..before.clone()
+        };
+        let saved = |id: Option<u32>| {
+            let version = id.map(|id| (CallId(id), swapped.value.clone(), Type::String));
+            Target::named("quote".into(), swapped.signature(), version)
+        };
+        let [older, newer] = [&before, &swapped].map(|it| Target::described(it.clone().into()));
+        let targets = [older, saved(Some(0)), saved(None), newer, saved(Some(1))];
+        let ids = targets.map(|mut it| reached(&mut it, &[&swapped]));
+        assert_eq!(ids, [None, None, None, Some(1), Some(1)]);
     }
 
     #[test]

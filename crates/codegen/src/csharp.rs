@@ -4,7 +4,7 @@
 //! SDK's and `Game::` for the file's own.
 
 use crate::names::{Names, inline_payload, take_name};
-use crate::{FREE_NUMBERS, HEADER, first_free_number, numbers_fit};
+use crate::{FREE_NUMBERS, HEADER, column_orders, first_free_number, numbers_fit, quoted};
 use std::collections::BTreeSet;
 use worldkeep_schema::{CallDef, Composite, Field, Schema, SchemaError, TableDef, Type};
 
@@ -315,7 +315,11 @@ fn table(names: &Names, member: &str, row: &str, table: &TableDef) -> String {
         format!("new string[] {{ {} }}", key_names.join(", ")),
     ];
     let (owner, members) = (format!("Game::{row}"), field_names(&table.columns, &[row]));
-    let columns = describe_fields(names, &owner, &table.columns, &members);
+    let columns = describe_fields(names, &owner, &table.columns, &members).zip(&table.columns);
+    let columns = columns.map(|(field, column)| match column_orders(table, column) {
+        Some(orders) => format!("{field}.WithOrders({orders})"),
+        None => field,
+    });
     let ty = format!("Sdk::TableDef<{owner}, {key_type}>");
     constant(&ty, member, &invoke("new", first, columns))
 }
@@ -332,7 +336,8 @@ fn call(names: &Names, schema: &Schema, member: &str, takes: &str, call: &CallDe
     let results = [&call.value, &call.error].map(|ty| describe(names, ty));
     let was = call.was.iter().map(|name| format!("was: {name:?}"));
     let reuse = (schema.former_bearer(call)).map(|_| "reusesName: true".into());
-    let rest = results.into_iter().chain(was).chain(reuse);
+    let orders = quoted(call.orders()).map(|it| format!("orders: new[] {{ {it} }}"));
+    let rest = results.into_iter().chain(was).chain(reuse).chain(orders);
     let made = invoke("new", [format!("{:?}", call.name), arguments], rest);
     let ty = format!("Sdk::CallDef<{takes}, {value}, {error}>");
     constant(&ty, member, &made)

@@ -1,8 +1,8 @@
 //! Rust bindings. The derives of `worldkeep-schema` do the encoding.
 
 use crate::names::{Names, inline_payload, is_tuple};
-use crate::{HEADER, numbers_fit};
-use worldkeep_schema::{CallDef, Field, Schema, SchemaError, TableDef, Type};
+use crate::{HEADER, numbers_fit, quoted};
+use worldkeep_schema::{CallDef, Field, Orders, Schema, SchemaError, TableDef, Type};
 
 const KEYWORDS: &str = "abstract as async await become box break const continue do dyn else enum \
     extern false final fn for gen if impl in let loop macro match mod move mut override priv pub \
@@ -42,9 +42,11 @@ pub fn write(schema: &Schema) -> Written {
 fn row(names: &Names, name: &str, table: &TableDef) -> Written {
     let attributes = derives(&table.row_type(), ", schema::Row");
     let body = named_fields(names, &table.columns, "    ", "pub ", &table.key)?;
+    let orders = quoted(Orders::Defined(&table.gone).in_columns(&table.name, &table.columns));
+    let orders = String::from_iter(orders.map(|it| format!(", orders = [{it}]")));
     let table = &table.name;
     Ok(format!(
-        "{attributes}#[row(table = \"{table}\")]\npub struct {name} {body}\n"
+        "{attributes}#[row(table = \"{table}\"{orders})]\npub struct {name} {body}\n"
     ))
 }
 
@@ -53,7 +55,9 @@ fn call(names: &Names, schema: &Schema, name: &str, call: &CallDef) -> Written {
         .map(|it| format!("    const WAS: Option<&'static str> = Some({it:?});\n"));
     let reuse = (schema.former_bearer(call))
         .map(|_| "    const REUSES_NAME: Option<bool> = Some(true);\n".into());
-    let history = String::from_iter(was.chain(reuse));
+    let orders = quoted(call.orders())
+        .map(|it| format!("    const ORDERS: &'static [&'static str] = &[{it}];\n"));
+    let history = String::from_iter(was.chain(reuse).chain(orders));
     let attributes = derives(&call.arguments_type(), "");
     let body = named_fields(names, &call.parameters, "    ", "pub ", &[])?;
     Ok(format!(

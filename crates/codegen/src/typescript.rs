@@ -1,7 +1,7 @@
 //! TypeScript bindings: a static type for everything, and the descriptions that the SDK decodes by.
 
-use crate::HEADER;
 use crate::names::{NamedType, Names, TUPLE_MAX};
+use crate::{HEADER, column_orders, quoted};
 use worldkeep_schema::{CallDef, Field, Schema, TableDef, Type};
 
 pub fn write(schema: &Schema) -> String {
@@ -82,7 +82,7 @@ fn table(names: &Names, row: &str, table: &TableDef) -> String {
     };
     let mut arguments = vec![
         format!("{:?}", table.name),
-        describe_fields(names, &table.columns),
+        describe_with_orders(names, &table.columns, |it| column_orders(table, it)),
         format!(
             "[{}]",
             join(key().map(|column| format!("{:?}", column.name)), ", ")
@@ -122,7 +122,8 @@ fn call(names: &Names, schema: &Schema, takes: &str, call: &CallDef) -> String {
     ];
     let was = call.was.iter().map(|name| format!("was: {name:?}"));
     let reuse = (schema.former_bearer(call)).map(|_| "reusesName: true".into());
-    let history = Vec::from_iter(was.chain(reuse)).join(", ");
+    let orders = quoted(call.orders()).map(|it| format!("orders: [{it}]"));
+    let history = Vec::from_iter(was.chain(reuse).chain(orders)).join(", ");
     arguments.extend((!history.is_empty()).then(|| format!("{{ {history} }}")));
     definition(
         &call.name,
@@ -241,11 +242,20 @@ fn describe_anew(names: &Names, ty: &Type) -> String {
 }
 
 fn describe_fields(names: &Names, fields: &[Field]) -> String {
+    describe_with_orders(names, fields, |_| None)
+}
+
+fn describe_with_orders(
+    names: &Names,
+    fields: &[Field],
+    orders: impl Fn(&Field) -> Option<String>,
+) -> String {
     let pair = |field: &Field| {
         let pair = format!("{:?}, {}", field.name, describe(names, &field.ty));
         let default = (field.default.as_ref()).map(|bytes| format!("default: {bytes:?}"));
         let was = field.was.as_ref().map(|name| format!("was: {name:?}"));
-        match join(default.into_iter().chain(was), ", ") {
+        let orders = orders(field).map(|it| format!("orders: [{it}]"));
+        match join(default.into_iter().chain(was).chain(orders), ", ") {
             attributes if attributes.is_empty() => format!("[{pair}]"),
             attributes => format!("worldkeep.field({pair}, {{ {attributes} }})"),
         }

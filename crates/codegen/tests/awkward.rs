@@ -200,6 +200,18 @@ fn the_committed_csharp_and_cpp_bindings_are_current() {
 }
 
 #[test]
+fn bindings_from_a_world_have_the_orders_of_those_from_its_module() {
+    use worldkeep_codegen::{cpp, csharp, rust, typescript};
+    let module = MODULE.describe().schema;
+    let (plain, mut worlds) = (module.without_rust_types(), module.without_rust_types());
+    worlds.list_orders_of(&module);
+    for write in [cpp, csharp, rust, typescript] {
+        let [module, worlds, plain] = [&module, &worlds, &plain].map(|it| write(it).unwrap());
+        assert!(module == worlds && module != plain);
+    }
+}
+
+#[test]
 fn a_cpp_field_has_no_macros_name() {
     let columns = fields([("EOF", Type::Bool), ("errno", Type::Bool)]);
     let (tables, calls) = (vec![table(0, "t", columns, &[0])], Vec::new());

@@ -80,19 +80,6 @@ impl Field {
     }
 }
 
-/// The mark for unnamed fields in this order, as in `(game/ItemId, game/Gold)`. Without colons or places
-/// it counts at every depth. Only types that the Rust compiler has described have one.
-pub fn order_mark(fields: &[Field]) -> Option<String> {
-    let types = fields.iter().map(|it| it.rust_type.as_deref());
-    let types = types.collect::<Option<Vec<_>>>()?;
-    Some(format!("({})", types.join(", ").replace("::", "/")))
-}
-
-/// Those of the marks that [`order_mark`] has made.
-pub fn former_orders(gone: &[String]) -> Vec<&String> {
-    gone.iter().filter(|it| it.starts_with('(')).collect()
-}
-
 /// The list as it applies inside the world's `field`. A place leaves out the numbers of unnamed fields.
 pub fn gone_inside(gone: &[String], field: &str) -> Vec<String> {
     if field.starts_with(|it: char| it.is_ascii_digit()) {
@@ -112,7 +99,7 @@ fn has_place(gone: &[String], name: &str) -> bool {
     })
 }
 
-fn add_mark(gone: &mut Vec<String>, mark: String) {
+pub(crate) fn add_mark(gone: &mut Vec<String>, mark: String) {
     if let Err(at) = gone.binary_search(&mark) {
         gone.insert(at, mark);
     }

@@ -20,6 +20,7 @@ mod json;
 mod layout;
 pub mod limits;
 mod ordered;
+mod orders;
 mod outcome;
 mod reader;
 mod recode;
@@ -45,13 +46,14 @@ pub use column_mask::ColumnMask;
 pub use definition::{
     Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,
 };
-pub use former_names::{former_orders, gone_inside, order_mark};
+pub use former_names::gone_inside;
 #[cfg(feature = "glam")]
 pub use glam;
 pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId, WorldId};
 #[cfg(feature = "json")]
 pub use json::JsonError;
 pub use layout::RowLayout;
+pub use orders::{CALL_PARTS, Orders, ends_a_path, former_orders, own_paths};
 pub use outcome::{OtherReason, Outcome, Refusal};
 pub use reader::{DecodeError, Reader};
 pub use recode::{Recode, RecodeError, Source};

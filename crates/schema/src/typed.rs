@@ -32,6 +32,9 @@ pub trait Row: Codec + Clone + 'static {
     /// The positions of the key's columns.
     const KEY: &'static [u16];
 
+    /// The [marks](crate::Orders) of its tuples, if it is generated and so lacks their wrappers.
+    const ORDERS: &'static [&'static str] = &[];
+
     /// The key's columns in order: one value, a tuple, or `()` for an event.
     type Key: Codec + Clone + Eq + Hash + Ord;
 
@@ -50,6 +53,8 @@ pub trait Call: Codec + Typed {
     const WAS: Option<&'static str> = None;
     /// Whether another call of its release says that it had this name. One that no module lists cannot tell.
     const REUSES_NAME: Option<bool> = Some(false);
+    /// As [`Row::ORDERS`].
+    const ORDERS: &'static [&'static str] = &[];
     type Value: Codec + Typed;
     type Error: Codec + Typed;
 }

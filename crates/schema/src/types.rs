@@ -103,8 +103,8 @@ pub struct Field {
     /// A Rust client reads the variants that its enum lacks as this one, which has no payload.
     #[codec(attribute = 4)]
     pub is_unknown: bool,
-    /// An unnamed field's type as Rust names it, with the wrappers that `ty` leaves out. Only the plan of
-    /// a publish reads it. No world's schema has it, and fields that differ only in it are equal.
+    /// An unnamed field's type as Rust names it, with the wrappers that `ty` leaves out. It shows
+    /// their [order](crate::Orders). No world's schema has it, and fields that differ only in it are equal.
     #[codec(attribute = 5)]
     pub rust_type: Option<String>,
 }

@@ -1,6 +1,6 @@
 //! Matches two versions of a type, part by part. `docs/internals/protocol.md` states a client's rules.
 
-use crate::{Codec, Field, Recode, Source, Type, gone_inside, order_mark};
+use crate::{Codec, Field, Recode, Source, Type, gone_inside};
 use std::borrow::Cow;
 
 /// For each field of the second version, its position in the first.
@@ -178,9 +178,6 @@ fn check_unmatched(clients: &[Field], worlds: &[Field], gone: &[String]) -> Resu
     let is_gone = |it: &&Field| it.is_gone(gone) && counterpart(it, clients, worlds).is_none();
     if let Some(field) = clients.iter().find(is_gone) {
         return Err(format!("the field `{}` is gone", field.name));
-    }
-    if let Some(order) = order_mark(clients).filter(|it| gone.contains(it)) {
-        return Err(format!("the unnamed fields {order} have changed places"));
     }
     // The payload of `Loot(Reward)` is the reward itself, and that of `Loot(Reward, bool)` a tuple.
     let [is_tuple, worlds_is_tuple] = [clients, worlds].map(|it| Some(it.first()?.name == "0"));

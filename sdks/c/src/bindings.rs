@@ -21,10 +21,9 @@ impl Bindings {
         schema.validate()?;
         let calls = schema.calls.iter().map(|call| {
             // The marks of the world that they were generated from need not hold for this one.
-            let mut own = CallDef {
-                gone: Vec::new(),
-                ..call.clone()
-            };
+            // The orders of their tuples are their own.
+            let mut own = call.clone();
+            own.gone.retain(|it| it.starts_with("order:"));
             if schema.former_bearer(call).is_some() {
                 own.mark_name_as_reused();
             }

@@ -8,7 +8,10 @@ namespace Worldkeep.Tests
         private static readonly CallDef<Unit, uint, string> Buy = new("buy", Codec.Unit, Codec.U32, Codec.String);
         private static readonly CallDef<Unit, uint, string> Pay = new("pay", Codec.Unit, Codec.U32, Codec.String, was: "buy");
         private static readonly CallDef<Unit, uint, string> Premium = new("buy", Codec.Unit, Codec.U32, Codec.String, reusesName: true);
-        private static readonly Signature[] ById = { Buy.Signature, Pay.Signature, Premium.Signature };
+        private static readonly Signature[] ById = { Buy.Signature, Pay.Signature, Premium.Signature, Sell("(1)") };
+
+        private static Signature Sell(string order) =>
+            new CallDef<Unit, uint, string>("sell", Codec.Unit, Codec.U32, Codec.String, orders: new[] { order }).Signature;
 
         private static Catalog World(params int[] ids)
         {
@@ -21,6 +24,7 @@ namespace Worldkeep.Tests
                 schema.Count(id);
                 if (call.Was != null) Attribute(3, call.Was);
                 if (call.ReusesName) Attribute(1, "reused:buy");
+                if (call.Orders.Length > 0) Attribute(1, "(0)");
                 schema.String(call.Name).Count(0);
                 call.Value.Write(schema);
                 call.Error.Write(schema);
@@ -31,11 +35,19 @@ namespace Worldkeep.Tests
 
         public static void ANameReachesTheCallThatItWasWrittenForOrNone()
         {
-            string FromEach(Catalog world) => string.Concat(ById.Select(it => world.AnsweringIn(it, it)?.Id.ToString() ?? "-"));
+            string FromEach(Catalog world) => string.Concat(ById.Take(3).Select(it => world.AnsweringIn(it, it)?.Id.ToString() ?? "-"));
             Check.Equal("00-", FromEach(World(0)));
             Check.Equal("11-", FromEach(World(1)));
             Check.Equal("-12", FromEach(World(1, 2)));
             Check.Equal("-2", FromEach(World(2)).Substring(1));
+        }
+
+        public static void ACallWithAFormerOrderOfUnnamedFieldsReachesNone()
+        {
+            var saved = new Signature("sell", Codec.Unit.Type, Codec.U32.Type, Codec.String.Type);
+            var reached = new[] { Sell("(0)"), Sell("(1)"), saved }.Select(it => World(3).AnsweringIn(it, it)?.Id.ToString() ?? "-");
+            Check.Equal("-3-", string.Concat(reached));
+            Check.Equal(3u, World(3).WithId(saved, 3).Id);
         }
 
         public static void ASavedResultIsReadByItsCallsNewName()

@@ -262,6 +262,9 @@ function goneFields({ gone = [], unselected }: Shape): readonly string[] {
 
 function bindColumn(shape: Shape, worlds: Field, own: Field | undefined): Column {
   const [name, type] = own ?? worlds;
+  if (own?.orders?.some((it) => shape.gone?.includes(it))) {
+    throw incompatible(`unnamed fields in \`${shape.name}.${name}\` have changed places`);
+  }
   const [is, not] = [worlds[1], type].map((it) => JSON.stringify(it));
   const [codec, differs] = [codecFor(type), is !== not];
   const plain = {

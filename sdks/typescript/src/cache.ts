@@ -14,6 +14,7 @@ import { type Block, Item, type Shape } from "./protocol.js";
 import { RowTypes } from "./row-types.js";
 import { RowMap } from "./rows.js";
 import { SPLICED } from "./splice.js";
+import { formerOrders } from "./versions.js";
 
 /** An insert has no `old`, and a delete has no `new`. Entering and leaving a view count too. */
 export type Change<R = Row> =
@@ -110,7 +111,7 @@ const NO_ROWS: readonly Row[] = Object.freeze([]);
 
 /** A publish that adds or drops a column which was not chosen changes `gone`, and no row. */
 function textOf(shape: Shape): string {
-  return JSON.stringify({ ...shape, gone: undefined, unselected: undefined });
+  return JSON.stringify({ ...shape, gone: formerOrders(shape.gone), unselected: undefined });
 }
 
 class Store {

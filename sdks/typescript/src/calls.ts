@@ -610,7 +610,7 @@ export class Calls {
       if (call) {
         const [takes, value, error] = call.signature;
         const parameters = typeof takes === "object" && "struct" in takes ? takes.struct : [];
-        const definition = new CallDef(call.name, parameters, value, error);
+        const definition = new CallDef(call.name, parameters, value, error, { orders: "unknown" });
         pending = new Pending(definition, { arguments: call.arguments }, label);
         pending.expiresAtLatest = call.later?.expires ?? null;
         if (call.later?.version) pending.target = new Target(definition, call.later.version);

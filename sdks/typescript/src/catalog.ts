@@ -5,7 +5,15 @@ import type { Codec } from "./codec.js";
 import type { CallDef } from "./definitions.js";
 import type { Schema } from "./protocol.js";
 import type { Field, Type } from "./types.js";
-import { Crossing, convert, ifMatching, isSameType, lacksField, readerAcross } from "./versions.js";
+import {
+  Crossing,
+  convert,
+  formerOrders,
+  ifMatching,
+  isSameType,
+  lacksField,
+  readerAcross,
+} from "./versions.js";
 
 export type ResultReaders<V = unknown, E = unknown> = {
   readonly value: Pick<Codec<V>, "read">;
@@ -69,7 +77,7 @@ export class Target {
 /** The versions of the world's calls that a program's call may mean, each with its current one first. */
 interface Readings {
   readonly all: readonly Target[];
-  /** Only an id tells which of two calls is meant. */
+  /** Only an id tells which of two calls is meant, or that its tuples are in the present order. */
   readonly isAmbiguous: boolean;
 }
 
@@ -118,11 +126,16 @@ export class Catalog {
       const all = found.flatMap((it) =>
         [it, ...(it.former ?? [])].map((version) => new Target(call, version, it.gone)),
       );
-      readings = { all, isAmbiguous: found.length > 1 };
+      const isAmbiguous = found.length > 1 || found.some((it) => mayBeReordered(call, it.gone));
+      readings = { all, isAmbiguous };
       this.targets.set(call, readings);
     }
     return readings;
   }
+}
+
+function mayBeReordered({ history: { orders } }: CallDef, gone?: readonly string[]): boolean {
+  return formerOrders(gone).some((it) => orders === "unknown" || orders?.includes(it));
 }
 
 function callsMeant({ name, history }: CallDef, calls: Schema["calls"]): Schema["calls"] {

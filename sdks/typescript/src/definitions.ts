@@ -41,8 +41,14 @@ export class CallDef<A = unknown, V = unknown, E = unknown> {
     parameters: readonly Field[],
     value: Type,
     error: Type,
-    /** Its name in an earlier release, and whether another call of its own release had its name. */
-    readonly history: { readonly was?: string; readonly reusesName?: boolean } = {},
+    readonly history: {
+      /** Its name in an earlier release. */
+      readonly was?: string;
+      /** Whether another call of its own release had its name. */
+      readonly reusesName?: boolean;
+      /** A mark for the order of each of its tuples. A save does not keep them. */
+      readonly orders?: readonly string[] | "unknown";
+    } = {},
   ) {
     this.signature = [{ struct: parameters }, value, error];
     this.codecs = {

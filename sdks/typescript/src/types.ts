@@ -29,6 +29,8 @@ interface FieldVersions {
   /** Its encoded value wherever another version lacks it. */
   readonly default?: Uint8Array | readonly number[];
   readonly was?: string;
+  /** A column's: a mark for the order of each tuple in it. */
+  readonly orders?: readonly string[];
   /** A variant's number, unless it follows the one before. Only the world's types have it. */
   readonly number?: bigint;
 }

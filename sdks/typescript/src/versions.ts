@@ -73,6 +73,11 @@ export function goneInside(gone: readonly string[], field: string): readonly str
   });
 }
 
+/** The marks of the orders of tuples that publishes have given up. */
+export function formerOrders(gone: readonly string[] = []): readonly string[] {
+  return gone.filter((it) => it.startsWith("("));
+}
+
 function hasPlace(gone: readonly string[], name: string): boolean {
   const end = `.${name}`;
   return gone.some((it) => it.endsWith(end));

@@ -82,3 +82,22 @@ test("a name reaches the call that it was written for, or none", () => {
   assert.deepEqual(fromEach(pay, premium), [undefined, 1, 2]);
   assert.deepEqual(fromEach(premium).slice(1), [undefined, 2]);
 });
+
+test("a tuple in an order that the world has given up is neither read nor sent", () => {
+  const offer = Object.assign(["offer", "u32"] as const, { orders: ["(1)"] });
+  const own = new TableDef("shop", [offer], ["offer"]);
+  const shape = { name: "shop", columns: [["offer", "u32"]], key: [0] };
+  const bind = (mark: string) =>
+    new Binding({ ...shape, gone: [mark] } as unknown as Binding["shape"], own);
+  bind("(0)");
+  assert.throws(() => bind("(1)"), /have changed places/);
+
+  const sell = { id: 4, name: "sell", parameters: [], value: "u32", error: "u32", gone: ["(0)"] };
+  const world = new Catalog({ calls: [sell] } as unknown as Catalog["schema"]);
+  const reached = (orders: string[] | "unknown", id: number) => {
+    const call = new CallDef("sell", [], "u32", "u32", { orders });
+    return world.answeringAlike(call, { id, value: "u32", error: "u32" }) !== null;
+  };
+  assert.deepEqual([reached(["(0)"], 3), reached(["(1)"], 3)], [false, true]);
+  assert.deepEqual([reached("unknown", 3), reached("unknown", 4)], [false, true]);
+});

@@ -1,13 +1,14 @@
 //! Row types that are described at run time, as the bindings of another language are. They meet other
 //! releases as a Rust struct does, but a row is a [`DynamicRow`] with the described shape.
 
-use super::mapping::Mapping;
+use super::mapping::{Mapping, check_orders};
 use super::store::{Binding, RowStore};
 use super::{Cache, DynamicRow, DynamicTable};
 use crate::{Config, Reason};
 use std::any::Any;
 use std::sync::Arc;
 use worldkeep_protocol::TableShape;
+use worldkeep_schema::Orders;
 use worldkeep_schema::Reader;
 
 struct DescribedTable {
@@ -24,6 +25,7 @@ impl Config {
         self.row_types.insert(
             name,
             Arc::new(move |worlds| {
+                check_orders(worlds, || orders_of(own.shape()))?;
                 let mapping = Mapping::new(worlds, &own.shape().columns, Some(&own.shape().key))?;
                 let own = own.clone();
                 Ok(Box::new(RowStore::new(
@@ -34,6 +36,10 @@ impl Config {
         );
         Ok(self)
     }
+}
+
+fn orders_of(own: &TableShape) -> Vec<String> {
+    Orders::Defined(&own.gone).in_columns(&own.name, &own.columns)
 }
 
 impl Cache {
@@ -138,6 +144,7 @@ pub struct RowConverter {
 
 impl RowConverter {
     pub fn new(sample: &DynamicRow, wanted: &TableShape) -> Result<Self, Reason> {
+        check_orders(sample.shape(), || orders_of(wanted))?;
         let mapping = Mapping::new(sample.shape(), &wanted.columns, None)?;
         let sample = sample.clone();
         Ok(Self { sample, mapping })

@@ -30,7 +30,7 @@ impl Mapping {
         key: Option<&[u16]>,
     ) -> Result<Option<Self>, Reason> {
         let is_key_same = key.is_none_or(|key| shape.key == key);
-        if is_key_same && fields == shape.columns && former_orders(&shape.gone).is_empty() {
+        if is_key_same && fields == shape.columns {
             return Ok(None);
         }
         let keys = key.map(|key| {
@@ -187,6 +187,19 @@ impl Mapping {
         self.scratch.set(own);
         value
     }
+}
+
+/// `own` gives the row type's [marks](worldkeep_schema::Orders).
+pub(super) fn check_orders(
+    shape: &TableShape,
+    own: impl FnOnce() -> Vec<String>,
+) -> Result<(), Reason> {
+    let former = former_orders(&shape.gone);
+    if former.is_empty() || own().iter().all(|it| !former.contains(&it)) {
+        return Ok(());
+    }
+    let problem = format!("unnamed fields in `{}` have changed places", shape.name);
+    Err(Reason::Incompatible(problem))
 }
 
 fn find_source(shape: &TableShape, field: &Field, fields: &[Field]) -> Result<Source, String> {

@@ -1,6 +1,6 @@
 //! Rows as Rust structs, bound to the world's tables by name.
 
-use super::mapping::{Mapping, does_not_fit};
+use super::mapping::{Mapping, check_orders, does_not_fit};
 use super::store::{AnyStore, Binding, RowStore};
 use super::{DynamicRow, DynamicTable};
 use crate::Reason;
@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use worldkeep_protocol::{TableShape, splice};
-use worldkeep_schema::{Codec, DecodeError, Reader, Row, RowLayout};
+use worldkeep_schema::{Codec, DecodeError, Orders, Reader, Row, RowLayout};
 
 /// A view of one table in the cache.
 pub struct Table<'a, R: Row>(Option<&'a RowStore<TypedTable<R>>>);
@@ -125,6 +125,10 @@ pub(super) struct TypedTable<R> {
 
 impl<R: Row> TypedTable<R> {
     fn new(shape: &TableShape, needs_key: bool) -> Result<Self, Reason> {
+        check_orders(shape, || match R::ORDERS {
+            [] => Orders::Compiled.in_columns(R::TABLE, &R::columns()),
+            given => given.iter().map(|&it| it.into()).collect(),
+        })?;
         Ok(TypedTable {
             column_count: shape.columns.len(),
             mapping: Mapping::new(shape, &R::columns(), needs_key.then_some(R::KEY))?.map(Box::new),

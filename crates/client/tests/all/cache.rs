@@ -540,7 +540,7 @@ fn a_row_type_that_another_has_replaced_is_not_read_as_empty() {
 }
 
 #[derive(Clone, Codec, Row)]
-#[row(table = "shop")]
+#[row(table = "shop", orders = ["(1)"])]
 struct Shop {
     #[key]
     id: u32,
@@ -551,10 +551,10 @@ struct Shop {
 fn a_former_order_of_unnamed_fields_stops_even_a_client_that_holds_the_table() {
     let mut shop = shape::<Shop>(4);
     let mut harness = Harness::live(config().table::<Shop>());
-    shop.gone = vec!["(u32, game/Gold)".into()];
+    shop.gone = vec!["(0)".into()];
     harness.receive(Frame::from(10).block(11, true, &[shop.clone()], Frame::default()));
     assert!(harness.client.stop_reason().is_none());
-    shop.gone.push("(u32, u32)".into());
+    shop.gone.push("(1)".into());
     harness.receive(Frame::from(11).block(12, true, &[shop], Frame::default()));
     let reason = harness.client.stop_reason().unwrap().to_string();
     assert!(reason.contains("have changed places"), "{reason}");

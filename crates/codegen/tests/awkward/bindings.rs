@@ -15,7 +15,7 @@ pub fn with_tables(config: worldkeep_client::Config) -> worldkeep_client::Config
 }
 
 #[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed, schema::Row)]
-#[row(table = "trade")]
+#[row(table = "trade", orders = ["(36835d0a5c67dd99)", "(5a4db50a85e43b06)"])]
 pub struct Trade {
     #[key]
     pub at: Point,
@@ -61,6 +61,7 @@ pub struct TradeCall {
 
 impl schema::Call for TradeCall {
     const NAME: &'static str = "trade";
+    const ORDERS: &'static [&'static str] = &["(a182898511ae35a8)", "(df136f28e258375b)"];
     type Value = Trade;
     type Error = String;
 }

@@ -1,13 +1,14 @@
 use proc_macro2::TokenStream as Tokens;
 use quote::quote;
-use syn::{Data, DeriveInput, Error, LitStr};
+use syn::{Data, DeriveInput, Error, Expr, LitStr};
 
 pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
     let name = &input.ident;
     let Data::Struct(data) = &input.data else {
         return Err(Error::new_spanned(name, "a row must be a struct"));
     };
-    let table = table_name(input)?;
+    let (table, orders) = options(input)?;
+    let orders = orders.map(|it| quote!(const ORDERS: &'static [&'static str] = &#it;));
     let members: Vec<_> = data.fields.members().collect();
     let (mut key_positions, mut key_members, mut key_types) = (Vec::new(), Vec::new(), Vec::new());
     for (position, (member, field)) in (0u16..).zip(members.iter().zip(&data.fields)) {
@@ -25,6 +26,7 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
         impl #schema::Row for #name {
             const TABLE: &'static str = #table;
             const KEY: &'static [u16] = &[#(#key_positions),*];
+            #orders
             type Key = (#(#key_types),*);
             #[inline]
             fn key(&self) -> Self::Key { (#(::core::clone::Clone::clone(&self.#key_members)),*) }
@@ -45,14 +47,19 @@ pub fn expand(input: &DeriveInput, schema: &Tokens) -> syn::Result<Tokens> {
     })
 }
 
-fn table_name(input: &DeriveInput) -> syn::Result<LitStr> {
-    let mut table = None;
+/// The table's name, and the `orders` that bindings give.
+fn options(input: &DeriveInput) -> syn::Result<(LitStr, Option<Expr>)> {
+    let (mut table, mut orders) = (None, None);
     for attribute in input
         .attrs
         .iter()
         .filter(|attr| attr.path().is_ident("row"))
     {
         attribute.parse_nested_meta(|meta| {
+            if meta.path.is_ident("orders") {
+                orders = Some(meta.value()?.parse()?);
+                return Ok(());
+            }
             if !meta.path.is_ident("table") {
                 return Err(meta.error("expected `table = \"name\"`"));
             }
@@ -60,5 +67,6 @@ fn table_name(input: &DeriveInput) -> syn::Result<LitStr> {
             Ok(())
         })?;
     }
-    table.ok_or_else(|| Error::new_spanned(&input.ident, "add #[row(table = \"name\")]"))
+    let missing = || Error::new_spanned(&input.ident, "add #[row(table = \"name\")]");
+    Ok((table.ok_or_else(missing)?, orders))
 }

@@ -7,19 +7,20 @@
 use super::Plan;
 use super::correspondence::{Correspondence, Kind, Level};
 use super::earlier_publishes::Fact;
+use super::former_orders::{self, Part};
 use super::gone::{GoneName, dropped_variants, merged};
 use super::positions::Positions;
 use super::recode::reorders;
 use super::tables::KeptTables;
 use worldkeep_schema::{
-    Access, CallDef, Crossing, Field, KeyRecodes, Recode, TableDef, TableKind, Type, Visibility,
-    position_known_as,
+    Access, CALL_PARTS, CallDef, Crossing, Field, KeyRecodes, Recode, TableDef, TableKind, Type,
+    Visibility, position_known_as,
 };
 use worldkeep_state::World;
 
 /// Every client is sent these. A request outlives a signature only while it has no outcome, or is in a save.
 const FORMER_SIGNATURES_MAX: usize = 4;
-const ARGUMENTS: &str = ".arguments";
+const ARGUMENTS: &str = CALL_PARTS[0];
 
 pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan) {
     for old in &world.schema().tables {
@@ -28,8 +29,14 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
         if let Some(at) = found {
             let table = &kept[&old.id];
             let gone = names_gone(world, plan, &owner, &table.names, table.is_converted);
+            let gone = merged(&old.gone, gone, &Vec::from_iter(&table.names.0));
+            let columns = Part {
+                places: [old, &plan.schema.tables[at]].map(|it| it.name.clone()),
+                levels: &table.names.0,
+            };
+            let gone = former_orders::marked(world, plan, gone, &[columns]);
             let new = &mut plan.schema.tables[at];
-            new.gone = merged(&old.gone, gone, &Vec::from_iter(&table.names.0));
+            new.gone = gone;
             new.set_dropped_variants(&match table.is_converted {
                 true => Vec::new(),
                 false => dropped_variants(old, &table.names),
@@ -157,8 +164,14 @@ impl<'a> KeptCall<'a> {
     ) -> Self {
         let parts = [
             (ARGUMENTS, arguments),
-            (".value", Correspondence::of_types(&old.value, &new.value)),
-            (".error", Correspondence::of_types(&old.error, &new.error)),
+            (
+                CALL_PARTS[1],
+                Correspondence::of_types(&old.value, &new.value),
+            ),
+            (
+                CALL_PARTS[2],
+                Correspondence::of_types(&old.error, &new.error),
+            ),
         ];
         KeptCall { position, parts }
     }
@@ -179,6 +192,12 @@ pub(super) fn plan_call(
             (parts.iter()).flat_map(|(owner, names)| names_gone(world, plan, owner, names, false));
         let levels = Vec::from_iter(parts.iter().flat_map(|(_, names)| &names.0));
         let gone = merged(&old.gone, gone.collect(), &levels);
+        let call_names = [name, &plan.schema.calls[kept.position].name];
+        let placed = kept.parts.each_ref().map(|(part, names)| Part {
+            places: call_names.map(|name| format!("{name}{part}")),
+            levels: &names.0,
+        });
+        let gone = former_orders::marked(world, plan, gone, &placed);
         let new = &mut plan.schema.calls[kept.position];
         new.gone = gone;
         // The world's signatures have no wrappers to show this.
@@ -243,11 +262,12 @@ fn dropped_field(recode: &Recode) -> Option<&Field> {
     recode.dropped_fields().pop().or_else(inner)
 }
 
-/// For a table or call whose types older clients still match. Generated bindings cannot show the order.
+/// For a table or call whose types older clients still match. Not all of them know their order.
 fn ask_about_positions(plan: &mut Plan, subject: &str, positions: Positions) {
     if let Some(doubt) = positions.doubt() {
         let text = format!(
-            "older clients may go on using `{subject}` by position, with no error, and mix up its \
+            "older clients may be stopped, but HTTP callers and clients built with an earlier version of \
+             Worldkeep may go on using `{subject}` by position, with no error, and mix up its \
              values: {doubt}. To reorder fields safely, give them names, each with its former \
              position, as in #[was(\"1\")]"
         );

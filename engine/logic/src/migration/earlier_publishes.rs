@@ -14,6 +14,11 @@ impl Fact {
         Fact([kind.as_bytes(), &xxh3_128(content).to_le_bytes()].concat())
     }
 
+    /// One that is read back from the world's counters, whose names are short.
+    pub fn readable(text: String) -> Fact {
+        Fact(text.into_bytes())
+    }
+
     pub fn counter(&self) -> &[u8] {
         &self.0
     }

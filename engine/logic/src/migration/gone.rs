@@ -4,7 +4,6 @@
 //! Where a place is in doubt, the name has none, and counts at every depth. So it does for earlier SDKs.
 
 use super::correspondence::{Correspondence, Kind, Level};
-use super::positions::mark_former_orders;
 use std::collections::BTreeSet;
 use worldkeep_schema::{Field, TableDef};
 
@@ -50,7 +49,6 @@ pub(super) fn merged(
         let path = path.as_ref().filter(|_| !places.contains(&(name, None)));
         gone.extend(path.map(|path| format!("{path}.{name}")));
     }
-    mark_former_orders(&mut gone, levels);
     Vec::from_iter(gone)
 }
 

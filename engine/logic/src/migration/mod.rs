@@ -15,6 +15,7 @@ mod converted_rows;
 mod correspondence;
 mod earlier_publishes;
 mod file_ages;
+mod former_orders;
 mod gone;
 mod memory;
 mod names;
@@ -129,6 +130,7 @@ pub fn plan(
     clients::plan_tables(world, &kept, &mut plan);
     queries::plan(world, &mut plan);
     calls::plan(world, &old_schema.calls, running, module, &mut plan)?;
+    plan.schema.list_orders_of(&module.schema);
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
     visibility::note_searches(world.schema(), &mut plan);
     added_columns::plan(world, &mut plan);

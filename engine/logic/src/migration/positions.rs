@@ -7,7 +7,7 @@
 use super::correspondence::{Kind, Level};
 use crate::Description;
 use std::collections::BTreeSet;
-use worldkeep_schema::{Field, Schema, order_mark};
+use worldkeep_schema::{Field, Schema, Type, ends_a_path, own_paths};
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 pub(super) enum Positions {
@@ -50,19 +50,6 @@ pub(super) fn with_rust_types(worlds: &Schema, running: &Description) -> Schema 
     schema
 }
 
-/// Stops the clients that share the module's types and have an order that is given up. `levels` are all
-/// those of the table or call. An order that any of them has, as after a rollback, must stop nobody.
-pub(super) fn mark_former_orders(gone: &mut BTreeSet<String>, levels: &[&Level<'_>]) {
-    // Newer generated bindings may write some other wrappers as `(u16, u32)`.
-    let has_own_type = |fields: &[Field]| signs(fields).iter().any(|it| !it.names.is_empty());
-    let changed =
-        (levels.iter()).filter(|it| it.positions() == Positions::Changed && has_own_type(&it.old));
-    gone.extend(changed.filter_map(|it| order_mark(&it.old)));
-    for order in levels.iter().filter_map(|it| order_mark(&it.new)) {
-        gone.remove(&order);
-    }
-}
-
 /// What an unnamed field can be known by.
 struct Signs<'a> {
     ty: String,
@@ -73,6 +60,26 @@ struct Signs<'a> {
 }
 
 impl Level<'_> {
+    /// As `(u16, u32)` does to `(u32, u64)`. That raises the question, but is no reason to stop a client.
+    pub fn only_widens(&self) -> bool {
+        let bits = |ty: &Type| {
+            ty.is_number()
+                .then(|| ty.to_string()[1..].parse::<u8>().ok())?
+        };
+        let is_plain = |field: &Field| {
+            field
+                .rust_type
+                .iter()
+                .all(|it| own_paths(it).next().is_none())
+        };
+        self.old.len() == self.new.len()
+            && self.kept().all(|(old, new)| {
+                let is_wider = bits(&old.ty).is_some() && bits(&old.ty) < bits(&new.ty);
+                old == new && old.rust_type == new.rust_type
+                    || is_wider && is_plain(old) && is_plain(new)
+            })
+    }
+
     pub fn positions(&self) -> Positions {
         let is_tuple = |fields: &[Field]| fields.first().is_some_and(|it| it.name == "0");
         if self.kind != Kind::Struct || !is_tuple(&self.old) || !is_tuple(&self.new) {
@@ -137,21 +144,9 @@ fn signs(fields: &[Field]) -> Vec<Signs<'_>> {
     }))
 }
 
-fn ends_a_path(sign: char) -> bool {
-    "<>()[],; ".contains(sign)
-}
-
 fn without_paths(rust_type: &str) -> String {
     let paths = rust_type.split_inclusive(ends_a_path);
     paths.filter_map(|it| it.rsplit("::").next()).collect()
-}
-
-/// Those in a Rust type's name that are not the language's.
-fn own_paths(rust_type: &str) -> impl Iterator<Item = &str> {
-    let paths = rust_type.split(ends_a_path);
-    paths.filter(|path| {
-        (path.split_once("::")).is_some_and(|(root, _)| !["core", "alloc", "std"].contains(&root))
-    })
 }
 
 /// `Id`, `item::Id` and `game::item::Id`. The longer ones tell it from `hero::Id`, and the shorter

@@ -4,7 +4,7 @@ use crate::older_clients::release;
 use crate::random_releases::Built;
 use crate::rig::{Rig, assert_mentions, native};
 use worldkeep_logic::{Logic, Module};
-use worldkeep_schema::{Codec, Crossing, Schema};
+use worldkeep_schema::{Codec, Orders, Schema};
 
 /// Each has its two types in a row, a timer, an argument and a result.
 macro_rules! offers {
@@ -35,7 +35,11 @@ offers! {
     swapped_and_optional: Option<Gold>, Option<ItemId>;
     optional_first: Option<Gold>, Gold;
     optional_last: Gold, Option<Gold>;
+    both_renamed_and_swapped: Coins, Ware;
     plain: u32, u32;
+    short_first: u16, u32;
+    short_last: u32, u16;
+    widened: u32, u64;
     plain_first: u32, Gold;
     plain_last: Coins, u32;
     amount_of_id: Amount<ItemId>, Amount<Gold>;
@@ -100,9 +104,9 @@ fn a_request_from_before_a_swap_reaches_no_call() {
 }
 
 #[test]
-fn a_wrapper_that_is_renamed_added_or_removed_changes_nothing() {
+fn a_wrapper_that_is_renamed_added_or_removed_changes_only_the_marks_for_bindings() {
     let mut rig = stocked(native(&id_first::MODULE));
-    let schema = rig.world.schema().to_bytes();
+    let schema = rig.world.schema().clone();
     for module in [
         &both_renamed::MODULE,
         &plain::MODULE,
@@ -113,7 +117,9 @@ fn a_wrapper_that_is_renamed_added_or_removed_changes_nothing() {
     ] {
         let plan = rig.publish(native(module)).unwrap();
         assert!(plan.steps.is_empty(), "{}: {plan}", module.name);
-        assert_eq!(plan.schema.to_bytes(), schema);
+        let mut expected = Schema::clone(&schema);
+        expected.list_orders_of(&module.describe().schema);
+        assert_eq!(plan.schema.to_bytes(), expected.to_bytes());
     }
 }
 
@@ -207,13 +213,29 @@ fn a_wrapper_may_widen_to_the_type_that_its_neighbour_had() {
     assert!(plan.consent_needed().is_empty(), "{plan}");
 }
 
-/// Whether a client with these types can read `shop`, call `buy` and call `quote`.
+/// Whether a client with these bindings has the present orders of `shop`, `buy` and `quote`.
 fn usable(own: &Schema, rig: &Rig) -> [bool; 3] {
-    let worlds = rig.world.schema();
-    let (shop, own_row) = (&worlds.tables[0], own.tables[0].row_type());
-    let rows = Crossing::Reading(&shop.gone).recode(&shop.row_type(), &own_row);
-    let call = |at: usize| worlds.calls[at].recodes_for(&own.calls[at].signature());
-    [rows.is_ok(), call(1).is_ok(), call(2).is_ok()]
+    let (worlds, shop) = (rig.world.schema(), &own.tables[0]);
+    let holds = |marks: Vec<String>, gone: &[String]| marks.iter().all(|it| !gone.contains(it));
+    let rows = Orders::Defined(&shop.gone).in_columns(&shop.name, &shop.columns);
+    let call = |at: usize| holds(own.calls[at].orders(), &worlds.calls[at].gone);
+    [holds(rows, &worlds.tables[0].gone), call(1), call(2)]
+}
+
+/// Each release comes with a number for its order. Bindings are made from its module, and from the world.
+fn assert_only_the_running_order_is_usable(releases: &[(&'static Module, u8)]) {
+    let (mut rig, mut clients) = (Rig::new(native(releases[0].0)), Vec::new());
+    for (step, &(module, order)) in releases.iter().enumerate() {
+        let worlds = rig.publish(native(module)).unwrap().schema;
+        clients.extend([(module.describe().schema, order), (worlds, order)]);
+        for (at, (own, own_order)) in clients.iter().enumerate() {
+            assert_eq!(
+                usable(own, &rig),
+                [*own_order == order; 3],
+                "client {at}, step {step}"
+            );
+        }
+    }
 }
 
 #[test]
@@ -223,17 +245,75 @@ fn an_older_client_is_stopped_after_consent_to_a_swap() {
         (&plain_first::MODULE, &plain_last::MODULE),
         (&amount_of_id::MODULE, &amount_of_gold::MODULE),
         (&item_first::MODULE, &hero_first::MODULE),
+        (&short_first::MODULE, &short_last::MODULE),
     ] {
-        let mut rig = stocked(native(first));
-        // The swap, a later publish, and a rollback.
-        for (running, other) in [(second, first), (second, first), (first, second)] {
-            rig.publish(native(running)).unwrap();
-            let own = running.describe().schema;
-            assert_eq!(usable(&other.describe().schema, &rig), [false; 3]);
-            assert_eq!(usable(&own, &rig), [true; 3]);
-            assert_eq!(usable(&own.without_rust_types(), &rig), [true; 3]);
-        }
+        let [first, second] = [(first, 0), (second, 1)];
+        assert_only_the_running_order_is_usable(&[first, second, second, first, second]);
     }
+}
+
+#[test]
+fn a_client_with_the_games_own_types_has_the_marks_of_its_bindings() {
+    let schema = id_first::MODULE.describe().schema;
+    let marks = |orders: Orders<'_>| {
+        let rows = orders.in_columns("shop", &schema.tables[0].columns);
+        [rows, orders.in_call("quote", &schema.calls[2].signature())].concat()
+    };
+    assert_eq!(marks(Orders::Compiled).len(), 2);
+    assert_eq!(marks(Orders::Compiled), marks(Orders::Defined(&[])));
+}
+
+release! { former_order_beside, [Shop], [Restock, Buy, Quote],
+    use super::id_first::{Deal, Gold, ItemId};
+    #[data] pub enum Stall { Offer(Gold, ItemId), Bid(ItemId, Gold) }
+    #[table] pub struct Shop { #[key] pub id: u32, pub stall: Stall }
+    #[call(timer)] pub fn restock(cx: &Context) {}
+    #[call] pub fn buy(cx: &Context, deals: Vec<(Gold, ItemId)>, bid: Option<Deal>) {}
+    #[call] pub fn quote(cx: &Context) -> Result<Option<[(Gold, ItemId); 2]>, Deal> { Ok(None) }
+}
+
+#[test]
+fn a_former_order_in_another_place_lets_no_older_client_in() {
+    assert_only_the_running_order_is_usable(&[
+        (&id_first::MODULE, 0),
+        (&gold_first::MODULE, 1),
+        (&former_order_beside::MODULE, 1),
+    ]);
+}
+
+macro_rules! moved_offers {
+    ($($name:ident: $first:ty, $second:ty;)*) => {$(
+        release! { $name, [Shop], [Restock, Pay, Ask],
+            use super::both_renamed::{Coins, Ware};
+            #[data] pub enum Stall { #[was("Offer")] Sale($first, $second) }
+            #[table] pub struct Shop { #[key] pub id: u32, #[was("stall")] pub booth: Stall }
+            #[call(timer)] pub fn restock(cx: &Context) {}
+            #[call(was = "buy")] pub fn pay(cx: &Context, deals: Vec<($first, $second)>) {}
+            #[call(was = "quote")] pub fn ask(cx: &Context) -> Result<Option<[($first, $second); 2]>> { Ok(None) }
+        }
+    )*};
+}
+
+moved_offers! {
+    moved: Ware, Coins;
+    moved_and_swapped: Coins, Ware;
+}
+
+#[test]
+fn a_swap_stops_the_clients_from_before_earlier_renames() {
+    assert_only_the_running_order_is_usable(&[
+        (&plain::MODULE, 0),
+        (&id_first::MODULE, 0),
+        (&both_renamed::MODULE, 0),
+        (&moved::MODULE, 0),
+        (&moved_and_swapped::MODULE, 1),
+        (&moved::MODULE, 0),
+    ]);
+}
+
+#[test]
+fn plain_numbers_that_widen_stop_no_client() {
+    assert_only_the_running_order_is_usable(&[(&short_first::MODULE, 0), (&widened::MODULE, 0)]);
 }
 
 #[test]
@@ -248,10 +328,10 @@ fn the_plan_does_not_say_that_a_swap_stops_clients() {
     );
 }
 
-/// Bindings have no wrappers, so those of the two releases are the same.
+/// Those of an earlier version of Worldkeep are the same for both releases, as an HTTP caller's JSON is.
 #[test]
-#[should_panic(expected = "known issue")]
-fn older_generated_bindings_are_stopped_after_consent_to_a_swap() {
+#[should_panic(expected = "it sends its item as the price")]
+fn bindings_without_marks_are_stopped_after_consent_to_a_swap() {
     let mut rig = stocked(native(&id_first::MODULE));
     rig.publish(native(&gold_first::MODULE)).unwrap();
     let own = id_first::MODULE.describe().schema.without_rust_types();
@@ -260,4 +340,25 @@ fn older_generated_bindings_are_stopped_after_consent_to_a_swap() {
         [false; 3],
         "known issue: it sends its item as the price"
     );
+}
+
+fn assert_swap_is_noticed(first: &'static Module, swapped: &'static Module) {
+    let asked = consent(native(first), native(swapped));
+    assert!(
+        !asked.is_empty(),
+        "known issue: the item becomes the price unasked"
+    );
+}
+
+/// A swap leaves `Offer(u32, u32)` as it is.
+#[test]
+#[should_panic(expected = "the item becomes the price unasked")]
+fn fields_of_the_very_same_type_change_places_only_with_consent() {
+    assert_swap_is_noticed(&plain::MODULE, &plain::MODULE);
+}
+
+#[test]
+#[should_panic(expected = "the item becomes the price unasked")]
+fn wrappers_that_are_both_renamed_change_places_only_with_consent() {
+    assert_swap_is_noticed(&id_first::MODULE, &both_renamed_and_swapped::MODULE);
 }

@@ -62,6 +62,8 @@ namespace Worldkeep
         {
             var (theirs, ours) = (columns[at].Type, table.Columns[own].Type);
             columns[at].Own = own;
+            if (Array.Exists(table.Columns[own].Orders, it => Array.IndexOf(shape.Gone, it) >= 0))
+                throw Ending.Incompatible($"unnamed fields in `{shape.Name}.{table.Columns[own].Name}` have changed places");
             if (theirs.IsSameAs(ours)) return;
             string difference = $"`{shape.Name}.{table.Columns[own].Name}` is {theirs}, not {ours}";
             var there = columns[at].There = Match(Crossing.Reading(shape.GoneFields).Inside(shape.Row.Members[at].Name), theirs, ours, difference);

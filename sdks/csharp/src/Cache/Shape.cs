@@ -55,6 +55,7 @@ namespace Worldkeep
             {
                 if (Order[at].Column != other.Order[at].Column || Order[at].Descends != other.Order[at].Descends) return false;
             }
+            if (!Gone.Where(Crossing.IsFormerOrder).SequenceEqual(other.Gone.Where(Crossing.IsFormerOrder))) return false;
             return encoding.SequenceEqual(other.encoding);
         }
     }

@@ -11,6 +11,8 @@ namespace Worldkeep
         public string Was;
         /// <summary>Whether another call of its release had its name.</summary>
         public bool ReusesName;
+        /// <summary>A mark for the order of each of its tuples. Null if it comes from a save, which does not keep them.</summary>
+        public string[] Orders;
         /// <summary>The world's name for it, if the world has renamed it.</summary>
         public string LaterName;
 
@@ -24,10 +26,15 @@ namespace Worldkeep
         internal readonly Signature Signature;
 
         public CallDef(string name, Codec<TArguments> arguments, Codec<TValue> value, Codec<TError> error,
-            string was = null, bool reusesName = false)
+            string was = null, bool reusesName = false, string[] orders = null)
         {
             (Arguments, Value, Error) = (arguments, value, error);
-            Signature = new Signature(name, arguments.Type, value.Type, error.Type) { Was = was, ReusesName = reusesName };
+            Signature = new Signature(name, arguments.Type, value.Type, error.Type)
+            {
+                Was = was,
+                ReusesName = reusesName,
+                Orders = orders ?? System.Array.Empty<string>(),
+            };
         }
 
         public string Name => Signature.Name;

@@ -160,7 +160,7 @@ namespace Worldkeep
         /// <summary>The current one first.</summary>
         private Target[] VersionsOf(Signature own) => ReadingsOf(own) is (_, var versions, false) ? versions : Array.Empty<Target>();
 
-        /// <summary>The versions of the calls that it may mean. If those are two, only an id tells which.</summary>
+        /// <summary>The versions of the calls that it may mean. Only an id tells which of two, or that its tuples are in the present order.</summary>
         private (Signature Own, Target[] Versions, bool IsAmbiguous) ReadingsOf(Signature own) =>
             targets.TryGetValue(own.Name, out var known) && known.Own == own ? known : targets[own.Name] = Match(own);
 
@@ -169,7 +169,8 @@ namespace Worldkeep
             var found = CallsMeant(own);
             var versions = found.SelectMany(call => call.Former.Prepend(call)
                 .Select(it => new Target(own, it.Id, it.Signature, call.Was == own.Name ? call.Signature.Name : null)));
-            return (own, versions.ToArray(), found.Length > 1);
+            var formerOrders = found.SelectMany(call => call.Signature.Gone).Where(Crossing.IsFormerOrder);
+            return (own, versions.ToArray(), found.Length > 1 || formerOrders.Any(it => own.Orders?.Contains(it) != false));
         }
 
         private Definition[] CallsMeant(Signature own)

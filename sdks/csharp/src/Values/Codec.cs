@@ -73,8 +73,17 @@ namespace Worldkeep
     {
         internal readonly Member Member;
         internal readonly bool IsMapped;
+        internal string[] Orders = Array.Empty<string>();
 
         private protected Field(Member member, bool isMapped) => (Member, IsMapped) = (member, isMapped);
+
+        /// <summary>For generated code: a column, with a mark for the order of each tuple in it.</summary>
+        public Field<TOwner> WithOrders(params string[] orders)
+        {
+            var column = (Field<TOwner>)MemberwiseClone();
+            column.Orders = orders;
+            return column;
+        }
 
         internal string Name => Member.Name;
 

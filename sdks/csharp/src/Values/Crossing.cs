@@ -56,6 +56,9 @@ namespace Worldkeep
         /// <summary>A name that is gone counts at every depth, unless the list has its places too, as in `.pet.name`.</summary>
         public bool IsGone(Member field) => field.IsAmong(gone.Where(it => !HasPlace(it)).Select(it => it.TrimStart('.')).ToArray());
 
+        /// <summary>Whether this entry of a `gone` list stands for an order of a tuple that a publish has given up.</summary>
+        public static bool IsFormerOrder(string mark) => mark.StartsWith("(", StringComparison.Ordinal);
+
         private bool HasPlace(string name) => Array.Exists(gone, it => it.EndsWith("." + name, StringComparison.Ordinal));
 
         /// <summary>Whether reading the world's type as the game's fills in a default.</summary>

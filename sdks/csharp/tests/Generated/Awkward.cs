@@ -608,7 +608,7 @@ namespace Bindings
             new string[] { "at", "match" },
             Game::Codecs.Point.Field("at", (ref Game::Trade it) => ref it.At),
             Sdk::Codec.U64.Field("match", (ref Game::Trade it) => ref it.Match),
-            Game::Codecs.Shape.Field("shape", (ref Game::Trade it) => ref it.Shape));
+            Game::Codecs.Shape.Field("shape", (ref Game::Trade it) => ref it.Shape).WithOrders("(36835d0a5c67dd99)", "(5a4db50a85e43b06)"));
         public static readonly Sdk::TableDef<Game::OptionRow, byte[]> Option = new(
             "option",
             Sdk::Codec.Bytes,
@@ -750,7 +750,8 @@ namespace Bindings
                 "",
                 Sdk::Codec.I8.Field("in", (ref Game::TradeCall it) => ref it.In)),
             Game::Codecs.Trade,
-            Sdk::Codec.String);
+            Sdk::Codec.String,
+            orders: new[] { "(a182898511ae35a8)", "(df136f28e258375b)" });
         public static readonly Sdk::CallDef<Sdk::Unit, Sdk::Unit, string> Reset = new(
             "reset",
             Sdk::Codec.Unit,

@@ -398,7 +398,7 @@ namespace Bindings
                 Sdk::Codec.U64.Field("number", (ref (string, ulong) it) => ref it.Item2)),
             new string[] { "name", "number" },
             Sdk::Codec.String.Field("name", (ref Game::Sample it) => ref it.Name),
-            Game::Codecs.Values.Field("values", (ref Game::Sample it) => ref it.Values),
+            Game::Codecs.Values.Field("values", (ref Game::Sample it) => ref it.Values).WithOrders("(044d37a7adb07273)", "(933202d46b7a4645)", "(964b8b872a89e186)"),
             Sdk::Codec.U64.Field("number", (ref Game::Sample it) => ref it.Number));
         public static readonly Sdk::TableDef<Game::Pet, uint> Pet = new(
             "pet",
@@ -478,7 +478,8 @@ namespace Bindings
                 Sdk::Codec.U64.Field("number", (ref Game::Keep it) => ref it.Number),
                 Game::Codecs.Values.Field("values", (ref Game::Keep it) => ref it.Values)),
             Game::Codecs.Values,
-            Sdk::Codec.String);
+            Sdk::Codec.String,
+            orders: new[] { "(0c57bd7dfb3c8a74)", "(4f2f4e96c970b948)", "(6b251505d37ff260)", "(c70ed04c0514f4db)", "(f4fd196eccd2bc83)", "(fda43649bcac46b9)" });
         public static readonly Sdk::CallDef<Sdk::Unit, Sdk::Unit, string> Reset = new(
             "reset",
             Sdk::Codec.Unit,

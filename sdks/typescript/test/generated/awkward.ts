@@ -111,7 +111,7 @@ const typeTrade: worldkeep.Type = { struct: [["at", typePoint], ["match", "u64"]
 export const tables = {
   trade: new worldkeep.TableDef<Trade, readonly [Point, bigint]>(
     "trade",
-    [["at", typePoint], ["match", "u64"], ["shape", typeShape]],
+    [["at", typePoint], ["match", "u64"], worldkeep.field("shape", typeShape, { orders: ["(36835d0a5c67dd99)", "(5a4db50a85e43b06)"] })],
     ["at", "match"],
     function (row: Trade) { this.at = row.at; this.match = row.match; this.shape = row.shape; },
   ),
@@ -140,6 +140,7 @@ export const calls = {
     [["in", "i8"]],
     typeTrade,
     "string",
+    { orders: ["(a182898511ae35a8)", "(df136f28e258375b)"] },
   ),
   reset: new worldkeep.CallDef<Record<string, never>, undefined, string>(
     "reset",

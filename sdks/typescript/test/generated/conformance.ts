@@ -215,7 +215,7 @@ export const tables = {
   ),
   sample: new worldkeep.TableDef<Sample, readonly [string, bigint]>(
     "sample",
-    [["name", "string"], ["values", typeValues], ["number", "u64"]],
+    [["name", "string"], worldkeep.field("values", typeValues, { orders: ["(044d37a7adb07273)", "(933202d46b7a4645)", "(964b8b872a89e186)"] }), ["number", "u64"]],
     ["name", "number"],
     function (row: Sample) { this.name = row.name; this.values = row.values; this.number = row.number; },
   ),
@@ -280,6 +280,7 @@ export const calls = {
     [["name", "string"], ["number", "u64"], ["values", typeValues]],
     typeValues,
     "string",
+    { orders: ["(0c57bd7dfb3c8a74)", "(4f2f4e96c970b948)", "(6b251505d37ff260)", "(c70ed04c0514f4db)", "(f4fd196eccd2bc83)", "(fda43649bcac46b9)"] },
   ),
   reset: new worldkeep.CallDef<Record<string, never>, undefined, string>(
     "reset",

@@ -43,7 +43,7 @@ pub struct Note {
 }
 
 #[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed, schema::Row)]
-#[row(table = "sample")]
+#[row(table = "sample", orders = ["(044d37a7adb07273)", "(933202d46b7a4645)", "(964b8b872a89e186)"])]
 pub struct Sample {
     #[key]
     pub name: String,
@@ -155,6 +155,7 @@ pub struct Keep {
 
 impl schema::Call for Keep {
     const NAME: &'static str = "keep";
+    const ORDERS: &'static [&'static str] = &["(0c57bd7dfb3c8a74)", "(4f2f4e96c970b948)", "(6b251505d37ff260)", "(c70ed04c0514f4db)", "(f4fd196eccd2bc83)", "(fda43649bcac46b9)"];
     type Value = Values;
     type Error = String;
 }
