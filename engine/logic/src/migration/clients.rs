@@ -9,6 +9,7 @@ use super::correspondence::{Correspondence, Kind, Level};
 use super::earlier_publishes::Fact;
 use super::former_orders::{self, Part};
 use super::gone::{GoneName, dropped_variants, merged};
+use super::http_callers::ask_about_texts;
 use super::positions::Positions;
 use super::recode::reorders;
 use super::tables::KeptTables;
@@ -58,6 +59,7 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
                 let names = &kept[&old.id].names;
                 plan_for_still_older(world, plan, (&owner, name), names);
                 note_dropped_variants(plan, &new, names);
+                ask_about_texts(plan, name, [names], &[]);
                 let rows = Crossing::Reading(&new.gone).recode(&new.row_type(), &old.row_type());
                 if rows.is_ok() {
                     ask_about_positions(plan, name, names.positions());
@@ -206,6 +208,11 @@ pub(super) fn plan_call(
         }
         new.id
     });
+    if let Some(kept) = kept.filter(|_| old.access != Access::Timer) {
+        let [_, value, error] = plan.schema.calls[kept.position].signature();
+        let results = [(&old.value, &value), (&old.error, &error)];
+        ask_about_texts(plan, name, parts.iter().map(|it| it.1), &results);
+    }
     if old.access != Access::Anyone {
         return;
     }

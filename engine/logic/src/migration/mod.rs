@@ -17,6 +17,7 @@ mod earlier_publishes;
 mod file_ages;
 mod former_orders;
 mod gone;
+mod http_callers;
 mod memory;
 mod names;
 mod positions;

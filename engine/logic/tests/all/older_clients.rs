@@ -394,3 +394,29 @@ fn a_table_that_becomes_readable_lists_no_private_rival() {
     let tables = plan_of(&releases).schema.tables;
     assert_eq!(tables[2].rivals_for("score"), [tables[1].id]);
 }
+
+macro_rules! pins {
+    ($name:ident, $pin:ty) => {
+        release! { $name, [Door, Safe], [Enter, Reset, Recall, Expire],
+            #[data] pub struct Lock { pub pins: Vec<$pin> }
+            #[table(public)] pub struct Door { #[key] pub id: u32, pub lock: Lock }
+            #[table] pub struct Safe { #[key] pub id: u32, pub pin: $pin }
+            #[call] pub fn enter(cx: &Context, pin: $pin) {}
+            #[call(admin)] pub fn reset(cx: &Context, lock: Option<Lock>) {}
+            #[call] pub fn recall(cx: &Context) -> Result<Option<$pin>> { Ok(None) }
+            #[call(timer)] pub fn expire(cx: &Context, pin: $pin) {}
+        }
+    };
+}
+
+pins!(as_text, String);
+pins!(as_bytes, Vec<u8>);
+
+#[test]
+fn a_text_that_http_callers_would_take_for_bytes_needs_consent() {
+    let releases = [&as_text::MODULE, &as_bytes::MODULE, &as_text::MODULE];
+    for pair in releases.windows(2) {
+        let asked = ["door", "enter", "recall", "reset"].map(|it| format!("clients:{it}"));
+        assert_eq!(plan_of(pair).consent_needed(), asked);
+    }
+}
