@@ -6,8 +6,6 @@ A model that tested the latest mends found it.
 
 **Cause.** Private rivals were left out only when the column came or went.
 
-**Fix.** A table that becomes readable drops them from its lists.
-
-**Cost.** A service's query that names such a column without its table is no longer refused, as for any readable table.
+**Fix.** A table that becomes readable drops them from its lists, and [they keep the entries](new-column-changes-a-services-query.md).
 
 **Test.** `a_table_that_becomes_readable_lists_no_private_rival` in `engine/logic/tests/all/older_clients.rs`.

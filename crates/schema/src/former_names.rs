@@ -3,9 +3,52 @@
 //! Such facts are marks in a definition's `gone`, in a form that no name can have. A node of an earlier
 //! release keeps those, where it would drop an attribute and then compute another checksum.
 
-use crate::{CallDef, Field, Schema, TableDef, TableId};
+use crate::{CallDef, Field, Schema, TableDef, TableId, Visibility};
+use std::collections::{BTreeMap, BTreeSet};
+
+const RIVALS: &str = "rivals";
+const RIVAL_OF: &str = "rival of";
+
+/// Each is a table, a column's name in lower case, and a [rival](TableDef::has_rival) for it.
+pub type Rivalries = BTreeSet<(TableId, String, TableId)>;
 
 impl Schema {
+    pub fn rivalries(&self) -> Rivalries {
+        let mut all = Rivalries::new();
+        for table in &self.tables {
+            for (kind, column) in table.gone.iter().filter_map(|it| as_list(it)) {
+                let listed = table.listed_tables(kind, column).into_iter();
+                all.extend(listed.map(|other| match kind {
+                    RIVALS => (table.id, column.into(), other),
+                    _ => (other, column.into(), table.id),
+                }));
+            }
+        }
+        all
+    }
+
+    /// Leaves out those of tables that are gone.
+    pub fn set_rivalries(&mut self, rivalries: &Rivalries) {
+        let privacy = (self.tables.iter()).map(|it| (it.id, it.visibility == Visibility::Private));
+        let is_private = BTreeMap::from_iter(privacy);
+        let mut lists = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+        for (table, column, rival) in rivalries {
+            let (keeper, kind, listed) = match is_private.get(table).zip(is_private.get(rival)) {
+                None => continue,
+                Some((false, true)) => (rival, RIVAL_OF, table),
+                Some(_) => (table, RIVALS, rival),
+            };
+            let list = lists.entry(*keeper).or_default().entry((kind, column));
+            list.or_default().push(*listed);
+        }
+        for table in &mut self.tables {
+            table.gone.retain(|it| as_list(it).is_none());
+            for ((kind, column), listed) in lists.remove(&table.id).unwrap_or_default() {
+                table.list_tables(kind, column, &listed);
+            }
+        }
+    }
+
     /// The call that had this one's name before it, and still says so.
     pub fn former_bearer(&self, call: &CallDef) -> Option<&CallDef> {
         (self.calls.iter()).find(|it| it.was.as_ref() == Some(&call.name) && it.name != call.name)
@@ -37,16 +80,30 @@ impl TableDef {
     /// The tables whose columns of this name a query may mean in place of this table's, or the other way
     /// round, since a publish has added or dropped this table's. As in a query, case does not matter.
     pub fn rivals_for(&self, column: &str) -> Vec<TableId> {
-        let prefix = rivals_prefix(column);
+        self.listed_tables(RIVALS, column)
+    }
+
+    /// Players are sent a readable table's list, so a private rival keeps the entry in its place.
+    pub fn has_rival(&self, column: &str, other: &TableDef) -> bool {
+        self.rivals_for(column).contains(&other.id)
+            || other.listed_tables(RIVAL_OF, column).contains(&self.id)
+    }
+
+    pub fn set_rivals_for(&mut self, column: &str, rivals: &[TableId]) {
+        self.list_tables(RIVALS, column, rivals);
+    }
+
+    fn listed_tables(&self, kind: &str, column: &str) -> Vec<TableId> {
+        let prefix = list_prefix(kind, column);
         let lists = self.gone.iter().filter_map(|it| it.strip_prefix(&prefix));
         let ids = lists.flat_map(|list| list.split(','));
         ids.filter_map(|id| id.parse().ok().map(TableId)).collect()
     }
 
-    pub fn set_rivals_for(&mut self, column: &str, rivals: &[TableId]) {
-        let prefix = rivals_prefix(column);
+    fn list_tables(&mut self, kind: &str, column: &str, tables: &[TableId]) {
+        let prefix = list_prefix(kind, column);
         self.gone.retain(|it| !it.starts_with(&prefix));
-        let ids = Vec::from_iter(rivals.iter().map(|id| id.0.to_string()));
+        let ids = Vec::from_iter(tables.iter().map(|id| id.0.to_string()));
         if !ids.is_empty() {
             add_mark(&mut self.gone, prefix + &ids.join(","));
         }
@@ -65,8 +122,16 @@ impl TableDef {
     }
 }
 
-fn rivals_prefix(column: &str) -> String {
-    format!("rivals:{}:", column.to_ascii_lowercase())
+fn list_prefix(kind: &str, column: &str) -> String {
+    format!("{kind}:{}:", column.to_ascii_lowercase())
+}
+
+/// The kind and the column of a mark that lists tables.
+fn as_list(mark: &str) -> Option<(&str, &str)> {
+    let (kind, rest) = mark.split_once(':')?;
+    [RIVALS, RIVAL_OF]
+        .contains(&kind)
+        .then_some((kind, rest.split_once(':')?.0))
 }
 
 impl Field {

@@ -46,7 +46,7 @@ pub use column_mask::ColumnMask;
 pub use definition::{
     Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,
 };
-pub use former_names::gone_inside;
+pub use former_names::{Rivalries, gone_inside};
 #[cfg(feature = "glam")]
 pub use glam;
 pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId, WorldId};

@@ -3,7 +3,7 @@
 //! A query is text, which the world reads in its present schema. In a join or a subquery, a name
 //! without a table belongs to the nearest table that has such a column. So a table that gains or loses a
 //! column lists its rivals for that name, and a query of both is refused unless it says which it means.
-//! The world does not know the game's queries, so any two tables that players can read may be in one.
+//! The world does not know the game's queries, so any two tables may be in one.
 
 use super::Plan;
 use super::earlier_publishes::Fact;
@@ -24,11 +24,6 @@ fn lost(table: &TableDef, name: &str) -> Fact {
     Fact::new("lost column ", text.as_bytes())
 }
 
-fn names_with_rivals(table: &TableDef) -> Vec<String> {
-    let marks = (table.gone.iter()).filter_map(|it| it.strip_prefix("rivals:")?.split_once(':'));
-    marks.map(|(name, _)| name.into()).collect()
-}
-
 pub(super) fn plan(world: &World, plan: &mut Plan) {
     let is_visible = |table: &TableDef| table.visibility != Visibility::Private;
     let new_schema = plan.schema.clone();
@@ -37,22 +32,20 @@ pub(super) fn plan(world: &World, plan: &mut Plan) {
         (new.name == old.name).then_some((old, new))
     });
     let tables = Vec::from_iter(tables);
+    let mut rivalries = world.schema().rivalries();
     for &(old, new) in &tables {
         let names = old.columns.iter().chain(&new.columns).map(|it| &it.name);
         for name in names.filter(|name| has(old, name) != has(new, name)) {
             // Queries of these have been refused since the change that this one undoes.
             let is_settled = |other: &TableDef, now: &TableDef| {
-                old.rivals_for(name).contains(&other.id)
-                    || has(other, name) != has(now, name)
-                        && other.rivals_for(name).contains(&old.id)
+                old.has_rival(name, other)
+                    || has(other, name) != has(now, name) && other.has_rival(name, old)
             };
             let rivals = tables.iter().filter(|(other, now)| {
                 let has_had_it = has(other, name)
                     || is_gone(other, name)
                     || lost(other, name).is_remembered(world);
-                // Players are sent the list, and must learn nothing of a private table.
-                let may_be_listed = is_visible(now) || !is_visible(new);
-                other.id != old.id && may_be_listed && has_had_it && !is_settled(other, now)
+                other.id != old.id && has_had_it && !is_settled(other, now)
             });
             let rivals = Vec::from_iter(rivals);
             for (before, other) in &rivals {
@@ -70,22 +63,16 @@ pub(super) fn plan(world: &World, plan: &mut Plan) {
             if has(old, name) && !is_gone(new, name) {
                 plan.to_remember.insert(lost(old, name));
             }
-            let marked = plan.schema.tables.iter_mut().find(|it| it.id == old.id);
-            let rivals = Vec::from_iter(rivals.iter().map(|(other, _)| other.id));
-            marked
-                .expect("a table that stays")
-                .set_rivals_for(name, &rivals);
-        }
-    }
-    // While it was private, a table could list other private ones.
-    let was_private = |id| world.schema().table(id).is_some_and(|it| !is_visible(it));
-    for table in &mut plan.schema.tables {
-        if is_visible(table) && was_private(table.id) {
-            for name in names_with_rivals(table) {
-                let mut rivals = table.rivals_for(&name);
-                rivals.retain(|&id| new_schema.table(id).is_some_and(is_visible));
-                table.set_rivals_for(&name, &rivals);
+            let name = name.to_ascii_lowercase();
+            for other in &world.schema().tables {
+                rivalries.remove(&(old.id, name.clone(), other.id));
             }
+            rivalries.extend(
+                rivals
+                    .iter()
+                    .map(|(other, _)| (old.id, name.clone(), other.id)),
+            );
         }
     }
+    plan.schema.set_rivalries(&rivalries);
 }

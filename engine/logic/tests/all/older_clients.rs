@@ -356,18 +356,30 @@ fn a_private_tables_new_column_has_rivals_too() {
     assert_eq!(tables[1].rivals_for("id"), [tables[0].id]);
 }
 
-/// Players are sent a readable table's list, so it cannot name a private one.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_readable_tables_new_column_does_not_hide_a_private_tables_from_a_service() {
-    let tables = plan_of(&[&members::MODULE, &with_rank::MODULE])
-        .schema
-        .tables;
-    let is_marked = tables.iter().any(|it| !it.rivals_for("rank").is_empty());
-    assert!(
-        is_marked,
-        "known issue: a service's `rank` may now be the member's"
-    );
+    let releases = [
+        &members::MODULE,
+        &with_rank::MODULE,
+        &with_rank::MODULE,
+        &members::MODULE,
+    ];
+    let schema = plan_of(&releases[..3]).schema;
+    assert!(schema.tables[1].has_rival("rank", &schema.tables[2]));
+    assert!(schema.for_players().rivalries().is_empty());
+    assert!(plan_of(&releases).schema.rivalries().is_empty());
+}
+
+release! { closed_guilds, [Guild, Member], [],
+    #[table] pub struct Guild { #[key] pub id: u32 }
+    #[table(public)] pub struct Member { #[key] pub who: u32, pub guild: u32, #[default] pub id: u32 }
+}
+
+#[test]
+fn a_rival_that_becomes_private_stays_one_only_for_services() {
+    let schema = plan_of(&[&members::MODULE, &with_id::MODULE, &closed_guilds::MODULE]).schema;
+    assert!(schema.tables[1].has_rival("id", &schema.tables[0]));
+    assert!(schema.for_players().rivalries().is_empty());
 }
 
 macro_rules! cheaters {
@@ -393,6 +405,7 @@ fn a_table_that_becomes_readable_lists_no_private_rival() {
     ];
     let tables = plan_of(&releases).schema.tables;
     assert_eq!(tables[2].rivals_for("score"), [tables[1].id]);
+    assert!(tables[2].has_rival("score", &tables[0]));
 }
 
 macro_rules! pins {

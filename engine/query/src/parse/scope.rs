@@ -243,7 +243,7 @@ impl<'c> Scope<'c> {
     fn check_has_one_meaning(&self, name: &Ident, found: Column) -> Result<()> {
         let (own_distance, own) = self.source_of(found);
         let has_rival = |one: &Source, other: &Source| {
-            (one.table.definition().rivals_for(&name.value)).contains(&other.table.id())
+            (one.table.definition()).has_rival(&name.value, other.table.definition())
         };
         let rival = self.sources_by_distance().find(|&(distance, other)| {
             other.table.id() != own.table.id()
