@@ -20,7 +20,8 @@ gives a publish its room takes off what the module grows by, so the dry run, the
 The first publish now fails with nothing changed once its indexes pass the 30 MiB that are left, and the second is refused, in its dry run too: 48 MiB, with 9 left.
 
 **Cost.** One more pass over a table that gets an ordered index while calls wait; not timed. A full world takes a larger module only if it grows by less than 1/512 of the limit. The dry run of a
-conversion can still pass where the publish then fails, and calls wait while the indexes fill the room.
+conversion can still pass where the publish then fails, and calls wait while the indexes fill the room. `a_dry_run_counts_a_rules_index_on_a_converted_table`
+is expected to fail for that. An index's size depends on what the conversion makes, and a guess would refuse publishes that fit.
 
 **Tests.** `a_rules_index_on_a_converted_table_is_counted_as_it_is_built` and `what_a_module_grows_by_counts_against_its_publish`, in `crates/writer/tests/all/migrations.rs`. Each fails with its
 count taken out. `an_index_that_is_built_within_a_limit_stops_just_past_it`, in `crates/store/tests/model.rs`, shows that the building stops.

@@ -1,9 +1,11 @@
-//! Each test is expected to fail, as docs/known-issues.md says.
+//! Each test is expected to fail, as the README or docs/known-issues.md says.
 
 use crate::backtraces::with_section;
-use crate::rig::PROBE;
+use crate::older_clients::release;
+use crate::rig::{PROBE, Rig, native};
 use worldkeep_logic::WasmCompiler;
 use worldkeep_module::abi::names::NO_STATICS;
+use worldkeep_schema::Crossing;
 
 /// On one thread, a publish's time goes by the code that it must compile.
 #[test]
@@ -15,5 +17,96 @@ fn statics_add_little_to_the_code_that_a_publish_compiles() {
     assert!(
         with < without + without / 4,
         "statics multiply the code: {with} bytes against {without}"
+    );
+}
+
+release! { with_axe, [Hero], [],
+    #[data] pub enum Weapon { Sword, Axe }
+    #[data] pub struct Pet { pub level: u8, pub name: String }
+    #[table(public)] pub struct Hero { #[key] pub id: u32, pub weapon: Weapon, pub pet: Pet }
+}
+
+/// Drops the variant and the pet's name.
+mod converted {
+    use worldkeep_module::prelude::*;
+    #[data]
+    pub enum Weapon {
+        Sword,
+    }
+    #[data]
+    pub struct Pet {
+        pub level: u8,
+    }
+    #[table(public)]
+    pub struct Hero {
+        #[key]
+        pub id: u32,
+        pub weapon: Weapon,
+        pub pet: Pet,
+    }
+    fn simplify(old: super::with_axe::Hero) -> Hero {
+        let (id, level, weapon) = (old.id, old.pet.level, Weapon::Sword);
+        Hero {
+            id,
+            weapon,
+            pet: Pet { level },
+        }
+    }
+    module! { tables: [Hero], conversions: [simplify] }
+}
+
+release! { hero_with_name, [Hero], [],
+    use super::converted::{Pet, Weapon};
+    #[table(public)] pub struct Hero { #[key] pub id: u32, pub weapon: Weapon, pub pet: Pet, #[default] pub name: String }
+}
+
+fn converted_heroes() -> worldkeep_schema::TableDef {
+    let mut rig = Rig::new(native(&with_axe::MODULE));
+    rig.insert_bytes("hero", [vec![1, 0, 3, 0]]);
+    let mut plan = rig.publish(native(&converted::MODULE)).unwrap();
+    plan.schema.tables.remove(0)
+}
+
+/// A query may name only the variants that the table has or lists as dropped.
+#[test]
+#[should_panic(expected = "a query that names `Axe` is refused")]
+fn a_query_may_name_a_variant_that_no_row_had_when_a_conversion_dropped_it() {
+    let is_listed = converted_heroes()
+        .dropped_variants()
+        .any(|it| it == (".weapon", "Axe"));
+    assert!(is_listed, "a query that names `Axe` is refused");
+}
+
+#[test]
+#[should_panic(expected = "the field `name` is gone")]
+fn a_field_that_a_conversion_dropped_stops_no_client_that_has_its_name_elsewhere() {
+    let worlds = converted_heroes();
+    let own = hero_with_name::MODULE.describe().schema.tables[0].row_type();
+    (Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own)).unwrap();
+}
+
+macro_rules! members {
+    ($name:ident, $($columns:tt)*) => {
+        release! { $name, [Guild, Member], [],
+            #[table(public)] pub struct Guild { #[key] pub id: u32 }
+            #[table(public)] pub struct Member { #[key] pub who: u32, $($columns)* }
+        }
+    };
+}
+
+members!(without_id,);
+members!(with_id, #[default] pub id: u32);
+
+#[test]
+#[should_panic(expected = "a subquery's `id` is now the member's")]
+fn a_column_that_an_earlier_version_added_has_rivals() {
+    let mut rig = Rig::new(native(&without_id::MODULE));
+    let mut earlier = rig.plan(&*native(&with_id::MODULE)).unwrap();
+    earlier.schema.set_rivalries(&Default::default());
+    rig.carry_out(earlier, native(&with_id::MODULE)).unwrap();
+    let tables = rig.publish(native(&with_id::MODULE)).unwrap().schema.tables;
+    assert!(
+        tables[1].has_rival("id", &tables[0]),
+        "a subquery's `id` is now the member's"
     );
 }

@@ -76,9 +76,13 @@ impl Rig {
         )
     }
 
-    /// A publish that fails must leave the world as it was.
-    pub fn publish(&mut self, mut logic: Box<dyn Logic>) -> Result<Plan, String> {
+    pub fn publish(&mut self, logic: Box<dyn Logic>) -> Result<Plan, String> {
         let plan = self.plan(&*logic)?;
+        self.carry_out(plan, logic)
+    }
+
+    /// A publish that fails must leave the world as it was.
+    pub fn carry_out(&mut self, plan: Plan, mut logic: Box<dyn Logic>) -> Result<Plan, String> {
         self.record(&Cause::Piece(b"module"));
         self.record(&Cause::Stage);
         let (before, mut undo) = (self.world.checksum(), Undo::default());

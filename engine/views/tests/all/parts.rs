@@ -113,6 +113,22 @@ fn a_name_that_a_publish_has_given_to_another_table_needs_its_table() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: it is refused")]
+fn a_whole_struct_with_a_dropped_variant_equals_no_rows() {
+    let kind = Type::enumeration("Kind", vec![Field::new("Sword", Type::unit())]);
+    let gear = Type::structure("Gear", vec![Field::new("kind", kind)]);
+    let mut schema = schema([table("offer", &[("id", Type::U32), ("item", gear)])]);
+    schema.tables[0].set_dropped_variants(&[(".item.kind", "Axe")]);
+    let mut stage = Stage::new(schema);
+    let mut ask = |kind: &str| {
+        let gear = Value::Named(vec![("kind".into(), kind.into())]);
+        stage.ask(1, offers("item = :wanted", &gear))
+    };
+    assert!(ask("Sword").is_ok());
+    assert!(ask("Axe").is_ok(), "known issue: it is refused");
+}
+
+#[test]
 fn a_dropped_variant_equals_no_rows_and_has_no_order() {
     let variants = ["Sword", "Bow"].map(|name| Field::new(name, Type::unit()));
     let kind = Type::Option(Type::enumeration("Kind", variants.into()).into());

@@ -268,6 +268,24 @@ fn a_rules_index_on_a_converted_table_is_counted_as_it_is_built() {
     assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
 }
 
+/// A dry run executes no conversion, so it cannot know the size of an index on what that makes.
+#[test]
+#[should_panic(expected = "known issue: the dry run passes")]
+fn a_dry_run_counts_a_rules_index_on_a_converted_table() {
+    let (mut rig, mut admin) = filled();
+    let size = rig.committed.memory_bytes();
+    set_limit(&mut rig, 1, size * 5 / 2, &[]);
+    let dry_run = Publish {
+        dry_run: true,
+        ..publish(&ruled_converted::MODULE)
+    };
+    let rehearsed = rig.ask(&mut admin, Action::Publish(dry_run));
+    let problem = refusal(&mut rig, &mut admin, publish(&ruled_converted::MODULE));
+    assert!(problem.contains("indexing `item` needs"), "{problem}");
+    let passes = matches!(rehearsed, Outcome::Refused(Refusal::DryRun(_)));
+    assert!(!passes, "known issue: the dry run passes");
+}
+
 #[test]
 fn what_a_module_grows_by_counts_against_its_publish() {
     let (mut rig, mut admin) = filled();
