@@ -303,6 +303,7 @@ fn plan_for_still_older(
     names: &Correspondence<'_>,
 ) {
     for level in &names.0 {
+        ask_about_returning_names(world, plan, (owner, subject), level);
         for (at, field) in level.old.iter().enumerate() {
             let heir = level.matches.iter().position(|&it| it == Some(at));
             let is_freed = heir.is_none_or(|it| level.new[it].name != field.name);
@@ -313,6 +314,7 @@ fn plan_for_still_older(
             if heir.is_none_or(|it| level.new[it].was != field.was) {
                 let names = [&field.name, was, &format!("{was} {}", field.name)];
                 (plan.to_remember).extend(names.map(|it| in_former_rename(owner, it)));
+                plan.to_remember.insert(forgotten_name(owner, level, was));
             }
             let is_taken = |fields: &[Field]| fields.iter().any(|it| it.name == *was);
             let still_answers = heir.is_some_and(|it| level.new[it].answers_to(was));
@@ -337,6 +339,38 @@ fn plan_for_still_older(
 /// Of a `was` that only shipped clients still have: either name, or the former and the later one.
 fn in_former_rename(owner: &str, names: &str) -> Fact {
     Fact::new("in a former rename ", format!("{owner} {names}").as_bytes())
+}
+
+/// A `was` that has been removed. The way to its struct or enum may be renamed, but keeps its length.
+fn forgotten_name(owner: &str, level: &Level<'_>, was: &str) -> Fact {
+    let depth = level.old_path.matches('.').count();
+    Fact::new(
+        "forgotten name ",
+        format!("{owner} {depth} {was}").as_bytes(),
+    )
+}
+
+/// Nothing in the schema stops a client that knows such a name as another field's.
+fn ask_about_returning_names(
+    world: &World,
+    plan: &mut Plan,
+    (owner, subject): (&str, &str),
+    level: &Level<'_>,
+) {
+    let is_renamed_back = |old: &Field, new: &Field| {
+        in_former_rename(owner, &format!("{} {}", new.name, old.name)).is_remembered(world)
+    };
+    let renamed =
+        (level.kept()).filter(|(old, new)| old.name != new.name && !is_renamed_back(old, new));
+    for Field { name, .. } in renamed.map(|(_, new)| new).chain(level.added()) {
+        if !level.old.is_empty() && forgotten_name(owner, level, name).is_remembered(world) {
+            let text = format!(
+                "clients that have an earlier `{name}` of `{subject}`, which was renamed, may take \
+                 the new `{name}` for it, with no error"
+            );
+            plan.mislead_clients(subject, text);
+        }
+    }
 }
 
 /// A client that misses a name falls back on its own `was`, which is gone or is another field's by now.

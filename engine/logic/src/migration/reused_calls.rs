@@ -25,7 +25,32 @@ pub(super) fn plan(world: &World, plan: &mut Plan) {
             plan.mislead_clients(&call.name, text);
         }
     }
+    ask_about_returning_names(world, &schema, plan);
     mark_names(world, plan);
+}
+
+fn freed(name: &str) -> Fact {
+    Fact::new("former call name ", name.as_bytes())
+}
+
+/// For a name that no running call has as its `was` any more.
+fn ask_about_returning_names(world: &World, schema: &Schema, plan: &mut Plan) {
+    for CallDef { name, was, .. } in schema.calls.iter().filter(|it| it.access == Access::Anyone) {
+        let is_renamed_back = was.iter().any(|it| has_renamed_call(world, name, it));
+        if is_renamed_back
+            || !freed(name).is_remembered(world)
+            || world.schema().call_known_as(name).is_some()
+            || plan.consent_needed().contains(&&*format!("clients:{name}"))
+        {
+            continue;
+        }
+        // A rollback needs the consent for the renamed call anyway.
+        let mut running = world.schema().calls.iter().map(|it| &it.name);
+        let renamed = running.find(|it| has_renamed_call(world, name, it));
+        let text =
+            format!("clients from before the call `{name}` was renamed may reach the new `{name}`");
+        plan.mislead_clients(renamed.unwrap_or(name), text);
+    }
 }
 
 /// Each is a call, and one that had its name and could say so. Only that `was` makes the bindings of
@@ -55,10 +80,9 @@ fn unsaid_reuses<'a>(
 
 /// A client must not take such a call for the one that had the name, whose `was` may be gone by then.
 fn mark_names(world: &World, plan: &mut Plan) {
-    let freed = |name: &String| Fact::new("former call name ", name.as_bytes());
     let calls = world.schema().calls.iter().chain(&plan.schema.calls);
     let former_names = calls.filter_map(|it| it.was.as_ref().filter(|was| **was != it.name));
-    plan.to_remember.extend(former_names.map(freed));
+    plan.to_remember.extend(former_names.map(|it| freed(it)));
     for call in &mut plan.schema.calls {
         let fact = freed(&call.name);
         if plan.to_remember.contains(&fact) || fact.is_remembered(world) {

@@ -433,3 +433,80 @@ fn a_text_that_http_callers_would_take_for_bytes_needs_consent() {
         assert_eq!(plan_of(pair).consent_needed(), asked);
     }
 }
+
+macro_rules! purses {
+    ($name:ident, $($(#[$mark:meta])? $field:ident),*) => {
+        release! { $name, [Purse], [Pay],
+            #[table(public)] pub struct Purse { #[key] pub id: u32, $($(#[$mark])? pub $field: Option<u32>),* }
+            #[call] pub fn pay(cx: &Context, $($(#[$mark])? $field: Option<u32>),*) {}
+        }
+    };
+}
+
+purses!(gold, gold);
+purses!(
+    coins,
+    #[was("gold")]
+    coins
+);
+purses!(only_coins, coins);
+purses!(
+    copper,
+    #[was("coins")]
+    copper
+);
+purses!(
+    premium_gold,
+    #[was("coins")]
+    copper,
+    gold
+);
+purses!(
+    gold_again,
+    #[was("coins")]
+    gold
+);
+
+#[test]
+fn a_former_name_is_reused_only_with_consent_after_its_was_is_gone() {
+    for third in [&copper::MODULE, &only_coins::MODULE] {
+        let reuse = &premium_gold::MODULE;
+        let releases = [&gold::MODULE, &coins::MODULE, third, reuse, reuse];
+        assert_eq!(
+            plan_of(&releases[..4]).consent_needed(),
+            ["clients:pay", "clients:purse"]
+        );
+        assert!(plan_of(&releases).steps.is_empty());
+    }
+    let back = [
+        &gold::MODULE,
+        &coins::MODULE,
+        &only_coins::MODULE,
+        &gold_again::MODULE,
+    ];
+    assert!(plan_of(&back).steps.iter().all(|it| !it.misleads_clients));
+}
+
+#[test]
+fn a_calls_former_name_is_reused_only_with_consent_after_its_was_is_gone() {
+    for last in [&renamed_again::MODULE, &reused::MODULE, &buy::MODULE] {
+        let releases = [&buy::MODULE, &renamed::MODULE, &tidied::MODULE, last, last];
+        assert_eq!(plan_of(&releases[..4]).consent_needed(), ["clients:pay"]);
+        assert!(plan_of(&releases).steps.is_empty());
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: it reads the new `gold`")]
+fn an_older_client_is_stopped_after_consent_to_reuse_a_columns_name_without_a_was() {
+    let releases = [
+        &gold::MODULE,
+        &coins::MODULE,
+        &copper::MODULE,
+        &premium_gold::MODULE,
+    ];
+    let worlds = &plan_of(&releases).schema.tables[0];
+    let own = gold::MODULE.describe().schema.tables[0].row_type();
+    let rows = Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own);
+    assert!(rows.is_err(), "known issue: it reads the new `gold`");
+}
