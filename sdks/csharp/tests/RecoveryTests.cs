@@ -38,6 +38,17 @@ namespace Worldkeep.Tests
             Check.Equal((0UL, 0), (node.Client.Cache.Offset, node.Client.Cache.Table(Tables.Account).Rows.Count));
         }
 
+        public static void AnAnswerThatIsAheadOfTheCacheCountsAsSeen()
+        {
+            var (node, level) = (new FakeNode().Live(), new FakeNode().Live());
+            node.Client.Query(Tables.Account, "SELECT * FROM account");
+            node.Poll();
+            var shape = node.Message(ServerMessage.Rows).Varint(0).Bool(false).Varint(15).Count(0).String("account").Byte(0);
+            node.Give(shape.List(Tables.Account.Row.Type.Members, it => it.Write(shape)).Count(1).Count(0).Count(0).Count(0));
+            level.Give(level.Message(ServerMessage.Progress).Varint(15));
+            Check.Equal(Hex.Format(level.Client.Save()), Hex.Format(node.Client.Save()));
+        }
+
         public static void ACallWhoseOutcomeIsGoneFinishesAfterItsRows()
         {
             var node = new FakeNode().Live();

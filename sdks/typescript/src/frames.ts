@@ -243,6 +243,9 @@ export class FrameReader {
         this.progress(message.value);
         break;
       default:
+        if (message.tag === "Rows" && message.value.rows.tag === "Ok") {
+          state.history.keep(message.value.rows.value.offset);
+        }
         state.questions.answer(message);
     }
   }

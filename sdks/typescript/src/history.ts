@@ -11,9 +11,9 @@ export class History {
     return this.known && { ...this.known, offset: Math.max(this.known.offset, cacheOffset) };
   }
 
-  /** For when the cache is about to lose its offset. */
-  keep(cacheOffset: number): void {
-    this.known = this.mark(cacheOffset);
+  /** For an offset that the cache is about to lose, or an answer's, which it may not have reached. */
+  keep(offset: number): void {
+    this.known = this.mark(offset);
   }
 
   enterTerm(term: bigint): void {

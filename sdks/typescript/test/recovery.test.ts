@@ -25,6 +25,30 @@ test("rows of an erased history go at once", async (context) => {
   assert.deepEqual([client.cache.offset, [...client.cache.table(heroes)]], [0, []]);
 });
 
+test("an answer that is ahead of the cache counts as seen", async (context) => {
+  const { socket, client } = await live(context);
+  const answer = client.query("SELECT * FROM hero");
+  await new Promise(setImmediate);
+  const question = socket.sent.find((it) => it.tag === "Query");
+  assert(question?.tag === "Query");
+  const shape = {
+    id: 1,
+    name: "hero",
+    kind: { tag: "Rows" },
+    columns: heroes.columns,
+    key: [0],
+  } as const;
+  const rows = {
+    tag: "Ok",
+    value: { offset: 15, shape, count: 0, rows: new Uint8Array() },
+  } as const;
+  socket.receive(
+    new Frame(10).message({ tag: "Rows", value: { ticket: question.value.ticket, rows } }),
+  );
+  await answer;
+  assert.equal(readSave(client.save()).history?.offset, 15);
+});
+
 test("a call whose outcome is gone finishes after its rows", async (context) => {
   const { node, client } = await live(context);
   const offsets: number[] = [];

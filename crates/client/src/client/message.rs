@@ -60,6 +60,10 @@ impl Client {
                     Ok(rows) => Ok(QueryRows::read(rows)?),
                     Err(error) => Err(error),
                 };
+                // The cache may be behind the answer.
+                if let (Ok(rows), Some(history)) = (&rows, &mut self.rest.history) {
+                    history.offset = history.offset.max(rows.offset);
+                }
                 let ticket = self.rest.questions.answer(
                     |asked| matches!(asked, ClientMessage::Query { ticket: ours, .. } if *ours == ticket),
                 )?;

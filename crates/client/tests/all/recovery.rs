@@ -3,7 +3,7 @@
 use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, hero, heroes, schema};
 use std::time::Duration;
-use worldkeep_client::protocol::{ClientMessage, Discard, Features, ServerMessage};
+use worldkeep_client::protocol::{ClientMessage, Discard, Features, Rows, ServerMessage};
 use worldkeep_client::schema::{Offset, Type};
 use worldkeep_client::{CloseReason, Reason};
 
@@ -18,6 +18,24 @@ fn rows_of_an_erased_history_go_at_once() {
         (Offset(0), vec![])
     );
     assert_eq!(harness.seen.updates[0].2.len(), 2);
+}
+
+#[test]
+fn an_answer_that_is_ahead_of_the_cache_counts_as_seen() {
+    let mut harness = Harness::live(config());
+    harness.client.query("SELECT * FROM hero").unwrap();
+    let [.., ClientMessage::Query { ticket, .. }] = harness.sent()[..] else {
+        panic!("no question");
+    };
+    let rows = Ok(Rows {
+        offset: Offset(15),
+        shape: heroes(),
+        count: 0,
+        rows: Vec::new(),
+    });
+    harness.receive(Frame::from(10).message(ServerMessage::Rows { ticket, rows }));
+    harness.cut();
+    assert_eq!(harness.greet().history.unwrap().offset, Offset(15));
 }
 
 #[test]

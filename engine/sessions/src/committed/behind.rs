@@ -6,6 +6,7 @@
 use super::CommittedState;
 use super::players::Task;
 use crate::messages::{DeltaBatch, Greeting, ToConnection};
+use bytes::Bytes;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_protocol::{Block, ops};
@@ -28,6 +29,8 @@ pub(super) struct Behind {
     is_held: bool,
     /// Each after the offset that its cache must have reached, and its sequence number.
     pub outcomes: VecDeque<(Offset, u64, Outcome)>,
+    /// The answer to a look-up, after the offset that it was read at.
+    found: Option<(Offset, Bytes)>,
     pub deadline: Moment,
     pub is_queued: bool,
     /// What its jobs have taken since it last caught up. A snapshot does not make it a newcomer in the queues.
@@ -42,6 +45,7 @@ impl Behind {
             announced,
             is_held: false,
             outcomes: VecDeque::new(),
+            found: None,
             deadline: now + CATCHING_UP_MAX,
             is_queued: false,
             used: Duration::ZERO,
@@ -109,6 +113,13 @@ impl Behind {
             }
             delta_batch.tell(self.connection, ToConnection::Outcome { sequence, outcome });
         }
+        if let Some((offset, found)) = self.found.take_if(|it| it.0 <= reached) {
+            if offset >= self.announced {
+                self.announce(delta_batch, offset);
+            }
+            delta_batch.tell(self.connection, ToConnection::Items(found));
+            delta_batch.tell(self.connection, ToConnection::Answered);
+        }
     }
 
     /// Commits reach it again, from `latest` on.
@@ -147,6 +158,28 @@ impl CommittedState {
                 .tell(connection, ToConnection::Outcome { sequence, outcome });
         };
         behind.outcomes.push_back((offset, sequence, outcome));
+        self.hurry_catching_up(connection);
+    }
+
+    /// A look-up's answer names no offset. So it follows one, by which a node can later tell whether
+    /// the client has seen a history that was erased.
+    pub(super) fn tell_found(&mut self, connection: ConnectionId, found: Bytes) {
+        let offset = self.offset();
+        let Some(behind) = self.behind.get_mut(&connection) else {
+            for message in [
+                ToConnection::Progress(offset),
+                ToConnection::Items(found),
+                ToConnection::Answered,
+            ] {
+                self.delta_batches.open.tell(connection, message);
+            }
+            return;
+        };
+        behind.found = Some((offset, found));
+        self.hurry_catching_up(connection);
+    }
+
+    fn hurry_catching_up(&mut self, connection: ConnectionId) {
         if self.trailing.remove(&connection) {
             self.queue_catching_up(connection);
         }

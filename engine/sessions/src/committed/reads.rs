@@ -81,6 +81,11 @@ impl CommittedState {
             Some(body) => ops::write_message_start(&mut start, &message, body.len()),
             None => ops::write_message(&mut start, &message),
         }
+        // Answers put off the heartbeat, and a client's history and resume go by its offset.
+        if !self.behind.contains_key(&connection) {
+            let progress = ToConnection::Progress(self.offset());
+            self.delta_batches.open.tell(connection, progress);
+        }
         self.end_read(
             connection,
             Some(ToConnection::Bulk(start, body.unwrap_or_default().into())),
@@ -103,7 +108,7 @@ impl CommittedState {
             found,
             origin,
         };
-        self.end_read(connection, Some(ToConnection::Items(item(&found))));
+        self.tell_found(connection, item(&found));
     }
 
     fn end_read(&mut self, connection: ConnectionId, answer: Option<ToConnection>) {

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
-use worldkeep_schema::{Codec, Offset};
+use worldkeep_schema::{Codec, Offset, Outcome, RequestId};
 use worldkeep_sessions::{Config, ViewsConfig};
 
 const FIRST_NOTE: &str = "SELECT * FROM note WHERE id = 0";
@@ -52,7 +52,18 @@ fn assert_nothing_is_skipped(rig: &Rig, peer: Peer, all: &[Offset]) {
     }
 }
 
-fn play(seed: u64) {
+/// Each look-up has one answer, which names no commit beyond the offset that was announced.
+fn assert_look_ups_follow_their_offsets(rig: &Rig, peer: Peer, asked: usize) {
+    let heard = rig.heard(peer);
+    assert_eq!(heard.found.len(), asked);
+    for (announced, found) in heard.found {
+        if let Found::Outcome(Outcome::Committed { offset, .. }) = found {
+            assert!(offset <= announced, "{offset} came at {announced}");
+        }
+    }
+}
+
+fn play(seed: u64, looks_up: bool) {
     let mut rng = Rng::with_seed(seed);
     let mut rig = random_rig(&mut rng);
     let author = rig.join(hello(0, &[FIRST_NOTE]));
@@ -66,7 +77,18 @@ fn play(seed: u64) {
     let players = [1, 1, 2].map(|player| rig.join(hello(player, &[FIRST_NOTE, FOLLOWER])));
     rig.run_ms(200);
     let (mut calls, mut backlog) = ([0; 3], VecDeque::new());
+    let mut asked = 0;
     for step in 0..300 {
+        if looks_up && step % 3 == 0 {
+            // The first two are one player's.
+            let heard = rig.heard(players[0]);
+            let (stream, sequence) = (heard.welcome().stream, heard.outcomes.len().max(1) as u64);
+            rig.send(
+                players[1],
+                &ClientMessage::Lookup(RequestId { stream, sequence }),
+            );
+            asked += 1;
+        }
         backlog.extend(rig.unapplied.replace(Vec::new()));
         let (caller, bytes) = (rng.usize(..3), if rng.u8(..8) == 0 { 40_000 } else { 1 });
         match rng.u8(..40) {
@@ -108,9 +130,15 @@ fn play(seed: u64) {
         assert_nothing_is_skipped(&rig, peer, &all);
         assert_eq!(rig.heard(peer).outcomes.len(), calls);
     }
+    assert_look_ups_follow_their_offsets(&rig, players[1], asked);
 }
 
 #[test]
 fn no_client_hears_of_an_offset_whose_transactions_it_lacks() {
-    (0..8).for_each(play);
+    (0..8).for_each(|seed| play(seed, false));
+}
+
+#[test]
+fn no_look_up_tells_of_a_commit_beyond_its_clients_offset() {
+    (0..8).for_each(|seed| play(seed, true));
 }

@@ -179,3 +179,21 @@ fn a_look_up_finds_that_an_erased_historys_stream_is_gone() {
     // Before a commit, the node cannot know that it is not behind.
     assert_eq!(Vec::from_iter(answers), [Found::Pending, Found::Gone]);
 }
+
+#[test]
+fn an_answer_brings_the_offset_that_it_was_read_at() {
+    let mut rig = Rig::new(Config::default());
+    let (asker, writer) = (rig.join(hello(1, &[])), rig.join(hello(2, &[])));
+    let (stream, sequence) = (rig.heard(asker).welcome().stream, 1);
+    let (ticket, query) = (1, Query::new(NOTES));
+    let questions = [
+        ClientMessage::Query { ticket, query },
+        ClientMessage::Lookup(RequestId { stream, sequence }),
+    ];
+    for (note, question) in (0..).zip(questions) {
+        rig.write(writer, note, 1);
+        rig.send(asker, &question);
+        rig.run_ms(50);
+        assert_eq!(rig.heard(asker).offset, rig.world().offset());
+    }
+}

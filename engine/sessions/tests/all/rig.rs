@@ -57,6 +57,8 @@ pub struct Heard {
     pub outcomes: Vec<Outcome>,
     /// The transactions that were marked as its own calls.
     pub own_transactions: Vec<Offset>,
+    /// The answers to look-ups, each after the offset that had been announced.
+    pub found: Vec<(Offset, Found)>,
     pub offset: Offset,
 }
 
@@ -414,6 +416,9 @@ impl Rig {
                 match &*message {
                     ServerMessage::Block(block, _) => heard.offset = block.offset,
                     ServerMessage::Progress(offset) => heard.offset = *offset,
+                    ServerMessage::Found { found, .. } => {
+                        heard.found.push((heard.offset, found.clone()))
+                    }
                     _ => {}
                 }
                 heard.messages.push(*message);

@@ -215,7 +215,7 @@ namespace Worldkeep
                     return session => session.Subscriptions.Refused(refusal);
                 case ServerMessage.Rows:
                     var rows = new RowsAnswer(reader);
-                    return session => session.Questions.Answer(rows);
+                    return session => session.TakeAnswer(rows);
                 case ServerMessage.Found:
                     var found = new FoundAnswer(reader);
                     if (found.Request.Stream == 0) EmptyLookups++;

@@ -18,7 +18,7 @@ namespace Worldkeep
         public readonly uint Ticket;
         public readonly QueryException Error;
         public readonly Shape Shape;
-        private readonly ulong offset;
+        public readonly ulong Offset;
         private readonly int count;
         private readonly byte[] rows;
 
@@ -26,7 +26,7 @@ namespace Worldkeep
         {
             Ticket = reader.U32();
             if (reader.Bool()) Error = QueryException.Read(reader);
-            else (offset, Shape, count, rows) = (reader.Varint(), new Shape(reader), reader.Int(), reader.Bytes());
+            else (Offset, Shape, count, rows) = (reader.Varint(), new Shape(reader), reader.Int(), reader.Bytes());
         }
 
         public QueryRows<TRow> Read<TRow>(TableDef<TRow> def) where TRow : struct
@@ -35,7 +35,7 @@ namespace Worldkeep
             var (reader, rowReader, read) = (new Reader(rows), new RowReader<TRow>(Shape, def), new List<TRow>());
             while (read.Count < count) read.Add(rowReader.ReadRow(reader));
             reader.Finish();
-            return new QueryRows<TRow>(offset, read.ToArray());
+            return new QueryRows<TRow>(Offset, read.ToArray());
         }
     }
 

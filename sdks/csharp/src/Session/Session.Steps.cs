@@ -162,6 +162,13 @@ namespace Worldkeep
 
         public void EnterTerm(ulong term) => history = new HistoryMark(term, history?.Offset ?? 0);
 
+        public void TakeAnswer(RowsAnswer rows)
+        {
+            // The cache may be behind the answer.
+            if (history is HistoryMark known) history = new HistoryMark(known.Term, Math.Max(known.Offset, rows.Offset));
+            Questions.Answer(rows);
+        }
+
         private void GoLive()
         {
             (isResumable, isArriving, renewal) = (true, false, default);
