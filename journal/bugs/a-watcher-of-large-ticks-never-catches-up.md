@@ -20,5 +20,9 @@ A table that a subquery reads is still charged for all groups, since its rows br
 **What is left.** A tick of more than 5,000 rows is still too long, and so is a smaller one for a client with several queries on its table. An index on the query's columns makes both reads shorter.
 It was not enough in [two records](../last-check.md) on a busy machine. In one, the client had five queries on that table, with nearly 9,000 rows.
 
+Two later records, with ticks of 7,000 of 70,000 rows, had a `COUNT(*)` of most rows and a ranking of 9 suspended. Such a query gets few rows, but its input has all that a tick writes.
+The records were gone, so the two queries were replayed in a unit test. With an index, a missed tick took 533,000 and 393,000 rows of work, or 27 and 20 ms. With ticks of 2,500 of 25,000 rows it took 40,000 and 54,000.
+At ten ticks a second, four or five such clients who are behind together take all of the thread. So that is most likely this bug.
+
 **Tests.** `engine/views/tests/all/large_ticks.rs` has one for the mend, and one for what was left. That passes since a catch-up
 [follows only its own changes](login-wave-beside-events-never-clears.md).

@@ -11,4 +11,7 @@
 **What remains.** When an item is written, its offers are looked up for all who have that join. A player's own offer then meets her topic if its price is in her band. That takes up to two rows of work for each such topic, which she is not charged for.
 Taking her topics out for each such offer would show far more plainly which item it is for.
 
+We also built a half-way mend: offers stay filed by price, but a written item is tried on every topic, each under its own exclusion. The expected failure then passed.
+But with 2,000 players one written item took 118,017 rows of work in place of 83, or about 6 ms. That is this bug again, which is worse than the leak, so it was undone.
+
 **Tests.** `an_offer_is_not_tried_on_all_who_join_to_the_offers_of_others` in `engine/views`. The one after it is expected to fail, and shows what remains.

@@ -11,5 +11,7 @@
 **Cost.** Fewer such players fit on a node: 121 cells count about 55 KB each time.
 
 **What remains.** The sum still follows how many topics such queries have, and the length of a ranking's last row in whole kilobytes. Any sum that bounds real memory must, unless each query counts as the largest that is allowed.
+That is 4 MiB for a client, so a gigabyte would hold 256 players of a game like Emberfall, whose every player follows a hidden row. Rounding the count up to a power of two would still tell a large hand from a small one,
+and would turn players away from a node that is half empty. Neither was built: a node that admits players until its memory is really full tells how full it was.
 
 **Test.** `the_count_of_memory_does_not_show_where_a_hidden_avatar_is` in `engine/views`. The last test in its file is expected to fail, and shows what remains.

@@ -8,3 +8,5 @@
 
 **What remains.** Counts still go through the list of hits, so such a tick leaves most of their watchers behind, and each counts again in slices. If such ticks
 come faster than they catch up, their queries can be suspended. Adding counts up without a list was not built. By itself it would hold the thread for 72 million tries.
+
+`a_tick_under_thousands_of_ranks_costs_by_its_rows` in `engine/views` counts that work, and is expected to fail.

@@ -12,6 +12,7 @@ mod history_walk;
 mod read;
 mod window_order;
 
+use crate::former_events::FormerEvents;
 use crate::limits::outlasted_history;
 use crate::plans::Plans;
 use crate::subscriber_set::{SubscribedQuery, Subscriber, SubscriberSet};
@@ -28,6 +29,7 @@ use worldkeep_search::{Lapses, WorldAt};
 pub(crate) struct Slice<'a> {
     /// Its budget only counts.
     pub latest: WorldAt<'a, 'a>,
+    pub former_events: &'a FormerEvents,
     pub plans: &'a mut Plans,
     pub limits: &'a Limits,
 }
@@ -296,6 +298,7 @@ impl CatchUp {
         let lapses = (self.lapses.take()).unwrap_or_else(|| Lapses::new(self.principal.identity));
         let slice = &mut Slice {
             latest: slice.latest.minding(&lapses),
+            former_events: slice.former_events,
             plans: slice.plans,
             limits: slice.limits,
         };

@@ -103,7 +103,11 @@ impl MissedEvents {
                     catch_up.served.push(query);
                     self.counts_writes |= it.plan.joins_a_remainder();
                 }
-                Ok(_) => {}
+                // Its table may have been one of events. A client that had none of those ignores the mark.
+                Ok(it) => {
+                    self.has_all &= catch_up.offset >= latest.history.start()
+                        && !(slice.former_events).may_have_served(&it, latest.catalog, self.after)
+                }
                 // It may have selected events until a publish made it invalid.
                 Err(_) => self.has_all = false,
             }

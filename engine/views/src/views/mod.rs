@@ -14,6 +14,7 @@ pub use requests::{Arrival, Has, Need, Update};
 
 use crate::alterations::Alterations;
 use crate::catch_up::CatchUp;
+use crate::former_events::FormerEvents;
 use crate::plans::Plans;
 use crate::sliced_answer::SlicedAnswer;
 use crate::subscriber_set::{Eviction, SubscriberSet};
@@ -52,6 +53,7 @@ pub struct Views {
 struct Past {
     catalog: Catalog,
     history: History,
+    former_events: FormerEvents,
     /// A cache from before this offset may hold rows of another schema.
     schema_since: Offset,
     /// The last publish that wrote too much to send. The history has only its events.
@@ -96,6 +98,7 @@ impl Views {
             past: Past {
                 catalog,
                 schema_since: world.offset(),
+                former_events: FormerEvents::default(),
                 oversized: None,
                 purged_at: Offset(0),
                 history: History::new(world.offset(), limits.history_bytes_max),
@@ -218,6 +221,11 @@ impl Views {
             return self.write_commit(world, applied, deltas);
         }
         let old = std::mem::replace(&mut self.past.catalog, Catalog::new(world.schema()));
+        (self.past.former_events).add(
+            [&old, &self.past.catalog],
+            Offset(world.offset().0 - 1),
+            self.past.history.start(),
+        );
         let mut alterations = Alterations::new(&old, &self.past.catalog, published);
         let mut reshaped_events = alterations.tables_without_past();
         reshaped_events.retain(|&it| old.get(it).is_some_and(Table::holds_events));

@@ -198,6 +198,7 @@ impl Views {
             let mut turn = Turn {
                 slice: Slice {
                     latest: self.past.latest(world, &budget),
+                    former_events: &self.past.former_events,
                     plans: &mut self.plans,
                     limits: &self.limits,
                 },

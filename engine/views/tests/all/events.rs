@@ -244,3 +244,29 @@ fn those_who_are_late_share_one_limit_on_the_search_for_their_events() {
         assert!(has_all || work < 20_000, "{work}");
     }
 }
+
+#[test]
+fn missed_events_whose_table_has_become_one_of_rows_are_said_to_be_missing() {
+    for (text, strikes, restarts, has_all) in [
+        (HITS, 3, false, false),
+        (HITS, 3, true, false),
+        (HITS, 0, false, true),
+        (HEROES, 3, false, true),
+    ] {
+        let mut stage = arena(&[], Limits::default());
+        let from = Has::Cache(stage.world.offset());
+        strike(&mut stage, strikes);
+        let mut rows = schema([numbers("hero", "id zone"), numbers("hit", "zone number")]);
+        rows.tables[1].id.0 += 1;
+        stage.publish(Migration::new(&rows), |_| {});
+        if restarts {
+            stage = stage.afresh();
+        }
+        come_back(&mut stage, 1, text, from);
+        assert_eq!(
+            snapshot(&mut stage),
+            (0, has_all),
+            "{text}, {strikes}, {restarts}"
+        );
+    }
+}
