@@ -65,7 +65,7 @@ namespace Worldkeep.Tests
                     lateness = Millis(clock.Expiry(now, now)) - 9000 - now;
                     Check.Equal(true, lateness <= 100);
                 }
-                Check.Equal(true, -lateness <= Math.Max(155, quickestAnswer - 95));
+                Check.Equal(true, -lateness <= Math.Max(150, quickestAnswer - 95));
             }
         }
 

@@ -99,7 +99,7 @@ test("an expiry is never late, and early only if every answer was slow", async (
     const sent = action();
     assert(sent?.tag === "ExpiringCall");
     const lateness = Number(sent.value.expires) / 1000 - 2e12 - deadline;
-    const earlinessMax = now < deadline ? Math.max(155, quickestAnswer - 95) : Infinity;
+    const earlinessMax = now < deadline ? Math.max(150, quickestAnswer - 95) : Infinity;
     assert(-earlinessMax <= lateness && lateness <= 100, `round ${round}: ${lateness} ms`);
     node.stop();
   }

@@ -62,7 +62,7 @@ fn an_expiry_is_never_late_and_early_only_if_every_answer_was_slow() {
         let ways: [_; 4] = std::array::from_fn(|_| [delay(), delay()]);
         let (lateness, is_in_time, _) = play(&ways, rng.u32(20..5000) * MS, rng.bool());
         let quickest_answer = i64::from(ways.iter().map(|it| it[1]).min().unwrap());
-        let earliness_max = 155.max(quickest_answer - 95);
+        let earliness_max = 150.max(quickest_answer - 95);
         assert!(lateness <= 100, "seed {seed}: {lateness} ms late");
         assert!(
             !is_in_time || -lateness <= earliness_max,
