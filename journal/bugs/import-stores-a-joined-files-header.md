@@ -7,9 +7,12 @@ another order, the values below it changed places too. Joined files of PostgreSQ
 
 **Cause.** A second header was known only if it equalled the first in order, spelling and quotes. A mark before a quote also made its cell count as bare.
 
-**Fix.** A line is a header if its cells name several of the table's columns, each once, in any spelling and order. A real row of that kind is marked by
+**Fix.** A line is a header if most of its cells name different columns, in any spelling and order. A real row of that kind is marked by
 quoting only one cell. A mark at the start of any other line is refused too, unless quotes or an origin show that it is text. With one column, only the
 very same heading or a marked one counts, because word lists are common. Such a list that has its own heading is ambiguous, and the error says how to mark it.
 
 **Test.** `joined_files_are_refused` joins random tables as six programs write them, and `stray_lines_do_not_become_rows_of_texts` has two more
 cases. Both failed before the fix.
+
+**What failed.** The first fix wanted every cell to name a column. A model that tested it renamed one of three. A header in which half of the names
+are unknown still passes for a row of texts, since real rows look like that.

@@ -62,22 +62,25 @@ fn is_count(text: &str) -> bool {
     })
 }
 
-/// Another program may spell, order and quote its headings otherwise, or leave out other columns.
+/// Another program may spell, order and quote its headings otherwise, or have some other columns.
 fn repeats(cells: &[Cell<'_>], headings: &[Cell<'_>], columns: &[String]) -> bool {
-    let mut seen = Vec::new();
+    let (count, mut seen, mut others) = (names(cells).count(), Vec::new(), 0);
     for name in names(cells).map(|it| letters(it.0)) {
-        if seen.contains(&name) || !columns.contains(&name) {
+        match columns.contains(&name) && !seen.contains(&name) {
+            true => seen.push(name),
+            false => others += 1,
+        }
+        if 2 * others >= count {
             return false;
         }
-        seen.push(name);
     }
     let quotes = |line| names(line).map(|it| it.1);
     let has_mark = cells[0].text.starts_with(BYTE_ORDER_MARK);
-    match seen.len() {
+    match count {
         0 => false,
         // A list of words may well have its heading among them.
         1 => names(headings).count() == 1 && (has_mark || names(cells).eq(names(headings))),
-        count => {
+        _ => {
             let quoted = quotes(cells).filter(|&it| it).count();
             has_mark || [0, count].contains(&quoted) || quotes(cells).eq(quotes(headings))
         }

@@ -409,6 +409,11 @@ fn stray_lines_do_not_become_rows_of_texts() {
         (two, "word,text\na,b\nword,text\nc,d\n", "row 3: it repeats"),
         (one, "\"word\"\n\"a\"\n\"word\"\n", "row 3: it repeats"),
         (two, "word,text\na,b\nText,Word\nd,c\n", "row 3: it repeats"),
+        (
+            &["word", "text", "note"],
+            "word,text,note\ntext,word,remark\nb,a,c\n",
+            "row 2: it repeats",
+        ),
         (one, "word\na\n\u{feff}\"b\"\n", "row 3: it starts with"),
     ] {
         for origin in [None, Some(Origin::Typed), Some(Origin::Database)] {
