@@ -2,12 +2,12 @@
 //! world must leave it.
 //!
 //! The host sees a module's memory grow, but not what its allocator does within that memory. So a
-//! build that reuses much of it tells nothing, and must run in a new instance to be measured. Once is
-//! enough for each state of its tables, or two kinds would displace each other at every call.
+//! build in a used instance gives only an estimate, which never lowers a large size. Measuring it
+//! costs a new instance, and is left until the world is so large that the difference may matter.
 
 use crate::derivations::{DerivedKind, Sources};
 use std::collections::BTreeMap;
-use worldkeep_state::{BuildSize, BuildSizes, USUAL_MODULE_BYTES, World};
+use worldkeep_state::{BuildSize, BuildSizes, Table, USUAL_MODULE_BYTES, World};
 
 /// Less is not worth a new instance.
 pub(crate) const FREED_BYTES_MIN: usize = 8 << 20;
@@ -23,20 +23,14 @@ pub(crate) struct EntryMemory {
     pub total: usize,
 }
 
-struct LastBuild {
-    size: BuildSize,
-    /// The tables for which that holds, unless it is an estimate.
-    sources: Option<Sources>,
-    inner: Vec<u32>,
-}
-
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct BuildMeter {
     /// By position.
     pub kinds: Vec<String>,
     /// The module's own limit.
-    memory_bytes_max: usize,
-    known: BTreeMap<u32, LastBuild>,
+    pub memory_bytes_max: usize,
+    /// The tables for which this node has measured each kind.
+    measured_for: BTreeMap<u32, Sources>,
     /// What the world has not been told yet, oldest first.
     pub unrecorded: Vec<(String, BuildSize)>,
 }
@@ -50,126 +44,111 @@ impl BuildMeter {
         }
     }
 
-    /// A new instance may take twice as much, since its vectors move as they grow. Within the module's
-    /// share, a wrong figure harms nobody.
-    fn must_be_exact(&self, instance_bytes: usize, world: &World) -> bool {
-        let bytes_max = self.memory_bytes_max.min(2 * instance_bytes);
-        (world.memory_limit()).is_some_and(|limit| limit.excess_of_module(bytes_max) > 0)
+    /// A module of the usual size always has room.
+    pub fn counts(&self, built: &[u32]) -> bool {
+        self.memory_bytes_max > USUAL_MODULE_BYTES
+            && (built.iter().max()).is_some_and(|&it| (it as usize) < self.kinds.len())
     }
 
-    fn last_bytes(&self, position: u32) -> usize {
-        (self.known.get(&position)).map_or(0, |it| (it.size.own_mib as usize) << 20)
-    }
-
-    /// Whether a rebuild would free so much that it could not be measured.
-    pub fn is_large(&self, position: u32, instance_bytes: usize, world: &World) -> bool {
-        self.last_bytes(position) >= FREED_BYTES_MIN && self.must_be_exact(instance_bytes, world)
-    }
-
-    /// The kinds that the first of these is built from, as far as is known, innermost first.
-    pub fn inner_kinds(&self, begun: &[u32]) -> Vec<DerivedKind> {
-        let earlier = self
-            .known
-            .get(&begun[0])
-            .into_iter()
-            .flat_map(|it| &it.inner);
-        let inner = begun[1..]
-            .iter()
-            .chain(earlier.filter(|it| !begun.contains(it)));
-        let kinds = inner.rev().filter_map(|&position| {
-            let name = self.kinds.get(position as usize)?.clone();
-            Some(DerivedKind { position, name })
-        });
-        kinds.collect()
-    }
-
-    fn remember(
-        &mut self,
-        (position, inner): (u32, &[u32]),
-        size: &BuildSize,
-        sources: Option<&Sources>,
-    ) {
-        let (size, sources, inner) = (size.clone(), sources.cloned(), inner.to_vec());
-        self.known.insert(
-            position,
-            LastBuild {
-                size,
-                sources,
-                inner,
-            },
-        );
-    }
-
-    fn size_of(&self, bytes: usize, inner: &[u32], memory: EntryMemory) -> BuildSize {
-        let is_counted = self.memory_bytes_max > USUAL_MODULE_BYTES;
-        let inner = inner.iter().filter_map(|&it| self.kinds.get(it as usize));
-        BuildSize::new(if is_counted { bytes } else { 0 }, memory.at_start, inner)
-    }
-
-    /// For an entry that has built one kind, and the `inner` ones for it. `None` asks for a new instance.
-    pub fn measure(
-        &mut self,
-        (position, inner): (u32, &[u32]),
-        sources: &Sources,
-        memory: EntryMemory,
-        is_new_instance: bool,
-        world: &World,
-    ) -> Option<BuildSize> {
-        let known = self.known.get(&position).filter(|_| !is_new_instance);
-        if let Some(known) = known.filter(|it| it.sources.as_ref() == Some(sources)) {
-            return Some(known.size.clone());
-        }
-        let reused = if is_new_instance {
-            0
-        } else {
-            memory.overwritten
-        };
-        let size = self.size_of(memory.grown + reused, inner, memory);
-        // Only a new instance shows that data has shrunk, since a build need not write all that it reuses.
-        let lost =
-            (self.sizes(world).bytes()).saturating_sub(self.total_with(position, &size, world));
-        let is_exact = is_new_instance || reused.max(lost) < FREED_BYTES_MIN;
-        if !is_exact && self.must_be_exact(memory.total, world) {
-            return None;
-        }
-        inner
-            .iter()
-            .for_each(|&it| self.remember((it, &[]), &size, None));
-        self.remember((position, inner), &size, is_exact.then_some(sources));
-        Some(size)
-    }
-
-    /// For a call that has built these kinds on its own time. All its growth may have been theirs.
-    pub fn estimate(&mut self, (position, inner): (u32, &[u32]), memory: EntryMemory) {
-        let bytes = (self.last_bytes(position) + memory.grown).min(memory.total);
-        let size = self.size_of(bytes.min(self.memory_bytes_max), inner, memory);
-        if (size.own_mib as usize) << 20 > self.last_bytes(position) {
-            self.remember((position, inner), &size, None);
-            self.note(position, size);
-        }
-    }
-
-    fn sizes(&self, world: &World) -> BuildSizes {
+    pub fn sizes(&self, world: &World) -> BuildSizes {
         let mut sizes = world.build_sizes();
         (self.unrecorded.iter()).for_each(|(kind, size)| sizes.set(kind, size));
         sizes
     }
 
+    pub fn first_unmeasured(&self, world: &World) -> Option<DerivedKind> {
+        let sizes = self.sizes(world);
+        let is_estimated = |name| sizes.get(name).is_some_and(|it| it.is_estimate);
+        let (position, name) = (0..).zip(&self.kinds).find(|it| is_estimated(it.1))?;
+        Some(DerivedKind {
+            position,
+            name: name.clone(),
+        })
+    }
+
     pub fn has_fitted(&self, position: u32, world: &World) -> bool {
-        (self.kinds.get(position as usize)).is_some_and(|kind| self.sizes(world).has(kind))
+        self.counts(&[position]) && self.sizes(world).get(self.name(position)).is_some()
     }
 
-    /// What all kinds would need together, if this one had this size.
-    pub fn total_with(&self, position: u32, size: &BuildSize, world: &World) -> usize {
-        let mut sizes = self.sizes(world);
-        (self.kinds.get(position as usize)).inspect(|kind| sizes.set(kind, size));
-        sizes.bytes()
+    fn name(&self, position: u32) -> &String {
+        &self.kinds[position as usize]
     }
 
-    pub fn note(&mut self, position: u32, size: BuildSize) {
-        if let Some(kind) = self.kinds.get(position as usize) {
-            self.unrecorded.retain(|(name, _)| name != kind);
-            self.unrecorded.push((kind.clone(), size));
+    /// For an entry of its own that has built the first of these kinds, and the others for it.
+    pub fn count_build(
+        &mut self,
+        built: &[u32],
+        sources: &Sources,
+        memory: EntryMemory,
+        world: &World,
+    ) {
+        let (position, inner) = (built[0], &built[1..]);
+        let was_new = memory.total - memory.grown - memory.at_start < FREED_BYTES_MIN / 4;
+        let bytes = memory.grown + if was_new { 0 } else { memory.overwritten };
+        let size = BuildSize::new(
+            bytes,
+            memory.at_start,
+            inner.iter().map(|&it| self.name(it)),
+        );
+        let sizes = self.sizes(world);
+        let last = sizes.get(self.name(position));
+        let confirms_last = memory.overwritten < FREED_BYTES_MIN
+            && last.is_some_and(|it| !it.is_estimate && it.own_mib.abs_diff(size.own_mib) <= 1);
+        let last_bytes = last.map_or(0, |it| (it.own_mib as usize) << 20);
+        if was_new || last_bytes < bytes.max(FREED_BYTES_MIN) && !self.is_measured(position, world)
+        {
+            self.note(position, size);
         }
+        if was_new || confirms_last {
+            self.measured_for.insert(position, sources.clone());
+        }
+        self.doubt_changed(built, world);
+        // Without a size of its own, a kind would count again in each that is built from it.
+        let is_unsized =
+            |it: &u32| sizes.get(self.name(*it)).is_none() && !self.is_measured(*it, world);
+        let unsized_kinds = Vec::from_iter(inner.iter().copied().filter(is_unsized));
+        let part = self.sizes(world).part_of(self.name(position)).min(bytes);
+        for &each in unsized_kinds.iter().filter(|_| part >= FREED_BYTES_MIN) {
+            let mut share = BuildSize::new(part / unsized_kinds.len(), memory.at_start, []);
+            share.is_estimate = true;
+            self.note(each, share);
+        }
+    }
+
+    /// For a call that has built these kinds on its own time. Any of its memory may have been theirs.
+    pub fn count_call(&mut self, built: &[u32], memory: EntryMemory, world: &World) {
+        match memory.grown + memory.overwritten >= FREED_BYTES_MIN {
+            true => built
+                .iter()
+                .for_each(|&it| self.set_estimate(it, true, world)),
+            false => self.doubt_changed(built, world),
+        }
+    }
+
+    fn is_measured(&self, position: u32, world: &World) -> bool {
+        let holds = |&(id, sum): &_| world.table(id).map(Table::checksum) == Some(sum);
+        (self.measured_for.get(&position)).is_some_and(|sources| sources.iter().all(holds))
+    }
+
+    fn doubt_changed(&mut self, built: &[u32], world: &World) {
+        let sizes = self.sizes(world);
+        for &each in built {
+            if sizes.part_of(self.name(each)) >= FREED_BYTES_MIN && !self.is_measured(each, world) {
+                self.set_estimate(each, true, world);
+            }
+        }
+    }
+
+    pub fn set_estimate(&mut self, position: u32, is_estimate: bool, world: &World) {
+        let last = self.sizes(world).get(self.name(position)).cloned();
+        let mut size = last.unwrap_or_default();
+        size.is_estimate = is_estimate;
+        self.note(position, size);
+    }
+
+    fn note(&mut self, position: u32, size: BuildSize) {
+        let kind = self.name(position).clone();
+        self.unrecorded.retain(|(name, _)| *name != kind);
+        self.unrecorded.push((kind, size));
     }
 }

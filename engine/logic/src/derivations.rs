@@ -6,8 +6,7 @@
 //! data on its own time.
 //!
 //! A rebuild overwrites the old data, and so also takes the copy that would undo it. If there is no
-//! room for that, it runs in a new instance, where it takes no more than the first build did. So does
-//! a large one, which could not be [measured](crate::build_meter) otherwise.
+//! room for that, it runs in a new instance, where it takes no more than the first build did.
 
 use crate::fault::Fault;
 use crate::limits::{PAST_DEADLINE, PAST_MEMORY};
@@ -49,8 +48,6 @@ pub(crate) struct Derivations {
     held_before_build: usize,
     /// Whether the last build replaced any of those.
     is_rebuild: bool,
-    /// Those of them that the build under way must not replace. It is stopped when it tries.
-    large: Vec<u32>,
     /// When each kind's first build may next have a new instance.
     next_starts: BTreeMap<u32, Timestamp>,
     /// What the entry under way has begun to build, in order.
@@ -119,17 +116,13 @@ impl Derivations {
             if !self.built_by_entry.contains(&kind.position) {
                 self.built_by_entry.push(kind.position);
             }
-            return match self.large.contains(&kind.position) {
-                true => Err(Fault::Restart),
-                false => Ok(()),
-            };
+            return Ok(());
         }
         self.wanted = Some(kind);
         Err(Fault::Restart)
     }
 
-    pub fn begin_build(&mut self, kind: &DerivedKind, is_large: impl Fn(u32) -> bool) {
-        self.large = Vec::from_iter(self.held.iter().copied().filter(|&it| is_large(it)));
+    pub fn begin_build(&mut self, kind: &DerivedKind) {
         self.built_for_call.push(kind.position);
         self.failed.retain(|it| it.position != kind.position);
         (self.builds_freely, self.sources) = (true, Some(Vec::new()));
@@ -171,7 +164,6 @@ impl Derivations {
         transaction: &Transaction<'_>,
     ) -> Result<(), Fault> {
         let sources = self.sources.take().unwrap_or_default();
-        self.large.clear();
         let mut until = self.inner_failure_ends.take();
         if built.is_err() {
             self.held.truncate(self.held_before_build);

@@ -14,7 +14,7 @@ use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED, Subject};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{CallId, Codec, Schema, Type};
-use worldkeep_state::{BuildSize, Transaction};
+use worldkeep_state::{BuildSize, Transaction, World};
 
 /// Runs a module's code.
 pub(crate) trait Runtime: Send + 'static {
@@ -69,6 +69,8 @@ pub(crate) struct Hosted<R> {
     is_apart: bool,
     derivations: Derivations,
     build_meter: BuildMeter,
+    /// Whether the build under way is only to find its size.
+    is_measuring: bool,
     /// Whether the call under way has had a new instance for want of memory.
     has_started_anew: bool,
     /// Kept while a call starts again.
@@ -102,6 +104,7 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         limits,
         last_deadline: limits::CALL.time,
         description,
+        is_measuring: false,
         has_started_anew: false,
         runtime,
         binding,
@@ -154,11 +157,7 @@ impl<R: Runtime> Hosted<R> {
         transaction: &mut Transaction<'_>,
     ) -> Result<(), Fault> {
         let instance_bytes = self.runtime.memory_bytes();
-        let is_large = |it| {
-            self.build_meter
-                .is_large(it, instance_bytes, transaction.world())
-        };
-        self.derivations.begin_build(kind, is_large);
+        self.derivations.begin_build(kind);
         let mut bridge = Bridge::new(
             Some(transaction),
             &self.binding,
@@ -170,15 +169,8 @@ impl<R: Runtime> Hosted<R> {
         let input = abi::Entry::Derive(kind.position).to_bytes();
         let mut built = self.runtime.enter(&input, &mut bridge).map(drop);
         let kinds = std::mem::take(&mut self.derivations.built_by_entry);
-        if let Err(Fault::Restart) = built {
-            let inner = self.build_meter.inner_kinds(&kinds);
-            return self.derive_anew(&inner, kind, transaction);
-        }
-        if built.is_ok() {
-            match self.count_build(&kinds, instance_bytes == 0, transaction) {
-                Some(counted) => built = counted,
-                None => return self.derive_anew(&[], kind, transaction),
-            }
+        if built.is_ok() && self.build_meter.counts(&kinds) {
+            built = self.count_build(&kinds, transaction);
         }
         self.runtime.keep();
         let lacked_memory = matches!(&built, Err(Fault::Other(it)) if it == limits::NO_ROOM);
@@ -191,7 +183,7 @@ impl<R: Runtime> Hosted<R> {
                 .derivations
                 .may_start_anew(kind, has_fitted, world.time())
             {
-                return self.derive_anew(&[], kind, transaction);
+                return self.derive_anew(kind, transaction);
             }
         }
         // The call that needs the data fails in the same words, but in another place.
@@ -204,10 +196,8 @@ impl<R: Runtime> Hosted<R> {
         self.derivations.end_build(kind, built, transaction)
     }
 
-    /// The `inner` kinds are built first, so that a small kind does not pass for large by theirs.
     fn derive_anew(
         &mut self,
-        inner: &[DerivedKind],
         kind: &DerivedKind,
         transaction: &mut Transaction<'_>,
     ) -> Result<(), Fault> {
@@ -215,45 +205,47 @@ impl<R: Runtime> Hosted<R> {
         self.log.forget_entry();
         self.runtime.reset();
         transaction.forget_module();
-        (inner.iter().chain([kind])).try_for_each(|it| self.derive(it, transaction))
+        self.derive(kind, transaction)
     }
 
-    /// Finds room for what the last entry has built, or undoes it. `None` if it could not be measured.
+    /// Finds room for what the last entry has built, or undoes it.
     fn count_build(
         &mut self,
         kinds: &[u32],
-        is_new_instance: bool,
         transaction: &mut Transaction<'_>,
-    ) -> Option<Result<(), Fault>> {
-        let (Some(memory), &[position, ref inner @ ..]) = (self.runtime.entry_memory(), kinds)
+    ) -> Result<(), Fault> {
+        let (Some(memory), Some(sources)) =
+            (self.runtime.entry_memory(), &self.derivations.sources)
         else {
-            return Some(Ok(()));
+            return Ok(());
         };
-        let (meter, world) = (&mut self.build_meter, transaction.world());
-        let sources = self
-            .derivations
-            .sources
-            .as_ref()
-            .expect("a build is under way");
-        let size = meter.measure((position, inner), sources, memory, is_new_instance, world)?;
+        let (mut meter, world) = (self.build_meter.clone(), transaction.world());
+        meter.count_build(kinds, sources, memory, world);
         // The sum may hold kinds that no call needs any more, which must not keep this one out.
         let needed = meter
-            .total_with(position, &size, world)
+            .sizes(world)
+            .bytes()
             .min(memory.total + memory.overwritten);
-        if size.own_mib > 0 && !transaction.has_room_for_derived(needed) {
+        if self.is_measuring || world.can_leave_derived(needed) {
+            self.build_meter = meter;
+        } else if needed > self.build_meter.sizes(world).bytes() + 2 * world.derived_margin() {
+            // Less may be the same data in another order. That is not recorded, or it could creep up.
+            transaction.deny_module(needed);
             self.runtime.undo();
-            return Some(Err(Fault::Other(limits::NO_ROOM.into())));
+            return Err(Fault::Other(limits::NO_ROOM.into()));
         }
-        meter.note(position, size);
-        (self.runtime).count_as_derived(position, memory.grown + memory.overwritten);
-        Some(Ok(()))
+        (self.runtime).count_as_derived(kinds[0], memory.grown + memory.overwritten);
+        Ok(())
     }
 
     #[cold]
-    fn count_builds_of_call(&mut self, has_succeeded: bool) {
+    fn count_builds_of_call(&mut self, has_succeeded: bool, world: &World) {
         let kinds = std::mem::take(&mut self.derivations.built_by_entry);
-        if has_succeeded && let Some(memory) = self.runtime.entry_memory() {
-            self.build_meter.estimate((kinds[0], &kinds[1..]), memory);
+        if has_succeeded
+            && self.build_meter.counts(&kinds)
+            && let Some(memory) = self.runtime.entry_memory()
+        {
+            self.build_meter.count_call(&kinds, memory, world);
         }
     }
 
@@ -347,6 +339,30 @@ impl<R: Runtime> Logic for Hosted<R> {
         is_given_up
     }
 
+    fn memory_bytes_max(&self) -> usize {
+        self.build_meter.memory_bytes_max
+    }
+
+    fn measure_builds(&mut self, transaction: &mut Transaction<'_>) -> bool {
+        // A kind comes up again when one of its inner kinds turns out to have changed.
+        for _ in 0..2 * self.build_meter.kinds.len() {
+            let Some(kind) = self.build_meter.first_unmeasured(transaction.world()) else {
+                break;
+            };
+            self.is_measuring = true;
+            // If it cannot be built now, it keeps its size.
+            self.build_meter
+                .set_estimate(kind.position, false, transaction.world());
+            _ = self.derive_anew(&kind, transaction);
+        }
+        // The kinds may fit the module's own limit only in the order in which calls ask for them.
+        if self.is_measuring {
+            self.runtime.reset();
+            self.derivations = Derivations::default();
+        }
+        std::mem::take(&mut self.is_measuring)
+    }
+
     fn derived_kinds(&self) -> &[String] {
         &self.build_meter.kinds
     }
@@ -437,7 +453,7 @@ impl<R: Runtime> Logic for Hosted<R> {
         let mut result =
             accepted.unwrap_or_else(|fault| Err(self.failure(fault, context, publishes)));
         if !self.derivations.built_by_entry.is_empty() {
-            self.count_builds_of_call(result.is_ok());
+            self.count_builds_of_call(result.is_ok(), transaction.world());
         }
         if result.is_err() {
             self.runtime.undo();

@@ -30,9 +30,11 @@ impl MemoryLimit {
 }
 
 /// What it takes to build one kind of derived data.
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct BuildSize {
     pub own_mib: u32,
+    /// Whether a new instance may take much more or less.
+    pub is_estimate: bool,
     /// What an instance has before any build.
     start_mib: u32,
     /// The kinds that were built for it, and so are part of its size.
@@ -47,45 +49,61 @@ impl BuildSize {
     ) -> Self {
         BuildSize {
             own_mib: (own_bytes >> 20) as u32,
+            is_estimate: false,
             start_mib: (start_bytes >> 20) as u32,
             inner: Vec::from_iter(inner.into_iter().take(INNER_MAX).map(|it| hash_of(it))),
         }
     }
 }
 
-/// The last build of each kind that takes a mebibyte or more, by the hash of its name.
+/// The last build of each kind that may take a mebibyte or more, by the hash of its name.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct BuildSizes(BTreeMap<u64, BuildSize>);
 
 impl BuildSizes {
     pub fn set(&mut self, kind: &str, size: &BuildSize) {
-        // Their own figures may be of older tables.
-        for (_, inner) in self.0.iter_mut().filter(|it| size.inner.contains(it.0)) {
-            inner.own_mib = inner.own_mib.min(size.own_mib);
+        let before = match size.own_mib > 0 || size.is_estimate {
+            true => self.0.insert(hash_of(kind), size.clone()),
+            false => self.0.remove(&hash_of(kind)),
+        };
+        // Their sizes hold what this kind took before.
+        if before.is_some_and(|it| it.own_mib > 0 && it.own_mib.abs_diff(size.own_mib) > 1) {
+            let outer = self
+                .0
+                .values_mut()
+                .filter(|it| it.inner.contains(&hash_of(kind)));
+            outer.for_each(|it| it.is_estimate = true);
         }
-        self.0.insert(hash_of(kind), size.clone());
-        self.0.retain(|_, it| it.own_mib > 0);
     }
 
-    pub fn has(&self, kind: &str) -> bool {
-        self.0.contains_key(&hash_of(kind))
+    pub fn get(&self, kind: &str) -> Option<&BuildSize> {
+        self.0.get(&hash_of(kind))
     }
 
     pub fn keep_only(&mut self, kinds: &[String]) {
         (self.0).retain(|&hash, _| kinds.iter().any(|kind| hash_of(kind) == hash));
     }
 
-    /// A sum, since a build that reuses another's scratch memory also needs the copy that would undo it.
-    pub fn bytes(&self) -> usize {
+    /// Each kind's mebibytes, without those of its inner kinds.
+    fn parts(&self) -> BTreeMap<u64, u32> {
         let mut inner_first = Vec::from_iter(&self.0);
         inner_first.sort_by_key(|(_, size)| size.inner.len());
-        let mut parts = BTreeMap::<u64, u32>::new();
+        let mut parts = BTreeMap::new();
         for (&hash, size) in inner_first {
             let counted = size.inner.iter().filter_map(|it| parts.get(it)).sum();
             parts.insert(hash, size.own_mib.saturating_sub(counted));
         }
+        parts
+    }
+
+    pub fn part_of(&self, kind: &str) -> usize {
+        (self.parts().get(&hash_of(kind))).map_or(0, |&mib| (mib as usize) << 20)
+    }
+
+    /// A sum, since a build that reuses another's scratch memory also needs the copy that would undo it.
+    pub fn bytes(&self) -> usize {
         let start = self.0.values().map(|it| it.start_mib).max();
-        (parts.into_values().chain(start).sum::<u32>() as usize) << 20
+        (self.parts().into_values().chain(start).sum::<u32>() as usize) << 20
     }
 }
 
@@ -115,13 +133,23 @@ impl World {
     }
 
     /// As much of what derived data needs as does not make the world full. What it has, it keeps.
-    pub(crate) fn room_for_derived(&self, needed: usize) -> usize {
+    fn room_for_derived(&self, needed: usize) -> usize {
         self.memory_limit().map_or(needed, |limit| {
             let left = (limit.full - limit.large / 2).saturating_sub(self.memory_bytes());
             let missing = limit.excess_of_module(needed).saturating_sub(left);
             let kept = self.counter_with_key(DERIVED_KEY) as usize;
             (needed - missing).max(kept.min(needed))
         })
+    }
+
+    /// By how much derived data may pass its room. It then still fits in a full world.
+    pub fn derived_margin(&self) -> usize {
+        self.memory_limit().map_or(0, |it| it.large / 4)
+    }
+
+    /// Whether derived data can have this much for good, and the world still not be full.
+    pub fn can_leave_derived(&self, bytes: usize) -> bool {
+        bytes <= self.room_for_derived(bytes) + self.derived_margin()
     }
 
     pub fn build_sizes(&self) -> BuildSizes {
@@ -132,7 +160,8 @@ impl World {
             let hash = hashes.next()?;
             let size = BuildSize {
                 own_mib: both as u32,
-                start_mib: (both >> 32) as u32,
+                is_estimate: both >> 32 & 1 == 1,
+                start_mib: (both >> 33) as u32,
                 inner: hashes.collect(),
             };
             Some((hash, size))
@@ -157,7 +186,9 @@ impl Transaction<'_> {
             (self.remove_row(COUNTERS, &(true, name(hash, size)).to_bytes())).expect(fits);
         }
         for (hash, size) in &sizes.0 {
-            let both = u64::from(size.start_mib) << 32 | u64::from(size.own_mib);
+            let both = u64::from(size.start_mib) << 33
+                | u64::from(size.is_estimate) << 32
+                | u64::from(size.own_mib);
             (self.change_counter(true, &name(hash, size), |_| Some(both))).expect(fits);
         }
         let room = self.world().room_for_derived(sizes.bytes());

@@ -92,16 +92,10 @@ impl Transaction<'_> {
         has_room
     }
 
-    /// Whether the world can leave derived data this much for good, and still not be full. A little
-    /// more fits in the margin of [`Transaction::has_room_for_module`].
-    pub fn has_room_for_derived(&mut self, bytes: usize) -> bool {
-        let margin = self.world.memory_limit().map_or(0, |it| it.large / 4);
-        let has_room = bytes <= self.world.room_for_derived(bytes) + margin;
-        if !has_room {
-            self.world.pending.room.world_bytes = Some(self.world.memory_bytes());
-            self.world.pending.room.denied = Some(Shortage::ForModule(bytes));
-        }
-        has_room
+    /// For a build that the world [cannot leave](crate::World::can_leave_derived) this much.
+    pub fn deny_module(&mut self, bytes: usize) {
+        self.world.pending.room.world_bytes = Some(self.world.memory_bytes());
+        self.world.pending.room.denied = Some(Shortage::ForModule(bytes));
     }
 
     /// What a transaction of the usual size holds for a while is always there for it, so that rows

@@ -11,7 +11,7 @@ use worldkeep_schema::{Codec, Outcome, Refusal};
 
 /// The module's share is as much again.
 const LIMIT_MIB: usize = 64;
-const KINDS: [u8; 3] = [0, 1, 2];
+const KINDS: [u8; 4] = [0, 1, 2, 3];
 
 static ATLAS: LazyLock<Vec<u8>> = LazyLock::new(|| {
     worldkeep_devtools::test_game(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/atlas"))
@@ -57,7 +57,7 @@ fn wait(writer: &mut SoleWriter) {
 fn read_all(writer: &mut SoleWriter, rng: &mut Rng) -> bool {
     let mut kinds = KINDS;
     rng.shuffle(&mut kinds);
-    kinds.map(|kind| fits(writer, "read", kind)) == [true; 3]
+    kinds.map(|kind| fits(writer, "read", kind)) == [true; KINDS.len()]
 }
 
 fn lose_instance(writer: &mut SoleWriter, rng: &mut Rng) {
@@ -144,7 +144,7 @@ fn a_call_that_builds_on_its_own_time_keeps_the_room() {
     for mib_before in [0u32, 89] {
         let writer = &mut new_world();
         assert!(fits(writer, "plan", (0u8, 0u8, mib_before, false)) && fits(writer, "read", 0u8));
-        assert!(fits(writer, "plan_and_read", (0u8, 88u32)));
+        assert!(fits(writer, "plan_and_read", (0u8, 88u32, 0u32)));
         writer.restart();
         filled_mib(writer);
         assert!(fits(writer, "read", 0u8));
@@ -153,13 +153,23 @@ fn a_call_that_builds_on_its_own_time_keeps_the_room() {
 
 #[test]
 fn data_that_is_built_within_other_data_counts_once() {
-    let writer = &mut new_world();
-    assert!(fits(writer, "plan", (0u8, 0u8, 80u32, false)));
-    for kind in [0u8, 2, 0] {
-        assert!(fits(writer, "read", kind));
-        writer.restart();
+    for kinds in [[0u8, 2, 0], [2, 4, 2]] {
+        let writer = &mut new_world();
+        assert!(fits(writer, "plan", (0u8, 0u8, 80u32, false)));
+        for kind in kinds {
+            assert!(fits(writer, "read", kind));
+            writer.restart();
+        }
+        assert!((36..=40).contains(&filled_mib(writer)));
     }
-    assert!((36..=40).contains(&filled_mib(writer)));
+}
+
+#[test]
+fn the_scratch_memory_of_a_call_that_builds_keeps_no_room() {
+    let writer = &mut new_world();
+    assert!(fits(writer, "plan_and_read", (0u8, 0u32, 100u32)));
+    writer.restart();
+    assert_eq!(filled_mib(writer), LIMIT_MIB / 8 * 7);
 }
 
 #[test]
@@ -174,22 +184,24 @@ fn capacity_that_a_first_build_takes_of_freed_memory_has_room() {
 }
 
 #[test]
-fn small_data_is_built_again_and_again_beside_large_data_that_stays() {
-    let writer = &mut new_world();
-    assert!(fits(writer, "plan", (0u8, 2u8, 20u32, false)));
-    assert!(fits(writer, "plan", (1u8, 0u8, 40u32, true)));
-    let mut round = || {
-        assert!(fits(writer, "arrive", ()));
-        assert!(
-            [2u8, 1, 0]
-                .into_iter()
-                .all(|kind| fits(writer, "read", kind))
-        );
-        let Outcome::Committed { value, .. } = writer.call("count_in_static", ()) else {
-            panic!("it needs no room");
+fn in_a_roomy_world_no_build_costs_the_instance() {
+    for way in 0..8 {
+        let kinds = [&[2u8, 1, 0][..], &[3]][way & 1];
+        let (is_scratch, mesh_changes) = (way & 2 != 0, way & 4 != 0);
+        let writer = &mut SoleWriter::limited_to(256 << 20);
+        publish(writer, 0);
+        assert!(fits(writer, "plan", (0u8, 2u8, 20u32, is_scratch)));
+        let round = |number: usize| {
+            let mib = 40 + u32::from(mesh_changes) * (number as u32 % 2);
+            assert!(fits(writer, "plan", (1u8, 0u8, mib, true)));
+            assert!(fits(writer, "arrive", ()));
+            assert!(kinds.iter().all(|&kind| fits(writer, "read", kind)));
+            let Outcome::Committed { value, .. } = writer.call("count_in_static", ()) else {
+                panic!("it needs no room");
+            };
+            u32::from_bytes(&value).unwrap()
         };
-        u32::from_bytes(&value).unwrap()
-    };
-    let counts = [(); 8].map(|()| round());
-    assert_eq!(counts[7], counts[2] + 5, "{counts:?}");
+        let counts: [u32; 8] = std::array::from_fn(round);
+        assert_eq!(counts, [0, 1, 2, 3, 4, 5, 6, 7]);
+    }
 }

@@ -61,6 +61,8 @@ pub struct Visit {
 pub struct Map(Blocks);
 pub struct Mesh(Blocks);
 pub struct Paths(usize);
+pub struct Routes(usize);
+pub struct Spawns(usize);
 
 impl Derived for Map {
     fn build(tables: &Tables) -> Self {
@@ -79,6 +81,18 @@ impl Derived for Mesh {
 impl Derived for Paths {
     fn build(tables: &Tables) -> Self {
         Paths(tables.derived::<Map>().0.len() + tables.count::<Visit>() as usize)
+    }
+}
+
+impl Derived for Routes {
+    fn build(tables: &Tables) -> Self {
+        Routes(tables.derived::<Paths>().0 + tables.derived::<Mesh>().0.len())
+    }
+}
+
+impl Derived for Spawns {
+    fn build(tables: &Tables) -> Self {
+        Spawns(tables.derived::<Map>().0.len())
     }
 }
 
@@ -106,12 +120,15 @@ pub fn read(cx: &Context, kind: u8) {
     black_box(match kind {
         0 => cx.derived::<Map>().0.len(),
         1 => cx.derived::<Mesh>().0.len(),
-        _ => cx.derived::<Paths>().0,
+        2 => cx.derived::<Paths>().0,
+        3 => cx.derived::<Routes>().0,
+        _ => cx.derived::<Spawns>().0,
     });
 }
 
 #[call(admin, deadline_ms = 1000)]
-pub fn plan_and_read(cx: &Context, kind: u8, mib: u32) {
+pub fn plan_and_read(cx: &Context, kind: u8, mib: u32, scratch_mib: u32) {
+    report(cx, scratch_mib);
     plan(cx, kind, 3, mib, false);
     read(cx, kind);
 }
@@ -144,5 +161,5 @@ pub fn count_in_static(_: &Context) -> Result<u32> {
 module! {
     tables: [MapPlan, MeshPlan, Blob, Visit],
     calls: [Plan, Read, PlanAndRead, Report, Fill, Arrive, CountInStatic],
-    derived: [Map, Mesh, Paths]
+    derived: [Map, Mesh, Paths, Routes, Spawns]
 }
