@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | measuring-reorders-builds-and-nobody-logs-in | In an empty world, every login failed. | A second kind was measured in a new instance, and the first then no longer fitted in 256 MiB. |
 | top-ten-list-rebuilds-the-map | Each new score held all calls for 300 ms. | Every rebuild of a kind that had taken 8 MiB ran in a new instance, and sorting takes that much. |
-| tiny-kinds-rebuild-two-maps-for-ever, tiny-kind-rebuilds-both-its-maps-thrice | So did each change of a door. | A tiny kind passed for large by the map that it had built. |
+| tiny-kinds-rebuild-two-maps-for-ever, tiny-kind-rebuilds-both-its-maps | So did each change of a door. | A tiny kind passed for large by the map that it had built. |
 | calls-scratch-memory-becomes-derived-room | A small world could not grow. | All the growth of a call that built on its own time was recorded. |
 | shared-map-counts-once-for-each-user | The same, after a hand-over. | A kind that was only ever built within others had no size of its own. |
 | inner-map-loses-its-room-at-a-publish | Nobody could log in. | Its room went with the outer kind, for the same reason. |
@@ -17,4 +17,4 @@ The writer measures those kinds, and their inner ones, each alone, once the worl
 The wrong guess was that large kinds seldom change. A first try kept the restarts, and made them rare by comparing each rebuild with earlier ones. It would still have reordered the builds.
 
 **Tests,** in `engine/logic/tests/all/derived_room.rs`: `in_a_roomy_world_no_build_costs_the_instance`, `data_that_is_built_within_other_data_counts_once`,
-`the_scratch_memory_of_a_call_that_builds_keeps_no_room`. Only the finder's script drops an outer kind.
+`the_scratch_memory_of_a_call_that_builds_keeps_no_room`, `kinds_that_fit_the_module_in_only_one_order_are_built_in_that_order`. Only the finder's script drops an outer kind.

@@ -188,8 +188,7 @@ fn in_a_roomy_world_no_build_costs_the_instance() {
     for way in 0..8 {
         let kinds = [&[2u8, 1, 0][..], &[3]][way & 1];
         let (is_scratch, mesh_changes) = (way & 2 != 0, way & 4 != 0);
-        let writer = &mut SoleWriter::limited_to(256 << 20);
-        publish(writer, 0);
+        let writer = &mut larger_world();
         assert!(fits(writer, "plan", (0u8, 2u8, 20u32, is_scratch)));
         let round = |number: usize| {
             let mib = 40 + u32::from(mesh_changes) * (number as u32 % 2);
@@ -203,5 +202,57 @@ fn in_a_roomy_world_no_build_costs_the_instance() {
         };
         let counts: [u32; 8] = std::array::from_fn(round);
         assert_eq!(counts, [0, 1, 2, 3, 4, 5, 6, 7]);
+    }
+}
+
+/// As on voters of 512 MiB.
+fn larger_world() -> SoleWriter {
+    let mut writer = SoleWriter::limited_to(256 << 20);
+    publish(&mut writer, 0);
+    writer
+}
+
+#[test]
+fn a_map_that_is_rebuilt_in_freed_memory_keeps_its_room() {
+    let writer = &mut larger_world();
+    for mib in [70u32, 71] {
+        assert!(fits(writer, "plan", (0u8, 2u8, mib, false)) && fits(writer, "read", 0u8));
+    }
+    writer.restart();
+    filled_mib(writer);
+    assert!(fits(writer, "read", 0u8));
+}
+
+#[test]
+fn the_largest_build_that_is_admitted_leaves_room_for_the_very_next_row() {
+    let writer = &mut larger_world();
+    while writer.committed.memory_bytes() < 100 << 20 {
+        assert!(fits(writer, "fill", ()));
+    }
+    let is_admitted =
+        |mib| fits(writer, "plan", (0u8, 0u8, mib, true)) && fits(writer, "read", 0u8);
+    assert!((200..=248u32).rev().step_by(4).any(is_admitted));
+    assert!(fits(writer, "arrive", ()));
+    writer.restart();
+    assert!(fits(writer, "arrive", ()));
+}
+
+#[test]
+fn many_small_blocks_that_are_dropped_keep_no_room() {
+    let writer = &mut larger_world();
+    for mib in [100u32, 0] {
+        assert!(fits(writer, "plan", (0u8, 1u8, mib, false)) && fits(writer, "read", 0u8));
+    }
+    assert_eq!(filled_mib(writer), 224);
+}
+
+#[test]
+fn kinds_that_fit_the_module_in_only_one_order_are_built_in_that_order() {
+    let writer = &mut SoleWriter::limited_to(3584 << 20);
+    publish(writer, 0);
+    assert!(fits(writer, "plan", (1u8, 0u8, 160u32, true)));
+    assert!(fits(writer, "plan", (0u8, 0u8, 100u32, false)));
+    for kind in [1u8, 0, 1, 0] {
+        assert!(fits(writer, "read", kind));
     }
 }
