@@ -6,6 +6,8 @@
 
 use super::conversions::{self, with_tables};
 use super::earlier_publishes::Fact;
+use super::http_callers::text_change;
+use super::tables::KeptTables;
 use super::{Plan, TABLES_NUMBERED};
 use crate::Description;
 use std::collections::{BTreeMap, BTreeSet};
@@ -137,7 +139,13 @@ fn has_untraced(world: &World, running: &Description) -> bool {
     }
 }
 
-pub(super) fn plan(world: &World, running: &Description, module: &Description, plan: &mut Plan) {
+pub(super) fn plan(
+    world: &World,
+    running: &Description,
+    module: &Description,
+    tables: &KeptTables<'_>,
+    plan: &mut Plan,
+) {
     let Unstamped {
         count,
         tables_numbered,
@@ -146,6 +154,11 @@ pub(super) fn plan(world: &World, running: &Description, module: &Description, p
     let mut counters =
         BTreeMap::from_iter((UNSTAMPED.map(Vec::from).into_iter()).zip(kept.map(|it| it + 1)));
 
+    let mut add_to_stamp = |table, name: &str| {
+        let sum = counters.entry(sum_of_names(table).counter().into());
+        *sum.or_insert_with_key(|counter| world.counter(counter)) +=
+            1 + xxh3_64(name.as_bytes()) % (Stamp::NAMES - 2);
+    };
     let earlier = with_tables(running, world.schema());
     let mut known = BTreeSet::from_iter(earlier.map(|(table, it)| conversions::by_name(table, it)));
     for (table, conversion) in
@@ -155,9 +168,15 @@ pub(super) fn plan(world: &World, running: &Description, module: &Description, p
             .extend(taken_facts(table, &conversion.from));
         let named = conversions::by_name(table, conversion);
         if !named.is_remembered(world) && known.insert(named) {
-            let sum = counters.entry(sum_of_names(table).counter().into());
-            *sum.or_insert_with_key(|counter| world.counter(counter)) +=
-                1 + xxh3_64(conversions::name(conversion).as_bytes()) % (Stamp::NAMES - 2);
+            add_to_stamp(table, &conversions::name(conversion));
+        }
+    }
+    // A file has bytes in hexadecimal, so the text "1234" would be read as two of them.
+    for old in &world.schema().tables {
+        let kept = tables.get(&old.id).filter(|it| !it.is_converted);
+        if let Some(change) = text_change(kept.map(|it| &it.names), &[]) {
+            plan.to_remember.extend(taken_facts(old.id, &old.columns));
+            add_to_stamp(old.id, change);
         }
     }
     plan.stamps = counters;

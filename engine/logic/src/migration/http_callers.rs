@@ -12,20 +12,26 @@ pub(super) fn ask_about_texts<'a>(
     parts: impl IntoIterator<Item = &'a Correspondence<'a>>,
     results: &[(&'a Type, &'a Type)],
 ) {
-    let fields = (parts.into_iter().flat_map(|it| &it.0)).flat_map(Level::kept);
-    let mut types = (fields.map(|(old, new)| (&old.ty, &new.ty))).chain(results.iter().copied());
-    let change = types.find_map(|(old, new)| match (innermost(old), innermost(new)) {
-        (Type::String, Type::Bytes) => Some("a text becomes bytes"),
-        (Type::Bytes, Type::String) => Some("bytes become a text"),
-        _ => None,
-    });
-    if let Some(change) = change {
+    if let Some(change) = text_change(parts, results) {
         let text = format!(
             "older HTTP callers of `{subject}` may send or read other values, with no error: \
              {change}, and JSON has bytes in hexadecimal"
         );
         plan.mislead_clients(subject, text);
     }
+}
+
+pub(super) fn text_change<'a>(
+    parts: impl IntoIterator<Item = &'a Correspondence<'a>>,
+    results: &[(&'a Type, &'a Type)],
+) -> Option<&'static str> {
+    let fields = (parts.into_iter().flat_map(|it| &it.0)).flat_map(Level::kept);
+    let mut types = (fields.map(|(old, new)| (&old.ty, &new.ty))).chain(results.iter().copied());
+    types.find_map(|(old, new)| match (innermost(old), innermost(new)) {
+        (Type::String, Type::Bytes) => Some("a text becomes bytes"),
+        (Type::Bytes, Type::String) => Some("bytes become a text"),
+        _ => None,
+    })
 }
 
 fn innermost(ty: &Type) -> &Type {

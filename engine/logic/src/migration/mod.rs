@@ -127,7 +127,7 @@ pub fn plan(
     }
     let kept = tables::plan(world, &old_schema.tables, running, module, &mut plan)?;
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
-    file_ages::plan(world, running, module, &mut plan);
+    file_ages::plan(world, running, module, &kept, &mut plan);
     clients::plan_tables(world, &kept, &mut plan);
     queries::plan(world, &mut plan);
     calls::plan(world, &old_schema.calls, running, module, &mut plan)?;
