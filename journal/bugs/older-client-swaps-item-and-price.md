@@ -16,11 +16,14 @@ wrappers works it out. A swap puts the old mark in the table's or call's `gone`,
 | A mark without the place | A later publish cleared it by using the old order elsewhere in the table. |
 | Only the running release's mark | A client from before a wrapper's rename got through. The world now remembers which marks stood for one order. |
 | Bindings from a running world number their order by that world's swaps | Built and removed. Bindings from a fresh development world would have been stopped in production. The world now lists its present marks. |
+| No mark for a module of a7d56ffb | A rollback to it across a swap left the wrong clients stopped, as a model that tested this mend found. Such modules now count as one order. |
+| Clients need a mark that the world has run | Not built. A client that ships ahead of a wrapper's mere rename would be stopped. |
 | Newer clients state their order, and nodes refuse all others | Not built. It needs a change of the protocol, and would shut out every HTTP caller for good. |
 | Refuse the publish | Not built. A rollback across a swap would be refused too. |
 
 **Still open.** HTTP callers, bindings of a7d56ffb, and types that are neither generated nor have the game's wrappers. They say the same in both releases,
 and `[7, 500]` is a valid offer from either. The plan says so. Plain numbers that all widen or stay, as `(u16, u32)` to `(u32, u64)`, stop nobody.
+Nor is a client stopped if the world never ran its marks, or its table or call was dropped and brought back.
 A newer client that loads an older one's save reads a finished call's result by position.
 
 **Cost.** About 30 bytes for each tuple in a schema and in a subscription's shape. Renaming a wrapper changes the bindings. After a swap, the table's

@@ -8,11 +8,11 @@ the new `gold`, and so did the second once `copper` had lost its `was`.
 **Cause.** The plan asked about a reused name only while the running module had it as a `was`. Calls' names had the same gap.
 
 **Fix.** The world remembers each `was` that is removed, with its depth in its table or call. A publish that brings such a name back needs `clients:`
-consent, unless it undoes the rename. So does one that brings back a call's former name.
+consent, unless it undoes the rename. So does one that brings back a call's or a table's former name.
 
 **Still open.** After that consent, those clients take the new field for theirs. The second one has the very columns of a client that has shipped
 ahead of a rename of the new `gold`, so no SDK can refuse one and serve the other. The plan says so. It does not ask if a7d56ffb removed the `was`,
-or if a parameter's call has been renamed since.
+if a parameter's call has been renamed since, or if the name was dropped, whose return looks like a rollback.
 
 **Cost.** The plan may ask needlessly when another struct at the same depth gains the name.
 

@@ -24,6 +24,7 @@ const FORMER_SIGNATURES_MAX: usize = 4;
 const ARGUMENTS: &str = CALL_PARTS[0];
 
 pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan) {
+    ask_about_returning_table_names(world, plan);
     for old in &world.schema().tables {
         let found = plan.schema.tables.iter().position(|it| it.id == old.id);
         let owner = format!("table {}", old.id);
@@ -74,6 +75,48 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
                 format!("older clients cannot read `{name}`: {problem}"),
             );
         }
+    }
+}
+
+/// The clients that a table's rename has stopped would read the one that takes its name.
+fn ask_about_returning_table_names(world: &World, plan: &mut Plan) {
+    let had = |table: &TableDef, name: &str| {
+        Fact::new(
+            "former table name ",
+            format!("{} {name}", table.id).as_bytes(),
+        )
+    };
+    let is_readable = |table: &&TableDef| table.visibility != Visibility::Private;
+    let mut kept = Vec::new();
+    for old in &world.schema().tables {
+        let Some(new) = plan.schema.table(old.id) else {
+            continue;
+        };
+        kept.push(old);
+        if new.name != old.name && is_readable(&old) {
+            plan.to_remember.insert(had(old, &old.name));
+        }
+    }
+    let is_returning = |new: &&TableDef| {
+        world
+            .schema()
+            .table_named(&new.name)
+            .filter(is_readable)
+            .is_none()
+            && kept
+                .iter()
+                .any(|it| it.id != new.id && had(it, &new.name).is_remembered(world))
+    };
+    let returning = plan
+        .schema
+        .tables
+        .iter()
+        .filter(is_readable)
+        .filter(is_returning);
+    for name in Vec::from_iter(returning.map(|it| it.name.clone())) {
+        let text =
+            format!("clients from before the table `{name}` was renamed may read the new `{name}`");
+        plan.mislead_clients(&name, text);
     }
 }
 

@@ -4,11 +4,11 @@
 //! remembers which marks stood for one order, and gives them up or takes them back together.
 
 use super::Plan;
-use super::correspondence::Level;
+use super::correspondence::{Kind, Level};
 use super::earlier_publishes::Fact;
 use super::positions::Positions;
 use std::collections::BTreeSet;
-use worldkeep_schema::Orders;
+use worldkeep_schema::{Field, Orders};
 use worldkeep_state::World;
 
 const SAME_ORDER: &str = "same order ";
@@ -28,15 +28,18 @@ pub(super) fn marked(
 ) -> Vec<String> {
     let [mut given_up, mut taken_back, mut running] = [(); 3].map(|()| BTreeSet::new());
     for Part { places, levels } in parts {
-        for level in *levels {
-            let mark =
-                |fields, place, path| Orders::Defined(&[]).of(fields, &format!("{place}{path}"));
-            let new = mark(&level.new, &places[1], &level.path);
+        for level in levels.iter().filter(|it| it.kind == Kind::Struct) {
+            let old = mark(&level.old, &format!("{}{}", places[0], level.old_path));
+            let new = mark(&level.new, &format!("{}{}", places[1], level.path));
             running.extend(new.clone());
-            let Some((old, new)) = mark(&level.old, &places[0], &level.old_path).zip(new) else {
+            let Some((old, new)) = old.zip(new) else {
                 continue;
             };
-            if level.positions() == Positions::Changed && !level.only_widens() {
+            let is_undescribed =
+                (level.old.iter().chain(&*level.new)).any(|it| it.rust_type.is_none());
+            if level.positions() == Positions::Changed && !level.only_widens()
+                || is_undescribed && gone.contains(&new)
+            {
                 given_up.extend(with_the_same(world, old));
                 taken_back.extend(with_the_same(world, new));
             } else if old != new {
@@ -47,6 +50,13 @@ pub(super) fn marked(
     let kept = gone.into_iter().filter(|it| !taken_back.contains(it));
     given_up.extend(kept);
     given_up.difference(&running).cloned().collect()
+}
+
+/// Modules of earlier versions of Worldkeep have no Rust types, and count as having one order.
+fn mark(fields: &[Field], place: &str) -> Option<String> {
+    fields.first().filter(|it| it.name == "0")?;
+    let orders = Orders::Defined(&[]);
+    (orders.of(fields, place)).or_else(|| orders.of(&[Field::unnamed::<()>(0)], place))
 }
 
 fn with_the_same(world: &World, mark: String) -> BTreeSet<String> {

@@ -510,3 +510,35 @@ fn an_older_client_is_stopped_after_consent_to_reuse_a_columns_name_without_a_wa
     let rows = Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own);
     assert!(rows.is_err(), "known issue: it reads the new `gold`");
 }
+
+release! { wallet, [Wallet], [], #[table(public, was = "purse")] pub struct Wallet { #[key] pub id: u32 } }
+release! { purse, [Purse], [], #[table(public)] pub struct Purse { #[key] pub id: u32 } }
+release! { wallet_and_purse, [Wallet, Purse], [],
+    #[table(public)] pub struct Wallet { #[key] pub id: u32 }
+    #[table(public)] pub struct Purse { #[key] pub id: u32 }
+}
+
+#[test]
+fn a_tables_former_name_is_reused_only_with_consent_after_its_was_is_gone() {
+    let reuse = &wallet_and_purse::MODULE;
+    let releases = [&purse::MODULE, &wallet::MODULE, reuse, reuse];
+    assert_eq!(plan_of(&releases[..3]).consent_needed(), ["clients:purse"]);
+    assert!(plan_of(&releases).steps.is_empty());
+    let rollback = plan_of(&[&purse::MODULE, &wallet::MODULE, &purse::MODULE]);
+    assert_eq!(rollback.consent_needed(), ["clients:wallet"]);
+}
+
+/// It looks the same as a rollback of the drop.
+#[test]
+#[should_panic(expected = "known issue: stopped clients read the new `name`")]
+fn a_dropped_columns_name_is_reused_only_with_consent() {
+    let plan = plan_of(&[
+        &named_hero::MODULE,
+        &nameless::MODULE,
+        &hero_with_default::MODULE,
+    ]);
+    assert!(
+        !plan.consent_needed().is_empty(),
+        "known issue: stopped clients read the new `name`"
+    );
+}

@@ -362,3 +362,48 @@ fn fields_of_the_very_same_type_change_places_only_with_consent() {
 fn wrappers_that_are_both_renamed_change_places_only_with_consent() {
     assert_swap_is_noticed(&id_first::MODULE, &both_renamed_and_swapped::MODULE);
 }
+
+#[test]
+fn a_rollback_to_a_module_that_names_no_wrappers_takes_its_order_back() {
+    let [first, second] = [&id_first::MODULE, &gold_first::MODULE];
+    let mut rig = stocked(earlier(first));
+    rig.publish(native(first)).unwrap();
+    for (logic, is_first) in [
+        (native(second), false),
+        (earlier(first), true),
+        (native(second), false),
+        (earlier(first), true),
+        (native(first), true),
+    ] {
+        rig.publish(logic).unwrap();
+        assert_eq!(usable(&first.describe().schema, &rig), [is_first; 3]);
+        assert_eq!(usable(&second.describe().schema, &rig), [!is_first; 3]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it sends its price as the item")]
+fn a_client_that_has_shipped_ahead_of_a_swap_is_stopped() {
+    let (rig, own) = (
+        stocked(native(&id_first::MODULE)),
+        gold_first::MODULE.describe().schema,
+    );
+    assert_eq!(
+        usable(&own, &rig),
+        [false; 3],
+        "known issue: it sends its price as the item"
+    );
+}
+
+#[test]
+#[should_panic(expected = "it sends its item as the price")]
+fn an_older_client_stays_stopped_when_a_dropped_call_comes_back() {
+    let mut rig = stocked(native(&id_first::MODULE));
+    for module in [&gold_first::MODULE, &closed::MODULE, &gold_first::MODULE] {
+        rig.publish(native(module)).unwrap();
+    }
+    let [_, can_buy, _] = usable(&id_first::MODULE.describe().schema, &rig);
+    assert!(!can_buy, "known issue: it sends its item as the price");
+}
+
+release! { closed, [], [], }
