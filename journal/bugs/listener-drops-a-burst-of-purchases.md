@@ -6,10 +6,11 @@ Found by a model that tested the mends of the SDKs.
 
 **Cause.** [An earlier fix](listener-takes-a-purchase-out-of-saves.md) kept an exception. When a stream was full, the last acknowledgement also counted for outcomes that only a listener had heard.
 
-**Fix.** The exception is gone. In a program that polls, a listener now takes an outcome only by saving or acknowledging when it hears it.
+**Fix.** The exception no longer covers a call that any save has held. I first deleted it, and a model that tested the mends showed a service that never saves stall at its 257th call.
 
-**Cost.** A program may poll once, record in its listener, acknowledge elsewhere, and never poll again. Its calls now wait after 256 labelled or saved ones, until it polls or its listener acknowledges.
-It makes the same requests of the SDK as the game above, so one of the two had to give way.
+**Cost.** A program may poll once, record in its listener, save and acknowledge elsewhere, and never poll again. Its calls now wait after 256 saved ones, until it polls or its listener acknowledges.
+No rule serves both it and a game whose listener only logs. Up to the 257th call they may ask exactly the same of the SDK. The world then has to let an outcome go or hold the call, and only the game polls and crashes afterwards.
+`a_program_that_has_polled_and_saves_outside_its_listener_need_not_poll_again` is expected to fail.
 
 **A false lead.** The finder saw the script run for over 40 s without its listener, and suspected that a blocking `subscribe` hangs behind 300 calls. That variant passes in 25 s, its builds included.
 

@@ -7,7 +7,7 @@ Found by a model that tested the SDKs.
 **Cause.** A `Connection` counted an outcome as had once any listener had heard it, though it still held that outcome for the next poll. A game without Bevy had the same fault.
 
 **Fix.** The outcome stays in saves until a poll's handler has had it. That alone would stall programs that record in their listener and never poll, as an earlier changelog allows. So a heard outcome counts as had in three cases:
-the program has never polled, the listener itself saves or acknowledges on hearing an outcome, or the program has acknowledged since and its calls would otherwise stall. The Bevy plugin says from the start that it polls. The third case [lost purchases](listener-drops-a-burst-of-purchases.md), and is gone.
+the program has never polled, the listener itself saves or acknowledges on hearing an outcome, or the program has acknowledged since and its calls would otherwise stall. The Bevy plugin says from the start that it polls. The third case [lost purchases](listener-drops-a-burst-of-purchases.md), and now leaves out saved calls.
 
 **Cost.** A program that polls, records in its listener, and saves elsewhere before its next poll may be told an outcome again after a restart.
 

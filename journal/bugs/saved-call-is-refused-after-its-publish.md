@@ -6,6 +6,6 @@ Found by a model that tested a studio's releases.
 
 **Cause.** The save had fixed the call to the former version, which cannot take that argument.
 
-**Fix.** [Such a call goes to the current version](updated-client-reads-a-bonus-of-zero.md), in every SDK.
+**Fix.** In every SDK, such a call goes to a later version whose results have the same bytes, or else [to one with its own types](updated-client-reads-a-bonus-of-zero.md).
 
 **Tests.** `a_call_that_was_saved_before_the_schema_came_has_its_whole_result_in_any_process`, and its likes in TypeScript and C#.

@@ -24,6 +24,9 @@ My first version recorded the time after the session. A node that applied only p
 **What no node can tell.** A client of a7d56ffb sends the same Hello whether it or its game reconnects. So it still throws out a newer device if the denial is lost too, or after its stream has expired.
 `a_client_of_a7d56ffb_whose_denial_is_lost_spares_a_newer_device` is expected to fail. So is `a_client_of_a7d56ffb_that_was_closed_offline_can_sign_in_again`: this fix denies that sign-in once.
 
+To mend that, a later model looked for any difference between the two. It ran a7d56ffb's TypeScript SDK through a cut, with and without `close()` and `reconnect()`, and the Hellos were equal in every field. By reading, so are Rust's.
+An offline `close()` sends nothing, so a node must answer both alike. Admitting both would bring the first bug back, which is worse: it takes no act of the player, and stops the device in use. The denied game gets in with its next `reconnect()`.
+
 **Cost.** Up to 8 more bytes in a Welcome, a Hello and a session's row. A guest of a7d56ffb now has such a row, and so one more record at its login. A login that a hook turns away has two more. None of it was timed.
 
 **Tests.** `the_last_sign_in_plays_through_timeouts_and_lost_welcomes` and the three after it in the writer, and `a_client_whose_stream_has_expired_does_not_sign_in_again` in each SDK.

@@ -15,4 +15,14 @@ Now one more process loads the save and calls. There are three things that can b
 So a fix can only raise the n at which that happens, which is now 1. Moving to a new stream would raise it to a player's number of streams. That was not built. A call that is saved with a number
 can only be settled on its own stream, so calls would have no ID until the client had read all repeated outcomes, and a purchase that was saved meanwhile would be unknown after a crash of a lone client.
 
+**Two attempts,** in the TypeScript SDK. A scripted node held 256 outcomes of another client, and the game made 300 calls, one at a time.
+
+| Rule | Calls that ran | The other's outcomes that went | `Discard` records |
+| --- | --- | --- | --- |
+| As it is | 300 | 65 | 4 |
+| Never let another's go | 0 | 0 | 0 |
+| Let go only as many as a call needs | 300 | 1 | 299 |
+
+Neither was kept. The first stops a game that only crashed. The second still loses an outcome, and for up to an hour logs a record of some 250 numbers with each call. With 200 outcomes it would have spared the 9 that now go.
+
 **Test.** `a_tab_that_runs_out_of_room_spares_the_other_tabs_outcomes` is expected to fail.

@@ -118,6 +118,8 @@ pub(crate) struct Calls {
     withholds: bool,
     /// Whether the outcomes that only a listener has heard count as unseen.
     awaits_poll: bool,
+    /// What `settled` was when the program last acknowledged.
+    settled_when_acknowledged: u64,
     /// Finished calls, in order, whose outcomes the program has yet to be handed. Saves keep them,
     /// and they are not acknowledged. It is empty unless the program acknowledges by hand.
     unseen: VecDeque<PendingCall>,
@@ -159,11 +161,9 @@ impl Calls {
     }
 
     pub fn acknowledge(&mut self, now: Moment) {
+        self.settled_when_acknowledged = self.settled;
         self.unseen.retain(|call| !call.is_taken(self.awaits_poll));
-        let unseen = BTreeSet::from_iter(self.unseen.iter().flat_map(|call| call.sequence));
-        (self.kept).release(now, |sequence| unseen.contains(&sequence));
-        self.acknowledged = self.acknowledged.max(self.releasable());
-        self.forgettable = self.forgettable.max(self.seen());
+        self.release(now, u64::MAX);
     }
 
     /// Nobody will ask for the outcomes up to here once the program has recorded those that it has had.
@@ -229,6 +229,28 @@ impl Calls {
         }
     }
 
+    /// A program that has its outcomes from a listener may never poll again. So before its calls
+    /// stall, its last acknowledgement counts for those too. That leaves out saved calls, since the
+    /// listener may only log, and a restart would then have to report them.
+    fn release_heard(&mut self, now: Moment) {
+        let (through, before) = (self.settled_when_acknowledged, self.unseen.len());
+        (self.unseen).retain(|call| {
+            !call.was_heard || call.saved.get() || call.sequence.is_none_or(|it| it > through)
+        });
+        if self.unseen.len() < before {
+            self.release(now, through);
+        }
+    }
+
+    fn release(&mut self, now: Moment, through: u64) {
+        let unseen = BTreeSet::from_iter(self.unseen.iter().flat_map(|call| call.sequence));
+        (self.kept).release(now, |sequence| {
+            sequence > through || unseen.contains(&sequence)
+        });
+        self.acknowledged = self.acknowledged.max(self.releasable().min(through));
+        self.forgettable = self.forgettable.max(self.seen().min(through));
+    }
+
     /// Its `Finished` is about to go to a handler.
     pub fn reporting(&mut self, ticket: Ticket) {
         if !self.withholds {
@@ -280,6 +302,7 @@ impl Calls {
             barred_by_limit: Cell::new(false),
             id_taken: false,
             is_later_version: false,
+            is_restored: false,
             lookup: None,
             intent: Intent::Run,
             expiry: Expiry::default(),
@@ -665,7 +688,10 @@ impl Calls {
         let waits = call.awaits_lookup() || call.expiry.awaits_clock(now, clock);
         let sequence = call.sequence.filter(|_| !waits)?;
         if !self.make_room_for(sequence) {
-            return None;
+            self.release_heard(now);
+            if !self.make_room_for(sequence) {
+                return None;
+            }
         }
         if let Some(discard) = self.kept.take_discard(self.acknowledged) {
             return Some(ClientMessage::Discard(discard));
@@ -677,7 +703,7 @@ impl Calls {
         let (expires, mut mark) = (call.expiry.time(now, clock), call.mark);
         let action = match (call.intent_in_effect(), &mut call.work) {
             (Intent::Run, Work::Call { target, arguments }) => {
-                let later = (catalog.filter(|_| call.mark != 0))
+                let later = (catalog.filter(|_| !call.is_restored))
                     .and_then(|it| it.later_address(target, arguments));
                 call.is_later_version = later.is_some();
                 if call.is_later_version {

@@ -293,9 +293,17 @@ impl KnownCall {
 
 /// Whether a result of this version has the bytes that it would have in these types.
 fn answers_in(version: &CallDef, [_, value, error]: &[Type; 3]) -> bool {
-    let copies = |from, to| (Crossing::Reading(&[]).recode(from, to)).is_ok_and(|it| it.is_copy());
-    let alike = |left, right| copies(left, right) || copies(right, left);
+    let alike = |left, right| is_copied(left, right) || is_copied(right, left);
     alike(value, &version.value) && alike(error, &version.error)
+}
+
+fn is_copied(from: &Type, to: &Type) -> bool {
+    (Crossing::Reading(&[]).recode(from, to)).is_ok_and(|it| it.is_copy())
+}
+
+fn address_in(version: &CallDef, own: &Type, arguments: &[u8]) -> Option<(CallId, Vec<u8>)> {
+    let recode = Crossing::Sending(&version.gone).recode(own, &version.arguments_type());
+    Some((version.id, recode.ok()?.convert(arguments).ok()?))
 }
 
 impl Catalog {
@@ -354,9 +362,14 @@ impl Catalog {
         let version = (known.versions.iter().find(|it| Some(it.id) == target.id))
             .or_else(|| known.versions.iter().find(|it| answers_in(it, &signature)))?;
         target.ask_for(Some(version));
-        let recode =
-            Crossing::Sending(&version.gone).recode(&signature[0], &version.arguments_type());
-        Some((version.id, recode.ok()?.convert(arguments).ok()?))
+        // A later version may take the arguments, and give the bytes that a save expects.
+        let later = known.versions.iter().take_while(|it| it.id != version.id);
+        let alike = later.filter(|it| answers_in(it, &signature));
+        std::iter::once(version).chain(alike).find_map(|version| {
+            let address = address_in(version, &signature[0], arguments)?;
+            target.ask_for(Some(version));
+            Some(address)
+        })
     }
 
     /// Whether [`Catalog::address`] finds a version, and its results have all that the program reads.
@@ -367,20 +380,19 @@ impl Catalog {
             || self.address(&mut target.clone(), arguments).is_some() && !target.lacks_a_field()
     }
 
-    /// The current version's address, if that answers in the program's own types, and the target is
-    /// fixed to a former one that does not serve it.
+    /// For a target that is fixed to a former version which does not serve it: the address of one whose
+    /// every result has the bytes of the program's own types.
     pub fn later_address(&self, target: &Target, arguments: &[u8]) -> Option<(CallId, Vec<u8>)> {
         target.version.as_ref()?;
-        let (current, former) = self.call_for(target)?.versions.split_first()?;
-        if !former.iter().any(|it| Some(it.id) == target.id)
-            || self.serves(target, arguments)
-            || !answers_in(current, &target.own_signature())
-        {
+        let versions = &self.call_for(target)?.versions;
+        let fixed = versions.iter().position(|it| Some(it.id) == target.id)?;
+        if fixed == 0 || self.serves(target, arguments) {
             return None;
         }
-        let mut later = target.clone();
-        later.ask_for(Some(current));
-        self.address(&mut later, arguments)
+        let [takes, value, error] = target.own_signature();
+        (versions[..fixed].iter())
+            .filter(|it| is_copied(&it.value, &value) && is_copied(&it.error, &error))
+            .find_map(|it| address_in(it, &takes, arguments))
     }
 }
 

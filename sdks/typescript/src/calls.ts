@@ -791,10 +791,12 @@ export class Calls {
   private address(call: Pending): Address | null {
     const { work, definition, intent } = call;
     if (!work || intent !== "Run" || "module" in work) return null;
-    const fixed = this.catalog.answeringAlike(definition, call.target?.version);
+    const asked = this.catalog.answeringAlike(definition, call.target?.version);
+    const fixed = asked && this.catalog.taking(asked, definition, work.arguments);
     call.target = fixed ?? call.target;
+    // A save may be shared with an SDK of a7d56ffb, which takes `laterMark` for another call's.
     const later =
-      fixed && call.mark ? this.catalog.laterThan(fixed, definition, work.arguments) : null;
+      fixed && !call.restored ? this.catalog.laterThan(fixed, definition, work.arguments) : null;
     call.isLaterVersion = later !== null;
     const target = later ?? fixed;
     const converted = target?.convert(work.arguments);

@@ -105,12 +105,29 @@ export class Catalog {
     return this.withId(call, earlier?.id) ?? this.versionsOf(call).find(isAlike) ?? null;
   }
 
-  /** The current version, if it answers in the program's own types and `fixed` does not serve the call. */
+  /** If `fixed` cannot take the arguments, a later version may, and give the bytes that a save expects. */
+  taking(fixed: Target, call: CallDef, bytes: Uint8Array): Target {
+    const later = this.versionsAfter(fixed, call);
+    if (later.length === 0 || fixed.convert(bytes)) return fixed;
+    const { value, error } = fixed.version;
+    const isAlike = ({ version }: Target) =>
+      encodeAlike(version.value, value) && encodeAlike(version.error, error);
+    return later.find((it) => isAlike(it) && it.convert(bytes)) ?? fixed;
+  }
+
+  /** If `fixed` does not serve the call: a version whose every result has the bytes of its own types. */
   laterThan(fixed: Target, call: CallDef, bytes: Uint8Array): Target | null {
+    const later = this.versionsAfter(fixed, call);
+    if (later.length === 0 || (!fixed.lacksField && fixed.convert(bytes))) return null;
+    const [, value, error] = call.signature;
+    const isOwn = ({ version }: Target) =>
+      isCopied(version.value, value) && isCopied(version.error, error);
+    return later.find((it) => isOwn(it) && it.convert(bytes)) ?? null;
+  }
+
+  private versionsAfter(fixed: Target, call: CallDef): readonly Target[] {
     const versions = this.versionsOf(call);
-    if (!versions.includes(fixed, 1) || (!fixed.lacksField && fixed.convert(bytes))) return null;
-    const later = this.answeringAlike(call, undefined);
-    return later === versions[0] && later.convert(bytes) ? later : null;
+    return versions.slice(0, Math.max(0, versions.indexOf(fixed)));
   }
 
   /** The current one first. */
@@ -148,7 +165,9 @@ function callsMeant({ name, history }: CallDef, calls: Schema["calls"]): Schema[
 }
 
 function encodeAlike(left: Type, right: Type): boolean {
-  const copies = (from: Type, to: Type) =>
-    ifMatching(() => new Crossing("reading", []).recode(from, to))?.isCopy === true;
-  return copies(left, right) || copies(right, left);
+  return isCopied(left, right) || isCopied(right, left);
+}
+
+function isCopied(from: Type, to: Type): boolean {
+  return ifMatching(() => new Crossing("reading", []).recode(from, to))?.isCopy === true;
 }

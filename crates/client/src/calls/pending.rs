@@ -41,6 +41,8 @@ pub(super) struct PendingCall {
     pub id_taken: bool,
     /// It was last sent, or has its outcome, under [`later_mark`](super::later_mark).
     pub is_later_version: bool,
+    /// Its save may be shared with an SDK of a7d56ffb, which takes that mark for another call's.
+    pub is_restored: bool,
     /// Set if its stream was left to another client.
     pub lookup: Option<Box<Lookup>>,
     pub intent: Intent,
@@ -155,6 +157,7 @@ impl PendingCall {
             barred_by_limit: Cell::new(false),
             id_taken: false,
             is_later_version: false,
+            is_restored: true,
             lookup: None,
             intent: match (sequence, saved.intent) {
                 (None, Intent::Run) => Intent::ReportUnknown,

@@ -154,6 +154,45 @@ fn a_call_that_ran_before_the_publish_is_read_by_its_version() {
     assert_eq!(loot_after(game, &outcome), Loot { gems: None, ..LOOT });
 }
 
+#[test]
+fn a_restored_call_keeps_its_mark_for_a_twin_of_an_earlier_release() {
+    for (count, first_has_gems) in [(1, false), (5, true)] {
+        let ([first, second], mut game) = (&releases(first_has_gems), Harness::new(config()));
+        meet(&mut game, 1, first, None);
+        game.client.call(&Open { count }).unwrap();
+        let mut next = restored(&game.client.save());
+        meet(&mut next, 1, second, None);
+        assert_eq!(answer(&mut next).1, 1);
+    }
+}
+
+#[test]
+fn a_saved_call_passes_over_a_version_whose_results_its_own_types_cannot_read() {
+    let field = |name, ty| Field::new(name, ty);
+    let wider = vec![
+        field("gold", Type::U8),
+        field("gems", Option::<u8>::ty()),
+        field("keys", Option::<u8>::ty()),
+    ];
+    let ([first, mut third], mut game) = (releases(false), Harness::new(config()));
+    if let ServerMessage::Schema { schema, .. } = &mut third {
+        let call = &mut schema.calls[0];
+        let second = CallDef {
+            former: Vec::new(),
+            ..call.clone()
+        };
+        call.former.insert(0, second);
+        (call.id, call.value) = (CallId(9), Type::structure("Loot", wider));
+    }
+    meet(&mut game, 1, &first, None);
+    game.cut();
+    game.client.call(&Open { count: 1 }).unwrap();
+    game.client.save();
+    meet(&mut game, 1, &third, None);
+    let (outcome, _) = answer(&mut game);
+    assert_eq!(loot_after(game, &outcome), LOOT);
+}
+
 /// A known issue. The world answers in the types of the version that was asked for.
 #[test]
 #[should_panic(expected = "the new field has its default")]

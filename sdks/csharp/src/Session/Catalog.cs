@@ -55,8 +55,12 @@ namespace Worldkeep
         /// <summary>Whether a result has the bytes that it would have in the other types.</summary>
         public bool AnswersIn(Signature other) => EncodeAlike(Types.Value, other.Value) && EncodeAlike(Types.Error, other.Error);
 
-        private static bool EncodeAlike(WireType left, WireType right) =>
-            Crossing.Reading().TryRecode(left, right)?.IsCopy == true || Crossing.Reading().TryRecode(right, left)?.IsCopy == true;
+        /// <summary>Whether every result can be read in the other types as it is.</summary>
+        public bool AnswersWithin(Signature other) => IsCopied(Types.Value, other.Value) && IsCopied(Types.Error, other.Error);
+
+        private static bool EncodeAlike(WireType left, WireType right) => IsCopied(left, right) || IsCopied(right, left);
+
+        private static bool IsCopied(WireType from, WireType to) => Crossing.Reading().TryRecode(from, to)?.IsCopy == true;
     }
 
     /// <summary>What a client needs of a schema: the calls, and the names of the event tables.</summary>
@@ -146,12 +150,26 @@ namespace Worldkeep
         /// <summary>For a call whose results must have the bytes that they would have had in these types.</summary>
         public Target AnsweringIn(Signature own, Signature types) => Array.Find(VersionsOf(own), it => it.AnswersIn(types));
 
-        /// <summary>The current version, if it answers in the game's own types and the former one does not serve the call.</summary>
+        /// <summary>If `asked` cannot take the arguments, a later version may, and give the bytes that a save expects.</summary>
+        public Target Taking(Target asked, Signature own, byte[] arguments)
+        {
+            var versions = VersionsOf(own);
+            for (int at = 0; at < Array.IndexOf(versions, asked) && asked.Convert(arguments) == null; at++)
+            {
+                if (versions[at].AnswersIn(asked.Types) && versions[at].Convert(arguments) != null) return versions[at];
+            }
+            return asked;
+        }
+
+        /// <summary>If `former` does not serve the call: a version whose every result has the bytes of its own types.</summary>
         public Target LaterThan(Target former, Signature own, byte[] arguments)
         {
             var versions = VersionsOf(own);
-            if (Array.IndexOf(versions, former) < 1 || former.Serves(arguments)) return null;
-            return versions[0].AnswersIn(own) && versions[0].Convert(arguments) != null ? versions[0] : null;
+            for (int at = 0; at < Array.IndexOf(versions, former) && !former.Serves(arguments); at++)
+            {
+                if (versions[at].AnswersWithin(own) && versions[at].Convert(arguments) != null) return versions[at];
+            }
+            return null;
         }
 
         private Definition Find(string name) =>

@@ -60,6 +60,8 @@ namespace Worldkeep
         public bool IsIdTaken;
         /// <summary>It was last sent, or has its outcome, under <see cref="LaterMark"/>.</summary>
         public bool IsLaterVersion;
+        /// <summary>Its save may be shared with an SDK of a7d56ffb, which takes that mark for another call's.</summary>
+        public bool IsRestored;
         /// <summary>The ID under which a twin may have run it, on a stream that is gone.</summary>
         public RequestId FormerId;
         /// <summary>Set from when its stream is left to another client until a look-up has told what it did there.</summary>
@@ -174,6 +176,7 @@ namespace Worldkeep
         {
             ulong sequence = reader.Varint();
             var request = new Request { Label = reader.Varint(), Signature = Publish.Signature, MayHaveRun = sequence != 0, WasSaved = true };
+            request.IsRestored = true;
             if (sequence != 0) request.Id = new RequestId(stream, sequence);
             if (reader.Bool())
             {

@@ -452,7 +452,8 @@ namespace Worldkeep
         private static Target ChooseVersion(Request request, Catalog catalog)
         {
             var target = VersionFor(request, catalog);
-            var later = target != null && request.Mark != 0 ? catalog.LaterThan(target, request.Signature, request.Body) : null;
+            if (target != null) target = catalog.Taking(target, request.Signature, request.Body);
+            var later = target != null && !request.IsRestored ? catalog.LaterThan(target, request.Signature, request.Body) : null;
             (request.Target, request.IsLaterVersion) = (target ?? request.Target, later != null);
             return later ?? target;
         }
