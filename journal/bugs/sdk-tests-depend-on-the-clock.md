@@ -9,7 +9,7 @@ seemed to have heard the node. An experiment bears that out: with no gap 1,101 o
 Both now stop that clock, and no assertion changed. Three more failed at that speed. By reading they meet the limits of 15 or 90 s, and were left.
 
 **`poll_does_not_wait_for_a_stalled_uplink`** failed if a poll took 500 ms, for whatever reason. A first replacement was taken back, since a model that checked it found that a single long wait would pass.
-Now a thread counts the naps of 10 ms that one poll outlasts, but only those in which the process slept or used CPU time. The game and the stall are as they were, and 30 naps fail the test.
+Now a thread counts the naps of 10 ms that one poll outlasts, but only those in which the process slept or used CPU time. The game and the stall are as they were, and 30 naps fail the test. It misses collections and uninterruptible waits, so a poll of 20 s fails it too.
 
 | Change to the program | Naps on .NET | On Mono |
 | --- | --- | --- |

@@ -11,6 +11,8 @@ namespace Worldkeep.Tests
     internal static class StalledUplink
     {
         private const int NapsMax = 30;
+        /// <summary>For what the witness does not count, such as a collection or a wait for a disk. Load comes nowhere near it.</summary>
+        private const double PollMsMax = 20_000;
         private static readonly TimeSpan Patience = TimeSpan.FromMinutes(2), Budget = TimeSpan.FromMilliseconds(2);
 
         public static void Run(string[] nodes, string token)
@@ -22,7 +24,9 @@ namespace Worldkeep.Tests
             {
                 string text = Clock.Now.ToString().PadRight(180);
                 client.Call(Calls.WriteNote, new WriteNote { Owner = client.Identity.Value, Text = text });
+                double start = Clock.Now;
                 witness.Watch(() => client.Poll(Budget));
+                Check.Equal(true, Clock.Now - start < PollMsMax);
                 Thread.Sleep(6);
             }
             for (int frame = 0; frame < 300; frame++) Frame();
