@@ -11,6 +11,15 @@ use worldkeep_writer::{Effect, Writer, WriterConfig};
 
 static MACHINE_CODE: Mutex<BTreeMap<[u8; 16], Vec<u8>>> = Mutex::new(BTreeMap::new());
 
+/// It times nothing, so a busy machine changes no history.
+fn new_writer() -> Writer {
+    Writer::new(WriterConfig {
+        stopwatch: None,
+        cpu_clock: None,
+        ..WriterConfig::default()
+    })
+}
+
 pub struct SoleWriter {
     pub committed: World,
     writer: Writer,
@@ -24,7 +33,7 @@ impl SoleWriter {
     pub fn limited_to(size_bytes_max: u64) -> Self {
         let mut this = SoleWriter {
             committed: World::new(),
-            writer: Writer::new(WriterConfig::default()),
+            writer: new_writer(),
             clock: Clock {
                 now: Moment(0),
                 wall: Timestamp(0),
@@ -49,7 +58,7 @@ impl SoleWriter {
 
     /// It then knows only what the log holds, as another voter would.
     pub fn restart(&mut self) {
-        self.writer = Writer::new(WriterConfig::default());
+        self.writer = new_writer();
         for (term, batch) in &self.log {
             self.writer.durable(batch, *term).unwrap();
         }
