@@ -496,6 +496,38 @@ mod tests {
     }
 
     #[test]
+    fn a_former_order_stops_a_call_that_has_the_games_wrappers() {
+        use worldkeep_schema::Codec;
+        #[derive(Codec, Typed)]
+        struct Gold(u32);
+        #[derive(Codec, Typed)]
+        struct Sell<T> {
+            offer: T,
+        }
+        impl<T: Codec + Typed> Call for Sell<T> {
+            const NAME: &'static str = "sell";
+            type Value = ();
+            type Error = String;
+        }
+        type Older = Sell<(u32, Gold)>;
+        let offer = worldkeep_schema::Field::new("offer", <(u32, u32)>::ty());
+        let mut swapped = CallDef::new(CallId(1), "sell", vec![offer], Type::unit(), Type::String);
+        swapped.gone = Orders::Defined(&[]).in_call("sell", &signature_of::<Older>());
+        let (tables, calls) = (Vec::new(), vec![swapped]);
+        let catalog = SharedCatalog::default().intern(1, Schema { tables, calls });
+        let targets = [
+            Target::of::<Older>(),
+            Target::of::<Sell<(Gold, u32)>>(),
+            Target::of::<Older>(),
+        ];
+        let is_sent = targets.map(|mut target| {
+            catalog.choose_version(&mut target, false);
+            catalog.address(&mut target, &[7, 50]).is_some()
+        });
+        assert_eq!(is_sent, [false, true, false]);
+    }
+
+    #[test]
     fn a_saved_call_follows_its_id_to_its_new_name() {
         let [buy, mut pay, premium] = calls();
         let version = Some((buy.id, Type::U32, Type::String));

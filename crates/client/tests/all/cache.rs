@@ -559,3 +559,27 @@ fn a_former_order_of_unnamed_fields_stops_even_a_client_that_holds_the_table() {
     let reason = harness.client.stop_reason().unwrap().to_string();
     assert!(reason.contains("have changed places"), "{reason}");
 }
+
+#[test]
+fn a_former_order_stops_a_row_type_that_has_the_games_wrappers() {
+    use worldkeep_schema::{Orders, Typed};
+    #[derive(Clone, Codec, Typed)]
+    struct Gold(u32);
+    #[derive(Clone, Codec, Row)]
+    #[row(table = "shop")]
+    struct OwnShop {
+        #[key]
+        id: u32,
+        offer: (u32, Gold),
+    }
+    let mut harness = Harness::live(config().table::<OwnShop>());
+    for (offset, former) in [(11, <(Gold, u32)>::ty()), (12, <(u32, Gold)>::ty())] {
+        assert!(harness.client.stop_reason().is_none());
+        let (mut shop, mut columns) = (shape::<Shop>(4), OwnShop::columns());
+        columns[1].ty = former;
+        shop.gone = Orders::Defined(&[]).in_columns("shop", &columns);
+        harness.receive(Frame::from(offset - 1).block(offset, true, &[shop], Frame::default()));
+    }
+    let reason = harness.client.stop_reason().unwrap().to_string();
+    assert!(reason.contains("have changed places"), "{reason}");
+}

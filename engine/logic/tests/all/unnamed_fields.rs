@@ -4,7 +4,7 @@ use crate::older_clients::release;
 use crate::random_releases::Built;
 use crate::rig::{Rig, assert_mentions, native};
 use worldkeep_logic::{Logic, Module};
-use worldkeep_schema::{Codec, Orders, Schema};
+use worldkeep_schema::{Codec, Crossing, Orders, Schema};
 
 /// Each has its two types in a row, a timer, an argument and a result.
 macro_rules! offers {
@@ -213,13 +213,18 @@ fn a_wrapper_may_widen_to_the_type_that_its_neighbour_had() {
     assert!(plan.consent_needed().is_empty(), "{plan}");
 }
 
-/// Whether a client with these bindings has the present orders of `shop`, `buy` and `quote`.
+/// Whether a client with these bindings can read `shop`, call `buy` and call `quote`.
 fn usable(own: &Schema, rig: &Rig) -> [bool; 3] {
-    let (worlds, shop) = (rig.world.schema(), &own.tables[0]);
+    let (worlds, own_shop) = (rig.world.schema(), &own.tables[0]);
     let holds = |marks: Vec<String>, gone: &[String]| marks.iter().all(|it| !gone.contains(it));
-    let rows = Orders::Defined(&shop.gone).in_columns(&shop.name, &shop.columns);
-    let call = |at: usize| holds(own.calls[at].orders(), &worlds.calls[at].gone);
-    [holds(rows, &worlds.tables[0].gone), call(1), call(2)]
+    let shop = &worlds.tables[0];
+    let marks = Orders::Defined(&own_shop.gone).in_columns(&own_shop.name, &own_shop.columns);
+    let rows = Crossing::Reading(&shop.gone).recode(&shop.row_type(), &own_shop.row_type());
+    let call = |at: usize| {
+        let (own, worlds) = (&own.calls[at], &worlds.calls[at]);
+        worlds.recodes_for(&own.signature()).is_ok() && holds(own.orders(), &worlds.gone)
+    };
+    [rows.is_ok() && holds(marks, &shop.gone), call(1), call(2)]
 }
 
 /// Each release comes with a number for its order. Bindings are made from its module, and from the world.
@@ -269,7 +274,7 @@ release! { former_order_beside, [Shop], [Restock, Buy, Quote],
     #[table] pub struct Shop { #[key] pub id: u32, pub stall: Stall }
     #[call(timer)] pub fn restock(cx: &Context) {}
     #[call] pub fn buy(cx: &Context, deals: Vec<(Gold, ItemId)>, bid: Option<Deal>) {}
-    #[call] pub fn quote(cx: &Context) -> Result<Option<[(Gold, ItemId); 2]>, Deal> { Ok(None) }
+    #[call] pub fn quote(cx: &Context, bid: Option<Deal>) -> Result<Option<[(Gold, ItemId); 2]>> { Ok(None) }
 }
 
 #[test]
