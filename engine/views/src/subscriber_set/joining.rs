@@ -123,9 +123,10 @@ impl<'a> Matching<'a, '_, '_> {
                     on: if nulls.is_some() { &[] } else { &semi_join.on },
                     changed: (!is_moved).then_some(change.columns),
                 };
-                let (causes, excluded) = topics.without_excluded(id, (far, row), |topics| {
-                    self.causes_decided(topics, (&topics[id], position), &partner)
-                });
+                let (causes, excluded) =
+                    topics.without_excluded((id, 1 + position), (far, row), |topics| {
+                        self.causes_decided(topics, (&topics[id], position), &partner)
+                    });
                 router.count_refiling(excluded, |_| true);
                 if causes.is_empty() {
                     continue;

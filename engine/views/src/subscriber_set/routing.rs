@@ -120,7 +120,7 @@ impl<'a, 'b> RowRouter<'a, 'b> {
         let table = self.after.catalog.table(change.table);
         self.count_look_up(topics, id, change.table);
         let mut find = |world_at, value, sides| {
-            let ((), excluded) = topics.without_excluded(id, (table, value), |topics| {
+            let ((), excluded) = topics.without_excluded((id, 0), (table, value), |topics| {
                 self.for_each_topic(world_at, (topics, id), value, &wanted, |topic| {
                     hits.push(Hit {
                         row,

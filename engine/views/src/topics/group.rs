@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 use std::sync::Arc;
 use worldkeep_query::{Catalog, Filter, Key, Scalar, Selection, SemiJoin, SemiJoinTurn, Table};
-use worldkeep_schema::{ColumnMask, Offset, TableId};
+use worldkeep_schema::{ColumnMask, Offset};
 use worldkeep_search::WorldAt;
 use worldkeep_state::{Change, World};
 
@@ -39,7 +39,8 @@ pub(crate) struct TopicGroup {
     tables: SmallVec<[Arc<Table>; 1]>,
     joins: Box<Joins>,
     /// By each column in which `<> :viewer` hides rows from some of its topics, those topics with their viewers.
-    excluded: BTreeMap<(TableId, usize), BTreeSet<(Scalar, TopicId)>>,
+    /// A column comes with its side, as in `tested`. One table can be on two sides, under two branches of its rule.
+    excluded: BTreeMap<(usize, usize), BTreeSet<(Scalar, TopicId)>>,
 }
 
 /// What only a group with semi-joins needs.
@@ -86,13 +87,10 @@ fn count<K: Eq + Hash>(counts: &mut Counts<K>, key: K, step: isize) -> bool {
     })
 }
 
-fn exclusions(selection: &Selection) -> impl Iterator<Item = ((TableId, usize), Scalar)> {
-    let filters = selection.filters();
-    filters.filter_map(|filter| {
-        filter
-            .exclusion()
-            .map(|it| ((filter.table, it.column), it.value()))
-    })
+fn exclusions(selection: &Selection) -> impl Iterator<Item = ((usize, usize), Scalar)> {
+    let filters = selection.filters().enumerate();
+    filters
+        .filter_map(|(side, filter)| filter.exclusion().map(|it| ((side, it.column), it.value())))
 }
 
 impl TopicGroup {
@@ -285,10 +283,14 @@ impl TopicGroup {
             || joined().is_none_or(|it| permits.may_have(&semi_join.filter.permit(far).into(), &it))
     }
 
-    /// Its topics from which an exclusion hides `row`. They may repeat.
+    /// Its topics from which an exclusion hides `row` on one side. They may repeat.
     #[inline]
-    pub fn excluded_from(&self, (table, row): (&Table, &[u8])) -> impl Iterator<Item = TopicId> {
-        let own = self.excluded.iter().filter(|it| it.0.0 == table.id());
+    pub fn excluded_from(
+        &self,
+        side: usize,
+        (table, row): (&Table, &[u8]),
+    ) -> impl Iterator<Item = TopicId> {
+        let own = self.excluded.iter().filter(move |it| it.0.0 == side);
         own.flat_map(|(&(_, column), topics)| {
             let viewer = table.value(row, column);
             let ids = (viewer.clone(), TopicId(0))..=(viewer, TopicId(u32::MAX));

@@ -80,6 +80,28 @@ fn the_offers_of_others_are_found_by_their_indexes() {
     }
 }
 
+#[test]
+fn a_players_own_row_that_another_branch_shows_joins_to_the_rows_of_others() {
+    let columns = [
+        ("id", Type::U32),
+        ("holder", Type::Identity),
+        ("face", Type::U32),
+        ("is_up", Type::Bool),
+    ];
+    let text =
+        "SELECT a.id FROM card a JOIN card b ON b.face = a.face WHERE a.id < 5 AND b.id >= 5";
+    for (own, others) in [(1, 9), (9, 1)] {
+        let card = table("card", &columns).hashed("face");
+        let mut stage = Stage::new(schema([card.rule("holder <> :viewer OR is_up")]));
+        stage.put("card", row![others, identity(2), 7, false]);
+        stage.set(1, 0, text).unwrap();
+        stage.put("card", row![own, identity(1), 7, true]);
+        assert_eq!(stage.told(1), "+card 1", "{own}");
+        stage.commit(|writes| writes.delete("card", own));
+        assert_eq!(stage.told(1), "-card 1", "{own}");
+    }
+}
+
 /// Each of the players watches the items that others offer in a band of prices of its own.
 fn market_of_items(players: std::ops::Range<u32>) -> Stage {
     let columns = [

@@ -144,6 +144,11 @@ fn caches_equal_sqlite_where_rules_hide_rows_from_their_holders() {
     }
 }
 
+#[test]
+fn an_exclusion_on_one_side_of_a_self_join_hides_no_row_on_another() {
+    Run::new(257_000_120, &mut Tally::new()).play();
+}
+
 fn play_in_slices(seed: u64, tally: &mut Tally) {
     let mut run = Run::new(seed, tally);
     let limits = Limits {
