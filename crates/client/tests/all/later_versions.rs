@@ -208,3 +208,17 @@ fn a_call_that_crosses_the_new_schema_on_its_way_has_its_whole_result() {
         "the new field has its default"
     );
 }
+
+/// A known issue. Another mark would mislead a twin of a7d56ffb.
+#[test]
+#[should_panic(expected = "the new field has its default")]
+fn a_restored_call_has_its_whole_result() {
+    let ([first, second], mut game) = (&releases(false), Harness::new(config()));
+    meet(&mut game, 1, first, None);
+    game.client.call(&Open { count: 1 }).unwrap();
+    let mut next = restored(&game.client.save());
+    meet(&mut next, 1, second, None);
+    let (outcome, _) = answer(&mut next);
+    let loot = loot_after(next, &outcome);
+    assert_eq!(loot, LOOT, "the new field has its default");
+}
