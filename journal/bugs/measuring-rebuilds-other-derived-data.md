@@ -1,6 +1,11 @@
-# Measuring one kind of derived data harmed the others
+# Measuring derived data in a new instance failed twice
 
-**Found by** a model that tested [the mend of derived data's room](derived-datas-room-is-misjudged.md). That mend caused all but the last.
+A build in a used instance says little of what the next primary needs, so [its room is misjudged](derived-datas-room-is-misjudged.md). In a new instance
+its growth is exact. Two mends restarted the module to measure that. Both passed the three scripts and a random test on the real writer, and both were undone.
+
+## First attempt: each large build runs in a new instance
+
+**Found by** a model that tested the mend. All of these scripts had passed before it.
 
 | Script | How it showed | Cause |
 | --- | --- | --- |
@@ -9,12 +14,28 @@
 | tiny-kinds-rebuild-two-maps-for-ever, tiny-kind-rebuilds-both-its-maps | So did each change of a door. | A tiny kind passed for large by the map that it had built. |
 | calls-scratch-memory-becomes-derived-room | A small world could not grow. | All the growth of a call that built on its own time was recorded. |
 | shared-map-counts-once-for-each-user | The same, after a hand-over. | A kind that was only ever built within others had no size of its own. |
-| inner-map-loses-its-room-at-a-publish | Nobody could log in. | Its room went with the outer kind, for the same reason. |
 
-**Fix.** No call starts an instance anew in order to measure. A build in a used instance only marks its size as an estimate, in the world, so that the next primary knows too.
-The writer measures those kinds, and their inner ones, each alone, once the world could be in the module's way. It then leaves an empty instance, so calls build in their own order.
+## Second attempt: the writer measures between calls, near the limit
 
-The wrong guess was that large kinds seldom change. A first try kept the restarts, and made them rare by comparing each rebuild with earlier ones. It would still have reordered the builds.
+A rebuild only marked its size as an estimate. Once the world was large, the writer built each such kind alone, with pauses that were meant to double.
+That mended the six above. **Another model** then tested it, and wrote these.
 
-**Tests,** in `engine/logic/tests/all/derived_room.rs`: `in_a_roomy_world_no_build_costs_the_instance`, `data_that_is_built_within_other_data_counts_once`,
-`the_scratch_memory_of_a_call_that_builds_keeps_no_room`, `kinds_that_fit_the_module_in_only_one_order_are_built_in_that_order`. Only the finder's script drops an outer kind.
+| Script | How it showed | Cause |
+| --- | --- | --- |
+| measuring-throws-away-a-map-that-works | With no fault or publish, nobody could log in. | The instance was dropped to measure a map that did not fit a new one. |
+| measuring-holds-a-nearly-full-world-for-ever | The writer did little but measure. | The pause counted from the start of a measure that outlasted it. |
+| measuring-never-gets-rarer | Each change of prices restarted the module. | The pause doubled only for measures within 4 s of each other. |
+| measuring-builds-the-map-once-for-each-kind | All calls waited for eight builds of one map. | Each kind was measured alone, with what it is built from. |
+| upgrade-refuses-a-map-that-worked | Nobody could log in after an upgrade. | A map with no recorded room counted as new, and was refused at 63/64 of the limit. |
+| capped-room-is-never-topped-up | Nobody could log in after a table shrank and grew back. | Room that was capped in a nearly full world stayed capped. |
+
+## Why both were undone
+
+The old bugs need a world or a module near its memory limit. The new ones held all calls or shut players out in games that had worked.
+The wrong guesses were that large kinds seldom change, and that what fits a used instance fits a new one. The code, its tests and its manual text are gone.
+
+| Not built | Why |
+| --- | --- |
+| Record the instance's size | It holds calls' scratch memory, and is too low if the next primary builds the kinds in another order. |
+| Measure in a second instance | It doubles each build's time and needs room for both. |
+| Ask the allocator for its free blocks before every build | It takes hundreds of probes, and misses a block that is taken whole. |

@@ -10,7 +10,6 @@
 
 use crate::fault::Fault;
 use crate::limits::{PAST_DEADLINE, PAST_MEMORY};
-use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::{TableId, Timestamp};
 use worldkeep_state::{Table, Transaction, World};
@@ -21,9 +20,6 @@ pub(crate) const KINDS_MAX: u32 = 256;
 /// A build may lack memory for what else the module holds, or time on a slow machine. Each new try
 /// can hold all calls for seconds.
 const RETRY_PAUSE: Duration = Duration::from_secs(60);
-
-/// The tables that a build has read, with their checksums.
-pub(crate) type Sources = Vec<(TableId, u64)>;
 
 /// One kind of derived data.
 #[derive(Clone)]
@@ -48,12 +44,8 @@ pub(crate) struct Derivations {
     held_before_build: usize,
     /// Whether the last build replaced any of those.
     is_rebuild: bool,
-    /// When each kind's first build may next have a new instance.
-    next_starts: BTreeMap<u32, Timestamp>,
-    /// What the entry under way has begun to build, in order.
-    pub built_by_entry: Vec<u32>,
-    /// Those of the build under way.
-    pub sources: Option<Sources>,
+    /// The tables that a build under way has read, with their checksums.
+    sources: Option<Vec<(TableId, u64)>>,
     /// A build would fail again on the same tables, and take as long to do so.
     failed: Vec<Failed>,
     /// The `until` of the failure that the build under way has met.
@@ -62,7 +54,7 @@ pub(crate) struct Derivations {
 
 struct Failed {
     position: u32,
-    sources: Sources,
+    sources: Vec<(TableId, u64)>,
     fault: Fault,
     /// Set if the tables alone are not to blame.
     until: Option<Timestamp>,
@@ -113,9 +105,6 @@ impl Derivations {
                 Some(place) => self.is_rebuild |= place < self.held_before_build,
                 None => self.held.push(kind.position),
             }
-            if !self.built_by_entry.contains(&kind.position) {
-                self.built_by_entry.push(kind.position);
-            }
             return Ok(());
         }
         self.wanted = Some(kind);
@@ -129,25 +118,15 @@ impl Derivations {
         (self.held_before_build, self.is_rebuild) = (self.held.len(), false);
     }
 
-    /// Whether a build that lacked memory is to run again in a new instance. A first build is only if its
-    /// kind has fitted before, and seldom, or two kinds that do not fit together would displace each other
-    /// at every call.
-    pub fn may_start_anew(&mut self, kind: &DerivedKind, has_fitted: bool, now: Timestamp) -> bool {
-        if self.is_rebuild && self.lost_for_call == 0 {
-            return true;
+    /// Whether a build that lacked memory is to run again in a new instance. A first build is not,
+    /// or two kinds that do not fit together would displace each other at every call.
+    pub fn start_anew(&mut self) -> bool {
+        if !self.is_rebuild || self.lost_for_call > 0 {
+            return false;
         }
-        let next = self.next_starts.entry(kind.position).or_insert(now);
-        let may_start = has_fitted && *next <= now;
-        if may_start {
-            *next = now + RETRY_PAUSE;
-        }
-        may_start
-    }
-
-    /// For a build that is to run again in a new instance.
-    pub fn start_anew(&mut self) {
         self.lost_for_call = self.built_for_call.len();
         self.held.clear();
+        true
     }
 
     /// For an instance that is given up between two builds.

@@ -1,7 +1,6 @@
 //! All of [`Logic`] that the two hosts share: ids, limits, the log and the checking of replies.
 
 use crate::bridge::{Binding, Bridge};
-use crate::build_meter::{BuildMeter, EntryMemory};
 use crate::chained_step::is_chained;
 use crate::derivations::{Derivations, DerivedKind, KINDS_MAX};
 use crate::fault::Fault;
@@ -14,7 +13,7 @@ use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED, Subject};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{CallId, Codec, Schema, Type};
-use worldkeep_state::{BuildSize, Transaction, World};
+use worldkeep_state::{BuildSize, Transaction};
 
 /// Runs a module's code.
 pub(crate) trait Runtime: Send + 'static {
@@ -47,13 +46,10 @@ pub(crate) trait Runtime: Send + 'static {
         false
     }
 
-    /// Comes between an entry and [`Runtime::keep`].
-    fn entry_memory(&self) -> Option<EntryMemory> {
+    /// Comes between an entry that has built this kind of derived data and [`Runtime::keep`].
+    fn measure_build(&mut self, _position: u32) -> Option<BuildSize> {
         None
     }
-
-    /// This much is never worth giving back, since the next build of that kind would take it again.
-    fn count_as_derived(&mut self, _position: u32, _bytes: usize) {}
 }
 
 pub(crate) struct Hosted<R> {
@@ -68,9 +64,8 @@ pub(crate) struct Hosted<R> {
     last_deadline: Duration,
     is_apart: bool,
     derivations: Derivations,
-    build_meter: BuildMeter,
-    /// Whether the build under way is only to find its size.
-    is_measuring: bool,
+    derived_kinds: Vec<String>,
+    builds: Vec<(String, BuildSize)>,
     /// Whether the call under way has had a new instance for want of memory.
     has_started_anew: bool,
     /// Kept while a call starts again.
@@ -98,13 +93,12 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         .and_then(|reply| read_description(reply).map_err(CompileError::Module));
     runtime.reset();
     let description = description?;
-    let limits = ModuleLimits::of(&description).map_err(CompileError::Module)?;
     Ok(Box::new(Hosted {
-        build_meter: BuildMeter::new(derived_kinds(&mut runtime)?, limits.deriving.memory_bytes),
-        limits,
+        limits: ModuleLimits::of(&description).map_err(CompileError::Module)?,
         last_deadline: limits::CALL.time,
         description,
-        is_measuring: false,
+        derived_kinds: derived_kinds(&mut runtime)?,
+        builds: Vec::new(),
         has_started_anew: false,
         runtime,
         binding,
@@ -156,7 +150,6 @@ impl<R: Runtime> Hosted<R> {
         kind: &DerivedKind,
         transaction: &mut Transaction<'_>,
     ) -> Result<(), Fault> {
-        let instance_bytes = self.runtime.memory_bytes();
         self.derivations.begin_build(kind);
         let mut bridge = Bridge::new(
             Some(transaction),
@@ -167,24 +160,20 @@ impl<R: Runtime> Hosted<R> {
         );
         bridge.has_own_find = true;
         let input = abi::Entry::Derive(kind.position).to_bytes();
-        let mut built = self.runtime.enter(&input, &mut bridge).map(drop);
-        let kinds = std::mem::take(&mut self.derivations.built_by_entry);
-        if built.is_ok() && self.build_meter.counts(&kinds) {
-            built = self.count_build(&kinds, transaction);
+        let built = self.runtime.enter(&input, &mut bridge).map(drop);
+        if built.is_ok()
+            && let Some(size) = self.runtime.measure_build(kind.position)
+        {
+            self.builds.retain(|(name, _)| *name != kind.name);
+            self.builds.push((kind.name.clone(), size));
         }
         self.runtime.keep();
         let lacked_memory = matches!(&built, Err(Fault::Other(it)) if it == limits::NO_ROOM);
-        if lacked_memory && instance_bytes > 0 {
-            let world = transaction.world();
-            let has_fitted = kinds
-                .iter()
-                .any(|&it| self.build_meter.has_fitted(it, world));
-            if self
-                .derivations
-                .may_start_anew(kind, has_fitted, world.time())
-            {
-                return self.derive_anew(kind, transaction);
-            }
+        if lacked_memory && self.derivations.start_anew() {
+            self.log.forget_entry();
+            self.runtime.reset();
+            transaction.forget_module();
+            return self.derive(kind, transaction);
         }
         // The call that needs the data fails in the same words, but in another place.
         if let Err(fault) = &built
@@ -194,59 +183,6 @@ impl<R: Runtime> Hosted<R> {
         }
         self.log.end_entry(|| &kind.name);
         self.derivations.end_build(kind, built, transaction)
-    }
-
-    fn derive_anew(
-        &mut self,
-        kind: &DerivedKind,
-        transaction: &mut Transaction<'_>,
-    ) -> Result<(), Fault> {
-        self.derivations.start_anew();
-        self.log.forget_entry();
-        self.runtime.reset();
-        transaction.forget_module();
-        self.derive(kind, transaction)
-    }
-
-    /// Finds room for what the last entry has built, or undoes it.
-    fn count_build(
-        &mut self,
-        kinds: &[u32],
-        transaction: &mut Transaction<'_>,
-    ) -> Result<(), Fault> {
-        let (Some(memory), Some(sources)) =
-            (self.runtime.entry_memory(), &self.derivations.sources)
-        else {
-            return Ok(());
-        };
-        let (mut meter, world) = (self.build_meter.clone(), transaction.world());
-        meter.count_build(kinds, sources, memory, world);
-        // The sum may hold kinds that no call needs any more, which must not keep this one out.
-        let needed = meter
-            .sizes(world)
-            .bytes()
-            .min(memory.total + memory.overwritten);
-        if self.is_measuring || world.can_leave_derived(needed) {
-            self.build_meter = meter;
-        } else if needed > self.build_meter.sizes(world).bytes() + 2 * world.derived_margin() {
-            // Less may be the same data in another order. That is not recorded, or it could creep up.
-            transaction.deny_module(needed);
-            self.runtime.undo();
-            return Err(Fault::Other(limits::NO_ROOM.into()));
-        }
-        (self.runtime).count_as_derived(kinds[0], memory.grown + memory.overwritten);
-        Ok(())
-    }
-
-    #[cold]
-    fn count_builds_of_call(&mut self, has_succeeded: bool, world: &World) {
-        let kinds = std::mem::take(&mut self.derivations.built_by_entry);
-        if has_succeeded
-            && self.build_meter.counts(&kinds)
-            && let Some(memory) = self.runtime.entry_memory()
-        {
-            self.build_meter.count_call(&kinds, memory, world);
-        }
     }
 
     /// For an entry that lacked memory. Returns whether it is to run again in a new instance, where
@@ -320,7 +256,6 @@ impl<R: Runtime> Logic for Hosted<R> {
     fn reset(&mut self) {
         self.runtime.reset();
         self.derivations = Derivations::default();
-        self.build_meter.unrecorded.clear();
     }
 
     fn time_allowed(&self) -> Duration {
@@ -339,36 +274,12 @@ impl<R: Runtime> Logic for Hosted<R> {
         is_given_up
     }
 
-    fn memory_bytes_max(&self) -> usize {
-        self.build_meter.memory_bytes_max
-    }
-
-    fn measure_builds(&mut self, transaction: &mut Transaction<'_>) -> bool {
-        // A kind comes up again when one of its inner kinds turns out to have changed.
-        for _ in 0..2 * self.build_meter.kinds.len() {
-            let Some(kind) = self.build_meter.first_unmeasured(transaction.world()) else {
-                break;
-            };
-            self.is_measuring = true;
-            // If it cannot be built now, it keeps its size.
-            self.build_meter
-                .set_estimate(kind.position, false, transaction.world());
-            _ = self.derive_anew(&kind, transaction);
-        }
-        // The kinds may fit the module's own limit only in the order in which calls ask for them.
-        if self.is_measuring {
-            self.runtime.reset();
-            self.derivations = Derivations::default();
-        }
-        std::mem::take(&mut self.is_measuring)
-    }
-
     fn derived_kinds(&self) -> &[String] {
-        &self.build_meter.kinds
+        &self.derived_kinds
     }
 
     fn take_builds(&mut self) -> Vec<(String, BuildSize)> {
-        std::mem::take(&mut self.build_meter.unrecorded)
+        std::mem::take(&mut self.builds)
     }
 
     fn take_back(&mut self) {
@@ -452,9 +363,6 @@ impl<R: Runtime> Logic for Hosted<R> {
         }
         let mut result =
             accepted.unwrap_or_else(|fault| Err(self.failure(fault, context, publishes)));
-        if !self.derivations.built_by_entry.is_empty() {
-            self.count_builds_of_call(result.is_ok(), transaction.world());
-        }
         if result.is_err() {
             self.runtime.undo();
             if transaction.has_lacked_memory() && self.start_anew(transaction) {

@@ -92,12 +92,6 @@ impl Transaction<'_> {
         has_room
     }
 
-    /// For a build that the world [cannot leave](crate::World::can_leave_derived) this much.
-    pub fn deny_module(&mut self, bytes: usize) {
-        self.world.pending.room.world_bytes = Some(self.world.memory_bytes());
-        self.world.pending.room.denied = Some(Shortage::ForModule(bytes));
-    }
-
     /// What a transaction of the usual size holds for a while is always there for it, so that rows
     /// can be deleted however full the world is.
     #[inline]

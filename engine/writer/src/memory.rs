@@ -45,7 +45,6 @@ pub(crate) struct Memory {
     module_bytes: usize,
     /// What the world must leave to the module.
     module_excess: usize,
-    world_bytes: usize,
     instance_watch: InstanceWatch,
     large_bytes: usize,
     /// The world is short of room, and its streams are large.
@@ -73,7 +72,7 @@ impl Memory {
             return self.streams_that_fit = None;
         };
         let (size, of_streams) = (world.memory_bytes(), world.stream_memory_bytes());
-        (self.world_bytes, self.large_bytes) = (size, limit.large);
+        self.large_bytes = limit.large;
         self.streams_are_crowded = size >= limit.nearly_full && of_streams > limit.large;
         self.ration = self.streams_are_crowded.then(|| world.ration()).flatten();
         self.outcomes = OutcomeShare::measure(world, limit, size);

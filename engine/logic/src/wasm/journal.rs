@@ -5,7 +5,6 @@
 //! So keeping or undoing an entry costs in proportion to what it wrote, however large its statics are.
 
 use super::imports::Guest;
-use crate::build_meter::EntryMemory;
 use wasmtime::{Global, Instance, Memory, Store, StoreContextMut, Val};
 
 pub(super) const CARD_BITS: u32 = 9;
@@ -38,7 +37,6 @@ pub(super) struct Journal {
     /// zeros, and is given out again.
     size_bytes: usize,
     kept_size_bytes: usize,
-    first_size_bytes: usize,
     /// The cards that were saved, in order, and their bytes.
     saved: Vec<usize>,
     bytes: Vec<u8>,
@@ -62,7 +60,6 @@ impl Journal {
             stack_pointer: stack_pointer.map(|global| (global, global.get(&mut *store))),
             size_bytes: memory.data_size(&*store),
             kept_size_bytes: memory.data_size(&*store),
-            first_size_bytes: memory.data_size(&*store),
             saved: Vec::new(),
             bytes: Vec::new(),
             fresh: Vec::new(),
@@ -100,15 +97,6 @@ impl Journal {
     pub fn used_by_entry(&self) -> usize {
         let written = (self.saved.len() + self.fresh.len()) * CARD_BYTES;
         written.max(self.size_bytes - self.kept_size_bytes)
-    }
-
-    pub fn entry_memory(&self) -> EntryMemory {
-        EntryMemory {
-            grown: self.size_bytes - self.kept_size_bytes,
-            overwritten: self.saved.len() * CARD_BYTES,
-            at_start: self.first_size_bytes,
-            total: self.size_bytes,
-        }
     }
 
     /// What it must [hold](Journal::reserve) before it saves these bytes, if that is more than now.

@@ -12,7 +12,6 @@ mod rewrite;
 mod ticker;
 
 use crate::bridge::Bridge;
-use crate::build_meter::{EntryMemory, FREED_BYTES_MIN};
 use crate::fault::Fault;
 use crate::hosted::{self, Runtime};
 use crate::limits::{self, Limits};
@@ -29,6 +28,7 @@ use wasmtime::{
 use worldkeep_module::abi::names;
 use worldkeep_module::lines::LineMap;
 use worldkeep_schema::{Codec, Reader};
+use worldkeep_state::BuildSize;
 use worldkeep_system::Limit;
 
 /// Enough for the input of most calls.
@@ -39,6 +39,8 @@ const FRAMES_BYTES_MAX: usize = 4 << 20;
 /// Under a limit on addresses, a memory that outgrows a call's limit moves, and gets this much more.
 const GROWTH_BYTES: u64 = 128 << 20;
 const GUARD_BYTES: u64 = 64 << 10;
+/// Less is not worth a new instance.
+const FREED_BYTES_MIN: usize = 8 << 20;
 
 const THREADS_MAX: usize = 8;
 /// Compiling this much takes about a fifth of a second.
@@ -215,14 +217,14 @@ impl Runtime for Wasm {
         self.instance.take_if(Instance::has_freed_much).is_some()
     }
 
-    fn entry_memory(&self) -> Option<EntryMemory> {
-        Some((self.instance.as_ref()?.store.data().journal.as_ref()?).entry_memory())
-    }
-
-    fn count_as_derived(&mut self, position: u32, bytes: usize) {
-        if let Some(instance) = &mut self.instance {
-            instance.build_bytes.insert(position, bytes);
-        }
+    fn measure_build(&mut self, position: u32) -> Option<BuildSize> {
+        let instance = self.instance.as_mut()?;
+        let journal = instance.store.data().journal.as_ref()?;
+        (instance.build_bytes).insert(position, journal.used_by_entry());
+        Some(BuildSize {
+            own_mib: (journal.used_by_entry() >> 20) as u32,
+            instance_mib: (journal.size_bytes() >> 20) as u32,
+        })
     }
 
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {

@@ -1,7 +1,6 @@
 mod backtraces;
 mod conversions;
 mod derived;
-mod derived_room;
 mod file_ages;
 mod hostile;
 mod known_issues;
@@ -16,7 +15,6 @@ mod renames;
 mod rig;
 mod sandbox;
 mod sdk;
-mod sole_writer;
 mod statics;
 mod stored_finds;
 mod unnamed_fields;

@@ -51,7 +51,10 @@ impl Logic for Counting {
     }
 
     fn take_builds(&mut self) -> Vec<(String, BuildSize)> {
-        let size = BuildSize::new((MAP_MIB.get() as usize) << 20, 0, []);
+        let size = BuildSize {
+            own_mib: MAP_MIB.get(),
+            instance_mib: MAP_MIB.get() + FREED_MIB.get(),
+        };
         Vec::from_iter(IS_MAP_NEW.take().then(|| (KINDS[0].clone(), size)))
     }
 
