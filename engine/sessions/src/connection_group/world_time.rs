@@ -11,6 +11,8 @@ use worldkeep_schema::{Clock, Moment, Timestamp};
 
 /// The log may seem so far ahead of the voters' clocks only because messages take time.
 const LEAD_MIN: Duration = Duration::from_millis(50);
+/// The agreed time takes shorter steps back while this machine's steady clock is fast.
+const SET_BACK_MIN: Duration = Duration::from_millis(250);
 /// What the world can lose before a node has read the voters' clocks again.
 const UNNOTICED_LOSS_MAX: Duration = Duration::from_millis(70);
 
@@ -18,8 +20,9 @@ const UNNOTICED_LOSS_MAX: Duration = Duration::from_millis(70);
 pub(super) struct WorldTime {
     agreed: Option<Clock>,
     spread: Duration,
-    /// The latest time in the log, and when that arrived.
-    logged: Clock,
+    logged: Timestamp,
+    /// The latest time in the log and when that arrived, or the time just before clocks were set back.
+    reached: Clock,
     slowdown: Slowdown,
 }
 
@@ -65,8 +68,8 @@ impl ToldTimes {
 impl WorldTime {
     #[inline]
     pub fn note_logged(&mut self, logged: Clock) {
-        if logged.wall != self.logged.wall {
-            self.logged = logged;
+        if logged.wall != self.logged {
+            (self.logged, self.reached) = (logged.wall, logged);
             self.measure_lead(logged.now);
         }
     }
@@ -75,7 +78,7 @@ impl WorldTime {
         let Some(agreed) = self.agreed else {
             return;
         };
-        let now = now.max(agreed.now).max(self.logged.now);
+        let now = now.max(agreed.now).max(self.reached.now);
         let lead = self.slowed(now).since(agreed.at(now).wall + self.spread);
         if lead.max(self.slowdown.lead) > LEAD_MIN {
             self.slowdown = Slowdown {
@@ -88,8 +91,8 @@ impl WorldTime {
 
     /// After two clocks were set back, the world stays ahead of them for a while, and runs slow.
     fn slowed(&self, now: Moment) -> Timestamp {
-        let passed = now.since(self.logged.now);
-        self.logged.wall + (passed - passed / Clock::WORLD_SLEW)
+        let passed = now.since(self.reached.now);
+        self.reached.wall + (passed - passed / Clock::WORLD_SLEW)
     }
 
     /// This machine's clock counts only if no voter's has been read.
@@ -124,7 +127,14 @@ impl WorldTime {
 impl ConnectionGroup {
     /// The time on which the voters' clocks agree. If only two can be read, it may be up to `spread` later.
     pub fn set_agreed_time(&mut self, time: Clock, spread: Duration) {
-        (self.world_time.agreed, self.world_time.spread) = (Some(time), spread);
-        self.world_time.measure_lead(time.now);
+        let world_time = &mut self.world_time;
+        // The log of a quiet world does not show how far its time had come.
+        if let Some(before) = world_time.agreed.map(|it| it.at(time.now))
+            && before.wall.since(time.wall + spread) > SET_BACK_MIN
+        {
+            world_time.reached = world_time.read(time).clock;
+        }
+        (world_time.agreed, world_time.spread) = (Some(time), spread);
+        world_time.measure_lead(time.now);
     }
 }

@@ -226,3 +226,32 @@ fn a_call_that_arrives_before_a_pong_leaves_goes_by_the_one_before() {
 fn a_call_that_crosses_a_pong_goes_by_the_one_before() {
     assert!(!runs_behind_a_stalled_ping(5), "the step ran 800 ms late");
 }
+
+#[test]
+fn a_call_expires_on_time_if_clocks_are_set_back_in_a_quiet_world() {
+    for pings in [true, false] {
+        let mut world = SlowWorld::new(2000 * MS);
+        for _ in 0..10 {
+            world.rig.run_ms(1000);
+            for peer in [world.ticker, world.player] {
+                world.rig.send_part_of_a_message(peer);
+            }
+        }
+        let mut agreed = world.rig.clock;
+        agreed.wall = agreed.wall - world.to_lose;
+        world.rig.group.set_agreed_time(agreed, Duration::ZERO);
+        if pings {
+            world.rig.send(world.player, &ClientMessage::Ping);
+            world.rig.turn();
+            let Some(ServerMessage::Pong(wall)) = world.rig.heard(world.player).messages.pop()
+            else {
+                panic!("no Pong");
+            };
+            world.told = Clock { wall, ..agreed };
+        }
+        assert!(world.runs(world.step(20)), "it was refused early");
+        let step = world.step(2000);
+        world.run_ms(2070);
+        assert!(!world.runs(step), "it ran late");
+    }
+}
