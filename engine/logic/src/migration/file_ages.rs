@@ -168,7 +168,7 @@ pub(super) fn plan(
             .extend(taken_facts(table, &conversion.from));
         let named = conversions::by_name(table, conversion);
         if !named.is_remembered(world) && known.insert(named) {
-            add_to_stamp(table, &conversions::name(conversion));
+            add_to_stamp(table, conversions::name(conversion));
         }
     }
     // A file has bytes in hexadecimal, so the text "1234" would be read as two of them.
