@@ -13,3 +13,8 @@ each answer, and a lagging client's look-up and its later questions may wait for
 
 **Test.** `an_answer_brings_the_offset_that_it_was_read_at`, the random `no_look_up_tells_of_a_commit_beyond_its_clients_offset`, and in each SDK
 "an answer that is ahead of the cache counts as seen". All failed before the fix.
+
+## Other frames put off the heartbeat too
+
+A model that tested this fix kept a client at an old offset with rejected calls (`rejected-client-cannot-resume`). Pongs would do the same. So the sweep now announces
+the offset to any client whose own has been stale for a heartbeat's period, whatever else it was sent. `frames_that_name_no_offset_do_not_keep_it_from_a_client` failed before.

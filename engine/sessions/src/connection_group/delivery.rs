@@ -278,6 +278,7 @@ impl ConnectionGroup {
                 connection.phase = Phase::Live(LiveState {
                     requests: Requests::new(welcome, *epoch, window.clone()),
                     reads: Reads::default(),
+                    swept_offset: (frame.announced, now),
                     event_tables: event_tables.clone(),
                     told_times: Box::new(ToldTimes::new(time)),
                 });

@@ -228,6 +228,8 @@ struct LiveState {
     reads: Reads,
     event_tables: EventTables,
     told_times: Box<ToldTimes>,
+    /// Its announced offset at the last sweep, and since when it has had that.
+    swept_offset: (Offset, Moment),
 }
 
 impl ConnectionGroup {

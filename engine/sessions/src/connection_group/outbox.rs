@@ -25,7 +25,7 @@ pub(super) struct OpenFrame {
     bytes: Vec<u8>,
     portions: Option<Box<Portions>>,
     /// The last offset that this connection was told of.
-    announced: Offset,
+    pub announced: Offset,
     /// That of the last transaction that it was sent.
     time: Millis,
     /// Past this size the frame is to be sealed. Zero if it takes no more deliveries.

@@ -135,6 +135,14 @@ impl ConnectionGroup {
             frame.heartbeat(self.offset);
             self.pacer.schedule(now, slot as u32, frame);
         }
+        // Pongs and refusals put off the heartbeat, but a client resumes from its offset.
+        let (offset, since) = live.swept_offset;
+        if offset != frame.announced || offset >= self.offset {
+            live.swept_offset = (frame.announced, now);
+        } else if !frame.is_behind && now.since(since) >= HEARTBEAT_PERIOD {
+            frame.progress(self.offset);
+            self.pacer.schedule(now, slot as u32, frame);
+        }
         self.check_lag(now, slot)?;
         self.advance_session(slot as u32);
         Ok(())

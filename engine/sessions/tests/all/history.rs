@@ -2,7 +2,7 @@
 
 use crate::rig::{Heard, NOTES, Peer, Rig, WORLD, hello};
 use worldkeep_protocol::*;
-use worldkeep_schema::{Offset, RequestId, StreamId};
+use worldkeep_schema::{Offset, Refusal, RequestId, StreamId};
 use worldkeep_sessions::{Config, ViewsConfig};
 
 /// Player 1 joins in term 1, and another player then makes commits in `term`.
@@ -196,4 +196,17 @@ fn an_answer_brings_the_offset_that_it_was_read_at() {
         rig.run_ms(50);
         assert_eq!(rig.heard(asker).offset, rig.world().offset());
     }
+}
+
+#[test]
+fn frames_that_name_no_offset_do_not_keep_it_from_a_client() {
+    let mut rig = Rig::new(Config::default());
+    let (player, writer) = (rig.join(hello(1, &[])), rig.join(hello(2, &[])));
+    rig.write(writer, 0, 1);
+    for _ in 0..10 {
+        rig.request(player, Action::Refuse(Refusal::Cancelled));
+        rig.run_ms(200);
+    }
+    assert_eq!(rig.heard(player).outcomes.len(), 10);
+    assert_eq!(rig.heard(player).offset, rig.world().offset());
 }
