@@ -16,3 +16,5 @@ cases. Both failed before the fix.
 
 **What failed.** The first fix wanted every cell to name a column. A model that tested it renamed one of three. A header in which half of the names
 are unknown still passes for a row of texts, since real rows look like that.
+The second fix refused a fresh export that had `7,chest,key` under `id,chest,key`, as the next model found. So after a first header with a byte order mark,
+which every export has, a line without one must name columns in all of its cells.

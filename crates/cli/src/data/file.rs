@@ -145,17 +145,15 @@ fn read_csv(
     let types = Vec::from_iter(header.iter().map(|at| at.map(|at| &table.columns[at].ty)));
     let dialect = Dialect::of(&cells, &types, csv.clone(), origin);
     spelling.has_decimal_comma = csv.delimiter == b';';
-    let (headings, mut is_first) = (std::mem::take(&mut cells), true);
-    let columns = Vec::from_iter(table.columns.iter().map(|it| letters(&it.name)));
+    let first_header = stray_lines::Header {
+        headings: std::mem::take(&mut cells),
+        columns: Vec::from_iter(table.columns.iter().map(|it| letters(&it.name))),
+        has_byte_order_mark: csv.has_byte_order_mark,
+    };
+    let mut is_first = true;
     while let Some(number) = csv.next_row(&mut cells)? {
-        stray_lines::check(
-            &cells,
-            &headings,
-            &columns,
-            std::mem::take(&mut is_first),
-            origin,
-        )
-        .with_context(|| format!("row {number}"))?;
+        stray_lines::check(&cells, &first_header, std::mem::take(&mut is_first), origin)
+            .with_context(|| format!("row {number}"))?;
         let is_meant = |cell: &Cell<'_>| {
             cell.has_text() || cell.is_quoted && dialect.quoted_none == Habit::Absent
         };

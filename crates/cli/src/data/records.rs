@@ -42,6 +42,7 @@ pub enum Format<'a> {
 pub struct Csv<'a> {
     rest: &'a [u8],
     pub delimiter: u8,
+    pub has_byte_order_mark: bool,
     splitting: Splitting,
     has_several_columns: bool,
     rows_read: usize,
@@ -72,7 +73,7 @@ impl<'a> Format<'a> {
         let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
         match text.trim_ascii_start() {
             [b'{' | b'[', ..] => Format::Json(text),
-            _ => Format::Csv(Csv::new(text, splitting)),
+            _ => Format::Csv(Csv::new(text, splitting, text.len() < bytes.len())),
         }
     }
 }
@@ -124,7 +125,7 @@ fn ends_line(byte: &u8) -> bool {
 }
 
 impl<'a> Csv<'a> {
-    fn new(text: &'a [u8], splitting: Splitting) -> Self {
+    fn new(text: &'a [u8], splitting: Splitting, has_byte_order_mark: bool) -> Self {
         let first_line = |text: &'a [u8]| text.split(ends_line).next().unwrap_or_default();
         let (rest, delimiter) = match first_line(text) {
             _ if splitting == Splitting::CopyText => (text, Some(&b'\t')),
@@ -141,6 +142,7 @@ impl<'a> Csv<'a> {
         Csv {
             rest,
             delimiter: delimiter.copied().unwrap_or(b','),
+            has_byte_order_mark,
             splitting,
             has_several_columns: false,
             rows_read: 0,
@@ -281,7 +283,10 @@ mod tests {
             rows.iter()
                 .for_each(|row| writer.write_record(row).unwrap());
             let text = writer.into_inner().unwrap();
-            let (mut csv, mut cells) = (Csv::new(&text, Splitting::SkipsBlankRows), Vec::new());
+            let (mut csv, mut cells) = (
+                Csv::new(&text, Splitting::SkipsBlankRows, false),
+                Vec::new(),
+            );
             for (number, row) in (1..).zip(rows) {
                 assert_eq!(csv.next_row(&mut cells).unwrap(), Some(number));
                 assert_eq!(Vec::from_iter(cells.iter().map(|cell| &*cell.text)), row);

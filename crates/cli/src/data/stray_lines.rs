@@ -9,11 +9,17 @@ use super::records::Cell;
 /// Joined files each bring their own.
 const BYTE_ORDER_MARK: char = '\u{feff}';
 
-/// `columns` are the [`letters`] of the table's columns.
+/// What a file's later lines are compared with.
+pub struct Header<'a> {
+    pub headings: Vec<Cell<'a>>,
+    /// The [`letters`] of the table's columns.
+    pub columns: Vec<String>,
+    pub has_byte_order_mark: bool,
+}
+
 pub fn check(
     cells: &[Cell<'_>],
-    headings: &[Cell<'_>],
-    columns: &[String],
+    header: &Header<'_>,
     is_first: bool,
     origin: Option<Origin>,
 ) -> Result<()> {
@@ -27,8 +33,8 @@ pub fn check(
     }
     let after_mark = cells[0].text.strip_prefix(BYTE_ORDER_MARK);
     let is_vouched_for = origin == Some(Origin::Export) && after_mark.is_none();
-    if !is_vouched_for && repeats(cells, headings, columns) {
-        let advice = match (origin, names(headings).count()) {
+    if !is_vouched_for && repeats(cells, header) {
+        let advice = match (origin, names(&header.headings).count()) {
             (Some(Origin::CopyText), _) => "write the table as CSV or JSON",
             (_, 1) => "put only one of the two in quotes, or give --origin export for an export",
             _ => "put only one of its cells in quotes, or give --origin export for an export",
@@ -63,19 +69,22 @@ fn is_count(text: &str) -> bool {
 }
 
 /// Another program may spell, order and quote its headings otherwise, or have some other columns.
-fn repeats(cells: &[Cell<'_>], headings: &[Cell<'_>], columns: &[String]) -> bool {
+fn repeats(cells: &[Cell<'_>], header: &Header<'_>) -> bool {
+    let (headings, columns) = (&header.headings, &header.columns);
+    let has_mark = cells[0].text.starts_with(BYTE_ORDER_MARK);
+    // An export has the mark, and rows of any kind.
+    let may_have_others = has_mark || !header.has_byte_order_mark;
     let (count, mut seen, mut others) = (names(cells).count(), Vec::new(), 0);
     for name in names(cells).map(|it| letters(it.0)) {
         match columns.contains(&name) && !seen.contains(&name) {
             true => seen.push(name),
             false => others += 1,
         }
-        if 2 * others >= count {
+        if 2 * others >= count || others > 0 && !may_have_others {
             return false;
         }
     }
     let quotes = |line| names(line).map(|it| it.1);
-    let has_mark = cells[0].text.starts_with(BYTE_ORDER_MARK);
     match count {
         0 => false,
         // A list of words may well have its heading among them.

@@ -431,6 +431,11 @@ fn texts_that_resemble_stray_lines_can_be_imported() {
     let (one, two) = (&["word"][..], &["word", "text"][..]);
     for (columns, text, origin) in [
         (one, "word\n\"---\"\n\"word\"\n\"(1 row)\"\n", None),
+        (
+            &["word", "text", "note"],
+            "\u{feff}word,text,note\na,text,note\nb,c,d\ne,f,g\n",
+            None,
+        ),
         (one, "word\n:-\n---\nWord\n", None),
         (one, "word\n'---\nword\n'(1 row)\n", Some(Origin::Export)),
         (two, "word,text\n---,a\nword,b\n(1 row),text\n", None),
