@@ -445,3 +445,14 @@ fn texts_that_resemble_stray_lines_can_be_imported() {
         assert_eq!(count_texts(columns, text, origin), Ok(3), "{text}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_joined_header_with_other_names_is_no_row() {
+    let rows = count_texts(
+        &["word", "text"],
+        "word,text\na,b\nmeaning,word\nd,c\n",
+        None,
+    );
+    assert_ne!(rows, Ok(3), "known issue");
+}
