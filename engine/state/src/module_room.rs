@@ -33,12 +33,17 @@ pub struct BuildSize {
     pub instance_mib: u32,
 }
 
-/// The last build of each kind that takes a mebibyte or more, by the hash of its name.
+/// The room of each kind that has taken a mebibyte or more, by the hash of its name.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct BuildSizes(BTreeMap<u64, BuildSize>);
 
 impl BuildSizes {
-    pub fn set(&mut self, kind: &str, size: BuildSize) {
+    /// A build that reuses freed memory takes less than it would in a new instance. So only an
+    /// instance that is smaller than a kind's room shows that the kind needs less.
+    pub fn set(&mut self, kind: &str, mut size: BuildSize) {
+        if let Some(known) = self.0.get(&hash_of(kind)) {
+            size.own_mib = size.own_mib.max(known.own_mib.min(size.instance_mib));
+        }
         match size.own_mib {
             0 => self.0.remove(&hash_of(kind)),
             _ => self.0.insert(hash_of(kind), size),

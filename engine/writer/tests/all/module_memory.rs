@@ -37,6 +37,19 @@ fn derived_data_that_shrinks_or_is_dropped_gives_its_room_back() {
 }
 
 #[test]
+fn a_rebuild_in_a_used_instance_lowers_no_room() {
+    // A build writes nothing if the data is fresh, and only the call that asked had changed a source.
+    for written_mib in [20, 0] {
+        let (rig, player) = &mut with_map();
+        build_map(written_mib);
+        FREED_MIB.set(68 - written_mib);
+        rig.settle();
+        rig.fail_over(0);
+        assert_eq!(filled_mib(rig, player), 3, "{written_mib} MiB");
+    }
+}
+
+#[test]
 fn a_publish_has_none_of_the_running_modules_room() {
     let (rig, _) = &mut with_map();
     FREED_MIB.set(1);
