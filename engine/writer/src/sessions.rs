@@ -378,7 +378,7 @@ impl Writer {
             else {
                 continue;
             };
-            if self.has_expired(&session) && !(session.keeps_online() && self.logouts_wait()) {
+            if self.has_expired(&session) && !self.logout_waits(&session) {
                 self.expire(session);
                 self.count_work(WorkKind::Logins);
                 if self.slice_is_spent() {
@@ -405,8 +405,10 @@ impl Writer {
 
     /// The disconnect hook may be what a held world is being mended for. And an overdue timer may end a
     /// session, whose client must hear of that.
-    fn logouts_wait(&self) -> bool {
-        self.world().is_held() || (self.disk_full && self.timers_wait())
+    fn logout_waits(&self, session: &Session) -> bool {
+        let is_open = !matches!(session.status, SessionStatus::Ended(_));
+        (session.keeps_online() && self.world().is_held())
+            || (is_open && self.disk_full && self.timers_wait())
     }
 
     #[inline]

@@ -5,7 +5,7 @@ use crate::rig::{Client, HOOK_TIME, NODE, Rig, identity, millis, publish};
 use std::time::Duration;
 use worldkeep_protocol::{Action, CloseReason};
 use worldkeep_schema::{Outcome, Refusal};
-use worldkeep_state::{Input, Receipt};
+use worldkeep_state::{Input, Purpose, Receipt};
 use worldkeep_writer::WriterConfig;
 
 fn set_raids(rig: &mut Rig, admin: &mut Client, count: usize) {
@@ -377,6 +377,25 @@ fn an_ending_reaches_an_early_reader_that_was_sent_away_for_its_hook() {
     let denial = CloseReason::Denied("cheat".into());
     assert_eq!(rig.reopen(3, true, &reader).err(), Some(denial));
     assert!(rig.reopen(3, true, &reader).is_ok(), "it may sign in again");
+}
+
+#[test]
+fn an_overdue_ending_reaches_clients_without_presence_too() {
+    let (mut rig, mut admin) = Rig::new();
+    let curfew = ("curfew".to_owned(), millis(100), None::<Duration>, false);
+    rig.ask(&mut admin, rig.call("remind", curfew));
+    rig.primary.set_refusing(true);
+    let tool = rig.open(3, false);
+    rig.send(&tool.detach(false));
+    rig.run_seconds(30);
+    rig.primary.set_refusing(false);
+    rig.run_seconds(1);
+    let mut back = rig.open_input(3, false, Some(tool.stream));
+    if let Input::Open { seen, .. } = &mut back {
+        seen.purpose = Purpose::Continue(0);
+    }
+    let denial = CloseReason::Denied("curfew".into());
+    assert_eq!(rig.try_open(&back).err(), Some(denial));
 }
 
 fn on_spent_disks() -> (Rig, Client) {
