@@ -18,3 +18,8 @@ Now a thread counts the naps of 10 ms that one poll outlasts, but only those in 
 | One poll sleeps for 500 ms | 44 | 45 |
 | One poll spins for 500 ms | 40 | 44 |
 | The process is stopped for 1.5 s in a poll | 0 | 0 |
+
+**`05-long-lists`** failed once in CI on C#'s polled socket, with a silent node. Beside 44 busy loops on four cores, the adapter's first connection took 1.1 to 1.4 s of the 1.5 s allowed, and its later ones under 30 ms. No live node was silent for over 650 ms.
+So the likely cause is the loading of .NET's HTTP stack, which the adapter now does before it makes its client. The first connection then took under 160 ms. The failure itself did not repeat.
+
+**`09-saves-in-use`** fails with an unexpected snapshot if the program is built again while the scenarios run. A restarted node then has another build, and rightly resumes no cache.

@@ -2,7 +2,10 @@ using System;
 using System.Collections.Concurrent;
 using System.IO;
 using System.Linq;
+using System.Net;
+using System.Net.Sockets;
 using System.Net.WebSockets;
+using System.Text;
 using System.Threading;
 using System.Threading.Tasks;
 
@@ -18,6 +21,22 @@ namespace Worldkeep.Tests
         private Task sending = Task.CompletedTask;
 
         public PlatformSocket(Uri address) => Read(address).ContinueWith(_ => state = PolledSocketState.Closed);
+
+        /// <summary>
+        /// A browser's socket is ready at once. This one first loads .NET's HTTP stack, which on a busy machine can take longer than
+        /// a client waits for its node. So that is done beforehand, with a listener that refuses it.
+        /// </summary>
+        public static void Load()
+        {
+            var listener = new TcpListener(IPAddress.Loopback, 0);
+            listener.Start();
+            var first = new PlatformSocket(new Uri($"ws://{listener.LocalEndpoint}"));
+            using var peer = listener.AcceptSocket();
+            listener.Stop();
+            peer.Receive(new byte[4096]);
+            peer.Send(Encoding.ASCII.GetBytes("HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n"));
+            while (first.State != PolledSocketState.Closed) Thread.Sleep(1);
+        }
 
         public PolledSocketState State => Thread.CurrentThread == owner ? state : throw new InvalidOperationException("another thread");
 

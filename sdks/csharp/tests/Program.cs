@@ -11,7 +11,7 @@ namespace Worldkeep.Tests
             switch (arguments.Length > 0 ? arguments[0] : "")
             {
                 case "adapter": Adapter.Run(null); return 0;
-                case "polled-adapter": Adapter.Run(address => new PlatformSocket(address)); return 0;
+                case "polled-adapter": PlatformSocket.Load(); Adapter.Run(address => new PlatformSocket(address)); return 0;
                 case "scripted": Adapter.RunScripted(); return 0;
                 case "trace": Trace.Run(); return 0;
                 case "recodes": Recodes.Run(); return 0;
