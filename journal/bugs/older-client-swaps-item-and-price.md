@@ -23,11 +23,11 @@ wrappers works it out. A swap puts the old mark in the table's or call's `gone`,
 
 **Still open.** HTTP callers, bindings of a7d56ffb, and types that are neither generated nor have the game's wrappers. They say the same in both releases,
 and `[7, 500]` is a valid offer from either. The plan says so. Plain numbers that all widen or stay, as `(u16, u32)` to `(u32, u64)`, stop nobody.
-Nor is a client stopped if the world never ran its marks, or its table or call was dropped and brought back.
+Nor is a client stopped if the world never ran its marks. If the first publish after a7d56ffb is the swap, the world takes the new order for the old module's.
 A newer client that loads an older one's save reads a finished call's result by position.
 
 **Cost.** About 30 bytes for each tuple in a schema and in a subscription's shape. Renaming a wrapper changes the bindings. After a swap, the table's
 subscribers get their rows again, and the call is refused if it comes from a save that has none of its ids, since a save has no marks.
 
-**Test.** `unnamed_fields` in `engine/logic/tests/all`, where `bindings_without_marks_are_stopped_after_consent_to_a_swap` is expected to fail,
+**Test.** `unnamed_fields` in `engine/logic/tests/all`, where each open case has one that is expected to fail,
 and those on a former order in the Rust, TypeScript and C# clients.

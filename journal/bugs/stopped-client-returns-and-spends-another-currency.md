@@ -12,7 +12,7 @@ consent, unless it undoes the rename. So does one that brings back a call's or a
 
 **Still open.** After that consent, those clients take the new field for theirs. The second one has the very columns of a client that has shipped
 ahead of a rename of the new `gold`, so no SDK can refuse one and serve the other. The plan says so. It does not ask if a7d56ffb removed the `was`,
-if a parameter's call has been renamed since, or if the name was dropped, whose return looks like a rollback.
+if a parameter's call has been renamed since, or if a [dropped name](dropped-columns-name-comes-back.md) returns with the same type and default.
 
 **Cost.** The plan may ask needlessly when another struct at the same depth gains the name.
 

@@ -2,6 +2,7 @@
 //! requests, outcomes and timers that were made for the old one still mean the same.
 
 use super::correspondence::Correspondence;
+use super::former_orders::{Tuple, remember_dropped};
 use super::names::{Name, NameScope};
 use super::recode::{Recode, Source, between, changes_nothing};
 use super::timers::{self, Successor};
@@ -49,6 +50,7 @@ pub(super) fn plan(
             plan.remember_renames(scope, &new_names);
             let names = Correspondence::of_new(&new.parameters);
             plan.ask_about_inner_names(world, (None, name), false, &names);
+            clients::plan_added_call(world, position, new, plan);
             continue;
         };
         if old.name != new.name {
@@ -94,6 +96,9 @@ pub(super) fn plan(
     timers::plan(world, &successors, plan)?;
     for old in &world.schema().calls {
         clients::plan_call(world, old, kept.get(&old.id), plan);
+    }
+    for old in old_calls.iter().filter(|it| !kept.contains_key(&it.id)) {
+        remember_dropped(world, plan, Tuple::all_in_call(old));
     }
     reused_calls::plan(world, plan);
     Ok(())

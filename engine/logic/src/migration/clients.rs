@@ -7,7 +7,7 @@
 use super::Plan;
 use super::correspondence::{Correspondence, Kind, Level};
 use super::earlier_publishes::Fact;
-use super::former_orders::{self, Part};
+use super::former_orders::{self, Part, Tuple};
 use super::gone::{GoneName, dropped_variants, merged};
 use super::http_callers::ask_about_texts;
 use super::positions::Positions;
@@ -75,6 +75,37 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
                 format!("older clients cannot read `{name}`: {problem}"),
             );
         }
+    }
+}
+
+/// Carries the tuples' orders from a table that is dropped to one that is added later. The
+/// definitions are the two modules'.
+pub(super) fn plan_dropped_and_added_tables(
+    world: &World,
+    [old, new]: [&[TableDef]; 2],
+    kept: &KeptTables<'_>,
+    plan: &mut Plan,
+) {
+    for table in old.iter().filter(|it| !kept.contains_key(&it.id)) {
+        former_orders::remember_dropped(world, plan, Tuple::all_in_table(table));
+    }
+    for (at, table) in new.iter().enumerate() {
+        if plan.added_tables.contains(&plan.schema.tables[at].id) {
+            let (gone, positions) = former_orders::recalled(world, Tuple::all_in_table(table));
+            plan.schema.tables[at].gone.splice(..0, gone);
+            if table.visibility != Visibility::Private {
+                ask_about_positions(plan, &table.name, positions);
+            }
+        }
+    }
+}
+
+/// It may have been dropped, and older clients then reach it again.
+pub(super) fn plan_added_call(world: &World, position: usize, call: &CallDef, plan: &mut Plan) {
+    let (gone, positions) = former_orders::recalled(world, Tuple::all_in_call(call));
+    plan.schema.calls[position].gone.splice(..0, gone);
+    if call.access == Access::Anyone {
+        ask_about_positions(plan, &call.name, positions);
     }
 }
 
@@ -347,6 +378,7 @@ fn plan_for_still_older(
 ) {
     for level in &names.0 {
         ask_about_returning_names(world, plan, (owner, subject), level);
+        ask_about_dropped_names(world, plan, (owner, subject), level);
         for (at, field) in level.old.iter().enumerate() {
             let heir = level.matches.iter().position(|&it| it == Some(at));
             let is_freed = heir.is_none_or(|it| level.new[it].name != field.name);
@@ -409,6 +441,46 @@ fn ask_about_returning_names(
         if !level.old.is_empty() && forgotten_name(owner, level, name).is_remembered(world) {
             let text = format!(
                 "clients that have an earlier `{name}` of `{subject}`, which was renamed, may take \
+                 the new `{name}` for it, with no error"
+            );
+            plan.mislead_clients(subject, text);
+        }
+    }
+}
+
+/// The clients that a field's drop has stopped would take a new field of its name for it. One that has
+/// the type and the default of an earlier release counts as a rollback.
+fn ask_about_dropped_names(
+    world: &World,
+    plan: &mut Plan,
+    (owner, subject): (&str, &str),
+    level: &Level<'_>,
+) {
+    // A struct that comes or goes as a whole has a path on one side only.
+    if level.kind != Kind::Struct || level.old_path.is_empty() != level.path.is_empty() {
+        return;
+    }
+    let dropped = |path: &str, name: &str| {
+        Fact::new("dropped name ", format!("{owner}{path}.{name}").as_bytes())
+    };
+    let declared = |field: &Field| {
+        let text = format!("{owner} {} {} {:?}", field.name, field.ty, field.default);
+        Fact::new("former field ", text.as_bytes())
+    };
+    let changed = (level.kept()).filter(|(old, new)| declared(old) != declared(new));
+    (plan.to_remember).extend(changed.map(|(old, _)| declared(old)));
+    for old in level.lost() {
+        plan.to_remember.insert(declared(old));
+        if old.default.is_none() && !added(owner, &level.old_path, old).is_remembered(world) {
+            plan.to_remember.insert(dropped(&level.path, &old.name));
+        }
+    }
+    for new @ Field { name, .. } in level.added() {
+        if dropped(&level.old_path, name).is_remembered(world)
+            && !declared(new).is_remembered(world)
+        {
+            let text = format!(
+                "clients that have an earlier `{name}` of `{subject}`, which was dropped, may take \
                  the new `{name}` for it, with no error"
             );
             plan.mislead_clients(subject, text);

@@ -77,7 +77,7 @@ pub struct Plan {
     to_remember: BTreeSet<Fact>,
     /// The tables with lower ids may have gone through conversions whose names the world lacks.
     first_named_table: u64,
-    /// The counters that make up the tables' [`Stamp`]s.
+    /// The counters that make up the tables' [`Stamp`]s, and those that date a tuple's drop.
     stamps: BTreeMap<Vec<u8>, u64>,
     added_tables: Vec<TableId>,
     /// The timers, runs and failures that change, as they are to be.
@@ -129,6 +129,8 @@ pub fn plan(
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
     file_ages::plan(world, running, module, &kept, &mut plan);
     clients::plan_tables(world, &kept, &mut plan);
+    let tables = [&old_schema.tables[..], &module.schema.tables];
+    clients::plan_dropped_and_added_tables(world, tables, &kept, &mut plan);
     queries::plan(world, &mut plan);
     calls::plan(world, &old_schema.calls, running, module, &mut plan)?;
     plan.schema.list_orders_of(&module.schema);

@@ -85,6 +85,37 @@ fn a_field_that_a_conversion_dropped_stops_no_client_that_has_its_name_elsewhere
     (Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own)).unwrap();
 }
 
+release! { simplified, [Hero], [],
+    use super::converted::{Pet, Weapon};
+    #[table(public)] pub struct Hero { #[key] pub id: u32, pub weapon: Weapon, pub pet: Pet }
+}
+
+/// An earlier version listed a dropped field without its place, and no dropped variant.
+fn heroes_that_an_earlier_version_simplified() -> worldkeep_schema::TableDef {
+    let mut rig = Rig::new(native(&with_axe::MODULE));
+    let mut earlier = rig.plan(&*native(&simplified::MODULE)).unwrap();
+    earlier.schema.tables[0].gone = vec!["name".into()];
+    rig.carry_out(earlier, native(&simplified::MODULE)).unwrap();
+    let mut plan = rig.publish(native(&simplified::MODULE)).unwrap();
+    plan.schema.tables.remove(0)
+}
+
+#[test]
+#[should_panic(expected = "a query that names `Axe` is refused")]
+fn a_query_may_name_a_variant_that_an_earlier_version_dropped() {
+    let worlds = heroes_that_an_earlier_version_simplified();
+    let is_listed = (worlds.dropped_variants()).any(|it| it == (".weapon", "Axe"));
+    assert!(is_listed, "a query that names `Axe` is refused");
+}
+
+#[test]
+#[should_panic(expected = "the field `name` is gone")]
+fn a_field_that_an_earlier_version_dropped_stops_no_client_that_has_its_name_elsewhere() {
+    let worlds = heroes_that_an_earlier_version_simplified();
+    let own = hero_with_name::MODULE.describe().schema.tables[0].row_type();
+    (Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own)).unwrap();
+}
+
 macro_rules! members {
     ($name:ident, $($columns:tt)*) => {
         release! { $name, [Guild, Member], [],

@@ -528,17 +528,102 @@ fn a_tables_former_name_is_reused_only_with_consent_after_its_was_is_gone() {
     assert_eq!(rollback.consent_needed(), ["clients:wallet"]);
 }
 
+#[test]
+fn a_dropped_columns_name_is_reused_only_with_consent() {
+    for [first, reuse] in [
+        [&named_hero::MODULE, &hero_with_default::MODULE],
+        [&pet_with_name::MODULE, &named_pet::MODULE],
+    ] {
+        let releases = [first, &nameless::MODULE, reuse, reuse];
+        assert_eq!(plan_of(&releases[..3]).consent_needed(), ["clients:hero"]);
+        assert!(plan_of(&releases).steps.is_empty());
+    }
+}
+
+release! { pay_little, [], [Pay], #[call] pub fn pay(cx: &Context, gold: u16) {} }
+release! { pay_much, [], [Pay], #[call] pub fn pay(cx: &Context, gold: u32) {} }
+
+#[test]
+fn a_dropped_parameters_name_is_reused_only_with_consent() {
+    let plan = plan_of(&[&pay_little::MODULE, &tidied::MODULE, &pay_much::MODULE]);
+    assert_eq!(plan.consent_needed(), ["clients:pay"]);
+}
+
+#[test]
+fn neither_a_rollback_of_a_drop_nor_the_name_in_another_place_counts_as_reuse() {
+    let [little, much] = [&pay_little::MODULE, &pay_much::MODULE];
+    for releases in [
+        &[&named_hero::MODULE, &nameless::MODULE, &named_hero::MODULE][..],
+        &[
+            &pet_with_name::MODULE,
+            &nameless::MODULE,
+            &pet_with_name::MODULE,
+        ],
+        &[little, much, &tidied::MODULE, little],
+        &[&named_hero::MODULE, &nameless::MODULE, &named_pet::MODULE],
+    ] {
+        let plan = plan_of(releases);
+        assert!(plan.steps.iter().all(|it| !it.misleads_clients), "{plan}");
+    }
+}
+
+purses!(no_gold,);
+
 /// It looks the same as a rollback of the drop.
 #[test]
-#[should_panic(expected = "known issue: stopped clients read the new `name`")]
-fn a_dropped_columns_name_is_reused_only_with_consent() {
-    let plan = plan_of(&[
-        &named_hero::MODULE,
-        &nameless::MODULE,
-        &hero_with_default::MODULE,
-    ]);
+#[should_panic(expected = "known issue: stopped clients read the new `gold`")]
+fn a_dropped_columns_name_is_reused_with_its_type_and_default_only_with_consent() {
+    let plan = plan_of(&[&gold::MODULE, &no_gold::MODULE, &gold::MODULE]);
     assert!(
         !plan.consent_needed().is_empty(),
-        "known issue: stopped clients read the new `name`"
+        "known issue: stopped clients read the new `gold`"
     );
+}
+
+fn assert_asks(plan: &Plan, consent: &str) {
+    assert!(
+        plan.consent_needed().contains(&consent),
+        "known issue: the plan does not ask for {consent}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the plan does not ask for clients:pay")]
+fn a_dropped_calls_name_is_reused_only_with_consent() {
+    let releases = [&pay_little::MODULE, &purse::MODULE, &pay_much::MODULE];
+    assert_asks(&plan_of(&releases), "clients:pay");
+}
+
+/// An earlier version remembered no `was` that it removed, so its world is like one that began without it.
+#[test]
+#[should_panic(expected = "the plan does not ask for clients:purse")]
+fn a_name_whose_was_an_earlier_version_removed_is_reused_only_with_consent() {
+    let releases = [&only_coins::MODULE, &premium_gold::MODULE];
+    assert_asks(&plan_of(&releases), "clients:purse");
+}
+
+release! { spend, [], [Spend], #[call(was = "pay")] pub fn spend(cx: &Context, coins: Option<u32>) {} }
+release! { spend_gold, [], [Spend],
+    #[call(was = "pay")] pub fn spend(cx: &Context, coins: Option<u32>, gold: Option<u32>) {}
+}
+
+#[test]
+#[should_panic(expected = "the plan does not ask for clients:spend")]
+fn a_parameters_former_name_is_reused_only_with_consent_after_its_call_is_renamed() {
+    let releases = [
+        &gold::MODULE,
+        &coins::MODULE,
+        &only_coins::MODULE,
+        &spend::MODULE,
+        &spend_gold::MODULE,
+    ];
+    assert_asks(&plan_of(&releases), "clients:spend");
+}
+
+/// A service reads it over HTTP.
+#[test]
+#[should_panic(expected = "the plan does not ask for clients:safe")]
+fn a_private_tables_text_becomes_bytes_only_with_consent() {
+    let releases = [&as_text::MODULE, &as_bytes::MODULE];
+    assert_asks(&plan_of(&releases), "clients:safe");
 }

@@ -401,14 +401,174 @@ fn a_client_that_has_shipped_ahead_of_a_swap_is_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "it sends its item as the price")]
 fn an_older_client_stays_stopped_when_a_dropped_call_comes_back() {
     let mut rig = stocked(native(&id_first::MODULE));
     for module in [&gold_first::MODULE, &closed::MODULE, &gold_first::MODULE] {
         rig.publish(native(module)).unwrap();
     }
     let [_, can_buy, _] = usable(&id_first::MODULE.describe().schema, &rig);
-    assert!(!can_buy, "known issue: it sends its item as the price");
+    assert!(!can_buy, "it sends its item as the price");
 }
 
 release! { closed, [], [], }
+// Unlike `gold_first`, it leaves the wrappers in their Rust module.
+release! { only_swapped, [Shop], [Restock, Buy, Quote],
+    use super::id_first::{Gold, ItemId};
+    #[data] pub enum Stall { Offer(Gold, ItemId) }
+    #[table] pub struct Shop { #[key] pub id: u32, pub stall: Stall }
+    #[call(timer)] pub fn restock(cx: &Context, deal: (Gold, ItemId)) {}
+    #[call] pub fn buy(cx: &Context, deals: Vec<(Gold, ItemId)>) {}
+    #[call] pub fn quote(cx: &Context) -> Result<Option<[(Gold, ItemId); 2]>> { Ok(None) }
+}
+
+#[test]
+fn what_comes_back_after_a_drop_serves_its_own_order_and_asks_only_if_that_has_changed() {
+    let releases = [&id_first::MODULE, &only_swapped::MODULE, &closed::MODULE];
+    let clients = [0, 1].map(|at| releases[at].describe().schema);
+    for history in 0..3_usize.pow(5) {
+        let (mut rig, mut steps) = (Rig::new(native(releases[0])), vec![0]);
+        for next in (0..5).map(|step| history / 3_usize.pow(step) % 3) {
+            let last_order = *steps.iter().rfind(|&&it| it < 2).unwrap();
+            let plan = rig.publish(native(releases[next])).unwrap();
+            steps.push(next);
+            if next == 2 {
+                continue;
+            }
+            let asked = match next == last_order {
+                true => &[][..],
+                false => &["clients:buy", "clients:quote"],
+            };
+            assert_eq!(plan.consent_needed(), asked, "{steps:?}");
+            for at in (0..2).filter(|it| steps.contains(it)) {
+                assert_eq!(usable(&clients[at], &rig), [at == next; 3], "{steps:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_wrapper_that_is_renamed_while_its_call_is_dropped_stops_no_client() {
+    let mut rig = Rig::new(native(&id_first::MODULE));
+    rig.publish(native(&closed::MODULE)).unwrap();
+    let plan = rig.publish(native(&both_renamed::MODULE)).unwrap();
+    assert!(plan.consent_needed().is_empty(), "{plan}");
+    assert_eq!(usable(&id_first::MODULE.describe().schema, &rig), [true; 3]);
+}
+
+release! { board, [Board], [], #[table(public)] pub struct Board { #[key] pub id: u32, pub offer: (u16, u32) } }
+release! { swapped_board, [Board], [], #[table(public)] pub struct Board { #[key] pub id: u32, pub offer: (u32, u16) } }
+
+#[test]
+fn a_readable_table_comes_back_in_another_order_only_with_consent() {
+    let mut rig = Rig::new(native(&board::MODULE));
+    rig.publish(native(&closed::MODULE)).unwrap();
+    let rollback = rig.plan(&*native(&board::MODULE)).unwrap();
+    assert!(rollback.consent_needed().is_empty(), "{rollback}");
+    let swap = rig.plan(&*native(&swapped_board::MODULE)).unwrap();
+    assert_eq!(swap.consent_needed(), ["clients:board"]);
+}
+
+fn usable_after(own: &Module, releases: impl IntoIterator<Item = Box<dyn Logic>>) -> [bool; 3] {
+    let mut releases = releases.into_iter();
+    let mut rig = Rig::new(releases.next().unwrap());
+    for release in releases {
+        rig.publish(release).unwrap();
+    }
+    usable(&own.describe().schema, &rig)
+}
+
+fn assert_is_stopped(own: &Module, releases: impl IntoIterator<Item = Box<dyn Logic>>) {
+    let usable = usable_after(own, releases);
+    assert_eq!(
+        usable, [false; 3],
+        "known issue: it mixes up item and price"
+    );
+}
+
+/// With the price first, `widened` is the very module that must stop no client.
+#[test]
+#[should_panic(expected = "it mixes up item and price")]
+fn a_swap_of_plain_numbers_that_all_widen_stops_older_clients() {
+    let releases = [&short_first::MODULE, &widened::MODULE];
+    assert_is_stopped(releases[0], releases.map(native));
+}
+
+#[test]
+#[should_panic(expected = "it mixes up item and price")]
+fn a_swap_stops_a_client_whose_wrappers_were_never_published() {
+    let releases = [&id_first::MODULE, &gold_first::MODULE];
+    assert_is_stopped(&both_renamed::MODULE, releases.map(native));
+}
+
+#[test]
+#[should_panic(expected = "it mixes up item and price")]
+fn a_swap_with_a_rename_while_the_call_is_dropped_stops_older_clients() {
+    let releases = [
+        &id_first::MODULE,
+        &closed::MODULE,
+        &swapped_and_renamed::MODULE,
+    ];
+    assert_is_stopped(releases[0], releases.map(native));
+}
+
+#[test]
+#[should_panic(expected = "it mixes up item and price")]
+fn a_swap_in_the_first_module_that_names_wrappers_stops_older_clients() {
+    let [first, second] = [&id_first::MODULE, &gold_first::MODULE];
+    assert_is_stopped(first, [earlier(first), native(second)]);
+}
+
+#[test]
+#[should_panic(expected = "it mixes up item and price")]
+fn a_rollback_of_a_swap_in_the_first_module_that_names_wrappers_stops_newer_clients() {
+    let [first, second] = [&id_first::MODULE, &gold_first::MODULE];
+    assert_is_stopped(second, [earlier(first), native(second), earlier(first)]);
+}
+
+#[test]
+#[should_panic(expected = "a client of the running order is stopped")]
+fn a_module_that_names_no_wrappers_keeps_its_order_if_the_next_one_swaps() {
+    let [first, second] = [&id_first::MODULE, &gold_first::MODULE];
+    let releases = [
+        earlier(first),
+        native(second),
+        native(first),
+        earlier(first),
+    ];
+    assert_eq!(
+        usable_after(first, releases),
+        [true; 3],
+        "known issue: a client of the running order is stopped"
+    );
+}
+
+/// A save has a result's type and no marks, and a client converts from that type alone.
+#[test]
+#[should_panic(expected = "it reads the saved item as the price")]
+fn a_result_in_an_older_save_is_not_read_by_position_after_a_swap() {
+    let mut rig = Rig::new(native(&id_first::MODULE));
+    let saved = rig.world.schema().calls[2].value.clone();
+    rig.publish(native(&gold_first::MODULE)).unwrap();
+    let own = &gold_first::MODULE.describe().schema.calls[2].value;
+    let result = vec![1, 7, 50, 7, 50];
+    let read =
+        (Crossing::Reading(&[]).recode(&saved, own).ok()).map(|it| it.convert(&result).unwrap());
+    assert_ne!(
+        read,
+        Some(result),
+        "known issue: it reads the saved item as the price"
+    );
+}
+
+#[test]
+#[should_panic(expected = "its plain numbers have no mark")]
+fn a_swap_stops_a_client_whose_own_types_leave_out_the_wrappers() {
+    let mut rig = Rig::new(native(&id_first::MODULE));
+    let worlds = rig.publish(native(&gold_first::MODULE)).unwrap().schema;
+    let own = plain::MODULE.describe().schema.calls[1].signature();
+    let marks = Orders::Compiled.in_call("buy", &own);
+    assert!(
+        marks.iter().any(|it| worlds.calls[1].gone.contains(it)),
+        "known issue: its plain numbers have no mark"
+    );
+}
