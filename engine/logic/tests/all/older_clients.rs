@@ -547,6 +547,7 @@ release! { pay_much, [], [Pay], #[call] pub fn pay(cx: &Context, gold: u32) {} }
 fn a_dropped_parameters_name_is_reused_only_with_consent() {
     let plan = plan_of(&[&pay_little::MODULE, &tidied::MODULE, &pay_much::MODULE]);
     assert_eq!(plan.consent_needed(), ["clients:pay"]);
+    assert_mentions(&plan.to_string(), "`gold` of `pay`, which was dropped");
 }
 
 #[test]
