@@ -12,7 +12,7 @@ A model that ran new seeds of every range read these traces. A change to the cod
 | 5020000994, 7020005827, 7020010265, 8020013652 | [Reads of 128 bytes](standby-still-applies-its-log.md) or a window of 256, and no checkpoints. | Open, with a test that is expected to fail. |
 | 4020008182, 4020009890 | After read errors on all voters, the simulator repeated old messages, and running voters went back to the restart rule. They had lost their count of runs, so an old claim to a seat passed for a later one. One then died, and the others waited for it. | Open, since no real message outlives its connection. `voters_that_could_not_read_their_logs_ignore_the_messages_of_earlier_runs` is expected to fail. |
 | 9020003003, 9020014005 | The p99 in the second after a surge was 1.26 and 1.31 times that before it, and the limit is 1.25. In 58 other surges it was 0.68 to 1.06 times. | The check fails by chance, and is unchanged. Of 265 runs, the median ratio was 0.97 and the highest 1.22. With their surges left out those were 0.98 and 1.30. |
-| 4000000017, a fixed seed | Its timing moved, and its sole voter now commits without a pause. With a history of 512 bytes, commits overtook a snapshot for 2 s, and three queries were suspended. | Open, and expected to fail. Real nodes keep 32 MiB. |
+| 4000000017, a fixed seed | Its timing moved, and its sole voter now commits without a pause. With a history of 512 bytes, commits overtook a snapshot for 2 s, and three queries were suspended. | [Mended](steady-commits-starve-a-short-read.md), and a fixed seed again. |
 | 5031000707 | The operator's swap was refused, since another was under way. It then waited for a voter that had left. The world went on committing. | Open, in the simulator. |
 | 2031000226 | An HTTP request with 2 s for retries was answered with an error within 0.3 s, though no attempt had ended so. One of the two running voters had a wrong clock, and memory was limited. | Open. By reading, a 503 was not stored for want of memory, and time jumped past the deadline when a third clock came. The manual allows that, and the check does not. |
 

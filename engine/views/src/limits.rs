@@ -10,6 +10,9 @@ pub(crate) const KEPT_BYTES_MAX: usize = 3 * SNAPSHOT_BYTES_MAX;
 /// For the reads of administrators that cannot go in slices: edits, `EXPLAIN` and the engine's tables.
 pub(crate) const UNSLICED_WORK_MAX: usize = 4_000_000;
 const SLICES_PER_BRIEF_WORK: usize = 8;
+/// A read that begins again makes up for the work that it has lost in so many slices, of at most 5 ms.
+const SLICES_PER_LOST_WORK: usize = 16;
+const HURRIED_SLICE_WORK_MAX: usize = 100_000;
 
 /// Work is counted in rows: see [`TIME_PER_ROW`](crate::TIME_PER_ROW). No limit on work refuses anything.
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +78,13 @@ impl Limits {
     /// A slice ends with the step that passes this.
     pub(crate) fn slice_work(&self) -> usize {
         self.brief_work.div_ceil(SLICES_PER_BRIEF_WORK)
+    }
+
+    /// The same for a read that has `lost` so much work by outlasting the history. At its former pace,
+    /// a steady stream of commits would overtake every try at the same point.
+    pub(crate) fn slice_work_after(&self, lost: usize) -> usize {
+        let hurried = HURRIED_SLICE_WORK_MAX.min(lost / SLICES_PER_LOST_WORK);
+        self.slice_work().max(hurried)
     }
 
     /// What one search or one move may take in a step.

@@ -22,6 +22,8 @@ pub(crate) struct SlicedAnswer {
     lapses: Option<Lapses>,
     stage: Stage,
     work: usize,
+    /// Of that, in tries that outlasted the history.
+    lost_work: usize,
 }
 
 enum Stage {
@@ -49,6 +51,7 @@ impl SlicedAnswer {
             lapses: None,
             stage,
             work: 0,
+            lost_work: 0,
         }
     }
 
@@ -61,6 +64,7 @@ impl SlicedAnswer {
     }
 
     /// Takes steps until it has the rows, or `latest`'s budget, which must have no limit, has spent `work`.
+    /// It may spend more once it has begun again.
     pub fn advance(
         &mut self,
         latest: WorldAt,
@@ -71,9 +75,11 @@ impl SlicedAnswer {
             if !limits.allows_another_try(self.work) {
                 return Err(outlasted_history());
             }
+            self.lost_work = self.work;
             (self.offset, self.stage) = (latest.offset, Stage::Binding(Box::default()));
         }
         let lapses = (self.lapses.take()).unwrap_or_else(|| Lapses::new(self.principal.identity));
+        let work = work.max(limits.slice_work_after(self.lost_work));
         let mut rows = None;
         while rows.is_none() && latest.budget.spent() < work {
             rows = self.step(latest.at(self.offset).minding(&lapses), query, limits)?;

@@ -93,17 +93,10 @@ fn the_fixed_seeds_with_a_stand_in_keep_every_promise() {
 #[test]
 fn the_fixed_seeds_with_read_errors_keep_every_promise() {
     let must_happen = ["fault: read errors at one start"];
-    assert_kept(FIRST_READ_ERROR_SEED..OUTRUN_SEED, []);
-    assert_kept(OUTRUN_SEED + 1..FIRST_READ_ERROR_SEED + 200, must_happen);
-}
-
-const OUTRUN_SEED: u64 = FIRST_READ_ERROR_SEED + 17;
-
-/// Expected to fail, as docs/known-issues.md says. Once it passes, it belongs with the seeds above.
-#[test]
-#[should_panic(expected = "the query takes longer than the node keeps its history")]
-fn no_query_is_suspended_while_commits_outrun_a_tiny_history() {
-    assert_kept(OUTRUN_SEED..OUTRUN_SEED + 1, []);
+    assert_kept(
+        FIRST_READ_ERROR_SEED..FIRST_READ_ERROR_SEED + 200,
+        must_happen,
+    );
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub(crate) struct Slice<'a> {
     pub former_events: &'a FormerEvents,
     pub plans: &'a mut Plans,
     pub limits: &'a Limits,
+    /// It ends with the step that passes this.
+    pub work_max: usize,
 }
 
 /// What one commit does to a connection's cache.
@@ -76,7 +78,7 @@ enum Stage {
 
 impl Slice<'_> {
     pub fn is_over(&self) -> bool {
-        self.latest.budget.spent() >= self.limits.slice_work()
+        self.latest.budget.spent() >= self.work_max
     }
 }
 
@@ -292,6 +294,15 @@ impl CatchUp {
 
     /// Takes steps until it finds something, has reached the latest offset, or the slice is over.
     pub fn advance(&mut self, slice: &mut Slice) -> Result<Option<Found>, QueryError> {
+        self.advance_after(slice, 0)
+    }
+
+    /// The same for a read whose earlier tries have `lost` so much work. Its slices are longer.
+    pub fn advance_after(
+        &mut self,
+        slice: &mut Slice,
+        lost: usize,
+    ) -> Result<Option<Found>, QueryError> {
         if self.is_outlasted(slice.latest) {
             return Err(outlasted_history());
         }
@@ -301,6 +312,7 @@ impl CatchUp {
             former_events: slice.former_events,
             plans: slice.plans,
             limits: slice.limits,
+            work_max: slice.limits.slice_work_after(lost),
         };
         let mut found = None;
         while found.is_none() && !self.has_reached(slice.latest.offset) && !slice.is_over() {

@@ -5,7 +5,7 @@
 //! costs the same at any time.
 
 use super::behind::{Behind, Cache};
-use worldkeep_schema::Offset;
+use worldkeep_schema::{Offset, Principal};
 
 /// So many resumes may be unfinished. Each holds its transactions.
 const RESUMING_MAX: usize = 256;
@@ -58,11 +58,18 @@ impl Arrivals {
         resuming >= RESUMING_MAX || is_dear && Some(from) <= self.crowd_left_at
     }
 
-    /// Whether it resumes, and had better get a snapshot, since so many `others` resume too.
-    pub fn holds_up_others(&self, behind: &Behind, others: usize) -> bool {
+    /// Whether it resumes, and had better get a snapshot, since so many others are `resuming` too.
+    ///
+    /// A player's own connections are no crowd. They share her turns, and she could measure hidden writes with them.
+    pub fn holds_up_others<'a>(
+        &self,
+        behind: &Behind,
+        resuming: impl Iterator<Item = &'a Principal>,
+    ) -> bool {
+        let others = resuming.filter(|&&it| it.admin || it != behind.catch_up.principal);
         matches!(behind.cache, Cache::Resuming(_))
             && behind.awaited_work > SNAPSHOTS_PER_RESUME * self.snapshot
-            && behind.awaited_work * others > RESUMING_WORK_MAX
+            && behind.awaited_work * others.count() > RESUMING_WORK_MAX
     }
 
     /// Takes what a connection `awaited` before a slice, that slice's work, and the connection after it.

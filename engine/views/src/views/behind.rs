@@ -48,6 +48,8 @@ pub(super) struct Replacement {
     pub is_long: bool,
     /// On its rows, so far.
     pub work: usize,
+    /// Of that, in tries that outlasted the history.
+    pub lost_work: usize,
 }
 
 impl Cache {
@@ -97,6 +99,7 @@ impl Behind {
                 left_out: Vec::new(),
                 is_long: false,
                 work: 0,
+                lost_work: 0,
             }));
         }
         self.cache.replacement()

@@ -21,11 +21,11 @@ use crate::subscriber_set::{Eviction, SubscriberSet};
 use crate::{ConnectionId, DeltaSteps, Deltas, Limits};
 use behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX};
 use foldhash::fast::FixedState;
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use std::collections::VecDeque;
 use worldkeep_query::{Catalog, Table};
 use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
-use worldkeep_schema::{Offset, TableId};
+use worldkeep_schema::{Offset, Principal, TableId};
 use worldkeep_search::{Budget, History, UNLIMITED, WorldAt};
 use worldkeep_state::{Applied, Change, Published, World};
 
@@ -37,7 +37,7 @@ pub struct Views {
     subscriber_set: SubscriberSet,
     behind: HashMap<ConnectionId, Box<Behind>, FixedState>,
     /// Of those that are behind: the ones that resume, and the events that are kept for snapshots.
-    resuming: HashSet<ConnectionId>,
+    resuming: HashMap<ConnectionId, Principal, FixedState>,
     event_bytes: usize,
     arrivals: arrivals::Arrivals,
     holdings: holdings::Holdings,
@@ -107,7 +107,7 @@ impl Views {
             subscriber_set: SubscriberSet::new(limits),
             limits,
             behind: HashMap::default(),
-            resuming: HashSet::new(),
+            resuming: HashMap::default(),
             event_bytes: 0,
             arrivals: Default::default(),
             holdings: Default::default(),

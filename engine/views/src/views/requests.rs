@@ -82,6 +82,8 @@ pub(super) struct Change {
     /// Whether it has been tried at once, in vain.
     pub is_long: bool,
     pub work: usize,
+    /// Of that, in tries that outlasted the history.
+    pub lost_work: usize,
     /// Whether its client's later calls have not waited for it.
     pub is_overtaken: bool,
 }
@@ -94,6 +96,7 @@ impl Change {
             restores,
             is_long: false,
             work: 0,
+            lost_work: 0,
             is_overtaken: false,
         }
     }
@@ -201,6 +204,7 @@ impl Views {
                     former_events: &self.past.former_events,
                     plans: &mut self.plans,
                     limits: &self.limits,
+                    work_max: self.limits.slice_work(),
                 },
                 live: &mut self.subscriber_set,
                 deltas,
@@ -220,7 +224,9 @@ impl Views {
             is_done,
         );
         if let Some(behind) = &mut behind
-            && self.arrivals.holds_up_others(behind, self.resuming.len())
+            && self
+                .arrivals
+                .holds_up_others(behind, self.resuming.values())
         {
             behind.lose_cache_in_crowd(self.limits.brief_work);
         }
@@ -331,7 +337,7 @@ impl Views {
         let (connection, total_max) = (behind.catch_up.connection, self.limits.deltas_bytes_max);
         match &mut behind.cache {
             Cache::Kept => {}
-            Cache::Resuming(_) => _ = self.resuming.insert(connection),
+            Cache::Resuming(_) => _ = self.resuming.insert(connection, behind.catch_up.principal),
             Cache::Lost(replacement) => {
                 let bytes = replacement.events.ops.len();
                 // Once all together have their fill, only those with less than an equal part keep theirs.

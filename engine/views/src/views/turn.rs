@@ -164,7 +164,8 @@ impl Turn<'_> {
     fn read_change(&mut self, behind: &mut Behind) -> TurnFlow {
         self.allow(Need::Reading)?;
         let (catch_up, before) = (&mut behind.catch_up, self.slice.latest.budget.spent());
-        let (found, change) = (catch_up.advance(&mut self.slice), &mut self.changes[0]);
+        let change = &mut self.changes[0];
+        let found = catch_up.advance_after(&mut self.slice, change.lost_work);
         change.work += self.slice.latest.budget.spent() - before;
         match found {
             Ok(Some(Found::Rows(rows))) => {
@@ -178,6 +179,7 @@ impl Turn<'_> {
                 if catch_up.is_outlasted(self.slice.latest)
                     && self.slice.limits.allows_another_try(change.work) =>
             {
+                change.lost_work = change.work;
                 catch_up.abandon_change()
             }
             // Once those queries are suspended, the change has no row left to read.
@@ -294,13 +296,14 @@ impl Turn<'_> {
         self.allow(Need::Reading)?;
         let (replacement, catch_up) = (behind.cache.replacement(), &mut behind.catch_up);
         let before = self.slice.latest.budget.spent();
-        let found = catch_up.advance(&mut self.slice);
+        let found = catch_up.advance_after(&mut self.slice, replacement.lost_work);
         replacement.work += self.slice.latest.budget.spent() - before;
         let is_outlasted = catch_up.is_outlasted(self.slice.latest);
         match found {
             Ok(Some(Found::Rows(rows))) => self.send_snapshot(behind, rows),
             Ok(_) => {}
             Err(_) if is_outlasted && self.slice.limits.allows_another_try(replacement.work) => {
+                replacement.lost_work = replacement.work;
                 catch_up.rest()
             }
             Err(error) if !behind.may_suspend => return self.refuse(error),

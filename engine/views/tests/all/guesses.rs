@@ -1,7 +1,7 @@
 //! A right guess at a hidden value gets the same refusals and flags as a wrong one.
 
 use crate::row;
-use crate::stage::{Stage, connection, identity};
+use crate::stage::{SAME_PLAYER, Stage, connection, identity};
 use crate::tables::{Table, encode, numbers, schema, table};
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -411,4 +411,34 @@ fn a_snapshot_does_not_show_that_hidden_writes_have_filled_the_history() {
     });
     assert!(few);
     assert!(many, "hidden writes bring the snapshot");
+}
+
+/// Whether the first of 16 clients, whose numbers are so far `apart`, resumes past few and many hidden events.
+fn resumes_among_sixteen(apart: u32) -> [bool; 2] {
+    [1, 2000].map(|whispers| {
+        let whisper = table("whisper", &[("hearer", Type::Identity)]).events();
+        let mut stage = Stage::new(schema([whisper.rule("hearer = :viewer")]));
+        let has = Has::Cache(stage.world.offset());
+        for _ in 0..400 {
+            stage.commit(|it| (0..whispers).for_each(|_| it.put("whisper", row![identity(2)])));
+        }
+        let queries = [(QueryId(0), Query::new("SELECT * FROM whisper"))];
+        (0..16).for_each(|n| stage.arrive(1 + n * apart, &queries, (has, true)).unwrap());
+        stage.caches.entry(1).or_default();
+        matches!(stage.settle(1, |_| {})[..], [Update::Resumed(_)])
+    })
+}
+
+#[test]
+fn a_players_own_connections_do_not_show_how_many_events_were_hidden() {
+    assert_eq!(resumes_among_sixteen(SAME_PLAYER), [true, true]);
+}
+
+/// An open bug: see journal/bugs/own-crowd-counts-hidden-whispers.md.
+#[test]
+#[should_panic(expected = "hidden events bring the snapshot")]
+fn a_crowd_of_players_does_not_show_how_many_events_were_hidden() {
+    let [few, many] = resumes_among_sixteen(10);
+    assert!(few);
+    assert!(many, "hidden events bring the snapshot");
 }

@@ -2,12 +2,12 @@
 
 use crate::resumes::resume_after;
 use crate::row;
-use crate::stage::{Stage, connection};
+use crate::stage::{SLICE_WORK_MAX, Stage, connection};
 use crate::tables::{numbers, schema};
 use std::time::Duration;
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::Moment;
-use worldkeep_views::{Has, Limits, Update};
+use worldkeep_views::{Has, Limits, Update, time_of};
 
 const PLOTS: u32 = 50_000;
 const TICKS: usize = 5;
@@ -131,6 +131,59 @@ fn a_resume_that_must_pass_every_row_gives_way_to_a_snapshot_in_a_crowd() {
     let (work, updates) = resume_in_a_crowd("m.zone <= me.zone", 200);
     assert!(matches!(updates[..], [Update::Snapshot { .. }]));
     assert!(work < 100 * 500, "{work}");
+}
+
+#[test]
+fn the_search_for_missed_events_takes_a_second_at_most_in_short_slices() {
+    search_for_a_second("");
+}
+
+/// An open bug: see journal/bugs/snapshot-outlasts-the-limit-on-missed-events.md.
+#[test]
+#[should_panic(expected = "the snapshot came after 1.")]
+fn a_search_under_a_subquery_takes_a_second_at_most_too() {
+    search_for_a_second("AND NOT EXISTS (SELECT 1 FROM unit)");
+}
+
+fn search_for_a_second(condition: &str) {
+    let rule = |name| {
+        format!("EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND {name}.stealth <= me.x)")
+    };
+    let mut stage = Stage::new(schema([
+        numbers("shout", "stealth").events().rule(&rule("shout")),
+        numbers("unit", "id stealth").rule(&rule("unit")),
+        crate::rule_indexes::me(),
+    ]));
+    stage.put("me", row![crate::stage::identity(1), 1]);
+    let has = Has::UnfitCache(stage.world.offset());
+    stage.fill("shout", 600_000, |_| row![9]);
+    let text = |n| format!("SELECT * FROM shout WHERE stealth <> {n} {condition}");
+    let queries = Vec::from_iter((10..110).map(|n| (QueryId(n), Query::new(text(n)))));
+    stage.arrive(1, &queries, (has, true)).unwrap();
+    stage.caches.entry(1).or_default();
+    // The client waits for nothing but its own search, which leaves that most time.
+    let before = stage.views.work();
+    let updates = stage.settle(1, |stage| {
+        let waited = time_of(stage.views.work() - before);
+        stage.views.note_wait(connection(1), Moment(0), waited);
+    });
+    let (time, second) = (time_of(stage.views.work() - before), Duration::from_secs(1));
+    assert!(
+        (second..second + time_of(600_000)).contains(&time),
+        "the snapshot came after {time:?}"
+    );
+    assert!(
+        stage.longest_slice < SLICE_WORK_MAX,
+        "{} {condition}",
+        stage.longest_slice
+    );
+    assert!(matches!(
+        updates[..],
+        [Update::Snapshot {
+            has_all_events: false,
+            ..
+        }]
+    ));
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! A long read goes in slices at one offset, whatever is committed between them.
 
 use crate::row;
-use crate::stage::{ADMIN, SLICE_WORK_MAX, Stage, identity};
+use crate::stage::{ADMIN, SLICE_WORK_MAX, Stage, connection, identity};
 use crate::tables::{numbers, schema, table};
-use worldkeep_protocol::Query;
+use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::{Type, Value};
-use worldkeep_views::{Limits, Need, Update};
+use worldkeep_views::{Has, Limits, Need, Update};
 
 const ROWS: u32 = 60_000;
 
@@ -256,6 +256,62 @@ fn a_read_that_a_burst_of_commits_overtakes_begins_again() {
         stage.caches[&1].rows().len(),
         stage.ask(1, all).unwrap().len()
     );
+}
+
+/// Its history lasts for a few of the commits that come with it.
+fn with_short_history() -> (Stage, Query, impl FnMut(&mut Stage)) {
+    let limits = Limits {
+        brief_work: 400,
+        history_bytes_max: 512,
+        ..Limits::default()
+    };
+    let mut stage = Stage::limited(schema([numbers("unit", "id x")]), limits);
+    stage.fill("unit", 2000, |n| row![n, 0]);
+    let mut moves = 1u32..;
+    let commit = move |stage: &mut Stage| stage.put("unit", row![0, moves.next().unwrap()]);
+    (stage, Query::new("SELECT * FROM unit"), commit)
+}
+
+#[test]
+fn steady_commits_starve_no_short_one_off_query() {
+    let (mut stage, query, commit) = with_short_history();
+    assert_eq!(stage.rows_while(1, &query, commit).unwrap().count, 2000);
+}
+
+/// Commits go on until there is one.
+fn first_update(stage: &mut Stage, mut commit: impl FnMut(&mut Stage)) -> Update {
+    loop {
+        match stage.slice(1).0.into_iter().next() {
+            Some(update) => return update,
+            None => commit(stage),
+        }
+    }
+}
+
+#[test]
+fn steady_commits_starve_no_short_snapshot() {
+    let (mut stage, query, commit) = with_short_history();
+    let has = Has::UnfitCache(stage.world.offset());
+    stage
+        .arrive(1, &[(QueryId(0), query)], (has, true))
+        .unwrap();
+    let Update::Snapshot { left_out, .. } = first_update(&mut stage, commit) else {
+        panic!("no snapshot");
+    };
+    assert_eq!(left_out, []);
+}
+
+#[test]
+fn steady_commits_starve_no_short_change_of_queries() {
+    let (mut stage, query, mut commit) = with_short_history();
+    stage.connect(1, &[]);
+    let commit_until_answered = |stage: &mut Stage| {
+        if !stage.views.has_queries(connection(1)) {
+            commit(stage);
+        }
+    };
+    stage.set_while(1, 0, query, commit_until_answered).unwrap();
+    assert_eq!(stage.caches[&1].rows().len(), 2000);
 }
 
 #[test]
