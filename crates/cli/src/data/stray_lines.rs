@@ -75,6 +75,9 @@ fn repeats(cells: &[Cell<'_>], header: &Header<'_>) -> bool {
     // An export has the mark, and rows of any kind.
     let may_have_others = has_mark || !header.has_byte_order_mark;
     let (count, mut seen, mut others) = (names(cells).count(), Vec::new(), 0);
+    if !may_have_others && count != names(headings).count() {
+        return false;
+    }
     for name in names(cells).map(|it| letters(it.0)) {
         match columns.contains(&name) && !seen.contains(&name) {
             true => seen.push(name),

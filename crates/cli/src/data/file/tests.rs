@@ -433,7 +433,7 @@ fn texts_that_resemble_stray_lines_can_be_imported() {
         (one, "word\n\"---\"\n\"word\"\n\"(1 row)\"\n", None),
         (
             &["word", "text", "note"],
-            "\u{feff}word,text,note\na,text,note\nb,c,d\ne,f,g\n",
+            "\u{feff}word,text,note\na,text,note\ntext,Note,\ne,f,g\n",
             None,
         ),
         (one, "word\n:-\n---\nWord\n", None),
