@@ -23,3 +23,6 @@ gave the room back. That script's control relied on this, so it now hands over f
 - A build's scratch memory can fill the world. Admitting builds only to 63/64 of the limit refused a map that had worked before an upgrade. Capping the recorded
   room instead let a table grow into a map's memory. Both shut all players out, and went with the undone mends.
 - Data that shrinks keeps its room. In a used instance, the host cannot tell a build that needs less from one that reuses freed memory.
+
+**Not reproduced.** By reasoning, capacity that a build takes of freed memory and never writes gets no room. A unit test showed that with the measuring that was undone.
+Two scripts on the final program did not.

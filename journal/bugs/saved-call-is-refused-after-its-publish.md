@@ -9,3 +9,6 @@ Found by a model that tested a studio's releases.
 **Fix.** In every SDK, such a call goes to a later version whose results have the same bytes, or else [to one with its own types](updated-client-reads-a-bonus-of-zero.md).
 
 **Tests.** `a_call_that_was_saved_before_the_schema_came_has_its_whole_result_in_any_process`, and its likes in TypeScript and C#.
+
+**Still open.** A restored call with both a new argument and a new field in its result is still refused, as a model that tested the fix found.
+Moving such calls was built and undone, since it let a shipped twin buy twice. `tests/known-issues/studio/restored-purchase-is-refused-after-its-publish` is expected to fail.

@@ -13,7 +13,7 @@ Its save cannot be rewritten, so the request has one bit of its mark flipped. Th
 A model that tested the first version of this found three faults. It moved restored calls too, so a twin of a7d56ffb took a committed call for one that had not run. It moved calls to a version with a grown enum, which
 their own types could not read. And it tried only the current version.
 
-**Cost.** While a client is ahead of the world in a call's result, `flush` leaves that call for the next poll, and with `frameBudgetMs` it waits for the backlog. If a client is downgraded to an SDK of a7d56ffb while a moved call is in its save, it reports that ID as taken.
+**Cost.** While a client is ahead of the world in a call's result, `flush` leaves that call for the next poll, and with `frameBudgetMs` it waits for the backlog.
 
 **Still open.** A call that is sent before the new schema arrives, and runs after the publish, still gets the default. So does one that was saved by then, and is sent after a restart or finds no version with its own types. No SDK can mend the first, since the world never sends the field.
 An outcome would have to name its version, which changes the protocol and what the world keeps. That was not built. `a_call_that_crosses_the_new_schema_on_its_way_has_its_whole_result` is expected to fail.
