@@ -26,24 +26,6 @@ if (!saved) {
   fs.writeFileSync(given.file, client.save());
   finish("saved");
 }
-"""CSHARP = """
-using System; using System.IO; using Worldkeep; using Bindings;
-static class Program { static void Main(string[] a) {
-    var saved = File.Exists(a[2]) ? File.ReadAllBytes(a[2]) : null;
-    var client = new Client(new ClientOptions { Nodes = new[] { a[0] }, Token = a[1], Tables = Tables.All, Saved = saved, ManualAcknowledge = true });
-    if (saved == null) {
-        client.Wait(client.Subscribe("SELECT * FROM sale"), TimeSpan.FromSeconds(20));
-        client.Call(Calls.Buy, new Buy { Item = uint.Parse(a[3]), Count = uint.Parse(a[4]) }, label: 1);
-        File.WriteAllBytes(a[2], client.Save());
-        Environment.Exit(0);
-    }
-    client.Finished += outcome => {
-        var it = outcome.As(Calls.Buy);
-        Console.WriteLine(it.Kind == OutcomeKind.Committed ? $"count {it.Value.Count} gems {it.Value.Gems}" : $"{it.Kind} {outcome}");
-        Environment.Exit(0);
-    };
-    client.PollUntil(() => false, TimeSpan.FromSeconds(20));
-} }
 """
 LANGUAGES = ["typescript", "rust", "csharp"]
 
