@@ -18,6 +18,9 @@ with another type or default, the plan needs `clients:` consent. Such a column h
 
 **Still open.** That case, and for the same reason a dropped table's or call's name. After consent, the stopped clients take the new field for theirs.
 
+A model that tested the fix found two more ways. A rename onto the dropped name asked nothing, and now does (`a_rename_takes_a_dropped_name_only_with_consent`).
+And a nested name is forgotten once what held it is renamed, which stays open with an expected failure. The world keeps only a hash of its path, which no rename can carry.
+
 **Cost.** A counter or two for each field that is dropped or retyped. Undoing a drop asks if the column gains a default on the way, or gets a type
 that it had only while a7d56ffb ran the world.
 

@@ -17,3 +17,6 @@ if a parameter's call has been renamed since, or if a [dropped name](dropped-col
 **Cost.** The plan may ask needlessly when another struct at the same depth gains the name.
 
 **Test.** Those named `former_name_is_reused_only_with_consent_after_its_was_is_gone` in `engine/logic/tests/all/older_clients.rs`, and an expected failure after them.
+
+**A regression that stays.** A model that tested the fix renamed a field, undid that, and dropped it. Undoing the drop then asked for consent, since the world never forgets a former name.
+That only costs a question, so the fix was kept. `undoing_a_drop_asks_nothing_after_a_rename_that_was_undone` is expected to fail.

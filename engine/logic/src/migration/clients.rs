@@ -475,7 +475,8 @@ fn ask_about_dropped_names(
             plan.to_remember.insert(dropped(&level.path, &old.name));
         }
     }
-    for new @ Field { name, .. } in level.added() {
+    let renamed = (level.kept()).filter_map(|(old, new)| (old.name != new.name).then_some(new));
+    for new @ Field { name, .. } in level.added().into_iter().chain(renamed) {
         if dropped(&level.old_path, name).is_remembered(world)
             && !declared(new).is_remembered(world)
         {

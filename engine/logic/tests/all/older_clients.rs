@@ -550,6 +550,55 @@ fn a_dropped_parameters_name_is_reused_only_with_consent() {
     assert_mentions(&plan.to_string(), "`gold` of `pay`, which was dropped");
 }
 
+release! { pay_gems, [], [Pay], #[call] pub fn pay(cx: &Context, gems: u32) {} }
+release! { pay_renamed, [], [Pay], #[call] pub fn pay(cx: &Context, #[was("gems")] gold: u32) {} }
+
+#[test]
+fn a_rename_takes_a_dropped_name_only_with_consent() {
+    let releases = [&pay_little::MODULE, &pay_gems::MODULE, &pay_renamed::MODULE];
+    assert_eq!(plan_of(&releases).consent_needed(), ["clients:pay"]);
+    assert!(plan_of(&releases[1..]).consent_needed().is_empty());
+}
+
+macro_rules! fees {
+    ($name:ident, $(#[$mark:meta])? $parameter:ident, $($gold:ty)?) => {
+        release! { $name, [], [Pay],
+            #[data] pub struct Fee { pub id: u32, $(pub gold: $gold)? }
+            #[call] pub fn pay(cx: &Context, $(#[$mark])? $parameter: Fee) {}
+        }
+    };
+}
+
+fees!(fee_in_gold, fee, u16);
+fees!(fee_without_gold, fee,);
+fees!(
+    cost_without_gold,
+    #[was("fee")]
+    cost,
+);
+fees!(
+    cost_in_gold,
+    #[was("fee")]
+    cost,
+    u32
+);
+
+#[test]
+#[should_panic(expected = "known issue: the plan does not ask")]
+fn a_dropped_name_is_remembered_through_a_rename_of_what_held_it() {
+    let [first, second, last] = [
+        &fee_in_gold::MODULE,
+        &fee_without_gold::MODULE,
+        &cost_in_gold::MODULE,
+    ];
+    let asks = |plan: Plan| plan.to_string().contains("which was dropped");
+    assert!(asks(plan_of(&[first, second, last])));
+    assert!(
+        asks(plan_of(&[first, second, &cost_without_gold::MODULE, last])),
+        "known issue: the plan does not ask"
+    );
+}
+
 #[test]
 fn neither_a_rollback_of_a_drop_nor_the_name_in_another_place_counts_as_reuse() {
     let [little, much] = [&pay_little::MODULE, &pay_much::MODULE];
@@ -579,6 +628,21 @@ fn a_dropped_columns_name_is_reused_with_its_type_and_default_only_with_consent(
         !plan.consent_needed().is_empty(),
         "known issue: stopped clients read the new `gold`"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue: it asks")]
+fn undoing_a_drop_asks_nothing_after_a_rename_that_was_undone() {
+    let (first, dropped) = (&gold::MODULE, &no_gold::MODULE);
+    let plan = plan_of(&[
+        first,
+        &coins::MODULE,
+        &gold_again::MODULE,
+        first,
+        dropped,
+        first,
+    ]);
+    assert!(plan.consent_needed().is_empty(), "known issue: it asks");
 }
 
 fn assert_asks(plan: &Plan, consent: &str) {
