@@ -159,6 +159,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Planted bugs](planted-bugs.md)
 - [Checking the promises from outside](outside-check.md)
 - [The last check of 0.2.0's promises](last-check.md)
+- [The last check of the mends since 0.2.0](last-check-of-the-mends.md)
 - [Auditing every client, with bots that stay cheap](emberfall-audit-and-bots.md)
 - [The manual against the code](manual-against-the-code.md)
 - [What we assume of libraries and the kernel](what-we-rely-on.md)

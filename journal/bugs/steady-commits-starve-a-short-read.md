@@ -10,6 +10,8 @@ until their sum passed for a long query. The fault was old. A new message before
 **Fix.** The slices of a snapshot, a change of queries or a one-off query grow with the work that its tries have lost: to a sixteenth of that, and at most 100,000 rows. The seed and its checks are unchanged. It had briefly been marked as expected to fail, which was no mend.
 
 **Cost.** Commits may wait 5 ms for a slice of such a read, in place of 0.125 ms. Reads that the history has not overtaken are as before.
+Under nonstop commits of 1.8 MB, which no long read outran before or after, a model that tested it saw another player's median call go from 8 or 9 ms to between 14 and 20,
+and commits fall by 18 to 40% (three pairs of runs, on a shared machine).
 
 **What remains.** Catching up after the snapshot is no faster. With so short a history, a client may get many snapshots before it is live again.
 
