@@ -20,16 +20,20 @@ never looked at it. The plain text was axum's own rejection of the path.
 Paths that take no query now share one layer that refuses it, and commands that take no body refuse a field in one: `purge` and `restart`
 had ignored `{"dry_run": true}` too. `/health`, `/ready`, `/metrics` and the console still take any query, since monitors add their own.
 
-**What no node can know.** A program of the user's own may still send `publish?dry_run=true` or `found?held=true`, without the header. Once a
-proxy has dropped the query, that is byte for byte the request that the manual gives for a real publish or founding. So whatever a node does
-with the one, it does with the other:
+**What that left.** A program of the user's own could still send `publish?dry_run=true` or `found?held=true`, without the header. Once a
+proxy had dropped the query, that was byte for byte the documented request for a real publish or founding. We called that impossible to mend,
+but the argument assumed that the bare request must keep working. Going through all paths found a third case: a batch for `import` or
+`replace` that lost its `request_id` ran again when it was repeated.
 
-| Option | Verdict |
+| Option, each only reasoned about but the last | Verdict |
 | --- | --- |
-| Refuse a bare publish, or one that bears a proxy's headers | It breaks the documented request, and nginx adds no such header by default. |
 | Refuse `?dry_run=true` | It breaks those who have no such proxy, and never reaches those who have. |
 | Read `X-Original-URI` and its like | Only a proxy that was set up with this in mind sends them. |
+| Refuse only a request that has no query at all | Some proxies pass on a list of options, so `allow_data_loss` could arrive without `dry_run`. |
+| Give the real acts new paths | It is safe, but nodes of 0.3.0 answer 404, so no program could serve both releases during an upgrade. |
+| Give `dry_run`, `held` and `request_id` no default | Chosen. Older nodes take the same requests, so a program can be changed ahead of the upgrade. |
 
-Both forms therefore work as before, and the manual steers programs to the paths. The `worldkeep` command uses only those.
+The cost is that a bare `POST publish` or `POST found` is refused, and so is a real publish through a proxy that drops both the query and the header.
+The other options of a URL are safe to lose: without consent a publish is refused, and the rest only shape an answer.
 
 **Tests.** `crates/cli/tests/all/url_options.rs`.

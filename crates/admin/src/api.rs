@@ -208,7 +208,8 @@ impl Api {
             None => "publish".to_owned(),
         };
         let path = format!(
-            "/v1/admin/{action}?allow_data_loss={}",
+            "/v1/admin/{action}?dry_run={}&allow_data_loss={}",
+            options.dry_run,
             options.consent.join(",")
         );
         let patient = self.with_timeout(PUBLISH_PATIENCE + self.timeout);

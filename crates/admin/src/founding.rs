@@ -63,7 +63,7 @@ impl Fleet {
             let path = if held {
                 "/v1/admin/found/held"
             } else {
-                "/v1/admin/found"
+                "/v1/admin/found?held=false"
             };
             let uploaded = receiver.upload::<Value>(path, &mut upload, total);
             answer.send(uploaded.and_then(|answer| receiver.check_proof(answer, "world")))

@@ -112,7 +112,10 @@ impl LocalCluster {
             |statuses| statuses.len() >= voter_count,
         )?;
         if cluster.options.found {
-            match cluster.admin(0).post_bytes::<Value>("/v1/admin/found", &[]) {
+            match cluster
+                .admin(0)
+                .post_bytes::<Value>("/v1/admin/found?held=false", &[])
+            {
                 Err(ApiError::Refused { code, .. }) if code == "already_founded" => {}
                 answer => _ = answer?,
             }

@@ -306,7 +306,11 @@ fn the_writer_trusts_no_byte_of_an_edit() {
             compared: vec![2, 999],
             ..Edit::of(shape.clone())
         };
-        admin.post_bytes::<Value>("/v1/admin/import", &edit.to_bytes())
+        let id = crate::http::open_stream(&admin)(1);
+        admin.post_bytes::<Value>(
+            &format!("/v1/admin/import?request_id={id}"),
+            &edit.to_bytes(),
+        )
     };
     let item = |id: u64, worth: i64| (id, Identity([1; 16]), worth).to_bytes();
     let update = |old, new| RowEdit::Update { old, new };

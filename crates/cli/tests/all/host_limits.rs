@@ -440,7 +440,9 @@ fn a_restore_onto_a_voter_that_is_too_small_is_refused() {
     restored
         .image
         .for_each(|chunk| write_bytes(&mut image, &chunk));
-    let founded: Result<_, ApiError> = cluster.admin(2).post_bytes("/v1/admin/found", &image);
+    let founded: Result<_, ApiError> = cluster
+        .admin(2)
+        .post_bytes("/v1/admin/found?held=false", &image);
     assert_eq!(refusal(founded), (413, "too_large".to_owned()));
     cluster.check_running().unwrap();
     assert_eq!(cluster.admin(2).status().unwrap().world, None);

@@ -220,11 +220,11 @@ fn every_bad_request_gets_a_reason() {
     }
     let admin = world.cluster.admin(0);
     assert_eq!(
-        refusal(admin.post_bytes("/v1/admin/publish", b"not wasm")),
+        refusal(admin.post_bytes("/v1/admin/publish?dry_run=false", b"not wasm")),
         (400, "bad_module".into())
     );
     assert_eq!(
-        refusal(admin.post_bytes("/v1/admin/found", b"")),
+        refusal(admin.post_bytes("/v1/admin/found?held=false", b"")),
         (409, "already_founded".into())
     );
     let windows = ann.post_bytes::<Value>(
@@ -239,7 +239,7 @@ fn a_bad_image_founds_nothing() {
     let world = World::without_module(options().unfounded());
     let admin = world.cluster.admin(0);
     assert_eq!(
-        refusal(admin.post_bytes("/v1/admin/found", b"\x03abc")),
+        refusal(admin.post_bytes("/v1/admin/found?held=false", b"\x03abc")),
         (400, "bad_image".into())
     );
     assert_eq!(

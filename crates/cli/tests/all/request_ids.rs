@@ -14,7 +14,7 @@ fn cancel(api: &Api, id: &str) -> Result<Value, ApiError> {
 }
 
 /// A batch that opens a till.
-fn batch(admin: &Api, dry_run: bool) -> Vec<u8> {
+pub fn batch(admin: &Api, dry_run: bool) -> Vec<u8> {
     let schema = Schema::from_bytes(&admin.get_bytes("/v1/schema?binary=true").unwrap()).unwrap();
     let edit = Edit {
         rows: vec![RowEdit::Insert(("stall".to_owned(), 7u64).to_bytes())],

@@ -1,10 +1,9 @@
 //! An option is obeyed or refused, wherever it is put and whatever a proxy drops.
 
-use std::io::{BufRead, BufReader, Write};
-use std::net::TcpStream;
-
 use serde_json::{Value, json};
 use worldkeep_admin::{Api, Fleet, Founding, PublishOptions};
+use worldkeep_protocol::Replacement;
+use worldkeep_schema::Codec;
 
 use crate::meddler;
 use crate::world::{SHOP, World, eventually, options, refusal};
@@ -43,23 +42,40 @@ fn a_dry_run_and_a_hold_need_neither_the_query_nor_a_header() {
     assert_eq!(schema["calls"], json!([]));
 }
 
+/// The other paths that change something take no query at all, as the last test shows.
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_dry_run_that_only_the_query_asks_for_publishes_nothing() {
-    let world = World::without_module(options().voters(1));
-    let proxy = behind_proxy(&world, "no header");
-    let mut socket = TcpStream::connect(proxy.url().trim_start_matches("http://")).unwrap();
-    let head = format!(
-        "POST /v1/admin/publish?dry_run=true HTTP/1.1\r\nhost: localhost\r\n\
-         authorization: Bearer {}\r\ncontent-length: {}\r\n\r\n",
-        world.cluster.admin_token(),
-        SHOP.len()
-    );
-    (socket.write_all(&[head.as_bytes(), &SHOP].concat())).unwrap();
-    let status = BufReader::new(socket).lines().next().unwrap().unwrap();
-    assert_eq!(status, "HTTP/1.1 200 OK");
+fn a_change_that_has_lost_its_query_is_refused() {
+    let mut world = World::without_module(options().unfounded());
+    let (admin, proxy) = (world.cluster.admin(0), behind_proxy(&world, "worldkeep-"));
+    eventually("the voter", || proxy.status().ok());
+    let is_refused = |path: &str, body: &[u8]| {
+        let answer = proxy.post_bytes(&format!("/v1/admin/{path}"), body);
+        assert_eq!(refusal(answer), (400, "bad_request".into()), "{path}");
+    };
+    is_refused("found?held=true", &[]);
+    assert!(world.run(&["found"]).starts_with("founded world"));
+    world.cluster.wait_until_serving().unwrap();
+
+    is_refused("publish?dry_run=true", &SHOP);
+    is_refused("publish/after/0?dry_run=true", &SHOP);
+    // Some proxies pass on only the options that they were told of.
+    let answer = admin.post_bytes("/v1/admin/publish?allow_data_loss=till", &SHOP);
+    assert_eq!(refusal(answer).0, 400);
     let schema: Value = proxy.get("/v1/schema").unwrap();
-    assert_eq!(schema["calls"], json!([]), "known issue: it is live");
+    assert_eq!(schema["calls"], json!([]));
+
+    let with_header = behind_proxy(&world, "cookie");
+    with_header.publish(&SHOP, Default::default()).unwrap();
+    let id = crate::http::open_stream(&admin)(1);
+    let batch = crate::request_ids::batch(&admin, false);
+    is_refused(&format!("import?request_id={id}"), &batch);
+    let replacement = Replacement {
+        tables: Vec::new(),
+        by: String::new(),
+        dry_run: false,
+    };
+    is_refused(&format!("replace?request_id={id}"), &replacement.to_bytes());
+    assert_eq!(world.sales(0, "stall"), 0);
 }
 
 #[test]
@@ -99,6 +115,16 @@ fn an_option_in_the_wrong_place_and_a_path_that_is_no_text_are_refused() {
     ] {
         let answer = admin.post(&format!("/v1/{path}"), body);
         assert_eq!(refusal(answer), (400, "bad_request".into()), "{path}");
+    }
+    let paths = "edit found/held open purge retry-timer cancel-timer drain restart restart/claim \
+                 go-on-without accept-loss hand-over replace-voter remove-voter";
+    for path in paths.split(' ') {
+        let answer = admin.post::<Value>(&format!("/v1/admin/{path}?dry_run=true"), &json!({}));
+        let error = answer.unwrap_err().to_string();
+        assert!(
+            error.contains("takes no `?dry_run=true`"),
+            "{path}: {error}"
+        );
     }
     assert_eq!(world.sales(0, "stall"), 0);
 }

@@ -12,7 +12,7 @@ use worldkeep_schema::{Codec, Outcome, Refusal};
 
 use super::calls::refusal_error;
 use super::error::{Answer, Json};
-use super::extract::{Admin, Empty, JsonBody, Observer, Options, PathSegment};
+use super::extract::{Admin, Empty, JsonBody, Observer, Options, PathSegment, required};
 use super::requests::unknown_until_cancelled;
 use super::{Gateway, HttpError, Shared};
 use crate::clock;
@@ -64,7 +64,7 @@ pub(super) async fn logs(
 pub(super) struct PublishOptions {
     /// Names, with commas between them.
     allow_data_loss: String,
-    dry_run: bool,
+    dry_run: Option<bool>,
 }
 
 /// A dry run has a path of its own, since a proxy may drop a URL's options.
@@ -74,7 +74,9 @@ pub(super) async fn try_publish(
     Options(mut options): Options<PublishOptions>,
     body: Body,
 ) -> Answer {
-    options.dry_run = true;
+    if options.dry_run.replace(true) == Some(false) {
+        return Err(HttpError::bad_request("this path only makes dry runs"));
+    }
     publish(gateway, admin, Options(options), body).await
 }
 
@@ -111,10 +113,11 @@ async fn send_publish(
         it.world()?.memory_limit()
     });
     let (module, _room) = gateway.uploads.read(body, limit.await).await?;
+    let dry_run = required(options.dry_run, "`?dry_run=false` or `?dry_run=true`")?;
     let names = options.allow_data_loss.split_terminator(',');
     let action = Action::Publish(Publish {
         module,
-        dry_run: options.dry_run,
+        dry_run,
         consent: names.map(String::from).collect(),
         only_after: after,
     });

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::calls::refusal_error;
 use super::error::{Answer, Json};
-use super::extract::{Admin, JsonBody, Options, read_body};
+use super::extract::{Admin, JsonBody, Options, read_body, required};
 use super::queries::bind;
 use super::requests::{
     RequestKind, as_outcome, parse_request_id, unknown, unknown_until_cancelled,
@@ -176,14 +176,24 @@ pub(super) struct ImportOptions {
     request_id: Option<String>,
 }
 
+impl ImportOptions {
+    /// A batch that had lost its ID would run again when it is repeated.
+    fn id(&self, dry_run: bool) -> Result<Option<RequestId>, HttpError> {
+        match self.request_id.as_deref() {
+            None if dry_run => Ok(None),
+            id => parse_request_id(required(id, "`?request_id=ID`")?).map(Some),
+        }
+    }
+}
+
 pub(super) async fn import(
     State(gateway): Shared,
     Admin(caller): Admin,
     Options(options): Options<ImportOptions>,
     body: Body,
 ) -> Answer {
-    let id = (options.request_id.as_deref().map(parse_request_id)).transpose()?;
     let mut edit: Edit = read_encoded(body, Edit::BYTES_MAX).await?;
+    let id = options.id(edit.dry_run)?;
     edit.by = caller.subject.clone();
     let batch = Batch {
         mark: mark_of(&edit.to_bytes()),
@@ -199,8 +209,8 @@ pub(super) async fn replace(
     Options(options): Options<ImportOptions>,
     body: Body,
 ) -> Answer {
-    let id = (options.request_id.as_deref().map(parse_request_id)).transpose()?;
     let mut tables: Replacement = read_encoded(body, Replacement::BYTES_MAX).await?;
+    let id = options.id(tables.dry_run)?;
     tables.by = caller.subject.clone();
     let batch = Batch {
         mark: mark_of(&tables.to_bytes()),

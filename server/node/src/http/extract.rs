@@ -192,6 +192,15 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Options<T> {
     }
 }
 
+/// An option that decides what a request changes has no default, since a proxy may have dropped it.
+pub(super) fn required<T>(option: Option<T>, forms: &str) -> Result<T, HttpError> {
+    option.ok_or_else(|| {
+        HttpError::bad_request(format!(
+            "this request needs {forms} in its URL; if a proxy drops that, repeat it in the header `{QUERY_HEADER}`"
+        ))
+    })
+}
+
 /// For the paths that take no [`Options`].
 pub(super) async fn refuse_options(request: Request, next: Next) -> Result<Response, HttpError> {
     let uri = uri_as_sent(request.uri(), request.headers())?;

@@ -14,7 +14,7 @@ use worldkeep_schema::{Reader, WorldId};
 use worldkeep_state::{ImageError, ImageLoader, Input};
 
 use super::error::{Answer, Json};
-use super::extract::{Admin, Empty, JsonBody, Options, next_part};
+use super::extract::{Admin, Empty, JsonBody, Options, next_part, required};
 use super::{HttpError, Shared};
 use crate::memory::BUDGET;
 
@@ -30,12 +30,18 @@ const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct FoundOptions {
-    held: bool,
+    held: Option<bool>,
 }
 
 /// It has a path of its own, since a proxy may drop a URL's options.
 pub(super) async fn found_held(gateway: Shared, admin: Admin, body: Body) -> Answer {
-    found(gateway, admin, Options(FoundOptions { held: true }), body).await
+    found(
+        gateway,
+        admin,
+        Options(FoundOptions { held: Some(true) }),
+        body,
+    )
+    .await
 }
 
 /// The body is empty for an empty world, or an image's chunks, each behind its length.
@@ -45,6 +51,7 @@ pub(super) async fn found(
     Options(FoundOptions { held }): Options<FoundOptions>,
     body: Body,
 ) -> Answer {
+    let held = required(held, "`?held=false` or `?held=true`")?;
     let status = gateway.node.replica_status().await;
     // A node that holds a world has no room for another. It refuses below.
     let can_found = status.world.is_none() && status.role.is_voter();

@@ -89,7 +89,9 @@ pub fn errors(target: &Target) -> Result<()> {
         "unauthenticated",
     )?;
     expect(
-        target.admin().post(node, "/v1/admin/found", "")?,
+        target
+            .admin()
+            .post(node, "/v1/admin/found?held=false", "")?,
         409,
         "code",
         "already_founded",
