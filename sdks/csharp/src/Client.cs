@@ -127,7 +127,7 @@ namespace Worldkeep
         /// <summary>By id, with the reason. Each is tried again until it can be served, or is dropped or replaced.</summary>
         public IReadOnlyDictionary<uint, QueryException> SuspendedQueries => session.Subscriptions.Suspended;
 
-        public int PendingCalls => session.Requests.Count;
+        public int PendingCalls => session.Requests.Pending.Count;
 
         /// <summary>
         /// Sends what is waiting, and applies whole transactions until the budget is spent. It never waits, and always takes one
@@ -249,7 +249,7 @@ namespace Worldkeep
         public Predicted Predicted()
         {
             var rows = new Predicted(Cache);
-            session.Requests.Predict(rows);
+            session.Requests.Pending.Predict(rows);
             return rows;
         }
 
@@ -297,7 +297,7 @@ namespace Worldkeep
         /// <summary>
         /// With <see cref="ClientOptions.ManualAcknowledge"/>, lets the world forget the outcomes that the game has had.
         /// </summary>
-        public void Acknowledge() => session.Requests.Acknowledge();
+        public void Acknowledge() => session.Requests.Kept.Acknowledge();
 
         /// <summary>
         /// Drops the connection without warning, and makes a new one. It also starts a stopped client again. After a
@@ -381,7 +381,7 @@ namespace Worldkeep
 
         internal void RaiseFinished(Outcome outcome)
         {
-            if (Finished != null) session.Requests.HandOver();
+            if (Finished != null) session.Requests.Kept.HandOver();
             session.Callbacks.Raise(Finished, outcome);
         }
 

@@ -3,15 +3,16 @@
 import { Reader } from "./binary.js";
 import { Binding, type Row } from "./binding.js";
 import { type Cache, RowCache } from "./cache.js";
+import { Calls } from "./calls/calls.js";
+import { OTHER_TYPES } from "./calls/catalog.js";
 import {
   type CallOptions,
-  Calls,
   decodeOutcome,
   type PendingCall,
   PUBLISH,
   type Work,
-} from "./calls.js";
-import { OTHER_TYPES } from "./catalog.js";
+} from "./calls/request.js";
+import { readSave } from "./calls/saved.js";
 import { ServerClock } from "./clock.js";
 import { counter, encode } from "./codec.js";
 import { openBrowserSocket } from "./datagram/socket.js";
@@ -25,7 +26,6 @@ import { Predicted } from "./predicted.js";
 import * as wire from "./protocol.js";
 import { type Query, toWire } from "./query.js";
 import { isBytes } from "./realms.js";
-import { readSave } from "./saved.js";
 import { Session, type Status } from "./session.js";
 import type { Socket } from "./socket.js";
 import { type Answer, checkSize, Questions, Subscriptions } from "./subscriptions.js";
@@ -192,7 +192,7 @@ export class Client {
 
   /** Calls that have no outcome yet. */
   get pendingCalls(): number {
-    return this.state.calls.length;
+    return this.state.calls.pending.length;
   }
 
   /** Returns a function that removes the listener. */
@@ -322,7 +322,7 @@ export class Client {
    */
   predicted(): Predicted {
     const rows = new Predicted(this.state.cache);
-    for (const prediction of this.state.calls.predictions) prediction(rows);
+    for (const prediction of this.state.calls.pending.predictions) prediction(rows);
     return rows;
   }
 
@@ -364,7 +364,7 @@ export class Client {
 
   /** With `manualAcknowledge`, lets the world forget the outcomes that the program has had. */
   acknowledge(): void {
-    this.state.calls.acknowledge();
+    this.state.calls.kept.acknowledge();
     this.session.flushSoon();
   }
 

@@ -2,7 +2,7 @@
 
 import type { Reader } from "./binary.js";
 import type { Changes } from "./cache.js";
-import type { Finished } from "./calls.js";
+import type { Finished } from "./calls/request.js";
 import type { ConnectionError, QueryError } from "./errors.js";
 import type { Schema } from "./protocol.js";
 

@@ -7,7 +7,8 @@
 
 import { Reader } from "./binary.js";
 import { Changes, isRowOperation, type RowCache } from "./cache.js";
-import type { Calls, Finished } from "./calls.js";
+import type { Calls } from "./calls/calls.js";
+import type { Finished } from "./calls/request.js";
 import type { ServerClock } from "./clock.js";
 import { broken, ConnectionError, closedBy, QueryError } from "./errors.js";
 import { type Emitter, Update } from "./events.js";
@@ -35,7 +36,7 @@ export interface State {
 }
 
 export function report({ calls, events }: State, call: Finished): void {
-  if (events.has("finished")) calls.handOver(call);
+  if (events.has("finished")) calls.kept.handOver(call);
   events.emit("finished", call);
 }
 
@@ -174,7 +175,7 @@ export class FrameReader {
     const { offset } = update;
     const { cache, calls, events } = this.state;
     const call =
-      value && calls.settle(calls.expected, { tag: "Committed", value: { offset, value } });
+      value && calls.settle(calls.stream.expected, { tag: "Committed", value: { offset, value } });
     this.open = null;
     cache.offset = this.announced = offset;
     update.call = call && "offset" in call.outcome ? call : null;
@@ -220,7 +221,7 @@ export class FrameReader {
         state.subscriptions.answer(new QueryError(message.value));
         break;
       case "CallLimit":
-        state.calls.setLimit(message.value);
+        state.calls.pending.setLimit(message.value);
         break;
       case "Pong":
         state.clock.answered(message.value);
@@ -254,14 +255,14 @@ export class FrameReader {
     const { state } = this;
     state.clock.welcomed(welcome);
     state.calls.welcomed(welcome);
-    state.calls.lookUpLeft(state.questions);
+    state.calls.pending.lookUpLeft(state.questions);
     state.history.enterTerm(welcome.term);
     state.resumable &&= welcome.build === state.nodeBuild;
     state.nodeBuild = welcome.build;
     state.identity = welcome.identity;
     if (state.token === this.tokenSent) state.token = welcome.token ?? state.token;
     // Such a call must finish after its changes, and only a snapshot is known to have them.
-    if (state.resumable && state.calls.hasForgotten) {
+    if (state.resumable && state.calls.pending.hasForgotten) {
       state.resumable = false;
       throw new ConnectionError("dropped", "an outcome is gone, so the cache needs a snapshot");
     }
@@ -297,7 +298,7 @@ export class FrameReader {
     const lacksEvents = hasGap || subscriptions.blockMayBeOvertaken(reset, schema);
     cache.offset = this.announced = offset;
     if (reset) {
-      this.state.calls.dropSentPredictions();
+      this.state.calls.pending.dropSentPredictions();
       this.phase = "live";
       this.state.resumable = true;
     }

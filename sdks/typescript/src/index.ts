@@ -2,7 +2,7 @@
 
 export type { Row } from "./binding.js";
 export type { Cache, Change, Changes, GameEvent, Table } from "./cache.js";
-export type { CallOptions, Finished, PendingCall } from "./calls.js";
+export type { CallOptions, Finished, PendingCall } from "./calls/request.js";
 export { Client, type ClientOptions, type Found, type QueryChange } from "./client.js";
 export { CallDef, TableDef } from "./definitions.js";
 export {

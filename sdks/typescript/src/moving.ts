@@ -40,10 +40,10 @@ export class MoveAttempt {
     socket.addEventListener("open", () => {
       const { token, calls, cache } = state;
       this.handshakeMs = performance.now() - started;
-      if (this.isOver || this.handshakeMs > patienceMs || !calls.stream) return giveUp();
+      if (this.isOver || this.handshakeMs > patienceMs || !calls.stream.id) return giveUp();
       clearTimeout(this.timer);
       this.timer = setTimeout(giveUp, patienceMs);
-      const value = { token, world: calls.stream.world, offset: cache.offset, isUrgent };
+      const value = { token, world: calls.stream.id.world, offset: cache.offset, isUrgent };
       socket.send(encode(wire.clientMessage, { tag: "MoveRequest", value }));
     });
     socket.addEventListener("message", ({ data }) => this.isOver || this.end(answerIn(data)));

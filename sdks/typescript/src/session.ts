@@ -91,7 +91,7 @@ export class Session {
     if (!this.socket) return "offline";
     if (this.closing) return "closing";
     // The cache is still the last player's.
-    if (this.state.calls.isSwitching) return "connecting";
+    if (this.state.calls.stream.isSwitching) return "connecting";
     return this.frames?.phase === "live" || this.frames?.hasMoved ? "live" : "connecting";
   }
 
@@ -146,7 +146,7 @@ export class Session {
   }
 
   close(): void {
-    this.state.calls.cancelAll();
+    this.state.calls.pending.cancelAll();
     if (this.stopReason || this.closing) return;
     // A flush would drop the connection on which the last player has yet to log out.
     if (!this.state.calls.mustSwitchNow) this.flush();
@@ -157,7 +157,10 @@ export class Session {
       return;
     }
     // Before the rows, the node has yet to repeat the outcomes.
-    const acknowledgement = { tag: "Acknowledge", value: this.state.calls.acknowledged } as const;
+    const acknowledgement = {
+      tag: "Acknowledge",
+      value: this.state.calls.kept.acknowledged,
+    } as const;
     this.send([...(this.frames.phase === "live" ? [acknowledgement] : []), { tag: "Goodbye" }]);
     this.closing = true;
     this.after(this.options.silenceMaxMs, () => this.lose(closed()));
@@ -235,7 +238,9 @@ export class Session {
   /** A query on events that has no answer yet would miss those of the calls that follow it. */
   private get mayLeave(): boolean {
     const { calls, subscriptions, schema } = this.state;
-    return !this.closing && calls.mayNumber && !subscriptions.awaitsEvents(schema?.schema ?? null);
+    return (
+      !this.closing && calls.stream.mayNumber && !subscriptions.awaitsEvents(schema?.schema ?? null)
+    );
   }
 
   /** For the next attempt at a move. The client plays on, whether or not the game has a token. */
@@ -303,7 +308,7 @@ export class Session {
         wire.Feature.WholeCounts |
         wire.Feature.Moves |
         wire.Feature.SignIns |
-        (calls.signedInAt !== null ? wire.Feature.Continues : 0n) |
+        (calls.stream.signedInAt !== null ? wire.Feature.Continues : 0n) |
         (this.dialer.mayHoldHello ? wire.Feature.HoldHello : 0n),
       token,
       presence: this.options.presence,
@@ -311,15 +316,15 @@ export class Session {
       schemaHash: schema?.hash ?? 0n,
       queries,
       history: this.state.history.mark(cache.offset),
-      settled: calls.settled,
+      settled: calls.stream.settled,
       suspended,
       hasNewQueries,
       build: this.state.nodeBuild,
-      signInId: calls.signInId,
-      signedInAt: calls.signedInAt ?? 0,
+      signInId: calls.stream.signInId,
+      signedInAt: calls.stream.signedInAt ?? 0,
     };
     questions.askAgain();
-    this.mayTimeCall = calls.length === 0;
+    this.mayTimeCall = calls.pending.length === 0;
     this.timedCall = null;
     this.frames = new FrameReader(this.state, offset ?? 0, this.dialer.node, hasMoved);
     this.heardAt = this.acknowledgedAt = performance.now();
@@ -375,7 +380,7 @@ export class Session {
       return true;
     }
     this.heardAt = performance.now();
-    this.uploads.answered(this.heardAt, this.state.calls.settled);
+    this.uploads.answered(this.heardAt, this.state.calls.stream.settled);
     if (this.isLive) {
       this.dialer.live();
       this.hasAskedForToken = false;
@@ -390,12 +395,12 @@ export class Session {
   /** A handshake is also slow if the node was busy then, so a quick call lowers the patience. */
   private timeCall(): void {
     const { calls } = this.state;
-    if (this.timedCall && calls.settled > this.timedCall.settled) {
+    if (this.timedCall && calls.stream.settled > this.timedCall.settled) {
       const patienceMs = ROUND_TRIPS_OF_PATIENCE * (this.heardAt - this.timedCall.sentAt);
       this.linkPatienceMs = Math.min(this.linkPatienceMs, patienceMs);
       this.timedCall = null;
     }
-    this.mayTimeCall ||= calls.length === 0;
+    this.mayTimeCall ||= calls.pending.length === 0;
   }
 
   /** Notices a silent node, and keeps up the client's own heartbeat. */
@@ -424,7 +429,8 @@ export class Session {
       this.send([{ tag: "Acknowledge", value: 0 }]);
     } else if (phase === "live" && isHeartbeatDue) {
       if (this.dropIfOfNoUse()) return;
-      this.sendLive(this.state.calls.nextAcknowledgement());
+      const { calls } = this.state;
+      this.sendLive(calls.kept.nextAcknowledgement(calls.pending.awaitsOutcome));
       this.acknowledgedAt = now;
     }
     const delay =
@@ -436,27 +442,30 @@ export class Session {
   private flush(): void {
     const { subscriptions, calls, questions } = this.state;
     this.emptyStaleCache();
-    if (calls.hasOneToRefuse && calls.limit !== 0) this.refuseHeld();
+    if (calls.pending.hasOneToRefuse && calls.pending.limit !== 0) this.refuseHeld();
     if (!this.isLive || this.dropIfOfNoUse()) return;
-    if (calls.hasOneToRefuse) {
+    if (calls.pending.hasOneToRefuse) {
       this.refusalTimer ??= setTimeout(() => this.refuseHeld(), REFUSAL_DELAY_MS);
     }
     const messages = [];
-    for (const source of calls.isSwitching ? [] : [subscriptions, calls, questions]) {
+    for (const source of calls.stream.isSwitching ? [] : [subscriptions, calls, questions]) {
       const next = () => source.next(subscriptions, this.pacer);
       for (let message = next(); message; message = next()) messages.push(message);
     }
     const hasRequest = messages.some(({ tag }) => tag === "Request");
     const now = performance.now();
     if (hasRequest) this.acknowledgedAt = now;
-    else if (now - this.acknowledgedAt >= calls.acknowledgementDelayMs) {
-      messages.push(...calls.nextAcknowledgement());
+    else if (
+      now - this.acknowledgedAt >=
+      calls.kept.acknowledgementDelayMs(calls.pending.awaitsOutcome)
+    ) {
+      messages.push(...calls.kept.nextAcknowledgement(calls.pending.awaitsOutcome));
       this.acknowledgedAt = now;
     }
     this.sendLive(messages);
     if (this.mayTimeCall && hasRequest) {
       this.mayTimeCall = false;
-      this.timedCall = { sentAt: this.sentAt, settled: calls.settled };
+      this.timedCall = { sentAt: this.sentAt, settled: calls.stream.settled };
     }
   }
 
@@ -472,14 +481,14 @@ export class Session {
     clearTimeout(this.refusalTimer);
     this.refusalTimer = undefined;
     // A listener may make more calls, or end the connection.
-    for (let left = calls.length; left > 0 && this.isLive; left--) {
+    for (let left = calls.pending.length; left > 0 && this.isLive; left--) {
       const call = calls.nextRefused();
       if (!call) break;
       report(this.state, call);
     }
     // The listeners' new calls were held only because they came behind those.
     if (!this.isLive) return;
-    calls.numberHeld();
+    calls.pending.numberHeld();
     this.flushSoon();
   }
 
@@ -534,9 +543,9 @@ export class Session {
     this.pacer?.clear();
     clearTimeout(this.refusalTimer);
     this.refusalTimer = undefined;
-    this.state.calls.setLimit(null);
+    this.state.calls.pending.setLimit(null);
     const { calls, subscriptions, schema } = this.state;
-    subscriptions.noteCallsInDoubt(calls.changesBeforeNewest, schema?.schema ?? null);
+    subscriptions.noteCallsInDoubt(calls.pending.changesBeforeNewest, schema?.schema ?? null);
     subscriptions.disconnected();
     if (socket) hangUp(socket);
   }
@@ -563,7 +572,7 @@ export class Session {
       return;
     }
     const delayMs = this.dialer.lost(recovery === "elsewhere");
-    const givesWay = reason.close?.tag === "Superseded" && this.state.calls.givesWay;
+    const givesWay = reason.close?.tag === "Superseded" && this.state.calls.stream.givesWay;
     this.after(givesWay ? this.dialer.delayMaxMs : delayMs, () => this.connect());
     this.tellOfLoss(node, reason);
   }
@@ -637,7 +646,7 @@ export class Session {
       case "OtherWorld":
       case "StreamGone":
         if (close?.tag === "OtherWorld") {
-          if (state.cache.offset > 0) state.calls.historyLost();
+          if (state.cache.offset > 0) state.calls.pending.historyLost();
           this.isCacheStale = true;
           state.history.forget();
         }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { CallDef, type ClientOptions, Interpolator, type Prediction, type Update } from "worldkeep";
-import { readSave } from "../dist/saved.js";
+import { readSave } from "../dist/calls/saved.js";
 import { Frame, heroes, Scripted } from "./frames.js";
 
 const pay = new CallDef("pay", [], { struct: [] }, "string");

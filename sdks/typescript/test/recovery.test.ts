@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { CallDef } from "worldkeep";
+import { readSave, writeSave } from "../dist/calls/saved.js";
 import { ServerClock } from "../dist/clock.js";
 import { Feature, type Welcome } from "../dist/protocol.js";
-import { readSave, writeSave } from "../dist/saved.js";
 import { isSamePlayer } from "../dist/token.js";
 import { Frame, heroes, Scripted } from "./frames.js";
 

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Binding } from "../dist/binding.js";
-import { Catalog } from "../dist/catalog.js";
+import { Catalog } from "../dist/calls/catalog.js";
 import { CallDef, TableDef } from "../dist/definitions.js";
 import { heroes } from "./frames.js";
 

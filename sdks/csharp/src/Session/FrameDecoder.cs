@@ -237,7 +237,7 @@ namespace Worldkeep
                     return session => session.Subscriptions.ExpectRowsOf(query);
                 case ServerMessage.CallLimit:
                     uint? limit = reader.Bool() ? reader.U32() : (uint?)null;
-                    return session => session.Requests.SetLimit(limit);
+                    return session => session.Requests.Pending.SetLimit(limit);
                 default: throw Ending.Broken($"{message} is out of place");
             }
         }

@@ -76,7 +76,7 @@ namespace Worldkeep
             }
             (attempt.Handshake, attempt.GiveUpAt) = (handshake, Clock.Now + attempt.Patience);
             var request = new Writer().Start(ClientMessage.MoveRequest).String(token);
-            Requests.World.Write(request).Varint(Cache.Offset).Bool(attempt.IsUrgent).End();
+            Requests.Stream.World.Write(request).Varint(Cache.Offset).Bool(attempt.IsUrgent).End();
             attempt.Link.Send(request.Buffer, request.Length);
         }
 
@@ -84,7 +84,7 @@ namespace Worldkeep
         {
             if (attempt?.Link.Decoder != from) throw Ending.Broken("an answer to no question");
             // A query on events that has no answer yet would miss those of the calls that follow it.
-            if (phase != Phase.Live || !Requests.MayNumber || Subscriptions.AwaitsEvents(Requests.Catalog))
+            if (phase != Phase.Live || !Requests.Stream.MayNumber || Subscriptions.AwaitsEvents(Requests.Catalog))
             {
                 GiveUpMove();
                 return;

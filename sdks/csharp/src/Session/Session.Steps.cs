@@ -64,7 +64,7 @@ namespace Worldkeep
 
         private void CommitTransaction(ulong offset, ulong millis, byte[] tag, WireOutcome own)
         {
-            var call = own == null ? null : Settle(Requests.Expected, own);
+            var call = own == null ? null : Settle(Requests.Stream.Expected, own);
             Cache.Commit(offset);
             client.RaiseUpdated(new Update(UpdateCause.Transaction, offset, millis, tag, call?.Offset == null ? null : call));
             Cache.Reset();
@@ -83,7 +83,7 @@ namespace Worldkeep
             Cache.Commit(block.Offset, block);
             if (block.IsSnapshot)
             {
-                Requests.DropSentPredictions();
+                Requests.Pending.DropSentPredictions();
                 GoLive();
             }
             var (leftOut, restored) = Subscriptions.BlockApplied(block);
@@ -111,7 +111,7 @@ namespace Worldkeep
             uploads.Answered(Clock.Now, sequence);
             // A handshake is also slow if the node was busy then, so a quick call lowers the patience.
             if (calledAt is double at) linkPatience = Math.Min(linkPatience, RoundTripsOfPatience * (Clock.Now - at));
-            (calledAt, mayTimeCall) = (null, Requests.Count == 0);
+            (calledAt, mayTimeCall) = (null, Requests.Pending.Count == 0);
             return outcome;
         }
 
@@ -135,14 +135,14 @@ namespace Worldkeep
         {
             ServerClock.Welcomed(Clock.Now, welcome.Time, (welcome.Features & Wire.ClockFeature) != 0);
             Requests.Welcomed(welcome);
-            Requests.LookUpLeft(Questions);
+            Requests.Pending.LookUpLeft(Questions);
             EnterTerm(welcome.Term);
             isResumable &= welcome.Build == nodeBuild;
             nodeBuild = welcome.Build;
             (Identity, hasAskedForToken) = (welcome.Identity, false);
             if (token == tokenSent) token = welcome.Token ?? token;
             // Such a call must finish after its changes, and only a snapshot is known to have them.
-            if (isResumable && Requests.HasForgotten)
+            if (isResumable && Requests.Pending.HasForgotten)
             {
                 isResumable = false;
                 throw new ConnectionException(EndReason.Dropped, "an outcome is gone, so the cache needs a snapshot");

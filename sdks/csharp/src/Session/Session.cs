@@ -96,7 +96,7 @@ namespace Worldkeep
             Phase.Offline => Status.Offline,
             Phase.Closing => Status.Closing,
             // The cache is still the last player's.
-            _ when Requests.IsSwitching => Status.Connecting,
+            _ when Requests.Stream.IsSwitching => Status.Connecting,
             Phase.Live => Status.Live,
             _ => isArriving ? Status.Live : Status.Connecting,
         };
@@ -124,7 +124,7 @@ namespace Worldkeep
 
         public void Close()
         {
-            Requests.CancelAll();
+            Requests.Pending.CancelAll();
             (wish, reopens) = (Wish.Close, false);
         }
 
@@ -170,7 +170,7 @@ namespace Worldkeep
             else if (phase is Phase.Greeting or Phase.Syncing or Phase.Live)
             {
                 // Before the rows, the node has yet to repeat the outcomes.
-                if (phase == Phase.Live) outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Acknowledged).End();
+                if (phase == Phase.Live) outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Kept.Acknowledged).End();
                 Send(outgoing.Start(ClientMessage.Goodbye).End().Length);
                 Enter(Phase.Closing);
             }
@@ -223,7 +223,7 @@ namespace Worldkeep
         {
             EmptyStaleCache();
             linkPatience = Math.Min(HandshakesOfPatience * handshake, LinkPatienceMax);
-            (mayTimeCall, calledAt, tokenSent) = (Requests.Count == 0, null, token);
+            (mayTimeCall, calledAt, tokenSent) = (Requests.Pending.Count == 0, null, token);
             if (Requests.MustLeaveNow)
             {
                 Requests.LoseStream();
@@ -232,15 +232,15 @@ namespace Worldkeep
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
             Dialer.Opened(Clock.Now);
             ulong features = Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature | (Dialer.MayHoldHello ? Wire.HoldHelloFeature : 0);
-            features |= Wire.WholeCountsFeature | Wire.SignInsFeature | (Requests.SignedInAt != null ? Wire.ContinuesFeature : 0);
+            features |= Wire.WholeCountsFeature | Wire.SignInsFeature | (Requests.Stream.SignedInAt != null ? Wire.ContinuesFeature : 0);
             if (link.HearsOnlyWholeMessages) features |= Wire.ShortPartsFeature;
             outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(features);
             outgoing.String(token).Bool(options.Presence);
-            Requests.WriteResume(outgoing, isResumable ? Cache.Offset : (ulong?)null, token);
+            Requests.Stream.WriteResume(outgoing, Requests.Kept.Acknowledged, isResumable ? Cache.Offset : (ulong?)null, token);
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
-            Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Settled));
-            outgoing.Varint(nodeBuild).Varint(Requests.SignInId);
-            if (Requests.SignedInAt is ulong signedInAt) outgoing.Varint(signedInAt);
+            Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Stream.Settled));
+            outgoing.Varint(nodeBuild).Varint(Requests.Stream.SignInId);
+            if (Requests.Stream.SignedInAt is ulong signedInAt) outgoing.Varint(signedInAt);
             Questions.AskAgain();
             ServerClock.Greeted(Clock.Now);
             Send(outgoing.Length);
@@ -280,14 +280,14 @@ namespace Worldkeep
 
         private void RefuseHeld(double now)
         {
-            if (!Requests.HasOneToRefuse) refusalDue = null;
-            else if (Requests.Limit != 0 || now >= (refusalDue ??= now + RefusalDelay))
+            if (!Requests.Pending.HasOneToRefuse) refusalDue = null;
+            else if (Requests.Pending.Limit != 0 || now >= (refusalDue ??= now + RefusalDelay))
             {
                 refusalDue = null;
                 // A handler may make more calls.
-                for (int left = Requests.Count; left > 0 && Report(Requests.NextRefused()); left--) { }
+                for (int left = Requests.Pending.Count; left > 0 && Report(Requests.NextRefused()); left--) { }
                 // Those were held only because they came behind these.
-                Requests.NumberHeld();
+                Requests.Pending.NumberHeld();
             }
         }
 
@@ -315,18 +315,18 @@ namespace Worldkeep
                 Lose(Dropped());
                 return;
             }
-            for (int whole = 0; !Requests.IsSwitching && WriteNext(); whole = outgoing.Length)
+            for (int whole = 0; !Requests.Stream.IsSwitching && WriteNext(); whole = outgoing.Length)
             {
                 if (whole > 0 && outgoing.Length > Wire.MessageBytesMax) Send(whole);
             }
             if (outgoing.Length == 0 && quiet >= HeartbeatPeriod) Acknowledge();
             SendLive();
-            if (Clock.Now - acknowledgedAt >= Requests.AcknowledgementDelay) Acknowledge();
+            if (Clock.Now - acknowledgedAt >= Requests.Kept.AcknowledgementDelay(Requests.Pending.AwaitsOutcome)) Acknowledge();
         }
 
         private void Acknowledge()
         {
-            Requests.WriteAcknowledgement(outgoing);
+            Requests.Kept.WriteAcknowledgement(outgoing, Requests.Pending.AwaitsOutcome);
             SendLive();
             acknowledgedAt = sentAt;
         }
@@ -365,10 +365,10 @@ namespace Worldkeep
         /// </summary>
         private bool MustReadAhead()
         {
-            if (Requests.FirstUnsent is not { Intent: Intent.Run } request) return false;
+            if (Requests.Pending.FirstUnsent is not { Intent: Intent.Run } request) return false;
             if (!link.IsReadingAhead && !request.HasReadAhead && link.StartReadingAhead())
             {
-                Requests.NoteReadingAhead();
+                Requests.Pending.NoteReadingAhead();
                 Questions.LookUp(default, _ => { }, _ => { });
             }
             return link.IsReadingAhead;
@@ -378,9 +378,9 @@ namespace Worldkeep
         public void SendNow()
         {
             Tend();
-            if (Requests.FirstUnsent == null) return;
+            if (Requests.Pending.FirstUnsent == null) return;
             link?.AwaitReadingAhead();
-            Requests.NoteReadingAhead();
+            Requests.Pending.NoteReadingAhead();
             Tend();
         }
 
@@ -398,8 +398,8 @@ namespace Worldkeep
             link?.Close();
             (link, phase, staging, refusalDue, isArriving) = (null, Phase.Offline, null, null, false);
             Cache.Reset();
-            Requests.SetLimit(null);
-            if (Requests.Count > 0) Subscriptions.NoteCallsInDoubt(Requests.Newest, Requests.Catalog);
+            Requests.Pending.SetLimit(null);
+            if (Requests.Pending.Count > 0) Subscriptions.NoteCallsInDoubt(Requests.Pending.Newest, Requests.Catalog);
             Subscriptions.Disconnected();
         }
 
@@ -407,7 +407,7 @@ namespace Worldkeep
         public void Lose(ConnectionException reason)
         {
             if (phase == Phase.Closing) reason = reopens ? Dropped() : Ending.Closed();
-            if (reopens) Requests.SignOut();
+            if (reopens) Requests.Stream.SignOut();
             if (reopens) (wish, reopens) = (Wish.None, false);
             GiveUpMove();
             ForgetConnection();
@@ -420,7 +420,7 @@ namespace Worldkeep
                 Release(reason);
             }
             else connectAt = Dialer.Lost(Clock.Now, recovery == Recovery.Elsewhere);
-            if (reason.Reason == EndReason.Superseded && Requests.GivesWay) connectAt = Clock.Now + options.RetryDelayMax.TotalMilliseconds;
+            if (reason.Reason == EndReason.Superseded && Requests.Stream.GivesWay) connectAt = Clock.Now + options.RetryDelayMax.TotalMilliseconds;
             if (recovery == Recovery.SameNode) Dialer.Node = node;
             if (recovery != Recovery.Stop) EmptyStaleCache();
             client.RaiseEnded(reason, recovery == Recovery.Stop);
@@ -456,7 +456,7 @@ namespace Worldkeep
                 case EndReason.BadQuery when Subscriptions.BlameHello():
                     return Recovery.Here;
                 case EndReason.OtherWorld or EndReason.StreamGone:
-                    if (reason == EndReason.OtherWorld && Cache.Offset > 0) Requests.HistoryLost();
+                    if (reason == EndReason.OtherWorld && Cache.Offset > 0) Requests.Pending.HistoryLost();
                     if (reason == EndReason.OtherWorld) (isCacheStale, history) = (true, null);
                     GiveUpStream(reason == EndReason.StreamGone);
                     return Recovery.Here;

@@ -1,10 +1,10 @@
 /** Finds the version of a call that a request asks the world for. */
 
-import { DecodeError } from "./binary.js";
-import type { Codec } from "./codec.js";
-import type { CallDef } from "./definitions.js";
-import type { Schema } from "./protocol.js";
-import type { Field, Type } from "./types.js";
+import { DecodeError } from "../binary.js";
+import type { Codec } from "../codec.js";
+import type { CallDef } from "../definitions.js";
+import type { Schema } from "../protocol.js";
+import type { Field, Type } from "../types.js";
 import {
   Crossing,
   convert,
@@ -13,7 +13,7 @@ import {
   isSameType,
   lacksField,
   readerAcross,
-} from "./versions.js";
+} from "../versions.js";
 
 export type ResultReaders<V = unknown, E = unknown> = {
   readonly value: Pick<Codec<V>, "read">;

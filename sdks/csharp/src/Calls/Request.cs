@@ -99,6 +99,24 @@ namespace Worldkeep
         /// </summary>
         public static ulong LaterMark(ulong mark) => mark ^ (1 << 30);
 
+        /// <summary>For one that has a number.</summary>
+        public void Welcomed(Welcome welcome)
+        {
+            // A client with the same save may have sent it.
+            MayHaveRun |= Id.Sequence < welcome.NextSequence;
+            ulong? marked = welcome.MarkOfOutcome(Id.Sequence);
+            bool isLater = marked == LaterMark(Mark);
+            if (HasOwnId) IsLaterVersion = isLater;
+            // Any twin's connection came after the stream's first.
+            IsIdTaken = marked is ulong mark && !isLater
+                && (Mark == 0 ? mark != 1 && welcome.Mark > 2 : mark != Mark);
+        }
+
+        /// <summary>A call that may have an outcome in the version that it has asked for only learns how that has grown.</summary>
+        public void Adapt(Catalog catalog) => Target = MayHaveRun || SavedOn != null
+            ? catalog?.WithId(Signature, Target?.Id) ?? Target
+            : catalog?.Current(Signature);
+
         public void TakeFound(Func<ulong, WireOutcome> outcomeMarked)
         {
             var later = outcomeMarked(LaterMark(MarkToLookUp.Value));

@@ -1,10 +1,10 @@
 /** What a client stores to carry on in another process. The Rust client writes the same bytes. */
 
-import { fromHex, Reader, toHex, Writer } from "./binary.js";
-import * as c from "./codec.js";
-import { historyMark, requestId } from "./protocol.js";
-import { typeCodec } from "./types.js";
-import { toUtf8 } from "./utf8.js";
+import { fromHex, Reader, toHex, Writer } from "../binary.js";
+import * as c from "../codec.js";
+import { historyMark, requestId } from "../protocol.js";
+import { typeCodec } from "../types.js";
+import { toUtf8 } from "../utf8.js";
 
 /** Stands where a save of release 0.1.0 has its world's ID. */
 const SIGNATURE = toHex(toUtf8("worldkeep save 2"));
@@ -56,6 +56,7 @@ const NO_OWNERS = { owner: 0, leftStreams: [] };
 const firstRelease = c.struct({ ...place, requests: c.list(c.struct(request)) });
 
 export type Saved = c.ValueOf<typeof saved> & c.ValueOf<typeof owners>;
+export type SavedRequest = Saved["requests"][number];
 export type Intent = Exclude<c.ValueOf<typeof intent>["tag"], "ReportUnknownAs">;
 
 export function writeSave({ owner, leftStreams, ...save }: Saved): string {
