@@ -19,6 +19,7 @@ const CELLS_MAX: usize = 1_000_000;
 /// Of the values in those cells. No answer to a plain query makes as many.
 const KEPT_BYTES_MAX: usize = 4 * SNAPSHOT_BYTES_MAX;
 const OUTPUTS_MAX: usize = 32;
+const ORDER_FORM: &str = "a summary's ORDER BY takes what it selects, with ASC or DESC";
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 enum Function {
@@ -42,14 +43,24 @@ pub struct Summary {
     table: Option<Ident>,
     outputs: Vec<Output>,
     groups: Vec<Column>,
-    /// Outputs, and whether each descends.
-    order: Vec<(usize, bool)>,
+    /// Each with whether it descends.
+    order: Vec<(SortKey, bool)>,
     limit: usize,
+}
+
+#[derive(Clone, Debug)]
+enum SortKey {
+    /// The position of the output that it names.
+    Named(usize),
+    /// It must repeat an output. Only the table's columns tell which.
+    Repeated(Output),
 }
 
 #[derive(Clone, Debug)]
 struct Output {
     name: String,
+    /// Otherwise it has its column's.
+    has_own_name: bool,
     /// `None` for a column that is grouped by.
     function: Option<Function>,
     /// `None` for `COUNT(*)`.
@@ -120,21 +131,17 @@ impl Output {
                 (column.name.value.clone(), None, Some(column))
             }
         };
-        let name = alias.map_or(name, |alias| alias.value);
         Ok(Output {
-            name,
+            has_own_name: alias.is_some() || function.is_some(),
+            name: alias.map_or(name, |alias| alias.value),
             function,
             column,
         })
     }
 
-    fn is_same(&self, other: &Output) -> bool {
-        let name = |it: &Output| {
-            it.column
-                .as_ref()
-                .map(|column| column.name.value.to_lowercase())
-        };
-        self.function == other.function && name(self) == name(other)
+    /// The column that it reads.
+    fn input(&self, shape: &TableShape) -> Result<Option<usize>> {
+        (self.column.as_ref().map(|column| column.position(shape))).transpose()
     }
 
     fn result_type(&self, column: &Type) -> Result<Type> {
@@ -274,12 +281,6 @@ impl Summary {
                 "a summary's lists have {OUTPUTS_MAX} items at most"
             )));
         }
-        for (position, output) in summary.outputs.iter().enumerate() {
-            let repeats = |earlier: &Output| earlier.name == output.name || earlier.is_same(output);
-            if summary.outputs[..position].iter().any(repeats) {
-                return Err(invalid(format!("`{}` is selected twice", output.name)));
-            }
-        }
         summary.order = order
             .into_iter()
             .map(|item| summary.sort_by(item))
@@ -287,48 +288,45 @@ impl Summary {
         Ok(summary)
     }
 
-    fn sort_by(&self, mut item: Clause) -> Result<(usize, bool)> {
+    fn sort_by(&self, mut item: Clause) -> Result<(SortKey, bool)> {
         let mut take = |word| item.take_from(&[word]).map(Clause::is_empty);
         let (descends, ascends) = (take("DESC"), take("ASC"));
-        let (wanted, outputs) = (Output::parse(item)?, self.outputs.iter().enumerate());
-        let named =
-            (item.name().ok()).and_then(|name| find_named(&name, outputs.clone(), |it| &it.1.name));
-        match (
-            named.or_else(|| outputs.clone().find(|it| it.1.is_same(&wanted))),
-            descends,
-            ascends,
-        ) {
-            (Some((position, _)), Some(true), None) => Ok((position, true)),
-            (Some((position, _)), None, None | Some(true)) => Ok((position, false)),
-            _ => Err(unsupported(
-                "a summary's ORDER BY takes what it selects, with ASC or DESC",
-            )),
+        let (repeated, outputs) = (Output::parse(item)?, self.outputs.iter().enumerate());
+        let named = (item.name().ok()).and_then(|name| find_named(&name, outputs, |it| &it.1.name));
+        let key = named
+            .filter(|it| it.1.has_own_name)
+            .map_or(SortKey::Repeated(repeated), |it| SortKey::Named(it.0));
+        match (descends, ascends) {
+            (Some(true), None) => Ok((key, true)),
+            (None, None | Some(true)) => Ok((key, false)),
+            _ => Err(unsupported(ORDER_FORM)),
         }
+    }
+
+    /// All that it names, in any clause. The plain query selects them, and so decides what each name means.
+    fn columns(&self) -> impl Iterator<Item = &Column> {
+        let repeated = self.order.iter().filter_map(|(key, _)| match key {
+            SortKey::Repeated(output) => Some(output),
+            SortKey::Named(_) => None,
+        });
+        let outputs = self.outputs.iter().chain(repeated);
+        outputs.flat_map(|it| &it.column).chain(&self.groups)
     }
 
     /// Set if it is only a count of stored rows: a query that gives it without them.
     pub fn count_query(&self, schema: &Schema) -> Option<String> {
         let table = find_named(self.table.as_ref()?, schema.tables.iter(), |it| &it.name)?;
-        let [
-            Output {
-                name, column: None, ..
-            },
-        ] = &self.outputs[..]
-        else {
+        let ([Output { name, .. }], None) = (&self.outputs[..], self.columns().next()) else {
             return None;
         };
-        (self.groups.is_empty() && self.limit > 0 && !table.key.is_empty())
+        (self.limit > 0 && !table.key.is_empty())
             .then(|| format!("SELECT COUNT(*) AS \"{name}\" FROM {}", self.source))
             .filter(|it| it.len() <= QUERY_BYTES_MAX)
     }
 
     /// The plain query whose answer [`Summary::fold`] takes. `schema` only helps to ask for less.
     pub fn rows_query(&self, schema: &Schema) -> String {
-        let columns = self
-            .outputs
-            .iter()
-            .filter_map(|output| output.column.as_ref());
-        let mut columns = Vec::from_iter(columns.chain(&self.groups).map(|it| it.text.clone()));
+        let mut columns = Vec::from_iter(self.columns().map(|it| it.text.clone()));
         if columns.is_empty() {
             let table = (self.table.as_ref())
                 .and_then(|name| find_named(name, schema.tables.iter(), |table| &table.name));
@@ -357,10 +355,20 @@ impl Summary {
             let position = column.position(shape)?;
             grouped.extend((!grouped.contains(&position)).then_some(position));
         }
-        let (mut inputs, mut columns) = (Vec::new(), Vec::new());
+        let (mut inputs, mut columns) = (Vec::new(), Vec::<Field>::new());
+        let position_among = |inputs: &[Option<usize>], wanted| {
+            let functions = self.outputs.iter().map(|it| it.function);
+            functions
+                .zip(inputs.iter().copied())
+                .position(|it| it == wanted)
+        };
         for output in &self.outputs {
-            let input =
-                (output.column.as_ref().map(|column| column.position(shape))).transpose()?;
+            let input = output.input(shape)?;
+            if columns.iter().any(|it| it.name == output.name)
+                || position_among(&inputs, (output.function, input)).is_some()
+            {
+                return Err(invalid(format!("`{}` is selected twice", output.name)));
+            }
             if let (None, Some(input)) = (output.function, input)
                 && !grouped.contains(&input)
             {
@@ -375,6 +383,15 @@ impl Summary {
             ));
             inputs.push(input);
         }
+        let mut order = Vec::new();
+        for (key, descends) in &self.order {
+            let position = match key {
+                SortKey::Named(position) => *position,
+                SortKey::Repeated(it) => position_among(&inputs, (it.function, it.input(shape)?))
+                    .ok_or_else(|| unsupported(ORDER_FORM))?,
+            };
+            order.push((position, *descends));
+        }
 
         let cells = self.outputs.iter().map(Output::start);
         Ok(Fold {
@@ -385,6 +402,7 @@ impl Summary {
             kept_bytes: 0,
             grouped,
             inputs,
+            order,
             shape: TableShape {
                 columns,
                 key: Vec::new(),
@@ -401,6 +419,8 @@ pub(crate) struct Fold {
     /// The columns that are grouped by, and the one that each output reads.
     grouped: Vec<usize>,
     inputs: Vec<Option<usize>>,
+    /// Outputs, and whether each descends.
+    order: Vec<(usize, bool)>,
     groups: BTreeMap<Vec<Scalar>, Vec<Cell>>,
     groups_max: usize,
     kept_bytes: usize,
@@ -440,13 +460,10 @@ impl Fold {
     pub(crate) fn finish(self, offset: Offset) -> Result<Rows> {
         let (summary, mut groups) = (self.summary, Vec::from_iter(self.groups.into_values()));
         groups.sort_by(|left, right| {
-            let orderings = summary
-                .order
-                .iter()
-                .map(|&(output, descends)| match descends {
-                    true => right[output].0.cmp(&left[output].0),
-                    false => left[output].0.cmp(&right[output].0),
-                });
+            let orderings = self.order.iter().map(|&(output, descends)| match descends {
+                true => right[output].0.cmp(&left[output].0),
+                false => left[output].0.cmp(&right[output].0),
+            });
             orderings.fold(std::cmp::Ordering::Equal, std::cmp::Ordering::then)
         });
         groups.truncate(summary.limit);

@@ -12,11 +12,12 @@ pub struct TableScan {
     table: Arc<Table>,
     /// A row must pass one. They are in sets that fix the same columns, each in the order of its keys.
     filters: Vec<Vec<Filter>>,
-    fold: Fold,
+    /// An error is kept, since a plain query would only say that a large table has too many rows.
+    fold: Result<Fold>,
 }
 
 impl TableScan {
-    /// `None` unless the summary is valid, and its condition needs only the row itself.
+    /// `None` unless the summary's plain query is valid, and its condition needs only the row itself.
     pub fn plan(
         summary: &Summary,
         schema: &Schema,
@@ -38,7 +39,7 @@ impl TableScan {
                 .chunk_by(|a, b| a.equal == b.equal)
                 .map(Vec::from)
                 .collect(),
-            fold: summary.begin_fold(&table.shape(table.all_columns())).ok()?,
+            fold: summary.begin_fold(&table.shape(table.all_columns())),
             table,
         })
     }
@@ -52,7 +53,7 @@ impl TableScan {
         let mut reader = Reader::new(rows);
         while let Ok(row) = reader.bytes() {
             if self.filters.iter().any(|set| self.passes_any(set, row)) {
-                self.fold.add(row)?;
+                self.fold.as_mut().map_err(|it| it.clone())?.add(row)?;
             }
         }
         Ok(())
@@ -68,6 +69,6 @@ impl TableScan {
     }
 
     pub fn finish(self, offset: Offset) -> Result<Rows> {
-        self.fold.finish(offset)
+        self.fold?.finish(offset)
     }
 }

@@ -9,7 +9,7 @@ use rusqlite::types::Value as Sql;
 use rusqlite::{Connection, params_from_iter};
 use worldkeep_protocol::{Query, QueryError};
 use worldkeep_query::{Summary, TableScan};
-use worldkeep_schema::{Reader, Type, Value};
+use worldkeep_schema::{Field, Reader, Type, Value};
 use worldkeep_state::ImageId;
 
 const COLUMNS: [&str; 6] = ["id", "gold", "debt", "luck", "name", "lit"];
@@ -192,6 +192,7 @@ fn what_cannot_be_answered_as_sql_would_is_refused() {
         ("COUNT(*) FROM purse a, purse b", "one table"),
         ("lit FROM purse GROUP BY lit HAVING COUNT(*) > 1", "HAVING"),
         ("lit FROM purse GROUP BY lit ORDER BY id", "what it selects"),
+        ("COUNT(*) FROM purse ORDER BY id", "what it selects"),
         ("COUNT(*) FROM purse LIMIT 1 OFFSET 1", "whole number"),
     ] {
         let error = summarize(&mut stage, ADMIN, &format!("SELECT {text}")).unwrap_err();
@@ -207,4 +208,46 @@ fn a_sum_of_floats_that_grows_to_infinity_is_refused() {
     stage.fill("star", 2, |n| row![n, f64::MAX]);
     let refusal = summarize(&mut stage, 1, "SELECT SUM(mass) FROM star").unwrap_err();
     assert_eq!(refusal.reason, "`sum(mass)` grows to infinity");
+}
+
+#[test]
+fn a_name_means_the_same_in_every_clause_of_a_summary() {
+    let stats = Type::structure("Stats", vec![Field::new("level", Type::U32)]);
+    let columns = [
+        ("id", Type::U32),
+        ("level", Type::U32),
+        ("Level", Type::U32),
+        ("stats", stats),
+    ];
+    let mut stage = Stage::new(schema([table("hero", &columns)]));
+    stage.fill("hero", 2, |n| row![n, n, 9 - n, Value::Struct(row![9 - n])]);
+    for text in [
+        "SELECT level FROM hero h GROUP BY level ORDER BY {} DESC",
+        "SELECT level AS rank FROM hero h GROUP BY level ORDER BY {} DESC",
+        "SELECT MAX(level) FROM hero h GROUP BY id ORDER BY MAX({}) DESC",
+        "SELECT level FROM hero h GROUP BY {} ORDER BY level DESC",
+        "SELECT {} AS rank FROM hero h GROUP BY level ORDER BY rank DESC",
+    ] {
+        for client in [1, ADMIN] {
+            let mut with = |name| summarize(&mut stage, client, &text.replace("{}", name));
+            for name in ["level", "LEVEL", "h.level", "H.\"level\""] {
+                let descending = vec![vec![Sql::Integer(1)], vec![Sql::Integer(0)]];
+                assert_eq!(with(name), Ok(descending), "{name} in {text}");
+            }
+            for (name, cause) in [
+                ("stats.level", "`stats.level` is a field"),
+                ("other.level", "no column `other.level`"),
+                ("\"LEVEL\"", "no column `\"LEVEL\"`"),
+                ("Level", " BY"),
+            ] {
+                let reason = with(name).expect_err(&format!("{name} in {text}")).reason;
+                assert!(reason.contains(cause), "{name} in {text}: {reason}");
+            }
+        }
+    }
+    let both = "SELECT MAX(level), MAX(Level) FROM hero GROUP BY id ORDER BY MAX(Level) LIMIT 1";
+    assert_eq!(
+        summarize(&mut stage, 1, both).unwrap(),
+        [[1, 8].map(Sql::Integer)]
+    );
 }
