@@ -479,7 +479,12 @@ impl Domains<'_> {
             cells = cells.saturating_mul(width.max(1));
         }
         let ranges_over = |other: &IndexPath, column: usize| {
-            let next = other.columns.get(other.known_prefix(listed));
+            let ties = self.table.definition().key.iter().filter(|_| !other.unique);
+            let next = other
+                .columns
+                .iter()
+                .chain(ties)
+                .nth(other.known_prefix(listed));
             other.ordered && next.is_some_and(|&next| usize::from(next) == column)
         };
         match windows[..] {

@@ -15,6 +15,7 @@ mod loads;
 mod long_reads;
 mod memory;
 mod oracle;
+mod pages;
 mod parts;
 mod publishing;
 mod rankings;
