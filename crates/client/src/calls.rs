@@ -282,14 +282,14 @@ impl Calls {
         self.unseen.iter().rev().any(|call| call.ticket == ticket)
     }
 
-    pub fn push(&mut self, ticket: Ticket, label: u64, work: Work) {
+    pub fn push(&mut self, ticket: Ticket, label: u64, work: Work, catalog: Option<&Catalog>) {
         let may_number = self.may_number()
             && self.limit.is_none_or(|limit| {
                 self.pending.len() < limit as usize
                     && (self.pending.back()).is_none_or(|call| call.sequence.is_some())
             });
         let next = self.next_sequence.as_mut().filter(|_| may_number);
-        self.pending.push_back(PendingCall {
+        let mut call = PendingCall {
             ticket,
             label,
             sequence: next.map(take_number),
@@ -301,8 +301,8 @@ impl Calls {
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,
-            is_later_version: false,
-            is_restored: false,
+            floats: false,
+            has_flipped_mark: false,
             lookup: None,
             intent: Intent::Run,
             expiry: Expiry::default(),
@@ -310,7 +310,9 @@ impl Calls {
             receipt: None,
             was_heard: false,
             work,
-        });
+        };
+        call.adapt(catalog);
+        self.pending.push_back(call);
     }
 
     pub fn limit(&self) -> Option<u32> {
@@ -406,22 +408,41 @@ impl Calls {
     }
 
     /// Returns false if it was the program that asked.
-    pub fn take_found(&mut self, ticket: Ticket, found: &Found, origin: Origin) -> bool {
+    pub fn take_found(
+        &mut self,
+        ticket: Ticket,
+        found: &Found,
+        origin: Origin,
+        catalog: Option<&Catalog>,
+    ) -> bool {
         let Some(call) = self.position(ticket).map(|at| &mut self.pending[at]) else {
             return false;
         };
         let Some(lookup @ &mut Lookup::Asked { mark }) = call.lookup.as_deref_mut() else {
             return false;
         };
-        call.is_later_version = origin.mark == later_mark(mark);
+        call.has_flipped_mark = origin.mark == flipped(mark);
         *lookup = Lookup::Answered(match found {
             // Release 0.1.0 saved no mark, and any twin's connection came after the stream's first.
-            Found::Outcome(outcome) if origin.mark == mark.max(1) || call.is_later_version => {
+            Found::Outcome(outcome) if origin.mark == mark.max(1) || call.has_flipped_mark => {
                 Some(outcome.clone())
             }
             _ => None,
         });
+        call.answered_in(origin.call, catalog);
         true
+    }
+
+    pub fn answered_in(&mut self, sequence: u64, id: CallId, catalog: Option<&Catalog>) {
+        // A call that is looked up has its outcome on another stream.
+        if let Some(call) = self
+            .pending
+            .iter_mut()
+            .find(|it| it.sequence == Some(sequence))
+            && call.lookup.is_none()
+        {
+            call.answered_in(Some(id), catalog);
+        }
     }
 
     /// Whether the stream is to be left to another client, so that new calls wait for a new one.
@@ -562,7 +583,7 @@ impl Calls {
         self.lose_stream();
     }
 
-    pub fn welcomed(&mut self, welcome: &Welcome) -> Result<(), Reason> {
+    pub fn welcomed(&mut self, welcome: &Welcome, catalog: Option<&Catalog>) -> Result<(), Reason> {
         let stream = (welcome.world, welcome.stream);
         let settled = self.settled.max(welcome.acknowledged);
         let is_sound = |gap: &Gap| (gap.first..welcome.next_sequence).contains(&gap.last);
@@ -617,12 +638,15 @@ impl Calls {
                     call.may_have_run |= sequence < welcome.next_sequence;
                     let kept = mark_of_outcome(welcome, sequence);
                     if call.lookup.is_none() {
-                        call.is_later_version = kept == Some(later_mark(call.mark));
+                        call.has_flipped_mark = kept == Some(flipped(call.mark));
+                        if kept.is_some() {
+                            call.answered_in(None, catalog);
+                        }
                     }
                     call.id_taken = kept.is_some_and(|mark| match call.mark {
                         // Any twin's connection came after the stream's first.
                         0 => mark != 1 && self.epoch > 2,
-                        own => mark != own && mark != later_mark(own),
+                        own => mark != own && mark != flipped(own),
                     });
                 }
                 None if may_number => {
@@ -700,36 +724,36 @@ impl Calls {
         self.sent += 1;
         call.adapt(catalog);
         call.may_have_run = true;
-        let (expires, mut mark) = (call.expiry.time(now, clock), call.mark);
-        let action = match (call.intent_in_effect(), &mut call.work) {
+        let cancellation = Action::Refuse(Refusal::Cancelled);
+        let mut request = Request::new(sequence, self.acknowledged, cancellation);
+        request.mark = Some(call.mark).filter(|&mark| mark != 0 && mark != self.epoch);
+        match (call.intent_in_effect(), &mut call.work) {
             (Intent::Run, Work::Call { target, arguments }) => {
-                let later = (catalog.filter(|_| !call.is_restored))
-                    .and_then(|it| it.later_address(target, arguments));
-                call.is_later_version = later.is_some();
-                if call.is_later_version {
-                    mark = later_mark(mark);
-                }
-                let (call, arguments) = (later.or_else(|| catalog?.address(target, arguments)))
-                    .unwrap_or_else(|| (NO_SUCH_CALL, arguments.clone()));
-                match expires {
+                let address = catalog.and_then(|catalog| {
+                    if call.floats {
+                        catalog.float(target, arguments);
+                    }
+                    catalog.address(target, arguments)
+                });
+                let expiry = call.expiry.time(now, clock);
+                request.counted_ms = expiry.map_or(0, |it| it.counted_ms);
+                request.floats = call.floats;
+                let (call, arguments) =
+                    address.unwrap_or_else(|| (NO_SUCH_CALL, arguments.clone()));
+                request.action = match expiry.map(|it| it.time) {
                     None => Action::Call { call, arguments },
                     Some(expires) => Action::ExpiringCall {
                         call,
                         arguments,
                         expires,
                     },
-                }
+                };
             }
-            (Intent::Run, Work::Publish(Some(publish))) => Action::clone(publish),
-            _ => Action::Refuse(Refusal::Cancelled),
-        };
+            (Intent::Run, Work::Publish(Some(publish))) => request.action = Action::clone(publish),
+            _ => {}
+        }
         self.told = self.acknowledged;
-        Some(ClientMessage::Request(Request {
-            sequence,
-            acknowledged: self.acknowledged,
-            mark: Some(mark).filter(|&mark| mark != 0 && mark != self.epoch),
-            action,
-        }))
+        Some(ClientMessage::Request(request))
     }
 
     fn make_room_for(&mut self, sequence: u64) -> bool {
@@ -834,7 +858,7 @@ impl Calls {
             id_taken: call.id_taken && outcome != Some(Outcome::Refused(Refusal::Cancelled)),
             outcome,
             target: match &call.work {
-                Work::Call { target, .. } if call.is_later_version => Some(target.in_own_types()),
+                Work::Call { target, .. } if call.has_flipped_mark => Some(target.in_own_types()),
                 Work::Call { target, .. } => Some(target.clone()),
                 Work::Publish(_) => None,
             },
@@ -861,9 +885,8 @@ impl Calls {
     }
 }
 
-/// The mark of a call that goes to a later version than its saves name. It tells whoever loads one of
-/// them that the result is in the call's own types.
-fn later_mark(mark: u64) -> u64 {
+/// SDKs of 39af10a5 send a call under this mark if it goes to a later version than its saves name.
+fn flipped(mark: u64) -> u64 {
     mark ^ (1 << 30)
 }
 

@@ -43,6 +43,8 @@ pub(crate) struct Target {
     id: Option<CallId>,
     /// Has the types of the result, unless those are the program's own.
     version: Option<Arc<CallDef>>,
+    /// It was answered in a version whose types are not known.
+    is_unreadable: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -79,13 +81,20 @@ impl Target {
             rust_type: TypeId::of::<C>(),
             signature: signature_of::<C>,
         };
-        let (id, version) = (None, None);
-        Target { own, id, version }
+        Target::new(own)
+    }
+
+    fn new(own: Own) -> Self {
+        Target {
+            own,
+            id: None,
+            version: None,
+            is_unreadable: false,
+        }
     }
 
     pub fn described(call: Arc<CallDef>) -> Self {
-        let (own, id, version) = (Own::Described(call), None, None);
-        Target { own, id, version }
+        Target::new(Own::Described(call))
     }
 
     /// `version` is as in a [`SavedCall`](crate::SavedCall).
@@ -98,7 +107,7 @@ impl Target {
         Target {
             id: version.as_ref().map(|it| it.0),
             version: version.map(define).map(Arc::new),
-            own: Own::Named(Box::new((name, signature))),
+            ..Target::new(Own::Named(Box::new((name, signature))))
         }
     }
 
@@ -166,6 +175,7 @@ impl Target {
             },
             None,
         ) = (&self.own, &self.version)
+            && !self.is_unreadable
             && names.name == C::NAME
             && std::ptr::fn_addr_eq(*signature, signature_of::<C> as fn() -> [Type; 3])
         {
@@ -180,6 +190,9 @@ impl Target {
     }
 
     pub fn convert_result(&self, bytes: &[u8], is_error: bool, wanted: &Type) -> Option<Vec<u8>> {
+        if self.is_unreadable {
+            return None;
+        }
         let reading = Crossing::Reading(self.version.as_ref().map_or(&[], |it| &it.gone));
         let recode = reading.recode(&self.signature()[1 + usize::from(is_error)], wanted);
         recode.ok()?.convert(bytes).ok()
@@ -190,8 +203,15 @@ impl Target {
         let [_, value, error] = self.own_signature();
         let version = (self.version.as_ref())
             .map(|it| Arc::new(CallDef::new(it.id, &it.name, Vec::new(), value, error)));
-        let (own, id) = (self.own.clone(), self.id);
-        Target { own, id, version }
+        Target {
+            version,
+            ..self.clone()
+        }
+    }
+
+    /// Whether it has a version, and that has the program's own types.
+    pub fn needs_no_conversion(&self) -> bool {
+        self.id.is_some() && self.version.is_none()
     }
 
     /// Whether its version's results lack a field that the program reads.
@@ -380,19 +400,33 @@ impl Catalog {
             || self.address(&mut target.clone(), arguments).is_some() && !target.lacks_a_field()
     }
 
-    /// For a target that is fixed to a former version which does not serve it: the address of one whose
-    /// every result has the bytes of the program's own types.
-    pub fn later_address(&self, target: &Target, arguments: &[u8]) -> Option<(CallId, Vec<u8>)> {
-        target.version.as_ref()?;
-        let versions = &self.call_for(target)?.versions;
-        let fixed = versions.iter().position(|it| Some(it.id) == target.id)?;
-        if fixed == 0 || self.serves(target, arguments) {
-            return None;
+    /// Makes a call that floats ask for the newest version that fits it. One whose version is gone
+    /// stays as it is, since the name may have another meaning by now.
+    pub fn float(&self, target: &mut Target, arguments: &[u8]) {
+        target.is_unreadable = false;
+        let versions = self.call_for(target).map_or(&[][..], |it| &it.versions);
+        let own = target.own_signature();
+        let fits = |it: &&Arc<CallDef>| {
+            (it.recodes_for(&own)).is_ok_and(|[takes, ..]| takes.convert(arguments).is_ok())
+        };
+        if target
+            .id
+            .is_none_or(|id| versions.iter().any(|it| it.id == id))
+            && let newest @ Some(_) = versions.iter().find(fits)
+        {
+            target.ask_for(newest);
         }
-        let [takes, value, error] = target.own_signature();
-        (versions[..fixed].iter())
-            .filter(|it| is_copied(&it.value, &value) && is_copied(&it.error, &error))
-            .find_map(|it| address_in(it, &takes, arguments))
+    }
+
+    /// For a call that floats, and has run in the version `id`. Until a node says which that was, it
+    /// may be any from the target's own on.
+    pub fn answered_in(&self, target: &mut Target, id: Option<CallId>) {
+        let versions = self.call_for(target).map_or(&[][..], |it| &it.versions);
+        let current = versions.first().map(|it| it.id);
+        if let named @ Some(_) = versions.iter().find(|it| Some(it.id) == id) {
+            target.ask_for(named);
+        }
+        target.is_unreadable = target.id.is_none() || target.id != id.or(current);
     }
 }
 

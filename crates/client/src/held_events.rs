@@ -204,7 +204,7 @@ mod tests {
         let (mut held, mut client) = (HeldEvents::default(), Client::new(config));
         (0..=EVENTS_MAX as u64).for_each(|at| held.push(&mut client, Event::Progress(Offset(at))));
         let calls = client.calls_mut();
-        calls.push(Ticket(1), 7, crate::calls::Work::Publish(None));
+        calls.push(Ticket(1), 7, crate::calls::Work::Publish(None), None);
         let call = calls.next_refused().unwrap();
         held.push(&mut client, Event::Finished(&call));
         let mut seen = Vec::new();

@@ -56,10 +56,14 @@ pub struct SavedCall {
     /// The types of the arguments, the value and the error.
     pub signature: (Type, Type, Type),
     pub arguments: Vec<u8>,
-    /// The id that it asks for, and the types of that version's value and error. This and `expires`
-    /// come at the end of a save, and those of earlier releases lack them.
+    /// The id that it asks for, and the types of that version's value and error. This and the
+    /// later fields come at the end of a save, and those of earlier releases lack them.
     pub version: Option<(CallId, Type, Type)>,
     pub expires: Option<Timestamp>,
+    /// These two are as in a [`Request`](worldkeep_protocol::Request). SDKs of earlier releases refuse
+    /// a save that has them, since they would misread the result of a call that floats.
+    pub counted_ms: u64,
+    pub floats: bool,
 }
 
 impl Codec for SavedCall {
@@ -77,6 +81,8 @@ impl Codec for SavedCall {
             arguments,
             version: None,
             expires: None,
+            counted_ms: 0,
+            floats: false,
         })
     }
 }
@@ -107,6 +113,8 @@ impl Codec for Saved {
         }
         self.owner.encode(out);
         self.left_streams.encode(out);
+        let calls = self.requests.iter().flat_map(|request| &request.call);
+        Vec::from_iter(calls.map(|call| (call.counted_ms, call.floats))).encode(out);
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -131,6 +139,15 @@ impl Codec for Saved {
             true => Codec::decode(reader)?,
             false => Default::default(),
         };
+        if has_signature && !reader.is_empty() {
+            let calls = Vec::from_iter(requests.iter_mut().flat_map(|request| &mut request.call));
+            if reader.length()? != calls.len() {
+                return Err(DecodeError::BadInteger);
+            }
+            for call in calls {
+                (call.counted_ms, call.floats) = Codec::decode(reader)?;
+            }
+        }
         Ok(Saved {
             world,
             stream,

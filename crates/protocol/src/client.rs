@@ -52,7 +52,7 @@ impl Codec for ClientMessage {
     fn encode(&self, out: &mut Vec<u8>) {
         let body = |out: &mut Vec<u8>| match self {
             Self::Hello(hello) => write_variant(out, HELLO, hello),
-            Self::Request(request) => write_variant(out, REQUEST, request),
+            Self::Request(request) => request.write(out),
             Self::Acknowledge(through) => write_variant(out, ACKNOWLEDGE, through),
             Self::Change(change) => write_variant(out, CHANGE, change),
             Self::Query { ticket, query } => {
@@ -77,9 +77,10 @@ impl Codec for ClientMessage {
         if length as u64 == HELLO {
             return read_sized(reader, reader.rest().len(), Hello::decode).map(Self::Hello);
         }
+        let after = reader.rest().len().saturating_sub(length);
         read_sized(reader, length, |reader| {
             Ok(match reader.varint()? {
-                REQUEST => Self::Request(Codec::decode(reader)?),
+                REQUEST => Self::Request(Request::read(reader, after)?),
                 ACKNOWLEDGE => Self::Acknowledge(Codec::decode(reader)?),
                 CHANGE => Self::Change(Codec::decode(reader)?),
                 QUERY => Self::Query {
@@ -231,7 +232,7 @@ pub struct Resume {
 
 /// On each connection, requests come in sequence with no gap, starting at the Welcome's
 /// `next_sequence` or lower. Repeats of those that have an outcome already are ignored.
-#[derive(Clone, Debug, Codec, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Request {
     pub sequence: u64,
     /// As in [`ClientMessage::Acknowledge`]. At most `limits::REQUESTS_IN_FLIGHT_MAX` requests may
@@ -240,6 +241,54 @@ pub struct Request {
     /// That of the connection which numbered it, unless it is this one.
     pub mark: Option<u64>,
     pub action: Action,
+    /// How far the client counted on from a reading of the world's time, to reach the call's expiry.
+    /// It is 0 if that is not known.
+    pub counted_ms: u64,
+    /// Whether a call is to be answered in the version that is current when it runs, and not in the
+    /// one that it names.
+    pub floats: bool,
+}
+
+impl Request {
+    /// One that was numbered on this connection.
+    pub fn new(sequence: u64, acknowledged: u64, action: Action) -> Self {
+        Request {
+            sequence,
+            acknowledged,
+            mark: None,
+            action,
+            counted_ms: 0,
+            floats: false,
+        }
+    }
+
+    #[inline]
+    fn write(&self, out: &mut Vec<u8>) {
+        (REQUEST, self.sequence, self.acknowledged, self.mark).encode(out);
+        self.action.encode(out);
+        if self.floats {
+            (self.counted_ms, true).encode(out);
+        } else if self.counted_ms > 0 {
+            self.counted_ms.encode(out);
+        }
+    }
+
+    /// The reader has `after` more bytes beyond the end of the message.
+    #[inline]
+    fn read(reader: &mut Reader<'_>, after: usize) -> Result<Self, DecodeError> {
+        let has_more = |reader: &Reader<'_>| reader.rest().len() > after;
+        Ok(Request {
+            sequence: Codec::decode(reader)?,
+            acknowledged: Codec::decode(reader)?,
+            mark: Codec::decode(reader)?,
+            action: Codec::decode(reader)?,
+            counted_ms: match has_more(reader) {
+                true => reader.varint()?,
+                false => 0,
+            },
+            floats: has_more(reader) && bool::decode(reader)?,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]

@@ -26,6 +26,8 @@ impl Features {
     pub const CONTINUES: Features = Features(256);
     /// Packed frames have their whole count, and not only its low seven bits.
     pub const WHOLE_COUNTS: Features = Features(512);
+    /// A `ResultVersion` comes before each result that is repeated, or whose request floats.
+    pub const RESULT_VERSIONS: Features = Features(1024);
     /// All that a node offers.
     pub const OFFERED: Features = Features(
         Self::SHORT_PARTS.0
@@ -35,7 +37,8 @@ impl Features {
             | Self::PACKED.0
             | Self::HOLD_HELLO.0
             | Self::SIGN_INS.0
-            | Self::WHOLE_COUNTS.0,
+            | Self::WHOLE_COUNTS.0
+            | Self::RESULT_VERSIONS.0,
     );
 
     pub fn has(self, feature: Features) -> bool {

@@ -49,6 +49,8 @@ pub enum ServerMessage {
     Move(Move),
     /// Answers a `MoveRequest`: the client may leave its last node, and send its Hello.
     MoveAccepted,
+    /// The value or error of this request, which follows, is in the types of this version of its call.
+    ResultVersion { sequence: u64, call: CallId },
 }
 
 #[derive(Clone, Debug, Default, Codec, PartialEq)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use worldkeep_protocol::{
     Block, CloseReason, Features, Hello, Millis, Query, QueryChange, Welcome,
 };
-use worldkeep_schema::{Moment, Offset, Outcome, Principal, RequestId, Timestamp, WorldId};
+use worldkeep_schema::{CallId, Moment, Offset, Outcome, Principal, RequestId, Timestamp, WorldId};
 use worldkeep_state::MemoryLimit;
 use worldkeep_state::{Purpose, World};
 use worldkeep_views::{ConnectionId, DeltaSteps, Deltas};
@@ -117,6 +117,7 @@ pub(crate) enum BatchEntry {
     Committed {
         connection: ConnectionId,
         sequence: u64,
+        call: Option<CallId>,
         value: Range<u32>,
     },
     /// Changes in who watches what, with no rows.
@@ -155,22 +156,26 @@ pub(crate) enum ToConnection {
         time: Millis,
         tag: Vec<u8>,
         ops: Vec<u8>,
-        /// The sequence number of this client's call, if `ops` end with its `Committed` item.
-        own: Option<u64>,
+        /// The sequence number and the version of this client's call, if `ops` end with its `Committed` item.
+        own: Option<(u64, Option<CallId>)>,
     },
     /// Its cache stays at the last offset that it got, until a snapshot or a `Progress` comes.
     Behind,
     Progress(Offset),
-    Outcome {
-        sequence: u64,
-        outcome: Outcome,
-    },
+    Outcome(RequestOutcome),
     /// The writer has dropped its requests, and can take them now.
     Resend,
     /// The read is over.
     Answered,
     Close(CloseReason),
     Left,
+}
+
+pub(crate) struct RequestOutcome {
+    pub sequence: u64,
+    /// The version that answered, if the request was a call.
+    pub call: Option<CallId>,
+    pub outcome: Outcome,
 }
 
 impl DeltaBatch {

@@ -91,6 +91,7 @@ pub enum Input {
         /// Kept with the outcome.
         mark: u64,
         /// A crowded writer charges a call's cost this many times. It is 1 at its caller's usual rate.
+        /// [`Input::FLOATS`] may be added to it.
         weight: u8,
         action: Action,
     },
@@ -146,6 +147,13 @@ pub enum Input {
     Barrier(Attachment),
 }
 
+impl Input {
+    /// Marks a request that [floats](worldkeep_protocol::Request::floats). It shares the weight's byte,
+    /// since a primary of 39af10a5 could read no further field during a rolling upgrade. That primary
+    /// answers in the version that the call names, and charges it more if it is crowded.
+    pub const FLOATS: u8 = 32;
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Receipt {
     Outcome {
@@ -178,6 +186,7 @@ pub struct CallInput<'a> {
     pub acknowledged: u64,
     pub mark: u64,
     pub weight: u8,
+    pub floats: bool,
     pub call: CallId,
     pub arguments: &'a [u8],
     pub expires: Option<Timestamp>,
@@ -209,7 +218,8 @@ impl<'a> CallInput<'a> {
             sequence,
             acknowledged,
             mark,
-            weight,
+            weight: weight & !Input::FLOATS,
+            floats: weight & Input::FLOATS != 0,
             call,
             arguments,
             expires: expires.transpose()?,
@@ -227,7 +237,8 @@ impl<'a> CallInput<'a> {
         )
             .encode(out);
         let variant = self.expires.map_or(CALL_VARIANT, |_| EXPIRING_CALL_VARIANT);
-        (self.mark, self.weight, variant, self.call).encode(out);
+        let weight = self.weight | if self.floats { Input::FLOATS } else { 0 };
+        (self.mark, weight, variant, self.call).encode(out);
         write_bytes(out, self.arguments);
         self.expires.inspect(|time| time.encode(out));
     }

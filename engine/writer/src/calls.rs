@@ -119,7 +119,10 @@ impl Writer {
             };
             return;
         }
-        self.run_call(ticket, call, sender, false);
+        match call.floats {
+            true => self.run_in_current_version(ticket, call, sender),
+            false => self.run_call(ticket, call, sender, false),
+        }
         let work = self.charge_by_weight(payer, call.weight);
         self.costs.add(call.call, work.took);
         if let Payer::Player(player) = payer {
@@ -225,6 +228,27 @@ impl Writer {
             Turn::Missed => Err(Refusal::Overloaded),
             Turn::Arrived(_) | Turn::Come => Ok(()),
         }
+    }
+
+    /// Its outcome is then kept with that version's id. If the arguments do not convert, it fails as any
+    /// call of a former version does.
+    #[cold]
+    fn run_in_current_version(
+        &mut self,
+        ticket: RequestTicket,
+        call: &CallInput<'_>,
+        sender: Sender,
+    ) {
+        let converted = self.world().schema().calls.iter().find_map(|current| {
+            let named = current.former.iter().find(|it| it.id == call.call)?;
+            let [takes, ..] = current.recodes_for(&named.signature()).ok()?;
+            Some((current.id, takes.convert(call.arguments).ok()?))
+        });
+        let mut call = *call;
+        if let Some((id, arguments)) = &converted {
+            (call.call, call.arguments) = (*id, arguments);
+        }
+        self.run_call(ticket, &call, sender, false);
     }
 
     #[inline]

@@ -282,6 +282,8 @@ fn a_name_that_is_not_the_tokens_is_not_shown() {
             acknowledged: 0,
             mark: None,
             action,
+            counted_ms: 0,
+            floats: false,
         });
         socket.send(request.to_bytes().into()).unwrap();
     }

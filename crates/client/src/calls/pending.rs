@@ -9,7 +9,7 @@ use crate::queued_outcome::Receipt;
 use crate::{Intent, SavedCall, SavedRequest, Ticket};
 use std::cell::Cell;
 use worldkeep_protocol::Action;
-use worldkeep_schema::{Identity, Moment, RequestId, StreamId};
+use worldkeep_schema::{CallId, Identity, Moment, RequestId, StreamId};
 
 pub(crate) enum Work {
     Call {
@@ -39,10 +39,11 @@ pub(super) struct PendingCall {
     pub barred_by_limit: Cell<bool>,
     /// The outcome under its number is another request's, or may be if it has no mark.
     pub id_taken: bool,
-    /// It was last sent, or has its outcome, under [`later_mark`](super::later_mark).
-    pub is_later_version: bool,
-    /// Its save may be shared with an SDK of a7d56ffb, which takes that mark for another call's.
-    pub is_restored: bool,
+    /// Its version did not serve it when it was first sent or saved, as when the client was shipped
+    /// ahead of its module. It then follows the world's versions, and is told which one answered.
+    pub floats: bool,
+    /// An SDK of 39af10a5 has sent it to a version that answers in the call's own types.
+    pub has_flipped_mark: bool,
     /// Set if its stream was left to another client.
     pub lookup: Option<Box<Lookup>>,
     pub intent: Intent,
@@ -75,8 +76,21 @@ impl PendingCall {
     }
 
     pub fn adapt(&mut self, catalog: Option<&Catalog>) {
-        if let (Work::Call { target, .. }, Some(catalog)) = (&mut self.work, catalog) {
-            catalog.choose_version(target, self.may_have_run || self.saved.get());
+        if let (Work::Call { target, arguments }, Some(catalog)) = (&mut self.work, catalog) {
+            let is_fixed = self.may_have_run || self.saved.get();
+            catalog.choose_version(target, is_fixed);
+            if !is_fixed {
+                self.floats = !target.needs_no_conversion() && !catalog.serves(target, arguments);
+            }
+        }
+    }
+
+    /// `id` is `None` until a node has named the version.
+    pub fn answered_in(&mut self, id: Option<CallId>, catalog: Option<&Catalog>) {
+        if self.floats
+            && let (Work::Call { target, .. }, Some(catalog)) = (&mut self.work, catalog)
+        {
+            catalog.answered_in(target, id);
         }
     }
 
@@ -118,13 +132,16 @@ impl PendingCall {
 
     pub fn save(&self, now: Moment, clock: &ServerClock) -> SavedRequest {
         self.saved.set(self.sequence.is_some());
+        let expiry = self.expiry.time(now, clock);
         let call = match &self.work {
             Work::Call { target, arguments } => Some(SavedCall {
                 name: target.name().into(),
                 signature: target.own_signature().into(),
                 arguments: arguments.clone(),
                 version: target.saved_version(),
-                expires: self.expiry.time(now, clock),
+                expires: expiry.map(|it| it.time),
+                counted_ms: expiry.map_or(0, |it| it.counted_ms),
+                floats: self.floats,
             }),
             Work::Publish(_) => None,
         };
@@ -138,7 +155,9 @@ impl PendingCall {
     }
 
     pub fn restore((saved, ticket): (SavedRequest, u64)) -> Self {
-        let expires = saved.call.as_ref().and_then(|call| call.expires);
+        let call = saved.call.as_ref();
+        let expiry = call.and_then(|call| Some(Expiry::at(call.expires?, call.counted_ms)));
+        let floats = call.is_some_and(|call| call.floats);
         let work = saved.call.map_or(Work::Publish(None), |call| Work::Call {
             target: Target::named(call.name, call.signature.into(), call.version),
             arguments: call.arguments,
@@ -156,14 +175,14 @@ impl PendingCall {
             saved_since: Cell::new(None),
             barred_by_limit: Cell::new(false),
             id_taken: false,
-            is_later_version: false,
-            is_restored: true,
+            floats,
+            has_flipped_mark: false,
             lookup: None,
             intent: match (sequence, saved.intent) {
                 (None, Intent::Run) => Intent::ReportUnknown,
                 (_, intent) => intent,
             },
-            expiry: expires.map(Expiry::at).unwrap_or_default(),
+            expiry: expiry.unwrap_or_default(),
             prediction: None,
             receipt: None,
             was_heard: false,

@@ -85,7 +85,11 @@ impl Client {
             ) => {
                 let question = ClientMessage::Lookup(request);
                 let ticket = self.rest.questions.answer(|asked| *asked == question)?;
-                if self.rest.calls.take_found(ticket, &found, origin) {
+                if self
+                    .rest
+                    .calls
+                    .take_found(ticket, &found, origin, self.rest.catalog.as_deref())
+                {
                     return Ok(());
                 }
                 self.tell(
@@ -95,6 +99,11 @@ impl Client {
                         found: &found,
                     },
                 );
+            }
+            (ServerMessage::ResultVersion { sequence, call }, _) => {
+                self.rest
+                    .calls
+                    .answered_in(sequence, call, self.rest.catalog.as_deref());
             }
             (ServerMessage::CallLimit(limit), _) => self.rest.calls.set_limit(limit),
             (ServerMessage::Pong(time), _) => {
@@ -133,7 +142,9 @@ impl Client {
         welcome: Welcome,
         handler: &mut impl Handler,
     ) -> Result<(), Reason> {
-        self.rest.calls.welcomed(&welcome)?;
+        self.rest
+            .calls
+            .welcomed(&welcome, self.rest.catalog.as_deref())?;
         self.rest.calls.look_up_left(&mut self.rest.questions);
         self.enter_term(welcome.term);
         self.rest.resumable &= welcome.build == self.rest.node_build;

@@ -413,7 +413,7 @@ impl Client {
         expires: Timestamp,
     ) -> Result<Ticket, Error> {
         let ticket = self.call(call)?;
-        self.rest.calls.expire(ticket, Expiry::at(expires));
+        self.rest.calls.expire(ticket, Expiry::at(expires, 0));
         Ok(ticket)
     }
 
@@ -488,13 +488,10 @@ impl Client {
 
     fn push_call(
         &mut self,
-        mut target: Target,
+        target: Target,
         arguments: Vec<u8>,
         label: u64,
     ) -> Result<Ticket, Error> {
-        if let Some(catalog) = &self.rest.catalog {
-            catalog.choose_version(&mut target, false);
-        }
         Error::check_size("the arguments", arguments.len(), ARGUMENT_BYTES_MAX)?;
         self.push_request(Work::Call { target, arguments }, label)
     }
@@ -507,7 +504,9 @@ impl Client {
             return Err(Error::Backlog(self.pending_calls()));
         }
         let ticket = self.next_ticket();
-        self.rest.calls.push(ticket, label, work);
+        self.rest
+            .calls
+            .push(ticket, label, work, self.rest.catalog.as_deref());
         Ok(ticket)
     }
 

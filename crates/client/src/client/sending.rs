@@ -27,7 +27,8 @@ impl Client {
                 Features::CLOCK.0
                     | Features::PACKED.0
                     | Features::WHOLE_COUNTS.0
-                    | Features::SIGN_INS.0,
+                    | Features::SIGN_INS.0
+                    | Features::RESULT_VERSIONS.0,
             ),
             presence: rest.presence,
             resume: rest.calls.resume(offset, &rest.token),

@@ -3,6 +3,7 @@
 //! A node read its clock after the question left, and before the answer came. So each exchange gives
 //! two bounds that hold however long either took, and the clock keeps the narrowest of all.
 
+use crate::expiry::ExpiryTime;
 use std::time::Duration;
 use worldkeep_protocol::{Features, Welcome};
 use worldkeep_schema::{Moment, Timestamp};
@@ -43,6 +44,9 @@ pub(crate) struct ServerClock {
 struct Bounds {
     earliest: Timestamp,
     latest: Timestamp,
+    /// The world's time in the exchange that gave `earliest`. If the world has run slow since, the
+    /// node needs it to correct an expiry.
+    read_at: Timestamp,
     measured_at: Moment,
     pongs: usize,
 }
@@ -68,14 +72,17 @@ impl ServerClock {
     }
 
     /// The most that the world's time can be at `deadline`.
-    pub fn latest(&self, now: Moment, deadline: Moment) -> Option<Timestamp> {
-        Some(self.bounds?.aged(now).latest + deadline.since(Moment(0)))
+    pub fn latest(&self, now: Moment, deadline: Moment) -> Option<ExpiryTime> {
+        let bounds = self.bounds?.aged(now);
+        let time = bounds.latest + deadline.since(Moment(0));
+        Some(ExpiryTime::counted_from(bounds.read_at, time))
     }
 
     /// As near to that as [`LATENESS_MAX`] allows.
-    pub fn expiry(&self, now: Moment, deadline: Moment) -> Option<Timestamp> {
+    pub fn expiry(&self, now: Moment, deadline: Moment) -> Option<ExpiryTime> {
         let bounds = self.bounds?.aged(now);
-        Some(bounds.earliest + bounds.width().min(LATENESS_MAX) + deadline.since(Moment(0)))
+        let time = bounds.earliest + bounds.width().min(LATENESS_MAX) + deadline.since(Moment(0));
+        Some(ExpiryTime::counted_from(bounds.read_at, time))
     }
 
     pub fn is_vague(&self) -> bool {
@@ -150,6 +157,7 @@ impl ServerClock {
         self.bounds = Some(Bounds {
             earliest: old.map_or(earliest, |it| it.earliest.clamp(earliest, latest)),
             latest: old.map_or(latest, |it| it.latest.clamp(earliest, latest)),
+            read_at: (old.filter(|it| it.earliest > earliest)).map_or(time, |it| it.read_at),
             measured_at: now,
             pongs: old.map_or(0, |it| it.pongs) + pongs,
         });
@@ -184,7 +192,7 @@ mod tests {
             }
             assert!(clock.is_vague() && clock.asks(now, false));
             clock.answered(now, time(now + slept));
-            assert_eq!(clock.expiry(now, now), Some(time(now + slept)));
+            assert_eq!(clock.expiry(now, now).unwrap().time, time(now + slept));
         }
     }
 }

@@ -85,3 +85,45 @@ fn a_call_waits_for_a_pong_only_after_a_slow_exchange() {
         assert_eq!(play(ways, 5000 * MS, false), (lateness, true, exchanges));
     }
 }
+
+#[test]
+fn a_call_names_the_reading_that_gave_its_lower_bound_even_after_a_restart() {
+    // Returns the Welcome's time. The world has lost so much against the client's clock by then.
+    let log_in = |harness: &mut Harness, wait: u32, lost: u32| {
+        let from = harness.greet().resume.and_then(|it| it.offset);
+        harness.now = harness.now + wait * MS;
+        let (time, mut greeting) = (world_time(harness.now) - lost * MS, welcome(1, 1, 0));
+        if let ServerMessage::Welcome(welcome) = &mut greeting {
+            welcome.time = time;
+        }
+        let greeting = Frame::from(from.unwrap_or_default().0)
+            .message(greeting)
+            .message(schema(7, Type::U32));
+        harness.receive(greeting.block(10, true, &[], Frame::default()));
+        time
+    };
+    let reading = |harness: &mut Harness| match harness.sent().remove(0) {
+        ClientMessage::Request(request)
+            if let Action::ExpiringCall { expires, .. } = request.action =>
+        {
+            expires - Duration::from_millis(request.counted_ms)
+        }
+        other => panic!("{other:?}"),
+    };
+    for (wait, keeps_first) in [(900, true), (10, false)] {
+        let mut harness = Harness::new(config());
+        let first = log_in(&mut harness, 10, 0);
+        harness.cut();
+        let second = log_in(&mut harness, wait, 700);
+        harness.client.note_time(harness.now);
+        (harness.client.call_within(&Pay { amount: 1 }, 200 * MS)).unwrap();
+        let mut config = config();
+        config.saved = harness.client.save();
+        let mut restored = Harness::new(config);
+        log_in(&mut restored, 10, 700);
+        let expected = if keeps_first { first } else { second };
+        for named in [reading(&mut harness), reading(&mut restored)] {
+            assert!((named..named + MS).contains(&expected), "{wait}");
+        }
+    }
+}

@@ -6,7 +6,7 @@ use worldkeep_client::protocol::{Action, ClientMessage, Found, Origin, ServerMes
 use worldkeep_client::schema::{
     Call, CallDef, CallId, Codec, Field, Offset, Outcome, Schema, Type, Typed,
 };
-use worldkeep_client::{CloseReason, Saved};
+use worldkeep_client::{CallError, CloseReason, Saved};
 
 #[derive(Codec, Typed)]
 pub struct Open {
@@ -69,156 +69,156 @@ fn meet(harness: &mut Harness, stream: u64, schema: &ServerMessage, kept: Option
     harness.receive((greeting.message(schema.clone())).block(10, true, &[], Frame::default()));
 }
 
-/// What the second release answers to the only request, and that request's mark.
-fn answer(harness: &mut Harness) -> (Outcome, u64) {
+/// An outcome, and the version that it is in.
+type Answer = (Outcome, CallId);
+
+/// What a world whose `open` has the id `current` answers to the only request.
+fn answer(harness: &mut Harness, current: u32) -> Answer {
     let [ClientMessage::Request(request)] = &harness.sent()[..] else {
         panic!("there is no request")
     };
-    let value = match request.action {
-        Action::Call {
-            call: CallId(7), ..
-        } => vec![LOOT.gold],
-        Action::Call {
-            call: CallId(8), ..
-        } => LOOT.to_bytes(),
+    assert_eq!(request.mark, None);
+    let version = match request.action {
+        Action::Call { call, .. } if call.0 <= current && request.floats => CallId(current),
+        Action::Call { call, .. } if call.0 <= current => call,
         _ => panic!("the world lacks {request:?}"),
     };
+    let value = match version.0 {
+        7 => vec![LOOT.gold],
+        8 => LOOT.to_bytes(),
+        _ => (3u8, LOOT).to_bytes(),
+    };
     let offset = Offset(5);
-    (
-        Outcome::Committed { offset, value },
-        request.mark.unwrap_or(1),
-    )
+    (Outcome::Committed { offset, value }, version)
 }
 
 fn restored(saved: &Option<Saved>) -> Harness {
     let mut config = config();
-    config.saved.clone_from(saved);
+    config.saved = (saved.as_ref()).map(|it| Saved::from_bytes(&it.to_bytes()).unwrap());
     Harness::new(config)
 }
 
-fn loot_after(mut harness: Harness, outcome: &Outcome) -> Loot {
-    harness.receive(Frame::from(10).outcome(1, outcome.clone()));
-    harness.seen.finished[0].result::<Open>().unwrap()
+/// `None` if the result cannot be read. A node of 39af10a5 names no version.
+fn loot_after(mut harness: Harness, outcome: &Outcome, named: Option<CallId>) -> Option<Loot> {
+    let named = named.map(|call| ServerMessage::ResultVersion { sequence: 1, call });
+    let frame = named.into_iter().fold(Frame::from(10), Frame::message);
+    harness.receive(frame.outcome(1, outcome.clone()));
+    match harness.seen.finished[0].result::<Open>() {
+        Err(CallError::Undecodable { .. }) => None,
+        result => Some(result.unwrap()),
+    }
+}
+
+/// A client that has made its call under the first release.
+fn caller(count: u8) -> Harness {
+    let mut game = Harness::new(config());
+    meet(&mut game, 1, &releases(false)[0], None);
+    game.client.call(&Open { count }).unwrap();
+    game
+}
+
+/// What a process with this save reads, when the outcome is repeated and when it must be looked up.
+fn loot_of_twin(saved: &Option<Saved>, (outcome, version): &Answer, mark: u64) -> Option<Loot> {
+    let ([_, second], call) = (&releases(false), Some(*version));
+    let mut next = restored(saved);
+    meet(&mut next, 1, second, Some(mark));
+    let repeated = loot_after(next, outcome, call);
+
+    let mut shut_out = restored(saved);
+    for _ in 0..16 {
+        shut_out.greet();
+        let close = ServerMessage::Close(CloseReason::Superseded);
+        shut_out.receive(Frame::from(0).message(close));
+    }
+    meet(&mut shut_out, 2, second, None);
+    let [ClientMessage::Lookup(request)] = shut_out.sent()[..] else {
+        panic!("there is no look-up");
+    };
+    shut_out.receive(Frame::from(10).message(ServerMessage::Found {
+        request,
+        found: Found::Outcome(outcome.clone()),
+        origin: Origin { call, mark },
+    }));
+    shut_out.sent();
+    let fence = Outcome::Failed("its fence".into());
+    assert_eq!(loot_after(shut_out, &fence, None), repeated);
+    repeated
 }
 
 #[test]
-fn a_call_that_was_saved_before_the_schema_came_has_its_whole_result_in_any_process() {
-    for (count, first_has_gems) in [(1, false), (5, true), (5, false)] {
-        let [first, second] = &releases(first_has_gems);
-        let mut game = Harness::new(config());
-        meet(&mut game, 1, first, None);
-        game.cut();
-        game.client.call(&Open { count }).unwrap();
+fn a_call_that_was_saved_before_the_publish_has_its_whole_result_in_any_process() {
+    for (count, restarts) in [(1, false), (1, true), (5, false), (5, true)] {
+        let mut game = caller(count);
         let early = game.client.save();
-        meet(&mut game, 1, second, None);
-        let (outcome, mark) = answer(&mut game);
+        match restarts {
+            true => game = restored(&early),
+            false => game.cut(),
+        }
+        meet(&mut game, 1, &releases(false)[1], None);
+        let answer = answer(&mut game, 8);
         let late = game.client.save();
-        assert_eq!(loot_after(game, &outcome), LOOT);
+        assert_eq!(loot_after(game, &answer.0, Some(answer.1)), Some(LOOT));
         for saved in [early, late] {
-            let mut next = restored(&saved);
-            meet(&mut next, 1, second, Some(mark));
-            assert_eq!(loot_after(next, &outcome), LOOT);
-
-            let mut shut_out = restored(&saved);
-            for _ in 0..16 {
-                shut_out.greet();
-                let close = ServerMessage::Close(CloseReason::Superseded);
-                shut_out.receive(Frame::from(0).message(close));
-            }
-            meet(&mut shut_out, 2, second, None);
-            let [ClientMessage::Lookup(request)] = shut_out.sent()[..] else {
-                panic!("there is no look-up");
-            };
-            shut_out.receive(Frame::from(10).message(ServerMessage::Found {
-                request,
-                found: Found::Outcome(outcome.clone()),
-                origin: Origin { call: None, mark },
-            }));
-            shut_out.sent();
-            assert_eq!(
-                loot_after(shut_out, &Outcome::Failed("its fence".into())),
-                LOOT
-            );
+            assert_eq!(loot_of_twin(&saved, &answer, 1), Some(LOOT));
         }
     }
 }
 
 #[test]
-fn a_call_that_ran_before_the_publish_is_read_by_its_version() {
-    let ([first, second], mut game) = (&releases(false), Harness::new(config()));
-    meet(&mut game, 1, first, None);
-    game.client.call(&Open { count: 1 }).unwrap();
-    let (outcome, mark) = answer(&mut game);
-    game.cut();
-    meet(&mut game, 1, second, Some(mark));
-    assert_eq!(loot_after(game, &outcome), Loot { gems: None, ..LOOT });
-}
-
-#[test]
-fn a_restored_call_keeps_its_mark_for_a_twin_of_an_earlier_release() {
-    for (count, first_has_gems) in [(1, false), (5, true)] {
-        let ([first, second], mut game) = (&releases(first_has_gems), Harness::new(config()));
-        meet(&mut game, 1, first, None);
-        game.client.call(&Open { count }).unwrap();
-        let mut next = restored(&game.client.save());
-        meet(&mut next, 1, second, None);
-        assert_eq!(answer(&mut next).1, 1);
-    }
-}
-
-#[test]
-fn a_saved_call_passes_over_a_version_whose_results_its_own_types_cannot_read() {
-    let field = |name, ty| Field::new(name, ty);
-    let wider = vec![
-        field("gold", Type::U8),
-        field("gems", Option::<u8>::ty()),
-        field("keys", Option::<u8>::ty()),
-    ];
-    let ([first, mut third], mut game) = (releases(false), Harness::new(config()));
-    if let ServerMessage::Schema { schema, .. } = &mut third {
-        let call = &mut schema.calls[0];
-        let second = CallDef {
-            former: Vec::new(),
-            ..call.clone()
-        };
-        call.former.insert(0, second);
-        (call.id, call.value) = (CallId(9), Type::structure("Loot", wider));
-    }
-    meet(&mut game, 1, &first, None);
-    game.cut();
-    game.client.call(&Open { count: 1 }).unwrap();
-    game.client.save();
-    meet(&mut game, 1, &third, None);
-    let (outcome, _) = answer(&mut game);
-    assert_eq!(loot_after(game, &outcome), LOOT);
-}
-
-/// A known issue. The world answers in the types of the version that was asked for.
-#[test]
-#[should_panic(expected = "the new field has its default")]
 fn a_call_that_crosses_the_new_schema_on_its_way_has_its_whole_result() {
-    let ([first, second], mut game) = (releases(false), Harness::new(config()));
-    meet(&mut game, 1, &first, None);
-    game.client.call(&Open { count: 1 }).unwrap();
-    let (outcome, _) = answer(&mut game);
-    game.receive(Frame::from(10).message(second));
-    assert_eq!(
-        loot_after(game, &outcome),
-        LOOT,
-        "the new field has its default"
-    );
+    let ([_, mut schema], keys) = (releases(false), Field::new("keys", Type::U8));
+    for current in [8, 9] {
+        let mut game = caller(1);
+        let (outcome, version) = answer(&mut game, current);
+        game.receive(Frame::from(10).message(schema.clone()));
+        assert_eq!(loot_after(game, &outcome, Some(version)), Some(LOOT));
+
+        // The third release puts a field first that the client does not know.
+        let (ServerMessage::Schema { schema, .. }, Type::Struct(loot)) = (&mut schema, Loot::ty())
+        else {
+            unreachable!()
+        };
+        let call = &mut schema.calls[0];
+        let fields = [std::slice::from_ref(&keys), &loot.fields].concat();
+        (call.id, call.value) = (CallId(9), Type::structure("Loot", fields));
+    }
 }
 
-/// A known issue. Another mark would mislead a twin of a7d56ffb.
 #[test]
-#[should_panic(expected = "the new field has its default")]
-fn a_restored_call_has_its_whole_result() {
-    let ([first, second], mut game) = (&releases(false), Harness::new(config()));
-    meet(&mut game, 1, first, None);
-    game.client.call(&Open { count: 1 }).unwrap();
-    let mut next = restored(&game.client.save());
-    meet(&mut next, 1, second, None);
-    let (outcome, _) = answer(&mut next);
-    let loot = loot_after(next, &outcome);
-    assert_eq!(loot, LOOT, "the new field has its default");
+fn a_call_that_ran_before_the_publish_is_read_by_its_version() {
+    let mut game = caller(1);
+    let answer = answer(&mut game, 7);
+    let loot = loot_of_twin(&game.client.save(), &answer, 1);
+    assert_eq!(loot, Some(Loot { gems: None, ..LOOT }));
+}
+
+#[test]
+fn a_result_is_never_read_by_the_types_of_another_version() {
+    let ([first, second], mut game) = (&releases(false), caller(1));
+    let (outcome, _) = answer(&mut game, 7);
+    for (schema, named, is_read) in [
+        (first, None, true),
+        (second, None, false),
+        (second, Some(CallId(3)), false),
+    ] {
+        let mut next = restored(&game.client.save());
+        meet(&mut next, 1, schema, Some(1));
+        assert_eq!(loot_after(next, &outcome, named).is_some(), is_read);
+    }
+}
+
+#[test]
+fn a_call_from_a_save_of_39af10a5_keeps_its_version_and_knows_a_flipped_mark() {
+    let mut bytes = caller(1).client.save().unwrap().to_bytes();
+    assert_eq!(bytes.split_off(bytes.len() - 3), [1, 0, 1]);
+    let old = Some(Saved::from_bytes(&bytes).unwrap());
+    for saved in [restored(&old).client.save(), old] {
+        let mut next = restored(&saved);
+        meet(&mut next, 1, &releases(false)[1], None);
+        assert_eq!(answer(&mut next, 8).1, CallId(7));
+
+        let (offset, value) = (Offset(5), LOOT.to_bytes());
+        let answer = (Outcome::Committed { offset, value }, CallId(8));
+        assert_eq!(loot_of_twin(&saved, &answer, 1 ^ (1 << 30)), Some(LOOT));
+    }
 }

@@ -4,7 +4,7 @@ use super::CommittedState;
 use super::history::proved_offset;
 use super::logins::LoginStage;
 use super::players::Task;
-use crate::messages::{BatchEntry, Greeting, ToConnection};
+use crate::messages::{BatchEntry, Greeting, RequestOutcome, ToConnection};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
 use worldkeep_state::{Receipt, RecordError, SessionStatus, World};
@@ -116,6 +116,7 @@ impl CommittedState {
             delta_batch.entries.push(BatchEntry::Committed {
                 connection,
                 sequence,
+                call: self.applied.call,
                 value,
             });
             self.applied.receipt = None;
@@ -140,7 +141,15 @@ impl CommittedState {
                 outcome,
             } => {
                 if let Some(connection) = self.logins.attached_to(stream) {
-                    self.tell_outcome(connection, sequence, outcome);
+                    let call = self.applied.call;
+                    self.tell_outcome(
+                        connection,
+                        RequestOutcome {
+                            sequence,
+                            call,
+                            outcome,
+                        },
+                    );
                 }
             }
             Receipt::Opened {

@@ -5,7 +5,7 @@
 
 use super::CommittedState;
 use super::players::Task;
-use crate::messages::{DeltaBatch, Greeting, ToConnection};
+use crate::messages::{DeltaBatch, Greeting, RequestOutcome, ToConnection};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,8 +27,8 @@ pub(super) struct Behind {
     pub announced: Offset,
     /// Whether its connection group holds it there.
     is_held: bool,
-    /// Each after the offset that its cache must have reached, and its sequence number.
-    pub outcomes: VecDeque<(Offset, u64, Outcome)>,
+    /// Each after the offset that its cache must have reached.
+    pub outcomes: VecDeque<(Offset, RequestOutcome)>,
     /// The answer to a look-up, after the offset that it was read at.
     found: Option<(Offset, Bytes)>,
     pub deadline: Moment,
@@ -82,11 +82,12 @@ impl Behind {
         } = transaction;
         self.send_outcomes(delta_batch, Offset(offset.0 - 1));
         let mut own = None;
-        if let Some((_, sequence, Outcome::Committed { offset: at, value })) = self.outcomes.front()
+        if let Some((_, next)) = self.outcomes.front()
+            && let Outcome::Committed { offset: at, value } = &next.outcome
             && *at == offset
         {
             ops::write_committed(&mut ops, value);
-            own = Some(*sequence);
+            own = Some((next.sequence, next.call));
             self.outcomes.pop_front();
         }
         self.announced = offset;
@@ -104,14 +105,14 @@ impl Behind {
 
     /// It has had all its transactions up to `reached`.
     pub fn send_outcomes(&mut self, delta_batch: &mut DeltaBatch, reached: Offset) {
-        while let Some((_, sequence, outcome)) = self.outcomes.pop_front_if(|it| it.0 <= reached) {
+        while let Some((_, next)) = self.outcomes.pop_front_if(|it| it.0 <= reached) {
             // It touched none of the queries, but the cache must not lag behind its outcome.
-            if let Outcome::Committed { offset, .. } = outcome
+            if let Outcome::Committed { offset, .. } = next.outcome
                 && offset > self.announced
             {
                 self.announce(delta_batch, offset);
             }
-            delta_batch.tell(self.connection, ToConnection::Outcome { sequence, outcome });
+            delta_batch.tell(self.connection, ToConnection::Outcome(next));
         }
         if let Some((offset, found)) = self.found.take_if(|it| it.0 <= reached) {
             if offset >= self.announced {
@@ -146,18 +147,12 @@ impl CommittedState {
     }
 
     /// An outcome must not come before the changes that its call made.
-    pub(super) fn tell_outcome(
-        &mut self,
-        connection: ConnectionId,
-        sequence: u64,
-        outcome: Outcome,
-    ) {
+    pub(super) fn tell_outcome(&mut self, connection: ConnectionId, outcome: RequestOutcome) {
         let offset = self.offset();
         let Some(behind) = self.behind.get_mut(&connection) else {
-            return (self.delta_batches.open)
-                .tell(connection, ToConnection::Outcome { sequence, outcome });
+            return (self.delta_batches.open).tell(connection, ToConnection::Outcome(outcome));
         };
-        behind.outcomes.push_back((offset, sequence, outcome));
+        behind.outcomes.push_back((offset, outcome));
         self.hurry_catching_up(connection);
     }
 

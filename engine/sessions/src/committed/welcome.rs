@@ -5,9 +5,9 @@ use super::history::proved_offset;
 use super::logins::LoginStage;
 use super::{CommittedState, Loaded};
 use crate::connection_marks::mark_of;
-use crate::messages::{Greeting, ToConnection};
+use crate::messages::{Greeting, RequestOutcome, ToConnection};
 use std::collections::{BTreeSet, VecDeque};
-use worldkeep_protocol::{CloseReason, Features, Welcome};
+use worldkeep_protocol::{CloseReason, Features, Origin, Welcome};
 use worldkeep_schema::{Offset, Outcome};
 use worldkeep_views::{Arrival, ConnectionId, Has};
 
@@ -84,7 +84,7 @@ impl CommittedState {
         &mut self,
         connection: ConnectionId,
         greeting: &Greeting,
-    ) -> Result<VecDeque<(Offset, u64, Outcome)>, CloseReason> {
+    ) -> Result<VecDeque<(Offset, RequestOutcome)>, CloseReason> {
         let Greeting {
             hello, principal, ..
         } = greeting;
@@ -116,8 +116,8 @@ impl CommittedState {
         let acknowledged =
             acknowledged.max(passed.last().map_or(stream.acknowledged(), |it| it.last));
         let (marks, term) = (stream.marks_after(acknowledged), world.history_mark().term);
-        // That one adds a field, which a client that has not asked for it must not get.
-        let unasked = Features::SIGN_INS.0 & !hello.features.0;
+        // These add a field and a message, which are only for a client that has asked.
+        let unasked = (Features::SIGN_INS.0 | Features::RESULT_VERSIONS.0) & !hello.features.0;
         let welcome = Welcome {
             features: Features(Features::OFFERED.0 & !unasked),
             world: *id,
@@ -161,11 +161,21 @@ impl CommittedState {
             self.retries.schedule(self.now, connection, *id);
         }
         let unheard = stream
-            .outcomes()
+            .outcomes_with_origins()
             .skip_while(|(sequence, _)| *sequence <= acknowledged);
-        let after_offset = |(sequence, outcome)| match outcome {
-            Outcome::Committed { offset, .. } => (offset, sequence, outcome),
-            _ => (Offset(0), sequence, outcome),
+        let after_offset = |(sequence, (outcome, Origin { call, .. }))| {
+            let offset = match outcome {
+                Outcome::Committed { offset, .. } => offset,
+                _ => Offset(0),
+            };
+            (
+                offset,
+                RequestOutcome {
+                    sequence,
+                    call,
+                    outcome,
+                },
+            )
         };
         Ok(unheard.map(after_offset).collect())
     }

@@ -8,10 +8,10 @@ use super::shared_bytes::Portion;
 use super::world_time::ToldTimes;
 use super::{ConnectionGroup, ConnectionSlot, LiveState, Phase};
 use crate::event_tables::EventTables;
-use crate::messages::{BatchEntry, DeltaBatch, ToConnection};
+use crate::messages::{BatchEntry, DeltaBatch, RequestOutcome, ToConnection};
 use bytes::Bytes;
 use worldkeep_protocol::{ServerMessage, Welcome, ops};
-use worldkeep_schema::{Clock, Moment, Offset, Outcome, Refusal};
+use worldkeep_schema::{CallId, Clock, Moment, Offset, Outcome, Refusal};
 use worldkeep_store::CacheLine;
 use worldkeep_views::DeltaSteps;
 
@@ -22,6 +22,14 @@ impl LiveState {
         (self.requests.take_limit())
             .map(|limit| frame.message(&ServerMessage::CallLimit(limit)))
             .is_some()
+    }
+
+    /// A message ends a transaction, so this goes before the one that brings the result.
+    #[inline]
+    fn tell_version(&self, frame: &mut OpenFrame, sequence: u64, call: Option<CallId>) {
+        if let Some(call) = call.filter(|_| self.requests.needs_version(sequence)) {
+            frame.message(&ServerMessage::ResultVersion { sequence, call });
+        }
     }
 }
 
@@ -57,12 +65,28 @@ impl ConnectionGroup {
                         time: *time,
                         tag: delta_batch.kept(tag),
                     };
+                    if let Some(&BatchEntry::Committed {
+                        connection,
+                        sequence,
+                        call,
+                        ..
+                    }) = delta_batch.entries.get(number + 1)
+                        && connection.group == self.number
+                        && let Phase::Live(live) = &self.connections[connection.slot as usize].phase
+                    {
+                        live.tell_version(
+                            &mut self.frames[connection.slot as usize],
+                            sequence,
+                            call,
+                        );
+                    }
                     self.fan_out(now, delta_batch, *steps, transaction);
                 }
                 BatchEntry::Committed {
                     connection,
                     sequence,
                     value,
+                    ..
                 } if connection.group == self.number => {
                     self.committed(
                         now,
@@ -217,8 +241,8 @@ impl ConnectionGroup {
     }
 
     fn hear(&mut self, now: Moment, slot: u32, message: &ToConnection) {
-        if let ToConnection::Outcome { sequence, .. } = message {
-            self.traces.ended_otherwise(slot, *sequence);
+        if let ToConnection::Outcome(outcome) = message {
+            self.traces.ended_otherwise(slot, outcome.sequence);
         }
         match message {
             ToConnection::Left => {
@@ -273,6 +297,7 @@ impl ConnectionGroup {
                 Phase::Admitted,
             ) => {
                 let time = self.world_time.read(self.clock.at(now));
+                self.world_time.note_welcome(time);
                 // Its client had to be silent until now.
                 connection.heard_at = now;
                 connection.phase = Phase::Live(LiveState {
@@ -347,8 +372,11 @@ impl ConnectionGroup {
                     time: *time,
                     tag,
                 };
+                if let Some((sequence, call)) = *own {
+                    live.tell_version(frame, sequence, call);
+                }
                 frame.transaction(head).extend_from_slice(ops);
-                if let Some(sequence) = *own {
+                if let Some((sequence, _)) = *own {
                     live.requests.settle(now, sequence, &mut self.uplink);
                     live.tell_limit(frame);
                 }
@@ -358,20 +386,33 @@ impl ConnectionGroup {
                 return false;
             }
             (ToConnection::Progress(offset), Phase::Live(_)) => frame.progress(*offset),
-            (ToConnection::Outcome { sequence, outcome }, Phase::Live(live))
-                if *outcome == Outcome::Refused(Refusal::Overloaded) && !connection.admin =>
-            {
+            (
+                ToConnection::Outcome(RequestOutcome {
+                    sequence, outcome, ..
+                }),
+                Phase::Live(live),
+            ) if *outcome == Outcome::Refused(Refusal::Overloaded) && !connection.admin => {
                 (live.requests).settle_overloaded(now, *sequence, &mut self.uplink);
                 // First, or a program that calls again on the refusal would get past it.
                 live.tell_limit(frame);
                 ops::write_outcome(frame.items(), *sequence, outcome);
             }
-            (ToConnection::Outcome { sequence, outcome }, Phase::Live(live)) => {
+            (
+                ToConnection::Outcome(RequestOutcome {
+                    sequence,
+                    call,
+                    outcome,
+                }),
+                Phase::Live(live),
+            ) => {
                 live.requests.settle(now, *sequence, &mut self.uplink);
                 if *outcome == Outcome::Refused(Refusal::OverBudget) {
                     live.requests.throttle();
                 }
                 live.tell_limit(frame);
+                if matches!(outcome, Outcome::Committed { .. } | Outcome::Rejected(_)) {
+                    live.tell_version(frame, *sequence, *call);
+                }
                 ops::write_outcome(frame.items(), *sequence, outcome);
             }
             (ToConnection::Answered, Phase::Live(live)) => {

@@ -184,8 +184,11 @@ impl ConnectionGroup {
                 if let Action::ExpiringCall { expires, .. } = &mut request.action
                     && self.world_time.has_run_slow()
                 {
-                    let told = live.told_times.known(connection.written_at);
-                    *expires = self.world_time.correct(self.clock, told, *expires);
+                    let (time, told) = (&self.world_time, &live.told_times);
+                    *expires = match request.counted_ms {
+                        0 => time.correct(self.clock, told.known(connection.written_at), *expires),
+                        counted_ms => time.correct_counted(self.clock, told, counted_ms, *expires),
+                    };
                 }
                 self.status.requests += 1;
                 // A publish may take minutes, and no player waits for it.

@@ -12,7 +12,7 @@ use crate::messages::CallWindow;
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use worldkeep_protocol::{CloseReason, Discard, Request, Welcome};
+use worldkeep_protocol::{CloseReason, Discard, Features, Request, Welcome};
 use worldkeep_schema::limits::{LARGE_REQUEST_BYTES_MIN, REQUESTS_IN_FLIGHT_MAX};
 use worldkeep_schema::{Burst, CacheLine, Codec, Moment, StreamId};
 use worldkeep_state::Input;
@@ -38,6 +38,8 @@ pub(super) struct Requests {
     mark: u64,
     /// Every request up to this one has an outcome.
     settled: u64,
+    /// The last request that floats, or whose outcome is repeated for a client that asks for versions.
+    last_to_name_version: u64,
     acknowledged: u64,
     /// Whether that is in no input yet, or only in a [probe](Requests::probe).
     owes_acknowledgement: bool,
@@ -88,6 +90,10 @@ impl Requests {
             epoch,
             mark: welcome.mark,
             settled: welcome.next_sequence - 1,
+            last_to_name_version: match welcome.features.has(Features::RESULT_VERSIONS) {
+                true => welcome.next_sequence - 1,
+                false => 0,
+            },
             acknowledged: 0,
             owes_acknowledgement: false,
             discards: Discards::new(welcome),
@@ -123,6 +129,12 @@ impl Requests {
 
     pub fn is_idle(&self) -> bool {
         self.sizes.is_empty()
+    }
+
+    /// Whether the client may not know in which version this request is answered.
+    #[inline]
+    pub fn needs_version(&self, sequence: u64) -> bool {
+        sequence <= self.last_to_name_version
     }
 
     fn next_sequence(&self) -> u64 {
@@ -169,6 +181,8 @@ impl Requests {
             acknowledged,
             mark,
             action,
+            floats,
+            ..
         } = request;
         let expected = self.next_sequence();
         if sequence < expected {
@@ -187,6 +201,9 @@ impl Requests {
         if self.is_idle() {
             self.waiting_since = now;
         }
+        if floats {
+            self.last_to_name_version = sequence;
+        }
         self.owes_acknowledgement = false;
         if self.discards.is_unsent {
             self.pass_on_discard(uplink);
@@ -200,7 +217,7 @@ impl Requests {
             sequence,
             acknowledged,
             mark: mark.unwrap_or(self.mark),
-            weight: self.rate.weigh(now),
+            weight: self.rate.weigh(now) | if floats { Input::FLOATS } else { 0 },
             action,
         }
         .encode(inputs);

@@ -14,6 +14,7 @@ const USUAL_WEIGHT: f32 = 2.0;
 const SURGING_WEIGHT: f32 = 9.0;
 /// It bounds what a player can gain by always being busy.
 const WEIGHT_MAX: f32 = 16.0;
+const _: () = assert!(WEIGHT_MAX < worldkeep_state::Input::FLOATS as f32);
 
 #[derive(Default)]
 pub(super) struct UsualRate {

@@ -2,10 +2,12 @@
 //!
 //! The writer judges a call's expiry by that time, so one machine's wrong clock must not move it.
 //!
-//! A client counts on from the last time that it was told, at its own steady pace. After two clocks
-//! were set back the world runs slower than that, so the node takes the difference off each expiry.
+//! A client counts on from a time that it was told, at its own steady pace. After two clocks were set
+//! back the world runs slower than that, so the node takes the difference off each expiry. A call
+//! says which time that was. For clients of 39af10a5 and earlier, the node assumes the last.
 
 use super::ConnectionGroup;
+use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_schema::{Clock, Moment, Timestamp};
 
@@ -15,6 +17,8 @@ const LEAD_MIN: Duration = Duration::from_millis(50);
 const SET_BACK_MIN: Duration = Duration::from_millis(250);
 /// What the world can lose before a node has read the voters' clocks again.
 const UNNOTICED_LOSS_MAX: Duration = Duration::from_millis(70);
+/// A slowdown that is forgotten counts as part of the next one, which makes no call late.
+const PAST_SLOWDOWNS_MAX: usize = 8;
 
 #[derive(Default)]
 pub(super) struct WorldTime {
@@ -24,12 +28,16 @@ pub(super) struct WorldTime {
     /// The latest time in the log and when that arrived, or the time just before clocks were set back.
     reached: Clock,
     slowdown: Slowdown,
+    /// Where the earlier ones ended.
+    past_slowdowns: VecDeque<Loss>,
+    /// The node may have missed a slowdown before this.
+    first_welcome: Option<Timestamp>,
 }
 
 /// At `since` the world was `lead` ahead of the voters' clocks, which it loses from then on.
 #[derive(Default)]
 struct Slowdown {
-    since: Moment,
+    since: Clock,
     lead: Duration,
     lost_before: Duration,
 }
@@ -37,8 +45,27 @@ struct Slowdown {
 impl Slowdown {
     /// All that the world has lost by then, while this node ran.
     fn lost(&self, at: Moment) -> Duration {
-        self.lost_before + self.lead.min(at.since(self.since) / Clock::WORLD_SLEW)
+        self.lost_before + self.lead.min(at.since(self.since.now) / Clock::WORLD_SLEW)
     }
+
+    /// How far it has come, or where it ended.
+    fn reached(&self, now: Moment) -> Loss {
+        let lost = self.lost(now);
+        let at = self.since.wall + (lost - self.lost_before) * (Clock::WORLD_SLEW - 1);
+        Loss { at, lost }
+    }
+}
+
+/// All that the world had lost when its own time was `at`.
+#[derive(Clone, Copy)]
+struct Loss {
+    at: Timestamp,
+    lost: Duration,
+}
+
+/// The most that the world can lose between two of its own times.
+fn most_lost(from: Timestamp, to: Timestamp) -> Duration {
+    to.since(from) / (Clock::WORLD_SLEW - 1)
 }
 
 #[derive(Clone, Copy)]
@@ -81,8 +108,14 @@ impl WorldTime {
         let now = now.max(agreed.now).max(self.reached.now);
         let lead = self.slowed(now).since(agreed.at(now).wall + self.spread);
         if lead.max(self.slowdown.lead) > LEAD_MIN {
+            let last = &self.slowdown;
+            if now.since(last.since.now) / Clock::WORLD_SLEW >= last.lead {
+                self.past_slowdowns.push_front(last.reached(now));
+                self.past_slowdowns.truncate(PAST_SLOWDOWNS_MAX);
+            }
+            let wall = self.slowed(now).max(agreed.at(now).wall);
             self.slowdown = Slowdown {
-                since: now,
+                since: Clock { now, wall },
                 lead,
                 lost_before: self.slowdown.lost(now),
             };
@@ -107,7 +140,35 @@ impl WorldTime {
 
     #[inline]
     pub fn has_run_slow(&self) -> bool {
-        self.slowdown.since != Moment::default()
+        self.slowdown.since.now != Moment::default()
+    }
+
+    /// As [`WorldTime::correct`], by the time that the call names. Any node may have told it.
+    pub fn correct_counted(
+        &self,
+        own: Clock,
+        told: &ToldTimes,
+        counted_ms: u64,
+        expires: Timestamp,
+    ) -> Timestamp {
+        let read_at = expires - Duration::from_millis(counted_ms);
+        let named = read_at..read_at + Duration::from_millis(1);
+        if let Some(&told) = told.0.iter().find(|it| named.contains(&it.clock.wall)) {
+            return self.correct(own, told, expires);
+        }
+        // This node's steady clock was not read then, so each doubt goes towards an earlier expiry.
+        let mut clock = self.read(own).clock;
+        clock.wall = clock.wall + most_lost(read_at, clock.wall);
+        let losses = (self.past_slowdowns.iter().copied()).chain([self.slowdown.reached(own.now)]);
+        let lost = losses
+            .map(|it| it.lost.saturating_sub(most_lost(read_at, it.at)))
+            .fold(Duration::ZERO, Duration::max);
+        let missed = most_lost(read_at, self.first_welcome.unwrap_or(read_at));
+        self.correct(own, Reading { clock, lost }, expires - missed)
+    }
+
+    pub fn note_welcome(&mut self, told: Reading) {
+        self.first_welcome.get_or_insert(told.clock.wall);
     }
 
     /// The world's time when a client that counts on from `told` reaches `expires`.

@@ -58,6 +58,8 @@ fn a_protocol_violation_ends_that_connection_with_its_cause() {
             acknowledged,
             mark: None,
             action,
+            counted_ms: 0,
+            floats: false,
         })
         .to_bytes()
     };
@@ -153,6 +155,8 @@ fn damaged_messages_never_harm_another_client() {
             acknowledged: 0,
             mark: None,
             action: rig.writing(1, vec![1, 2]),
+            counted_ms: 0,
+            floats: false,
         }),
         ClientMessage::Change(QueryChange {
             drop: vec![QueryId(0)],

@@ -242,17 +242,14 @@ impl Rig {
 
     /// Sends the connection's next request, acknowledging nothing.
     pub fn request(&mut self, peer: Peer, action: Action) {
+        self.send_next(peer, Request::new(0, 0, action));
+    }
+
+    /// Gives the request the connection's next number.
+    pub fn send_next(&mut self, peer: Peer, mut request: Request) {
         self.wire(peer).sequence += 1;
-        let sequence = self.wire(peer).sequence;
-        self.send(
-            peer,
-            &ClientMessage::Request(Request {
-                sequence,
-                acknowledged: 0,
-                mark: None,
-                action,
-            }),
-        );
+        request.sequence = self.wire(peer).sequence;
+        self.send(peer, &ClientMessage::Request(request));
     }
 
     pub fn writing(&self, id: u32, text: Vec<u8>) -> Action {
@@ -327,6 +324,8 @@ impl Rig {
                 Effect::Compile(module) => {
                     let logic = NativeCompiler::new()
                         .with(&game::MODULE)
+                        .with(&crate::floating::first::MODULE)
+                        .with(&crate::floating::second::MODULE)
                         .with(&crate::long_reads::casino::MODULE)
                         .with(&crate::stalls::forum::MODULE)
                         .with(&crate::endings::hidden_cards::MODULE)

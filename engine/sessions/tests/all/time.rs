@@ -97,6 +97,9 @@ struct SlowWorld {
     ticker: Peer,
     player: Peer,
     told: Clock,
+    /// Clients of 39af10a5 do not.
+    names_reading: bool,
+    pongs_ignored: u32,
     to_lose: Duration,
     /// From then on, the node knows that the voters' clocks are behind the world's.
     noticed_at: Moment,
@@ -112,6 +115,8 @@ impl SlowWorld {
         let [ticker, player] = [1, 2].map(|player| rig.join(hello(player, &[])));
         SlowWorld {
             told: rig.clock,
+            names_reading: false,
+            pongs_ignored: 0,
             noticed_at: rig.clock.now,
             spread: Duration::ZERO,
             rig,
@@ -142,24 +147,47 @@ impl SlowWorld {
 
     fn ping(&mut self) {
         self.rig.send(self.player, &ClientMessage::Ping);
-        self.told = self.rig.clock;
+        (self.told, self.pongs_ignored) = (self.rig.clock, 0);
         self.run_ms(1);
-    }
-
-    fn step(&self, life_ms: u32) -> Action {
-        let Action::Call { call, arguments } = self.rig.writing(1, vec![1]) else {
-            unreachable!();
+        let pong = |it| match it {
+            ServerMessage::Pong(time) => Some(time),
+            _ => None,
         };
-        Action::ExpiringCall {
-            call,
-            arguments,
-            expires: self.told.at(self.rig.clock.now).wall + life_ms * MS,
+        if self.names_reading {
+            let messages = self.rig.heard(self.player).messages;
+            self.told.wall = messages.into_iter().rev().find_map(pong).unwrap();
         }
     }
 
-    fn runs(&mut self, step: Action) -> bool {
+    fn ignore_a_pong(&mut self) {
+        self.rig.send(self.player, &ClientMessage::Ping);
+        self.pongs_ignored += 1;
+        self.run_ms(1);
+    }
+
+    fn step(&self, life_ms: u32) -> Request {
+        let Action::Call { call, arguments } = self.rig.writing(1, vec![1]) else {
+            unreachable!();
+        };
+        let counted = self.rig.clock.now.since(self.told.now) + life_ms * MS;
+        let expires = self.told.wall + counted;
+        Request {
+            counted_ms: counted.as_millis() as u64 * u64::from(self.names_reading),
+            ..Request::new(
+                0,
+                0,
+                Action::ExpiringCall {
+                    call,
+                    arguments,
+                    expires,
+                },
+            )
+        }
+    }
+
+    fn runs(&mut self, step: Request) -> bool {
         let before = self.rig.heard(self.player).outcomes.len();
-        self.rig.request(self.player, step);
+        self.rig.send_next(self.player, step);
         self.run_ms(50);
         match &self.rig.heard(self.player).outcomes[before] {
             Outcome::Committed { .. } => true,
@@ -171,18 +199,29 @@ impl SlowWorld {
 
 #[test]
 fn a_call_expires_on_time_after_the_voters_clocks_are_set_back() {
-    for seed in 0..30 {
+    for seed in 0..60 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut world = SlowWorld::new((100 << rng.u32(0..10)) * MS);
         world.noticed_at = world.noticed_at + rng.u32(0..500) * MS;
-        for _ in 0..8 {
-            if rng.u32(0..4) == 0 {
+        world.names_reading = seed >= 30;
+        for round in 0..8 {
+            if rng.u32(0..4) == 0 || world.names_reading && round == 0 {
                 world.ping();
+            }
+            // A client keeps its reading if later exchanges were slow.
+            while world.names_reading && rng.bool() {
+                world.ignore_a_pong();
             }
             world.run_ms(rng.u32(0..2000));
             let (life, is_late) = (rng.u32(50..2000), rng.bool());
             let step = world.step(life);
-            world.run_ms(if is_late { life + 70 } else { life - 10 });
+            // Of a reading before the last two, the node cannot tell what it has failed to notice.
+            let earliness = if world.pongs_ignored < 2 { 10 } else { 80 };
+            world.run_ms(if is_late {
+                life + 70
+            } else {
+                life.saturating_sub(earliness)
+            });
             assert_eq!(world.runs(step), !is_late, "seed {seed}");
         }
     }
@@ -205,8 +244,9 @@ fn a_nodes_fast_steady_clock_expires_no_call() {
 }
 
 /// Whether a step runs that was held up with a `Ping`, and arrives so long after it.
-fn runs_behind_a_stalled_ping(gap_ms: u32) -> bool {
+fn runs_behind_a_stalled_ping(gap_ms: u32, names_reading: bool) -> bool {
     let mut world = SlowWorld::new(2000 * MS);
+    world.names_reading = names_reading;
     world.run_ms(9000);
     let step = world.step(200);
     world.run_ms(1000);
@@ -217,14 +257,51 @@ fn runs_behind_a_stalled_ping(gap_ms: u32) -> bool {
 
 #[test]
 fn a_call_that_arrives_before_a_pong_leaves_goes_by_the_one_before() {
-    assert!(!runs_behind_a_stalled_ping(0));
+    assert!(!runs_behind_a_stalled_ping(0, false));
 }
 
-/// Expected to fail, as the README says.
 #[test]
-#[should_panic(expected = "the step ran 800 ms late")]
 fn a_call_that_crosses_a_pong_goes_by_the_one_before() {
-    assert!(!runs_behind_a_stalled_ping(5), "the step ran 800 ms late");
+    assert!(
+        !runs_behind_a_stalled_ping(5, true),
+        "the step ran 800 ms late"
+    );
+}
+
+#[test]
+fn a_call_after_a_slow_login_goes_by_the_last_connections_reading() {
+    // The world still runs slow at the login, or has caught up before it.
+    for to_lose in [2000, 500] {
+        let mut world = SlowWorld::new(to_lose * MS);
+        world.names_reading = true;
+        world.run_ms(6000);
+        let [late, in_time] = [850, 1100].map(|life| world.step(life));
+        world.rig.hang_up(world.player);
+        world.run_ms(900);
+        world.player = world.rig.join(hello(2, &[]));
+        assert!(!world.runs(late) && world.runs(in_time), "{to_lose}");
+    }
+}
+
+#[test]
+fn what_the_world_lost_before_a_reading_is_not_taken_off_again() {
+    let mut world = SlowWorld::new(500 * MS);
+    world.names_reading = true;
+    world.run_ms(5000);
+    world.ping();
+    (0..2).for_each(|_| world.ignore_a_pong());
+    world.run_ms(5000);
+    world.to_lose = 1000 * MS;
+    world.run_ms(2000);
+    let [in_time, late] = [100, 200].map(|life| world.step(life));
+    assert!(world.runs(in_time));
+    world.run_ms(200);
+    assert!(!world.runs(late));
+    let absurd = Request {
+        counted_ms: u64::MAX,
+        ..world.step(1000)
+    };
+    assert!(!world.runs(absurd));
 }
 
 #[test]

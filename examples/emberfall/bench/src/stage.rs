@@ -148,6 +148,7 @@ pub fn write_call<C: Call>(
         acknowledged,
         mark: 1,
         weight: 1,
+        floats: false,
         expires: None,
         call: id,
         arguments,

@@ -141,6 +141,8 @@ mod tests {
             acknowledged: 0,
             mark: None,
             action: Action::Publish(Publish::new([])),
+            counted_ms: 0,
+            floats: false,
         });
         let others = masked_frame(&[ClientMessage::Ping, ClientMessage::Acknowledge(0)]);
         let request = masked_frame(&[ClientMessage::Acknowledge(0), request]);

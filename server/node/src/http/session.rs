@@ -313,6 +313,8 @@ impl HttpSession {
             acknowledged,
             mark,
             action,
+            counted_ms: 0,
+            floats: false,
         }));
         let ours = |heard| match heard {
             Heard::Outcome(of, outcome) if of.is_none_or(|of| of == sequence) => Some(outcome),

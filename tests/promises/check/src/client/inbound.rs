@@ -72,6 +72,9 @@ pub enum Message {
         is_urgent: bool,
     },
     MoveAccepted,
+    ResultVersion {
+        sequence: u64,
+    },
 }
 
 impl Shape {
@@ -112,6 +115,10 @@ pub fn message(input: &mut Reader) -> Result<Message> {
             is_urgent: input.list(Reader::text).and_then(|_nodes| input.flag())?,
         },
         15 => Message::MoveAccepted,
+        16 => {
+            let (sequence, _call) = (input.number()?, input.number()?);
+            Message::ResultVersion { sequence }
+        }
         other => bail!("unknown message {other}"),
     })
 }

@@ -93,6 +93,12 @@ pub fn marked(request: &[u8], mark: u64) -> Result<Vec<u8>> {
     Ok(sized(out.raw(&fields.0[1..])))
 }
 
+/// Asks for the answer in the version that is current when the call runs.
+pub fn floating(call: &[u8]) -> Result<Vec<u8>> {
+    let fields = Writer::default().raw(Reader(call).bytes()?);
+    Ok(sized(fields.numbers(&[0, 1])))
+}
+
 pub fn call(sequence: u64, acknowledged: u64, call: u64, arguments: &[u8]) -> Vec<u8> {
     let start = kind(1).numbers(&[sequence, acknowledged, 0, 0, call]);
     sized(start.bytes(arguments))

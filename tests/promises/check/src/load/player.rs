@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 const SLOW_READERS: [usize; 2] = [0, WEBSOCKET_PLAYERS];
 /// These never leave a node of their own accord.
 const STEADY_PLAYERS: [usize; 7] = [0, 1, 2, 3, 8, 9, 10];
+const RESULT_VERSIONS: u64 = 1024;
 const MOVES: u64 = 16;
 const PATIENCE: Duration = Duration::from_secs(2);
 const TURN: Duration = Duration::from_millis(15);
@@ -58,6 +59,10 @@ pub struct Player {
 /// What holds for one connection only.
 #[derive(Default)]
 struct Link {
+    /// Whether it asks for the versions of results, and all its calls float.
+    floats: bool,
+    /// The last request whose result's version was named.
+    last_named: u64,
     /// The cache has been resumed or replaced.
     ready: bool,
     last_sent: u64,
@@ -254,7 +259,10 @@ impl Player {
     fn converse(&mut self, socket: &mut Socket) -> Result<String> {
         let mut hello = self.hello();
         hello.features |= if self.can_move() { MOVES } else { 0 };
+        let floats = self.history.closes.len() % 4 < 2;
+        hello.features |= if floats { RESULT_VERSIONS } else { 0 };
         self.link = Link {
+            floats,
             outbox: hello.encode(),
             ..Link::default()
         };
@@ -355,7 +363,10 @@ impl Player {
         let arguments = Writer::default()
             .number(call.nonce)
             .numbers(&call.arguments);
-        let request = outbound::call(sequence, self.acknowledged, *id, &arguments.0);
+        let mut request = outbound::call(sequence, self.acknowledged, *id, &arguments.0);
+        if self.link.floats {
+            request = outbound::floating(&request)?;
+        }
         let raced = self
             .stale
             .take()
@@ -407,11 +418,18 @@ impl Player {
                     sequence.unwrap_or(due) == due,
                     "outcome {sequence:?} came in place of {due}"
                 );
+                let has_result =
+                    matches!(outcome, Outcome::Committed { .. } | Outcome::Rejected(_));
+                ensure!(
+                    (self.link.last_named == due) == (self.link.floats && has_result),
+                    "the version of outcome {due} is missing, or was not asked for"
+                );
                 let cache_offset = self.history.steps.last().map_or(0, |step| step.offset);
                 self.on_outcome(due, outcome, Some(cache_offset))?;
             }
             Heard::Message(Message::Welcome(welcome)) => self.on_welcome(welcome)?,
             Heard::Message(Message::Schema(schema)) => self.schema = schema,
+            Heard::Message(Message::ResultVersion { sequence }) => self.link.last_named = sequence,
             Heard::Message(Message::Term(term)) => {
                 self.welcome
                     .as_mut()
