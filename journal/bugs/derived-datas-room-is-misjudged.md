@@ -18,7 +18,7 @@ the room. Nor does a call that changes a source and then uses the data, which us
 **Cost.** The third bug is wider. Any data that shrinks now keeps its room until a new instance builds it, as after a hand-over. Before, a rebuild that wrote little
 gave the room back. That script's control relied on this, so it now hands over first.
 
-**Still open,** with their scripts in `tests/known-issues/writer-mends`:
+**Left open in 0.3.0:**
 
 - A build's scratch memory can fill the world. Admitting builds only to 63/64 of the limit refused a map that had worked before an upgrade. Capping the recorded
   room instead let a table grow into a map's memory. Both shut all players out, and went with the undone mends.
@@ -26,3 +26,8 @@ gave the room back. That script's control relied on this, so it now hands over f
 
 **Not reproduced.** By reasoning, capacity that a build takes of freed memory and never writes gets no room. A unit test showed that with the measuring that was undone.
 Two scripts on the final program did not.
+
+**Final fix.** The world [reserves the module's whole cap](../reserved-module-cap.md), and measures no build. Data that shrinks now gives nothing back by design, with a hand-over or without.
+`the_worlds_room_is_the_same_whatever_has_been_built` says so, in place of the script whose control had been changed to hand over first.
+
+**Test.** `engine/writer/tests/all/random_builds.rs`.

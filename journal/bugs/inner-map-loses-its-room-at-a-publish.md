@@ -6,6 +6,8 @@
 
 **Cause.** Only the outermost build is recorded, so the map's room belongs to the tiny kind, and `BuildSizes::keep_only` drops it.
 
-**Not mended.** Measuring each inner kind alone mended it, but [caused worse bugs](measuring-rebuilds-other-derived-data.md) and was undone.
+**First attempt.** Measuring each inner kind alone mended it, but [caused worse bugs](measuring-rebuilds-other-derived-data.md) and was undone.
 
-**Test.** `tests/known-issues/writer-mends/inner-map-loses-its-room-at-a-publish` is expected to fail.
+**Fix.** The world [reserves the module's whole cap](../reserved-module-cap.md), and measures no build.
+
+**Test.** `engine/writer/tests/all/random_builds.rs`.

@@ -6,6 +6,8 @@
 
 **Cause.** The first build of the routes included the map, which has no room of its own. The rebuild did not, so the world keeps the larger figure and needs their sum.
 
-**Not mended.** It outlasted [the attempt to measure each kind alone](measuring-rebuilds-other-derived-data.md), which was undone.
+**First attempt.** It outlasted [the attempt to measure each kind alone](measuring-rebuilds-other-derived-data.md), which was undone.
 
-**Test.** `tests/known-issues/writer-mends/outer-kind-grows-and-gets-no-room` is expected to fail.
+**Fix.** The world [reserves the module's whole cap](../reserved-module-cap.md), and measures no build.
+
+**Test.** `engine/writer/tests/all/random_builds.rs`.

@@ -67,6 +67,10 @@ pub struct Status {
     /// About what the world takes of a voter's memory, and the most that the voters allow.
     pub world_bytes: u64,
     pub world_bytes_max: u64,
+    /// The memory cap of a module with derived data, which large tables leave to it. Otherwise 0.
+    pub module_reserved_bytes: u64,
+    /// How much of that all growth leaves to it. It is less while the world has no room for the cap.
+    pub module_secured_bytes: u64,
     /// The largest world, by the same measure, that can be restored onto this voter.
     pub restore_bytes_max: Option<u64>,
     /// Up to ten, the largest first.

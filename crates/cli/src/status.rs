@@ -47,6 +47,13 @@ impl Status {
                     .chain(rows)
                     .collect::<Vec<_>>(),
             );
+            let newest = statuses
+                .iter()
+                .flatten()
+                .max_by_key(|it| (it.serving, it.log_released));
+            for line in newest.map(memory_lines).unwrap_or_default() {
+                show!("{line}");
+            }
             if statuses.iter().flatten().any(|it| it.has_one_voter) {
                 show!("{}", worldkeep_admin::Status::ONE_VOTER);
             }
@@ -68,6 +75,21 @@ impl Status {
         );
         Ok(())
     }
+}
+
+fn memory_lines(status: &worldkeep_admin::Status) -> Vec<String> {
+    let (mut lines, cap) = (Vec::new(), status.module_reserved_bytes >> 20);
+    if status.module_secured_bytes < status.module_reserved_bytes && status.world_bytes_max > 0 {
+        lines.push(format!(
+            "The voters have no room for the module's memory cap of {cap} MiB, so large tables may \
+             not grow. Declare a lower `memory_mib` in `module!`, or give the voters more memory."
+        ));
+    } else if cap > 0 {
+        lines.push(format!(
+            "The module's memory cap of {cap} MiB is reserved for its derived data."
+        ));
+    }
+    lines
 }
 
 fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<String> {

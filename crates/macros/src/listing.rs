@@ -5,7 +5,7 @@ use proc_macro2::TokenStream as Tokens;
 use quote::{ToTokens, quote};
 use syn::parse::{Parse, ParseStream};
 use syn::punctuated::Punctuated;
-use syn::{Error, Ident, Path, Token};
+use syn::{Error, Expr, Ident, Path, Token};
 
 #[derive(Default)]
 struct Listing {
@@ -13,6 +13,7 @@ struct Listing {
     calls: Vec<Path>,
     conversions: Vec<Path>,
     derived: Vec<Path>,
+    memory_mib: Option<Expr>,
     hooks: Vec<(Tokens, Path)>,
 }
 
@@ -31,14 +32,16 @@ impl Parse for Listing {
                 "calls" => listing.calls = paths(input)?,
                 "conversions" => listing.conversions = paths(input)?,
                 "derived" => listing.derived = paths(input)?,
+                "memory_mib" => listing.memory_mib = Some(input.parse()?),
                 "init" => listing.hooks.push((quote!(Init), input.parse()?)),
                 "migrate" => listing.hooks.push((quote!(Migrate), input.parse()?)),
                 "connect" => listing.hooks.push((quote!(Connect), input.parse()?)),
                 "start_session" => listing.hooks.push((quote!(StartSession), input.parse()?)),
                 "disconnect" => listing.hooks.push((quote!(Disconnect), input.parse()?)),
                 _ => {
-                    let message = "expected `tables`, `calls`, `conversions`, `derived`, `init`, \
-                                   `migrate`, `connect`, `start_session` or `disconnect`";
+                    let message = "expected `tables`, `calls`, `conversions`, `derived`, \
+                                   `memory_mib`, `init`, `migrate`, `connect`, `start_session` \
+                                   or `disconnect`";
                     return Err(Error::new_spanned(key, message));
                 }
             }
@@ -63,8 +66,13 @@ pub fn expand(input: Tokens) -> syn::Result<Tokens> {
         calls,
         conversions,
         derived,
+        memory_mib,
         hooks,
     } = syn::parse2(input)?;
+    let memory_mib = match memory_mib {
+        Some(mib) => quote!(::worldkeep_module::declare::memory_mib(#mib)),
+        None => quote!(::core::option::Option::None),
+    };
     let numbered = [&tables, &calls, &derived].map(|list| (0u32..).zip(list));
     let listed = numbered.into_iter().flatten().map(|(position, path)| {
         quote!(impl ::worldkeep_module::declare::Listed for #path { const POSITION: u32 = #position; })
@@ -104,6 +112,7 @@ pub fn expand(input: Tokens) -> syn::Result<Tokens> {
             hooks: &[#(#hooks),*],
             conversions: &[#(#conversions),*],
             derived: &[#(|cx| drop(cx.derived::<#derived>())),*],
+            memory_mib: #memory_mib,
         };
 
         #[cfg(target_arch = "wasm32")]

@@ -250,6 +250,13 @@ impl Description {
         })
     }
 
+    pub fn memory_mib(&self) -> Option<u32> {
+        self.hints.iter().find_map(|hint| match hint {
+            Hint::MemoryMib(mib) => Some(*mib),
+            _ => None,
+        })
+    }
+
     pub fn call_hints(&self) -> impl Iterator<Item = &CallHints> {
         self.hints.iter().filter_map(|hint| match hint {
             Hint::Call(hints) => Some(hints),
@@ -277,6 +284,19 @@ pub enum Hint {
     },
     Call(CallHints),
     Limits(CallLimits),
+    /// The cap on the module's memory, in place of the usual one.
+    MemoryMib(u32),
+}
+
+/// The highest cap on a module's memory. One in which a call declares its writes has it unasked.
+pub const MEMORY_MIB_MAX: u32 = 256;
+
+/// A cap below the usual one would leave the world no more.
+pub const fn check_memory_mib(mib: u32) -> Result<(), &'static str> {
+    match mib {
+        64..=MEMORY_MIB_MAX => Ok(()),
+        _ => Err("`memory_mib` goes from 64 to 256"),
+    }
 }
 
 /// What a timer or an administrator's call declares in place of the usual limits.

@@ -18,6 +18,15 @@ pub struct Module {
     pub conversions: &'static [ConversionDeclaration],
     /// Each brings one kind of derived data up to date.
     pub derived: &'static [fn(&Context)],
+    pub memory_mib: Option<u32>,
+}
+
+/// Fails the build of a module whose cap is out of range.
+pub const fn memory_mib(mib: u32) -> Option<u32> {
+    match abi::check_memory_mib(mib) {
+        Ok(()) => Some(mib),
+        Err(problem) => panic!("{}", problem),
+    }
 }
 
 pub type HookFunction = fn(&Context) -> Result<()>;
@@ -178,6 +187,7 @@ impl Module {
         (description.hints).extend(hints.map(|hints| Hint::Call(hints())));
         let limits = self.calls.iter().filter_map(CallDeclaration::limits);
         description.hints.extend(limits.map(Hint::Limits));
+        (description.hints).extend(self.memory_mib.map(Hint::MemoryMib));
         description.hooks = self.hooks.iter().map(|&(hook, _)| hook).collect();
         description.conversions = self.conversions.iter().map(|c| (c.describe)()).collect();
         description

@@ -87,8 +87,10 @@ pub(crate) struct Bridge<'a, 'w> {
     /// Whether no filter is in [doubt](Doubts), as in a native module or one with derived data.
     pub has_own_find: bool,
     pub doubts: Doubts,
-    /// The derived data that an entry without a transaction has asked to build.
-    pub named_kind: Option<String>,
+    /// Whether the module has asked to build derived data outside a call.
+    pub has_asked_to_build: bool,
+    /// Whether the entry only builds derived data.
+    pub is_build: bool,
     walk: JobWalk,
     /// Where a chained step stands. It scans only once, so any later scan is the game's own.
     chained_walk: JobWalk,
@@ -117,7 +119,8 @@ impl<'a, 'w> Bridge<'a, 'w> {
             shortened_step: None,
             has_own_find: false,
             doubts: Doubts::default(),
-            named_kind: None,
+            has_asked_to_build: false,
+            is_build: false,
             walk: JobWalk::default(),
             chained_walk: JobWalk::default(),
             stepped: None,
@@ -159,6 +162,12 @@ impl<'a, 'w> Bridge<'a, 'w> {
         }
     }
 
+    /// Whether the entry is a build, for which the world keeps room for a module of this size.
+    pub fn is_secured_build(&self, module_bytes: usize) -> bool {
+        let secured = (self.transaction.as_ref()).map(|it| it.world().reservation().secured);
+        self.is_build && secured >= Some(module_bytes)
+    }
+
     /// Serves [`Op::Get`] without a copy.
     #[inline(always)]
     pub fn get(&mut self, subject: Subject, key: &[u8]) -> Result<Option<&[u8]>, Fault> {
@@ -185,7 +194,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 return Err(Fault::Panic(text));
             }
             (Op::Build, None) => {
-                self.named_kind = Some(line_text(input));
+                self.has_asked_to_build = true;
                 return Err(outside_a_call());
             }
             (_, None) => return Err(outside_a_call()),

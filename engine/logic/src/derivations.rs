@@ -5,8 +5,7 @@
 //! starts again. If the data is stale even then, the call has itself changed a source, and builds the
 //! data on its own time.
 //!
-//! A rebuild overwrites the old data, and so also takes the copy that would undo it. If there is no
-//! room for that, it runs in a new instance, where it takes no more than the first build did.
+//! A rebuild that lacks memory runs again in a new instance, where it takes no more than a first build.
 
 use crate::fault::Fault;
 use crate::limits::{PAST_DEADLINE, PAST_MEMORY};

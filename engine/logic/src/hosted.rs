@@ -2,7 +2,7 @@
 
 use crate::bridge::{Binding, Bridge};
 use crate::chained_step::is_chained;
-use crate::derivations::{Derivations, DerivedKind, KINDS_MAX};
+use crate::derivations::{Derivations, DerivedKind};
 use crate::fault::Fault;
 use crate::job_walk::Doubts;
 use crate::limits::{self, Limits, ModuleLimits};
@@ -13,11 +13,11 @@ use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED, Subject};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{CallId, Codec, Schema, Type};
-use worldkeep_state::{BuildSize, Transaction};
+use worldkeep_state::Transaction;
 
 /// Runs a module's code.
 pub(crate) trait Runtime: Send + 'static {
-    const MEASURES_MEMORY: bool = false;
+    const CAPS_MEMORY: bool = false;
 
     /// Returns the module's reply, unchecked. A fault undoes as [`Runtime::undo`] does.
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault>;
@@ -45,11 +45,6 @@ pub(crate) trait Runtime: Send + 'static {
     fn give_back_freed(&mut self) -> bool {
         false
     }
-
-    /// Comes between an entry that has built this kind of derived data and [`Runtime::keep`].
-    fn measure_build(&mut self, _position: u32) -> Option<BuildSize> {
-        None
-    }
 }
 
 pub(crate) struct Hosted<R> {
@@ -64,8 +59,7 @@ pub(crate) struct Hosted<R> {
     last_deadline: Duration,
     is_apart: bool,
     derivations: Derivations,
-    derived_kinds: Vec<String>,
-    builds: Vec<(String, BuildSize)>,
+    has_derived_data: bool,
     /// Whether the call under way has had a new instance for want of memory.
     has_started_anew: bool,
     /// Kept while a call starts again.
@@ -74,7 +68,7 @@ pub(crate) struct Hosted<R> {
     input: Vec<u8>,
 }
 
-pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileError> {
+pub(crate) fn load<R: Runtime>(mut runtime: R) -> Result<Box<dyn Logic>, CompileError> {
     let (binding, mut log) = (Binding::default(), ModuleLog::default());
     let mut derivations = Derivations::default();
     let mut bridge = Bridge::new(
@@ -97,8 +91,7 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
         limits: ModuleLimits::of(&description).map_err(CompileError::Module)?,
         last_deadline: limits::CALL.time,
         description,
-        derived_kinds: derived_kinds(&mut runtime)?,
-        builds: Vec::new(),
+        has_derived_data: R::CAPS_MEMORY && has_derived_data(&mut runtime)?,
         has_started_anew: false,
         runtime,
         binding,
@@ -114,22 +107,17 @@ pub(crate) fn load(mut runtime: impl Runtime) -> Result<Box<dyn Logic>, CompileE
     }))
 }
 
-/// No description lists them, but a module names each before it builds it, and panics past the last.
-fn derived_kinds<R: Runtime>(runtime: &mut R) -> Result<Vec<String>, CompileError> {
+/// No description says so, but a module that is told to build its first kind either asks to, or panics.
+fn has_derived_data(runtime: &mut impl Runtime) -> Result<bool, CompileError> {
     let (binding, mut log, mut derivations) = Default::default();
-    let mut kinds = Vec::new();
-    for position in (0..KINDS_MAX).take_while(|_| R::MEASURES_MEMORY) {
-        let limits = &limits::DESCRIPTION;
-        let mut bridge = Bridge::new(None, &binding, &mut log, &mut derivations, limits);
-        let ended = runtime.enter(&abi::Entry::Derive(position).to_bytes(), &mut bridge);
-        match (ended, bridge.named_kind) {
-            (Err(fault @ Fault::Host(_)), _) => return Err(CompileError::Host(fault.to_string())),
-            (_, Some(kind)) => kinds.push(kind),
-            (_, None) => break,
-        }
+    let limits = &limits::DESCRIPTION;
+    let mut bridge = Bridge::new(None, &binding, &mut log, &mut derivations, limits);
+    let ended = runtime.enter(&abi::Entry::Derive(0).to_bytes(), &mut bridge);
+    if let Err(fault @ Fault::Host(_)) = ended {
+        return Err(CompileError::Host(fault.to_string()));
     }
     runtime.reset();
-    Ok(kinds)
+    Ok(bridge.has_asked_to_build)
 }
 
 fn read_description(reply: &[u8]) -> Result<Description, String> {
@@ -158,17 +146,13 @@ impl<R: Runtime> Hosted<R> {
             &mut self.derivations,
             &self.limits.deriving,
         );
-        bridge.has_own_find = true;
+        (bridge.has_own_find, bridge.is_build) = (true, true);
         let input = abi::Entry::Derive(kind.position).to_bytes();
         let built = self.runtime.enter(&input, &mut bridge).map(drop);
-        if built.is_ok()
-            && let Some(size) = self.runtime.measure_build(kind.position)
-        {
-            self.builds.retain(|(name, _)| *name != kind.name);
-            self.builds.push((kind.name.clone(), size));
-        }
         self.runtime.keep();
-        let lacked_memory = matches!(&built, Err(Fault::Other(it)) if it == limits::NO_ROOM);
+        // What the old data has left free may be in pieces that are too small for the new.
+        let lacked_memory = matches!(&built, Err(Fault::Other(it))
+            if it == limits::NO_ROOM || it.starts_with(limits::PAST_MEMORY));
         if lacked_memory && self.derivations.start_anew() {
             self.log.forget_entry();
             self.runtime.reset();
@@ -274,12 +258,8 @@ impl<R: Runtime> Logic for Hosted<R> {
         is_given_up
     }
 
-    fn derived_kinds(&self) -> &[String] {
-        &self.derived_kinds
-    }
-
-    fn take_builds(&mut self) -> Vec<(String, BuildSize)> {
-        std::mem::take(&mut self.builds)
+    fn reserved_bytes(&self) -> usize {
+        usize::from(self.has_derived_data) * self.limits.deriving.memory_bytes
     }
 
     fn take_back(&mut self) {

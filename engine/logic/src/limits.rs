@@ -1,7 +1,7 @@
 //! What one entry into a module may use.
 
 use std::time::Duration;
-use worldkeep_module::abi::{CallLimits, Description};
+use worldkeep_module::abi::{CallLimits, Description, MEMORY_MIB_MAX, check_memory_mib};
 use worldkeep_schema::limits::whole_rows_bytes_max;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -45,9 +45,6 @@ const DERIVING: Limits = Limits {
     ..CALL
 };
 
-/// In place of that of [`CALL`], for all entries of a module in which any call declares its writes.
-const LARGE_MEMORY_BYTES: usize = 256 << 20;
-
 /// The limits of one module's entries.
 pub(crate) struct ModuleLimits {
     /// By position, each with the bytes that it may write if it has declared them.
@@ -59,8 +56,10 @@ pub(crate) struct ModuleLimits {
 impl ModuleLimits {
     pub fn of(description: &Description) -> Result<Self, String> {
         let (mut usual, definitions) = (CALL, &description.schema.calls);
-        if description.call_limits().any(|it| it.writes_mib.is_some()) {
-            usual.memory_bytes = LARGE_MEMORY_BYTES;
+        let writes_much = description.call_limits().any(|it| it.writes_mib.is_some());
+        if let Some(mib) = (description.memory_mib()).or(writes_much.then_some(MEMORY_MIB_MAX)) {
+            check_memory_mib(mib)?;
+            usual.memory_bytes = (mib as usize) << 20;
         }
         let mut calls = vec![(usual, None); definitions.len()];
         for &CallLimits {

@@ -3,6 +3,7 @@
 //! Each voter's limit is one of the engine's counters. So a primary also keeps to the limit of a
 //! voter that is down, which could otherwise never catch up.
 
+use crate::module_room::SECURED;
 use crate::stream::KEPT_ROOM_FACTOR;
 use crate::streams::STREAM_BYTES;
 use crate::system::{COUNTERS, RUNS, TIMERS};
@@ -240,15 +241,23 @@ impl World {
     }
 
     fn taken_of(&self, limit: MemoryLimit) -> usize {
-        self.memory_bytes() + self.module_excess(limit)
+        self.memory_bytes() + self.module_excess(limit).secured
+    }
+
+    /// What may be added until large tables stop growing, and until all do.
+    fn left_of(&self, limit: MemoryLimit) -> (usize, usize) {
+        let (size, module) = (self.memory_bytes(), self.module_excess(limit));
+        (
+            limit.nearly_full.saturating_sub(size + module.wanted),
+            limit.full.saturating_sub(size + module.secured),
+        )
     }
 
     /// How much memory a publish may take, even for a moment, besides a module of this length.
     pub fn room_for_publish(&self, module_bytes: usize) -> Result<usize, String> {
         let room = self.memory_limit().map_or(usize::MAX, |limit| {
-            let left_until = |size: usize| size.saturating_sub(self.taken_of(limit));
-            let of_reserve = left_until(limit.full).min(limit.large);
-            (left_until(limit.nearly_full).max(of_reserve)).max(limit.full / PUBLISH_SHARE_MIN)
+            let (for_large, for_small) = self.left_of(limit);
+            (for_large.max(for_small.min(limit.large))).max(limit.full / PUBLISH_SHARE_MIN)
         });
         let growth = on_a_voter(module_bytes.saturating_sub(self.module_bytes()), 0);
         room_after(room, growth, || "the larger module".into())
@@ -285,10 +294,8 @@ impl World {
     /// How much more memory a table may take before it is refused new rows.
     pub fn room_for_table(&self, table: &Table) -> usize {
         self.memory_limit().map_or(isize::MAX as usize, |limit| {
-            let left_until = |size: usize| size.saturating_sub(self.taken_of(limit));
-            let of_reserve =
-                left_until(limit.full).min(limit.large.saturating_sub(memory_of(table)));
-            left_until(limit.nearly_full).max(of_reserve)
+            let (for_large, for_small) = self.left_of(limit);
+            for_large.max(for_small.min(limit.large.saturating_sub(memory_of(table))))
         })
     }
 
@@ -315,6 +322,12 @@ impl Transaction<'_> {
             (self.change_counter(true, &name(voter), |_| Some(limit))).expect(fits);
         }
         let least = limits.values().min().map_or(0, |&least| least.max(1));
+        // The writer secures the module's cap again if it fits the lower limit.
+        if least < self.world().counter_with_key(LIMIT_KEY)
+            && self.world().reservation().secured > 0
+        {
+            (self.change_counter(true, SECURED, |_| Some(0))).expect(fits);
+        }
         (self.change_counter(true, LIMIT, |_| Some(least))).expect(fits);
         let time = self.world().time();
         self.record(&Cause::Time(time), out);

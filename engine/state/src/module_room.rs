@@ -1,69 +1,40 @@
 //! The memory that the world leaves to its module.
 //!
 //! A new instance is small until calls need its derived data again, which may be hours after a
-//! failover or a publish. So what each kind of that data took is one of the engine's counters.
+//! failover or a publish. So the world reserves the whole cap of a module that has such data.
 
-use crate::system::COUNTERS;
-use crate::timers::stored;
 use crate::{Cause, MemoryLimit, Transaction, World};
-use std::collections::BTreeMap;
-use worldkeep_schema::Codec;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A module may always have this much memory.
 pub const USUAL_MODULE_BYTES: usize = 64 << 20;
 
-/// The bytes that all kinds need together. A kind's own counter has the hash of its name after this.
-const DERIVED: &[u8] = b"derived";
-/// That counter's key, encoded ahead since the writer asks in every slice.
-const DERIVED_KEY: &[u8] = b"\x01\x07derived";
+/// The engine's counters for a [`Reservation`], each with its key, which the writer needs in every slice.
+const WANTED: &[u8] = b"module cap";
+const WANTED_KEY: &[u8] = b"\x01\x0amodule cap";
+pub(crate) const SECURED: &[u8] = b"derived";
+const SECURED_KEY: &[u8] = b"\x01\x07derived";
 
 impl MemoryLimit {
     /// What a module of this size holds beyond its share. That counts as part of the world.
     pub fn excess_of_module(self, bytes: usize) -> usize {
-        bytes.saturating_sub((self.kept_back() / 4).max(USUAL_MODULE_BYTES))
+        bytes.saturating_sub(self.module_share())
+    }
+
+    fn module_share(self) -> usize {
+        (self.kept_back() / 4).max(USUAL_MODULE_BYTES)
     }
 }
 
-/// What it took to build one kind of derived data.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub struct BuildSize {
-    pub own_mib: u32,
-    /// All of the instance, afterwards.
-    pub instance_mib: u32,
-}
-
-/// The room of each kind that has taken a mebibyte or more, by the hash of its name.
-#[derive(Clone, Debug, Default, Eq, PartialEq)]
-pub struct BuildSizes(BTreeMap<u64, BuildSize>);
-
-impl BuildSizes {
-    /// A build that reuses freed memory takes less than it would in a new instance. So only an
-    /// instance that is smaller than a kind's room shows that the kind needs less.
-    pub fn set(&mut self, kind: &str, mut size: BuildSize) {
-        if let Some(known) = self.0.get(&hash_of(kind)) {
-            size.own_mib = size.own_mib.max(known.own_mib.min(size.instance_mib));
-        }
-        match size.own_mib {
-            0 => self.0.remove(&hash_of(kind)),
-            _ => self.0.insert(hash_of(kind), size),
-        };
-    }
-
-    pub fn keep_only(&mut self, kinds: &[String]) {
-        (self.0).retain(|&hash, _| kinds.iter().any(|kind| hash_of(kind) == hash));
-    }
-
-    /// Either figure may be too high: builds reuse what others have freed, and calls enlarge an instance too.
-    fn bytes(&self) -> u64 {
-        let own = self.0.values().map(|it| u64::from(it.own_mib)).sum::<u64>();
-        let instance = self.0.values().map(|it| it.instance_mib).max();
-        own.min(instance.unwrap_or(0).into()) << 20
-    }
-}
-
-fn hash_of(kind: &str) -> u64 {
-    xxh3_64(kind.as_bytes())
+/// The bytes that are kept for a module's derived data.
+///
+/// A world may have no room for them after an upgrade, or when its limit is lowered. It would then
+/// be full at once and admit nobody, so only large tables stop growing until the room is there.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct Reservation {
+    /// Large tables leave this much to the module.
+    pub wanted: usize,
+    /// All growth leaves this much.
+    pub secured: usize,
 }
 
 impl World {
@@ -73,41 +44,55 @@ impl World {
         self.instance_bytes = bytes;
     }
 
-    /// What the module holds beyond its share, or will once it has built its derived data.
     #[inline]
-    pub fn module_excess(&self, limit: MemoryLimit) -> usize {
-        let derived = self.counter_with_key(DERIVED_KEY) as usize;
-        limit.excess_of_module(self.instance_bytes.max(derived))
+    pub fn reservation(&self) -> Reservation {
+        Reservation {
+            wanted: self.counter_with_key(WANTED_KEY) as usize,
+            secured: self.counter_with_key(SECURED_KEY) as usize,
+        }
     }
 
-    pub fn build_sizes(&self) -> BuildSizes {
-        let counters = self.known_table(COUNTERS).rows().map(stored);
-        let sizes = counters.filter_map(|(engine, name, both): (bool, Vec<u8>, u64)| {
-            let hash = name.strip_prefix(DERIVED).filter(|_| engine)?;
-            let size = BuildSize {
-                own_mib: both as u32,
-                instance_mib: (both >> 32) as u32,
-            };
-            Some((u64::from_bytes(hash).ok()?, size))
-        });
-        BuildSizes(sizes.collect())
+    /// What the module counts beyond its share: against large tables, and against all growth.
+    #[inline]
+    pub fn module_excess(&self, limit: MemoryLimit) -> Reservation {
+        let Reservation { wanted, secured } = self.reservation();
+        let secured = secured.max(self.instance_bytes);
+        Reservation {
+            wanted: limit.excess_of_module(wanted.max(secured)),
+            secured: limit.excess_of_module(secured),
+        }
+    }
+
+    /// The largest cap that can be secured now. It leaves small tables half of the last eighth.
+    pub fn reservable_bytes(&self) -> Option<usize> {
+        let limit = self.memory_limit()?;
+        let left = (limit.full - limit.large).saturating_sub(self.memory_bytes());
+        Some(left.saturating_add(limit.module_share()))
+    }
+
+    /// Whether a module that reserves this much may be published. One that needs no more than the
+    /// running one always may, so that any world can be patched.
+    pub fn admit_reservation(&self, bytes: usize) -> Result<(), String> {
+        match (self.reservable_bytes()).map(|room| room.max(self.reservation().wanted)) {
+            Some(room) if bytes > room => Err(format!(
+                "a module with derived data reserves its whole memory cap, which is {} MiB, and the \
+                 voters have room for {} MiB; declare a lower `memory_mib` in `module!`, or give \
+                 the voters more memory",
+                bytes >> 20,
+                room >> 20
+            )),
+            _ => Ok(()),
+        }
     }
 }
 
 impl Transaction<'_> {
-    /// Replaces them all, in a record that takes no offset.
-    pub fn set_build_sizes(mut self, sizes: &BuildSizes, out: &mut Vec<u8>) {
-        let name = |hash: u64| [DERIVED, &hash.to_bytes()].concat();
-        let fits = "a few hundred counters fit in a transaction";
-        let known = self.world().build_sizes().0.into_keys();
-        for hash in known.filter(|hash| !sizes.0.contains_key(hash)) {
-            (self.remove_row(COUNTERS, &(true, name(hash)).to_bytes())).expect(fits);
+    /// In a record that takes no offset.
+    pub fn set_reservation(mut self, reservation: Reservation, out: &mut Vec<u8>) {
+        for (name, bytes) in [(WANTED, reservation.wanted), (SECURED, reservation.secured)] {
+            let changed = self.change_counter(true, name, |_| Some(bytes as u64));
+            changed.expect("two counters fit in a transaction");
         }
-        for (&hash, size) in &sizes.0 {
-            let both = u64::from(size.instance_mib) << 32 | u64::from(size.own_mib);
-            (self.change_counter(true, &name(hash), |_| Some(both))).expect(fits);
-        }
-        (self.change_counter(true, DERIVED, |_| Some(sizes.bytes()))).expect(fits);
         let time = self.world().time();
         self.record(&Cause::Time(time), out);
     }

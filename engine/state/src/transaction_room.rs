@@ -60,9 +60,11 @@ impl Transaction<'_> {
         (room.next_measure, room.module_bytes) = (STEP_BYTES, module_bytes);
     }
 
-    /// Counts the module at this size from now on.
+    /// Counts the module at this size from now on. That it was denied another size no longer matters.
     pub fn set_module_bytes(&mut self, bytes: usize) {
-        self.world.pending.room.module_bytes = bytes;
+        let room = &mut self.world.pending.room;
+        room.module_bytes = bytes;
+        (room.denied).take_if(|it| matches!(it, Shortage::ForModule(_)));
     }
 
     /// For an instance that was denied memory, and has been given up for a new one.

@@ -16,7 +16,9 @@ use outcome_share::OutcomeShare;
 use std::collections::BTreeMap;
 use worldkeep_logic::Failure;
 use worldkeep_schema::{CallId, Principal, Refusal};
-use worldkeep_state::{Growth, MemoryLimit, Ration, Stream, Timer, Transaction, World, memory_of};
+use worldkeep_state::{
+    Growth, MemoryLimit, Ration, Reservation, Stream, Timer, Transaction, World, memory_of,
+};
 
 /// Rows grow by less than this in the course of play, as when a number gains a digit.
 const SLIGHT_BYTES: isize = 1024;
@@ -44,7 +46,7 @@ pub(crate) struct Memory {
     /// What the instance of the module holds.
     module_bytes: usize,
     /// What the world must leave to the module.
-    module_excess: usize,
+    module_excess: Reservation,
     instance_watch: InstanceWatch,
     large_bytes: usize,
     /// The world is short of room, and its streams are large.
@@ -84,11 +86,11 @@ impl Memory {
         self.streams_that_fit = Some(world.stream_count() + World::streams_in(room));
         let excess = self.outcomes.map_or(0, |it| it.excess);
         self.module_excess = world.module_excess(limit);
-        let size = size + self.module_excess;
-        self.level = match size {
+        let is_nearly_full = size + self.module_excess.wanted >= limit.nearly_full + excess;
+        self.level = match size + self.module_excess.secured {
             size if size >= limit.full + limit.large => Level::Overfull,
             size if size >= limit.full => Level::Full,
-            size if size >= limit.nearly_full + excess => Level::NearlyFull,
+            _ if is_nearly_full => Level::NearlyFull,
             _ => {
                 self.last_refusal = None;
                 Level::Roomy
@@ -295,6 +297,7 @@ impl Writer {
         if limits != known {
             let (transaction, batch) = self.ledger.begin();
             transaction.set_voter_limits(&limits, batch);
+            self.reserve_for_module();
         }
     }
 }

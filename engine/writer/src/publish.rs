@@ -327,7 +327,13 @@ impl Writer {
         if logic.take_host_failure() {
             return Err(Refusal::Overloaded);
         }
-        let module_bytes = publishing.module.bytes().len();
+        let (module_bytes, reserved) = (publishing.module.bytes().len(), logic.reserved_bytes());
+        (self.world().admit_reservation(reserved)).map_err(bad_module)?;
+        if reserved > self.world().reservation().wanted {
+            // The migration must leave that room too. The next slice counts the instance again.
+            let held = self.modules.logic().map_or(0, |it| it.memory_bytes());
+            self.ledger.world.set_instance_bytes(held.max(reserved));
+        }
         // Planning changes nothing, and a publish that ended this primary would be sent to the next.
         let world = &self.ledger.world;
         let plan = contain_panic(|| Ok(migration::plan(world, &running, &module, module_bytes)));

@@ -41,7 +41,12 @@ impl Node {
         let memory = visit(&router.committed, |committed| {
             committed.world().map(|world| {
                 let limit = world.memory_limit().map_or(0, |limit| limit.full);
-                (world.memory_bytes(), limit, largest_tables(world))
+                (
+                    world.memory_bytes(),
+                    limit,
+                    world.reservation(),
+                    largest_tables(world),
+                )
             })
         });
         let queries = visit(&router.committed, |committed| committed.costliest_queries());
@@ -121,7 +126,9 @@ impl Node {
         for group in connection_groups {
             add_group(&mut status, group.await);
         }
-        if let Some((size, limit, tables)) = memory.await {
+        if let Some((size, limit, reservation, tables)) = memory.await {
+            status.module_reserved_bytes = reservation.wanted as u64;
+            status.module_secured_bytes = reservation.secured as u64;
             (status.world_bytes, status.world_bytes_max) = (size as u64, limit as u64);
             status.largest_tables = tables;
         }

@@ -31,6 +31,8 @@ pub(super) struct Guest {
     pub journal: Option<Box<Journal>>,
     /// Set between `begin` and `end`. A store's data must be `'static`, hence the pointer.
     bridge: Option<NonNull<Bridge<'static, 'static>>>,
+    /// How large the copy that would undo an entry was to be when it last grew.
+    pub copy_bytes: usize,
     output: Vec<u8>,
     probe: Probe,
 }
@@ -45,6 +47,7 @@ impl Guest {
             memory: None,
             journal: None,
             bridge: None,
+            copy_bytes: 0,
             output: Vec::new(),
             probe: Probe::None,
         }
@@ -89,6 +92,11 @@ impl Guest {
         let bridge = unsafe { bridge.as_mut() };
         bridge.hold_for_module(self.held_bytes() + more, is_usual)
     }
+
+    fn is_secured_build(&self, module_bytes: usize) -> bool {
+        // SAFETY: as in `admit`.
+        (self.bridge).is_some_and(|it| unsafe { it.as_ref() }.is_secured_build(module_bytes))
+    }
 }
 
 impl ResourceLimiter for Guest {
@@ -100,7 +108,8 @@ impl ResourceLimiter for Guest {
     ) -> wasmtime::Result<bool> {
         self.meter.check_memory(desired)?;
         let more = desired.saturating_sub(self.meter.memory_bytes());
-        self.admit(more, desired <= limits::CALL.memory_bytes)?;
+        let is_usual = desired <= limits::CALL.memory_bytes || self.is_secured_build(desired);
+        self.admit(more, is_usual)?;
         self.meter.grant_memory(desired);
         Ok(true)
     }
@@ -228,10 +237,25 @@ fn serve_journal(
         // A module that is starting has no journal yet, and nothing to undo.
         journal::SAVE => Some(save(&mut caller, first as usize, second as usize).map(|()| 0)),
         journal::GROW if caller.data().probe == Probe::Asked => Some(Err(Fault::Restart.into())),
-        journal::GROW => journal::with(caller, |it, store| it.grow(store, first)),
+        journal::GROW => grow(caller, first),
         _ => None,
     };
     served.unwrap_or_else(|| Err(Fault::Other(format!("there is no request {op}")).into()))
+}
+
+fn grow(caller: Caller<'_, Guest>, pages: u32) -> Option<wasmtime::Result<u64>> {
+    journal::with(caller, |journal, mut store| {
+        let (guest, more) = (store.data_mut(), pages as usize * journal::PAGE_BYTES);
+        // Such growth is never refused, so the copy must make way for it.
+        if journal.held_bytes() > journal::KEPT_BYTES_MAX
+            && guest.is_secured_build(journal.size_bytes() + more)
+            && guest.admit(journal.held_bytes() + more, false).is_err()
+        {
+            journal.give_up_undo();
+            guest.admit(0, true)?;
+        }
+        journal.grow(store, pages)
+    })
 }
 
 #[inline]
@@ -246,8 +270,16 @@ fn save(caller: &mut Caller<'_, Guest>, address: usize, length: usize) -> wasmti
             // The journal is out of the store meanwhile, so all of it is more.
             let guest = store.data_mut();
             let is_small = guest.meter.memory_bytes() <= limits::CALL.memory_bytes;
-            guest.admit(bytes, is_small || bytes <= journal::KEPT_BYTES_MAX)?;
-            journal.reserve(bytes);
+            guest.copy_bytes = bytes;
+            match guest.admit(bytes, is_small || bytes <= journal::KEPT_BYTES_MAX) {
+                Ok(()) => journal.reserve(bytes),
+                // The world keeps room for the module's cap, and none for a copy on top of it.
+                Err(_) if guest.is_secured_build(guest.meter.memory_bytes()) => {
+                    journal.give_up_undo();
+                    guest.admit(0, true)?;
+                }
+                Err(fault) => return Err(fault.into()),
+            }
         }
         journal.save(store, address, length);
         Ok(())

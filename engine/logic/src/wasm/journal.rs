@@ -113,6 +113,16 @@ impl Journal {
         self.bytes.reserve_exact(bytes - self.bytes.len());
     }
 
+    /// Frees what is saved, and saves nothing more for this entry. If that fails, its instance must go.
+    pub fn give_up_undo(&mut self) {
+        self.fresh.append(&mut self.saved);
+        (self.bytes, self.kept_size_bytes) = (Vec::new(), 0);
+    }
+
+    pub fn can_undo(&self) -> bool {
+        self.kept_size_bytes > 0
+    }
+
     /// Returns the pages that the module had.
     pub fn grow(&mut self, mut store: Context<'_>, pages: u32) -> wasmtime::Result<u64> {
         let wanted = self.size_bytes + pages as usize * PAGE_BYTES;

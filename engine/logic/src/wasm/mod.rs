@@ -19,7 +19,6 @@ use crate::{CompileError, Compiler, Logic};
 use imports::{Guest, Probe};
 use journal::Journal;
 use meter::Meter;
-use std::collections::BTreeMap;
 use std::num::NonZero;
 use ticker::Ticker;
 use wasmtime::{
@@ -28,7 +27,6 @@ use wasmtime::{
 use worldkeep_module::abi::names;
 use worldkeep_module::lines::LineMap;
 use worldkeep_schema::{Codec, Reader};
-use worldkeep_state::BuildSize;
 use worldkeep_system::Limit;
 
 /// Enough for the input of most calls.
@@ -180,7 +178,7 @@ struct Wasm {
 }
 
 impl Runtime for Wasm {
-    const MEASURES_MEMORY: bool = true;
+    const CAPS_MEMORY: bool = true;
 
     fn reset(&mut self) {
         self.instance = None;
@@ -217,19 +215,11 @@ impl Runtime for Wasm {
         self.instance.take_if(Instance::has_freed_much).is_some()
     }
 
-    fn measure_build(&mut self, position: u32) -> Option<BuildSize> {
-        let instance = self.instance.as_mut()?;
-        let journal = instance.store.data().journal.as_ref()?;
-        (instance.build_bytes).insert(position, journal.used_by_entry());
-        Some(BuildSize {
-            own_mib: (journal.used_by_entry() >> 20) as u32,
-            instance_mib: (journal.size_bytes() >> 20) as u32,
-        })
-    }
-
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
         let reply = self.run(input, bridge).map_err(|error| {
-            (self.instance).take_if(|it| journal::with(&mut it.store, Journal::undo).is_none());
+            let can_undo = |it: &Guest| it.journal.as_ref().is_some_and(|it| it.can_undo());
+            self.instance.take_if(|it| !can_undo(it.store.data()));
+            self.undo();
             let trace = (error.downcast_ref()).map(|trace| lines::in_words(&self.lines, trace));
             bridge.log.backtrace = trace.unwrap_or_default();
             fault_from(error)
@@ -266,8 +256,6 @@ struct Instance {
     enter: TypedFunc<u32, u64>,
     input_address: u32,
     input_capacity: usize,
-    /// What each kind of derived data last took, by its position.
-    build_bytes: BTreeMap<u32, usize>,
 }
 
 impl Instance {
@@ -291,16 +279,18 @@ impl Instance {
             memory,
             input_address: 0,
             input_capacity: 0,
-            build_bytes: BTreeMap::new(),
         })
     }
 
-    /// Whether it is large, and half of what it took beyond its derived data is free. Only its
-    /// allocator knows, so that is asked for an input of this length, and the request is undone.
+    /// Whether it is large, and half of it is free, or half as much as a large entry has overwritten.
+    /// Only its allocator knows, so that is asked for an input of this length, and the request is undone.
     #[cold]
     fn has_freed_much(&mut self) -> bool {
         let size = (self.store.data().journal.as_ref()).map_or(0, |it| it.size_bytes());
-        let length = size.saturating_sub(self.build_bytes.values().sum()) / 2;
+        let length = match self.store.data().copy_bytes.min(size) / 2 {
+            ..FREED_BYTES_MIN => size / 2,
+            half_of_copy => half_of_copy,
+        };
         if size <= limits::CALL.memory_bytes || length < FREED_BYTES_MIN {
             return false;
         }

@@ -99,13 +99,16 @@ fn a_call_whose_scratch_memory_fitted_once_runs_again() {
 }
 
 #[test]
-fn a_build_is_measured_without_what_calls_have_freed() {
-    let rig = &mut limited_to(1024);
-    assert_eq!(rig.logic.derived_kinds(), ["hoard::Mesh", "hoard::Map"]);
-    call(rig, "report", 200).unwrap();
-    call(rig, "walk", 0).unwrap();
-    let [(kind, size)] = &rig.logic.take_builds()[..] else {
-        panic!("one kind was built");
-    };
-    assert_eq!((&kind[..], size.own_mib), ("hoard::Map", 100));
+fn a_module_with_derived_data_reserves_its_cap() {
+    assert_eq!(limited_to(1024).logic.reserved_bytes(), 256 << 20);
+}
+
+#[test]
+fn scratch_memory_that_fitted_once_beside_derived_data_fits_again() {
+    let rig = &mut limited_to(112);
+    rig.reserve_for_module(176 << 20);
+    for _ in 0..3 {
+        call(rig, "walk", 0).unwrap();
+        assert_eq!(call(rig, "report", 60), Ok(()));
+    }
 }

@@ -116,6 +116,16 @@ impl Rig {
         self.replay(&batch);
     }
 
+    pub fn reserve_for_module(&mut self, bytes: usize) {
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        let reservation = worldkeep_state::Reservation {
+            wanted: bytes,
+            secured: bytes,
+        };
+        (self.world.begin(&mut undo)).set_reservation(reservation, &mut batch);
+        self.replay(&batch);
+    }
+
     pub fn set_time(&mut self, time: worldkeep_schema::Timestamp) {
         self.record(&Cause::Time(time));
     }

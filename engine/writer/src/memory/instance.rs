@@ -3,6 +3,7 @@
 use crate::Writer;
 use std::time::Duration;
 use worldkeep_schema::Moment;
+use worldkeep_state::Reservation;
 
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(600);
@@ -13,13 +14,12 @@ pub(super) struct InstanceWatch {
     given_up_at: Moment,
     /// It doubles while instances soon grow large again, since each new one builds its data anew.
     pause: Duration,
-    /// The term and the module for which the world's sizes of builds were last brought up to date.
-    noted_for: Option<(u64, [u8; 16])>,
 }
 
 impl Writer {
     #[inline]
     pub(crate) fn measure_memory(&mut self) {
+        self.reserve_for_module();
         self.measure_with_instance();
         let memory = &self.memory;
         if memory.is_short() && memory.instance_watch.next_look <= self.ledger.now {
@@ -34,13 +34,17 @@ impl Writer {
         self.memory.measure(&self.ledger.world, bytes);
     }
 
-    /// Only from a module that is past its share.
+    /// Only from a module that is past its share, and past what the world leaves to it anyway.
     #[cold]
     pub(crate) fn take_back_freed_memory(&mut self) {
         let (Some(logic), Some(limit)) = (self.modules.logic(), self.memory.limit) else {
             return;
         };
-        if limit.excess_of_module(logic.memory_bytes()) == 0 {
+        let (bytes, secured) = (
+            logic.memory_bytes(),
+            self.ledger.world.reservation().secured,
+        );
+        if limit.excess_of_module(bytes) <= limit.excess_of_module(secured) {
             return;
         }
         let (watch, now) = (&mut self.memory.instance_watch, self.ledger.now);
@@ -55,25 +59,19 @@ impl Writer {
         self.measure_with_instance();
     }
 
-    /// Records what derived data took in this slice, and forgets the kinds that a publish dropped.
+    /// Brings the world's reservation in line with the running module.
     #[inline]
-    pub(crate) fn note_builds(&mut self) {
-        let current = self.term.zip(self.modules.ready());
-        let Some(logic) = self.modules.logic() else {
+    pub(crate) fn reserve_for_module(&mut self) {
+        let Some(wanted) = self.modules.logic().map(|it| it.reserved_bytes()) else {
             return;
         };
-        let builds = logic.take_builds();
-        let noted_for = std::mem::replace(&mut self.memory.instance_watch.noted_for, current);
-        if builds.is_empty() && noted_for == current {
-            return;
-        }
-        let known = self.ledger.world.build_sizes();
-        let mut sizes = known.clone();
-        (builds.iter()).for_each(|(kind, size)| sizes.set(kind, *size));
-        sizes.keep_only(logic.derived_kinds());
-        if sizes != known {
+        let known = self.world().reservation();
+        let fits = wanted <= known.secured || self.world().reservable_bytes() >= Some(wanted);
+        let secured = if fits { wanted } else { known.secured };
+        let reservation = Reservation { wanted, secured };
+        if reservation != known {
             let (transaction, batch) = self.ledger.begin();
-            transaction.set_build_sizes(&sizes, batch);
+            transaction.set_reservation(reservation, batch);
         }
     }
 }

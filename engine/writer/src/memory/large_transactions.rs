@@ -37,13 +37,15 @@ impl Memory {
     #[inline]
     pub(super) fn size_max(&self) -> usize {
         let excess = self.outcomes.map_or(0, |it| it.excess);
-        let with_module = match (self.limit, self.level) {
-            (Some(limit), Level::Roomy) => limit.nearly_full + excess + limit.large / 2,
-            (Some(limit), Level::NearlyFull) => limit.full,
+        let module = self.module_excess;
+        match (self.limit, self.level) {
+            (Some(limit), Level::Roomy) => {
+                (limit.nearly_full + excess + limit.large / 2).saturating_sub(module.wanted)
+            }
+            (Some(limit), Level::NearlyFull) => limit.full.saturating_sub(module.secured),
             // In a full world, all growth is refused anyway.
             _ => usize::MAX,
-        };
-        with_module.saturating_sub(self.module_excess)
+        }
     }
 
     #[cold]

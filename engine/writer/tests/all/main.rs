@@ -14,6 +14,7 @@ mod outgoing;
 mod outgoing_endings;
 mod publishing;
 mod purge;
+mod random_builds;
 mod requests;
 mod rig;
 mod runs;

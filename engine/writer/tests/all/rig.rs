@@ -5,8 +5,9 @@ use crate::statics::Counting;
 use bytes::Bytes;
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::LazyLock;
 use std::time::Duration;
-use worldkeep_logic::{Compiler, NativeCompiler, native_module};
+use worldkeep_logic::{Compiler, NativeCompiler, WasmCompiler, native_module};
 use worldkeep_protocol::{Action, CloseReason, Publish};
 use worldkeep_schema::{
     Clock, Codec, Identity, Moment, Outcome, Reader, RequestId, StreamId, Timestamp,
@@ -16,6 +17,8 @@ use worldkeep_writer::{Effect, Writer, WriterConfig};
 
 pub const NODE: u64 = 1;
 pub const ADMIN: u16 = 255;
+
+static WASM: LazyLock<WasmCompiler> = LazyLock::new(|| WasmCompiler::new().unwrap());
 
 thread_local!(static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) });
 thread_local!(static STARVED: Cell<Duration> = const { Cell::new(Duration::ZERO) });
@@ -205,8 +208,11 @@ impl Rig {
                 }
             }
             for module in compiling.extract_if(.., |_| self.compiler_runs) {
-                let logic = compiler.compile(module.bytes());
-                writer.compiled(module.digest(), logic.map(|it| Box::new(Counting(it)) as _));
+                let logic = match module.bytes() {
+                    bytes if bytes.starts_with(b"\0asm") => WASM.compile(bytes),
+                    bytes => (compiler.compile(bytes)).map(|it| Box::new(Counting(it)) as _),
+                };
+                writer.compiled(module.digest(), logic);
                 more = true;
             }
         }

@@ -1,12 +1,11 @@
 //! Stands in for a module's statics and memory, which the native host cannot reset or measure.
 
 use std::cell::Cell;
-use std::sync::LazyLock;
 use worldkeep_logic::limits::Limits;
 use worldkeep_logic::{Context, Description, Entry, Failure, LogLine, Logic};
 use worldkeep_module::abi::Subject;
 use worldkeep_schema::{CallId, Schema};
-use worldkeep_state::{BuildSize, Transaction};
+use worldkeep_state::Transaction;
 
 thread_local! {
     /// Whether what the last entry wrote to statics would still be there.
@@ -14,48 +13,30 @@ thread_local! {
     /// Whether the machine has no memory for any entry.
     pub static HOST_FAILS: Cell<bool> = const { Cell::new(false) };
     static HOST_FAILED: Cell<bool> = const { Cell::new(false) };
-    /// Whether the module has a kind of derived data.
-    pub static HAS_MAP: Cell<bool> = const { Cell::new(true) };
-    static MAP_MIB: Cell<u32> = const { Cell::new(0) };
-    static IS_MAP_NEW: Cell<bool> = const { Cell::new(false) };
+    /// The cap of a module with derived data.
+    pub static RESERVED_MIB: Cell<usize> = const { Cell::new(0) };
     /// What calls have taken and freed.
     pub static FREED_MIB: Cell<u32> = const { Cell::new(0) };
-}
-
-static KINDS: LazyLock<[String; 1]> = LazyLock::new(|| ["Map".into()]);
-
-pub fn build_map(mib: u32) {
-    MAP_MIB.set(mib);
-    IS_MAP_NEW.set(true);
 }
 
 pub struct Counting(pub Box<dyn Logic>);
 
 impl Logic for Counting {
     fn reset(&mut self) {
-        MAP_MIB.set(0);
         FREED_MIB.set(0);
         self.0.reset();
     }
 
     fn memory_bytes(&self) -> usize {
-        ((MAP_MIB.get() + FREED_MIB.get()) as usize) << 20
+        (FREED_MIB.get() as usize) << 20
     }
 
     fn give_back_memory(&mut self) -> bool {
         (FREED_MIB.get() > 0).then(|| self.reset()).is_some()
     }
 
-    fn derived_kinds(&self) -> &[String] {
-        &KINDS[..HAS_MAP.get().into()]
-    }
-
-    fn take_builds(&mut self) -> Vec<(String, BuildSize)> {
-        let size = BuildSize {
-            own_mib: MAP_MIB.get(),
-            instance_mib: MAP_MIB.get() + FREED_MIB.get(),
-        };
-        Vec::from_iter(IS_MAP_NEW.take().then(|| (KINDS[0].clone(), size)))
+    fn reserved_bytes(&self) -> usize {
+        RESERVED_MIB.get() << 20
     }
 
     fn time_allowed(&self) -> std::time::Duration {
