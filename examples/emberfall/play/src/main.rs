@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Parser, Subcommand};
 use emberfall::bots::{self, Transport, WorkerOptions};
 use emberfall::coordinator::{self, Played, Stage};
-use emberfall::local::{self, Layout, LinkOptions, Schedule};
+use emberfall::local::{self, Kind, Layout, LinkOptions, Schedule, Series, Target};
 use emberfall::machine::{self, Cpus};
 use emberfall::{Loss, Report, Script, children};
 use std::fs::File;
@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 use worldkeep_config::NodeConfig;
 
 const DEFAULT_WORKLOAD: &str = include_str!("../../../../workloads/steady.toml");
@@ -104,6 +105,28 @@ struct Run {
     /// Every 10 s, hits one node for 3 s.
     #[arg(long, value_name = "SEED")]
     faults: Option<u64>,
+    /// The kinds of those faults, in turn. By default the seed chooses.
+    #[arg(
+        long,
+        value_name = "KIND,...",
+        value_delimiter = ',',
+        requires = "faults"
+    )]
+    fault_kinds: Vec<Kind>,
+    /// The roles that they hit, in turn. By default the primary and any node take turns.
+    #[arg(
+        long,
+        value_name = "ROLE,...",
+        value_delimiter = ',',
+        requires = "faults"
+    )]
+    fault_roles: Vec<Target>,
+    /// When the first of them comes, instead of after 2 s.
+    #[arg(long, value_name = "SECONDS", requires = "faults")]
+    first_fault: Option<u32>,
+    /// The time from one to the next, instead of 10 s.
+    #[arg(long, value_name = "SECONDS", requires = "faults")]
+    fault_period: Option<u32>,
     // Off by default, since it stops the world, and gains no speed. Use it to audit recovery from the disks.
     // The journal has no entry for it.
     /// Kills every node at once, halfway through, and starts them again.
@@ -187,8 +210,17 @@ fn main() -> ExitCode {
 }
 
 fn run(run: &Run) -> Result<ExitCode> {
-    let faults = run
-        .faults
+    let series = run.faults.map(Series::new).map(|usual| {
+        let seconds = |count: u32| Duration::from_secs(count.into());
+        Series {
+            kinds: run.fault_kinds.clone(),
+            targets: run.fault_roles.clone(),
+            first_after: run.first_fault.map_or(usual.first_after, seconds),
+            period: run.fault_period.map_or(usual.period, seconds),
+            ..usual
+        }
+    });
+    let faults = series
         .map(Schedule::Seeded)
         .or(run.blackout.then_some(Schedule::Blackout));
     let with_faults = faults.is_some();
@@ -241,7 +273,7 @@ fn coordinate(arguments: &Coordinate) -> Result<ExitCode> {
         lose,
         lose_after,
     } = arguments;
-    let after = std::time::Duration::from_secs((*lose_after).into());
+    let after = Duration::from_secs((*lose_after).into());
     let has_fault = !lose.is_empty();
     let loss = has_fault.then(|| Loss {
         nodes: lose.clone(),
@@ -270,7 +302,7 @@ fn coordinate(arguments: &Coordinate) -> Result<ExitCode> {
             directory: directory.to_owned(),
             listener,
             workers: workers.get(),
-            join_patience: std::time::Duration::from_secs((*wait).into()),
+            join_patience: Duration::from_secs((*wait).into()),
         };
         common.conclude(&coordinator::play(&stage, &script, None)?, has_fault)
     })

@@ -64,6 +64,10 @@ pub struct Tally {
     pub send_lag: Latencies,
     /// How long the bots went without looking at their sockets.
     pub read_lag: Latencies,
+    /// From a player's first attempt to connect until its cache was complete.
+    pub logins: Latencies,
+    /// From a dropped socket, a fault or the end of a stall until the cache was live.
+    pub catch_ups: Latencies,
 }
 
 #[derive(Clone, Copy, Debug, Default, Codec, Serialize)]
@@ -189,6 +193,8 @@ impl Tally {
         self.outcomes.merge(&other.outcomes);
         self.send_lag.merge(&other.send_lag);
         self.read_lag.merge(&other.read_lag);
+        self.logins.merge(&other.logins);
+        self.catch_ups.merge(&other.catch_ups);
     }
 }
 

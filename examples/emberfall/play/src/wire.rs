@@ -6,6 +6,7 @@
 
 use crate::clock::Skew;
 use crate::evidence::Evidence;
+use crate::latency::Latencies;
 use crate::machine::CpuUse;
 use crate::tally::{Counts, Tally};
 use crate::workload::Workload;
@@ -134,6 +135,8 @@ pub struct Machine {
 #[derive(Debug, Default, Codec)]
 pub struct PlayResults {
     pub phases: Vec<Tally>,
+    /// Those before the first phase.
+    pub first_logins: Latencies,
     /// For each fault, what each squad saw of it.
     pub recoveries: Vec<Vec<Recovery>>,
     /// Healthy players who saw a stall in any phase.
@@ -144,11 +147,15 @@ pub struct PlayResults {
 }
 
 /// How long after a fault things were back. `None` is never.
-#[derive(Clone, Copy, Debug, Default, Codec)]
+#[derive(Clone, Debug, Default, Codec)]
 pub struct Recovery {
     pub struck_at: Timestamp,
     pub commits_resumed: Option<Duration>,
     pub caches_live: Option<Duration>,
+    /// Until each of the hit nodes' players was live.
+    pub hit_players: Latencies,
+    /// What everyone else saw just after the fault, all counted as one second.
+    pub others: Tally,
 }
 
 impl Recovery {
@@ -163,11 +170,18 @@ impl Recovery {
         };
         let all = seen.len();
         seen.retain(|it| it.struck_at >= struck_at - DOUBT);
+        let (mut hit_players, mut others) = <(Latencies, Tally)>::default();
+        for squad in &seen {
+            hit_players.merge(&squad.hit_players);
+            others.merge(&squad.others);
+        }
         let mut live = seen.iter().map(|it| it.caches_live);
         let agreed = Recovery {
             struck_at,
             commits_resumed: seen.iter().filter_map(|it| it.commits_resumed).min(),
             caches_live: live.try_fold(Duration::ZERO, |last, it| Some(last.max(it?))),
+            hit_players,
+            others,
         };
         (agreed, all - seen.len())
     }
@@ -185,6 +199,7 @@ impl PlayResults {
         for (ours, theirs) in self.recoveries.iter_mut().zip(other.recoveries) {
             ours.extend(theirs);
         }
+        self.first_logins.merge(&other.first_logins);
         self.players_stalled += other.players_stalled;
         self.evidence.merge(other.evidence);
         for (reason, count) in other.reasons {
@@ -266,6 +281,7 @@ fn a_squad_that_took_a_stall_for_the_fault_does_not_shorten_the_recovery() {
                 struck_at: Timestamp(1000 * at),
                 commits_resumed: ms(resumed),
                 caches_live: ms(live),
+                ..Recovery::default()
             }
         });
     let (agreed, misled) = Recovery::agreed(&seen);

@@ -1,6 +1,6 @@
 //! One player: what it subscribes to, and what it makes of each event from its client.
 
-use super::scorer::{self, Scorer};
+use super::scorer::{self, Scorer, Standing};
 use super::{Briefing, cache_record};
 use crate::access;
 use crate::evidence::{Confirmed, Span};
@@ -42,6 +42,9 @@ pub struct Bot {
     pub id: u32,
     pub presence: Presence,
     pub trouble: Option<Trouble>,
+    /// Whether it was on a node that the current fault hit.
+    pub was_hit: bool,
+    pub login_began: Timestamp,
     pub link: Conditions,
     pub shaped: bool,
     /// Keeps its usual rate in this phase.
@@ -84,6 +87,8 @@ impl Bot {
             id,
             presence: Presence::Offline,
             trouble: None,
+            was_hit: false,
+            login_began: Timestamp(0),
             link: link.unwrap_or_default(),
             shaped: link.is_some(),
             calm: false,
@@ -104,6 +109,27 @@ impl Bot {
     #[inline]
     pub fn is_healthy(&self) -> bool {
         !self.shaped && self.trouble.is_none()
+    }
+
+    #[inline]
+    fn standing(&self) -> Standing {
+        match (self.is_healthy(), self.was_hit) {
+            (false, _) => Standing::Unhealthy,
+            (true, true) => Standing::Recovered,
+            (true, false) => Standing::Spared,
+        }
+    }
+
+    /// Scores the wait for something of its own, if a fault has just hit others. `None` is never.
+    fn note_in_aftermath(&self, due: Timestamp, wait: Option<Duration>, scorer: &mut Scorer) {
+        if let Some(others) = scorer.aftermath_at(due)
+            && self.standing() == Standing::Spared
+        {
+            match wait {
+                Some(wait) => others.record(Class::Own, true, 0, wait),
+                None => others.record_never(Class::Own, true, 0, 1),
+            }
+        }
     }
 
     /// Whether it reads its socket, and lacks an outcome or a connection.
@@ -140,7 +166,7 @@ impl Bot {
                     Cause::Queries(_) | Cause::Restored(_) => {}
                 }
                 if self.presence == Presence::LoggingIn {
-                    self.finish_login(client);
+                    self.finish_login(client, scorer);
                 }
             }
             Event::Finished(finished) => self.take_outcome(finished, scorer),
@@ -165,12 +191,12 @@ impl Bot {
         if std::mem::replace(&mut self.node, node) != node {
             scorer.count(|counts| &mut counts.moves);
         }
-        let healthy = self.is_healthy();
+        let standing = self.standing();
         if let Some(span) = self.span.as_mut().filter(|_| !update.changes.is_empty()) {
             let stamp = Stamp::from_tag(update.tag);
             cache_record::note_delivery(span, update, stamp);
             let classes = scorer::classify(update.changes, update.call.is_some());
-            if let Some(due) = scorer.delivery(update.offset, stamp, classes, healthy, node) {
+            if let Some(due) = scorer.delivery(update.offset, stamp, classes, standing, node) {
                 self.note_stall(due, scorer);
             }
         }
@@ -212,9 +238,15 @@ impl Bot {
         }
     }
 
-    fn finish_login(&mut self, client: &Client) {
+    fn finish_login(&mut self, client: &Client, scorer: &mut Scorer) {
         if client.cache().table::<Avatar>().get(&self.id).is_some() {
             self.presence = Presence::Playing;
+            let took = scorer.now.since(self.login_began);
+            if scorer.timeline.is_none() {
+                scorer.results.first_logins.record(took);
+            } else if let Some(tally) = scorer.tally_at(self.login_began) {
+                tally.logins.record(took);
+            }
             self.usual_items
                 .get_or_insert(client.cache().table::<Item>().len());
         }
@@ -237,6 +269,7 @@ impl Bot {
     pub fn refuse(&self, call: Pending, why: &impl Display, scorer: &mut Scorer) {
         (scorer.results).count_reason(format!("refused by the client: {why}"), 1);
         let due = call.stamp.due(scorer.now);
+        self.note_in_aftermath(due, None, scorer);
         let healthy = self.is_healthy() && scorer.is_fair(call.stamp, due);
         if let Some((tally, second)) = scorer.second_at(due) {
             tally.counts.count_refusal(call.calm);
@@ -273,6 +306,13 @@ impl Bot {
             }
         }
         let (now, due) = (scorer.now, stamp.due(scorer.now));
+        let has_run = matches!(
+            outcome,
+            Some(Outcome::Committed { .. } | Outcome::Rejected(_))
+        );
+        if stamp.healthy() {
+            self.note_in_aftermath(due, has_run.then(|| now.since(due)), scorer);
+        }
         let healthy = self.is_healthy() && scorer.is_fair(stamp, due);
         let Some((tally, second)) = scorer.second_at(due) else {
             return;
@@ -292,7 +332,7 @@ impl Bot {
             Some(_) => tally.outcomes.record(wait),
             None => tally.outcomes.record_never(1),
         }
-        if let Some(Outcome::Committed { .. } | Outcome::Rejected(_)) = outcome {
+        if has_run {
             tally.record(Class::Own, healthy, second, wait);
             if healthy && wait > scorer::STALL {
                 self.note_stall(due, scorer);
@@ -322,6 +362,7 @@ impl Bot {
             tally.counts.healthy_disconnects += 1;
             tally.record_never(Class::Own, true, second, 1);
             self.note_stall(scorer.now, scorer);
+            self.note_in_aftermath(scorer.now, None, scorer);
         }
     }
 

@@ -127,6 +127,9 @@ impl Caller<'_> {
             tally.counts.calm_calls_due += u64::from(call.calm);
             tally.send_lag.record(lag);
         }
+        if let Some(aftermath) = scorer.aftermath_at(self.due) {
+            aftermath.send_lag.record(lag);
+        }
         match taken {
             Ok(()) => bot.calls.push_back(call),
             Err(why) => bot.refuse(call, &why, scorer),

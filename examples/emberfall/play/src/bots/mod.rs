@@ -133,7 +133,7 @@ enum Cue {
 enum News {
     LoggedIn,
     Progress(wire::Progress),
-    Finished(PlayResults),
+    Finished(Box<PlayResults>),
     Failed(anyhow::Error),
 }
 
@@ -372,7 +372,7 @@ impl<'a> Worker<'a> {
                 }
                 Some(News::Failed(error)) => return Err(error),
                 Some(News::Finished(squad)) => {
-                    results.merge(squad);
+                    results.merge(*squad);
                     playing -= 1;
                 }
             }

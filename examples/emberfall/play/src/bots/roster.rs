@@ -71,6 +71,7 @@ impl Roster {
         self.pool.prefetch_for(id, bot);
         self.bot_of[id.0] = index as u32;
         (bot.client, bot.presence) = (Some(id), Presence::LoggingIn);
+        bot.login_began = briefing.clock.now();
         bot.connecting_since = self.scorer.playing;
         Ok(())
     }

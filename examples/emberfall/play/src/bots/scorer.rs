@@ -13,6 +13,8 @@ use worldkeep_schema::{Offset, Timestamp};
 const LIVE_WITHIN: Duration = Duration::from_millis(50);
 /// A later delivery is one that a player notices.
 pub const STALL: Duration = Duration::from_millis(250);
+/// For so long after a fault, the players whom it did not hit are also scored by themselves.
+const AFTERMATH: Duration = Duration::from_secs(3);
 /// Longer than any link's round trip.
 const MARKS_KEPT: Duration = Duration::from_secs(61);
 const NEVER: Timestamp = Timestamp(i64::MAX);
@@ -34,8 +36,20 @@ pub struct Scorer {
     /// The time of the current fault, and for each node when it first delivered a later call.
     hit_at: Timestamp,
     pub resumed: Vec<Option<Duration>>,
+    /// The aftermath of the current fault.
+    pub others: Tally,
     /// When each node last delivered anything.
     pub last_heard: Vec<Timestamp>,
+}
+
+/// Which scores a player counts in.
+#[derive(Clone, Copy, Eq, PartialEq)]
+pub enum Standing {
+    Unhealthy,
+    /// Healthy again, after the current fault hit its node.
+    Recovered,
+    /// Healthy, and not hit by the current fault.
+    Spared,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -61,6 +75,7 @@ impl Scorer {
             outages: Vec::new(),
             hit_at: NEVER,
             resumed: vec![None; nodes],
+            others: Tally::default(),
             last_heard: vec![Timestamp(0); nodes],
         }
     }
@@ -76,6 +91,12 @@ impl Scorer {
     pub fn second_at(&mut self, time: Timestamp) -> Option<(&mut Tally, usize)> {
         let (phase, second) = self.timeline.as_ref()?.second_at(time)?;
         Some((&mut self.results.phases[phase], second))
+    }
+
+    /// The tally of the current fault's aftermath, if `time` is in it.
+    #[inline]
+    pub fn aftermath_at(&mut self, time: Timestamp) -> Option<&mut Tally> {
+        (time >= self.hit_at && time.since(self.hit_at) < AFTERMATH).then_some(&mut self.others)
     }
 
     /// The latest that any of the squad's bots has seen.
@@ -105,7 +126,7 @@ impl Scorer {
         offset: Offset,
         stamp: Option<Stamp>,
         classes: Classes,
-        healthy: bool,
+        standing: Standing,
         node: usize,
     ) -> Option<Timestamp> {
         self.newest.offset = self.newest.offset.max(offset);
@@ -119,7 +140,15 @@ impl Scorer {
         if due > self.hit_at && self.resumed[node].is_none() {
             self.note_resumed(node);
         }
-        let healthy = healthy && self.is_fair(stamp, due);
+        if let Some(others) = self.aftermath_at(due)
+            && standing == Standing::Spared
+            && stamp.healthy()
+        {
+            for class in classes.iter() {
+                others.record(class, true, 0, now.since(due));
+            }
+        }
+        let healthy = standing != Standing::Unhealthy && self.is_fair(stamp, due);
         let (tally, second) = self.second_at(due)?;
         tally.counts.deliveries += 1;
         for class in classes.iter() {
@@ -140,6 +169,15 @@ impl Scorer {
     pub fn expect_fault(&mut self) {
         self.hit_at = NEVER;
         self.resumed.fill(None);
+        self.others = Tally::default();
+    }
+
+    /// Starts to time a recovery from `at`, unless it does so already.
+    pub fn suspect_fault(&mut self, at: Timestamp) {
+        if at != self.hit_at {
+            self.expect_fault();
+            self.fault_struck(at);
+        }
     }
 
     pub fn start_outage(&mut self, at: Timestamp) {
@@ -214,4 +252,33 @@ pub fn classify(changes: &Changes, own: bool) -> Classes {
         }
     }
     classes
+}
+
+#[test]
+fn a_fault_that_is_known_only_later_is_timed_from_when_it_struck() {
+    let ms = |count: i64| Timestamp(1_000_000_000 + 1000 * count);
+    let mut scorer = Scorer::new(1, 2);
+    let deliver = |scorer: &mut Scorer, due, now, standing| {
+        let mut classes = Classes::default();
+        classes.insert(Class::Nearby);
+        scorer.now = ms(now);
+        scorer.delivery(
+            Offset(1),
+            Some(Stamp::new(ms(due), true)),
+            classes,
+            standing,
+            0,
+        );
+    };
+    scorer.suspect_fault(ms(0));
+    deliver(&mut scorer, 10, 90, Standing::Spared);
+    scorer.suspect_fault(ms(100));
+    deliver(&mut scorer, 105, 110, Standing::Spared);
+    scorer.suspect_fault(ms(100));
+    scorer.fault_struck(ms(100));
+    deliver(&mut scorer, 200, 900, Standing::Recovered);
+    deliver(&mut scorer, 3200, 3900, Standing::Spared);
+    assert_eq!(scorer.resumed, [Some(Duration::from_millis(10)), None]);
+    let others = scorer.others.latencies(Class::Nearby, true).summary();
+    assert!(others.count == 1 && others.max < 6.0, "{others:?}");
 }

@@ -106,7 +106,7 @@ impl<'a> Squad<'a> {
         }
         _ = self
             .news
-            .send(News::Finished(std::mem::take(&mut scorer.results)));
+            .send(News::Finished(std::mem::take(&mut scorer.results).into()));
         // Holds the sockets open until the worker ends.
         self.cues.iter().for_each(drop);
         Ok(())

@@ -5,6 +5,7 @@
 use super::bot::{Presence, Trouble};
 use super::roster::Roster;
 use super::scorer::Scorer;
+use crate::latency::Latencies;
 use crate::wire::{Notice, Recovery};
 use crate::workload::Phase;
 use fastrand::Rng;
@@ -14,6 +15,8 @@ use worldkeep_schema::Timestamp;
 
 /// A node that has delivered nothing for this long, when it is expected to be lost, has been.
 const LOST_AFTER: Duration = Duration::from_millis(150);
+/// How often to look for bots that have moved to such a node.
+const ARRIVALS_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Troubles {
@@ -41,9 +44,10 @@ struct Fault {
     nodes: Vec<usize>,
     at: Option<Timestamp>,
     cut_off: bool,
-    /// The hit nodes' bots that are not live again yet, and when the last of the others was.
+    /// The hit nodes' bots that are not live again yet, and when each of the others was.
     victims: Vec<usize>,
-    last_live: Timestamp,
+    live_at: Vec<(usize, Timestamp)>,
+    next_look_for_arrivals: Timestamp,
 }
 
 impl Troubles {
@@ -135,6 +139,9 @@ impl Troubles {
                         && scorer.is_live(client.offset(), since, bot.link.round_trip)
                     {
                         bot.trouble = None;
+                        if let Some(tally) = scorer.tally_at(since) {
+                            tally.catch_ups.record(now.since(since));
+                        }
                     }
                 }
                 _ => {}
@@ -142,11 +149,11 @@ impl Troubles {
             bot.trouble.is_some()
         });
         if let Some(fault) = &mut self.fault {
-            for _ in fault
+            for bot in fault
                 .victims
                 .extract_if(.., |bot| bots[*bot].trouble.is_none())
             {
-                fault.last_live = now;
+                fault.live_at.push((bot, now));
             }
         }
         for slow in 0..self.slow.len() {
@@ -168,7 +175,8 @@ impl Troubles {
         }
     }
 
-    /// Takes the last delivery before a silence for the time of the fault.
+    /// Takes the last delivery before a silence for the time of the fault. A silence is known only
+    /// afterwards, so the recovery is timed from each delivery until another comes.
     fn look_out(&mut self, roster: &mut Roster) {
         let Some(Lookout { nodes, primary, .. }) =
             (self.lookout.clone()).filter(|lookout| lookout.from <= roster.scorer.now)
@@ -178,19 +186,36 @@ impl Troubles {
         if self.fault.is_none() {
             self.expect(nodes.clone(), false, roster);
         }
-        let has_victims = self
-            .fault
-            .as_ref()
-            .is_some_and(|fault| !fault.victims.is_empty());
-        let scorer = &mut roster.scorer;
-        if !primary && !has_victims {
-            return;
+        let now = roster.scorer.now;
+        if (self.fault.as_ref()).is_some_and(|fault| fault.next_look_for_arrivals <= now) {
+            self.doom_players(roster);
         }
-        let heard = scorer.last_heard.iter().enumerate();
-        let silenced = heard.filter(|(node, _)| primary || nodes.contains(node));
-        let at = silenced.map(|(_, at)| *at).max().unwrap_or_default();
-        if scorer.now.since(at) > LOST_AFTER && scorer.tally_at(scorer.now).is_some() {
-            if primary {
+        let Roster {
+            pool, bots, scorer, ..
+        } = roster;
+        let Some(fault) = &mut self.fault else { return };
+        let of_any = scorer.last_heard.iter().copied().max().unwrap_or_default();
+        let all_are_silent = primary && now.since(of_any) > LOST_AFTER;
+        let at = match all_are_silent {
+            true => of_any,
+            false => (nodes.iter().map(|node| scorer.last_heard[*node]).max()).unwrap_or_default(),
+        };
+        scorer.suspect_fault(at);
+        // These left a node that still served.
+        for (bot, _) in fault.live_at.extract_if(.., |(_, live)| *live <= at) {
+            bots[bot].was_hit = fault.victims.contains(&bot);
+        }
+        for index in &fault.victims {
+            let bot = &mut bots[*index];
+            let has_left = |id| !nodes.contains(&pool.client(id).node());
+            if bot.trouble == Some(Trouble::Doomed) && bot.client.is_some_and(has_left) {
+                bot.trouble = Some(Trouble::CatchingUp { since: at });
+            }
+        }
+        // A node that only stalls keeps its players.
+        let is_lost = all_are_silent || (now.since(at) > LOST_AFTER && !fault.live_at.is_empty());
+        if is_lost && scorer.tally_at(at + LOST_AFTER).is_some() {
+            if all_are_silent {
                 scorer.start_outage(at);
             }
             self.lookout = None;
@@ -233,24 +258,39 @@ impl Troubles {
         if primary {
             roster.scorer.start_outage(roster.scorer.now);
         }
-        let mut victims = Vec::new();
-        for index in 0..roster.bots.len() {
-            let bot = &roster.bots[index];
-            let on_the_node = bot
-                .client
-                .is_some_and(|id| nodes.contains(&roster.pool.client(id).node()));
-            if on_the_node && !matches!(bot.trouble, Some(Trouble::Stalled { .. })) {
-                victims.extend((!bot.shaped && !self.slow.contains(&index)).then_some(index));
-                self.afflict(index, Trouble::Doomed, roster);
-            }
-        }
+        roster.bots.iter_mut().for_each(|bot| bot.was_hit = false);
         self.fault = Some(Fault {
             nodes,
             at: None,
             cut_off: false,
-            victims,
-            last_live: Timestamp(0),
+            victims: Vec::new(),
+            live_at: Vec::new(),
+            next_look_for_arrivals: roster.scorer.now,
         });
+        self.doom_players(roster);
+    }
+
+    /// Marks the bots that are on the nodes which the fault will hit.
+    fn doom_players(&mut self, roster: &mut Roster) {
+        let Some(mut fault) = self.fault.take() else {
+            return;
+        };
+        fault.next_look_for_arrivals = roster.scorer.now + ARRIVALS_PERIOD;
+        for index in 0..roster.bots.len() {
+            let bot = &mut roster.bots[index];
+            let on_the_node = bot
+                .client
+                .is_some_and(|id| fault.nodes.contains(&roster.pool.client(id).node()));
+            if on_the_node && !bot.was_hit && !matches!(bot.trouble, Some(Trouble::Stalled { .. }))
+            {
+                bot.was_hit = true;
+                fault
+                    .victims
+                    .extend((!bot.shaped && !self.slow.contains(&index)).then_some(index));
+                self.afflict(index, Trouble::Doomed, roster);
+            }
+        }
+        self.fault = Some(fault);
     }
 
     /// Makes the bot's socket silent if, and only if, it leads to a node that is cut off.
@@ -279,7 +319,7 @@ impl Troubles {
         let Some(Fault {
             at: Some(at),
             victims,
-            last_live,
+            live_at,
             nodes,
             ..
         }) = self.fault.take()
@@ -290,11 +330,17 @@ impl Troubles {
         let bystanders = resumed
             .filter(|(node, _)| !nodes.contains(node))
             .filter_map(|(_, after)| *after);
-        let caches_live = bystanders.fold(last_live.since(at), Duration::max);
+        let waits = live_at.iter().map(|(_, live)| live.since(at));
+        let caches_live = bystanders.chain(waits.clone()).max().unwrap_or_default();
+        let mut hit_players = Latencies::default();
+        waits.for_each(|wait| hit_players.record(wait));
+        hit_players.record_never(victims.len() as u64);
         scorer.results.recoveries.push(vec![Recovery {
             struck_at: at,
             commits_resumed: scorer.resumed.iter().flatten().min().copied(),
             caches_live: victims.is_empty().then_some(caches_live),
+            hit_players,
+            others: std::mem::take(&mut scorer.others),
         }]);
     }
 }

@@ -18,7 +18,7 @@ use crate::clock::{RunClock, Skew};
 use crate::machine::CpuUse;
 use crate::plan::Plan;
 use crate::timeline::Timeline;
-use crate::wire::{Loss, Machine, PlayResults, Progress, Script};
+use crate::wire::{Loss, Machine, PlayResults, Progress, Recovery, Script};
 use administrator::Administrator;
 use anyhow::{Context, Result};
 use lobby::Lobby;
@@ -75,12 +75,16 @@ pub trait Mischief: Send {
     ) -> Result<Vec<Fault>>;
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Fault {
     pub kind: &'static str,
     pub role: &'static str,
     /// From the start of the first phase.
     pub at: Duration,
+    /// Which of the stage's nodes it hit.
+    pub nodes: Vec<usize>,
+    /// From `at` until all nodes served, if they did.
+    pub over_after: Option<Duration>,
     /// From the node's restart or release until all nodes served.
     pub serving_after: Option<Duration>,
 }
@@ -197,8 +201,15 @@ pub fn play(
         )
     });
     let ((results, machines, lost_workers), mut faults) = (finished?, faults?);
-    if let Some((nodes, fault)) = lost {
-        nodes.iter().rev().for_each(|node| drop(apis.remove(*node)));
+    if let Some(mut fault) = lost {
+        if let Some(seen) = results.recoveries.first() {
+            fault.at = Recovery::agreed(seen).0.struck_at.since(timeline.start());
+        }
+        fault
+            .nodes
+            .iter()
+            .rev()
+            .for_each(|node| drop(apis.remove(*node)));
         faults.push(fault);
     }
     if script.stepwise {
@@ -228,11 +239,7 @@ pub fn play(
 }
 
 /// Finds the nodes that are to be lost, and notes whether the primary is among them.
-fn expect_loss(
-    loss: &mut Loss,
-    nodes: &[String],
-    roles: &[Role],
-) -> Result<(BTreeSet<usize>, Fault)> {
+fn expect_loss(loss: &mut Loss, nodes: &[String], roles: &[Role]) -> Result<Fault> {
     let find = |url: &String| {
         let node = nodes.iter().position(|node| node == url);
         node.with_context(|| format!("{url} is not among --nodes"))
@@ -246,15 +253,14 @@ fn expect_loss(
         .max_by_key(|role| (*role == Role::Primary, *role != Role::Edge))
         .context("no node is named to be lost")?;
     loss.primary = gravest == Role::Primary;
-    Ok((
-        lost,
-        Fault {
-            kind: "external",
-            role: gravest.name(),
-            at: loss.after,
-            serving_after: None,
-        },
-    ))
+    Ok(Fault {
+        kind: "external",
+        role: gravest.name(),
+        at: loss.after,
+        nodes: Vec::from_iter(lost),
+        over_after: None,
+        serving_after: None,
+    })
 }
 
 fn wait_for_results(

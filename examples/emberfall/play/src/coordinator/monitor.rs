@@ -23,6 +23,8 @@ pub struct Usage {
     pub cores: CpuUse,
     /// At the end of the phase.
     pub clients: u64,
+    /// At the end of each second, if the node answered.
+    pub clients_by_second: Vec<Option<u64>>,
     pub rss_bytes: u64,
     pub outbox_bytes_max: u64,
     pub frames: u64,
@@ -48,8 +50,11 @@ pub fn watch(
         let (start, end) = timeline.span(phase);
         let mut usage = Usage::default();
         while clock.now() < end && !abandoned.load(Ordering::Relaxed) {
-            clock.sleep_until(end.min(clock.now() + SAMPLE_PERIOD));
+            let second = clock.now().since(start).as_secs() as usize;
+            clock.sleep_until(end.min(start + SAMPLE_PERIOD * (second as u32 + 1)));
+            usage.clients_by_second.resize(second + 1, None);
             let Ok(now) = node.status() else { continue };
+            usage.clients_by_second[second] = Some(now.clients);
             let last = last.replace(now.clone()).unwrap_or_else(|| now.clone());
             let [before, after] = [&last, &now].map(|it| CpuUse::new(it.cpu_seconds, it.machine));
             usage.cores.add(before, after, end.since(start));

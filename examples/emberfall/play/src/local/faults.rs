@@ -20,18 +20,48 @@ const LASTING: Duration = Duration::from_secs(3);
 /// Time for the workers to hear of a fault before it strikes.
 const WARNING: Duration = Duration::from_millis(10);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Schedule {
-    /// One node at a time, drawn from this seed.
-    Seeded(u64),
+    Seeded(Series),
     /// Every node is killed at once, halfway through the run.
     Blackout,
     /// As `worldkeep rolling-restart`.
     RollingRestart,
 }
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-enum Kind {
+/// Faults of one node at a time.
+#[derive(Clone, Debug)]
+pub struct Series {
+    pub seed: u64,
+    /// Each list is taken in turn. If it is empty, the seed chooses.
+    pub kinds: Vec<Kind>,
+    pub targets: Vec<Target>,
+    pub first_after: Duration,
+    pub period: Duration,
+}
+
+impl Series {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            seed,
+            kinds: Vec::new(),
+            targets: Vec::new(),
+            first_after: FIRST_AFTER,
+            period: PERIOD,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
+pub enum Target {
+    Primary,
+    Standby,
+    Edge,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq, clap::ValueEnum)]
+#[value(rename_all = "snake_case")]
+pub enum Kind {
     Kill,
     Pause,
     Cut,
@@ -86,25 +116,29 @@ impl Mischief for Faults<'_> {
             clock.sleep_until(timeline.start() + FIRST_AFTER);
             return Ok(vec![self.restart_in_turn(timeline, clock)?]);
         }
-        let Schedule::Seeded(seed) = self.schedule else {
+        let Schedule::Seeded(series) = self.schedule.clone() else {
             clock.sleep_until(timeline.start() + timeline.end().since(timeline.start()) / 2);
             return Ok(vec![self.strike(Kind::Kill, None, timeline, clock)?]);
         };
-        let mut rng = crate::random::stream(seed, "faults", 0);
+        let mut rng = crate::random::stream(series.seed, "faults", 0);
         let (mut faults, mut deck) = (Vec::new(), Vec::new());
-        let mut next = timeline.start() + FIRST_AFTER;
+        let mut next = timeline.start() + series.first_after;
         while next.max(clock.now()) + LASTING <= timeline.end()
             && !abandoned.load(Ordering::Relaxed)
         {
             clock.sleep_until(next);
-            next = clock.now() + PERIOD;
-            let anyone = rng.usize(..self.servers.cluster.node_count());
-            let node = if faults.len() % 2 == 0 {
-                self.servers.cluster.primary()?
-            } else {
-                anyone
+            next = clock.now() + series.period;
+            let (turn, nodes) = (faults.len(), self.servers.cluster.node_count());
+            let (anyone, primary) = (rng.usize(..nodes), self.servers.cluster.primary()?);
+            let node = match series.targets.iter().cycle().nth(turn) {
+                Some(Target::Primary) => primary,
+                Some(Target::Standby) => (primary + rng.usize(1..VOTERS)) % VOTERS,
+                Some(Target::Edge) => rng.usize(VOTERS..nodes),
+                None if turn % 2 == 0 => primary,
+                None => anyone,
             };
-            let kind = match deal(&mut deck, &mut rng) {
+            let chosen = series.kinds.iter().copied().cycle().nth(turn);
+            let kind = match chosen.unwrap_or_else(|| deal(&mut deck, &mut rng)) {
                 Kind::OldDisk | Kind::EmptyDisk if node >= VOTERS => Kind::Kill,
                 kind => kind,
             };
@@ -136,7 +170,9 @@ impl Faults<'_> {
             kind: Fault::ROLLING_RESTART,
             role: "all",
             at: at.since(timeline.start()),
-            serving_after: Some(clock.now().since(at)),
+            nodes: Vec::from_iter(0..cluster.node_count()),
+            over_after: Some(clock.now().since(at)),
+            serving_after: None,
         })
     }
 
@@ -183,7 +219,7 @@ impl Faults<'_> {
             .try_for_each(|victim| self.take_down(kind, victim))?;
         clock.sleep_until(at + LASTING);
         victims
-            .into_iter()
+            .clone()
             .try_for_each(|victim| self.heal(kind, victim))?;
         self.notify(Notice::Healed)?;
         let healed = Instant::now();
@@ -193,6 +229,8 @@ impl Faults<'_> {
             kind: kind.name(),
             role,
             at: at.since(timeline.start()),
+            nodes: victims.collect(),
+            over_after: Some(clock.now().since(at)),
             serving_after: Some(healed.elapsed()),
         })
     }

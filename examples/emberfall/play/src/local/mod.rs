@@ -9,7 +9,7 @@ mod relay;
 mod veth;
 mod watch;
 
-pub use faults::Schedule;
+pub use faults::{Kind, Schedule, Series, Target};
 pub use host::host;
 pub use link::{LinkOptions, link};
 
@@ -135,7 +135,7 @@ pub fn play(layout: &Layout, script: &Script) -> Result<LocalRun> {
         switchboard,
         first_host,
     } = set_up(layout, script)?;
-    let mut faults = (layout.faults).map(|schedule| Faults {
+    let mut faults = layout.faults.clone().map(|schedule| Faults {
         schedule,
         first_host,
         servers: &mut servers,
@@ -173,9 +173,12 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
     // With faults there is room for everyone even with one node down.
     let hosts_needed = players.div_ceil(sockets_max) + usize::from(layout.faults.is_some());
     let voter_hosts = if layout.edges_only { 0 } else { VOTERS };
+    let hits_edges = matches!(&layout.faults, Some(Schedule::Seeded(series)) if series.targets.contains(&Target::Edge));
+    let edges_min = usize::from(hits_edges);
     let edges = layout
         .edges
-        .unwrap_or(hosts_needed.saturating_sub(voter_hosts));
+        .unwrap_or(hosts_needed.saturating_sub(voter_hosts).max(edges_min));
+    anyhow::ensure!(edges >= edges_min, "there is no edge to hit: raise --edges");
     let hosts = voter_hosts + edges;
     let room = machine::open_files_max()
         .saturating_sub(NODE_FILES)

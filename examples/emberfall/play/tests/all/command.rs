@@ -175,6 +175,22 @@ fn a_node_that_is_lost_from_outside_is_scored_as_a_fault() {
 }
 
 #[test]
+fn a_lost_edge_is_dated_when_it_was_lost_and_not_when_that_was_first_expected() {
+    let mut cluster = LocalCluster::start(LocalOptions::for_tests().edges(1)).unwrap();
+    let options = ["--lose", &cluster.urls()[3], "--lose-after", "1"];
+    let report = coordinate(&mut cluster, 15, &options, |cluster, _| cluster.kill(3));
+    let fault = &report["faults"][0];
+    // The edge was killed after the first line of progress, which is due after 5.5 s.
+    assert!(fault["at_seconds"].as_f64().unwrap() > 2.0, "{fault}");
+    let live = &fault["hit_players_live_ms"];
+    assert!(
+        live["count"] != 0 && live["max"].as_f64().unwrap() < 1e9,
+        "{fault}"
+    );
+    assert_eq!(fault["players_by_node"][3], Value::Null);
+}
+
+#[test]
 fn several_nodes_that_are_lost_together_are_scored_as_one_fault() {
     let mut cluster = LocalCluster::start(LocalOptions::for_tests().edges(1)).unwrap();
     let lost = [3, cluster.primary().unwrap()];

@@ -1,7 +1,7 @@
 //! The promises hold for real processes that are hit under load.
 
 use emberfall::Report;
-use emberfall::local::{Layout, Schedule};
+use emberfall::local::{Kind, Layout, Schedule, Series, Target};
 
 fn play_through(schedule: Schedule, seconds: u32, edges: usize) -> Report {
     let layout = Layout {
@@ -38,8 +38,35 @@ fn a_cluster_killed_whole_under_load_restarts_with_every_confirmed_call() {
 
 #[test]
 fn single_nodes_are_hit_and_the_audit_stays_clean() {
-    let report = play_through(Schedule::Seeded(1), 30, 1);
+    let report = play_through(Schedule::Seeded(Series::new(1)), 30, 1);
     assert_eq!(report.faults.unwrap()[0].role, "primary");
+}
+
+#[test]
+fn a_chosen_role_gets_a_chosen_fault_and_its_players_are_timed_apart() {
+    let series = Series {
+        kinds: vec![Kind::Pause],
+        targets: vec![Target::Edge],
+        period: std::time::Duration::from_secs(60),
+        ..Series::new(1)
+    };
+    let report = play_through(Schedule::Seeded(series), 12, 1);
+    let [fault] = report.faults.as_deref().unwrap() else {
+        panic!("{report}")
+    };
+    assert_eq!(
+        (fault.kind, fault.role, &fault.nodes[..]),
+        ("pause", "edge", &[3][..])
+    );
+    assert!(
+        (1..200).contains(&fault.hit_players_live_ms.count),
+        "{report}"
+    );
+    assert!(fault.others_p99_ms > 0.0, "{report}");
+    assert_eq!(
+        (report.login_ms.count, fault.players_by_node.len()),
+        (200, 4)
+    );
 }
 
 #[test]

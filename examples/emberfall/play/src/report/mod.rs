@@ -1,16 +1,20 @@
 //! The report of a run, as JSON and as a table.
 
+mod faults;
+mod summary;
+mod validity;
+
 use crate::audit::Findings;
 use crate::clock::milliseconds;
 use crate::coordinator::{Fault, LostWorker, Played, Usage};
 use crate::latency::{NEVER_MS, Summary};
 use crate::tally::{Class, Counts, Tally};
 use crate::time_spent::TimeReport;
-use crate::wire::{Machine, Recovery};
+use crate::wire::Machine;
+use faults::{FaultReport, Seconds};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
 use worldkeep_admin::Role;
 
 #[derive(Debug, Serialize)]
@@ -23,6 +27,12 @@ pub struct Report {
     pub logic: &'static str,
     pub seed_seconds: f64,
     pub login_seconds: f64,
+    /// Of each player who came before the first phase.
+    pub login_ms: Summary,
+    /// The phases and faults in which the bots were the limit. Their times do not measure the cluster.
+    pub invalid: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub p99_before_faults_ms: Option<f64>,
     /// No latency is off by more than this because of the workers' clocks.
     pub clock_error_ms: f64,
     /// The same between two workers whose clocks are as well known as the middle one's.
@@ -63,19 +73,6 @@ pub struct AuditReport {
 }
 
 #[derive(Debug, Serialize)]
-pub struct FaultReport {
-    pub kind: &'static str,
-    pub role: &'static str,
-    pub at_seconds: f64,
-    pub commits_resumed_ms: f64,
-    pub caches_live_ms: f64,
-    /// Those that took an earlier stall for the fault, and are left out of both times.
-    pub squads_misled: usize,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub serving_again_ms: Option<f64>,
-}
-
-#[derive(Debug, Serialize)]
 pub struct PhaseReport {
     pub name: String,
     pub seconds: f64,
@@ -84,6 +81,8 @@ pub struct PhaseReport {
     pub score_of_everyone_ms: f64,
     pub p99_by_second: Vec<f64>,
     pub outcome_ms: Summary,
+    pub login_ms: Summary,
+    pub catch_up_ms: Summary,
     pub calm_calls_refused_share: f64,
     pub players_stalled_share: f64,
     #[serde(flatten)]
@@ -118,6 +117,7 @@ pub struct NodeReport {
     pub machine_cores_used: f64,
     pub machine_cores_stolen: f64,
     pub clients: u64,
+    pub clients_by_second: Vec<Option<u64>>,
     pub rss_bytes: u64,
 }
 
@@ -149,7 +149,12 @@ impl Report {
         let restart = (played.faults.iter()).find(|it| it.kind == Fault::ROLLING_RESTART);
         let online = (0..workload.phases.len()).map(|phase| workload.online(phase));
         let most_online = online.fold(0.0, |most, (start, end)| start.max(end).max(most));
-        let fault = |(index, fault)| FaultReport::new(fault, played, index);
+        let phases = Vec::from_iter(
+            (0..workload.phases.len()).map(|phase| PhaseReport::new(played, findings, phase)),
+        );
+        let seconds = Seconds::of(&phases);
+        let fault = |index| FaultReport::new(played, index, &seconds);
+        let faults = with_faults.then(|| Vec::from_iter((0..played.faults.len()).map(fault)));
         Self {
             players: workload.players,
             seed: workload.seed,
@@ -159,6 +164,16 @@ impl Report {
             logic: "wasm",
             seed_seconds: played.seeding.as_secs_f64(),
             login_seconds: played.login.as_secs_f64(),
+            login_ms: played.results.first_logins.summary(),
+            invalid: validity::limited_by_bots(
+                workload,
+                &phases,
+                faults.as_deref().unwrap_or_default(),
+            ),
+            p99_before_faults_ms: played
+                .faults
+                .first()
+                .and_then(|first| seconds.usual_p99_before(first.at)),
             // A latency is read from two workers' clocks.
             clock_error_ms: milliseconds(2 * worker_error),
             median_clock_error_ms: milliseconds(2 * errors[errors.len() / 2]),
@@ -176,9 +191,9 @@ impl Report {
                     .map(ToString::to_string)
                     .collect(),
             },
-            faults: with_faults.then(|| played.faults.iter().enumerate().map(fault).collect()),
+            faults,
             rolling_restart: restart.map(|it| {
-                let took = it.serving_after.unwrap_or_default();
+                let took = it.over_after.unwrap_or_default();
                 RestartReport {
                     at_seconds: it.at.as_secs_f64(),
                     seconds: took.as_secs_f64(),
@@ -191,9 +206,7 @@ impl Report {
             ),
             lost_workers: played.lost_workers.clone(),
             absent_workers: played.absent_workers,
-            phases: (0..workload.phases.len())
-                .map(|phase| PhaseReport::new(played, findings, phase))
-                .collect(),
+            phases,
             reasons: played.results.reasons.iter().cloned().collect(),
             workers: played.machines.iter().map(WorkerReport::new).collect(),
         }
@@ -215,23 +228,6 @@ fn could_stall(played: &Played, online: f64) -> u64 {
     let players = (0..).zip(&played.plan.players);
     (players.filter(|(id, it)| it.link.is_none() && it.presence < online && !is_lost(*id))).count()
         as u64
-}
-
-impl FaultReport {
-    fn new(fault: &Fault, played: &Played, index: usize) -> Self {
-        let seen = played.results.recoveries.get(index);
-        let (recovery, squads_misled) = Recovery::agreed(seen.map_or(&[], Vec::as_slice));
-        let or_never = |time: Option<Duration>| time.map_or(NEVER_MS, milliseconds);
-        Self {
-            kind: fault.kind,
-            role: fault.role,
-            at_seconds: fault.at.as_secs_f64(),
-            commits_resumed_ms: or_never(recovery.commits_resumed),
-            caches_live_ms: or_never(recovery.caches_live),
-            squads_misled,
-            serving_again_ms: fault.serving_after.map(milliseconds),
-        }
-    }
 }
 
 impl PhaseReport {
@@ -258,6 +254,7 @@ impl PhaseReport {
             machine_cores_used: usage[index].cores.machine,
             machine_cores_stolen: usage[index].cores.stolen,
             clients: usage[index].clients,
+            clients_by_second: usage[index].clients_by_second.clone(),
             rss_bytes: usage[index].rss_bytes,
         };
         let counts = tally.counts;
@@ -271,6 +268,8 @@ impl PhaseReport {
             score_of_everyone_ms: tally.score_of_everyone_ms(),
             p99_by_second,
             outcome_ms: tally.outcomes.summary(),
+            login_ms: tally.logins.summary(),
+            catch_up_ms: tally.catch_ups.summary(),
             calm_calls_refused_share: share(counts.calm_calls_refused, counts.calm_calls_due),
             players_stalled_share: share(counts.players_stalled, could_stall),
             counts,
@@ -463,32 +462,7 @@ impl fmt::Display for Report {
             .iter()
             .try_for_each(|phase| writeln!(f, "{phase}"))?;
         for fault in self.faults.iter().flatten() {
-            writeln!(
-                f,
-                "Fault at {:.0} s, {} ({}): commits resumed in {} ms, caches live in {} ms{}",
-                fault.at_seconds,
-                fault.kind,
-                fault.role,
-                shown(fault.commits_resumed_ms),
-                shown(fault.caches_live_ms),
-                fault.serving_again_ms.map_or(String::new(), |ms| format!(
-                    ", serving {ms:.0} ms after healing"
-                ))
-            )?;
-        }
-        if let Some(restart) = &self.rolling_restart {
-            writeln!(
-                f,
-                "Rolling restart at {:.0} s: it took {:.1} s{}, and {:.3}% of players stalled in the run",
-                restart.at_seconds,
-                restart.seconds,
-                if restart.ended_in_play {
-                    ""
-                } else {
-                    ", PAST THE END of the last phase"
-                },
-                100.0 * self.players_stalled_share
-            )?;
+            writeln!(f, "{fault}")?;
         }
         self.write_machines(f)?;
         let mut reasons: Vec<_> = self.reasons.iter().collect();
@@ -497,22 +471,27 @@ impl fmt::Display for Report {
             .iter()
             .take(SHOWN)
             .try_for_each(|(reason, count)| writeln!(f, "{count:>8} {reason}"))?;
-        let AuditReport {
-            violations,
-            clients_checked,
-            clients_traced,
-            transactions_checked,
-            ..
-        } = self.audit;
         self.audit
             .first_violations
             .iter()
             .take(SHOWN)
             .try_for_each(|violation| writeln!(f, "Violation: {violation}"))?;
-        let verdict = if violations == 0 {
-            "clean".into()
-        } else {
-            format!("FAILED with {violations} violations")
+        write!(f, "\n{}", self.summary())
+    }
+}
+
+impl fmt::Display for AuditReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            violations,
+            clients_checked,
+            clients_traced,
+            transactions_checked,
+            ..
+        } = self;
+        let verdict = match violations {
+            0 => "clean".into(),
+            _ => format!("FAILED with {violations} violations"),
         };
         write!(
             f,
