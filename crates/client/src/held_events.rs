@@ -105,7 +105,7 @@ impl HeldEvents {
     fn push_late(&mut self, client: &mut Client, call: &Finished) {
         self.finished.insert(call.ticket);
         self.late.push_back(call.clone());
-        let may_go = |oldest: &mut Finished| !client.calls_mut().is_unseen(oldest.ticket);
+        let may_go = |oldest: &mut Finished| !client.unseen().contains(oldest.ticket);
         if self.late.len() > FINISHED_MAX
             && let Some(oldest) = self.late.pop_front_if(may_go)
         {
@@ -158,7 +158,7 @@ impl HeldEvents {
             }),
             Held::Finished(ref finished) => match self.finished.remove(&finished.ticket) {
                 true => {
-                    client.calls_mut().reporting(finished.ticket);
+                    client.unseen().reporting(finished.ticket);
                     Event::Finished(finished)
                 }
                 false => return,

@@ -18,7 +18,6 @@ mod event;
 mod expiry;
 mod held_events;
 mod interpolator;
-mod kept_outcomes;
 #[cfg(feature = "net")]
 mod net;
 mod prediction;

@@ -1,192 +1,315 @@
-//! One request that has no outcome yet.
+//! The calls that have no outcome yet, in their order.
 
-use super::{Lookup, NO_REQUEST, SAVE_AGE_MAX};
-use crate::catalog::{Catalog, Target};
+use super::call::{PendingCall, Work};
+use super::stream::Stream;
+use crate::catalog::Catalog;
 use crate::client::ServerClock;
 use crate::expiry::Expiry;
 use crate::prediction::Prediction;
-use crate::queued_outcome::Receipt;
-use crate::{Intent, SavedCall, SavedRequest, Ticket};
+use crate::queries::Questions;
+use crate::{Intent, Reason, SavedRequest, Ticket};
 use std::cell::Cell;
-use worldkeep_protocol::Action;
-use worldkeep_schema::{CallId, Identity, Moment, RequestId, StreamId};
+use std::collections::VecDeque;
+use worldkeep_protocol::{ClientMessage, CloseReason, Found, Origin, Welcome};
+use worldkeep_schema::{CallId, Moment, RequestId};
 
-pub(crate) enum Work {
-    Call {
-        target: Target,
-        arguments: Vec<u8>,
-    },
-    /// `None` once it has been through a save, which does not hold the module.
-    Publish(Option<Box<Action>>),
+#[derive(Default)]
+pub(crate) struct PendingCalls {
+    /// Those that have a number come first.
+    calls: VecDeque<PendingCall>,
+    /// How many of them need no sending on this connection.
+    sent: usize,
+    /// While so many calls are pending, new ones get no number.
+    limit: Option<u32>,
 }
 
-pub(super) struct PendingCall {
-    pub ticket: Ticket,
-    pub label: u64,
-    pub sequence: Option<u64>,
-    pub mark: u64,
-    /// The only identity that it may run under, once that is known.
-    pub owner: Option<Identity>,
-    pub may_have_run: bool,
-    /// A save has it under its number, so the types of its result must stay those of the save.
-    pub saved: Cell<bool>,
-    /// It has a label, or is in a save, so its outcome waits for the program's acknowledgement.
-    pub is_wanted: Cell<bool>,
-    /// No save from before this has its number.
-    pub saved_since: Cell<Option<Moment>>,
-    /// The node's limit has refused it, or kept it from a number when it was saved. It must not run then,
-    /// since a restart could not find its outcome.
-    pub barred_by_limit: Cell<bool>,
-    /// The outcome under its number is another request's, or may be if it has no mark.
-    pub id_taken: bool,
-    /// Its version did not serve it when it was first sent or saved, as when the client was shipped
-    /// ahead of its module. It then follows the world's versions, and is told which one answered.
-    pub floats: bool,
-    /// An SDK of 39af10a5 has sent it to a version that answers in the call's own types.
-    pub has_flipped_mark: bool,
-    /// Set if its stream was left to another client.
-    pub lookup: Option<Box<Lookup>>,
-    pub intent: Intent,
-    pub expiry: Expiry,
-    pub prediction: Option<Prediction>,
-    /// Set once it has finished, if its handler has only put the outcome in a queue.
-    pub receipt: Option<Receipt>,
-    /// A listener has had its outcome, which still waits for a poll.
-    pub was_heard: bool,
-    pub work: Work,
-}
-
-impl PendingCall {
-    pub fn is_taken(&self, awaits_poll: bool) -> bool {
-        (self.was_heard && !awaits_poll)
-            || self.is_taken_for_good()
-            || self.receipt.as_ref().is_some_and(Receipt::is_passed)
-    }
-
-    /// A labelled outcome that left its queue unread stays in saves, for the next process to report.
-    pub fn is_taken_for_good(&self) -> bool {
-        (self.receipt.as_ref())
-            .is_some_and(|it| it.is_dropped() && (it.was_read() || self.label == 0))
-    }
-
-    pub fn cancel(&mut self) {
-        if self.intent_in_effect() == Intent::Run {
-            self.intent = Intent::Cancel;
+impl PendingCalls {
+    pub(super) fn restore(requests: Vec<SavedRequest>) -> Self {
+        let calls = requests.into_iter().zip(1..).map(PendingCall::restore);
+        PendingCalls {
+            calls: calls.collect(),
+            ..PendingCalls::default()
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.calls.len()
+    }
+
+    /// How many are waiting for their outcomes on this connection.
+    pub(super) fn sent(&self) -> usize {
+        self.sent
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &PendingCall> {
+        self.calls.iter()
+    }
+
+    pub(super) fn numbers(&self) -> impl DoubleEndedIterator<Item = u64> {
+        self.calls.iter().flat_map(|call| call.sequence)
+    }
+
+    pub(super) fn has_numbers(&self) -> bool {
+        self.calls.front().is_some_and(|it| it.sequence.is_some())
+    }
+
+    pub fn newest(&self) -> Option<Ticket> {
+        Some(self.calls.back()?.ticket)
+    }
+
+    pub fn first_unsent(&self) -> Option<Ticket> {
+        Some(self.calls.get(self.sent)?.ticket)
+    }
+
+    fn position(&self, ticket: Ticket) -> Option<usize> {
+        self.calls
+            .binary_search_by_key(&ticket, |call| call.ticket)
+            .ok()
+    }
+
+    pub fn is_pending(&self, ticket: Ticket) -> bool {
+        self.position(ticket).is_some()
+    }
+
+    pub fn request_id(&self, ticket: Ticket, stream: &Stream) -> Option<RequestId> {
+        let call = &self.calls[self.position(ticket)?];
+        // The number of a cancellation that only keeps a call's place is not the call's.
+        match call.intent_in_effect() {
+            Intent::Run | Intent::Cancel => Some(RequestId {
+                stream: stream.id()?.1,
+                sequence: call.sequence?,
+            }),
+            Intent::ReportUnknownAs(request) => Some(request),
+            Intent::ReportUnknown | Intent::ReportOverloaded => None,
+        }
+    }
+
+    pub(super) fn push(&mut self, mut call: PendingCall, stream: &mut Stream) {
+        let has_room = |limit: u32| {
+            self.calls.len() < limit as usize
+                && (self.calls.back()).is_none_or(|call| call.sequence.is_some())
+        };
+        if self.limit.is_none_or(has_room) {
+            call.take_number(stream);
+        }
+        self.calls.push_back(call);
+    }
+
+    pub fn limit(&self) -> Option<u32> {
+        self.limit
+    }
+
+    /// If it is lifted, the calls that have not been refused by now are sent after all.
+    pub fn set_limit(&mut self, limit: Option<u32>, stream: &mut Stream) {
+        if std::mem::replace(&mut self.limit, limit).is_some() && limit.is_none() {
+            self.number_held(stream);
+        }
+    }
+
+    /// As far as the limit allows.
+    pub fn number_held(&mut self, stream: &mut Stream) {
+        let room = self.limit.map_or(usize::MAX, |limit| limit as usize);
+        (self.calls.iter_mut().take(room)).for_each(|call| call.take_number(stream));
+    }
+
+    /// The last player's limit is not the next one's.
+    fn is_limited(&self, stream: &Stream) -> bool {
+        self.limit.is_some() && !stream.is_switching()
+    }
+
+    /// Calls finish in order, so one without a number waits for those before it.
+    pub fn has_one_to_refuse(&self, stream: &Stream) -> bool {
+        self.is_limited(stream) && (self.calls.front()).is_some_and(|call| call.sequence.is_none())
+    }
+
+    pub(super) fn take_refused(&mut self) -> Option<PendingCall> {
+        let call = self.calls.pop_front_if(|call| call.sequence.is_none())?;
+        call.barred_by_limit.set(true);
+        Some(call)
+    }
+
+    /// Takes the oldest, if it has such a number.
+    pub(super) fn take_oldest(&mut self, is_over: impl FnOnce(u64) -> bool) -> Option<PendingCall> {
+        let call = (self.calls).pop_front_if(|call| call.sequence.is_some_and(is_over))?;
+        self.sent -= 1;
+        Some(call)
+    }
+
+    /// For when the schema has changed, since a save may come before the calls are sent.
     pub fn adapt(&mut self, catalog: Option<&Catalog>) {
-        if let (Work::Call { target, arguments }, Some(catalog)) = (&mut self.work, catalog) {
-            let is_fixed = self.may_have_run || self.saved.get();
-            catalog.choose_version(target, is_fixed);
-            if !is_fixed {
-                self.floats = !target.needs_no_conversion() && !catalog.serves(target, arguments);
+        self.calls.iter_mut().for_each(|call| call.adapt(catalog));
+    }
+
+    /// Whether the next request is a call that this schema lacks, or whose arguments or results do not fit it.
+    pub fn is_next_unknown_to(&self, catalog: &Catalog) -> bool {
+        self.calls.get(self.sent).is_some_and(|call| {
+            matches!(&call.work, Work::Call { target, arguments }
+                if call.intent_in_effect() == Intent::Run && !catalog.serves(target, arguments))
+        })
+    }
+
+    pub(super) fn first_unsent_number(&self) -> Option<u64> {
+        self.calls.get(self.sent)?.sequence
+    }
+
+    /// The number of the next call to send, unless that must wait.
+    pub(super) fn next_to_send(&self, now: Moment, clock: &ServerClock) -> Option<u64> {
+        let call = self.calls.get(self.sent)?;
+        let waits = call.awaits_lookup() || call.expiry.awaits_clock(now, clock);
+        call.sequence.filter(|_| !waits)
+    }
+
+    /// Returns that call.
+    pub(super) fn note_sent(&mut self) -> &mut PendingCall {
+        self.sent += 1;
+        &mut self.calls[self.sent - 1]
+    }
+
+    pub(super) fn note_saved(&self, now: Moment, stream: &Stream) {
+        for call in &self.calls {
+            call.is_wanted.set(true);
+            match call.sequence {
+                Some(_) => call.saved_since.update(|since| since.or(Some(now))),
+                None => (call.barred_by_limit).update(|was| was || self.is_limited(stream)),
             }
         }
     }
 
-    /// `id` is `None` until a node has named the version.
-    pub fn answered_in(&mut self, id: Option<CallId>, catalog: Option<&Catalog>) {
-        if self.floats
-            && let (Work::Call { target, .. }, Some(catalog)) = (&mut self.work, catalog)
+    /// Returns whether the call is pending.
+    fn change(&mut self, ticket: Ticket, change: impl FnOnce(&mut PendingCall)) -> bool {
+        let position = self.position(ticket);
+        position.map(|at| change(&mut self.calls[at])).is_some()
+    }
+
+    pub fn cancel(&mut self, ticket: Ticket) -> bool {
+        self.change(ticket, PendingCall::cancel)
+    }
+
+    pub fn cancel_all(&mut self) {
+        self.calls.iter_mut().for_each(PendingCall::cancel);
+    }
+
+    pub fn expire(&mut self, ticket: Ticket, expiry: Expiry) {
+        self.change(ticket, |call| call.expiry = expiry);
+    }
+
+    pub fn predict(&mut self, ticket: Ticket, prediction: Prediction) -> bool {
+        self.change(ticket, |call| call.prediction = Some(prediction))
+    }
+
+    /// A snapshot comes before the outcomes of the calls that it shows, so it may show any that were sent.
+    pub fn drop_sent_predictions(&mut self) {
+        (self.calls.iter_mut().take(self.sent)).for_each(|call| call.prediction = None);
+    }
+
+    /// In the order of their calls.
+    pub fn predictions(&self) -> impl Iterator<Item = &Prediction> {
+        self.calls.iter().flat_map(|call| &call.prediction)
+    }
+
+    /// At a switch of players. No node has said whose these are, and none will.
+    pub(super) fn cancel_unowned(&mut self) {
+        (self.calls.iter_mut())
+            .filter(|call| call.owner.is_none() && call.sequence.is_none())
+            .for_each(PendingCall::cancel);
+    }
+
+    /// The node finds an erased outcome only up to the Hello's `settled`, and a save's may be lower.
+    pub(super) fn check(&self, welcome: &Welcome) -> Result<(), Reason> {
+        let to_send = self.numbers().filter(|&it| it >= welcome.next_sequence);
+        match to_send
+            .zip(welcome.next_sequence..)
+            .all(|(number, due)| number == due)
         {
-            catalog.answered_in(target, id);
+            true => Ok(()),
+            false => Err(Reason::Node(CloseReason::OtherWorld)),
         }
     }
 
-    pub fn awaits_lookup(&self) -> bool {
-        (self.lookup.as_deref()).is_some_and(|lookup| !matches!(lookup, Lookup::Answered(_)))
+    pub(super) fn welcomed(
+        &mut self,
+        welcome: &Welcome,
+        stream: &mut Stream,
+        catalog: Option<&Catalog>,
+    ) {
+        for call in &mut self.calls {
+            call.welcomed(welcome, stream, catalog);
+        }
+        let has_outcome =
+            |call: &PendingCall| call.sequence.is_some_and(|at| at < welcome.next_sequence);
+        self.sent = self.calls.partition_point(has_outcome);
     }
 
-    /// Whether it may have run on a stream that is now gone.
-    pub fn is_in_doubt(&self, now: Moment) -> bool {
-        self.may_have_run || (self.saved_since.get()).is_some_and(|at| now.since(at) > SAVE_AGE_MAX)
-    }
-
-    /// `stream` is gone. The call keeps its ID there, in saves too, unless that is another request's.
-    pub fn report_unknown(&mut self, stream: StreamId) {
-        self.prediction = None;
-        if matches!(self.intent_in_effect(), Intent::Run | Intent::Cancel) {
-            let own = self.sequence.filter(|_| !self.id_taken || self.mark == 0);
-            self.intent = own.map_or(Intent::ReportUnknown, |sequence| {
-                Intent::ReportUnknownAs(RequestId { stream, sequence })
-            });
+    pub fn answered_in(&mut self, sequence: u64, id: CallId, catalog: Option<&Catalog>) {
+        // A call that is looked up has its outcome on another stream.
+        if let Some(call) = self
+            .calls
+            .iter_mut()
+            .find(|it| it.sequence == Some(sequence))
+            && call.lookup.is_none()
+        {
+            call.answered_in(Some(id), catalog);
         }
     }
 
-    /// The ID to report, if it is to finish as unknown whatever its outcome.
-    pub fn unknown_as(&self) -> Option<RequestId> {
-        match self.intent {
-            Intent::Run | Intent::Cancel | Intent::ReportOverloaded => None,
-            Intent::ReportUnknown => Some(NO_REQUEST),
-            Intent::ReportUnknownAs(request) => Some(request),
+    pub(super) fn shut_out(&mut self) {
+        self.calls.iter_mut().for_each(PendingCall::shut_out);
+    }
+
+    /// After a Welcome. Each of those calls keeps its place by a cancellation, once it has its answer.
+    pub fn look_up_left(&mut self, questions: &mut Questions) {
+        for call in &mut self.calls {
+            if let Some(request) = call.start_lookup() {
+                questions.push(call.ticket, ClientMessage::Lookup(request));
+            }
         }
     }
 
-    pub fn intent_in_effect(&self) -> Intent {
-        match self.intent {
-            Intent::Run if self.barred_by_limit.get() => Intent::ReportOverloaded,
-            intent => intent,
+    /// Returns false if it was the program that asked.
+    pub fn take_found(
+        &mut self,
+        ticket: Ticket,
+        found: &Found,
+        origin: Origin,
+        catalog: Option<&Catalog>,
+    ) -> bool {
+        (self.position(ticket)).is_some_and(|at| self.calls[at].take_found(found, origin, catalog))
+    }
+
+    /// The rows by which the program chose its calls may have been erased, so none of them is to run.
+    pub fn history_lost(&mut self, stream: &Stream) {
+        for call in &mut self.calls {
+            match call.sequence {
+                Some(_) => call.report_unknown(stream.id_or_zero()),
+                None => call.cancel(),
+            }
         }
     }
 
-    pub fn save(&self, now: Moment, clock: &ServerClock) -> SavedRequest {
-        self.saved.set(self.sequence.is_some());
-        let expiry = self.expiry.time(now, clock);
-        let call = match &self.work {
-            Work::Call { target, arguments } => Some(SavedCall {
-                name: target.name().into(),
-                signature: target.own_signature().into(),
-                arguments: arguments.clone(),
-                version: target.saved_version(),
-                expires: expiry.map(|it| it.time),
-                counted_ms: expiry.map_or(0, |it| it.counted_ms),
-                floats: self.floats,
-            }),
-            Work::Publish(_) => None,
-        };
-        SavedRequest {
-            sequence: self.sequence.unwrap_or(0),
-            label: self.label,
-            call,
-            mark: self.mark,
-            intent: self.intent_in_effect(),
+    pub(super) fn has_one_on_its_way(&self) -> bool {
+        self.calls.front().is_some_and(|call| call.may_have_run)
+    }
+
+    pub(super) fn stream_refused(&mut self, now: Moment, stream: &Stream, is_gone: bool) {
+        // Unless the stream has expired, a twin may have run a saved call, however new the save is.
+        if let Some((_, id)) = stream.id()
+            && (!is_gone || stream.identity().is_none())
+        {
+            (self.calls.iter_mut())
+                .filter(|call| !call.may_have_run && call.saved_since.get().is_some())
+                .for_each(|call| call.report_unknown(id));
+        }
+        for call in (self.calls.iter_mut()).take_while(|call| call.is_in_doubt(now)) {
+            call.may_have_run = true;
+            call.report_unknown(stream.id_or_zero());
         }
     }
 
-    pub fn restore((saved, ticket): (SavedRequest, u64)) -> Self {
-        let call = saved.call.as_ref();
-        let expiry = call.and_then(|call| Some(Expiry::at(call.expires?, call.counted_ms)));
-        let floats = call.is_some_and(|call| call.floats);
-        let work = saved.call.map_or(Work::Publish(None), |call| Work::Call {
-            target: Target::named(call.name, call.signature.into(), call.version),
-            arguments: call.arguments,
-        });
-        let sequence = Some(saved.sequence).filter(|&number| number > 0);
-        PendingCall {
-            ticket: Ticket(ticket),
-            label: saved.label,
-            sequence,
-            mark: saved.mark,
-            owner: None,
-            may_have_run: sequence.is_some(),
-            saved: Cell::new(true),
-            is_wanted: Cell::new(true),
-            saved_since: Cell::new(None),
-            barred_by_limit: Cell::new(false),
-            id_taken: false,
-            floats,
-            has_flipped_mark: false,
-            lookup: None,
-            intent: match (sequence, saved.intent) {
-                (None, Intent::Run) => Intent::ReportUnknown,
-                (_, intent) => intent,
-            },
-            expiry: expiry.unwrap_or_default(),
-            prediction: None,
-            receipt: None,
-            was_heard: false,
-            work,
+    pub(super) fn lose_stream(&mut self) {
+        for call in &mut self.calls {
+            (call.sequence, call.saved_since) = (None, Cell::new(None));
+            call.saved.set(false);
         }
+        (self.sent, self.limit) = (0, None);
     }
 }

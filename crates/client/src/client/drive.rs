@@ -172,7 +172,7 @@ impl Client {
     /// Ends the session at once, which is a logout. [`Event::Stopped`] follows. Pending calls
     /// are cancelled. To learn whether they had run, save them or reconnect.
     pub fn close(&mut self) {
-        self.rest.calls.cancel_all();
+        self.rest.calls.pending.cancel_all();
         (self.session.wish, self.session.reopens) = (Some(Wish::Close), false);
     }
 
@@ -283,7 +283,7 @@ impl Client {
     pub fn connected(&mut self, now: Moment) {
         if self.session.phase == Phase::Opening {
             let handshake = now.since(self.session.due);
-            self.rest.link_patience = LinkPatience::new(handshake, self.rest.calls.len());
+            self.rest.link_patience = LinkPatience::new(handshake, self.rest.calls.pending.len());
             // A Welcome takes a commit, which may have to wait for an election.
             self.enter(Phase::Opened, now, 2 * self.rest.dialer.patience());
         }
@@ -438,7 +438,8 @@ impl Client {
             let mut message = Vec::new();
             // Before that, the node has yet to repeat the outcomes.
             if std::mem::take(&mut self.session.may_send) {
-                ClientMessage::Acknowledge(self.rest.calls.acknowledged()).encode(&mut message);
+                ClientMessage::Acknowledge(self.rest.calls.kept.acknowledged())
+                    .encode(&mut message);
             }
             self.session.is_left_unwelcomed = self.session.phase == Phase::Greeting;
             self.enter(Phase::Closing, now, 1);
@@ -477,12 +478,15 @@ impl Client {
         self.session.awaits_rest = false;
         (self.rest.link_patience, self.rest.uploads) = Default::default();
         if let Some(catalog) = &self.rest.catalog
-            && let Some(call) = self.rest.calls.newest()
+            && let Some(call) = self.rest.calls.pending.newest()
         {
             self.rest.queries.note_calls_in_doubt(call, catalog);
         }
         self.rest.queries.disconnected();
-        self.rest.calls.set_limit(None);
+        self.rest
+            .calls
+            .pending
+            .set_limit(None, &mut self.rest.calls.stream);
     }
 
     /// Ends the connection, and decides whether and where to try again.
@@ -492,7 +496,7 @@ impl Client {
         }
         if std::mem::take(&mut self.session.reopens) {
             self.session.wish = None;
-            self.rest.calls.stopped();
+            self.rest.calls.stream.sign_out();
             if reason == Reason::Closed {
                 reason = Reason::Dropped;
             }
@@ -512,13 +516,15 @@ impl Client {
         match self.recover(now, &reason) {
             Recovery::Stop => {
                 self.session.phase = Phase::Stopped;
-                self.rest.calls.stopped();
+                self.rest.calls.stream.sign_out();
                 self.rest.reason = reason.clone();
                 self.tell(handler, Event::Stopped(&reason));
             }
             recovery => {
                 self.session.due = self.rest.dialer.lost(now, recovery == Recovery::Elsewhere);
-                if reason == Reason::Node(CloseReason::Superseded) && self.rest.calls.gives_way() {
+                if reason == Reason::Node(CloseReason::Superseded)
+                    && self.rest.calls.stream.gives_way()
+                {
                     self.session.due = now + self.rest.dialer.delay_max;
                 }
                 if recovery == Recovery::SameNode {
@@ -555,7 +561,10 @@ impl Client {
                 let is_same_world = *close == CloseReason::StreamGone;
                 if !is_same_world {
                     if self.cache.offset > Offset(0) {
-                        self.rest.calls.history_lost();
+                        self.rest
+                            .calls
+                            .pending
+                            .history_lost(&self.rest.calls.stream);
                     }
                     (self.session.is_cache_stale, self.rest.history) = (true, None);
                 }
@@ -578,7 +587,7 @@ impl Client {
             }
             Reason::Node(close) if close.is_temporary() => Recovery::Elsewhere,
             Reason::Closed => {
-                self.rest.calls.cancel_all();
+                self.rest.calls.pending.cancel_all();
                 Recovery::Stop
             }
             Reason::Node(_) | Reason::Incompatible(_) => Recovery::Stop,

@@ -276,7 +276,7 @@ impl Client {
             offset: open.offset,
             value: value.to_vec(),
         };
-        let call = self.settle(self.rest.calls.expected(), outcome)?;
+        let call = self.settle(self.rest.calls.stream.expected(), outcome)?;
         let own = call.as_ref().filter(|call| call.outcome.is_some());
         self.commit(open, own, bytes_left, changes, handler);
         if let Some(call) = &call {
@@ -304,7 +304,7 @@ impl Client {
 
     pub(super) fn report(&mut self, call: &Finished, handler: &mut impl Handler) {
         if !self.is_interrupted() {
-            self.rest.calls.reporting(call.ticket);
+            self.unseen().reporting(call.ticket);
         }
         self.tell(handler, Event::Finished(call));
     }
@@ -319,7 +319,7 @@ impl Client {
         // The window has moved.
         self.session.has_work = true;
         let call = self.rest.calls.settle(sequence, outcome)?;
-        let (now, pending) = (self.session.heard_at, self.rest.calls.len());
+        let (now, pending) = (self.session.heard_at, self.rest.calls.pending.len());
         self.rest.uploads.answered(now, sequence);
         self.session.upload_patience = Duration::ZERO;
         if let Some(took) = self.rest.link_patience.answered(now, pending) {

@@ -85,11 +85,12 @@ impl Client {
             ) => {
                 let question = ClientMessage::Lookup(request);
                 let ticket = self.rest.questions.answer(|asked| *asked == question)?;
-                if self
-                    .rest
-                    .calls
-                    .take_found(ticket, &found, origin, self.rest.catalog.as_deref())
-                {
+                if self.rest.calls.pending.take_found(
+                    ticket,
+                    &found,
+                    origin,
+                    self.rest.catalog.as_deref(),
+                ) {
                     return Ok(());
                 }
                 self.tell(
@@ -103,9 +104,14 @@ impl Client {
             (ServerMessage::ResultVersion { sequence, call }, _) => {
                 self.rest
                     .calls
+                    .pending
                     .answered_in(sequence, call, self.rest.catalog.as_deref());
             }
-            (ServerMessage::CallLimit(limit), _) => self.rest.calls.set_limit(limit),
+            (ServerMessage::CallLimit(limit), _) => self
+                .rest
+                .calls
+                .pending
+                .set_limit(limit, &mut self.rest.calls.stream),
             (ServerMessage::Pong(time), _) => {
                 let now = self.exact_time(now);
                 self.rest.clock.answered(now, time);
@@ -127,13 +133,13 @@ impl Client {
             self.use_schema(hash, schema);
         } else {
             // The Hello may have taken its schema from another client of the pool.
-            self.rest.calls.adapt(self.rest.catalog.as_deref());
+            self.rest.calls.pending.adapt(self.rest.catalog.as_deref());
         }
     }
 
     fn use_schema(&mut self, hash: u64, schema: Schema) {
         self.rest.catalog = Some(self.rest.shared_catalog.intern(hash, schema));
-        self.rest.calls.adapt(self.rest.catalog.as_deref());
+        self.rest.calls.pending.adapt(self.rest.catalog.as_deref());
     }
 
     fn welcome(
@@ -145,7 +151,10 @@ impl Client {
         self.rest
             .calls
             .welcomed(&welcome, self.rest.catalog.as_deref())?;
-        self.rest.calls.look_up_left(&mut self.rest.questions);
+        self.rest
+            .calls
+            .pending
+            .look_up_left(&mut self.rest.questions);
         self.enter_term(welcome.term);
         self.rest.resumable &= welcome.build == self.rest.node_build;
         self.rest.node_build = welcome.build;
@@ -261,7 +270,7 @@ impl Client {
         self.rest.watches_events = shapes.iter().any(|shape| shape.kind == TableKind::Events);
         let (causes, left_out) = self.rest.queries.block_applied(reset)?;
         if reset {
-            self.rest.calls.drop_sent_predictions();
+            self.rest.calls.pending.drop_sent_predictions();
             self.go_live(now);
         }
         for cause in causes {

@@ -20,7 +20,7 @@ pub use drive::Effect;
 pub(crate) use server_clock::ServerClock;
 
 use crate::cache::{RowTypes, Staging};
-use crate::calls::{Calls, Work};
+use crate::calls::{Calls, Unseen, Work};
 use crate::catalog::{Catalog, SharedCatalog, Target};
 use crate::dialer::Dialer;
 use crate::expiry::Expiry;
@@ -122,12 +122,12 @@ impl Client {
         let dialer = Dialer::new(&config);
         let history = config.saved.as_ref().and_then(|saved| saved.history);
         let mut calls = Calls::new(config.saved, config.manual_acknowledge);
-        calls.sign_in_id = (config
+        calls.stream.sign_in_id = (config
             .seed
             .map_or_else(fastrand::Rng::new, fastrand::Rng::with_seed))
         .u32(1..);
         let rest = Rest {
-            last_ticket: calls.len() as u64,
+            last_ticket: calls.pending.len() as u64,
             used_at: Moment(0),
             system_clock: None,
             calls,
@@ -181,7 +181,7 @@ impl Client {
             Phase::Offline => Status::Offline,
             // The cache is still the last player's.
             Phase::Opened | Phase::Greeting | Phase::Syncing | Phase::Live
-                if self.rest.calls.is_switching() =>
+                if self.rest.calls.stream.is_switching() =>
             {
                 Status::Connecting
             }
@@ -234,11 +234,11 @@ impl Client {
     }
 
     pub fn world(&self) -> Option<WorldId> {
-        Some(self.rest.calls.stream()?.0)
+        Some(self.rest.calls.stream.id()?.0)
     }
 
     pub fn stream(&self) -> Option<StreamId> {
-        Some(self.rest.calls.stream()?.1)
+        Some(self.rest.calls.stream.id()?.1)
     }
 
     /// The world's time at `now`, once one has welcomed the client.
@@ -403,7 +403,7 @@ impl Client {
             at_latest: self.rest.clock.latest(now, now + patience),
             deadline: Some(now + patience),
         };
-        self.rest.calls.expire(ticket, expiry);
+        self.rest.calls.pending.expire(ticket, expiry);
     }
 
     /// As [`Client::call_within`], with a time on the nodes' clock.
@@ -413,7 +413,10 @@ impl Client {
         expires: Timestamp,
     ) -> Result<Ticket, Error> {
         let ticket = self.call(call)?;
-        self.rest.calls.expire(ticket, Expiry::at(expires, 0));
+        self.rest
+            .calls
+            .pending
+            .expire(ticket, Expiry::at(expires, 0));
         Ok(ticket)
     }
 
@@ -424,14 +427,14 @@ impl Client {
         call: Ticket,
         prediction: impl Fn(&mut Predicted<'_>) + Send + 'static,
     ) -> bool {
-        self.rest.calls.predict(call, Box::new(prediction))
+        self.rest.calls.pending.predict(call, Box::new(prediction))
     }
 
     /// The cache as it will be if the pending calls do what is predicted. This runs their predictions,
     /// in order, so ask once a frame.
     pub fn predicted(&self) -> Predicted<'_> {
         let mut rows = Predicted::new(&self.cache);
-        (self.rest.calls.predictions()).for_each(|prediction| prediction(&mut rows));
+        (self.rest.calls.pending.predictions()).for_each(|prediction| prediction(&mut rows));
         rows
     }
 
@@ -512,25 +515,28 @@ impl Client {
 
     /// Calls that have no outcome yet.
     pub fn pending_calls(&self) -> usize {
-        self.rest.calls.len()
+        self.rest.calls.pending.len()
     }
 
     /// Whether this is a call that has no outcome yet.
     pub fn is_pending(&self, ticket: Ticket) -> bool {
-        self.rest.calls.is_pending(ticket)
+        self.rest.calls.pending.is_pending(ticket)
     }
 
     /// A pending call's ID. Calls get theirs at once, or when the client is welcomed on a stream
     /// or its node's limit on calls is lifted.
     pub fn request_id(&self, ticket: Ticket) -> Option<RequestId> {
-        self.rest.calls.request_id(ticket)
+        self.rest
+            .calls
+            .pending
+            .request_id(ticket, &self.rest.calls.stream)
     }
 
     /// Stops a pending call from being sent, or sent again. It still finishes: as
     /// `Refusal::Cancelled`, or with its real outcome if a copy got through. Returns false if it
     /// has finished already.
     pub fn cancel(&mut self, ticket: Ticket) -> bool {
-        self.rest.calls.cancel(ticket)
+        self.rest.calls.pending.cancel(ticket)
     }
 
     /// What [`Config::saved`] needs to settle the pending calls in another process. It is never
@@ -564,6 +570,11 @@ impl Client {
         self.session.has_work = true;
     }
 
+    pub(crate) fn unseen(&mut self) -> &mut Unseen {
+        &mut self.rest.calls.kept.unseen
+    }
+
+    #[cfg(any(test, feature = "net"))]
     pub(crate) fn calls_mut(&mut self) -> &mut Calls {
         &mut self.rest.calls
     }
@@ -584,14 +595,17 @@ impl Client {
     /// A stream stalls at 256 requests that are not acknowledged.
     pub fn acknowledge(&mut self) {
         let now = self.now();
-        self.rest.calls.acknowledge(now);
+        self.rest
+            .calls
+            .kept
+            .acknowledge(now, &self.rest.calls.stream);
         self.session.has_work = true;
     }
 
     /// For a handler that only passes the outcome at hand on, as an engine's plugin does. The outcome
     /// then counts as reported when the game reads it.
     pub fn queue_outcome(&mut self, call: &Finished) -> QueuedOutcome {
-        self.rest.calls.queue_outcome(call)
+        self.rest.calls.kept.unseen.queue_outcome(call)
     }
 
     fn next_ticket(&mut self) -> Ticket {

@@ -175,7 +175,7 @@ impl Client {
     fn may_leave(&self) -> bool {
         let rest = &self.rest;
         self.session.is_settled()
-            && rest.calls.may_number()
+            && rest.calls.stream.may_number()
             && !(rest.catalog.as_ref()).is_some_and(|it| rest.queries.awaits_events(it))
     }
 }

@@ -34,14 +34,15 @@ impl Client {
             resume: rest.calls.resume(offset, &rest.token),
             schema_hash: rest.catalog.as_ref().map_or(0, |catalog| catalog.hash),
             queries: rest.queries.for_hello(rest.resumable),
-            settled: rest.calls.settled(),
+            settled: rest.calls.stream.settled(),
             build: rest.node_build,
-            sign_in_id: rest.calls.sign_in_id,
-            signed_in_at: rest.calls.signed_in_at().unwrap_or(0),
+            sign_in_id: rest.calls.stream.sign_in_id,
+            signed_in_at: rest.calls.stream.signed_in_at().unwrap_or(0),
             ..Hello::new(rest.token.clone())
         };
         hello.features.0 |= Features::MOVES.0 * u64::from(rest.allows_moves);
-        hello.features.0 |= Features::CONTINUES.0 * u64::from(rest.calls.signed_in_at().is_some());
+        hello.features.0 |=
+            Features::CONTINUES.0 * u64::from(rest.calls.stream.signed_in_at().is_some());
         if may_hold {
             hello.features.0 |= Features::HOLD_HELLO.0;
             self.session.patience = self.session.patience.saturating_add(HELLO_HOLD);
@@ -114,17 +115,17 @@ impl Client {
     /// Changes of queries go first, so that a call's rows reach a query that was made before it.
     fn next_waiting(&mut self, now: Moment) -> Option<ClientMessage> {
         let rest = &mut *self.rest;
-        if rest.calls.is_switching() {
+        if rest.calls.stream.is_switching() {
             return None;
         }
         (rest.queries.next_change().map(ClientMessage::Change))
             .or_else(|| {
-                let (call, catalog) = (rest.calls.first_unsent()?, rest.catalog.as_deref());
+                let (call, catalog) = (rest.calls.pending.first_unsent()?, rest.catalog.as_deref());
                 if catalog.is_some_and(|catalog| rest.queries.holds_up(call, catalog)) {
                     return None;
                 }
                 if self.session.is_behind
-                    && catalog.is_some_and(|it| rest.calls.is_next_unknown_to(it))
+                    && catalog.is_some_and(|it| rest.calls.pending.is_next_unknown_to(it))
                 {
                     self.session.call_held_since.get_or_insert(now);
                     return None;

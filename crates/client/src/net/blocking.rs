@@ -89,7 +89,7 @@ impl Connection {
     /// Says that the program polls, as its first poll does too. An outcome that the listener hears
     /// while a request waits then stays in saves until a poll's handler has had it.
     pub fn expect_polls(&mut self) {
-        self.client_mut().calls_mut().await_poll(true);
+        self.client_mut().unseen().await_poll(true);
     }
 
     pub fn client(&self) -> &Client {
@@ -232,7 +232,7 @@ impl Connection {
     pub fn wait(&mut self, ticket: Ticket) -> Result<Finished, Error> {
         if let Some(finished) = self.finished.remove(&ticket) {
             self.held.withdraw(ticket);
-            self.client_mut().calls_mut().hand_over(ticket);
+            self.client_mut().unseen().hand_over(ticket);
             return Ok(finished);
         }
         if !self.client().is_pending(ticket) && !self.client().holds_outcome(ticket) {
@@ -243,7 +243,7 @@ impl Connection {
             _ => None,
         })?;
         self.finished.remove(&ticket);
-        self.client_mut().calls_mut().hand_over(ticket);
+        self.client_mut().unseen().hand_over(ticket);
         Ok(finished)
     }
 
@@ -288,14 +288,14 @@ impl Connection {
         run: impl FnOnce(&mut Self, &mut dyn FnMut(&mut Client, Event<'_>)) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut held = std::mem::take(&mut self.held);
-        self.client_mut().calls_mut().withhold_outcomes(true);
+        self.client_mut().unseen().withhold_outcomes(true);
         let mut hold = |client: &mut Client, event: Event<'_>| {
             if !take(&event) {
                 held.push(client, event);
             }
         };
         let polled = catch_unwind(AssertUnwindSafe(|| run(self, &mut hold)));
-        self.client_mut().calls_mut().withhold_outcomes(false);
+        self.client_mut().unseen().withhold_outcomes(false);
         self.held = held;
         polled.unwrap_or_else(|panic| resume_unwind(panic))
     }
@@ -442,10 +442,10 @@ fn tell(
     let Event::Finished(call) = event else {
         return listen(client);
     };
-    client.calls_mut().hearing(call.ticket);
-    let awaits_poll = client.calls_mut().await_poll(false);
+    client.unseen().hearing(call.ticket);
+    let awaits_poll = client.unseen().await_poll(false);
     let listened = listen(client);
-    client.calls_mut().await_poll(awaits_poll);
+    client.unseen().await_poll(awaits_poll);
     listened
 }
 

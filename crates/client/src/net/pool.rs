@@ -119,7 +119,7 @@ impl Pool {
         client.use_system_clock(Moment(0) + self.slept, self.started);
         client.allow_moves();
         // Two programs may have one seed.
-        client.calls_mut().sign_in_id = fastrand::Rng::new().u32(1..);
+        client.calls_mut().stream.sign_in_id = fastrand::Rng::new().u32(1..);
         self.slots[id.0] = Some(Slot {
             client,
             socket: None,
