@@ -16,7 +16,7 @@ const FIXTURES: &str = "../../../tests/regressions/fixtures";
 const WRITERS: [(&str, u32); 3] = [("rust", 10), ("typescript", 20), ("csharp", 30)];
 
 pub fn play(command: &[String]) -> Result<()> {
-    (["afed090d", "a7d56ffb"].into_iter())
+    (["afed090d", "a7d56ffb", "39af10a5"].into_iter())
         .try_for_each(|release| play_release(command, release).context(release))
 }
 

@@ -22,16 +22,31 @@ const RELEASE: &str = "a7d56ffb";
 const BEFORE_LAST_MIGRATION: &str = "45";
 /// The stored requests name it. It is below the ports that the system gives out.
 const STORE: &str = "127.0.0.1:27563";
-/// A week after the first was made.
-const REQUESTS_EXPIRE: Duration = Duration::from_secs(1_799_456_351 + 7 * 86_400);
+const REQUESTS_RETRY_FOR: Duration = Duration::from_secs(7 * 86_400);
 
 /// The header lines and the body of each request that the store got.
 static RECEIVED: Mutex<Vec<(Vec<String>, String)>> = Mutex::new(Vec::new());
 
 #[test]
 fn the_disks_of_the_voters_and_the_spare_open() {
-    let directory = unpack_release(RELEASE);
-    let store = store(directory.path(), "key-of-the-disks");
+    open_the_disks(RELEASE);
+}
+
+#[test]
+fn the_backup_restores_to_its_end() {
+    restore_to_the_end(RELEASE);
+}
+
+#[test]
+fn the_backup_restores_to_before_its_last_migration_which_then_runs_as_it_did() {
+    repeat_the_last_migration(RELEASE, BEFORE_LAST_MIGRATION);
+}
+
+/// Release 39af10a5's world has all that this one has, so its tests call these functions too.
+pub fn open_the_disks(release: &str) {
+    let directory = unpack_release(release);
+    let secret = format!("key-of-the-disks-of-{release}");
+    let store = store(directory.path(), &secret);
     let port = ReservedPort::any().unwrap();
     let address = port.address;
     let options = LocalOptions::for_tests().configure(move |_, config| {
@@ -49,23 +64,22 @@ fn the_disks_of_the_voters_and_the_spare_open() {
     let spare = cluster.add_replacement(4, 4).unwrap();
     cluster.wait_until_serving().unwrap();
     check_rows(&cluster, spare, directory.path());
-    check(cluster, directory.path(), "key-of-the-disks");
+    check(cluster, directory.path(), &secret);
 }
 
-#[test]
-fn the_backup_restores_to_its_end() {
-    let directory = unpack_release(RELEASE);
-    let store = store(directory.path(), "key-of-the-backup");
+pub fn restore_to_the_end(release: &str) {
+    let directory = unpack_release(release);
+    let secret = format!("key-of-the-backup-of-{release}");
+    let store = store(directory.path(), &secret);
     let options =
         LocalOptions::for_tests().configure(move |_, config| config.outgoing = vec![store.clone()]);
     let cluster = restore_with(options, &directory.path().join("world.backup"), &[]);
-    check(cluster, directory.path(), "key-of-the-backup");
+    check(cluster, directory.path(), &secret);
 }
 
-#[test]
-fn the_backup_restores_to_before_its_last_migration_which_then_runs_as_it_did() {
-    let directory = unpack_release(RELEASE);
-    let extra = ["--offset", BEFORE_LAST_MIGRATION];
+pub fn repeat_the_last_migration(release: &str, offset_before_it: &str) {
+    let directory = unpack_release(release);
+    let extra = ["--offset", offset_before_it];
     let cluster = restore(&directory.path().join("world.backup"), &extra);
     let admin = cluster.admin(0);
     assert_eq!(
@@ -84,8 +98,13 @@ fn the_backup_restores_to_before_its_last_migration_which_then_runs_as_it_did() 
     }
 }
 
-pub fn requests_have_expired() -> bool {
-    SystemTime::now() > UNIX_EPOCH + REQUESTS_EXPIRE
+fn pending(directory: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(directory.join("pending.json")).unwrap()).unwrap()
+}
+
+pub fn requests_have_expired(directory: &Path) -> bool {
+    let first_asked = pending(directory)["requests"][0]["asked"].as_u64().unwrap();
+    SystemTime::now() > UNIX_EPOCH + Duration::from_micros(first_asked) + REQUESTS_RETRY_FOR
 }
 
 /// Allows the store only once its port is ours. All worlds share it, and `secret` tells them apart.
@@ -138,14 +157,13 @@ fn ids(api: &Api, query: &str) -> Vec<u64> {
 fn check(mut cluster: LocalCluster, directory: &Path, secret: &str) {
     cluster.wait_until_serving().unwrap();
     let admin = cluster.admin(0);
-    let pending = std::fs::read(directory.join("pending.json")).unwrap();
-    let pending: Value = serde_json::from_slice(&pending).unwrap();
+    let pending = pending(directory);
     let mut timers = sorted(&rows(&admin, "$timers"));
     timers.retain(|timer| timer["call"] == "rust" || timer["call"] == "drill");
     assert_eq!(timers, sorted(&pending["timers"]));
 
     check_and_play(&mut cluster, directory, "third.wasm");
-    check_requests(&admin, &pending["keys"], secret);
+    check_requests(&admin, directory, secret);
     retry_failures(&cluster);
 
     commit(&admin, "rezone", json!([10, 2]));
@@ -165,7 +183,8 @@ fn check(mut cluster: LocalCluster, directory: &Path, secret: &str) {
 
 /// Each release left four requests: one answered, one failed, and two pending. One of those had
 /// been tried, so after its time it gets an error, and is not sent.
-fn check_requests(admin: &Api, keys: &Value, secret: &str) {
+fn check_requests(admin: &Api, directory: &Path, secret: &str) {
+    let keys = &pending(directory)["keys"];
     eventually("the responses", || rows(admin, "$requests") == json!([]));
     let failed = sorted(&rows(admin, "$failed_requests"));
     let has_expired = |id: u32| {
@@ -173,7 +192,7 @@ fn check_requests(admin: &Api, keys: &Value, secret: &str) {
             .iter()
             .any(|it| it["request_key"] == keys[format!("order={id}")])
     };
-    let is_late = requests_have_expired();
+    let is_late = requests_have_expired(directory);
     let purchases = (1..=3).flat_map(|release| {
         let tried = if is_late && has_expired(10 * release + 2) {
             "none"

@@ -12,6 +12,7 @@ use worldkeep_admin::{Api, LocalCluster, LocalOptions, PublishOptions};
 use worldkeep_client::schema::{Outcome, Refusal, StreamId};
 
 use crate::fixture::unpack_release;
+use crate::fixture_of_a7d56ffb::requests_have_expired;
 use crate::world::{commit, eventually, player, restore, rows};
 
 const RELEASE: &str = "afed090d";
@@ -106,8 +107,8 @@ pub fn check_rows(cluster: &LocalCluster, node: usize, directory: &Path) {
         };
         for (table, recorded) in tables.as_object().unwrap() {
             let mut found = sorted(&rows(&api, table));
-            if table == "$failed_requests" && crate::fixture_of_a7d56ffb::requests_have_expired() {
-                // These were pending in a7d56ffb's world.
+            if table == "$failed_requests" && requests_have_expired(directory) {
+                // These were pending when the world was stored.
                 found.retain(|row| !row["url"].as_str().is_some_and(|it| it.ends_with("/503")));
             }
             assert_eq!(found, sorted(recorded), "{table} for {viewer}");
@@ -119,7 +120,7 @@ fn check(mut cluster: LocalCluster, directory: &Path) {
     check_and_play(&mut cluster, directory, "second.wasm");
 }
 
-/// Release a7d56ffb's world has all of this too.
+/// The worlds of later releases have all of this too.
 pub fn check_and_play(cluster: &mut LocalCluster, directory: &Path, last_module: &str) {
     cluster.wait_until_serving().unwrap();
     (0..3).for_each(|node| check_rows(cluster, node, directory));
@@ -150,5 +151,7 @@ pub fn check_and_play(cluster: &mut LocalCluster, directory: &Path, last_module:
     let visits = || sorted(&rows(&admin, "visit"));
     let has_left = |visit: &Value| visit["logins"] == 1 && visit["logouts"] == 1;
     eventually("the logouts", || visits().iter().all(has_left));
-    assert_eq!(visits().len(), 3);
+    // Three players left saves. In 39af10a5's world, logic had thrown out three more.
+    let has_outcasts = directory.join("market_first.rs").exists();
+    assert_eq!(visits().len(), if has_outcasts { 6 } else { 3 });
 }
