@@ -15,6 +15,6 @@ What a pipe changes:
 | `2>&1`, `>>` onto an earlier backup, or a terminal | Refused, since the result would be damaged and the status 0. |
 | `restore --offset` stops reading early | It reads the rest, or `gunzip` would die of SIGPIPE and fail the pipeline after a good restore. `export --offset` was missed at first, and now does the same. |
 | `changes --follow` flushed only at a file's end | A pipe blocks there instead, so it flushes before each step. |
-| The reader dies with the last bytes in the pipe | Not seen. Waiting for the pipe to empty would hang a parent that waits before it reads, and would still not show that they were stored. |
+| The reader dies with the last bytes in the pipe | At first this was not seen, for fear of hanging a parent that waits before it reads. But any backup over 64 KiB hangs such a parent anyway. So on Linux the command now waits until the pipe or socket is empty, and fails if its reader leaves. That still does not show that the bytes were stored. |
 
 **Tests.** `crates/cli/tests/all/pipes.rs`.

@@ -1,5 +1,6 @@
 //! `worldkeep backup`.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -81,6 +82,20 @@ fn obstacle(tail: &LogTail) -> String {
     tail.waiting_for().unwrap_or(usual.to_owned())
 }
 
+/// A pipe takes the last bytes whether or not anyone will read them.
+fn wait_until_read(output: &File, stop: Option<&AtomicBool>) -> Result<()> {
+    let mut report_at = Some(Instant::now() + SYNC_PERIOD);
+    while worldkeep_system::has_unread_bytes(output)? {
+        let is_stopped = stop.is_some_and(|stop| stop.load(Ordering::Relaxed));
+        ensure!(!is_stopped, "stopped while waiting for that");
+        if report_at.take_if(|at| *at < Instant::now()).is_some() {
+            progress("waiting for the pipe's reader to take the last bytes");
+        }
+        std::thread::sleep(FLUSH_PERIOD);
+    }
+    Ok(())
+}
+
 impl Backup {
     pub fn run(self) -> Result<()> {
         let is_on_standard_output = files::is_standard_output(&self.file);
@@ -97,8 +112,11 @@ impl Backup {
         let (upload, pipe) = (upload.with_context(|| format!("cannot create {name}"))?).unzip();
         // First, so that a FIFO's reader sees an end whatever fails, and Ctrl-C ends the wait for one.
         let stream = pipe.map_or_else(|| files::binary_stream(&self.file), |it| Ok(Some(it)));
-        let stream = stream.and_then(|it| it.map(Recorder::to_stream).transpose());
-        let stream = stream.with_context(|| format!("cannot write to {name}"))?;
+        let start = |stream: File| Ok((stream.try_clone()?, Recorder::to_stream(stream)?));
+        let stream = stream.and_then(|it| it.map(start).transpose());
+        let (output, stream) = (stream.with_context(|| format!("cannot write to {name}"))?).unzip();
+        // An upload ends only once its pipe is closed.
+        let output = output.filter(|_| upload.is_none());
         let (stop, tail) = (
             stop_flag()?,
             follow(&self.node_file.path()?, self.keep_history)?,
@@ -139,6 +157,11 @@ impl Backup {
             .into_recorder()
             .finish()
             .context("cannot write the backup")?;
+        if let Some(output) = output {
+            // A followed backup has had its first signal, and the second ends the process.
+            wait_until_read(&output, (!self.follow).then_some(&stop))
+                .with_context(|| format!("the end of the backup was not read from {name}"))?;
+        }
         (upload.map_or(Ok(()), s3::Upload::finish)).context("cannot store the backup")?;
         if let Some(gap) = gap {
             bail!(

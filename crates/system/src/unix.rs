@@ -10,6 +10,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, SystemTime};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::Access;
 use rustix::process::Resource;
 use rustix::time::ClockId;
@@ -86,6 +87,35 @@ pub fn is_stream(path: &Path) -> bool {
 /// Such as a terminal, or the one that discards everything.
 pub fn is_device(file: &File) -> bool {
     (file.metadata()).is_ok_and(|it| it.file_type().is_char_device())
+}
+
+/// Whether bytes that were written to this pipe or socket still wait for its reader. It fails if that has left
+/// without them. Only Linux shows them to the writer.
+pub fn has_unread_bytes(stream: &File) -> io::Result<bool> {
+    let kind = stream.metadata()?.file_type();
+    if !cfg!(target_os = "linux") || !(kind.is_fifo() || kind.is_socket()) {
+        return Ok(false);
+    }
+    let is_broken = || {
+        let mut polled = [PollFd::new(stream, PollFlags::empty())];
+        rustix::io::retry_on_intr(|| poll(&mut polled, Some(&Timespec::default())))?;
+        io::Result::Ok(polled[0].revents().contains(PollFlags::ERR))
+    };
+    // A pipe keeps its bytes when the reader leaves. A socket drops them, and has an error only then.
+    let (has_lost, has_unread) = if kind.is_fifo() {
+        let has_left = is_broken()?;
+        let has_unread = rustix::io::ioctl_fionread(stream)? > 0;
+        (has_left && has_unread, has_unread)
+    } else {
+        let mut count: libc::c_int = 0;
+        // SAFETY: this request writes one `int`.
+        unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ as _, &raw mut count) };
+        (is_broken()?, count > 0)
+    };
+    match has_lost {
+        true => Err(rustix::io::Errno::PIPE.into()),
+        false => Ok(has_unread),
+    }
 }
 
 /// How many of this process's files were open at least when the socket was made.

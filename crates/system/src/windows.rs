@@ -105,6 +105,10 @@ pub fn duplicate(open: impl AsHandle) -> io::Result<File> {
     open.as_handle().try_clone_to_owned().map(File::from)
 }
 
+pub fn has_unread_bytes(_: &File) -> io::Result<bool> {
+    Ok(false)
+}
+
 pub fn is_deleted(file: &File) -> io::Result<bool> {
     Ok(information(file)?.number_of_links() == 0)
 }

@@ -170,16 +170,39 @@ fn a_command_that_stops_at_an_offset_does_not_break_its_pipe() {
     }
 }
 
+#[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_backup_whose_last_bytes_are_left_in_the_pipe_is_no_success() {
     let shell = Shell {
         world: World::without_module(options()),
         directory: tempfile::tempdir().unwrap(),
     };
-    // A world without a module fits in the pipe.
-    let (_reader, unread) = std::io::pipe().unwrap();
-    let mut backup = shell.command("$W backup - --config $NODE");
-    let status = backup.stdout(unread).status().unwrap();
-    assert!(!status.success(), "known issue: nobody has read it");
+    use std::os::{fd::OwnedFd, unix::net::UnixStream};
+    for is_read in [false, true] {
+        let (pipe, sockets) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
+        let ends: [(OwnedFd, OwnedFd); 2] = [
+            (pipe.0.into(), pipe.1.into()),
+            (sockets.0.into(), sockets.1.into()),
+        ];
+        for (reader, writer) in ends {
+            let mut command = shell.command("exec $W backup - --config $NODE");
+            let mut backup = EndOnDrop(
+                command
+                    .stdout(writer)
+                    .stderr(Stdio::piped())
+                    .spawn()
+                    .unwrap(),
+            );
+            drop(command);
+            // A world without a module fits in the pipe.
+            let mut said = BufReader::new(backup.0.stderr.take().unwrap()).lines();
+            assert!(said.any(|line| line.unwrap().contains("the last bytes")));
+            let mut reader = std::fs::File::from(reader);
+            if is_read {
+                std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
+            }
+            drop(reader);
+            assert_eq!(backup.0.wait().unwrap().success(), is_read);
+        }
+    }
 }
