@@ -18,6 +18,13 @@ pub struct Fleet {
     pub nodes: Vec<Api>,
 }
 
+/// One node's statuses around a rolling restart.
+#[derive(Debug)]
+pub struct Restarted {
+    pub before: Status,
+    pub after: Status,
+}
+
 /// Why an operation stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum FleetError {
@@ -177,7 +184,7 @@ impl Fleet {
     }
 
     /// Restarts edges, standbys and then the primary, each only while all the others serve.
-    pub fn restart_in_turn(&self, progress: Progress<'_>) -> Result<(), FleetError> {
+    pub fn restart_in_turn(&self, progress: Progress<'_>) -> Result<Vec<Restarted>, FleetError> {
         self.restart_as(self.nodes.clone(), progress)
     }
 
@@ -186,7 +193,7 @@ impl Fleet {
         &self,
         old_keys: &Path,
         progress: Progress<'_>,
-    ) -> Result<(), FleetError> {
+    ) -> Result<Vec<Restarted>, FleetError> {
         let nodes = (self.nodes.iter().zip(self.statuses())).map(|(node, status)| {
             match status.is_err_and(|error| error.is_unauthenticated()) {
                 true => node.as_admin(old_keys),
@@ -197,7 +204,11 @@ impl Fleet {
     }
 
     /// `nodes` are this fleet's, each with the credential that it takes until it restarts.
-    fn restart_as(&self, nodes: Vec<Api>, progress: Progress<'_>) -> Result<(), FleetError> {
+    fn restart_as(
+        &self,
+        nodes: Vec<Api>,
+        progress: Progress<'_>,
+    ) -> Result<Vec<Restarted>, FleetError> {
         let mut running = Fleet { nodes };
         let statuses = running.statuses();
         self.check_one_world(&statuses)?;
@@ -218,7 +229,7 @@ impl Fleet {
                 Err(error) => return Err(FleetError::of_change(error)),
             }
         }
-        let mut last = None;
+        let (before, mut last) = (statuses, None);
         loop {
             // Nodes crash and roles move while this runs, so each turn goes by a fresh look at all.
             let statuses = running.wait_for_turn(&run, last, progress)?;
@@ -233,7 +244,10 @@ impl Fleet {
                 )
             };
             let Some(next) = waiting.iter().copied().min_by_key(turn) else {
-                return Ok(());
+                let pairs = before.into_iter().zip(statuses);
+                return Ok(pairs
+                    .map(|(before, after)| Restarted { before, after })
+                    .collect());
             };
             self.check_restartable(&statuses)
                 .map_err(FleetError::Interrupted)?;

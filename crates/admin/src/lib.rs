@@ -23,7 +23,7 @@ mod resolver;
 pub use api::{Api, PublishOptions};
 pub use binary::workspace_binary;
 pub use error::ApiError;
-pub use fleet::{Fleet, FleetError, Progress};
+pub use fleet::{Fleet, FleetError, Progress, Restarted};
 pub use founding::Founding;
 pub use local::{LocalCluster, LocalError, LocalOptions};
 pub use process::ReservedPort;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
-use worldkeep_admin::{ApiError, FleetError};
+use worldkeep_admin::{ApiError, FleetError, Status};
 
 use crate::balancer;
 use crate::outcome::{self, SEE_STATUS, show_done};
@@ -31,6 +31,11 @@ pub struct RollingRestart {
     /// For a change of admin.key: a directory with the one that the nodes still run with
     #[arg(long, value_name = "DIR")]
     old_keys: Option<PathBuf>,
+    // Off by default, since an upgrade that did not take would pass unseen. Use it to change only settings,
+    // from a machine that has another version. There is no gain to measure. See journal/bugs/stale-programs-and-modules.md.
+    /// Succeed even if nodes keep a version other than this command's
+    #[arg(long)]
+    any_version: bool,
     #[command(flatten)]
     target: Target,
 }
@@ -49,7 +54,25 @@ impl RollingRestart {
                  and in --keys, and give the old one's directory as --old-keys",
             );
         }
-        outcome::of_fleet(result)?;
+        let version = |status: &Status| format!("{} ({})", status.version, status.commit);
+        let mut stale = Vec::new();
+        for (node, restarted) in fleet.nodes.iter().zip(outcome::of_fleet(result)?) {
+            let (before, after) = (version(&restarted.before), version(&restarted.after));
+            let when = if before == after { "still" } else { "now" };
+            let line = format!("{} {when} runs {after}", node.url());
+            match before != after || after == crate::VERSION || self.any_version {
+                true => progress(&line),
+                false => stale.push(line),
+            }
+        }
+        ensure!(
+            stale.is_empty(),
+            "all nodes were restarted, but {}, and this command is {}; a node runs again the path that it was \
+             started by, and not a wrapper script, so put the new program there; if you meant no upgrade, \
+             nothing more is needed, and --any-version skips this check",
+            stale.join(", "),
+            crate::VERSION
+        );
         let count = fleet.nodes.len();
         show_done(format_args!(
             "all {count} nodes were restarted and are serving"

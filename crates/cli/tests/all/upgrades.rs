@@ -7,7 +7,8 @@ use std::time::Duration;
 use worldkeep_admin::LocalOptions;
 use worldkeep_client::{Cause, Client, Config, Event, Pool};
 
-use crate::world::{PROGRAM, World, eventually, succeeds};
+use crate::meddler::{self, Message};
+use crate::world::{PROGRAM, World, eventually, fails, options, succeeds};
 
 fn next_start(pool: &mut Pool) -> &'static str {
     eventually("a snapshot or a resume", || {
@@ -44,18 +45,26 @@ fn a_client_resumes_only_on_the_program_that_filled_its_cache() {
     }
 }
 
+/// A wrapper script that now names a newer program has this effect, since a node does not run it again.
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_rolling_restart_goes_through_the_wrapper_that_started_the_node() {
-    let directory = tempfile::tempdir().unwrap();
-    let wrapper = directory.path().join("wrapper");
-    // A shell writes it, since another thread's child could inherit this process's open file.
-    let script = format!("#!/bin/sh\necho >>\"$0.runs\"\nexec '{PROGRAM}' \"$@\"");
-    let write = r#"echo "$1" >"$0" && chmod +x "$0""#;
-    succeeds((Command::new("sh").args(["-c", write]).arg(&wrapper)).arg(script));
-    let world = World::without_module(LocalOptions::new(&wrapper).threads(2).voters(1));
-    let runs = || std::fs::read(wrapper.with_extension("runs")).unwrap().len();
-    let before = runs();
-    world.run(&["rolling-restart"]);
-    assert!(runs() > before, "known issue: the wrapper was passed over");
+fn a_rolling_restart_fails_if_a_node_keeps_another_version_than_the_commands() {
+    let world = World::without_module(options().voters(1));
+    let restart = |changes_version: bool| {
+        let proxy = meddler::start(&world.cluster.admin(0), move |request, forward| {
+            let answer = forward(&request)?;
+            let mut status: serde_json::Value = serde_json::from_slice(&answer.body).ok()?;
+            if status.get("commit").is_none() {
+                return Some(answer);
+            }
+            status["commit"] = match changes_version {
+                true => status["boot"].to_string().into(),
+                false => "older".into(),
+            };
+            Some(Message::answer(200, &status.to_string()))
+        });
+        world.command(&["rolling-restart", "--node", &proxy])
+    };
+    fails(&mut restart(false), "(older), and this command is");
+    succeeds(restart(false).arg("--any-version"));
+    succeeds(&mut restart(true));
 }
