@@ -17,5 +17,11 @@ looks at it between the two. Test: `a_lock_file_that_is_saved_during_a_build_is_
 The last three faults of this kind went with [a simpler watcher](dev-builds-without-end.md#the-watcher-that-replaced-these).
 
 **An included file outside `src`** was not watched until a build had succeeded with it, so mending its typo built nothing. The compiler's own list of inputs was tried first: it is written after a wrong name,
-but not after a syntax error or for a missing file. So `dev` now watches the files that the compiler's messages name. The input of a build script that has never succeeded is still unknown to it.
+but not after a syntax error or for a missing file. So `dev` now watches the files that the compiler's messages name.
 Test: `an_included_file_is_watched_though_no_build_has_succeeded_with_it`.
+
+**The input of a build script that had never succeeded** was not watched, nor that of one whose generated code had never compiled. After a failed build, `dev` now watches every local package
+that has a script, and the files that scripts have named. Cargo keeps no output of a failed script, so that is run once more with standard error captured.
+Adding these files to the usual ones was only reasoned about: `dev > log` would build without end, and a world's data in the crate would leave no quiet period. So they are kept apart, and one
+that has changed during three builds in a row causes no more. A file outside the package that a script does not name is unknown to Cargo too.
+Tests: `the_input_of_a_build_script_that_has_never_succeeded_is_watched` and the two after it.

@@ -80,6 +80,8 @@ pub(crate) struct Findings {
     /// The local files that went into it or, if it failed, those that its errors name. Any may be a
     /// directory, or nothing that exists.
     pub inputs: Vec<PathBuf>,
+    /// If it failed: the local packages that have build scripts, and the inputs that those name.
+    pub script_inputs: BTreeSet<PathBuf>,
     /// When the last build script of a local package had ended, if there was one.
     pub scripts_ended: Option<SystemTime>,
     /// A hash of those scripts' code.
@@ -140,6 +142,26 @@ impl Diagnostic {
 fn without_outputs(files: impl Iterator<Item = PathBuf>, messages: &[Message]) -> Vec<PathBuf> {
     let made = Vec::from_iter(messages.iter().flat_map(|message| &message.out_dir));
     (files.filter(|path| !made.iter().any(|it| path.starts_with(it)))).collect()
+}
+
+/// `complaints` has what the scripts that failed have printed. Cargo keeps that of the others in a file.
+fn script_inputs(messages: &[Message], complaints: &str) -> BTreeSet<PathBuf> {
+    let mut inputs = BTreeSet::new();
+    let is_local_script = |it: &&Message| {
+        it.package_id.starts_with("path+") && it.target["kind"][0] == "custom-build"
+    };
+    for script in messages.iter().filter(is_local_script) {
+        let package = script.manifest_path.with_file_name("");
+        let mut own = messages
+            .iter()
+            .filter(|it| it.package_id == script.package_id);
+        let kept = own
+            .find_map(|it| fs::read_to_string(it.out_dir.as_ref()?.with_file_name("output")).ok());
+        let lines = kept.as_deref().unwrap_or(complaints).lines();
+        let named = lines.filter_map(|line| Some(line.split_once(":rerun-if-changed=")?.1));
+        inputs.extend(named.chain([""]).map(|name| package.join(name)));
+    }
+    inputs
 }
 
 /// The game's own packages are the local ones, but for the SDK.
@@ -289,6 +311,10 @@ impl<'a> Cargo<'a> {
         if status.success() {
             return Ok(messages);
         }
+        // Cargo shows what a failed script printed only on standard error, which went to the user.
+        let again = (!unfinished.is_empty()).then(|| build.stderr(Stdio::piped()).output().ok());
+        let complaints = again.flatten().map(|it| it.stderr).unwrap_or_default();
+        findings.script_inputs = script_inputs(&messages, &String::from_utf8_lossy(&complaints));
         let directory = dunce::canonicalize(self.directory).map_err(file_error(self.directory))?;
         let named = messages.iter().flat_map(|it| it.message.files());
         let files = named.flat_map(|file| directory.ancestors().map(move |root| root.join(file)));

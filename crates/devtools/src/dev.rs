@@ -3,6 +3,7 @@
 //! A build or a publish that fails is reported, and the world keeps running the last good module.
 
 use crate::build::{BuildError, Cargo, Findings, Reuse};
+use crate::script_inputs::ScriptInputs;
 use crate::script_outputs::ScriptOutputs;
 use crate::watched::{Fingerprint, Stamp, add_package, fingerprint};
 use std::collections::BTreeSet;
@@ -38,13 +39,16 @@ pub fn dev(
     stop: &AtomicBool,
 ) -> io::Result<()> {
     let mut game = Game::default();
-    let mut sources = Fingerprint::new();
+    let (mut sources, mut script_inputs) = (Fingerprint::new(), ScriptInputs::default());
     while !stop.load(Ordering::Relaxed) {
         // A save can be several writes, so wait for one quiet period.
         let earlier = std::mem::replace(&mut sources, fingerprint(&game.watched));
-        if sources == earlier && game.built.as_ref() != Some(&sources) {
-            let started = Instant::now();
-            let outcome = match game.build(directory) {
+        if sources == earlier
+            && (game.built.as_ref() != Some(&sources) || script_inputs.have_changed(&sources))
+        {
+            let (started, started_at, mut findings) =
+                (Instant::now(), SystemTime::now(), Findings::default());
+            let outcome = match game.build(directory, &mut findings) {
                 Ok(module) => game.publish(world, module, started),
                 Err(error @ BuildError::Compilation(_)) => format!("Not published: {error}"),
                 // No edit could put this right.
@@ -62,6 +66,12 @@ pub fn dev(
                 "{outcome}\nWatching {} for changes.",
                 directory.display()
             )?;
+            if !findings.script_inputs.is_empty() {
+                // Lets those lines reach a log that may be among the files.
+                out.flush()?;
+                thread::sleep(POLL_PERIOD);
+            }
+            script_inputs.watch(findings.script_inputs, started_at);
         }
         for line in world.new_log_lines().map_err(io::Error::other)? {
             writeln!(out, "{line}")?;
@@ -92,16 +102,15 @@ struct Game {
 
 impl Game {
     /// Another build follows if any file changes during this one, unless it is a build script's output.
-    fn build(&mut self, directory: &Path) -> Result<Vec<u8>, BuildError> {
+    fn build(&mut self, directory: &Path, findings: &mut Findings) -> Result<Vec<u8>, BuildError> {
         let cargo = Cargo::new(directory)?;
         self.watch(directory);
         let (started, mut before) = (SystemTime::now(), fingerprint(&self.watched));
-        let mut findings = Findings::default();
         let module = cargo.prepare(Reuse::NoLocalPackage).and_then(|_lock| {
             // Cargo has written these by now, so any later change is someone else's.
             let locks = self.watched.iter().filter(|it| it.ends_with("Cargo.lock"));
             before.extend(fingerprint(&locks.cloned().collect()));
-            cargo.build(&mut findings)
+            cargo.build(findings)
         });
         let watched_before = std::mem::take(&mut self.watched);
         self.inputs.extend(findings.inputs.drain(..));
@@ -119,10 +128,10 @@ impl Game {
                 .filter(has_changed)
                 .map(|(file, stamp)| (file.clone(), *stamp)),
         );
-        is_current &= self.outputs.explain(&changed, &findings);
+        is_current &= self.outputs.explain(&changed, findings);
         if module.is_ok() {
             let unchanged = after.keys().filter(|file| !changed.contains_key(*file));
-            self.outputs.rule_out(unchanged, &findings);
+            self.outputs.rule_out(unchanged, findings);
         }
         self.built = is_current.then_some(after);
         module

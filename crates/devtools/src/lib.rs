@@ -4,6 +4,7 @@ mod build;
 mod dev;
 mod lines;
 mod new;
+mod script_inputs;
 mod script_outputs;
 mod sdk;
 mod statics;

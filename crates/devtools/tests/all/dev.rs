@@ -373,15 +373,51 @@ fn an_included_file_is_watched_though_no_build_has_succeeded_with_it() {
 }
 
 #[test]
-#[should_panic(expected = "no the-missing-map")]
 fn the_input_of_a_build_script_that_has_never_succeeded_is_watched() {
+    let unnamed = MAP_SCRIPT.replace("cargo::rerun-if-changed=map", "");
+    let outside = MAP_SCRIPT.replace("map\"", "../map\"");
+    for (script, input) in [
+        (MAP_SCRIPT, "game/map"),
+        (&unnamed, "game/map"),
+        (&outside, "map"),
+    ] {
+        let files = [
+            ("game/Cargo.toml", ALONE),
+            ("game/build.rs", script),
+            ("game/src/lib.rs", &showing("env!(\"MAP\")")),
+        ];
+        let saves = [(input, "the-missing-map")];
+        assert_eq!(develop(&files, &saves, &["", "the-missing-map"]), 2);
+    }
+}
+
+#[test]
+fn the_input_of_a_build_script_whose_code_has_never_compiled_is_watched() {
+    let script = r#"fn main() {
+        println!("cargo::rerun-if-changed=../map");
+        std::fs::copy("../map", std::env::var("OUT_DIR").unwrap() + "/map.rs").unwrap();
+    }"#;
     let files = [
         ("game/Cargo.toml", ALONE),
-        ("game/build.rs", MAP_SCRIPT),
-        ("game/src/lib.rs", &showing("env!(\"MAP\")")),
+        ("game/build.rs", script),
+        ("map", "a typo"),
+        (
+            "game/src/lib.rs",
+            &showing("include!(concat!(env!(\"OUT_DIR\"), \"/map.rs\"))"),
+        ),
     ];
-    let saves = [("game/map", "the-missing-map")];
-    develop(&files, &saves, &["", "the-missing-map"]);
+    develop(&files, &[("map", "\"the-mended\"")], &["", "the-mended"]);
+}
+
+#[test]
+fn a_log_beside_a_build_script_that_fails_does_not_cause_builds_without_end() {
+    let script = r#"fn main() { std::fs::write("log", "failed").unwrap(); panic!() }"#;
+    let files = [
+        ("game/Cargo.toml", ALONE),
+        ("game/build.rs", script),
+        ("game/src/lib.rs", ""),
+    ];
+    assert_eq!(develop(&files, &[], &[""]), 3);
 }
 
 #[test]
