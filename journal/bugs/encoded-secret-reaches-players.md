@@ -25,7 +25,32 @@ a public table and a backup.
 **Cause.** The search knew five entities, no line breaks, and only the Base64 of the plain key.
 
 **Fix.** Each reading is also searched as one line. The entities come from a library's whole table, and the key's form as sent is encoded too. A part
-or a hash of a key is still left. No search can know every hash. Removing parts would spoil honest answers, since public keys, object IDs and tokens
+or a hash of a key was still left. No search can know every hash. Removing every part would spoil honest answers, since public keys, object IDs and tokens
 share long runs with secret ones.
 
-**Test.** `a_secret_is_removed_in_each_common_encoding`. `a_secret_that_is_cut_short_is_removed` is expected to fail.
+**Test.** `a_secret_is_removed_in_each_common_encoding`.
+
+## Compressed answers
+
+Script: `compressed-answer-keeps-its-secret`. Requests named no `Accept-Encoding`, so a service was free to compress, and the search saw only gzip's bytes.
+They now ask for `identity`. Refusing every compressed answer was simpler, but would turn a paid purchase into an error, so `gzip` and `deflate` are decoded,
+up to the limit of a response. The other registered codings give an error with the status: each would take another library, for a service that ignores what it was asked.
+An unknown name such as `utf-8` is ignored, as before.
+
+## Parts
+
+Any run of 12 bytes of a secret is now removed, whether plain, escaped, in hex or in Base64. Taken alone, that rule would give wrong answers:
+
+| Honest answer | Why it stays |
+| --- | --- |
+| Another JWT with the same header, or the app's ID from `ID\|KEY` | A run must reach past the secret's public start, which `public_bytes` tells from its shape. |
+| A publishable key, or another token of the account, that begins as the secret does | A run from the start, within the first half, stays if more of a token follows. A quotation ends there instead. |
+| A token that holds the client's ID in Base64, as a Basic secret begins | For such a secret, parts are sought only in its secret half. |
+
+These rules were reasoned from the formats of well-known keys, and no real service was asked. The search looks up one block of six bytes in every six of the text,
+so its time hardly depends on the secrets' length.
+
+**Hashes cannot be mended.** A service may return a signature of its own data under the secret. A node sees random bytes there, just as in a
+fresh token that the game needs, and nothing tells the two apart.
+
+**Tests.** `every_long_part_of_a_secret_is_removed_wherever_it_lies`, `the_public_start_of_a_secret_stays_in_honest_answers`, and `odd_answers.rs`.

@@ -49,7 +49,7 @@ pub struct PublishOptions {
 
 impl Api {
     /// `node` is a URL, or `host:port` for plain HTTP. With TLS, the node's certificate must come
-    /// from the PEM `authority`, or without one from a public authority.
+    /// from the PEM `authority`, or without one from one that this machine trusts.
     pub fn new(node: &str, authority: Option<&Path>) -> Result<Self, ApiError> {
         let address = node.trim().trim_end_matches('/');
         let (scheme, rest) = address.split_once("://").unwrap_or(("http", address));
@@ -59,6 +59,7 @@ impl Api {
             _ => return Err(ApiError::Scheme(node.to_owned())),
         };
         let mut tls = TlsConfig::builder()
+            .root_certs(RootCerts::PlatformVerifier)
             .unversioned_rustls_crypto_provider(worldkeep_auth::tls::client_provider());
         if let Some(path) = authority.filter(|_| url.starts_with("https:")) {
             let roots = worldkeep_auth::tls::read_certificates(path)?;

@@ -20,6 +20,10 @@ pub enum KeyError {
     Malformed { path: PathBuf, problem: String },
     #[error("cannot issue a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
+    #[error(
+        "this machine trusts no certificate authority; install some, or name their file in SSL_CERT_FILE: {0}"
+    )]
+    NoAuthorities(rustls::Error),
     #[error("cannot set up TLS: {0}")]
     Tls(#[from] rustls::Error),
 }

@@ -29,11 +29,13 @@ pub mod tls;
 mod token;
 mod token_check;
 mod verifier;
+pub mod web;
 
 pub use authority::AuthorityStep;
 pub use clock::TokenClock;
 pub use key_files::{AUTHORITY_CERTIFICATE_FILE, KeyError};
 pub use keys::{WorldKeys, random_bytes};
+pub use oidc::check_providers;
 pub use token::{
     Scope, Service, Signer, admin_identity, claims_of, guest_subject, identity_of, player_identity,
 };

@@ -10,15 +10,16 @@ use std::time::{Duration, Instant};
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use worldkeep_config::{Oidc, is_trustworthy_url};
+use worldkeep_config::{Oidc, SignIn, is_trustworthy_url};
 
 use crate::key_set::KeySet;
 use crate::token_check::TokenError;
+use crate::{KeyError, web};
 
 const REFRESH_EVERY: Duration = Duration::from_secs(600);
 const FETCH_GAP_MIN: Duration = Duration::from_secs(2);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
-const DOCUMENT_BYTES_MAX: u64 = 1 << 20;
+const DOCUMENT_BYTES_MAX: usize = 1 << 20;
 
 pub(crate) struct Provider {
     pub config: Oidc,
@@ -65,6 +66,16 @@ impl Provider {
     }
 }
 
+/// Fails if this machine could not check a provider's certificate.
+pub fn check_providers(sign_in: &SignIn) -> Result<(), KeyError> {
+    let mut urls = (sign_in.oidc.iter()).map(|it| it.jwks_url.as_ref().unwrap_or(&it.issuer));
+    web::client(urls.any(|url| has_tls(url))).map(drop)
+}
+
+fn has_tls(url: &str) -> bool {
+    !url.starts_with("http://")
+}
+
 /// Google names itself in two ways, and a player must have one identity under both.
 pub(crate) fn full_issuer(issuer: String) -> String {
     match issuer.as_str() {
@@ -100,6 +111,8 @@ fn keep_fresh(config: &Oidc, keys: &RwLock<Fetched>, requests: &Receiver<()>) {
                 REFRESH_EVERY
             }
             Err(error) => {
+                let causes = std::iter::successors(Some(&*error), |&it| it.source());
+                let error = Vec::from_iter(causes.map(ToString::to_string)).join(": ");
                 tracing::warn!(issuer = config.issuer, %error, "cannot fetch signing keys");
                 FETCH_TIMEOUT
             }
@@ -148,23 +161,25 @@ fn discover(issuer: &str) -> Result<String, Box<dyn Error>> {
 }
 
 fn fetch<T: DeserializeOwned>(url: &str) -> Result<T, Box<dyn Error>> {
-    let tls = ureq::tls::TlsConfig::builder()
-        .unversioned_rustls_crypto_provider(crate::tls::client_provider())
-        .build();
-    let mut config = ureq::Agent::config_builder()
-        .tls_config(tls)
-        .timeout_global(Some(FETCH_TIMEOUT));
-    if url.starts_with("http://") {
-        config = config.proxy(None).max_redirects(0);
-    } else {
-        config = config.https_only(true);
-    }
-    let mut response = config.build().new_agent().get(url).call()?;
-    Ok(serde_json::from_slice(
-        &response
-            .body_mut()
-            .with_config()
-            .limit(DOCUMENT_BYTES_MAX)
-            .read_to_vec()?,
-    )?)
+    let client = web::client(has_tls(url))?.timeout(FETCH_TIMEOUT);
+    let client = match has_tls(url) {
+        true => client.https_only(true),
+        false => client
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none()),
+    };
+    let runtime = (tokio::runtime::Builder::new_current_thread().enable_all()).build()?;
+    runtime.block_on(async {
+        let mut answer = client.build()?.get(url).send().await?.error_for_status()?;
+        let mut body = Vec::new();
+        while let Some(chunk) = answer.chunk().await? {
+            body.extend_from_slice(&chunk);
+            if body.len() > DOCUMENT_BYTES_MAX {
+                return Err(format!("the answer is over {DOCUMENT_BYTES_MAX} bytes").into());
+            }
+        }
+        let plain = web::decompress(answer.headers(), &body, DOCUMENT_BYTES_MAX)
+            .map_err(|problem| format!("the answer {problem}"))?;
+        Ok(serde_json::from_slice(&plain.unwrap_or(body))?)
+    })
 }

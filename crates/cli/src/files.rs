@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, IsTerminal, Read};
 use std::path::Path;
+use std::sync::{Arc, OnceLock};
 
 use worldkeep_system::{AsHandle, FileId, duplicate, is_device, is_stream};
 
@@ -15,12 +16,30 @@ pub fn open(path: &Path) -> io::Result<File> {
     }
 }
 
-/// A backup may also be in S3. Unlike other input, it shows by itself if a transfer cut it short.
-pub fn open_backup(path: &Path) -> io::Result<File> {
-    match crate::s3::Object::named(path).map_err(io::Error::other)? {
-        Some(object) => object.download().map_err(io::Error::other),
-        None => open(path),
+/// A backup's bytes. A download that fails gives an error, where its pipe would only end.
+pub struct BackupInput {
+    file: File,
+    failure: Arc<OnceLock<String>>,
+}
+
+impl Read for BackupInput {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match (self.file.read(buffer)?, self.failure.get()) {
+            (0, Some(failure)) => Err(io::Error::other(failure.clone())),
+            (count, _) => Ok(count),
+        }
     }
+}
+
+/// A backup may also be in S3. The file that comes with it shows whether it is a pipe, or still written.
+pub fn open_backup(path: &Path) -> io::Result<(BackupInput, File)> {
+    let failure = Arc::default();
+    let file = match crate::s3::Object::named(path).map_err(io::Error::other)? {
+        Some(object) => (object.download(Arc::clone(&failure))).map_err(io::Error::other)?,
+        None => open(path)?,
+    };
+    let same = file.try_clone()?;
+    Ok((BackupInput { file, failure }, same))
 }
 
 pub fn read(path: &Path) -> io::Result<Vec<u8>> {

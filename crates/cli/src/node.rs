@@ -58,6 +58,8 @@ impl Node {
                 (held.as_ref()).is_none_or(|held| held.split(',').any(|it| it.parse() == Ok(port)))
             };
             worldkeep_node::check_files(&config, may_be_held).with_context(|| self.source())?;
+            worldkeep_auth::check_providers(&config.sign_in)
+                .context("cannot fetch an OpenID provider's keys")?;
             if config.id.is_some() {
                 worldkeep_node::check_compiler().context("a voter could not run its compiler")?;
             }

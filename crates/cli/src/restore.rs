@@ -49,12 +49,13 @@ pub struct Restore {
 impl Restore {
     pub fn run(self) -> Result<()> {
         let name = files::input_name(&self.file);
-        let file = files::open_backup(&self.file).with_context(|| format!("cannot read {name}"))?;
+        let (input, file) =
+            files::open_backup(&self.file).with_context(|| format!("cannot read {name}"))?;
         let fleet = (!self.check).then(|| self.target.fleet()).transpose()?;
         let is_growing = Recorder::is_writing(&file);
         progress(&format!("reading {name}"));
         let restored =
-            worldkeep_backup::restore(BufReader::new(&file), self.point()).context(name.clone())?;
+            worldkeep_backup::restore(BufReader::new(input), self.point()).context(name.clone())?;
         files::finish_reading(&file).context(name.clone())?;
         let summary = format!(
             "offset {}, {} rows, checksum {:016x}, as of {}",

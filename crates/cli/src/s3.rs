@@ -1,33 +1,34 @@
 //! Backups in S3-compatible storage. To the commands an object is a pipe, with a thread at its far end.
 
+mod retries;
+
 use std::borrow::Cow;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::{
-    Attribute, Attributes, ClientConfigKey, ClientOptions, GetOptions, HeaderMap, HeaderValue,
-    MultipartId, ObjectStore, ObjectStoreExt,
+    Attribute, Attributes, GetOptions, MultipartId, ObjectStore, ObjectStoreExt, RetryConfig,
 };
 use tokio::runtime::Runtime;
 use worldkeep_system::OwnedHandle;
 
 use crate::outcome::in_doubt;
 use crate::terminal::{error_line, progress};
+use retries::Connector;
 
 /// An object has at most 10,000 parts, which some servers want to be of one size.
 const PART_BYTES: u64 = 32 << 20;
-/// Enough for a part at 1 Mbit/s.
-const REQUEST_TIME_MAX: &str = "300s";
 /// A random value, by which an upload knows its own object.
 const MARK: Attribute = Attribute::Metadata(Cow::Borrowed("worldkeep-upload"));
 const EXISTS: &str = "it exists, and a backup is never overwritten";
+const RIGHTS: &str = "the key must be valid and have the rights s3:GetObject and s3:ListBucket, without which S3 \
+                      does not say that an object is missing; a backup also needs s3:PutObject and s3:AbortMultipartUpload";
 
 pub struct Object {
     store: AmazonS3,
@@ -44,22 +45,6 @@ pub struct Upload {
     thread: Option<JoinHandle<Result<()>>>,
 }
 
-#[derive(Debug)]
-struct OnlyIfAbsent;
-
-impl HttpConnector for OnlyIfAbsent {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let condition = (
-            reqwest::header::IF_NONE_MATCH,
-            HeaderValue::from_static("*"),
-        );
-        let options = options
-            .clone()
-            .with_default_headers(HeaderMap::from_iter([condition]));
-        ReqwestConnector::default().connect(&options)
-    }
-}
-
 impl Object {
     /// `None` unless the name is a URL such as `s3://BUCKET/KEY`.
     pub fn named(name: &Path) -> Result<Option<Self>> {
@@ -71,26 +56,29 @@ impl Object {
         };
         let (bucket, key) = (name.split_once('/').filter(is_whole))
             .context("an object is named as s3://BUCKET/KEY")?;
-        _ = (*worldkeep_auth::tls::client_provider())
-            .clone()
-            .install_default();
-        let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
-        let store = AmazonS3Builder::from_env().with_config(timeout, REQUEST_TIME_MAX);
+        let (connector, max_retries) = (Connector::default(), 0);
+        let store = AmazonS3Builder::from_env()
+            .with_bucket_name(bucket)
+            .with_retry(RetryConfig {
+                max_retries,
+                ..RetryConfig::default()
+            });
         Ok(Some(Object {
             has_access_key: store
                 .get_config_value(&AmazonS3ConfigKey::AccessKeyId)
                 .is_some(),
-            creating_store: (store.clone().with_http_connector(OnlyIfAbsent))
-                .with_bucket_name(bucket)
-                .build()?,
-            store: store.with_bucket_name(bucket).build()?,
+            creating_store: (store
+                .clone()
+                .with_http_connector(connector.only_if_absent()))
+            .build()?,
+            store: store.with_http_connector(connector).build()?,
             key: object_store::path::Path::parse(key)?,
             runtime: (tokio::runtime::Builder::new_current_thread().enable_all()).build()?,
         }))
     }
 
-    /// If the transfer breaks off, it says why, and the pipe ends early.
-    pub fn download(self) -> Result<File> {
+    /// If the transfer breaks off, it sets `failure` before the pipe ends.
+    pub fn download(self, failure: Arc<OnceLock<String>>) -> Result<File> {
         let size = self
             .size()?
             .context("the object or its bucket was not found")?;
@@ -101,7 +89,10 @@ impl Object {
                 match self.wait_for(self.store.get_range(&self.key, range)) {
                     Ok(part) if writer.write_all(&part).is_ok() => {}
                     Ok(_) => return,
-                    Err(error) => return progress(&error_line(&error)),
+                    Err(error) => {
+                        _ = failure.set(format!("the download failed: {error}"));
+                        return;
+                    }
                 }
             }
         });
@@ -129,8 +120,9 @@ impl Object {
         match self.runtime.block_on(self.store.head(&self.key)) {
             Ok(found) => Ok(Some(found.size)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) if self.has_access_key => bail!("{error}"),
+            Err(error) if self.has_access_key => Err(explain(error)),
             Err(error) => {
+                let error = explain(error);
                 bail!("AWS_ACCESS_KEY_ID is not set, so this machine's role was tried: {error}")
             }
         }
@@ -194,9 +186,17 @@ impl Object {
         }
     }
 
-    /// The library's errors already tell their causes, which would otherwise be printed twice.
     fn wait_for<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> Result<T> {
-        self.runtime.block_on(request).or_else(|it| bail!("{it}"))
+        self.runtime.block_on(request).map_err(explain)
+    }
+}
+
+/// The library's errors already tell their causes, which would otherwise be printed twice.
+fn explain(error: object_store::Error) -> anyhow::Error {
+    // For some requests the library gives the status only as text.
+    match error.to_string().contains("403 Forbidden") {
+        true => anyhow!("{error}; {RIGHTS}"),
+        false => anyhow!("{error}"),
     }
 }
 

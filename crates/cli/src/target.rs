@@ -32,7 +32,7 @@ pub struct Target {
     /// Use this token instead of signing one with the administrators' key
     #[arg(long, env = "WORLDKEEP_TOKEN", hide_env_values = true)]
     token: Option<String>,
-    /// Trust this PEM authority, or `public` for the public ones [default: the world's own]
+    /// Trust this PEM authority, or `public` for those that this machine trusts [default: the world's own]
     #[arg(long, value_name = "FILE", env = "WORLDKEEP_CA")]
     ca: Option<PathBuf>,
 }

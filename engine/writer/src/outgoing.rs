@@ -54,6 +54,8 @@ pub enum AttemptError {
     Final(String),
     /// The status and the headers of a response whose body is over the limit.
     TooLarge(Response),
+    /// The same for a body that cannot be read, with words that complete "the answer ...".
+    Unreadable(Response, String),
 }
 
 pub type AttemptResult = Result<Response, AttemptError>;

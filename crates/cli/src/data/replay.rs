@@ -32,7 +32,7 @@ pub struct Source {
 pub enum WorldReplay {
     Live(Box<Live>),
     /// With its file, whose lock shows whether it is still being written.
-    Backup(Box<Reader<BufReader<File>>>, File),
+    Backup(Box<Reader<BufReader<files::BackupInput>>>, File),
 }
 
 pub enum Replayed {
@@ -70,8 +70,8 @@ impl Source {
 impl WorldReplay {
     pub fn of_backup(path: &Path) -> Result<WorldReplay> {
         let open = || -> Result<WorldReplay, BackupError> {
-            let file = files::open_backup(path)?;
-            let reader = Reader::new(BufReader::new(file.try_clone()?))?;
+            let (input, file) = files::open_backup(path)?;
+            let reader = Reader::new(BufReader::new(input))?;
             Ok(WorldReplay::Backup(Box::new(reader), file))
         };
         open().with_context(|| format!("cannot read {}", files::input_name(path)))

@@ -38,6 +38,11 @@ fn a_renewed_certificate_is_taken_up_once_it_is_whole_and_in_date() {
     world.cluster.restart(0).unwrap();
     assert!((100.0..1000.0).contains(&years_left(&first.2)));
     let boot = first.2.status().unwrap().boot;
+    if cfg!(target_os = "linux") {
+        let mut logs = world.command(&["logs", "--node", &url, "--ca", "public"]);
+        succeeds(logs.env("SSL_CERT_FILE", &first.0));
+        fails(logs.env("SSL_CERT_FILE", &second.0), "certificate");
+    }
 
     let is_logged = |text| eventually(text, || world.cluster.log(0).find(text));
     fs::copy(&expired.0, &chain).unwrap();

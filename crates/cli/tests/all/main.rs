@@ -38,6 +38,7 @@ mod reads;
 mod replacements;
 mod request_ids;
 mod rollbacks;
+mod s3;
 mod security;
 mod sign_in;
 mod sockets;

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
+use std::process::Command;
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
@@ -9,9 +10,10 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use ring::rand::SystemRandom;
 use ring::signature::{ECDSA_P256_SHA256_FIXED_SIGNING as ES256, EcdsaKeyPair, KeyPair};
 use serde_json::{Value, json};
+use worldkeep_admin::LocalOptions;
 use worldkeep_config::Oidc;
 
-use crate::world::{World, eventually, options, refusal};
+use crate::world::{PROGRAM, World, eventually, fails, options, refusal, succeeds};
 
 struct Key {
     id: &'static str,
@@ -51,6 +53,9 @@ fn token(algorithm: &str, key: &str, claims: &Value, sign: impl Fn(&[u8]) -> Vec
     format!("{message}.{}", BASE64.encode(sign(message.as_bytes())))
 }
 
+/// Some firewalls add such headers on purpose.
+const ODD_HEADERS: &str = "Set-Cookie: a\u{1}b\r\nServed By: a\r\n";
+
 /// Serves a discovery document and a set of keys, and returns the issuer.
 fn start_provider(keys: Arc<Mutex<Value>>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -72,7 +77,7 @@ fn start_provider(keys: Arc<Mutex<Value>>) -> String {
             };
             _ = write!(
                 stream,
-                "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}",
+                "HTTP/1.1 200 OK\r\nConnection: close\r\n{ODD_HEADERS}Content-Length: {}\r\n\r\n{body}",
                 body.len()
             );
         }
@@ -288,4 +293,68 @@ fn googles_two_names_give_one_identity() {
             Some(worldkeep_auth::identity_of(GOOGLE, "ann"))
         );
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_provider_may_have_any_authority_that_the_machine_trusts() {
+    let (key, listener) = (Key::new("only"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let issuer = format!("https://{}", listener.local_addr().unwrap());
+    let own = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let tls = rustls::ServerConfig::builder_with_provider(worldkeep_auth::tls::client_provider())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(
+            vec![own.cert.der().clone()],
+            own.signing_key.serialize_der().try_into().unwrap(),
+        );
+    let (tls, body) = (
+        Arc::new(tls.unwrap()),
+        json!({ "keys": [key.published()] }).to_string(),
+    );
+    std::thread::spawn(move || {
+        for socket in listener.incoming().flatten() {
+            let session = rustls::ServerConnection::new(Arc::clone(&tls)).unwrap();
+            let mut stream = rustls::StreamOwned::new(session, socket);
+            _ = (BufReader::new(&mut stream).lines().map_while(Result::ok)).find(String::is_empty);
+            _ = write!(
+                stream,
+                "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}",
+                body.len()
+            );
+        }
+    });
+
+    let directory = tempfile::tempdir().unwrap();
+    let [trusted, wrapper] = ["trusted.pem", "wrapper"].map(|it| directory.path().join(it));
+    std::fs::write(&trusted, own.cert.pem()).unwrap();
+    // A shell writes it, since another thread's child could inherit this process's open file.
+    let script =
+        format!("#!/bin/sh\nunset SSL_CERT_DIR\nSSL_CERT_FILE={trusted:?} exec '{PROGRAM}' \"$@\"");
+    let write = r#"echo "$1" >"$0" && chmod +x "$0""#;
+    succeeds((Command::new("sh").args(["-c", write]).arg(&wrapper)).arg(script));
+    let provider = Oidc {
+        issuer: issuer.clone(),
+        audience: "game".into(),
+        other_audiences: Vec::new(),
+        jwks_url: Some(format!("{issuer}/keys")),
+    };
+    let options = LocalOptions::new(&wrapper).threads(2).voters(1);
+    let world = World::start(
+        options.configure(move |_, config| config.sign_in.oidc = vec![provider.clone()]),
+    );
+    let claims = json!({ "iss": issuer, "aud": "game", "sub": "ann", "exp": u32::MAX });
+    let game = world.connect(0, &key.sign(&claims)).unwrap();
+    assert_eq!(
+        game.client().identity(),
+        Some(worldkeep_auth::identity_of(&issuer, "ann"))
+    );
+
+    std::fs::write(&trusted, "").unwrap();
+    let file = world.cluster.node_directory(0).join("node.toml");
+    fails(
+        Command::new(&wrapper).args(["node", "--check"]).arg(file),
+        "trusts no certificate authority",
+    );
 }

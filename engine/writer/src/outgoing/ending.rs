@@ -36,6 +36,10 @@ impl AttemptEnding {
                     format!("the answer, with status {status}, is over the limit of {limit} KiB");
                 (error, repeat_after(&response, now))
             }
+            Err(AttemptError::Unreadable(response, problem)) => {
+                let error = format!("the answer, with status {}, {problem}", response.status);
+                (error, repeat_after(&response, now))
+            }
             Err(AttemptError::Passing(error)) => (error, Some(Duration::ZERO)),
             Err(AttemptError::Final(error)) => (error, None),
         };
@@ -73,8 +77,9 @@ fn repeat_after(response: &Response, now: Timestamp) -> Option<Duration> {
 
 /// A date is compared with the service's own clock, if the response shows that.
 fn retry_after(response: &Response, now: Timestamp) -> Option<Duration> {
-    if let Ok(seconds) = response.header("retry-after")?.parse() {
-        return Some(Duration::from_secs(seconds));
+    // HTTP allows only digits, but some services send `2.0`.
+    if let Ok(seconds @ 0.0..) = response.header("retry-after")?.parse::<f64>() {
+        return Some(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX));
     }
     let time_in = |header| {
         let time = httpdate::parse_http_date(response.header(header)?).ok()?;
@@ -82,4 +87,43 @@ fn retry_after(response: &Response, now: Timestamp) -> Option<Duration> {
     };
     let now = time_in("date").unwrap_or(now.since(Timestamp(0)));
     time_in("retry-after")?.checked_sub(now)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn head(status: u16, wait: &str) -> Response {
+        Response {
+            status,
+            headers: vec![("retry-after".into(), wait.into())],
+            body: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn a_wait_may_be_any_number_of_seconds() {
+        for (text, expected) in [
+            ("5", Duration::from_secs(5)),
+            ("5.0", Duration::from_secs(5)),
+            ("2.5", Duration::from_millis(2500)),
+            ("99999999999999999999999", Duration::MAX),
+            ("-1", Duration::ZERO),
+            ("-0", Duration::ZERO),
+            ("NaN", Duration::ZERO),
+        ] {
+            let ending = AttemptEnding::of(Ok(head(429, text)), Timestamp(0));
+            assert_eq!(ending.repeat_after, Some(expected), "{text}");
+        }
+    }
+
+    #[test]
+    fn an_unreadable_answer_is_repeated_only_if_its_status_asks_for_that() {
+        for (status, may_pass) in [(200, false), (404, false), (503, true)] {
+            let error = AttemptError::Unreadable(head(status, "1"), "is odd".into());
+            let ending = AttemptEnding::of(Err(error), Timestamp(0));
+            assert_eq!(ending.may_pass(), may_pass);
+            assert!(ending.error.unwrap().contains(&status.to_string()));
+        }
+    }
 }

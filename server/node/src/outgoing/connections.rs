@@ -17,10 +17,9 @@ use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::{Request, Response, Uri};
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::client::legacy::{self, Client};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
@@ -28,18 +27,18 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, Service, service_fn};
 use url::Url;
+use worldkeep_auth::web::{self, RESPONSE_HEADERS_MAX};
 use worldkeep_logic::outgoing::RESPONSE_BYTES_MAX;
-use worldkeep_writer::{Attempt, HOST_ATTEMPTS_MAX};
+use worldkeep_writer::{Attempt, AttemptError, HOST_ATTEMPTS_MAX};
 
 use super::counted_stream::CountedStream;
+use super::failures;
 
 /// So many addresses are tried at once, each with a head start on the next.
 const RACING_ADDRESSES: usize = 2;
 const HEAD_START: Duration = Duration::from_millis(250);
 /// Those that race, and a kept one.
 pub(super) const ATTEMPT_SOCKETS_MAX: usize = RACING_ADDRESSES + 1;
-/// The library's map of headers panics past 32,768 slots, and colliding names can take eight each.
-const RESPONSE_HEADERS_MAX: usize = 4096;
 
 type Stream = MaybeHttpsStream<TokioIo<TcpStream>>;
 type Addresses = Result<Vec<SocketAddr>, String>;
@@ -61,16 +60,60 @@ struct Owner {
 type Sender = Client<BoxCloneSyncService<Uri, CountedStream<Stream>, BoxError>, Full<Bytes>>;
 
 pub(super) struct Connections {
+    any_version: Pools,
+    only_http1: Pools,
+    /// Whether HTTP/1.1 has worked ever since this host sent something over HTTP/2 that could not be read.
+    avoids_http2: AtomicBool,
+}
+
+impl Connections {
+    pub fn new(url: &Url, ca: Option<&Path>, resolver: Resolver) -> Result<Self, String> {
+        let tls = tls_for(url, ca)?;
+        let sockets = Arc::new(Semaphore::new(HOST_ATTEMPTS_MAX * ATTEMPT_SOCKETS_MAX));
+        let offering = |versions: &[&str]| {
+            let mut tls = tls.clone();
+            tls.alpn_protocols = versions.iter().map(|&it| it.into()).collect();
+            Pools::new(Arc::new(tls), Arc::clone(&sockets), resolver.clone())
+        };
+        Ok(Connections {
+            any_version: offering(&["h2", "http/1.1"]),
+            only_http1: offering(&["http/1.1"]),
+            avoids_http2: AtomicBool::new(false),
+        })
+    }
+
+    /// The library for HTTP/2 cannot skip a malformed header, and drops the whole connection with all
+    /// its answers. They can then only be had by asking again over HTTP/1.1.
+    pub async fn send(
+        &self,
+        message: Request<Full<Bytes>>,
+        attempt: &Attempt,
+    ) -> Result<Response<Incoming>, AttemptError> {
+        let mut first_error = None;
+        if !self.avoids_http2.load(Relaxed) {
+            match self.any_version.send(message.clone(), attempt).await {
+                Err(error) if failures::malformed_http2(&error).is_some() => {
+                    first_error = Some(error)
+                }
+                answer => return answer.map_err(|it| failures::of_head(&it)),
+            }
+        }
+        let answer = self.only_http1.send(message, attempt).await;
+        self.avoids_http2.store(answer.is_ok(), Relaxed);
+        answer.map_err(|it| failures::of_head(&first_error.unwrap_or(it)))
+    }
+}
+
+/// The connections that offer the same versions of HTTP.
+struct Pools {
     kept: Sender,
     /// For a retry that has another address to try. A kept connection may lead to the one that failed.
     fresh: Sender,
     has_several_addresses: Arc<AtomicBool>,
 }
 
-impl Connections {
-    pub fn new(url: &Url, ca: Option<&Path>, resolver: Resolver) -> Result<Self, String> {
-        let tls = Arc::new(tls_for(url, ca)?);
-        let sockets = Arc::new(Semaphore::new(HOST_ATTEMPTS_MAX * ATTEMPT_SOCKETS_MAX));
+impl Pools {
+    fn new(tls: Arc<ClientConfig>, sockets: Arc<Semaphore>, resolver: Resolver) -> Self {
         let has_several_addresses = Arc::clone(&resolver.has_several_addresses);
         let connector = service_fn(move |uri| {
             let sockets = Arc::clone(&sockets);
@@ -101,21 +144,22 @@ impl Connections {
             .http1_max_headers(RESPONSE_HEADERS_MAX)
             .http1_allow_obsolete_multiline_headers_in_responses(true)
             .http1_allow_spaces_after_header_name_in_responses(true)
+            .http1_ignore_invalid_headers_in_responses(true)
             .http2_max_header_list_size(RESPONSE_BYTES_MAX as u32)
             // All attempts share such a connection, and it outlasts their timeouts.
             .http2_keep_alive_interval(Duration::from_secs(15));
-        Ok(Connections {
+        Pools {
             kept: builder.build(connector.clone()),
             fresh: builder.pool_max_idle_per_host(0).build(connector),
             has_several_addresses,
-        })
+        }
     }
 
-    pub async fn send(
+    async fn send(
         &self,
         message: Request<Full<Bytes>>,
         attempt: &Attempt,
-    ) -> Result<Response<Incoming>, legacy::Error> {
+    ) -> Result<Response<Incoming>, hyper_util::client::legacy::Error> {
         let (waiting, _waits) = watch::channel(());
         let owner = Owner {
             timeout: attempt.request.timeout,
@@ -220,10 +264,6 @@ impl Resolver {
 }
 
 fn tls_for(url: &Url, ca: Option<&Path>) -> Result<ClientConfig, String> {
-    let builder = ClientConfig::builder_with_provider(worldkeep_auth::tls::client_provider());
-    let builder = builder
-        .with_safe_default_protocol_versions()
-        .expect("ring has them");
     let mut roots = RootCertStore::empty();
     if let Some(path) = ca {
         let pem = std::fs::read(path).map_err(|it| format!("{}: {it}", path.display()))?;
@@ -233,13 +273,5 @@ fn tls_for(url: &Url, ca: Option<&Path>) -> Result<ClientConfig, String> {
         }
     }
     // For plain HTTP the machine need not have any authorities' certificates.
-    let builder = match ca.is_some() || url.scheme() == "http" {
-        true => builder.with_root_certificates(roots),
-        false => builder
-            .with_platform_verifier()
-            .map_err(|it| it.to_string())?,
-    };
-    let mut tls = builder.with_no_client_auth();
-    tls.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(tls)
+    web::tls((ca.is_some() || url.scheme() == "http").then_some(roots)).map_err(|it| it.to_string())
 }

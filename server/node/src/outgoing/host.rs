@@ -1,20 +1,23 @@
 //! One attempt at a request, with its redirects. It only reports what happened: the writer decides
 //! whether there is another.
 
-use std::error::Error;
-
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::Method;
 use hyper::body::Incoming;
-use hyper::header::{ACCEPT, CONTENT_LENGTH, HeaderValue, LOCATION, USER_AGENT};
+use hyper::header::{
+    ACCEPT, ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, HeaderValue, LOCATION,
+    TRANSFER_ENCODING, USER_AGENT,
+};
 use tokio::sync::Mutex;
 use url::Url;
+use worldkeep_auth::web;
 use worldkeep_config::OutgoingHost;
 use worldkeep_logic::outgoing::{Filled, RESPONSE_BYTES_MAX, Response};
 use worldkeep_writer::{Attempt, AttemptError, AttemptResult};
 
 use super::connections::{Connections, Resolver};
+use super::failures::{self, in_words};
 use super::secrets::Secrets;
 
 const REDIRECTS_MAX: usize = 5;
@@ -75,11 +78,7 @@ impl Host {
         loop {
             let message =
                 message(&method, &url, &filled).map_err(|it| AttemptError::Final(in_words(&it)))?;
-            let answer = self
-                .connections
-                .send(message, attempt)
-                .await
-                .map_err(failure)?;
+            let answer = self.connections.send(message, attempt).await?;
             match redirect_of(&answer, &method).and_then(|it| url.join(it).ok()) {
                 Some(next) if self.has(&next) && redirects < REDIRECTS_MAX => url = next,
                 _ => return read(answer).await,
@@ -107,8 +106,11 @@ fn message(
         builder = builder.header(CONTENT_LENGTH, filled.body.len());
     }
     let mut message = builder.body(filled.body.clone().into())?;
-    let agent = concat!("worldkeep/", env!("CARGO_PKG_VERSION"));
-    for (name, value) in [(ACCEPT, "*/*"), (USER_AGENT, agent)] {
+    for (name, value) in [
+        (ACCEPT, "*/*"),
+        (ACCEPT_ENCODING, "identity"),
+        (USER_AGENT, web::USER_AGENT),
+    ] {
         (message.headers_mut().entry(name)).or_insert(HeaderValue::from_static(value));
     }
     Ok(message)
@@ -128,20 +130,31 @@ fn redirect_of<'a>(answer: &'a hyper::Response<Incoming>, method: &Method) -> Op
 }
 
 async fn read(answer: hyper::Response<Incoming>) -> AttemptResult {
-    let (head, mut frames) = answer.into_parts();
-    let headers = (head.headers.iter()).map(|(name, value)| (name.to_string(), text_of(value)));
-    let head = Response {
-        status: head.status.as_u16(),
+    let (parts, mut frames) = answer.into_parts();
+    let headers = (parts.headers.iter()).map(|(name, value)| (name.to_string(), text_of(value)));
+    let mut head = Response {
+        status: parts.status.as_u16(),
         headers: headers.collect(),
         body: Vec::new(),
     };
     let mut body = Vec::new();
     while let Some(frame) = frames.frame().await {
-        let chunk = frame.map_err(failure)?.into_data().unwrap_or_default();
+        let frame = frame.map_err(|it| failures::of_body(&it, &head))?;
+        let chunk = frame.into_data().unwrap_or_default();
         if body.len() + chunk.len() > RESPONSE_BYTES_MAX {
             return Err(AttemptError::TooLarge(head));
         }
         body.extend_from_slice(&chunk);
+    }
+    // Secrets can be found only in the plain body.
+    match web::decompress(&parts.headers, &body, RESPONSE_BYTES_MAX) {
+        Ok(None) => {}
+        Ok(Some(plain)) => {
+            let outdated = [CONTENT_ENCODING, CONTENT_LENGTH, TRANSFER_ENCODING];
+            (head.headers).retain(|(name, _)| outdated.iter().all(|it| it != name.as_str()));
+            body = plain;
+        }
+        Err(problem) => return Err(AttemptError::Unreadable(head, problem)),
     }
     Ok(Response { body, ..head })
 }
@@ -150,23 +163,4 @@ async fn read(answer: hyper::Response<Incoming>) -> AttemptResult {
 fn text_of(value: &HeaderValue) -> String {
     let latin = |_| value.as_bytes().iter().copied().map(char::from).collect();
     String::from_utf8(value.as_bytes().into()).unwrap_or_else(latin)
-}
-
-fn failure(error: impl Error + 'static) -> AttemptError {
-    let mut causes = causes(&error).filter_map(|it| it.downcast_ref::<hyper::Error>());
-    match causes.any(hyper::Error::is_parse_too_large) {
-        true => AttemptError::Final("the answer's headers are too many or too long".into()),
-        false => AttemptError::Passing(in_words(&error)),
-    }
-}
-
-fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
-    std::iter::successors(Some(error), |&cause| cause.source())
-}
-
-fn in_words(error: &(dyn Error + 'static)) -> String {
-    format!(
-        "error sending request: {}",
-        causes(error).last().unwrap_or(error)
-    )
 }

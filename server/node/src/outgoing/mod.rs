@@ -5,7 +5,9 @@
 mod connections;
 mod counted_stream;
 mod escapes;
+mod failures;
 mod host;
+mod secret_parts;
 mod secrets;
 #[cfg(test)]
 mod tests;

@@ -1,5 +1,7 @@
 //! The real sender, against services that the tests script.
 
+mod odd_answers;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;

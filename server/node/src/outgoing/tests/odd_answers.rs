@@ -1,0 +1,251 @@
+//! An answer that arrives is read, or reported as unreadable. It never counts as a failed connection.
+
+use std::io::Read;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use flate2::Compression;
+use flate2::read::{DeflateEncoder, GzEncoder, ZlibEncoder};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use worldkeep_config::SecretSource;
+use worldkeep_logic::outgoing::RESPONSE_BYTES_MAX;
+
+use super::*;
+
+const KEY: &str = "correcthorsebattery";
+const QUOTING: &[u8] = b"paid with correcthorsebattery";
+
+fn with_body(headers: &str, body: &[u8]) -> Vec<u8> {
+    let head = format!(
+        "HTTP/1.1 200 X\r\n{headers}\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    [head.as_bytes(), body].concat()
+}
+
+/// Returns the request's head.
+async fn answer_once(stream: impl AsyncRead + AsyncWrite + Unpin, answer: &[u8]) -> String {
+    let (mut stream, mut head) = (BufReader::new(stream), String::new());
+    while stream.read_line(&mut head).await.unwrap() > 2 {}
+    _ = stream.write_all(answer).await;
+    _ = stream.shutdown().await;
+    head
+}
+
+async fn result_of(answer: &[u8]) -> AttemptResult {
+    let ((listener, address), key) = (listen(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&key, KEY).unwrap();
+    let settings = OutgoingHost {
+        host: format!("http://{address}"),
+        secrets: [("KEY".into(), SecretSource::File(key.path().into()))].into(),
+        ..OutgoingHost::default()
+    };
+    let host = Host::new(&settings, Resolver::new(move |_| Ok(vec![address]))).unwrap();
+    let serving = async { answer_once(listener.accept().await.unwrap().0, answer).await };
+    let (request, result) = tokio::join!(serving, ask(&host, "POST", "", 0));
+    assert!(request.contains("accept-encoding: identity\r\n"));
+    result
+}
+
+fn all_of(mut encoder: impl Read) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encoder.read_to_end(&mut bytes).unwrap();
+    bytes
+}
+
+fn gzip(plain: &[u8]) -> Vec<u8> {
+    all_of(GzEncoder::new(plain, Compression::fast()))
+}
+
+#[tokio::test]
+async fn no_byte_in_a_header_makes_an_answer_count_as_none() {
+    for byte in '\0'..='\u{80}' {
+        for header in [format!("a{byte}b: c"), format!("set-cookie: a{byte}b")] {
+            match result_of(&with_body(&header, b"paid")).await {
+                Ok(response) => assert_eq!(response.body, b"paid"),
+                Err(AttemptError::Final(_)) if matches!(byte, '\0' | '\r') => {}
+                Err(error) => panic!("{header:?}: {error:?}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_malformed_answer_is_not_repeated_but_one_that_breaks_off_is() {
+    for answer in [
+        &b"HTTP/1.1 2OO X\r\n\r\n"[..],
+        b"paid\r\n",
+        &with_body("content-length: 9", b"paid"),
+    ] {
+        let result = result_of(answer).await;
+        assert!(matches!(result, Err(AttemptError::Final(_))), "{result:?}");
+    }
+    let chunked = "HTTP/1.1 200 X\r\ntransfer-encoding: chunked\r\n\r\n4\r\npaid\r\n0\r\n\r\n";
+    for size in ["x", "3", "fffffffffffffffff"] {
+        let result = result_of(chunked.replace('4', size).as_bytes()).await;
+        assert!(
+            matches!(result, Err(AttemptError::Unreadable(..))),
+            "{result:?}"
+        );
+    }
+    for whole in [chunked.as_bytes(), &with_body("a: b", b"paid")] {
+        for length in 0..whole.len() {
+            let result = result_of(&whole[..length]).await;
+            assert!(
+                matches!(result, Err(AttemptError::Passing(_))),
+                "{result:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_compressed_answer_is_decoded_and_loses_its_secret() {
+    let (level, packed) = (Compression::fast(), gzip(QUOTING));
+    let mut answers = Vec::from(
+        [
+            ("gzip", packed.clone()),
+            ("identity, X-Gzip", packed.clone()),
+            (
+                "gzip",
+                [gzip(&QUOTING[..15]), gzip(&QUOTING[15..])].concat(),
+            ),
+            ("deflate", all_of(ZlibEncoder::new(QUOTING, level))),
+            ("deflate", all_of(DeflateEncoder::new(QUOTING, level))),
+            ("UTF-8", QUOTING.into()),
+        ]
+        .map(|(coding, body)| with_body(&format!("content-encoding: {coding}"), &body)),
+    );
+    answers.push(
+        [
+            &b"HTTP/1.1 200 X\r\ntransfer-encoding: gzip\r\n\r\n"[..],
+            &packed,
+        ]
+        .concat(),
+    );
+    for answer in answers {
+        let response = result_of(&answer).await.unwrap();
+        assert_eq!(response.body, b"paid with ~KEY~");
+        assert!(matches!(
+            response.header("content-encoding"),
+            None | Some("UTF-8")
+        ));
+    }
+    result_of(&with_body("content-encoding: br", b""))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn an_answer_that_cannot_be_decoded_gives_only_its_head() {
+    let packed = gzip(QUOTING);
+    let mut answers = vec![
+        ("br", packed.clone()),
+        ("zstd", packed.clone()),
+        ("gzip, gzip", gzip(&packed)),
+        ("gzip", QUOTING.into()),
+        ("gzip", gzip(&vec![0; RESPONSE_BYTES_MAX + 1])),
+    ];
+    let zlib = all_of(ZlibEncoder::new(QUOTING, Compression::fast()));
+    for (coding, whole) in [
+        ("gzip", &packed[..]),
+        ("deflate", &zlib),
+        ("deflate", &zlib[2..zlib.len() - 4]),
+    ] {
+        answers.extend((1..whole.len()).map(|length| (coding, whole[..length].into())));
+    }
+    for (coding, body) in answers {
+        let result = result_of(&with_body(&format!("content-encoding: {coding}"), &body)).await;
+        let Err(AttemptError::Unreadable(head, _)) = result else {
+            panic!("{coding} {body:?}: {result:?}");
+        };
+        assert_eq!((head.status, head.body), (200, Vec::new()));
+    }
+}
+
+/// Answers the first request with status 200 and this header. No library would send it.
+async fn answer_over_http2(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    (name, value): (&str, &str),
+) {
+    const HEADERS: u8 = 1;
+    const EMPTY_SETTINGS: [u8; 9] = [0, 0, 0, 4, 0, 0, 0, 0, 0];
+    let (mut preface, mut frame) = ([0; 24], [0; 9]);
+    stream.read_exact(&mut preface).await.unwrap();
+    stream.write_all(&EMPTY_SETTINGS).await.unwrap();
+    while frame[3] != HEADERS {
+        stream.read_exact(&mut frame).await.unwrap();
+        let length = u16::from_be_bytes([frame[1], frame[2]]);
+        stream
+            .read_exact(&mut vec![0; length.into()])
+            .await
+            .unwrap();
+    }
+    let block = [
+        &[0x88, 0, name.len() as u8],
+        name.as_bytes(),
+        &[value.len() as u8],
+        value.as_bytes(),
+    ]
+    .concat();
+    frame[..5].copy_from_slice(&[0, 0, block.len() as u8, HEADERS, 5]);
+    stream
+        .write_all(&[&frame[..], &block].concat())
+        .await
+        .unwrap();
+    _ = stream.read_to_end(&mut Vec::new()).await;
+}
+
+#[tokio::test]
+async fn a_host_whose_http2_cannot_be_read_is_asked_over_http1() {
+    let certified = rcgen::generate_simple_self_signed(["store.test".to_owned()]).unwrap();
+    let ca = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&ca, certified.cert.pem()).unwrap();
+    let mut tls = ServerConfig::builder_with_provider(worldkeep_auth::tls::client_provider())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(
+            vec![certified.cert.der().clone()],
+            certified.signing_key.serialize_der().try_into().unwrap(),
+        )
+        .unwrap();
+    tls.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    let acceptor = TlsAcceptor::from(Arc::new(tls));
+    for header in [
+        ("set-cookie", "a\u{1}b"),
+        ("served by", "a"),
+        ("Upper", "a"),
+        ("connection", "close"),
+    ] {
+        let ((listener, address), acceptor) = (listen(), acceptor.clone());
+        let over_http2 = Arc::new(AtomicUsize::new(0));
+        let count = Arc::clone(&over_http2);
+        tokio::spawn(async move {
+            loop {
+                let stream = acceptor
+                    .accept(listener.accept().await.unwrap().0)
+                    .await
+                    .unwrap();
+                if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
+                    count.fetch_add(1, Relaxed);
+                    tokio::spawn(answer_over_http2(stream, header));
+                } else {
+                    let headers = format!("connection: close\r\n{}: {}", header.0, header.1);
+                    answer_once(stream, &with_body(&headers, b"paid")).await;
+                }
+            }
+        });
+        let settings = OutgoingHost {
+            host: "https://store.test".into(),
+            ca: Some(ca.path().into()),
+            ..OutgoingHost::default()
+        };
+        let host = Host::new(&settings, Resolver::new(move |_| Ok(vec![address]))).unwrap();
+        for _ in 0..3 {
+            assert_eq!(ask(&host, "POST", "", 0).await.unwrap().body, b"paid");
+        }
+        assert_eq!(over_http2.load(Relaxed), 1, "{header:?}");
+    }
+}
