@@ -18,3 +18,6 @@ cases. Both failed before the fix.
 are unknown still passes for a row of texts, since real rows look like that.
 The second fix refused a fresh export that had `7,chest,key` under `id,chest,key`, as the next model found. So after a first header with a byte order mark,
 which every export has, a line without one must name columns in all of its cells.
+
+**What cannot be mended.** The lines `word,text`, `a,b`, `meaning,word` and `d,c` are two joined files, and byte for byte also a sound file of three rows. Refusing every line
+in which one cell names a column would refuse a dictionary that has the word "word", and would still pass a header with no known name. `a_line_of_which_only_half_names_columns_is_a_row` holds that choice.

@@ -8,7 +8,7 @@ use worldkeep_schema::{Field, Type};
 use super::{spreadsheet_text, times};
 
 /// From here on, a float stands for several whole numbers.
-const INEXACT_FLOATS: f64 = (1u64 << 53) as f64;
+const INEXACT_FLOATS: u128 = 1 << 53;
 
 #[derive(Clone, Copy, Default)]
 pub struct Spelling<'a> {
@@ -75,7 +75,7 @@ impl Spelling<'_> {
                 })
             }
             (Type::Timestamp, Json::String(text))
-                if text.parse::<i128>().is_err() && whole_number(text)?.is_none() =>
+                if text.parse::<i128>().is_err() && self.whole_number(text)?.is_none() =>
             {
                 *text = times::time(text, self.time_zone)?.to_string();
                 Ok(())
@@ -105,15 +105,39 @@ impl Spelling<'_> {
                 let thousands_mark = if self.has_decimal_comma { '.' } else { ',' };
                 match times::duration(text, thousands_mark)? {
                     Some(microseconds) => Some(microseconds.to_string().into()),
-                    None => whole_number(text)?,
+                    None => self.whole_number(text)?,
                 }
             }
-            (_, Json::String(text)) => whole_number(text)?,
+            (_, Json::String(text)) => self.whole_number(text)?,
             (_, Json::Number(number)) if number.is_f64() => (number.as_f64())
-                .filter(|float| float.fract() == 0.0 && float.abs() < INEXACT_FLOATS)
+                .filter(|float| float.fract() == 0.0 && float.abs() < INEXACT_FLOATS as f64)
                 .map(|float| (float as i64).into()),
             _ => None,
         })
+    }
+
+    /// The digits of a number such as `7.0`. One with an exponent is not taken, since a spreadsheet
+    /// writes that after it has dropped digits.
+    fn whole_number(&self, text: &str) -> Result<Option<Json>> {
+        let Some((whole, rest)) = text.split_once(['.', ',']) else {
+            return Ok(None);
+        };
+        let Ok(number) = whole.parse::<i128>() else {
+            return Ok(None);
+        };
+        let is_whole = rest.bytes().all(|it| it == b'0');
+        // Some languages part digits in groups of four.
+        let may_be_a_group =
+            text.contains(',') && !self.has_decimal_comma && is_whole && rest.len() >= 3;
+        ensure!(
+            !may_be_a_group && !may_count_thousands(&text.replace(',', ".")),
+            "the mark in {text} may part thousands or decimals; write the number without it"
+        );
+        ensure!(
+            !is_whole || number.unsigned_abs() < INEXACT_FLOATS,
+            "{text} is written as a float, which may have rounded so long a number; export it again as a whole number"
+        );
+        Ok(is_whole.then(|| whole.into()))
     }
 }
 
@@ -143,19 +167,6 @@ fn truth_of(word: &str) -> Option<bool> {
         (false, false) => spreadsheet_text::truth_of(word),
         (is_true, _) => Some(is_true),
     }
-}
-
-/// The digits of a number such as `7.0`. One with an exponent is not taken, since a spreadsheet
-/// writes that after it has dropped digits.
-fn whole_number(text: &str) -> Result<Option<Json>> {
-    ensure!(
-        !may_count_thousands(&text.replace(',', ".")),
-        "the mark in {text} may part thousands or decimals; write the number without it"
-    );
-    let parts = text.split_once(['.', ',']);
-    let whole = parts
-        .filter(|(whole, rest)| whole.parse::<i128>().is_ok() && rest.bytes().all(|it| it == b'0'));
-    Ok(whole.map(|(whole, _)| whole.into()))
 }
 
 pub fn may_count_thousands(number: &str) -> bool {

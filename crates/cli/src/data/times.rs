@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::temporal::Pieces;
-use jiff::tz::{AmbiguousOffset, TimeZone};
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use jiff::{SignedDuration, Span, SpanRelativeTo};
 
 use super::spelling::may_count_thousands;
@@ -28,7 +28,10 @@ pub fn time(text: &str, zone: Option<&TimeZone>) -> Result<i128> {
     })?;
     let local = (pieces.date()).to_datetime(pieces.time().unwrap_or(Time::midnight()));
     let offset = match pieces.to_numeric_offset() {
-        Some(offset) => offset,
+        Some(offset) if is_possible(offset, local.year()) => offset,
+        Some(offset) => anyhow::bail!(
+            "no time zone has the offset {offset} that {text} ends with; write one time, such as 2027-01-31T18:00:00Z"
+        ),
         None => {
             let own_zone = pieces.to_time_zone()?;
             let zone = own_zone.as_ref().or(zone).with_context(|| {
@@ -41,6 +44,17 @@ pub fn time(text: &str, zone: Option<&TimeZone>) -> Result<i128> {
         }
     };
     Ok((local.duration_since(EPOCH) - SignedDuration::from(offset)).as_micros())
+}
+
+/// Whether any zone could have it. The odd offsets of local mean time, which databases write for old
+/// dates, had all ended by 1980.
+fn is_possible(offset: Offset, year: i16) -> bool {
+    const HOUR: i32 = 3600;
+    let seconds = offset.seconds();
+    match year {
+        ..1980 => seconds.abs() < 16 * HOUR,
+        _ => (-12 * HOUR..=14 * HOUR).contains(&seconds) && seconds % (HOUR / 4) == 0,
+    }
 }
 
 /// In microseconds. `None` if the text is no duration with units. A day has 24 hours, as in PostgreSQL.
@@ -61,4 +75,26 @@ pub fn duration(text: &str, thousands_mark: char) -> Result<Option<i128>> {
         "the mark in {text} may part thousands or decimals; write the number without it"
     );
     Ok(Some(duration.as_micros()))
+}
+
+#[cfg(test)]
+mod tests {
+    use jiff::tz::TimeZoneDatabase;
+
+    use super::*;
+
+    #[test]
+    fn zones_are_bundled_and_every_offset_that_one_has_had_is_taken() {
+        let zones = TimeZoneDatabase::bundled();
+        assert!(zones.available().count() > 400);
+        for name in zones.available() {
+            let zone = zones.get(name.as_str()).unwrap();
+            for change in zone.following(jiff::Timestamp::MIN).take(300) {
+                for at in [-1, 0].map(|it| change.timestamp() + SignedDuration::from_secs(it)) {
+                    let text = format!("{}{}", zone.to_datetime(at), zone.to_offset(at));
+                    assert_eq!(time(&text, None).unwrap(), i128::from(at.as_microsecond()));
+                }
+            }
+        }
+    }
 }

@@ -96,9 +96,10 @@ fn values_are_read_as_other_programs_spell_them() {
         (Type::Bool, "No", json!(false)),
         (
             Type::U64,
-            "18446744073709551615.0",
+            "18446744073709551615",
             json!(u64::MAX.to_string()),
         ),
+        (Type::U64, "9007199254740991.0", json!((1_u64 << 53) - 1)),
         (Type::I8, "-7.00", json!(-7)),
         (Type::Bytes, "\\x00ff", json!("00ff")),
         (Type::String, "Ann ", json!("Ann ")),
@@ -127,6 +128,23 @@ fn a_doubtful_value_is_named_and_an_option_settles_it() {
         (optional(Type::String), "\\N", "may be None"),
         (Type::U32, "1.000", "thousands"),
         (Type::U32, "\"1,000\"", "thousands"),
+        (Type::U32, "\"1,0000\"", "thousands"),
+        (Type::U32, "\"1000,000\"", "thousands"),
+        (Type::U64, "76561198000000128.0", "rounded"),
+        (Type::I64, "-9007199254740992.00", "rounded"),
+        (Type::Duration, "9007199254740992.0", "rounded"),
+        (Type::Timestamp, "9007199254740992.0", "rounded"),
+        (
+            Type::Timestamp,
+            "2027-01-31 18:00-20:00",
+            "no time zone has",
+        ),
+        (Type::Timestamp, "2027-01-31 18-15", "no time zone has"),
+        (
+            Type::Timestamp,
+            "2027-01-31 09:00-09:20",
+            "no time zone has",
+        ),
         (Type::U32, "1.5", "expected u32"),
         (Type::String, "NULL", "--origin database"),
         (Type::Duration, "\"1,500 ms\"", "thousands"),
@@ -446,13 +464,13 @@ fn texts_that_resemble_stray_lines_can_be_imported() {
     }
 }
 
+/// A joined file's header could have the very same bytes.
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_joined_header_with_other_names_is_no_row() {
+fn a_line_of_which_only_half_names_columns_is_a_row() {
     let rows = count_texts(
         &["word", "text"],
         "word,text\na,b\nmeaning,word\nd,c\n",
         None,
     );
-    assert_ne!(rows, Ok(3), "known issue");
+    assert_eq!(rows, Ok(3));
 }
