@@ -1,13 +1,10 @@
 //! Worldkeep's client as a Bevy resource. `docs/reference/bevy.md` is the manual.
 
-mod readers;
-
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bevy_app::{App, First, Last, Plugin, PreUpdate};
-use bevy_ecs::prelude::{Message, Mut, Resource, Schedules, World};
-use readers::WatchedSchedules;
+use bevy_ecs::prelude::{Message, Mut, Resource, World};
 pub use worldkeep_client as client;
 use worldkeep_client::schema::Row;
 use worldkeep_client::{
@@ -56,7 +53,7 @@ pub struct RowChanged<R: Send + Sync + 'static>(pub Change<R>);
 #[derive(Message)]
 pub struct Emitted<R: Send + Sync + 'static>(pub R);
 
-/// Comes once for each call, in their order. The call stays in saves until a system has read this.
+/// Comes once for each call, in their order. The call stays in saves until a system [takes](QueuedOutcome::take) it.
 #[derive(Message)]
 pub struct CallFinished(pub QueuedOutcome);
 
@@ -152,15 +149,9 @@ impl Plugin for WorldkeepPlugin {
     fn build(&self, app: &mut App) {
         self.tables.iter().for_each(|table| (table.register)(app));
         let (polling, sending) = (self.clone(), self.clone());
-        let mut schedules = WatchedSchedules::default();
-        // These two are built before the first poll. The others may not exist yet.
-        app.edit_schedule(First, |it| schedules.watch(it))
-            .edit_schedule(PreUpdate, |it| schedules.watch(it));
         app.add_message::<CallFinished>()
             .add_message::<Notice>()
             .add_systems(PreUpdate, move |world: &mut World| {
-                (world.resource_mut::<Schedules>().iter_mut())
-                    .for_each(|(_, it)| schedules.watch(it));
                 polling.drive(world, Some(polling.budget))
             })
             .add_systems(Last, move |world: &mut World| sending.drive(world, None));

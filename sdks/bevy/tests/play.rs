@@ -6,11 +6,11 @@ mod bindings;
 
 use std::time::{Duration, Instant};
 
-use bevy_app::{App, PostUpdate, Startup, Update};
+use bevy_app::{App, Startup, Update};
 use bevy_ecs::prelude::*;
 use bindings::{Account, Open, Receipt, Transfer};
 use worldkeep_admin::{LocalCluster, LocalOptions};
-use worldkeep_bevy::client::{Config, Connection};
+use worldkeep_bevy::client::{Client, Config, Connection, Event, Saved};
 use worldkeep_bevy::{CallFinished, Emitted, RowChanged, Worldkeep, WorldkeepPlugin};
 
 #[derive(Default, Resource)]
@@ -55,7 +55,10 @@ fn watch(
 ) {
     seen.changes += changes.read().count();
     seen.receipts += receipts.read().count();
-    seen.commits += calls.read().filter_map(|call| call.0.offset()).count();
+    seen.commits += calls
+        .read()
+        .filter_map(|call| call.0.peek().offset())
+        .count();
 }
 
 fn start_world() -> LocalCluster {
@@ -106,92 +109,104 @@ fn systems_see_rows_events_and_outcomes() {
     );
 }
 
-/// The labels in each save.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// What a game knows of its purchases, by their labels.
 #[derive(Default, Resource)]
-struct Saves(Vec<Vec<u64>>);
+struct Purchases {
+    /// Lost in a crash.
+    taken: Vec<u64>,
+    /// These two are stored together.
+    recorded: Vec<u64>,
+    saved: Option<Saved>,
+}
 
-impl Saves {
-    fn make(&mut self, keep: &Worldkeep) {
-        let saved = keep.lock().client().save().unwrap().requests;
-        self.0.push(saved.iter().map(|it| it.label).collect());
+/// It stops at the first outcome, and nothing tells the plugin where a run condition ends.
+fn has_bought(mut calls: MessageReader<CallFinished>) -> bool {
+    calls.read().any(|it| it.0.peek().label > 0)
+}
+
+fn take<const LABEL: u64>(mut calls: MessageReader<CallFinished>, mut game: ResMut<Purchases>) {
+    let call = calls.read().find(|it| it.0.peek().label == LABEL).unwrap();
+    if !game.taken.contains(&LABEL) && !game.recorded.contains(&LABEL) {
+        game.taken.push(call.0.take().label);
     }
 }
 
-fn read<const COUNT: usize>(mut calls: MessageReader<CallFinished>) {
-    let labels = calls.read().take(COUNT).map(|call| call.0.label);
-    assert!(labels.eq(1..=COUNT as u64));
+fn save(mut keep: ResMut<Worldkeep>, game: ResMut<Purchases>) {
+    let game = game.into_inner();
+    game.recorded.append(&mut game.taken);
+    game.saved = keep.client().save();
 }
 
-fn save(keep: Res<Worldkeep>, mut saves: ResMut<Saves>) {
-    saves.make(&keep);
-}
-
-fn save_exclusively(world: &mut World) {
-    world.run_system_cached(save).unwrap();
-}
-
-fn save_each(
-    mut calls: MessageReader<CallFinished>,
-    keep: Res<Worldkeep>,
-    mut saves: ResMut<Saves>,
-) {
-    for CallFinished(call) in calls.read() {
-        assert!(call.outcome.is_some());
-        saves.make(&keep);
+/// The manual has a game store what it has taken before it acknowledges.
+fn acknowledge(mut keep: ResMut<Worldkeep>, game: Res<Purchases>) {
+    if game.taken.is_empty() {
+        keep.client().acknowledge();
     }
 }
 
-/// The saves of a frame in which three purchases finish. All systems run on this thread.
-fn saves_of(cluster: &LocalCluster, add_systems: fn(&mut App) -> &mut App) -> Vec<Vec<u64>> {
-    let mut config = Config::new(cluster.urls()).token(cluster.player_token("ann"));
-    config.manual_acknowledge = true;
-    let patience = Duration::from_secs(120);
-    let mut connection = Connection::connect_with(config, Default::default(), patience).unwrap();
-    for label in 1..=3 {
-        let (id, gold, zone) = (1, 100, 1);
-        let client = connection.client_mut();
-        (client.call_labelled(&Open { id, gold, zone }, label)).unwrap();
+/// Two purchases finish in one frame, of which only these systems run. It returns what was stored.
+fn crash_after(config: Config, systems: [usize; 4]) -> Purchases {
+    let mut connection = Connection::connect_with(config, Default::default(), PATIENCE).unwrap();
+    let (id, gold, zone) = (1, 100, 1);
+    let purchase = Open { id, gold, zone };
+    for label in 1..=2 {
+        (connection.client_mut().call_labelled(&purchase, label)).unwrap();
     }
+    let saved = connection.client().save();
     connection.wait_until(|it| it.pending_calls() == 0).unwrap();
     let (mut app, mut plugin) = (App::new(), WorldkeepPlugin::default());
-    plugin.budget = patience;
+    plugin.budget = PATIENCE;
     app.add_plugins(plugin)
         .insert_resource(Worldkeep::from(connection))
-        .init_resource::<Saves>();
-    add_systems(&mut app).update();
-    app.world_mut().remove_resource::<Saves>().unwrap().0
+        .insert_resource(Purchases {
+            saved,
+            ..Purchases::default()
+        });
+    let [a, b, c, d] = systems.map(|system| match system {
+        0 => take::<1>.run_if(has_bought),
+        1 => take::<2>.run_if(has_bought),
+        2 => save.run_if(has_bought),
+        _ => acknowledge.run_if(has_bought),
+    });
+    app.add_systems(Update, (a, b, c, d).chain()).update();
+    // Another call brings the world any acknowledgement.
+    let mut connection = app.world().resource::<Worldkeep>().lock();
+    let ticket = connection.client_mut().call(&purchase).unwrap();
+    connection.wait(ticket).unwrap();
+    drop(connection);
+    app.world_mut().remove_resource().unwrap()
 }
 
 #[test]
-fn a_save_goes_by_how_far_its_own_system_has_read() {
+fn each_purchase_is_recorded_once_after_a_crash_at_any_step() {
     let cluster = start_world();
-    let games: [fn(&mut App) -> &mut App; 4] = [
-        |app| app.add_systems(Update, (read::<1>, read::<3>, save).chain()),
-        |app| app.add_systems(Update, (read::<3>, read::<1>, save).chain()),
-        |app| app.add_systems(Update, (read::<3>, read::<1>, save_exclusively).chain()),
-        |app| {
-            app.add_systems(Update, (read::<3>, read::<1>).chain())
-                .add_systems(PostUpdate, save)
-        },
-    ];
-    for (at, game) in games.into_iter().enumerate() {
-        assert_eq!(saves_of(&cluster, game), [[0; 0]], "game {at}");
+    // A system that does nothing stands for an earlier crash.
+    for number in 0..4_usize.pow(4) {
+        let config = |saved| {
+            let token = cluster.player_token(&format!("player {number}"));
+            let mut config = Config::new(cluster.urls()).token(token);
+            (config.saved, config.manual_acknowledge) = (saved, true);
+            config
+        };
+        let systems = [0, 2, 4, 6].map(|shift| number >> shift & 3);
+        let Purchases {
+            mut recorded,
+            saved,
+            ..
+        } = crash_after(config(None), systems);
+        let client = Client::new(config(saved));
+        let mut next = Connection::start(client, Default::default(), PATIENCE).unwrap();
+        let started = Instant::now();
+        while next.client().pending_calls() > 0 && started.elapsed() < PATIENCE {
+            let record = |_: &mut Client, event: Event<'_>| match event {
+                Event::Finished(call) if call.outcome.is_some() => recorded.push(call.label),
+                _ => {}
+            };
+            next.poll(PATIENCE, record).unwrap();
+        }
+        recorded.sort_unstable();
+        assert_eq!(recorded, [1, 2], "{systems:?}");
     }
-    let saves = saves_of(&cluster, |app| {
-        app.add_systems(Update, (save, read::<3>, save_each).chain())
-    });
-    assert_eq!(saves, [vec![1, 2, 3], vec![2, 3], vec![3], vec![]]);
-}
-
-/// A known issue. The plugin cannot tell where a run condition or an exclusive system ends.
-#[test]
-#[should_panic(expected = "the save keeps recorded purchases")]
-fn a_run_condition_that_stops_reading_early_changes_no_save() {
-    let saves = saves_of(&start_world(), |app| {
-        let has_bought =
-            |mut calls: MessageReader<CallFinished>| calls.read().any(|it| it.0.label > 0);
-        app.add_systems(Update, (read::<3>, save.run_if(has_bought)).chain())
-    });
-    assert_eq!(saves.len(), 1);
-    assert!(saves[0].is_empty(), "the save keeps recorded purchases");
 }

@@ -117,7 +117,7 @@ impl wk_client {
             if let Event::Finished(call) = &event
                 && handler.is_none()
             {
-                // Nobody reads it, so a labelled call stays in saves.
+                // Nobody takes it, so a labelled call stays in saves.
                 drop(client.queue_outcome(call));
             }
             let _loan = Loan(&self.lent);

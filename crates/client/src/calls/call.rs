@@ -255,15 +255,11 @@ impl PendingCall {
     }
 
     pub fn is_taken(&self, awaits_poll: bool) -> bool {
-        (self.was_heard && !awaits_poll)
-            || self.is_taken_for_good()
-            || self.receipt.as_ref().is_some_and(Receipt::is_passed)
+        (self.was_heard && !awaits_poll) || self.is_taken_from_queue()
     }
 
-    /// A labelled outcome that left its queue unread stays in saves, for the next process to report.
-    pub fn is_taken_for_good(&self) -> bool {
-        (self.receipt.as_ref())
-            .is_some_and(|it| it.is_dropped() && (it.was_read() || self.label == 0))
+    pub fn is_taken_from_queue(&self) -> bool {
+        self.receipt.as_ref().is_some_and(Receipt::is_taken)
     }
 
     pub fn cancel(&mut self) {

@@ -3,7 +3,7 @@
 //! Saves keep them, and they are not acknowledged. There are none unless the program acknowledges by hand.
 
 use super::call::PendingCall;
-use crate::queued_outcome::{OutcomeQueue, QueuedOutcome};
+use crate::queued_outcome::QueuedOutcome;
 use crate::{Finished, Ticket};
 use std::collections::VecDeque;
 use worldkeep_schema::StreamId;
@@ -18,7 +18,6 @@ pub(crate) struct Unseen {
     withholds: bool,
     /// Whether the outcomes that only a listener has heard count as unseen.
     awaits_poll: bool,
-    queue: OutcomeQueue,
 }
 
 impl Unseen {
@@ -95,8 +94,8 @@ impl Unseen {
     }
 
     pub fn queue_outcome(&mut self, finished: &Finished) -> QueuedOutcome {
-        let (outcome, receipt) = self.queue.push(finished.clone());
-        self.calls.retain(|call| !call.is_taken_for_good());
+        let (outcome, receipt) = QueuedOutcome::new(finished.clone());
+        self.calls.retain(|call| !call.is_taken_from_queue());
         if let Some(mut call) = self
             .handed_over
             .take_if(|call| call.ticket == finished.ticket)

@@ -603,9 +603,15 @@ impl Client {
     }
 
     /// For a handler that only passes the outcome at hand on, as an engine's plugin does. The outcome
-    /// then counts as reported when the game reads it.
+    /// then stays in saves until the game [takes](QueuedOutcome::take) it.
     pub fn queue_outcome(&mut self, call: &Finished) -> QueuedOutcome {
         self.rest.calls.kept.unseen.queue_outcome(call)
+    }
+
+    /// For a listener that records outcomes. Later saves lack this finished call, and the next
+    /// acknowledgement covers it, although no poll's handler has had it.
+    pub fn take_outcome(&mut self, call: Ticket) {
+        self.unseen().hand_over(call);
     }
 
     fn next_ticket(&mut self) -> Ticket {

@@ -55,8 +55,13 @@ fn die_after(steps: &[Step]) -> Remains {
                     }
                 };
                 harness.client.received(harness.now, &frame.0, &mut pass_on);
+                assert_eq!(queue[0].peek().label, LABEL);
             }
-            Step::Read => read.extend(queue.drain(..).map(|it| (it.label, it.outcome.clone()))),
+            Step::Read => read.extend(
+                queue
+                    .drain(..)
+                    .map(|it| (it.take().label, it.peek().outcome.clone())),
+            ),
             Step::Save => {
                 saved = harness.client.save();
                 recorded.append(&mut read);

@@ -77,21 +77,20 @@ fn a_program_with_a_listener_need_not_poll_to_keep_its_calls_going() {
     }
 }
 
-/// A known issue. A game whose listener only logs does the same, and needs those outcomes after a crash.
 #[test]
-#[should_panic(expected = "it waits for a poll")]
-fn a_program_that_has_polled_and_saves_outside_its_listener_need_not_poll_again() {
+fn a_program_whose_listener_takes_outcomes_need_not_poll_again() {
     let (mut connection, _answers) = with_listener();
+    connection.on_event(|client, event| {
+        if let Event::Finished(call) = event {
+            client.take_outcome(call.ticket);
+        }
+    });
     connection.poll(Duration::ZERO, |_, _| {}).unwrap();
     connection.wait_until(Client::is_synced).unwrap();
-    let buy = |connection: &mut Connection| {
+    for _ in 0..300 {
         (connection.client_mut().call_labelled(&Pay { amount: 1 }, 1)).unwrap();
-        connection.client().save();
-        let finished = connection.wait_until(|it| it.pending_calls() == 0);
+        assert_eq!(saved(connection.client()), [1]);
+        connection.wait_until(|it| it.pending_calls() == 0).unwrap();
         connection.client_mut().acknowledge();
-        finished
-    };
-    (0..256).for_each(|_| buy(&mut connection).unwrap());
-    connection.set_timeout(Duration::from_secs(2));
-    buy(&mut connection).expect("it waits for a poll");
+    }
 }

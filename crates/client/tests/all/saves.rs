@@ -578,7 +578,7 @@ fn another_clients_outcome_is_spared_for_an_hour() {
 }
 
 #[test]
-fn a_queued_outcome_stays_in_saves_until_the_latest_reader_has_come_to_it() {
+fn a_queued_outcome_stays_in_saves_until_it_is_taken() {
     let mut harness = by_hand();
     epoch(1).meet(&mut harness);
     for label in [1, 2, 0, 4] {
@@ -601,10 +601,15 @@ fn a_queued_outcome_stays_in_saves_until_the_latest_reader_has_come_to_it() {
     };
     client.acknowledge();
     assert_eq!(saved(client), (0, vec![1, 2, 0, 4]));
-    for _reader in 0..2 {
-        assert_eq!((queue[0].label, saved(client)), (1, (1, vec![2, 0, 4])));
-        assert_eq!((queue[1].label, saved(client)), (2, (2, vec![0, 4])));
-    }
+    assert_eq!(
+        (queue[1].peek().label, saved(client)),
+        (2, (0, vec![1, 2, 0, 4]))
+    );
+    assert_eq!(
+        (queue[1].take().label, saved(client)),
+        (2, (0, vec![1, 0, 4]))
+    );
+    assert_eq!((queue[0].take().label, saved(client)), (1, (2, vec![0, 4])));
     drop(queue);
     client.acknowledge();
     assert_eq!(saved(client), (3, vec![4]));
@@ -625,9 +630,9 @@ fn a_reader_on_another_thread_changes_no_save_of_the_one_that_records() {
         }
     };
     client.received(harness.now, &cancelled(&[1, 2, 3]).0, &mut pass_on);
-    for recorded in queue.iter().map(|it| it.label) {
+    for recorded in queue.iter().map(|it| it.take().label) {
         for shown in &queue {
-            std::thread::scope(|scope| _ = scope.spawn(|| shown.label));
+            std::thread::scope(|scope| _ = scope.spawn(|| shown.peek().label));
             let saved = client.save().unwrap();
             let labels = Vec::from_iter(saved.requests.iter().map(|it| it.label));
             assert_eq!(

@@ -91,7 +91,7 @@ impl News {
         News {
             changes: take(world, |RowChanged(change)| change),
             events: take(world, |Emitted(event)| event),
-            calls: take(world, |CallFinished(call)| call.clone()),
+            calls: take(world, |CallFinished(call)| call.take().clone()),
             notices: take(world, |notice: Notice| format!("{notice:?}")),
         }
     }
