@@ -400,7 +400,7 @@ impl Catalog {
             || self.address(&mut target.clone(), arguments).is_some() && !target.lacks_a_field()
     }
 
-    /// Makes a call that floats ask for the newest version that fits it. One whose version is gone
+    /// Makes a call that floats ask for the current version, if that fits it. One whose version is gone
     /// stays as it is, since the name may have another meaning by now.
     pub fn float(&self, target: &mut Target, arguments: &[u8]) {
         target.is_unreadable = false;
@@ -412,9 +412,9 @@ impl Catalog {
         if target
             .id
             .is_none_or(|id| versions.iter().any(|it| it.id == id))
-            && let newest @ Some(_) = versions.iter().find(fits)
+            && let current @ Some(_) = versions.first().filter(fits)
         {
-            target.ask_for(newest);
+            target.ask_for(current);
         }
     }
 
