@@ -15,7 +15,7 @@ impl Features {
     pub const EXPIRY: Features = Features(4);
     /// The node may send `Move`.
     pub const MOVES: Features = Features(16);
-    /// The node may send [packed](crate::packed) frames.
+    /// The node may send [packed](crate::packed) frames, if the Hello has [`Features::WHOLE_COUNTS`] too.
     pub const PACKED: Features = Features(32);
     /// A node that does not serve yet may keep the Hello for [a while](crate::HELLO_HOLD), in case it starts to.
     pub const HOLD_HELLO: Features = Features(64);

@@ -178,19 +178,8 @@ fn a_missing_or_doubled_frame_is_noticed_whatever_its_offsets() {
 
 #[test]
 fn a_run_of_missing_frames_is_noticed_whatever_its_length() {
-    check_that_losses_are_noticed(Features::WHOLE_COUNTS);
-}
-
-/// A known issue, for clients of a7d56ffb.
-#[test]
-#[should_panic(expected = "the loss of 128 frames is not noticed")]
-fn a_run_of_missing_frames_is_noticed_with_short_counts() {
-    check_that_losses_are_noticed(Features::PACKED);
-}
-
-fn check_that_losses_are_noticed(features: Features) {
     let (mut unpacker, room) = (Unpacker::default(), &mut Room::default());
-    let messages = pack_for(features, &traffic::inserts(70_000));
+    let messages = pack_for(Features::WHOLE_COUNTS, &traffic::inserts(70_000));
     for message in &messages[..50] {
         unpacker.unpack(message, room).unwrap();
     }

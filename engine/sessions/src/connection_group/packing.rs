@@ -59,9 +59,10 @@ impl PackingTime {
 }
 
 impl Packing {
-    /// Takes those of the Hello.
+    /// Takes those of the Hello. A client without whole counts would not notice 128 missing frames.
     pub fn use_features(&mut self, features: Features) {
-        (self.is_wanted, self.packer) = (features.has(Features::PACKED), Packer::new(features));
+        self.is_wanted = features.has(Features::PACKED) && features.has(Features::WHOLE_COUNTS);
+        self.packer = Packer::new(features);
     }
 
     pub fn use_shapes(&mut self, shapes: &[TableShape], known: &mut KnownLayouts) {

@@ -7,7 +7,7 @@ use worldkeep_sessions::Config;
 
 fn asking(player: u32) -> Hello {
     Hello {
-        features: Features::PACKED,
+        features: Features(Features::PACKED.0 | Features::WHOLE_COUNTS.0),
         ..hello(player, &[NOTES])
     }
 }
@@ -27,17 +27,22 @@ fn unpack(rig: &mut Rig, peer: Peer) -> usize {
 }
 
 #[test]
-fn only_a_client_that_asks_gets_whole_counts() {
+fn only_a_client_with_whole_counts_gets_packed_frames() {
     let mut rig = Rig::new(Config::default());
     let author = rig.join(hello(1, &[]));
-    for (extra, prefix) in [(0, 0x83), (Features::WHOLE_COUNTS.0, 0x84)] {
-        let mut hello = asking(2);
-        hello.features.0 |= extra;
-        let subscriber = rig.join(hello);
-        rig.write(author, prefix.into(), 1);
+    for (id, features, is_packed) in [(1, Features::PACKED, false), (2, asking(2).features, true)] {
+        let subscriber = rig.join(Hello {
+            features,
+            ..asking(2)
+        });
+        rig.write(author, id, 1);
         rig.run_ms(100);
         let frames = &rig.wire(subscriber).frames;
-        assert!(frames.iter().any(|it| it.1.starts_with(&[prefix, 0])));
+        assert_eq!(
+            frames.iter().any(|it| it.1.starts_with(&[0x84, 0])),
+            is_packed
+        );
+        assert_eq!(unpack(&mut rig, subscriber) > 0, is_packed);
     }
 }
 

@@ -9,7 +9,7 @@ pub struct Unpacker {
     bits: Bits,
     offset: u64,
     has_short_starts: bool,
-    count: u8,
+    count: u64,
     tag_length: usize,
     span: i32,
     elapsed_scale: u32,
@@ -78,7 +78,7 @@ impl Bits {
 impl Unpacker {
     pub fn unpack(&mut self, frame: &[u8]) -> Result<Vec<u8>> {
         let counted = match frame {
-            [131, 0, rest @ ..] => {
+            [132, 0, rest @ ..] => {
                 let mut rest = Reader(rest);
                 self.offset = rest.number()?;
                 self.has_short_starts |= self.offset >= 128;
@@ -87,8 +87,14 @@ impl Unpacker {
             [..128, ..] if self.has_short_starts => frame,
             _ => return Ok(frame.to_vec()),
         };
-        let steps = (counted.strip_prefix(&[self.count])).context("a packed frame is missing")?;
-        self.count = (self.count + 1) % 128;
+        let mut counts = Reader(counted);
+        let count = (u64::from(counts.take(1)?[0]), counts.number()?);
+        ensure!(
+            count == (self.count % 128, self.count / 128),
+            "a packed frame is missing"
+        );
+        self.count += 1;
+        let steps = counts.0;
         let bits_of = |&byte: &u8| (0..8).map(move |bit| byte >> bit & 1 == 1);
         self.bits = Bits(steps.iter().flat_map(bits_of).collect());
         let mut plain = Writer::default().number(self.offset);

@@ -21,6 +21,7 @@ const SLOW_READERS: [usize; 2] = [0, WEBSOCKET_PLAYERS];
 /// These never leave a node of their own accord.
 const STEADY_PLAYERS: [usize; 7] = [0, 1, 2, 3, 8, 9, 10];
 const RESULT_VERSIONS: u64 = 1024;
+const PACKED: u64 = 32 | 512;
 const MOVES: u64 = 16;
 const PATIENCE: Duration = Duration::from_secs(2);
 const TURN: Duration = Duration::from_millis(15);
@@ -246,7 +247,7 @@ impl Player {
             // All nodes run one program here.
             build: self.welcome.as_ref().map_or(0, |welcome| welcome.build),
             // Half of the connections ask for short parts, and two thirds for packed frames.
-            features: [32, 33, 0, 33, 32, 1][self.history.closes.len() % 6],
+            features: [PACKED, PACKED | 1, 0, PACKED | 1, PACKED, 1][self.history.closes.len() % 6],
             presence: true,
             resume,
             schema_hash: self.schema.hash,
