@@ -14,8 +14,8 @@ A model that ran new seeds of every range read these traces. A change to the cod
 | 9020003003, 9020014005 | The p99 in the second after a surge was 1.26 and 1.31 times that before it, and the limit is 1.25. In 58 other surges it was 0.68 to 1.06 times. | The check fails by chance, and is unchanged. Of 265 runs, the median ratio was 0.97 and the highest 1.22. With their surges left out those were 0.98 and 1.30. |
 | 4000000017, a fixed seed | Its timing moved, and its sole voter now commits without a pause. With a history of 512 bytes, commits overtook a snapshot for 2 s, and three queries were suspended. | [Mended](steady-commits-starve-a-short-read.md), and a fixed seed again. |
 | 5031000707 | The operator's swap was refused, since another was under way. It then waited for a voter that had left. The world went on committing. | Open, in the simulator. |
-| 2031000226 | An HTTP request with 2 s for retries was answered with an error within 0.3 s, though no attempt had ended so. One of the two running voters had a wrong clock, and memory was limited. | Open. By reading, a 503 was not stored for want of memory, and time jumped past the deadline when a third clock came. The manual allows that, and the check does not. |
-| 2040002651, 2040009321 | The same. A probe in the writer showed that each had a 503, which was not kept because memory was short. | The manual allows that, and the check does not yet. |
+| 2031000226 | An HTTP request with 2 s for retries was answered with an error within 0.3 s, though no attempt had ended so. One of the two running voters had a wrong clock, and memory was limited. | By reading, a 503 was not stored for want of memory, and time jumped past the deadline when a third clock came. The next row mends the check. |
+| 2040002651, 2040009321 | The same. A probe in the writer showed that each had a 503, which was not kept because memory was short. | The manual allows that, and now the check does. It wants the history to show that memory was short during that attempt, that the error names the status, that a retry was planned and none recorded, and that the deadline has passed. |
 | 6040001592, 6040005461 | A sole voter's founding checkpoint was damaged while its log was empty. It never served, and `found` was refused. | Open, with a test that is expected to fail. No mend was tried. |
 | 6040006549, 6040006609, 7040006846 | By the ends of their traces, the first two are a slow player beside endless commits, and the last has reads of 128 bytes. | Open, as above. |
 | 9040000129, 9040000545 | After a surge on a narrow writer, the p99 was 10 and 23 ms, where it had been 2. | Open, and not traced. |

@@ -11,6 +11,7 @@ mod oracle;
 mod shop;
 mod syncs;
 mod time;
+mod unkept_responses;
 mod watch;
 mod witness;
 

@@ -14,6 +14,7 @@ use worldkeep_schema::{
 use worldkeep_state::{Applied, Receipt, World};
 
 use super::model::{Ending, Model, Row};
+use super::unkept_responses::UnkeptResponses;
 use super::{Leases, Shop, Syncs, Verdict, broken, check};
 use crate::Tally;
 use crate::game::{Edition, Step, Tag};
@@ -64,6 +65,7 @@ pub(crate) struct Oracle {
     pub syncs: Syncs,
     pub leases: Leases,
     pub shop: Shop,
+    unkept_responses: UnkeptResponses,
     pub model: Model,
     /// Only decodes the records; the model says what they should have been.
     pub replica: World,
@@ -89,6 +91,7 @@ impl Oracle {
             syncs: Syncs::default(),
             leases: Leases::default(),
             shop: Shop::default(),
+            unkept_responses: UnkeptResponses::default(),
             model: Model::default(),
             replica: World::new(),
             world_id: None,
@@ -295,6 +298,7 @@ impl Oracle {
             {
                 self.asks.insert(*request, ask.clone());
             }
+            self.unkept_responses.observe(&self.replica);
             self.record(&applied, tally)?;
         }
         self.batches
@@ -313,8 +317,13 @@ impl Oracle {
                     tally.add("timers and hooks");
                     if let Tag::Delivered { order, status } = tag {
                         tally.add("HTTP answers taken");
-                        self.shop
-                            .check_answer(order, status, &self.model, &self.replica)?;
+                        self.shop.check_answer(
+                            order,
+                            status,
+                            &self.model,
+                            &self.replica,
+                            &self.unkept_responses,
+                        )?;
                     }
                     self.model.happen(tag, self.replica.time())?;
                 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_state::World;
 
 use super::model::Model;
+use super::unkept_responses::UnkeptResponses;
 use super::{Verdict, check};
 
 #[derive(Default)]
@@ -49,14 +50,17 @@ impl Shop {
         status: Option<u16>,
         model: &Model,
         world: &World,
+        unkept: &UnkeptResponses,
     ) -> Verdict {
-        // A later primary cannot know what became of a retry, and may make none after the deadline.
-        let may_be_lost = self.endings.contains(&(order, Some(503)))
-            && self.terms[&order] < world.history_mark().term
-            && (model.order_deadlines.get(&order)).is_some_and(|&it| world.time() > it);
+        // With no time left for a retry, the call gets the previous result. An error replaces that
+        // if a later primary cannot know what became of a retry, or if memory was too short to keep it.
+        let may_be_replaced = self.endings.contains(&(order, Some(503)))
+            && (model.order_deadlines.get(&order)).is_some_and(|&it| world.time() > it)
+            && (self.terms[&order] < world.history_mark().term
+                || (self.attempts.get(&order)).is_some_and(|(key, _)| unkept.contains(key)));
         check!(
             Atomic,
-            self.endings.contains(&(order, status)) || status.is_none() && may_be_lost,
+            self.endings.contains(&(order, status)) || status.is_none() && may_be_replaced,
             "order {order} got the answer {status:?}, in which no attempt of it ended"
         );
         Ok(())
