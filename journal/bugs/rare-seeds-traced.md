@@ -16,11 +16,20 @@ A model that ran new seeds of every range read these traces. A change to the cod
 | 5031000707 | The operator's swap was refused, since another was under way. It then waited for a voter that had left. The world went on committing. | Open, in the simulator. |
 | 2031000226 | An HTTP request with 2 s for retries was answered with an error within 0.3 s, though no attempt had ended so. One of the two running voters had a wrong clock, and memory was limited. | By reading, a 503 was not stored for want of memory, and time jumped past the deadline when a third clock came. The next row mends the check. |
 | 2040002651, 2040009321 | The same. A probe in the writer showed that each had a 503, which was not kept because memory was short. | The manual allows that, and now the check does. It wants the history to show that memory was short during that attempt, that the error names the status, that a retry was planned and none recorded, and that the deadline has passed. |
-| 6040001592, 6040005461 | A sole voter's founding checkpoint was damaged while its log was empty. It never served, and `found` was refused. | Open, with a test that is expected to fail. No mend was tried. |
-| 6040006549, 6040006609, 7040006846 | By the ends of their traces, the first two are a slow player beside endless commits, and the last has reads of 128 bytes. | Open, as above. |
-| 9040000129, 9040000545 | After a surge on a narrow writer, the p99 was 10 and 23 ms, where it had been 2. | Open, and not traced. |
+| 6040001592, 6040005461 | A sole voter's founding checkpoint was damaged. While it repaired that on a full disk, it deleted its only copy of committed entries, and never served again. | [Mended](stranded-entries-pruned-too-early.md). |
+| 6040006549, 6040006609, 7040006846 | In the first two, a sole voter had a wrong clock and commits without a pause, and a slow player is about 200 offsets behind. In the last, both standbys hold the whole log, and have 100 of 2,030 entries left to read in pieces of 128 bytes. | Open, as above. They cost only time: every check of rows, caches and outcomes had passed, and all were still advancing. |
+| 9040000129, 9040000545 | After a surge on a narrow writer, the p99 was 10 and 23 ms, where it had been 2. The second also had 81 calls refused. | Open, and [traced below](#the-two-slow-surges). They cost only time. |
 
 Seeds 6000020256, 4000000159 and 6000003946 failed on earlier code. All three draw one voter, a wrong clock and a repeating timer too.
+
+## The two slow surges
+
+Both seeds draw nearly the slowest writer, with 589 and 582 µs for a call, and surges of 9 and 12 times the usual rate. Counted by half seconds, the writer answers about 2,000 calls a second whether it runs them or refuses them.
+The simulated stopwatch advances whenever it is read, so a refusal costs about as much as a call, and shedding gains nothing. In 9040000129, 7 calls committed in 2.5 s while 5,477 were refused.
+
+The clients began to refuse calls themselves only 1.2 to 2 s into the surge. The calls that they had queued by then, or queued later, were still being answered 3 to 4 s after its end, and the check allows 4 s.
+
+Nothing was changed. A cheaper refusal would be nearer to a real writer, but would ease the test. A mend in the product would have clients give up their backlog sooner, which is part of the design of overload and no small change.
 
 ## Waits that stay
 

@@ -127,9 +127,7 @@ fn the_fixed_seeds_with_little_memory_and_bursts_of_timers_keep_every_promise() 
     assert_kept(FIRST_CRAMPED_SEED..FIRST_CRAMPED_SEED + 200, must_happen);
 }
 
-/// Expected to fail, as docs/known-issues.md says.
 #[test]
-#[should_panic(expected = "do not serve at offset 0")]
 fn a_sole_voter_serves_after_damage_to_the_checkpoint_that_founds_it() {
     assert_kept(6_040_001_592..6_040_001_593, []);
 }

@@ -37,6 +37,8 @@ pub struct Log<D: Disk> {
     /// The disk is too full to take `group`.
     stalled: bool,
     /// Until it is set, not even a segment without a readable entry is deleted.
+    /// Where the log ends without the group that is being staged.
+    last_synced: Position,
     prune_allowed: Option<u64>,
     pruned: Option<u64>,
     /// Segments up to this number are to be deleted as soon as a checkpoint allows.
@@ -103,6 +105,7 @@ impl<D: Disk> Log<D> {
         Log {
             directory,
             config,
+            last_synced: content.index.last(),
             content,
             extents: Extents::default(),
             pace: Pace::default(),
@@ -405,6 +408,7 @@ impl<D: Disk> Log<D> {
 
     fn sync_group(&mut self) -> Result<(), Error> {
         self.active.file.sync()?;
+        self.last_synced = self.content.index.last();
         self.active.used_bytes += self.group.len() as u64;
         self.pace.note_group(self.group.len() as u64);
         self.group.clear();
@@ -473,7 +477,9 @@ impl<D: Disk> Log<D> {
         let through = allowed.min(self.content.checkpoint_index);
         let oldest = self.content.segments[0].number;
         let (index, stranded) = (&self.content.index, &self.content.stranded);
-        let pieces = stranded.iter().filter(|piece| piece.last() > index.last());
+        // A piece that was appended again is still the only copy until that append is synced.
+        let safe_end = index.last().min(self.last_synced);
+        let pieces = stranded.iter().filter(|piece| piece.last() > safe_end);
         let needed = (pieces.chain([index]))
             .filter_map(|piece| piece.first_segment_after(through))
             .fold(u64::MAX, u64::min);

@@ -105,6 +105,32 @@ fn a_missing_segment_is_named_and_later_ones_are_kept() {
     assert_eq!(recovered.lost_through, at(30));
 }
 
+/// A checkpoint fills the gap, and the voter appends what was stranded behind it, or a part of that.
+#[test]
+fn stranded_entries_are_not_pruned_until_their_copies_are_synced() {
+    let (original, _) = disk_with_entries(30);
+    original.remove("log-000000000002").unwrap();
+    let gap_end = open(&original.copy()).recovered.stranded[0].base.index;
+    for last in gap_end + 1..=30 {
+        for (is_full, asks_for_sync) in [(false, false), (false, true), (true, true)] {
+            let disk = original.copy();
+            let mut storage = open(&disk);
+            run(&mut storage, checkpoint_jobs(at(gap_end))).unwrap();
+            let jobs = vec![Job::EndAt(at(gap_end)), Job::Sync { token: 0 }];
+            run(&mut storage, jobs).unwrap();
+            disk.set_capacity(is_full.then_some(0));
+            let copies = (gap_end + 1..=last).map(|index| entry(1, index)).collect();
+            let mut jobs = vec![Job::Append(copies), Job::Prune { through: gap_end }];
+            jobs.extend(asks_for_sync.then_some(Job::Sync { token: 1 }));
+            run(&mut storage, jobs).unwrap();
+            disk.set_capacity(None);
+            let mut missing = lost(&open(&disk).recovered);
+            missing.retain(|index| *index > gap_end);
+            assert_eq!(missing, [0; 0], "{last}, {is_full}, {asks_for_sync}");
+        }
+    }
+}
+
 #[test]
 fn missing_last_segments_are_noticed() {
     let (disk, _) = disk_with_entries(30);
