@@ -437,11 +437,11 @@ impl VoterStore {
         }
     }
 
-    /// The image of the first checkpoint, if the log has been cut off for lack of that.
+    /// The image of the first checkpoint, if that is missing and the log follows it or never went further.
     pub fn missing_founding_image(&self) -> Option<&[Bytes]> {
         let image = &self.metadata.founding_image.0;
-        (self.log.end().index == 0 && !image.is_empty() && self.stranded.follows(FOUNDING))
-            .then_some(image)
+        let is_of_use = self.stranded.follows(FOUNDING) || self.lost_through <= FOUNDING;
+        (self.log.end().index == 0 && !image.is_empty() && is_of_use).then_some(image)
     }
 
     /// Puts on record that the world may have had a primary. Nobody is told until that is synced.
@@ -505,7 +505,10 @@ impl VoterStore {
 
     /// Whether the disk shows no world, but is not empty either.
     pub fn may_hide_a_world(&self) -> bool {
-        self.was_opened_with_damage && self.lineage().is_none()
+        // A sole voter's whole log shows that its founding was cut short, before any commit.
+        let was_never_founded =
+            self.missing_founding_image().is_some() && self.lost_through == Position::default();
+        self.was_opened_with_damage && self.lineage().is_none() && !was_never_founded
     }
 
     /// Whether it differs from a disk that simply holds less.

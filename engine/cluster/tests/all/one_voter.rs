@@ -1,7 +1,7 @@
 //! A world that was founded with one voter.
 
 use worldkeep_cluster::{
-    Command, CommandError, Config, ConfigError, Fatal, Replica, Role, Tuning, VoterId,
+    Command, CommandError, Config, ConfigError, Event, Fatal, Replica, Role, Tuning, VoterId,
 };
 use worldkeep_log::{Disk, Storage};
 
@@ -13,11 +13,16 @@ fn found_on_voter_1(cluster: &mut Cluster) -> Result<(), CommandError> {
     cluster.command(1, Command::Found { world, image })
 }
 
-pub fn world_of_one(seed: u64, tuning: Tuning, edges: u32) -> Cluster {
+fn unfounded_voter(seed: u64, tuning: Tuning) -> Cluster {
     let mut cluster = Cluster::unfounded(seed, tuning);
     (2..=3).for_each(|voter| cluster.kill(voter));
     (cluster.voters, cluster.referee.has_one_voter) = (vec![1], true);
     restart_from(&mut cluster, [empty(1)]);
+    cluster
+}
+
+pub fn world_of_one(seed: u64, tuning: Tuning, edges: u32) -> Cluster {
+    let mut cluster = unfounded_voter(seed, tuning);
     found_on_voter_1(&mut cluster).unwrap();
     (0..edges).for_each(|edge| cluster.start(FIRST_EDGE + edge));
     cluster.settle();
@@ -234,10 +239,7 @@ fn a_whole_log_is_of_use_without_the_checkpoint_of_an_empty_world() {
 /// Its log holds no copy of that image, as in a world that an earlier release founded.
 #[test]
 fn a_restored_world_soon_does_without_its_first_checkpoint() {
-    let mut cluster = Cluster::unfounded(1, Tuning::default());
-    (2..=3).for_each(|voter| cluster.kill(voter));
-    (cluster.voters, cluster.referee.has_one_voter) = (vec![1], true);
-    restart_from(&mut cluster, [empty(1)]);
+    let mut cluster = unfounded_voter(1, Tuning::default());
     let (world, mut image) = (WORLD, State::default().image());
     image.push(vec![7; 256 << 10].into());
     cluster.command(1, Command::Found { world, image }).unwrap();
@@ -250,6 +252,36 @@ fn a_restored_world_soon_does_without_its_first_checkpoint() {
 }
 
 const FIRST_CHECKPOINT: &str = "checkpoint-000000000001";
+
+#[test]
+fn the_first_checkpoint_may_be_damaged_at_any_step_of_the_founding() {
+    let (mut founded_again, mut went_on) = (0, 0);
+    for (writes, seed) in (0..40).flat_map(|writes| (0..4).map(move |seed| (writes, seed))) {
+        let mut cluster = unfounded_voter(seed, Tuning::default());
+        let disk = cluster.machine(1).disk.clone();
+        disk.fail_after(writes);
+        let (world, image) = (WORLD, State::default().image());
+        let (token, command) = (0, Command::Found { world, image });
+        cluster.inject(1, Event::Command { token, command });
+        cluster.run(ms(2_000));
+        cluster.cut_power(1);
+        if !disk.list().unwrap().iter().any(|it| it == FIRST_CHECKPOINT) {
+            continue;
+        }
+        disk.tamper(FIRST_CHECKPOINT, |content| content[30] ^= 1);
+        cluster.start(1);
+        match found_on_voter_1(&mut cluster) {
+            Ok(()) => founded_again += 1,
+            Err(CommandError::AlreadyFounded) => went_on += 1,
+            Err(error) => panic!("after {writes} writes: {error}"),
+        }
+        cluster.settle();
+    }
+    assert!(
+        founded_again > 0 && went_on > 0,
+        "{founded_again}, {went_on}"
+    );
+}
 
 #[test]
 fn a_start_that_cannot_read_the_log_does_not_lose_the_image_of_the_empty_world() {
