@@ -28,6 +28,11 @@ Both stay. `remove-voter` is the operator's word for which story is true. The ma
 | 0.1.0 lost a last segment, or ended a backup early | The files are those of a shorter log, byte for byte. One such disk is mended by the restart rule, as any old one is. |
 | The old cluster still runs after a restore | A new voter that the old ones call can tell, and [now refuses](bugs/restore-beside-a-world-that-calls.md). Otherwise the new voters know no address of the old ones, and a restore beside a running world is how a backup is tried out. The worlds have different ids, neither loses a call of its own, and an SDK that changes between them is told. |
 
+A later reading checked the two cases of three old disks again, and found no mend that needs nothing outside the voters. A wall clock cannot tell old disks from a long power cut.
+A machine's own marks, such as a file's inode, go back with a snapshot of the volume, and change when a sound disk is moved. Waiting for every edge would let one retired edge stop each cold start,
+and the old disks need not know today's edges. Replaced machines with old files are the same case: the three are exactly as they were after a power cut before the first replacement, and know no successor's address.
+What is left is consent at every cold start, or a witness that never goes back.
+
 ## Two that were no loss
 
 **A late rejection in raft-rs 0.7.0** moves the next entry to send below what the standby has acknowledged. `a_late_rejection_takes_back_no_commit_and_costs_one_answer` reproduces it: the commit index

@@ -74,8 +74,13 @@ impl Counting {
             let told = state.voters[sender].known_restarts;
             let hearer = &mut state.voters[hearer];
             for (known, told) in hearer.known_restarts.iter_mut().zip(told) {
-                hearer.counted = hearer.counted - (told - *known);
-                hearer.doubted = hearer.doubted - (told - *known);
+                let mut stale = told - *known;
+                // Those voters may have caught up since, and so made room for this loss.
+                if !stale.is_empty() && self.flaw != Some(Flaw::DoubtedAnswersAreKept) {
+                    stale = stale | hearer.doubted;
+                }
+                hearer.counted = hearer.counted - stale;
+                hearer.doubted = hearer.doubted - stale;
                 *known = *known | told;
             }
         }

@@ -13,6 +13,8 @@ pub enum Flaw {
     FourAllowOneLoss,
     /// Votes, acknowledgements and answers still count once their maker is known to have restarted.
     OldPromisesCount,
+    /// An asker that learns of a restart keeps the answers of other unchecked voters.
+    DoubtedAnswersAreKept,
     /// One voter is added or removed by a single entry, with no joint list.
     NoJointList,
     /// A restart counts by the list on its own disk, and not by that of the best log.

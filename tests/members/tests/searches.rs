@@ -136,6 +136,9 @@ mod large {
     searches! {
         #[ignore] three_fixed_voters: fixed(3, 4, None) => Sound;
         #[ignore] four_fixed_voters: fixed(4, 3, None) => Sound;
+        #[ignore] doubted_answers_are_kept: fixed(4, 3, Some(DoubtedAnswersAreKept)) => LosesCommit;
+        #[ignore] two_old_disks_while_five_become_three:
+            change("ABCDE", "ABC").losses(2).beyond(Excess::TwoLossesWhileShrinking) => LosesCommit;
         #[ignore] five_fixed_voters: fixed(5, 2, None) => Sound;
         #[ignore] one_to_three_and_back: change("A", "A ABC").terms(3).changes(2).all_faults() => Sound;
         #[ignore] three_to_two_and_back: change("ABC", PAIRS).terms(3).changes(2) => Sound;

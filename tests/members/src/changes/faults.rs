@@ -1,6 +1,7 @@
 //! The faults that the design must survive, and some that it cannot.
 //!
-//! One disk at a time may lose data, or two once a list of four or five is committed. A disk counts
+//! One disk at a time may lose data, or two from when a list of four or five is committed until a
+//! smaller one is appended. A disk counts
 //! until its machine has passed the restart rule, and a copy's counts too. A sole voter's may lose
 //! nothing, and none may until the voters that a forced change dropped have caught up.
 
@@ -26,6 +27,8 @@ pub enum Excess {
     EmptiedCopies,
     /// A disk loses data while a voter that a forced change dropped is still away.
     LossAfterForce,
+    /// Two disks lose data after a change to three voters has begun, and before it is committed.
+    TwoLossesWhileShrinking,
 }
 
 impl Changes {
@@ -39,7 +42,16 @@ impl Changes {
             Some(Excess::EmptiedCopies) => self.everyone() - lists.voters(),
             _ => Group::NONE,
         };
-        let allowed = allowed_losses(lists.old).min(allowed_losses(lists.new));
+        let coming = (world.machines.iter().map(|it| &it.log))
+            .filter(|log| {
+                !world.committed.extends(log)
+                    && self.excess != Some(Excess::TwoLossesWhileShrinking)
+            })
+            .map(|log| log.lists())
+            .filter(|it| it.is_joint())
+            .map(|it| it.new);
+        let allowed = (coming.chain([lists.new]).map(allowed_losses))
+            .fold(allowed_losses(lists.old), usize::min);
         let counted = world.lost_disks - (uncounted & world.known_losses);
         let may_lose_more = counted.len() < allowed.max(1)
             && (world.dropped.is_empty() || self.excess == Some(Excess::LossAfterForce));
