@@ -11,6 +11,7 @@ use worldkeep_schema::{Codec, Outcome, Reader};
 use worldkeep_state::{Applied, ImageLoader, Input, Receipt, World};
 
 const SIGN_OF_LIFE_PERIOD: Duration = Duration::from_millis(500);
+const WAIT_MAX: Duration = Duration::from_millis(5);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Injector {
@@ -103,7 +104,18 @@ impl Injector {
         Ok(())
     }
 
+    pub fn follow_until_time(&mut self, time: Instant) -> Result<()> {
+        while let Some(left) = time.checked_duration_since(Instant::now()) {
+            self.follow_within(left.min(WAIT_MAX))?;
+        }
+        Ok(())
+    }
+
     pub fn follow(&mut self) -> Result<()> {
+        self.follow_within(WAIT_MAX)
+    }
+
+    fn follow_within(&mut self, wait: Duration) -> Result<()> {
         if Instant::now() >= self.next_sign_of_life {
             self.next_sign_of_life = Instant::now() + SIGN_OF_LIFE_PERIOD;
             let node_boot = NODE_BOOT;
@@ -112,7 +124,7 @@ impl Injector {
         if self.tail.take_route_change() {
             self.send_again();
         }
-        match self.tail.next(Duration::from_millis(5))? {
+        match self.tail.next(wait)? {
             Some(TailItem::Image(Restore::Begin { .. })) => self.image.clear(),
             Some(TailItem::Image(Restore::Chunk(chunk))) => self.image.push(chunk),
             Some(TailItem::Image(_)) if self.image.is_empty() => {}

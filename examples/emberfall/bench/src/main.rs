@@ -16,7 +16,7 @@ mod stage;
 mod ticks;
 mod watchers;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use edge::Edge;
@@ -32,7 +32,8 @@ use worldkeep_state::{Applied, ImageLoader, World};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const WORKLOAD: &str = include_str!("../../../../workloads/steady.toml");
+const STEADY: &str = include_str!("../../../../workloads/steady.toml");
+const ACTION: &str = include_str!("../../../../workloads/action.toml");
 const IMAGE_SLICE_BYTES: usize = 64 << 10;
 
 #[derive(Parser)]
@@ -59,6 +60,12 @@ struct Options {
     /// Of a part alone. The median is reported.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
+    /// The calls a second in `cluster-action`. A thread's cost depends on its batches, so compare at one pace.
+    #[arg(long, default_value_t = 150_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pace: u32,
+    /// A file to take the world and the mix from, and for `cluster-action` and `deliveries` the ticks.
+    #[arg(long)]
+    workload: Option<std::path::PathBuf>,
     /// Chooses another world and other calls.
     #[arg(long)]
     seed: Option<u64>,
@@ -76,12 +83,22 @@ enum Benchmark {
     ClusterCalls,
     /// The timers, likewise.
     ClusterTicks,
+    /// What an action game's calls and ticks cost each thread of that cluster.
+    ClusterAction,
+    /// What they cost its clients, at the game's own pace.
+    Deliveries,
 }
 
 fn main() -> Result<()> {
     let options = Options::parse();
+    let workload = match (&options.workload, options.benchmark) {
+        (Some(file), _) => std::fs::read_to_string(file)
+            .with_context(|| format!("cannot read {}", file.display()))?,
+        (None, Benchmark::ClusterAction | Benchmark::Deliveries) => ACTION.into(),
+        (None, _) => STEADY.into(),
+    };
     let mut plan = Plan::new(Workload::parse(
-        WORKLOAD,
+        &workload,
         Some(options.players),
         options.seed,
     )?);
@@ -93,6 +110,8 @@ fn main() -> Result<()> {
         Benchmark::Ticks => ticks::time_alone(&plan, &options),
         Benchmark::ClusterCalls => cluster::time_calls(&plan, &options),
         Benchmark::ClusterTicks => cluster::time_ticks(&plan, &options),
+        Benchmark::ClusterAction => cluster::time_action(&plan, &options),
+        Benchmark::Deliveries => cluster::time_deliveries(&plan, &options),
     }
 }
 
@@ -119,7 +138,7 @@ fn time_calls(plan: &Plan, options: &Options) -> Result<()> {
         "ms",
     );
 
-    let script = script::rehearse(plan, &mut stage, options.seconds)?;
+    let script = script::rehearse(plan, &mut stage, options.seconds, script::Style::Wandering)?;
     let log = stage.into_log();
     let calls = script.calls as f64;
     report(

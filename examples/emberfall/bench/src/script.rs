@@ -2,9 +2,9 @@
 
 use crate::seed::{admin_call, stream_of};
 use crate::stage::{ROUND, Stage, write_call};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
-use emberfall::plan::{GUILD_BANK, MARKET_PRICE, NODE_AMOUNT, Plan};
+use emberfall::plan::{GUILD_BANK, MARKET_PRICE, MOVES_PER_HEADING, NODE_AMOUNT, Plan};
 use emberfall::workload::CallKind;
 use emberfall_module::*;
 use fastrand::Rng;
@@ -18,7 +18,7 @@ pub const CALLS_PER_ROUND: u64 = 300;
 const PIECE_ENDS: f64 = 0.2;
 const TIMERS_PER_SECOND: f64 = 10_000.0;
 /// The positions of `cell` and `owner` among their tables' indexes, and of an offer's `buyer`.
-const FIRST_INDEX: usize = 0;
+pub const FIRST_INDEX: usize = 0;
 const BY_BUYER: usize = 1;
 
 pub struct Script {
@@ -28,8 +28,17 @@ pub struct Script {
     pub rejected: u64,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Style {
+    /// Each step goes in a random direction. Timers of one row follow the clock.
+    Wandering,
+    /// Players keep their headings as bots do, and so change cells more often. Calls start the
+    /// workload's ticks, so that there are as many for each call at any pace.
+    AsPlayed,
+}
+
 /// Plays `seconds` on the stage, which keeps its log.
-pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32) -> Result<Script> {
+pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32, style: Style) -> Result<Script> {
     let (mut rng, duration) = (
         plan.random("writer", 0),
         Duration::from_secs(seconds.into()),
@@ -39,12 +48,23 @@ pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32) -> Result<Script> 
     let weights = running_sums(kinds.iter().map(|(_, weight)| *weight));
     stage.keep_log();
 
-    let first = vec![start_timers(stage.world(), stage.world().time(), duration)];
+    let first = match style {
+        Style::Wandering => vec![start_timers(stage.world(), stage.world().time(), duration)],
+        Style::AsPlayed => Vec::new(),
+    };
+    let mut headings = vec![None; plan.players.len()];
     stage.play(&first)?;
     let (mut rounds, mut inputs) = (vec![first], Vec::new());
-    for _ in 0..duration.as_millis() / ROUND.as_millis() {
+    for number in 0..(duration.as_millis() / ROUND.as_millis()) as u64 {
         let (mut unsent, mut round) = (BTreeMap::new(), Vec::new());
-        for call in 1..=CALLS_PER_ROUND {
+        if style == Style::AsPlayed {
+            round.extend(ticks_in_round(plan, stage.world(), number));
+        }
+        ensure!(
+            round.len() < CALLS_PER_ROUND as usize,
+            "the workload has more ticks than calls"
+        );
+        for call in 1 + round.len() as u64..=CALLS_PER_ROUND {
             let (me, kind) = (
                 draw(&rates, &mut rng) as u32,
                 kinds[draw(&weights, &mut rng)].0,
@@ -60,6 +80,7 @@ pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32) -> Result<Script> 
                 me,
                 stream: stream_of(stage.world(), me),
                 ahead,
+                heading: (style == Style::AsPlayed).then(|| &mut headings[me as usize]),
                 inputs: &mut inputs,
             };
             turn.choose(kind)
@@ -89,6 +110,30 @@ pub fn start_timers(world: &World, from: Timestamp, lasts: Duration) -> Bytes {
     admin_call(world, 0, &StartRoaming { patrol })
 }
 
+/// A call for each tick that the workload's first phase has among this round's calls.
+fn ticks_in_round(plan: &Plan, world: &World, round: u64) -> Vec<Bytes> {
+    let round_seconds = CALLS_PER_ROUND as f64 / calls_per_second(plan);
+    let sizes = plan.workload.phases[0].timers.iter().flat_map(|timers| {
+        let before = |round: u64| (round as f64 * round_seconds * timers.per_s) as usize;
+        std::iter::repeat_n(timers.rows, before(round + 1) - before(round))
+    });
+    let start = |(ahead, monsters)| {
+        let (from, until) = (world.time(), world.time() + ROUND);
+        let patrol = Patrol {
+            from,
+            until,
+            per_second: 1.0,
+            monsters,
+        };
+        admin_call(world, ahead, &StartRoaming { patrol })
+    };
+    (0..).zip(sizes).map(start).collect()
+}
+
+pub fn calls_per_second(plan: &Plan) -> f64 {
+    f64::from(plan.workload.players) * plan.workload.calls_per_player
+}
+
 fn running_sums(weights: impl Iterator<Item = f64>) -> Vec<f64> {
     let mut sum = 0.0;
     weights
@@ -112,6 +157,8 @@ struct Turn<'a> {
     me: u32,
     stream: StreamId,
     ahead: u64,
+    /// The player's last step, if headings are kept.
+    heading: Option<&'a mut Option<Stride>>,
     inputs: &'a mut Vec<u8>,
 }
 
@@ -190,9 +237,16 @@ impl<'a> Turn<'a> {
             &self.plan.players[self.me as usize].home,
         );
         let choice = self.rng.u64(..24);
-        let mut strides = (choice..choice + 24).map(Stride::heading);
+        let last = self.heading.as_deref().copied().flatten();
+        let kept = last.filter(|_| self.rng.u32(..MOVES_PER_HEADING) != 0);
+        let mut strides = kept
+            .into_iter()
+            .chain((choice..choice + 24).map(Stride::heading));
         let stride =
             strides.find(|&stride| place.after(stride).is_some_and(|to| home.contains(to)));
+        if let Some(heading) = &mut self.heading {
+            **heading = stride;
+        }
         self.send(&Walk {
             stamp: self.stamp(),
             stride: stride.unwrap_or(Stride::heading(choice)),

@@ -24,7 +24,7 @@ mod timeline;
 mod wire;
 pub mod workload;
 
-pub use queries::{queries_of, subscribe};
+pub use queries::{queries_of, subscribe, with_tables};
 pub use report::Report;
 pub use wire::{Loss, Script};
 

@@ -17,6 +17,8 @@ const MARKET_ROWS_PER_PLAYER: f64 = 0.2;
 const GUILDED_SHARE: f64 = 0.44;
 const MARKET_ROWS_WATCHED: usize = 5;
 const MARKET_ZIPF: f64 = 0.8;
+/// A heading is kept for this many moves on average.
+pub const MOVES_PER_HEADING: u32 = 12;
 /// With this spread, the busiest of 40,000 lognormal rates is near seven times the mean.
 const RATE_SIGMA: f64 = 0.5;
 const RATE_MAX: f64 = 7.0;

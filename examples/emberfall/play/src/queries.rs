@@ -1,7 +1,22 @@
 //! What a player watches.
 
 use crate::plan::Plan;
-use worldkeep_client::{Client, Query};
+use emberfall_module::{Avatar, Character, Guild, Item, Market, Monster, Node, Offer};
+use worldkeep_client::{Client, Config, Query};
+
+/// Gives the cache a row type for each table that a player watches.
+pub fn with_tables(config: Config) -> Config {
+    let config = config
+        .table::<Avatar>()
+        .table::<Monster>()
+        .table::<Node>()
+        .table::<Market>();
+    config
+        .table::<Character>()
+        .table::<Item>()
+        .table::<Guild>()
+        .table::<Offer>()
+}
 
 pub fn subscribe(client: &mut Client, plan: &Plan, player: u32) -> anyhow::Result<()> {
     for query in queries_of(plan, player) {

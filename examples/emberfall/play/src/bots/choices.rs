@@ -10,8 +10,6 @@ use fastrand::Rng;
 use worldkeep_client::{Client, Error};
 use worldkeep_schema::{Call, Row};
 
-/// A heading is kept for this many moves on average.
-const MOVES_PER_HEADING: u32 = 12;
 /// Caches are hash tables, so reaching a row at random means stepping over those before it.
 const REACH_MAX: usize = 1024;
 const GOLD_KEPT: u64 = 1000;
@@ -93,7 +91,7 @@ impl Turn<'_> {
             home,
             ..
         } = self.bot;
-        if self.rng.u32(..MOVES_PER_HEADING) == 0 {
+        if self.rng.u32(..crate::plan::MOVES_PER_HEADING) == 0 {
             *heading = Stride::heading(self.rng.u64(..));
         }
         let turns = self.rng.u64(..1 << 16);

@@ -19,7 +19,6 @@ use crate::timeline::Timeline;
 use crate::wire::{self, FromWorker, Machine, Notice, PlayResults, ToWorker, WorkerResults, piece};
 use crate::{access, machine};
 use anyhow::{Context, Result, bail, ensure};
-use emberfall_module::{Avatar, Character, Guild, Item, Market, Monster, Node, Offer};
 use squad::Squad;
 use std::net::TcpStream;
 use std::num::NonZero;
@@ -224,7 +223,7 @@ impl<'a> Worker<'a> {
         let phases = 0..plan.workload.phases.len();
         let briefing = Arc::new(Briefing {
             clock,
-            config: with_tables(Config::new(&options.nodes)),
+            config: crate::with_tables(Config::new(&options.nodes)),
             first_nodes: (options.begin_on.map_or(usize::MAX, NonZero::get))
                 .min(options.nodes.len()),
             sockets: access::socket_options(&options.keys)?,
@@ -379,19 +378,6 @@ impl<'a> Worker<'a> {
         }
         Ok(results)
     }
-}
-
-fn with_tables(config: Config) -> Config {
-    let config = config
-        .table::<Avatar>()
-        .table::<Monster>()
-        .table::<Node>()
-        .table::<Market>();
-    config
-        .table::<Character>()
-        .table::<Item>()
-        .table::<Guild>()
-        .table::<Offer>()
 }
 
 fn start_squad(
