@@ -161,8 +161,8 @@ impl Plan {
         let everyone = f64::from(self.workload.players);
         let town_sizes = Weighted::zipf(world.towns, world.town_zipf);
         // Ranks in a shuffle rather than coin tosses, so that shares are exact in small worlds.
-        let [dwelling, watching, linking, presence] =
-            ["dwelling", "watching", "linking", "presence"]
+        let [dwelling, watching, linking, presence, busy] =
+            ["dwelling", "watching", "linking", "presence", "busy"]
                 .map(|purpose| self.draw_players(purpose, 0));
         let mut rng = self.random("players", 0);
         let cast = |id: u32| {
@@ -189,10 +189,15 @@ impl Plan {
                 standing(&linking) < shaped
             });
             let skew = RATE_SIGMA * random::normal(&mut rng) - RATE_SIGMA * RATE_SIGMA / 2.0;
+            let pace = if standing(&busy) < world.busy_share {
+                world.busy_rate
+            } else {
+                1.0
+            };
             Player {
                 home,
                 start: home.random_place(&mut rng),
-                rate: skew.exp().min(RATE_MAX),
+                rate: pace * skew.exp().min(RATE_MAX),
                 presence: standing(&presence),
                 markets,
                 link,
@@ -363,6 +368,16 @@ impl Plan {
 mod tests {
     use super::*;
     use crate::workload::tests::PEAK;
+
+    #[test]
+    fn a_few_busy_players_make_most_calls_and_the_mean_stays() {
+        let text = include_str!("../../../../workloads/busy-few.toml");
+        let plan = Plan::new(Workload::parse(text, Some(2000), None).unwrap());
+        let mut rates = Vec::from_iter(plan.players.iter().map(|player| player.rate));
+        rates.sort_by(|one, other| other.total_cmp(one));
+        let [busiest, all] = [40, 2000].map(|count| rates[..count].iter().sum::<f64>());
+        assert!((all - 2000.0).abs() < 1e-6 && (0.7..0.9).contains(&(busiest / all)));
+    }
 
     fn plan(text: &str) -> Plan {
         Plan::new(Workload::parse(text, None, None).unwrap())

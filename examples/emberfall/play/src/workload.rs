@@ -42,6 +42,9 @@ pub struct World {
     pub items_zipf: f64,
     pub largest_guild: u32,
     pub hot_market_watchers: f64,
+    /// This share of the players calls `busy_rate` times as often as the others.
+    pub busy_share: f64,
+    pub busy_rate: f64,
     pub links: Vec<Link>,
 }
 
@@ -59,6 +62,8 @@ impl Default for World {
             items_zipf: 0.0,
             largest_guild: 500,
             hot_market_watchers: 0.2,
+            busy_share: 0.0,
+            busy_rate: 1.0,
             links: Vec::new(),
         }
     }
@@ -265,6 +270,8 @@ impl World {
             0.0,
             1.0,
         )?;
+        within("world.busy_share", self.busy_share, 0.0, 1.0)?;
+        within("world.busy_rate", self.busy_rate, 1.0, 1e6)?;
         for link in &self.links {
             within("world.links.share", link.share, 0.0, 1.0)?;
             within("world.links.rtt_ms", link.rtt_ms, 0.0, 60_000.0)?;
