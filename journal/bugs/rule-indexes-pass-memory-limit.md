@@ -12,3 +12,9 @@ Measuring every column would be more exact, but each new rule would then take a 
 **Cost.** Worlds with such rules count higher. A publish whose rule first indexes a text or a list passes once over that column while calls wait.
 
 **Test.** The load `Letters` in `engine/writer/tests/held_memory`.
+
+## A conversion's dry run passed, and its publish was refused
+
+The plan took a converted table to be as large as the old one, and so left out every new index on it. It now builds the new indexes on a sample of the old rows, by the columns' names.
+Running the conversion on that sample would be more exact, but a conversion may take any time for a row while calls wait. Assuming that all keys differ would refuse publishes that fit.
+So a conversion that changes the indexed values can still surprise, and the dry run says that it has only estimated. Both cases are in `engine/writer/tests/all/migrations.rs`.

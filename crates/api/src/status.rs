@@ -71,6 +71,14 @@ pub struct Status {
     pub module_reserved_bytes: u64,
     /// How much of that all growth leaves to it. It is less while the world has no room for the cap.
     pub module_secured_bytes: u64,
+    /// About what the world takes of an edge's memory, and the least that an edge allows, of those
+    /// with less memory than the voters.
+    pub edge_bytes: u64,
+    pub edge_bytes_max: Option<u64>,
+    /// Names the nodes with less memory than the others, while they keep large tables from growing.
+    pub growth_limited_by: Option<String>,
+    /// This spare has so little memory that the world could not grow if it took a seat.
+    pub is_outgrown: bool,
     /// The largest world, by the same measure, that can be restored onto this voter.
     pub restore_bytes_max: Option<u64>,
     /// Up to ten, the largest first.

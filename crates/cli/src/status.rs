@@ -89,6 +89,12 @@ fn memory_lines(status: &worldkeep_admin::Status) -> Vec<String> {
             "The module's memory cap of {cap} MiB is reserved for its derived data."
         ));
     }
+    lines.extend(
+        status
+            .growth_limited_by
+            .iter()
+            .map(|it| format!("Note that {it}.")),
+    );
     lines
 }
 
@@ -147,6 +153,9 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
     if status.lacks_ready_spare() {
         let spares = status.spares.iter();
         notes.extend(spares.map(|spare| format!("the spare, voter {}, is not ready", spare.id)));
+    }
+    if status.is_outgrown {
+        notes.push("it has too little memory for the world to grow if it takes a seat".into());
     }
     notes.extend(status.erased.clone());
     notes.extend(status.memory_refusal.clone());

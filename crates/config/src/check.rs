@@ -38,6 +38,11 @@ impl NodeConfig {
             require(peers.voters.len() == 3, "peers.spare", "needs three voters")?;
             check_peer("peers.spare", spare, &peers.voters)?;
         }
+        require(
+            self.memory_mib.is_none_or(|mib| mib >= 64),
+            "memory_mib",
+            "must be at least 64",
+        )?;
         match self.role {
             NodeKind::Voter => {
                 let listed = peers
@@ -56,11 +61,6 @@ impl NodeConfig {
                     "a voter needs a directory for its log",
                 )?;
                 require(
-                    self.memory_mib.is_none_or(|mib| mib >= 64),
-                    "memory_mib",
-                    "must be at least 64",
-                )?;
-                require(
                     peers.advertise.is_none(),
                     "peers.advertise",
                     "is only for edges",
@@ -68,11 +68,6 @@ impl NodeConfig {
             }
             NodeKind::Edge => {
                 require(self.id.is_none(), "id", "is only for voters")?;
-                require(
-                    self.memory_mib.is_none(),
-                    "memory_mib",
-                    "is only for voters",
-                )?;
                 require(self.data.is_none(), "data", "an edge keeps nothing on disk")?;
                 let wildcard = peers
                     .listen

@@ -32,7 +32,7 @@ pub struct NodeConfig {
     pub keys: PathBuf,
     /// Where a voter keeps its log and checkpoints. Edges have none.
     pub data: Option<PathBuf>,
-    /// The memory that a voter may use, in place of what it finds by itself.
+    /// The memory that a node may use, in place of what it finds by itself.
     pub memory_mib: Option<u64>,
     #[serde(default)]
     pub clients: Clients,

@@ -46,6 +46,8 @@ pub enum CommandError {
     NoLoss,
     #[error("this node is an edge; ask a voter")]
     NotVoter,
+    #[error("this voter has too little memory for the world; restart it with more")]
+    NoRoom,
     #[error("this node is the spare; ask a voter")]
     IsSpare,
     #[error("this voter holds another history, and waits for an operator; see its status")]

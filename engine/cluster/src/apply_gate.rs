@@ -140,12 +140,17 @@ impl ApplyGate {
         (self.current_as_of, self.chased, self.latest) = (None, None, None);
     }
 
-    pub fn begin_image(&mut self, cx: &mut Context) {
+    /// Nothing passes from now on, until an image has.
+    pub fn forget_state(&mut self, cx: &mut Context) {
         self.set_serving(cx, false);
         self.released = None;
         self.current_as_of = None;
         self.checksums = Checksums::default();
         self.unpacker = EntryUnpacker::default();
+    }
+
+    pub fn begin_image(&mut self, cx: &mut Context) {
+        self.forget_state(cx);
         cx.counters.restores += 1;
         let world = cx.world.expect("an image belongs to a world");
         cx.emit(Effect::Restore(Restore::Begin { world }));

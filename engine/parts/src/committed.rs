@@ -1,5 +1,6 @@
 //! Committed state as a part. Only a [`DurableBatch`](worldkeep_cluster::DurableBatch) reaches it.
 
+use crate::node_memory::{NodeMemory, no_room};
 use crate::restore::Restorer;
 use crate::{Config, Mail, MailOut, Part, ToCommitted, ToConnectionGroup, ToReplica, TraceNote};
 use std::collections::VecDeque;
@@ -37,6 +38,8 @@ pub struct CommittedPart {
     unstaged_bytes: Option<usize>,
     /// A node that is catching up has no players whom a job could delay.
     is_serving: bool,
+    memory: Option<NodeMemory>,
+    next_memory_report: Option<Moment>,
 }
 
 impl CommittedPart {
@@ -44,7 +47,7 @@ impl CommittedPart {
         let (sessions, views) = (config.sessions.clone(), config.views);
         CommittedPart {
             committed: CommittedState::new(sessions, views, config.cluster.boot),
-            restorer: Restorer::new(has_writer),
+            restorer: Restorer::new(has_writer, config.memory.as_ref().map(NodeMemory::capacity)),
             connection_groups: config.connection_groups,
             image: None,
             image_chunk_bytes: config.image_chunk_bytes,
@@ -58,6 +61,8 @@ impl CommittedPart {
             last_migration_began: None,
             unstaged_bytes: None,
             is_serving: false,
+            memory: config.memory.clone(),
+            next_memory_report: None,
         }
     }
 
@@ -100,6 +105,24 @@ impl CommittedPart {
         if let Some((id, world)) = self.restorer.step(step, mail_out) {
             self.committed.load(id, world);
         }
+    }
+
+    fn give_up_if_too_large(&mut self, mail_out: &mut MailOut) {
+        if let Some(room) = self.memory.as_ref().map(NodeMemory::capacity)
+            && self.world().map(room.size_of) > Some(room.bytes_max)
+        {
+            (self.image, self.is_serving) = (None, false);
+            self.committed.unload();
+            mail_out.push(no_room(room.bytes_max));
+        }
+    }
+
+    /// Returns when to do so again.
+    fn report_memory(&mut self, now: Moment, mail_out: &mut MailOut) -> Option<Moment> {
+        if self.next_memory_report.is_none_or(|it| it <= now) {
+            self.next_memory_report = self.memory.as_ref()?.report(now, self.world()?, mail_out);
+        }
+        self.next_memory_report
     }
 
     fn drop_image(&mut self) {
@@ -159,6 +182,8 @@ impl CommittedPart {
         let effect = self.waiting.pop_front()?;
         match effect {
             Effect::Restore(ref step) => self.restore(step.clone(), mail_out),
+            // These were on their way when the world was given up.
+            Effect::Durable(_) | Effect::Serving(true) if self.world().is_none() => {}
             Effect::Durable(ref batch) => {
                 if !self.apply(now, batch, mail_out) {
                     self.waiting.push_front(effect);
@@ -168,6 +193,7 @@ impl CommittedPart {
                 let (index, offset) = (batch.position().index, self.world().map(World::offset));
                 mail_out
                     .extend(offset.map(|offset| Mail::Trace(TraceNote::Applied { index, offset })));
+                self.give_up_if_too_large(mail_out);
             }
             Effect::Watermark(watermark) => self.turns_watermark = Some(watermark),
             Effect::TakeImage(image) => {
@@ -254,9 +280,15 @@ impl Part for CommittedPart {
         let can_go_on = self.stepping_since.is_some()
             || !(self.waiting.is_empty() || self.committed.is_backlogged());
         let watermarks_wake = self.return_watermarks(clock.now, mail_out);
-        [wake, watermarks_wake, can_go_on.then_some(clock.now)]
-            .into_iter()
-            .flatten()
-            .min()
+        let report_wake = self.report_memory(clock.now, mail_out);
+        [
+            wake,
+            watermarks_wake,
+            report_wake,
+            can_go_on.then_some(clock.now),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }

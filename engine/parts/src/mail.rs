@@ -55,6 +55,8 @@ pub enum ToReplica {
     Occupancy(u16, Occupancy),
     /// From the driver, several times a second. Without it, every node is taken to have room.
     Load(crate::NodeLoad),
+    /// From committed state, which has given up the world. This says what the node waits for.
+    NoRoom(String),
 }
 
 pub enum ToWriter {

@@ -1,11 +1,12 @@
 //! Builds the world from an image. Committed state does so, and sends the writer a copy.
 
+use crate::node_memory::no_room;
 use crate::{Mail, MailOut, ToWriter};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use worldkeep_cluster::{DurableBatch, Effect, Restore};
 use worldkeep_schema::WorldId;
-use worldkeep_state::{ImageError, ImageLoader, RecordError, World};
+use worldkeep_state::{Capacity, ImageError, ImageLoader, RecordError, World};
 
 /// The image that a new world is founded from.
 pub fn empty_image() -> Vec<Bytes> {
@@ -16,20 +17,27 @@ pub(crate) struct Restorer {
     has_writer: bool,
     loading: Option<(WorldId, ImageLoader)>,
     failed: bool,
+    capacity: Option<Capacity>,
 }
 
 impl Restorer {
-    pub fn new(has_writer: bool) -> Self {
+    pub fn new(has_writer: bool, capacity: Option<Capacity>) -> Self {
         Restorer {
             has_writer,
             loading: None,
             failed: false,
+            capacity,
         }
     }
 
     /// Returns the world at the last step.
     pub fn step(&mut self, step: Restore, mail_out: &mut MailOut) -> Option<(WorldId, World)> {
         self.try_step(step, mail_out).unwrap_or_else(|error| {
+            if let ImageError::TooLarge(bytes_max) = error {
+                self.loading = None;
+                mail_out.push(no_room(bytes_max));
+                return None;
+            }
             self.failed = true;
             mail_out.push(fatal(&format!(
                 "the world's image cannot be loaded: {error}"
@@ -44,7 +52,11 @@ impl Restorer {
         mail_out: &mut MailOut,
     ) -> Result<Option<(WorldId, World)>, ImageError> {
         match step {
-            Restore::Begin { world } => self.loading = Some((world, ImageLoader::new())),
+            Restore::Begin { world } => {
+                self.loading = Some((world, ImageLoader::with_capacity(self.capacity)))
+            }
+            // The rest of an image that was too large.
+            _ if self.loading.is_none() => {}
             Restore::Chunk(chunk) => {
                 let (_, loader) = self.loading.as_mut().expect("a chunk follows Begin");
                 let is_awaited = self.has_writer && !loader.has_module();

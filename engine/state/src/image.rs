@@ -5,7 +5,7 @@
 
 mod loading;
 
-pub use loading::{ImageChecker, ImageError, ImageLoader};
+pub use loading::{Capacity, ImageChecker, ImageError, ImageLoader};
 
 use crate::{Module, PIECE_BYTES_MAX, World};
 use bytes::Bytes;

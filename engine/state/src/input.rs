@@ -145,6 +145,9 @@ pub enum Input {
     /// Only has itself refused, like an `Open`. A node that has applied the receipt has every commit
     /// from before it asked.
     Barrier(Attachment),
+    /// The most [`World::edge_bytes`](crate::World::edge_bytes) that an edge can hold. One with less
+    /// memory than the voters repeats this every second, and its limit lapses when it stops.
+    EdgeLimit { name: String, bytes_max: u64 },
 }
 
 impl Input {

@@ -28,7 +28,7 @@ pub const OTHER_USES_BYTES: usize = 512 << 20;
 const MODULE_COPIES: usize = 32;
 /// Each world has its schema, its tables' definitions and their layouts. With the module's
 /// description and what queries keep, random schemas took over nine times their size.
-const SCHEMA_COPIES: usize = 10;
+pub(crate) const SCHEMA_COPIES: usize = 10;
 
 /// Under a [`Ration`], the streams of one identity share room for this many outcomes.
 const HELD_OUTCOMES_MAX: u64 = 4096;
@@ -107,6 +107,22 @@ pub struct MemoryLimit {
 }
 
 impl MemoryLimit {
+    /// A counter that was never set is 0, which stands for no limit.
+    #[inline]
+    pub(crate) fn of(counter: u64) -> Option<Self> {
+        let full = counter as usize;
+        (full > 0).then_some(MemoryLimit {
+            full,
+            nearly_full: full - full / RESERVE_SHARE,
+            large: full / LARGE_SHARE,
+        })
+    }
+
+    /// From what is left for large tables and for small ones.
+    pub(crate) fn room_for_publish(self, for_large: usize, for_small: usize) -> usize {
+        (for_large.max(for_small.min(self.large))).max(self.full / PUBLISH_SHARE_MIN)
+    }
+
     /// What the voter with this limit has besides.
     pub fn kept_back(self) -> usize {
         OTHER_USES_BYTES.clamp(self.full / 7, self.full)
@@ -232,15 +248,10 @@ impl World {
     /// From what every voter can hold, once one of them has said so.
     #[inline]
     pub fn memory_limit(&self) -> Option<MemoryLimit> {
-        let full = self.counter_with_key(LIMIT_KEY) as usize;
-        (full > 0).then_some(MemoryLimit {
-            full,
-            nearly_full: full - full / RESERVE_SHARE,
-            large: full / LARGE_SHARE,
-        })
+        MemoryLimit::of(self.counter_with_key(LIMIT_KEY))
     }
 
-    fn taken_of(&self, limit: MemoryLimit) -> usize {
+    pub(crate) fn taken_of(&self, limit: MemoryLimit) -> usize {
         self.memory_bytes() + self.module_excess(limit).secured
     }
 
@@ -253,12 +264,19 @@ impl World {
         )
     }
 
+    pub(crate) fn voters_room_for_publish(&self) -> usize {
+        self.memory_limit().map_or(usize::MAX, |limit| {
+            let (for_large, for_small) = self.left_of(limit);
+            limit.room_for_publish(for_large, for_small)
+        })
+    }
+
     /// How much memory a publish may take, even for a moment, besides a module of this length.
     pub fn room_for_publish(&self, module_bytes: usize) -> Result<usize, String> {
-        let room = self.memory_limit().map_or(usize::MAX, |limit| {
-            let (for_large, for_small) = self.left_of(limit);
-            (for_large.max(for_small.min(limit.large))).max(limit.full / PUBLISH_SHARE_MIN)
-        });
+        let of_edges = self.edge_limit().map(|it| self.room_for_publish_on(it));
+        let room = self
+            .voters_room_for_publish()
+            .min(of_edges.unwrap_or(usize::MAX));
         let growth = on_a_voter(module_bytes.saturating_sub(self.module_bytes()), 0);
         room_after(room, growth, || "the larger module".into())
     }
@@ -293,9 +311,13 @@ impl World {
 
     /// How much more memory a table may take before it is refused new rows.
     pub fn room_for_table(&self, table: &Table) -> usize {
-        self.memory_limit().map_or(isize::MAX as usize, |limit| {
+        let of_voters = self.memory_limit().map_or(isize::MAX as usize, |limit| {
             let (for_large, for_small) = self.left_of(limit);
             for_large.max(for_small.min(limit.large.saturating_sub(memory_of(table))))
+        });
+        self.edge_limit().map_or(of_voters, |edge| {
+            let for_large = 2 * edge.nearly_full.saturating_sub(self.edge_bytes());
+            of_voters.min(for_large.max((2 * edge.large).saturating_sub(memory_of(table))))
         })
     }
 

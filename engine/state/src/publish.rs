@@ -223,7 +223,7 @@ impl World {
         Ok(bytes)
     }
 
-    fn added_bytes(&self) -> usize {
+    pub(crate) fn added_bytes(&self) -> usize {
         self.store.tables().map(Table::added_bytes).sum()
     }
 
@@ -342,7 +342,7 @@ impl World {
 
     /// Counts each index that the schema lacks as it grows, since no plan knows what a conversion
     /// makes, or what its sample has missed. Returns the room that is left.
-    fn build_indexes_within(&mut self, room: usize) -> Result<usize, String> {
+    pub(crate) fn build_indexes_within(&mut self, room: usize) -> Result<usize, String> {
         let (rule_indexes, mut needed) = (RuleIndexes::of(self.schema()), 0);
         for def in &self.catalog.schema.tables {
             let Some(table) = self.store.table_mut(def.id).filter(|it| !it.is_empty()) else {

@@ -1,9 +1,10 @@
-//! Keeps the world within what every voter can hold.
+//! Keeps the world within what every voter can hold, and its large tables within what the edges can.
 //!
 //! Only running a call shows whether it adds to the world. So near the limit a call runs, and is
 //! undone and refused if it did. The last eighth of the room is kept from whatever took the rest,
 //! so that one table that grows without end does not stop the whole game.
 
+mod edge_limits;
 mod instance;
 mod large_transactions;
 mod outcome_share;
@@ -11,6 +12,7 @@ mod outcome_share;
 use crate::Writer;
 use crate::admission::FEW_STREAMS;
 use crate::calls::{RequestTicket, Sender};
+pub(crate) use edge_limits::EdgeLimits;
 use instance::InstanceWatch;
 use outcome_share::OutcomeShare;
 use std::collections::BTreeMap;
@@ -49,6 +51,8 @@ pub(crate) struct Memory {
     module_excess: Reservation,
     instance_watch: InstanceWatch,
     large_bytes: usize,
+    /// The size to which one transaction may take the world, if an edge sets one.
+    size_max_for_edges: Option<usize>,
     /// The world is short of room, and its streams are large.
     streams_are_crowded: bool,
     refuses_streams: bool,
@@ -70,7 +74,7 @@ impl Memory {
         (self.limit, self.module_bytes) = (world.memory_limit(), module_bytes);
         let Some(limit) = self.limit else {
             (self.level, self.streams_are_crowded, self.ration) = (Level::Roomy, false, None);
-            (self.refuses_streams, self.outcomes) = (false, None);
+            (self.refuses_streams, self.outcomes, self.size_max_for_edges) = (false, None, None);
             return self.streams_that_fit = None;
         };
         let (size, of_streams) = (world.memory_bytes(), world.stream_memory_bytes());
@@ -86,7 +90,8 @@ impl Memory {
         self.streams_that_fit = Some(world.stream_count() + World::streams_in(room));
         let excess = self.outcomes.map_or(0, |it| it.excess);
         self.module_excess = world.module_excess(limit);
-        let is_nearly_full = size + self.module_excess.wanted >= limit.nearly_full + excess;
+        let is_nearly_full = self.measure_edges(world, size)
+            || size + self.module_excess.wanted >= limit.nearly_full + excess;
         self.level = match size + self.module_excess.secured {
             size if size >= limit.full + limit.large => Level::Overfull,
             size if size >= limit.full => Level::Full,
@@ -96,6 +101,20 @@ impl Memory {
                 Level::Roomy
             }
         };
+    }
+
+    /// Returns whether the world nearly fills an edge. A voter's `size` grows twice as much, or more.
+    #[inline]
+    fn measure_edges(&mut self, world: &World, size: usize) -> bool {
+        self.size_max_for_edges = None;
+        world.edge_limit().is_some_and(|edge| {
+            let left = edge.nearly_full.saturating_sub(world.edge_bytes());
+            self.size_max_for_edges = Some(size + 2 * left + edge.large);
+            if left == 0 {
+                self.large_bytes = self.large_bytes.min(2 * edge.large);
+            }
+            left == 0
+        })
     }
 
     #[inline]

@@ -79,11 +79,12 @@ impl Publishing {
             ))
         })?;
         let request = consent::request(&needed);
+        let unchecked = (plan.unchecked_memory()).map_or(String::new(), |it| format!("\n{it}"));
         let is_agreed = needed.iter().all(|&name| self.consent.contains(name));
         match (self.dry_run, is_agreed) {
             (false, true) => Ok(report),
-            (true, true) => Err(Refusal::DryRun(report)),
-            (true, false) => Err(Refusal::DryRun(format!("{report}\n{request}"))),
+            (true, true) => Err(Refusal::DryRun(report + &unchecked)),
+            (true, false) => Err(Refusal::DryRun(format!("{report}{unchecked}\n{request}"))),
             (false, false) => Err(Refusal::BadModule(format!(
                 "it needs consent to each step that is marked \"!\", by name:\n{report}\n{request}"
             ))),
@@ -106,7 +107,7 @@ impl Writer {
             _ => {}
         }
         if let Err(refusal) = self.admit_publish(publisher, &publish) {
-            return self.refuse(ticket, None, refusal);
+            return self.refuse(ticket, None, self.naming_edges(refusal));
         }
         let Publish {
             module,
@@ -144,6 +145,19 @@ impl Writer {
             ),
             // Every voter holds a staged module, so one that cannot fit is not staged.
             () => (self.world().admit_module(publish.module.len())).map_err(bad_module),
+        }
+    }
+
+    /// A publish can run short of memory at any of its steps, and none knows who set its room.
+    fn naming_edges(&self, refusal: Refusal) -> Refusal {
+        match (refusal, self.world().edges_that_limit_publishes()) {
+            (Refusal::BadModule(problem), Some(edges)) if problem.contains("memory") => {
+                bad_module(format!(
+                    "{problem}; these edges leave a publish less room than the voters do: {edges}; \
+                     give them more memory, or stop them"
+                ))
+            }
+            (refusal, _) => refusal,
         }
     }
 
@@ -201,7 +215,9 @@ impl Writer {
             if self.is_still_wanted(&mut publishing) {
                 match self.go_on_publishing(&publishing, preparing) {
                     Ok(preparing) => publishing.preparing = preparing,
-                    Err(refusal) => self.refuse(publishing.ticket, None, refusal),
+                    Err(refusal) => {
+                        self.refuse(publishing.ticket, None, self.naming_edges(refusal))
+                    }
                 }
             }
             self.lead.publishing = Some(publishing);

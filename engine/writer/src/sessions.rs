@@ -255,6 +255,7 @@ impl Writer {
             Input::Alive { .. }
             | Input::Request { .. }
             | Input::StepCost(_)
+            | Input::EdgeLimit { .. }
             | Input::MemoryLimit { .. } => {}
         }
         Ok(())

@@ -320,6 +320,7 @@ impl Writer {
         }
         match input {
             Input::StepCost(cost) => self.lead.runs.hear_step_cost(cost),
+            Input::EdgeLimit { name, bytes_max } => self.hear_edge_limit(&name, bytes_max),
             Input::MemoryLimit {
                 voter,
                 size_bytes_max,

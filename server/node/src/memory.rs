@@ -7,7 +7,9 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::time::sleep;
 use worldkeep_api::TableSize;
 use worldkeep_cluster::Role;
+use worldkeep_config::NodeConfig;
 use worldkeep_logic::WasmCompiler;
+use worldkeep_parts::{MORE_MEMORY, NodeMemory};
 use worldkeep_state::{Input, OTHER_USES_BYTES, World, drafted_table, memory_of};
 use worldkeep_system::Limit;
 
@@ -84,6 +86,19 @@ impl MemoryBudget {
         Ok(MemoryBudget { usable_bytes })
     }
 
+    /// Only an edge starts under limits that leave less than the least.
+    fn or_least(setting_mib: Option<u64>, session_threads: usize) -> Self {
+        MemoryBudget::new(setting_mib, session_threads).unwrap_or(MemoryBudget {
+            usable_bytes: USABLE_BYTES_MIN,
+        })
+    }
+
+    /// An edge runs no module and keeps no log, so a small one keeps back half as much as a voter.
+    fn edge_bytes_max(self) -> u64 {
+        let usable = self.usable_bytes;
+        usable - (OTHER_USES_BYTES as u64 / 2).clamp(usable / 8, usable / 2)
+    }
+
     fn kept_back_bytes(self) -> u64 {
         (OTHER_USES_BYTES as u64).clamp(self.usable_bytes / 8, self.usable_bytes / 2)
     }
@@ -92,10 +107,15 @@ impl MemoryBudget {
         self.usable_bytes - self.kept_back_bytes()
     }
 
+    /// Whether a world of this size would have less than half of the last eighth left.
+    pub fn is_outgrown(self, world_bytes: usize) -> bool {
+        world_bytes as u64 > self.world_bytes_max() / 16 * 15
+    }
+
     /// For subscriptions and session threads together: half of what the world leaves. The other half
     /// is for the program, the log, the links and the allocator's waste.
     fn client_bytes(self, world_bytes: u64) -> u64 {
-        (self.usable_bytes - world_bytes.min(self.world_bytes_max())) / 2
+        (self.usable_bytes - world_bytes) / 2
     }
 
     /// Logouts and outcomes can each take a world 1/16 past its limit, and its backup must fit the
@@ -108,6 +128,27 @@ impl MemoryBudget {
     /// For a new module. It must still compile when the world has grown to its limit.
     pub fn compiler_bytes_max(self) -> u64 {
         self.kept_back_bytes().clamp(256 * MIB, 2048 * MIB)
+    }
+}
+
+/// The size of a world at which this node gives it up, rather than run out of memory.
+pub(crate) fn of_node(config: &NodeConfig, session_threads: usize) -> NodeMemory {
+    let size = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX);
+    if config.id.is_some() {
+        // The world may need this voter, so it goes by what it really has, and not by its setting.
+        let budget = MemoryBudget::or_least(None, session_threads);
+        let bytes_max = size(budget.usable_bytes - budget.kept_back_bytes() / 2);
+        return NodeMemory::Voter { bytes_max };
+    }
+    let address = config.clients.listen;
+    NodeMemory::Edge {
+        bytes_max: size(
+            MemoryBudget::or_least(config.memory_mib, session_threads).edge_bytes_max(),
+        ),
+        name: match System::host_name() {
+            Ok(host) if address.ip().is_unspecified() => format!("{host}:{}", address.port()),
+            _ => address.to_string(),
+        },
     }
 }
 
@@ -198,8 +239,12 @@ impl Node {
                 .chain(&status.spares)
                 .map(|voter| voter.member.id.0);
             let voters = Vec::from_iter(voters.filter(|_| status.role == Role::Primary));
-            let known = visit(&self.router.committed, |it| {
-                it.world().map(World::voter_limits)
+            // A spare that the world has outgrown would make it full at once, and keep all players out.
+            let is_spare = status.role == Role::Spare;
+            let known = visit(&self.router.committed, move |it| {
+                let world = it.world()?;
+                (!is_spare || !budget.is_outgrown(world.memory_bytes()))
+                    .then(|| world.voter_limits())
             });
             if let Some(known) = known.await.filter(|_| status.serving)
                 && (known.get(&voter) != Some(&size_bytes_max)
@@ -219,13 +264,11 @@ impl Node {
     /// a quarter. The session threads have what those leave.
     pub async fn keep_sharing_memory(self: Arc<Self>) {
         let groups = &self.router.connection_groups;
-        // Only an edge starts under limits that leave less than the least.
-        let least = MemoryBudget {
-            usable_bytes: USABLE_BYTES_MIN,
+        let budget = MemoryBudget::or_least(self.config.memory_mib, groups.len());
+        let (size_of, size_max): (fn(&World) -> usize, _) = match self.config.id {
+            Some(_) => (World::memory_bytes, budget.world_bytes_max()),
+            None => (World::edge_bytes, budget.edge_bytes_max()),
         };
-        let budget = MemoryBudget::new(self.config.memory_mib, groups.len()).unwrap_or(least);
-        // A world's size is counted for a voter, which has two copies where an edge has one.
-        let divisor = if self.config.id.is_some() { 1 } else { 2 };
         let (mut world_bytes, mut told) = (0, None);
         loop {
             let client_bytes = budget.client_bytes(world_bytes);
@@ -243,26 +286,40 @@ impl Node {
                 }
             }
             sleep(CHECK_PERIOD).await;
-            let size = visit(&self.router.committed, |it| {
-                it.world().map(World::memory_bytes)
-            });
-            world_bytes = size.await.map_or(world_bytes, |it| it as u64 / divisor);
+            let size = visit(&self.router.committed, move |it| it.world().map(size_of));
+            world_bytes = size.await.map_or(world_bytes, |it| size_max.min(it as u64));
         }
     }
 
-    /// Logs when growth begins to be refused, and when there is room again.
+    /// Logs when growth begins to be refused or the node gives up its world, and when there is room again.
     pub async fn keep_reporting_memory(self: Arc<Self>) {
         let mut reported = None;
-        while self.config.id.is_some() {
-            let writer = &self.router.voter.writer;
-            let refusal = visit(writer, |writer| writer.memory_refusals().1).await;
-            match &refusal {
-                _ if refusal == reported => {}
-                Some(refusal) => tracing::warn!("{refusal}"),
-                None => tracing::info!("this voter no longer refuses growth"),
+        loop {
+            let lack = self.lack_of_memory().await;
+            match &lack {
+                _ if lack == reported => {}
+                Some(lack) => tracing::warn!("{lack}"),
+                None => tracing::info!("this node is no longer short of memory"),
             }
-            reported = refusal;
+            reported = lack;
             sleep(5 * CHECK_PERIOD).await;
         }
+    }
+
+    async fn lack_of_memory(&self) -> Option<String> {
+        let awaited = self.replica_status().await.waiting_for;
+        if let Some(awaited) = awaited.filter(|it| it.starts_with(MORE_MEMORY)) {
+            return Some(format!("this node does not serve, and waits for {awaited}"));
+        }
+        self.config.id?;
+        let refusal = visit(&self.router.voter.writer, |it| it.memory_refusals().1).await?;
+        let nodes = visit(&self.router.committed, |it| {
+            it.world()?.nodes_that_limit_growth()
+        });
+        Some(
+            nodes
+                .await
+                .map_or(refusal.clone(), |it| format!("{refusal}; {it}")),
+        )
     }
 }

@@ -275,6 +275,7 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
     engine.sessions.frames_per_second = frames.div_ceil(connection_groups as u64);
     engine.sessions.frames_at_once_per_second = FRAMES_AT_ONCE.div_ceil(connection_groups as u64);
     engine.client_names = config.clients.authorities();
+    engine.memory = Some(memory::of_node(config, connection_groups));
     engine.sessions.stopwatch = engine.writer.stopwatch;
     // A program may be run by a user who may not read it.
     engine.sessions.build = (Program::this().and_then(|it| it.build())).unwrap_or_else(|error| {

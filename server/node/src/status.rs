@@ -49,6 +49,15 @@ impl Node {
                 )
             })
         });
+        let small_nodes = visit(&router.committed, |it| {
+            let world = it.world()?;
+            let limit = world.edge_limit().map(|it| it.full as u64);
+            Some((
+                world.edge_bytes() as u64,
+                limit,
+                world.nodes_that_limit_growth(),
+            ))
+        });
         let queries = visit(&router.committed, |committed| committed.costliest_queries());
         let call_errors =
             (self.config.id).map(|_| visit(&router.voter.writer, |it| it.call_errors()));
@@ -131,7 +140,16 @@ impl Node {
             status.module_secured_bytes = reservation.secured as u64;
             (status.world_bytes, status.world_bytes_max) = (size as u64, limit as u64);
             status.largest_tables = tables;
+            status.is_outgrown = status.role == cluster::Role::Spare
+                && crate::memory::BUDGET
+                    .get()
+                    .is_some_and(|it| it.is_outgrown(size));
         }
+        (
+            status.edge_bytes,
+            status.edge_bytes_max,
+            status.growth_limited_by,
+        ) = small_nodes.await.unwrap_or_default();
         status.costliest_queries = queries.await.into_iter().map(of_query).collect();
         if let Some(errors) = call_errors {
             status.call_errors = errors.await.into_iter().map(of_errors).collect();

@@ -41,6 +41,7 @@ mod rollbacks;
 mod s3;
 mod security;
 mod sign_in;
+mod small_nodes;
 mod sockets;
 mod spare;
 mod stopping;

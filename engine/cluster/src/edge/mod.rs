@@ -5,6 +5,7 @@ mod direct;
 mod extent_poll;
 mod history;
 mod lateness;
+mod no_room;
 mod past;
 mod report;
 mod source;
@@ -47,6 +48,7 @@ pub(crate) struct Edge {
     upstream: Upstream,
     direct: Direct,
     bootstrap: Option<Bootstrap>,
+    no_room: Option<no_room::NoRoom>,
     /// Whether it is to skip as little of the world's history as it can.
     wants_past: bool,
     past_search: Option<PastSearch>,
@@ -85,6 +87,7 @@ impl Edge {
             upstream: Upstream::new(id, relay_address),
             direct: Direct::default(),
             bootstrap: None,
+            no_room: None,
             wants_past: false,
             past_search: None,
             catching_up: None,
@@ -306,7 +309,7 @@ impl Edge {
         let has_state = self.gate.released().is_some();
         let end = self.log.end().index;
         (self.upstream).note_commit(cx, voter, offer.committed.0, &self.remembered_commits);
-        if self.bootstrap.is_some() || (self.wants_past && !has_state) {
+        if self.bootstrap.is_some() || self.waits_for_room(cx) || (self.wants_past && !has_state) {
             return;
         }
         if let Some(search) = &mut self.past_search
@@ -477,6 +480,7 @@ impl Edge {
         self.feed
             .advance(cx, &self.log, end, &source_status, cx.tuning.fanout);
         self.gate.advance(cx, &self.log, end);
+        self.forget_lack_of_room(cx);
         // Less often than a voter, since hundreds of edges ask the same three.
         let voters = self.contacts.members().iter();
         (self.gate).ask_for_checksums(cx, voters, cx.tuning.patience() / 2);
@@ -555,6 +559,9 @@ impl Edge {
             primary: source_status.route.and(source_status.primary),
             serving: self.gate.is_serving(),
             waiting_for: match (&self.bootstrap, self.gate.released()) {
+                _ if self.no_room.is_some() && !self.gate.is_serving() => {
+                    self.no_room.as_ref().map(|it| it.reason.clone())
+                }
                 (Some(bootstrap), _) => Some(bootstrap.download.describe()),
                 (None, None) => Some("a voter that is serving".into()),
                 (None, Some(_)) => self.gate.waiting_for(cx),

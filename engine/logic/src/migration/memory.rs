@@ -1,23 +1,27 @@
-//! Refuses a plan for which the voters lack the memory, before any of it is carried out.
+//! Refuses a plan for which the voters or the edges lack the memory, before any of it is carried out.
 
 use super::Plan;
 use worldkeep_schema::limits::SCHEMA_BYTES_MAX;
-use worldkeep_schema::{Codec, Schema, TableDef};
+use worldkeep_schema::{Codec, IndexDef, Schema, TableDef};
 use worldkeep_state::{SlotId, Table, World, memory_of, memory_of_fills, room_after};
 
 /// A sample is this many runs of as many neighbours, since neighbours often share an index's keys.
 const SAMPLE_RUNS: u32 = 32;
 
 pub(super) fn check(world: &World, plan: &Plan) -> Result<(), String> {
-    let mut needed = 0;
+    let (mut needed, mut for_rules) = (0, 0);
+    let of_edges = world.edge_limit().map(|it| world.room_for_publish_on(it));
     for new in &plan.schema.tables {
         if let Some(table) = world.table(new.id).filter(|table| !table.is_empty())
             && world.draft(new.id).is_none()
         {
             needed += memory_for(table, &plan.as_prepared(new), plan);
             needed += memory_of_fills(table, plan.fills_of(new));
-            needed += plan.rule_indexes.added_growth(table, new);
-            plan.check_room(needed, || format!("changing `{}`", new.name))?;
+            for_rules += plan.rule_indexes.added_growth(table, new);
+            let what = || format!("changing `{}`", new.name);
+            plan.check_room(needed + for_rules, what)?;
+            // Room is counted for a voter, which has two of all else, but only one of these indexes.
+            room_after(of_edges.unwrap_or(usize::MAX), needed + 2 * for_rules, what)?;
         }
     }
     Ok(())
@@ -60,7 +64,27 @@ fn memory_for(table: &Table, new: &TableDef, plan: &Plan) -> usize {
     match recoded.collect::<Option<Vec<_>>>() {
         // The sample overrates an index's groups, but does so for the old and the new alike.
         Some(rows) => (memory_of(table) + scaled(new, &rows)).saturating_sub(scaled(old, &sample)),
-        None => memory_of(table),
+        None => {
+            let guess = scaled(&with_indexes_like(table.def(), new), &sample);
+            (memory_of(table) + guess).saturating_sub(scaled(old, &sample))
+        }
+    }
+}
+
+/// Only running a conversion shows what it makes. This takes a column that keeps its name to keep
+/// its values too, and leaves out the others.
+fn with_indexes_like(old: &TableDef, new: &TableDef) -> TableDef {
+    let in_old = |&column: &u16| {
+        let name = &new.columns[usize::from(column)].name;
+        (old.columns.iter().zip(0..)).find_map(|(it, place)| (it.name == *name).then_some(place))
+    };
+    let indexes = new.indexes.iter().map(|index| IndexDef {
+        columns: index.columns.iter().filter_map(in_old).collect(),
+        ..index.clone()
+    });
+    TableDef {
+        indexes: indexes.filter(|it| !it.columns.is_empty()).collect(),
+        ..old.clone()
     }
 }
 
@@ -72,6 +96,18 @@ fn sample_of(table: &Table) -> Vec<Vec<u8>> {
 }
 
 impl Plan {
+    /// What a dry run must say of the tables that the module's own code converts.
+    pub fn unchecked_memory(&self) -> Option<String> {
+        let runs_code = self.rewrites.values().any(|it| it.runs_code());
+        (runs_code && self.room_bytes < isize::MAX as usize).then(|| {
+            format!(
+                "A dry run executes no conversion, so it has only estimated the size of the converted \
+                 rows and their indexes. The publish is refused if it needs over {} MiB.",
+                self.room_bytes >> 20
+            )
+        })
+    }
+
     pub(super) fn check_room(
         &self,
         needed: usize,

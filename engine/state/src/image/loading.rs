@@ -6,6 +6,7 @@
 use super::{
     DRAFT, END, FILLS, FORMAT_VERSION, HEADER, MODULE, PIECE, ROWS, STAGED_MODULE, STREAMS, TERMS,
 };
+use crate::memory_of_indexes;
 use crate::streams::whole_checksum;
 use crate::system::is_system;
 use crate::terms::Terms;
@@ -124,7 +125,7 @@ fn in_each<'a>(
 pub struct ImageLoader {
     world: Option<World>,
     gathered: Gathered,
-    memory_bytes_max: Option<usize>,
+    capacity: Option<Capacity>,
     is_for_images: bool,
     complete: bool,
 }
@@ -137,8 +138,16 @@ impl ImageLoader {
     /// One that gives up before it holds more than this, on a world whose
     /// [size](World::memory_bytes) is above it.
     pub fn within(memory_bytes_max: usize) -> Self {
+        ImageLoader::with_capacity(Some(Capacity {
+            size_of: World::memory_bytes,
+            bytes_max: memory_bytes_max,
+        }))
+    }
+
+    /// The same by any measure.
+    pub fn with_capacity(capacity: Option<Capacity>) -> Self {
         ImageLoader {
-            memory_bytes_max: Some(memory_bytes_max),
+            capacity,
             ..ImageLoader::default()
         }
     }
@@ -154,7 +163,10 @@ impl ImageLoader {
     /// After an error the loader must be thrown away.
     pub fn push(&mut self, chunk: &[u8]) -> Result<(), ImageError> {
         let mut reader = Reader::new(chunk);
-        let room = self.memory_bytes_max.unwrap_or(usize::MAX);
+        let room = self.capacity.unwrap_or(Capacity {
+            size_of: World::memory_bytes,
+            bytes_max: usize::MAX,
+        });
         match (reader.byte()?, &mut self.world) {
             _ if self.complete => return Err(inconsistent("a chunk follows the last")),
             (HEADER, None) => {
@@ -196,7 +208,7 @@ impl ImageLoader {
             }
             (other, _) => return Err(DecodeError::UnknownVariant(other.into()).into()),
         }
-        if let Some((world, room)) = self.world.as_ref().zip(self.memory_bytes_max) {
+        if let Some((world, room)) = self.world.as_ref().zip(self.capacity) {
             check_room(world, room)?;
         }
         Ok(reader.finish()?)
@@ -235,11 +247,19 @@ impl ImageLoader {
     }
 }
 
-fn check_room(world: &World, room: usize) -> Result<usize, ImageError> {
-    (Some(world.memory_bytes()).filter(|&bytes| bytes <= room)).ok_or(ImageError::TooLarge(room))
+/// How large a world a node can hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    pub size_of: fn(&World) -> usize,
+    pub bytes_max: usize,
 }
 
-fn build_indexes(world: &mut World, room: usize, is_for_images: bool) -> Result<(), ImageError> {
+fn check_room(world: &World, room: Capacity) -> Result<usize, ImageError> {
+    let bytes = Some((room.size_of)(world)).filter(|&bytes| bytes <= room.bytes_max);
+    bytes.ok_or(ImageError::TooLarge(room.bytes_max))
+}
+
+fn build_indexes(world: &mut World, room: Capacity, is_for_images: bool) -> Result<(), ImageError> {
     let bytes = check_room(world, room)?;
     let has_rows = |table: &&mut Table| !table.is_empty();
     in_each(
@@ -254,7 +274,7 @@ fn build_indexes(world: &mut World, room: usize, is_for_images: bool) -> Result<
         .map(Table::index_count)
         .max()
         .unwrap_or(0);
-    let sure_to_fit = (room - bytes) / (2 * bytes).max(1);
+    let sure_to_fit = (room.bytes_max - bytes) / (2 * bytes).max(1);
     if is_for_images && sure_to_fit >= most {
         let tables = world
             .store
@@ -262,7 +282,23 @@ fn build_indexes(world: &mut World, room: usize, is_for_images: bool) -> Result<
             .filter(|it| !is_system(it.def().id));
         tables.for_each(Table::keep_only_unique_indexes);
     }
-    let at_once = sure_to_fit.min(most).max(1);
+    // A node would run out of memory within one large index, so it builds those in measured steps.
+    let is_tight =
+        !is_for_images && sure_to_fit < most && bytes + index_bytes_max(world) > room.bytes_max;
+    if is_tight {
+        let schema = world.schema().clone();
+        let tables = world
+            .store
+            .tables_mut()
+            .filter(|it| schema.table(it.def().id).is_some());
+        tables.for_each(Table::keep_only_unique_indexes);
+    }
+    let at_once = if is_for_images || is_tight {
+        sure_to_fit.min(most)
+    } else {
+        most
+    }
+    .max(1);
     for first in (0..most).step_by(at_once) {
         let tables = world.store.tables_mut().filter(has_rows);
         in_each(tables, bytes, |table| {
@@ -270,7 +306,28 @@ fn build_indexes(world: &mut World, room: usize, is_for_images: bool) -> Result<
         })?;
         check_room(world, room)?;
     }
+    if is_tight {
+        let left = memory_of_indexes(room.bytes_max - check_room(world, room)?);
+        (world.build_indexes_within(left)).map_err(|_| ImageError::TooLarge(room.bytes_max))?;
+        world
+            .define_tables()
+            .map_or(Ok(()), |it| Err(inconsistent(it)))?;
+        check_room(world, room)?;
+    }
     Ok(())
+}
+
+/// What all indexes would take if no two rows agreed in any, from a sample of the rows.
+fn index_bytes_max(world: &World) -> usize {
+    const STRIDE: usize = 64;
+    let of_table = |table: &Table| {
+        let (sample, mut key) = (table.rows().step_by(STRIDE), Vec::new());
+        STRIDE
+            * sample
+                .map(|row| table.index_bytes_for(row, &mut key))
+                .sum::<usize>()
+    };
+    world.store.tables().map(of_table).sum()
 }
 
 /// Compares an image with its checksum, as [`ImageLoader`] does, but keeps no row or stream.

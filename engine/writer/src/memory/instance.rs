@@ -20,6 +20,7 @@ impl Writer {
     #[inline]
     pub(crate) fn measure_memory(&mut self) {
         self.reserve_for_module();
+        self.let_edge_limits_lapse();
         self.measure_with_instance();
         let memory = &self.memory;
         if memory.is_short() && memory.instance_watch.next_look <= self.ledger.now {

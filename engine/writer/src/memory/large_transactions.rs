@@ -38,14 +38,15 @@ impl Memory {
     pub(super) fn size_max(&self) -> usize {
         let excess = self.outcomes.map_or(0, |it| it.excess);
         let module = self.module_excess;
-        match (self.limit, self.level) {
+        let of_voters = match (self.limit, self.level) {
             (Some(limit), Level::Roomy) => {
                 (limit.nearly_full + excess + limit.large / 2).saturating_sub(module.wanted)
             }
             (Some(limit), Level::NearlyFull) => limit.full.saturating_sub(module.secured),
             // In a full world, all growth is refused anyway.
             _ => usize::MAX,
-        }
+        };
+        of_voters.min(self.size_max_for_edges.unwrap_or(usize::MAX))
     }
 
     #[cold]

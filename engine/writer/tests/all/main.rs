@@ -1,6 +1,7 @@
 mod admission;
 mod claims;
 mod devices;
+mod edge_memory;
 mod failover;
 mod games;
 mod hold;

@@ -119,6 +119,32 @@ mod ruled_converted {
     module! { tables: [Item, Kind], calls: [], conversions: [negate] }
 }
 
+/// Gives each item an owner of its own, so that its rule's index is larger than the old rows suggest.
+mod spread {
+    use worldkeep_module::prelude::*;
+
+    #[table(public)]
+    pub struct Item {
+        #[key]
+        pub id: u32,
+        pub owner: i64,
+        pub kind: u32,
+    }
+
+    fn spread(super::plain::Item { id, kind, .. }: super::plain::Item) -> Item {
+        let owner = id.into();
+        Item { id, owner, kind }
+    }
+
+    #[table(rule = "id IN (SELECT owner FROM item WHERE kind > 0)")]
+    pub struct Owner {
+        #[key]
+        pub id: i64,
+    }
+
+    module! { tables: [Item, Owner], calls: [], conversions: [spread] }
+}
+
 const ROW_TIME: Duration = Duration::from_millis(10);
 
 /// A conversion of the plain game that takes [`ROW_TIME`], and adds this to each key.
@@ -142,7 +168,8 @@ macro_rules! slow_game {
 slow_game!(remeshed, 0);
 slow_game!(moved, 1000);
 
-pub static MODULES: [&Module; 13] = [
+pub static MODULES: [&Module; 14] = [
+    &spread::MODULE,
     &remeshed::MODULE,
     &moved::MODULE,
     &starred::MODULE,
@@ -158,7 +185,7 @@ pub static MODULES: [&Module; 13] = [
     &hooked::MODULE,
 ];
 
-fn filled() -> (Rig, Client) {
+pub fn filled() -> (Rig, Client) {
     let mut rig = Rig::without_module(WriterConfig::default());
     let mut admin = rig.open(ADMIN, false);
     rig.ask(&mut admin, Action::Publish(publish(&plain::MODULE)));
@@ -251,7 +278,16 @@ fn a_rules_index_on_a_converted_table_is_counted_as_it_is_built() {
     let size = rig.committed.memory_bytes();
     // There is room for the draft.
     set_limit(&mut rig, 1, size * 5 / 2, &[]);
-    let problem = refusal(&mut rig, &mut admin, publish(&ruled_converted::MODULE));
+    let dry_run = Publish {
+        dry_run: true,
+        ..publish(&spread::MODULE)
+    };
+    let rehearsed = format!("{:?}", rig.ask(&mut admin, Action::Publish(dry_run)));
+    assert!(
+        rehearsed.contains("only estimated the size of the converted rows"),
+        "{rehearsed}"
+    );
+    let problem = refusal(&mut rig, &mut admin, publish(&spread::MODULE));
     assert!(problem.contains("indexing `item` needs"), "{problem}");
     let store = |world: &World| {
         world
@@ -263,14 +299,12 @@ fn a_rules_index_on_a_converted_table_is_counted_as_it_is_built() {
     assert!(store(rig.primary.world()) < size / 2);
 
     set_limit(&mut rig, 1, size * 4, &[]);
-    let converted = Action::Publish(publish(&ruled_converted::MODULE));
+    let converted = Action::Publish(publish(&spread::MODULE));
     let outcome = rig.ask(&mut admin, converted);
     assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
 }
 
-/// A dry run executes no conversion, so it cannot know the size of an index on what that makes.
 #[test]
-#[should_panic(expected = "known issue: the dry run passes")]
 fn a_dry_run_counts_a_rules_index_on_a_converted_table() {
     let (mut rig, mut admin) = filled();
     let size = rig.committed.memory_bytes();
@@ -279,11 +313,16 @@ fn a_dry_run_counts_a_rules_index_on_a_converted_table() {
         dry_run: true,
         ..publish(&ruled_converted::MODULE)
     };
-    let rehearsed = rig.ask(&mut admin, Action::Publish(dry_run));
-    let problem = refusal(&mut rig, &mut admin, publish(&ruled_converted::MODULE));
-    assert!(problem.contains("indexing `item` needs"), "{problem}");
-    let passes = matches!(rehearsed, Outcome::Refused(Refusal::DryRun(_)));
-    assert!(!passes, "known issue: the dry run passes");
+    for publish in [dry_run, publish(&ruled_converted::MODULE)] {
+        let problem = refusal(&mut rig, &mut admin, publish);
+        assert!(problem.contains("changing `item` needs"), "{problem}");
+    }
+    set_limit(&mut rig, 1, size * 4, &[]);
+    let outcome = rig.ask(
+        &mut admin,
+        Action::Publish(publish(&ruled_converted::MODULE)),
+    );
+    assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
 }
 
 #[test]

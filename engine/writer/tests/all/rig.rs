@@ -106,6 +106,8 @@ pub struct Rig {
     pub receipts: Vec<Receipt>,
     /// All durable records.
     pub log: Vec<u8>,
+    /// If it is set, it is raised to what an edge holds after each record.
+    pub edge_peak_bytes: Option<usize>,
     pub log_runs: bool,
     pub compiler_runs: bool,
     pub node_lives: bool,
@@ -134,6 +136,7 @@ impl Rig {
             outcomes: BTreeMap::new(),
             receipts: Vec::new(),
             log: Vec::new(),
+            edge_peak_bytes: None,
             log_runs: true,
             compiler_runs: true,
             node_lives: true,
@@ -246,6 +249,8 @@ impl Rig {
             self.committed
                 .apply_next(&mut reader, &mut applied)
                 .unwrap();
+            self.edge_peak_bytes =
+                (self.edge_peak_bytes).map(|it| it.max(self.committed.edge_bytes()));
             match applied.receipt.take() {
                 Some(Receipt::Outcome { request, outcome }) => {
                     assert_eq!(

@@ -1,0 +1,139 @@
+//! How much of an edge's memory a world takes, and what edges with less memory than the voters allow.
+//!
+//! Their limits are among the engine's counters, so that they outlast a failover. They hold back
+//! publishes and large tables, but never the rest of the game: the world does not depend on any edge.
+
+use crate::memory::SCHEMA_COPIES;
+use crate::system::COUNTERS;
+use crate::timers::stored;
+use crate::{Cause, MemoryLimit, Transaction, World};
+use std::collections::BTreeMap;
+use worldkeep_schema::Codec;
+use worldkeep_schema::limits::NAME_BYTES_MAX;
+
+/// The least of the edges' limits. An edge's own has its name after this one.
+const LIMIT: &[u8] = b"edge ";
+/// That counter's key, encoded ahead since the writer asks in every slice.
+const LIMIT_KEY: &[u8] = b"\x01\x05edge ";
+/// The pieces of a migration are joined, and then become a table beside the old one.
+const PIECE_COPIES: usize = 3;
+const EDGES_NAMED_MAX: usize = 8;
+
+/// As much of an edge's name as a counter holds. The end is kept, since it has the port.
+pub fn edge_name_as_kept(name: &str) -> &str {
+    let start = (name.len() + LIMIT.len()).saturating_sub(NAME_BYTES_MAX);
+    &name[name.ceil_char_boundary(start)..]
+}
+
+impl World {
+    fn copy_bytes(&self) -> usize {
+        let tables: usize = self.store.tables().map(|it| it.size_bytes()).sum();
+        let schema = self.catalog.schema_bytes * SCHEMA_COPIES / 2;
+        tables + schema + self.streams.size_bytes() + self.module_bytes()
+    }
+
+    /// About what it takes of an edge's memory.
+    pub fn edge_bytes(&self) -> usize {
+        let pieces = self
+            .staged
+            .pieces
+            .iter()
+            .filter(|_| self.staged.module.is_some());
+        let migration: usize = pieces.map(|it| it.len()).sum();
+        self.copy_bytes() + self.added_bytes() + migration * PIECE_COPIES
+    }
+
+    /// The part of [`World::memory_bytes`] that a voter holds even while it writes no checkpoint.
+    pub fn least_voter_bytes(&self) -> usize {
+        2 * self.copy_bytes() + self.added_bytes()
+    }
+
+    /// The least limit on [`World::edge_bytes`], if an edge has less memory than the voters.
+    #[inline]
+    pub fn edge_limit(&self) -> Option<MemoryLimit> {
+        MemoryLimit::of(self.counter_with_key(LIMIT_KEY))
+    }
+
+    /// By the edge's name.
+    pub fn edge_limits(&self) -> BTreeMap<String, u64> {
+        let counters = self.known_table(COUNTERS).rows().map(stored);
+        let limits = counters.filter_map(|(engine, name, limit): (bool, Vec<u8>, u64)| {
+            let edge = name
+                .strip_prefix(LIMIT)
+                .filter(|it| engine && !it.is_empty())?;
+            Some((String::from_utf8(edge.into()).ok()?, limit))
+        });
+        limits.collect()
+    }
+
+    /// What a publish may take for the sake of such an edge. Like all room, it is counted for a
+    /// voter, on which rows and indexes take twice as much or more.
+    pub fn room_for_publish_on(&self, edge: MemoryLimit) -> usize {
+        let left_until = |size: usize| size.saturating_sub(self.edge_bytes());
+        2 * edge.room_for_publish(left_until(edge.nearly_full), left_until(edge.full))
+    }
+
+    /// Names the edges that leave a publish less room than the voters do.
+    pub fn edges_that_limit_publishes(&self) -> Option<String> {
+        let rooms = self.edge_limits().into_iter().filter_map(|(name, limit)| {
+            Some((self.room_for_publish_on(MemoryLimit::of(limit)?), name))
+        });
+        let of_voters = self.voters_room_for_publish();
+        listed(rooms.filter(|it| it.0 < of_voters))
+    }
+
+    /// Says which nodes keep large tables from growing, unless all the voters do.
+    pub fn nodes_that_limit_growth(&self) -> Option<String> {
+        let is_near =
+            |limit: u64, size| MemoryLimit::of(limit).is_some_and(|it| size >= it.nearly_full);
+        let (on_edge, on_voter) = (self.edge_bytes(), self.taken_of(self.memory_limit()?));
+        let mut voters = self.voter_limits();
+        if voters.values().all(|&limit| is_near(limit, on_voter)) {
+            voters.clear();
+        }
+        let voters = voters.into_iter().filter(|it| is_near(it.1, on_voter));
+        let edges = self
+            .edge_limits()
+            .into_iter()
+            .filter(|it| is_near(it.1, on_edge));
+        let nodes = (voters.map(|(id, limit)| (limit as usize, format!("voter {id}"))))
+            .chain(edges.map(|(name, limit)| (limit as usize, format!("the edge {name}"))));
+        Some(format!(
+            "large tables may not grow, because the world nearly fills these nodes: {}; give them \
+             more memory, or take them out of the cluster",
+            listed(nodes)?
+        ))
+    }
+}
+
+/// Each node with its room, the smallest first.
+fn listed(nodes: impl Iterator<Item = (usize, String)>) -> Option<String> {
+    let mut nodes = Vec::from_iter(nodes);
+    nodes.sort_unstable();
+    let named = nodes.iter().take(EDGES_NAMED_MAX);
+    let mut words =
+        Vec::from_iter(named.map(|(room, name)| format!("{name} ({} MiB)", room >> 20)));
+    if nodes.len() > words.len() {
+        words.push(format!("and {} more", nodes.len() - words.len()));
+    }
+    (!words.is_empty()).then(|| words.join(", "))
+}
+
+impl Transaction<'_> {
+    /// Replaces all the edges' limits, in a record that takes no offset. Each name is
+    /// [as it is kept](edge_name_as_kept).
+    pub fn set_edge_limits(mut self, limits: &BTreeMap<String, u64>, out: &mut Vec<u8>) {
+        let name = |edge: &str| [LIMIT, edge.as_bytes()].concat();
+        let fits = "a few hundred counters fit in a transaction";
+        for edge in self.world().edge_limits().keys() {
+            (self.remove_row(COUNTERS, &(true, name(edge)).to_bytes())).expect(fits);
+        }
+        for (edge, &limit) in limits {
+            (self.change_counter(true, &name(edge), |_| Some(limit))).expect(fits);
+        }
+        let least = limits.values().min().copied().unwrap_or(0);
+        (self.change_counter(true, LIMIT, |_| Some(least))).expect(fits);
+        let time = self.world().time();
+        self.record(&Cause::Time(time), out);
+    }
+}

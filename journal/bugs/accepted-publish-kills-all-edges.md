@@ -1,0 +1,30 @@
+# An accepted publish killed all edges
+
+**Found by** a model that played an operator. Two edges used 60% of their memory. A publish widened a column, and both died while they built the table's second copy. A restarted
+edge died again, since it replayed the same log.
+
+**Cause.** Only voters stated limits. An index, an import or plain growth would have done the same, and a spare that was too small died at each start.
+
+**Fix.** It has two halves, since no limit helps a node that was away.
+
+| Half | How |
+| --- | --- |
+| The world keeps to its edges' limits | An edge sends its limit to the writer as an input, every second. The limits are counters, so they outlast a failover, and lapse after 30 s of silence. |
+| A node gives up a world that it cannot hold | Committed state checks the size while it loads an image, and after each batch. An edge tries again later. A voter halts, which the others see as a pause. |
+
+| Option that lost | Why |
+| --- | --- |
+| Count an edge as half a voter | The reported world took 1.5 GB of a voter and 0.5 GB of an edge, since an edge holds no checkpoint's rows. Edges that worked would have been turned away. So edges have a measure of their own. |
+| Let an edge make the world full | One small edge would keep all players out. It stops only large tables, and is named. |
+| Only let edges give up | All edges of one size would still leave together. |
+| Only refuse publishes | Plain growth has the same end. |
+| Carry limits in the feed's reports | They would need merging at each relay and a new link version, and a new primary would start without them. |
+| Exit with a clear message | A supervisor restarts the node, and each start costs a voter an upload. |
+
+An index's size shows only once it is built, and one can double a world of small rows. A node that might not have room for its indexes therefore builds them in measured steps,
+which is slower.
+
+**What is left.** A plan counts bytes for a voter, and takes an edge to need half. For large rows an edge needs a third, so some publishes that would just fit are refused. A node
+checks its size between batches, so one that was unknown to the writer can still run out within a single record, such as a migration that rewrites a large table at once.
+
+**Tests.** `engine/writer/tests/all/edge_memory.rs` and `crates/cli/tests/all/small_nodes.rs`.
