@@ -91,8 +91,12 @@ fn an_edge_that_cannot_hold_the_world_says_so_and_serves_once_it_has_shrunk() {
         wait_until_it_lacks_memory(&world, EDGE);
         assert!(grow(&world, 150) && can_play(&world, 0));
 
-        run(&world, &["edit", "DELETE FROM secret WHERE id < 60"]);
-        run(&world, &["edit", "DELETE FROM secret WHERE id < 120"]);
+        for end in (25..=200).step_by(25) {
+            run(
+                &world,
+                &["edit", &format!("DELETE FROM secret WHERE id < {end}")],
+            );
+        }
         run(&world, &["purge"]);
         world.cluster.wait_until_agreed().unwrap();
         assert!(can_play(&world, EDGE));

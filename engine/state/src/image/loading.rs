@@ -282,21 +282,10 @@ fn build_indexes(world: &mut World, room: Capacity, is_for_images: bool) -> Resu
             .filter(|it| !is_system(it.def().id));
         tables.for_each(Table::keep_only_unique_indexes);
     }
-    // A node would run out of memory within one large index, so it builds those in measured steps.
-    let is_tight =
-        !is_for_images && sure_to_fit < most && bytes + index_bytes_max(world) > room.bytes_max;
-    if is_tight {
-        let schema = world.schema().clone();
-        let tables = world
-            .store
-            .tables_mut()
-            .filter(|it| schema.table(it.def().id).is_some());
-        tables.for_each(Table::keep_only_unique_indexes);
-    }
-    let at_once = if is_for_images || is_tight {
-        sure_to_fit.min(most)
-    } else {
-        most
+    let at_once = match is_for_images {
+        true => sure_to_fit.min(most),
+        false if sure_to_fit >= most || bytes + index_bytes_max(world) <= room.bytes_max => most,
+        false => return build_indexes_in_steps(world, room),
     }
     .max(1);
     for first in (0..most).step_by(at_once) {
@@ -306,15 +295,31 @@ fn build_indexes(world: &mut World, room: Capacity, is_for_images: bool) -> Resu
         })?;
         check_room(world, room)?;
     }
-    if is_tight {
-        let left = memory_of_indexes(room.bytes_max - check_room(world, room)?);
-        (world.build_indexes_within(left)).map_err(|_| ImageError::TooLarge(room.bytes_max))?;
-        world
-            .define_tables()
-            .map_or(Ok(()), |it| Err(inconsistent(it)))?;
-        check_room(world, room)?;
-    }
     Ok(())
+}
+
+/// Slower, for a node that might run out of memory within one large index.
+fn build_indexes_in_steps(world: &mut World, room: Capacity) -> Result<(), ImageError> {
+    let (mut left, schema) = (
+        room.bytes_max - check_room(world, room)?,
+        world.schema().clone(),
+    );
+    for table in world.store.tables_mut().filter(|it| !it.is_empty()) {
+        left += table.index_bytes();
+        if schema.table(table.def().id).is_some() {
+            table.keep_only_unique_indexes();
+        }
+        in_each([&mut *table].into_iter(), 0, |it| {
+            it.fill_indexes(0..it.index_count())
+        })?;
+        left = left.saturating_sub(table.index_bytes());
+    }
+    let built = world.build_indexes_within(memory_of_indexes(left));
+    built.map_err(|_| ImageError::TooLarge(room.bytes_max))?;
+    match world.define_tables() {
+        Some(clash) => Err(inconsistent(clash)),
+        None => check_room(world, room).map(drop),
+    }
 }
 
 /// What all indexes would take if no two rows agreed in any, from a sample of the rows.
