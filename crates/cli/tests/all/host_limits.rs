@@ -265,9 +265,13 @@ fn long_modules_that_come_both_ways_and_to_all_nodes_end_no_voter_of_a_full_worl
 }
 
 #[test]
-fn an_edge_that_cannot_hold_the_world_warns_and_stops_with_the_reason() {
+fn an_edge_with_less_memory_than_its_file_says_warns_and_stops_with_the_reason() {
     let (_script, options) = after(r#"grep -qs -- '^data =' "$@" || ulimit -d 307200"#);
-    let mut world = World::start(options.edges(1));
+    let mut world = World::start(
+        options
+            .edges(1)
+            .configure(|node, it| it.memory_mib = (node == 3).then_some(1 << 20)),
+    );
     let mut ended = None;
     grow(&mut world, |world| {
         ended = world.cluster.check_running().err();

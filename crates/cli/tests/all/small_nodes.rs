@@ -91,7 +91,7 @@ fn an_edge_that_cannot_hold_the_world_says_so_and_serves_once_it_has_shrunk() {
         wait_until_it_lacks_memory(&world, EDGE);
         assert!(grow(&world, 150) && can_play(&world, 0));
 
-        for end in (25..=200).step_by(25) {
+        for end in (4..=120).step_by(4) {
             run(
                 &world,
                 &["edit", &format!("DELETE FROM secret WHERE id < {end}")],
