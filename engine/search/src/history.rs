@@ -37,6 +37,7 @@ pub struct History {
     bytes_max: usize,
     /// The oldest offset that has been read since the last block was opened.
     wanted: Cell<Option<Offset>>,
+    filing_work: Cell<usize>,
 }
 
 #[derive(Default)]
@@ -76,6 +77,7 @@ impl History {
             blocks: VecDeque::new(),
             bytes_max,
             wanted: Cell::new(None),
+            filing_work: Cell::new(0),
         }
     }
 
@@ -89,6 +91,11 @@ impl History {
             .into_iter()
             .filter_map(|it| self.table_starts.get(it));
         starts.copied().fold(self.start, Offset::max)
+    }
+
+    /// All that readers have spent on building chains. That is done once for all of them, and passes hidden rows too.
+    pub fn filing_work(&self) -> usize {
+        self.filing_work.get()
     }
 
     pub fn bytes(&self) -> usize {
@@ -304,7 +311,8 @@ impl History {
                     .filter(|&it| is_filed(&block.entries[it]))
                     .all(&mut found);
             } else {
-                block.follow_chain(key, entries.start, budget, found);
+                let filed = block.follow_chain(key, entries.start, budget, found);
+                self.filing_work.update(|it| it + filed);
             }
         }
     }
@@ -364,14 +372,15 @@ impl Block {
         (entry.lengths).map(|length| rest.split_off(..length.checked_sub(1)? as usize))
     }
 
+    /// Returns what it has spent on filing the changes that the chain lacked.
     fn follow_chain(
         &self,
         key: &ChainKey,
         first: usize,
         budget: &Budget,
         found: impl FnMut(usize) -> bool,
-    ) {
-        let mut all = self.chains.borrow_mut();
+    ) -> usize {
+        let (mut all, before) = (self.chains.borrow_mut(), budget.spent());
         let position = all.iter().position(|it| it.serves(key));
         // It is taken out, since `found` may follow other chains.
         let mut chains = position.map_or_else(|| Chains::new(key), |it| all.swap_remove(it));
@@ -383,9 +392,11 @@ impl Block {
             budget.spend(1);
         }
         chains.entries_seen = self.entries.len();
+        let filed = budget.spent() - before;
         chains.follow(key, first, found);
         let mut all = self.chains.borrow_mut();
         all.truncate(CHAINS_MAX - 1);
         all.push(chains);
+        filed
     }
 }

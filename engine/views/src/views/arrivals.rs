@@ -2,7 +2,7 @@
 //!
 //! A resume costs by the time that its client has been away, which includes its wait for all who came
 //! before. So in a crowd each costs more than the last, and the wait grows exponentially. A snapshot
-//! costs the same at any time.
+//! costs the same at any time. Filing the history counts for neither, since the next client need not repeat it.
 
 use super::behind::{Behind, Cache};
 use worldkeep_schema::{Offset, Principal};

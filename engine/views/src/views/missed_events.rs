@@ -123,6 +123,7 @@ impl MissedEvents {
             catch_up.begin_with_next_events(slice.limits);
         }
         let (before, first) = (latest.budget.spent(), catch_up.offset.next());
+        let filed_before = latest.history.filing_work();
         let found = catch_up.advance(slice);
         let work = latest.budget.spent() - before;
         let counted = match self.counts_writes {
@@ -132,7 +133,7 @@ impl MissedEvents {
                     1 + latest.history.change_count(Offset(it)) / WRITES_PER_STEP * WRITES_PER_STEP
                 })
                 .sum(),
-            false => work,
+            false => work.saturating_sub(latest.history.filing_work() - filed_before),
         };
         match found {
             Ok(Some(Found::Transaction(it))) if self.ops.len() + it.ops.len() <= BYTES_MAX => {

@@ -195,6 +195,7 @@ impl Views {
         // A slice that is over before it begins only finds out what the connection needs.
         let waits = !self.may_go_on(Reader::Cache(connection));
         budget.spend(usize::from(waits) * self.limits.slice_work());
+        let filed_before = self.past.history.filing_work();
         let behind = self.take_behind(connection);
         let awaited = behind.as_deref().and_then(Awaited::by).filter(|_| !waits);
         let (steps, (need, mut behind, changes)) = deltas.record(|deltas| {
@@ -230,8 +231,10 @@ impl Views {
         {
             behind.lose_cache_in_crowd(self.limits.brief_work);
         }
+        let filed = self.past.history.filing_work() - filed_before;
+        let own_work = budget.spent().saturating_sub(filed);
         self.arrivals
-            .count(awaited, budget.spent(), behind.as_deref_mut());
+            .count(awaited, own_work, behind.as_deref_mut());
         self.changes
             .extend((!changes.is_empty()).then_some((connection, changes)));
         match behind {
