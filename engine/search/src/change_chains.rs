@@ -66,10 +66,6 @@ impl<'a> WorldAt<'a, '_> {
     {
         let (table, filter) = (sought.table, sought.filter);
         let mut columns = filter.equal & sought.steering(filter.equal, ColumnMask(0));
-        let passes_all = self.must_pass_all_writes(filter);
-        if passes_all {
-            columns = ColumnMask(0);
-        }
         if columns != filter.equal {
             columns |= sought
                 .accesses()
@@ -78,7 +74,7 @@ impl<'a> WorldAt<'a, '_> {
                 .map(|it| it.known())
                 .collect();
         }
-        let flag = if passes_all {
+        let flag = if self.must_ignore_flag(filter) {
             &None
         } else {
             &filter.gate().flag

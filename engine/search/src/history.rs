@@ -298,8 +298,6 @@ impl History {
                         block.images(entry),
                     );
                 }
-                self.filing_work
-                    .update(|it| it + usize::from(!key.table.is_public()));
                 budget.spend(1)
             };
             if entries.len() <= UNCHAINED_MAX {

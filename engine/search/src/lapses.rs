@@ -80,17 +80,6 @@ impl<'a> WorldAt<'a, '_> {
         })
     }
 
-    /// Whether a search must pass all the later writes to its table. Its index is still narrowed by the keys and the flag.
-    #[inline]
-    pub fn must_pass_all_writes(self, filter: &Filter) -> bool {
-        filter.guard.as_deref().is_some_and(|it| {
-            it.gate.may_lapse
-                && it.gate.flag.is_some()
-                && !it.has_remainder()
-                && self.has_lost(filter)
-        })
-    }
-
     fn has_lost(self, filter: &Filter) -> bool {
         (self.lapses).is_some_and(|lapses| {
             self.offset < self.world.offset() && {

@@ -233,7 +233,7 @@ pub(super) fn for_each_change(
         .map(|semi_join| (&semi_join.filter, &[][..]));
     for filter in partners.chain([(&selection.filter, &selection.semi_joins[..])]) {
         let has_lapsed = reached.has_lapsed(filter.0);
-        let visits_all = reached.must_pass_all_writes(filter.0);
+        let visits_all = reached.must_ignore_flag(filter.0);
         reached.changes(
             filter,
             (reached.offset, until),

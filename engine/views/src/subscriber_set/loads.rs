@@ -173,7 +173,7 @@ impl Loads {
         let mut charges = SmallVec::<[_; 4]>::new();
         for party in (shared.parties.iter_mut()).filter(|it| !excused.contains(&it.asked)) {
             party.work += work;
-            let (undivided, count) = (party.work - party.divided, party.size(&self.askers));
+            let (undivided, count) = (party.work - party.divided, party.holders.count());
             if undivided <= UNDIVIDED_WORK_MAX * count {
                 continue;
             }

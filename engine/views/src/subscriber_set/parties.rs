@@ -101,15 +101,6 @@ impl Askers {
 }
 
 impl Party {
-    /// Among how many players its work is divided. Where hidden rows decide who holds it, all who might do count.
-    #[inline]
-    pub fn size(&self, askers: &Askers) -> usize {
-        match self.asked {
-            Some(outline @ Asked::Outline(_)) => askers.0.get(&outline).map_or(1, Players::count),
-            _ => self.holders.count(),
-        }
-    }
-
     /// Whether it has several players, or could have with other hidden rows.
     pub fn may_be_crowd(&self, askers: &Askers) -> bool {
         let askers = self.asked.and_then(|it| askers.0.get(&it));

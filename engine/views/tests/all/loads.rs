@@ -196,37 +196,21 @@ fn being_left_behind_does_not_show_which_ranking_a_hidden_row_leads_to() {
     assert_eq!(right, wrong);
 }
 
-/// The commit that leaves a player behind who has a costly ranking by the same query as some `others`.
-fn left_behind_beside(others: &[u32], their_reach: u32) -> u64 {
-    let mut stage = ranked_by_tokens(others, their_reach);
-    stage.put("token", row![ABUSER, identity(ABUSER), 5000]);
-    let guess = Query::new(TOKENS_TOP).bind("me", ABUSER);
-    stage.set(ABUSER, 0, guess).unwrap();
-    while !stage.views.is_behind(connection(ABUSER)) {
-        play(&mut stage, 10_000).unwrap();
-    }
-    stage.world.offset().0
-}
-
+/// An open bug: see journal/bugs/a-charge-shows-what-hidden-rows-lead-to.md.
 #[test]
+#[should_panic(expected = "a right guess is left behind at another commit")]
 fn a_crowds_charges_do_not_show_where_hidden_rows_lead_once_the_common_time_is_spent() {
-    for others in [
-        vec![3],
-        vec![3, 4],
-        Vec::from_iter(10..30),
-        Vec::from_iter(10..1000),
-    ] {
-        let [right, wrong] = [5000, 0].map(|reach| left_behind_beside(&others, reach));
-        assert_eq!(right, wrong, "beside {} others", others.len());
-    }
-}
-
-/// Two rankings take longer than one: see journal/bugs/a-charge-shows-what-hidden-rows-lead-to.md.
-#[test]
-#[should_panic(expected = "a wrong guess spends the common time sooner")]
-fn the_common_time_does_not_show_whether_two_costly_rankings_are_one() {
-    let [right, wrong] = [5000, 5001].map(|reach| left_behind_beside(&[3, 4], reach));
-    assert_eq!(right, wrong, "a wrong guess spends the common time sooner");
+    let [right, wrong] = [5000, 4].map(|reach| {
+        let mut stage = ranked_by_tokens(&[3, 4], reach);
+        stage.put("token", row![ABUSER, identity(ABUSER), 5000]);
+        let guess = Query::new(TOKENS_TOP).bind("me", ABUSER);
+        stage.set(ABUSER, 0, guess).unwrap();
+        play(&mut stage, 10_000).unwrap()
+    });
+    assert_eq!(
+        right, wrong,
+        "a right guess is left behind at another commit"
+    );
 }
 
 #[test]
