@@ -1,12 +1,14 @@
 //! Works on encoded rows without decoding them: columns, keys, and patches.
 //!
-//! Methods that take a `row` expect one that [`RowLayout::check`] accepts, and panic otherwise.
+//! Methods that take a `row` expect one that [`RowLayout::check`] accepts, and may panic otherwise.
 
 mod patches;
+mod stepping;
 
 use crate::column_mask::ColumnMask;
 use crate::short::{append, same};
 use crate::{DecodeError, Field, Reader, Type};
+use stepping::step_over;
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct RowLayout {
@@ -126,7 +128,8 @@ impl Column {
     /// Cold, so that loops over columns keep their values in registers.
     #[cold]
     fn compound_length(&self, rest: &[u8]) -> usize {
-        self.checked_length(rest).expect("a valid row")
+        let value = Reader::new(rest).span(|reader| step_over(&self.ty, reader));
+        value.expect("a valid row").len()
     }
 }
 
