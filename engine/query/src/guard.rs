@@ -20,6 +20,8 @@ pub struct Guard {
     pub joined: ColumnMask,
     /// The columns on which the player may steer a search past rows that its remainder hides.
     pub revealed: ColumnMask,
+    /// The keys that come from its remainder's window, if that hides rows under them too. No guess may pick among those.
+    pub cells: ColumnMask,
     /// Those of its remainder, and of any hints that it lists.
     pub tests: Box<[Test]>,
     pub exclusion: Option<Exclusion>,
@@ -263,6 +265,14 @@ impl Filter {
             }
             _ => ColumnMask::ALL,
         }
+    }
+
+    /// Whether a join on `columns` would pick among its rule's [cells](Guard::cells).
+    #[inline]
+    pub fn has_cells_in(&self, columns: ColumnMask) -> bool {
+        self.guard
+            .as_ref()
+            .is_some_and(|it| it.cells.intersects(columns))
     }
 
     #[inline]

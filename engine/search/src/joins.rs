@@ -183,5 +183,6 @@ pub(crate) fn is_narrowed_by(sought: Sought, columns: ColumnMask) -> bool {
     let mut accesses = joined
         .accesses()
         .filter(|it| it.merit.is_led_by_rule == is_led);
-    accesses.any(|it| it.merit.unique || it.known().intersects(columns))
+    let may_steer = !sought.filter.has_cells_in(columns);
+    accesses.any(|it| it.merit.unique || may_steer && it.known().intersects(columns))
 }

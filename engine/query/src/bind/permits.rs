@@ -88,12 +88,17 @@ impl Conditions<'_> {
         let (remainder, domains) = (common.compared | common.joined, &self.domains);
         let keys = gate.keys | domains.listed() & remainder & !domains.table.float_columns();
         let mut tests = Vec::from_iter(domains.tests_of(remainder & !keys));
-        let compared = tests.iter().map(Test::columns).collect();
+        let compared: ColumnMask = tests.iter().map(Test::columns).collect();
         if lists_hints {
             let hinted = ColumnMask::from_iter(gate.hints().iter().map(Hint::columns));
             tests.extend(domains.tests_of(hinted & !(remainder | keys)));
         }
         let joined = self.joins.iter().flat_map(|join| &join.on);
+        let joined = common.joined & joined.map(|on| ColumnMask(1 << on.0)).collect();
+        let cells = match (joined | compared).is_empty() {
+            true => ColumnMask(0),
+            false => keys & !(gate.keys | common.revealed | common.joined),
+        };
         Some(Arc::new(Guard {
             gate: Gate {
                 keys,
@@ -104,7 +109,8 @@ impl Conditions<'_> {
             leading: common.leading,
             revealed: common.revealed,
             compared,
-            joined: common.joined & joined.map(|on| ColumnMask(1 << on.0)).collect(),
+            joined,
+            cells,
             tests: tests.into(),
             exclusion: common.exclusion.map(|it| Exclusion { viewer, ..it }),
         }))
@@ -236,10 +242,7 @@ impl<'a> Binder<'a, '_, '_> {
             permits.retain(|_| selected.most > 0);
             for both in &mut permits {
                 let guard = both.guard(parts, purpose, self.viewer);
-                // Where a remainder hides rows in the cells of its window, a guess must not pick among those.
-                let open = parts.guard.gate.keys | parts.guard.revealed | parts.guard.joined;
-                let hiding = guard.as_ref().filter(|it| it.has_remainder());
-                let cells = hiding.map_or(ColumnMask(0), |it| it.gate.keys & !open);
+                let cells = guard.as_ref().map_or(ColumnMask(0), |it| it.cells);
                 if cells.is_empty() {
                     both.domains.intersect(&own.domains);
                 } else {

@@ -187,24 +187,19 @@ impl<'a, 'b> RowRouter<'a, 'b> {
             && let Some(joined) = Filter::joining(far, (table, row), semi_join.on.iter().copied())
         {
             let mut tried = HashSet::<_, FixedState>::default();
-            let is_excluded = |topic: TopicId, partner: &[u8]| {
-                let filter =
-                    &topics[topic].selection().semi_joins[search.driver.expect("just seen")].filter;
-                filter
-                    .exclusion()
-                    .is_some_and(|it| far.value(partner, it.column) == it.value())
-            };
             let mut check = |topic, fit, partner| match fit {
-                _ if group.has_exclusions() && is_excluded(topic, partner) => {
-                    self.count_try(None, work::SEARCH)
-                }
                 Fit::Maybe if !tried.insert(topic) => check(topic, Fit::No, None),
                 _ => check(topic, fit, Some(partner)),
             };
+            // Under an exclusion, nearly every viewer's permit has the same partners.
+            let mut met = HashSet::<_, FixedState>::default();
+            let mut is_new = |partner| semi_join.excluded.is_none() || met.insert(partner);
             self.search_for(WorkCause::TopicGroup(id), world_at, |world_at| {
                 for partners in group.permitted_partners(joined, far) {
                     world_at.for_each(&partners, |partner| {
-                        if self.passes_gate(world_at, (id, &semi_join.gate), (far, partner)) {
+                        if is_new(partner.as_ptr())
+                            && self.passes_gate(world_at, (id, &semi_join.gate), (far, partner))
+                        {
                             group.near_partner(&own_key, (far, partner), |topic, fit| {
                                 check(topic, fit, partner)
                             });

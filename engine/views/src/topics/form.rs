@@ -78,6 +78,8 @@ pub(crate) struct Join {
     /// As in [`Search`], for the partners.
     pub gate: Gate,
     pub meets_hidden: bool,
+    /// The column in which `<> :viewer` hides partners.
+    pub excluded: Option<usize>,
 }
 
 /// Set if a short key is all that a selection asks of a row. Its group then knows it by this alone.
@@ -144,6 +146,7 @@ impl Search {
             on: semi_join.on.clone(),
             kind: semi_join.kind,
             gate: semi_join.filter.gate().clone(),
+            excluded: semi_join.filter.exclusion().map(|it| it.column),
             meets_hidden: semi_join.filter.safe_columns() != ColumnMask::ALL,
         };
         Search {
@@ -170,6 +173,7 @@ fn driver_of(selection: &Selection) -> Option<(usize, &SemiJoin)> {
     let is_narrower = |semi_join: &SemiJoin| {
         !semi_join.kind.of_rule
             && filter.filing_columns().includes(semi_join.columns().0)
+            && !filter.has_cells_in(semi_join.columns().0)
             && narrowness(semi_join) > Filing::of(filter).narrowness()
     };
     let semi_joins = selection.semi_joins.iter().enumerate();

@@ -6,6 +6,7 @@ use super::TopicGroupId;
 use super::form::{Form, Join, Role, Search};
 use super::index::{Fit, TopicIndex, short_code_of_row};
 use super::permits::Permits;
+use super::viewer_index::ViewerIndex;
 use crate::deltas::{Sides, TopicId};
 use crate::encoder::Encoder;
 use crate::work_cause::WorkCause;
@@ -48,6 +49,8 @@ pub(crate) struct TopicGroup {
 struct Joins {
     /// If there is a [`Search::own_key`], the topics by that and by their drivers' filters.
     keyed_index: TopicIndex,
+    /// It stands in for that if the driver has an exclusion, so that no partner meets the topics that it is hidden from.
+    viewer_index: ViewerIndex,
     own_keys: Counts<Key>,
     /// For each semi-join but the driver, by the columns that they are filed by and then by those values.
     semi_join_filters: Vec<FixedMap<ColumnMask, FixedMap<Key, SemiJoinFilters>>>,
@@ -327,9 +330,14 @@ impl TopicGroup {
         if selection.semi_joins.is_empty() {
             return;
         }
+        let own_key = own.key_in(search.own_key, &tables[0]);
+        let both = || [&own_key[..], &key].concat();
+        if driver.is_some() && filter.exclusion().is_some() {
+            (joins.viewer_index).file((&both(), topic), (&search.filing, filter), step);
+        } else if !search.own_key.is_empty() {
+            file_in(&mut joins.keyed_index, &both());
+        }
         if !search.own_key.is_empty() {
-            let own_key = own.key_in(search.own_key, &tables[0]);
-            file_in(&mut joins.keyed_index, &[&own_key[..], &key].concat());
             count(&mut joins.own_keys, own_key, step);
         }
         let filters = selection
@@ -444,11 +452,16 @@ impl TopicGroup {
         visit: impl FnMut(TopicId, Fit),
     ) {
         let (search, index) = (self.search(), &self.joins.keyed_index);
-        if search.own_key.is_empty() {
-            return self.near(far, partner, visit);
+        let (filing, row) = (&search.filing, (far, partner));
+        let key = || [own_key, &far.key_of(partner, filing.equal)].concat();
+        match search.driver.and_then(|at| search.semi_joins[at].excluded) {
+            Some(column) => {
+                let viewer = far.value(partner, column);
+                (self.joins.viewer_index).near_others(&viewer, (&key(), filing), row, visit)
+            }
+            None if search.own_key.is_empty() => self.near(far, partner, visit),
+            None => index.near((index.code(&key()), filing, false), row, visit),
         }
-        let code = index.code(&[own_key, &far.key_of(partner, search.filing.equal)].concat());
-        index.near((code, &search.filing, false), (far, partner), visit);
     }
 
     /// False only if no topic has the row, before the latest commit's change or after it.

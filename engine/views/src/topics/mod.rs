@@ -13,6 +13,7 @@ mod permits;
 mod r_tree;
 mod ranking;
 mod ranking_topics;
+mod viewer_index;
 
 pub(crate) use encoded::ENCODED_BYTES_MAX;
 pub(crate) use form::{Role, sole_code};
@@ -138,7 +139,13 @@ impl Subject {
                             * usize::from(it.filter.key.len() <= it.filter.key.inline_size())
                 }
                 Subject::Selection(it) => {
-                    2 * it.bytes() + it.filters().count() * TRIED_FILTER_BYTES
+                    let by_viewer = it
+                        .semi_joins
+                        .iter()
+                        .map(|it| viewer_index::bytes_for(&it.filter));
+                    2 * it.bytes()
+                        + it.filters().count() * TRIED_FILTER_BYTES
+                        + by_viewer.max().unwrap_or(0)
                 }
                 Subject::Ranking(it) => size_of_val(&it.spec.inputs[..]) * 4 + TRIED_FILTER_BYTES,
             }

@@ -38,6 +38,8 @@ pub(super) struct Permits {
     /// The columns that the rule fixes, and those that it reveals.
     keys: ColumnMask,
     revealed: ColumnMask,
+    /// Those of the keys under which it hides rows too. A join looks under one only if its list has the value.
+    cells: ColumnMask,
     /// By the hashes of their keys, and of their listed values.
     by_key: BTreeSet<(u64, u32)>,
     by_value: BTreeSet<(u64, u32)>,
@@ -129,6 +131,7 @@ impl Permits {
         } = &selection.filter;
         self.keys = *equal;
         self.revealed = guard.as_ref().map_or(ColumnMask(0), |it| it.revealed);
+        self.cells |= guard.as_ref().map_or(ColumnMask(0), |it| it.cells);
         // What an exclusion hides from one of many viewers, the others see.
         self.revealed |= (selection.filter.exclusion()).map_or(ColumnMask(0), |it| it.steered);
         let SlotId(id) = self.all.insert(Permit {
@@ -146,11 +149,12 @@ impl Permits {
             by_range.insert(id, hash(*equal, key), &selection.filter);
         }
         let table = world_at.catalog.table(selection.filter.table);
-        let needs_list = |&it: &ColumnMask| !(self.has_keys_in(it) || self.is_open(table, it));
-        let few = if has_remainder(&selection.filter) {
-            FEW_WITH_REMAINDER
-        } else {
-            FEW_PERMITS
+        let needs_list = |&it: &ColumnMask| !(self.finds_by_keys(it) || self.is_open(table, it));
+        let few = match has_remainder(&selection.filter) {
+            // Listing only some would show which have hidden rows.
+            _ if !self.cells.is_empty() => 0,
+            true => FEW_WITH_REMAINDER,
+            false => FEW_PERMITS,
         };
         if self.all.len() > few
             && selection.semi_joins.is_empty()
@@ -201,6 +205,11 @@ impl Permits {
 
     fn has_keys_in(&self, columns: ColumnMask) -> bool {
         !self.keys.is_empty() && columns.includes(self.keys)
+    }
+
+    /// Whether values in these columns lead to their permits, and to no hidden row.
+    fn finds_by_keys(&self, columns: ColumnMask) -> bool {
+        self.has_keys_in(columns) && self.cells.is_empty()
     }
 
     /// Whether any player may find out that a row has some values in these columns.
@@ -303,10 +312,11 @@ impl Permits {
             !is_open && self.has_keys_in(joined.equal),
             hash(joined.equal, &joined.key),
         );
+        let needs_no_list = has_keys && self.finds_by_keys(joined.equal);
+        let may_have = |id: &u32| {
+            needs_no_list || self.unlisted.contains(id) || self.by_value.contains(&(value, *id))
+        };
         if let Some(few) = among.filter(|it| it.len() <= FEW_PERMITS) {
-            let may_have = |id: &u32| {
-                has_keys || self.unlisted.contains(id) || self.by_value.contains(&(value, *id))
-            };
             return few
                 .keys()
                 .copied()
@@ -316,7 +326,10 @@ impl Permits {
         }
         if has_keys {
             let key = hash(self.keys, &joined.key_in(self.keys, table));
-            return under(&self.by_key, key).filter_map(narrowed).collect();
+            return under(&self.by_key, key)
+                .filter(may_have)
+                .filter_map(narrowed)
+                .collect();
         }
         let listed = under(&self.by_value, value);
         (listed.chain(self.unlisted.iter().copied()))

@@ -136,22 +136,46 @@ fn an_offer_is_not_tried_on_all_who_join_to_the_offers_of_others() {
     assert!(work < 1000, "{work}");
 }
 
-/// An open bug: see journal/bugs/joins-to-others-offers-fall-behind.md.
 #[test]
-#[should_panic(expected = "a right guess costs")]
 fn a_join_that_others_have_too_does_not_meet_a_players_own_offer() {
-    let [right, wrong] = [102, 902].map(|price| {
-        let mut stage = market_of_items(10..12);
-        for end in 110..150 {
-            let text = format!("SELECT i.* FROM item i JOIN offer o ON o.item = i.id WHERE o.price BETWEEN 100 AND {end}");
-            stage.set(10, end, &*text).unwrap();
+    for (players, seller) in [(10..12, 10), (10..50, 30), (10..400, 399)] {
+        let [right, wrong] = [5002, 9002].map(|price| {
+            let mut stage = market_of_items(players.clone());
+            for end in 5010..5050 {
+                let text = format!("SELECT i.* FROM item i JOIN offer o ON o.item = i.id WHERE o.price BETWEEN 5000 AND {end}");
+                stage.set(seller, end, &*text).unwrap();
+            }
+            stage.put("offer", row![1, identity(seller), 1, price]);
+            let before = stage.views.commit_work();
+            stage.put("item", row![1, 1]);
+            stage.views.commit_work() - before
+        });
+        assert_eq!(right, wrong, "among {players:?}");
+    }
+}
+
+#[test]
+fn a_written_item_reaches_everybody_but_its_seller_while_players_come_and_go() {
+    const ANY_PRICE: &str =
+        "SELECT i.* FROM item i JOIN offer o ON o.item = i.id WHERE o.price BETWEEN 1 AND 9000";
+    let (mut stage, mut rng) = (market_of_items(0..0), fastrand::Rng::with_seed(1));
+    for stock in 1..1500 {
+        let [player, seller] = [(); 2].map(|()| rng.u32(10..700));
+        match stage.caches.contains_key(&player) {
+            true => drop(stage.disconnect(player)),
+            false => stage.set(player, 0, ANY_PRICE).unwrap(),
         }
-        stage.put("offer", row![1, identity(10), 1, price]);
-        let before = stage.views.commit_work();
-        stage.put("item", row![1, 1]);
-        stage.views.commit_work() - before
-    });
-    assert!(right == wrong, "a right guess costs {} more", right - wrong);
+        stage.pass(Duration::from_secs(1));
+        stage.put("offer", row![1, identity(seller), 1, 50]);
+        stage.put("item", row![1, stock]);
+        let update = format!("~item 1 {stock}");
+        for &client in stage.caches.keys() {
+            assert_eq!(
+                stage.told(client),
+                if client == seller { "" } else { &update }
+            );
+        }
+    }
 }
 
 #[test]
@@ -380,7 +404,7 @@ fn a_client_that_has_waited_cannot_tell_where_the_limit_on_its_search_lies() {
     let found = BTreeSet::from_iter((0..10).map(|now| {
         let shout = numbers("shout", "stealth").events().rule(rule);
         let mut stage = Stage::new(schema([shout, crate::rule_indexes::me()]));
-        stage.put("me", row![identity(1), 0]);
+        stage.put("me", row![identity(1), 1]);
         let has = Has::UnfitCache(stage.world.offset());
         stage.fill("shout", 600_000, |n| row![n % 1000]);
         let queries = [(QueryId(0), Query::new("SELECT * FROM shout"))];
@@ -390,7 +414,7 @@ fn a_client_that_has_waited_cannot_tell_where_the_limit_on_its_search_lies() {
         stage.settle(1, |_| {});
         stage.disconnect(1).events.len()
     }));
-    assert!(found.len() > 2 && found.last() < Some(&600), "{found:?}");
+    assert!(found.len() > 2 && found.last() < Some(&1200), "{found:?}");
 }
 
 /// An open bug: see journal/bugs/mark-on-events-counts-hidden-writes.md.
@@ -434,11 +458,31 @@ fn a_players_own_connections_do_not_show_how_many_events_were_hidden() {
     assert_eq!(resumes_among_sixteen(SAME_PLAYER), [true, true]);
 }
 
-/// An open bug: see journal/bugs/own-crowd-counts-hidden-whispers.md.
 #[test]
-#[should_panic(expected = "hidden events bring the snapshot")]
 fn a_crowd_of_players_does_not_show_how_many_events_were_hidden() {
     let [few, many] = resumes_among_sixteen(10);
+    assert!(few);
+    assert!(many, "hidden events bring the snapshot");
+}
+
+/// Each resume passes every event under a remainder: see journal/bugs/own-crowd-counts-hidden-whispers.md.
+#[test]
+#[should_panic(expected = "hidden events bring the snapshot")]
+fn a_crowd_that_must_pass_hidden_events_does_not_show_how_many_they_were() {
+    let [few, many] = [1, 2000].map(|shouts| {
+        let rule = "EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND shout.stealth <= me.x)";
+        let shout = numbers("shout", "stealth").events().rule(rule);
+        let mut stage = Stage::new(schema([shout, crate::rule_indexes::me()]));
+        stage.put("me", row![identity(1), 1]);
+        let has = Has::Cache(stage.world.offset());
+        for _ in 0..400 {
+            stage.commit(|it| (0..shouts).for_each(|_| it.put("shout", row![9])));
+        }
+        let queries = [(QueryId(0), Query::new("SELECT * FROM shout"))];
+        (0..16).for_each(|n| stage.arrive(1 + n * 10, &queries, (has, true)).unwrap());
+        stage.caches.entry(1).or_default();
+        matches!(stage.settle(1, |_| {})[..], [Update::Resumed(_)])
+    });
     assert!(few);
     assert!(many, "hidden events bring the snapshot");
 }

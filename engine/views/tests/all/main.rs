@@ -1,5 +1,6 @@
 mod bounds;
 mod cache;
+mod cells;
 mod costs;
 mod edits;
 mod enum_order;

@@ -73,7 +73,7 @@ struct Run<'t> {
     tally: &'t mut Tally,
 }
 
-fn seeds(usual_count: u64) -> Range<u64> {
+pub fn seeds(usual_count: u64) -> Range<u64> {
     let Ok(seeds) = std::env::var("ORACLE_SEEDS") else {
         return 0..usual_count;
     };
