@@ -6,4 +6,6 @@
 
 **Cause,** by reading. A slow Hello gives the SDK wide bounds on world time, so it keeps its older ones. The node corrects expiries as if it went by the Welcome.
 
-**Not mended.** It was found at the end of the round, and nothing was tried beyond that mend. Its script in `tests/known-issues/checks` is expected to fail.
+**Fix.** [A call names the reading behind its expiry](../call-versions-and-clock-readings.md).
+
+**Tests.** `a_call_after_a_slow_login_goes_by_the_last_connections_reading`, and `a_call_names_the_reading_that_gave_its_lower_bound_even_after_a_restart`.

@@ -18,12 +18,12 @@ That happens before the call is passed on, so logs replay as before.
 
 **Cost.** 64 bytes for each connection. In a world that has never run slow, one comparison for each expiring call.
 
-**What is left.** A call does not say which `Pong` it goes by, so the node assumes the last that it has sent. That is wrong if the `Ping` or the Hello was itself held up: calls behind it were made
+**What that left.** A call of 39af10a5 does not say which `Pong` it goes by, so the node assumes the last that it has sent. That is wrong if the `Ping` or the Hello was itself held up: calls behind it were made
 earlier, and the client may keep its old bounds until its next exchange. A call that is then held up can run late by what the world lost between two exchanges. To assume the older `Pong`
-would refuse sound steps after every `Ping`. A full mend needs a field in the call, in every SDK.
+would refuse sound steps after every `Ping`. [Later SDKs name their reading](../call-versions-and-clock-readings.md).
 
 **In a quiet world** steps were refused at once, as a model that tested this mend found. A node took an eighth off all the time since the last commit. It now counts from
 where the voters' clocks stood, if they go back by over 250 ms. `a_call_expires_on_time_if_clocks_are_set_back_in_a_quiet_world` shows it.
 
 **Tests.** `a_call_expires_on_time_after_the_voters_clocks_are_set_back`, with random leads and delays, and `a_nodes_fast_steady_clock_expires_no_call`.
-`a_call_that_crosses_a_pong_goes_by_the_one_before` is expected to fail.
+`a_call_that_crosses_a_pong_goes_by_the_one_before` failed until calls named their readings.

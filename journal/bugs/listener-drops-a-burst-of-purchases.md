@@ -10,7 +10,8 @@ Found by a model that tested the mends of the SDKs.
 
 **Cost.** A program may poll once, record in its listener, save and acknowledge elsewhere, and never poll again. Its calls now wait after 256 saved ones, until it polls or its listener acknowledges.
 No rule serves both it and a game whose listener only logs. Up to the 257th call they may ask exactly the same of the SDK. The world then has to let an outcome go or hold the call, and only the game polls and crashes afterwards.
-`a_program_that_has_polled_and_saves_outside_its_listener_need_not_poll_again` is expected to fail.
+So the program has to say which it is. A listener that records outcomes now calls `take_outcome`, as `a_program_whose_listener_takes_outcomes_need_not_poll_again` shows.
+Requiring that of every listener would delete the guess about polls. It was not done, because programs that follow the manual of 0.3.0 would compile and then stall.
 
 **A false lead.** The finder saw the script run for over 40 s without its listener, and suspected that a blocking `subscribe` hangs behind 300 calls. That variant passes in 25 s, its builds included.
 

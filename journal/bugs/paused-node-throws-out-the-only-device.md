@@ -14,3 +14,6 @@ Found by a model that tested the SDKs. One that tested [the first fix](device-is
 and two tests of such bursts failed. So I undid that.
 
 **Tests.** `a_prompt_hello_that_its_own_node_held_up_does_not_follow_a_later_login` failed before the fix. `a_late_open_does_not_end_the_session_of_a_client_without_a_sign_in_id` is expected to fail.
+
+**A second reading** found that no rule of the writer's can mend that case whole. A paused node may catch up with the log before it accepts the connection that waited for it. It then reads a prompt Hello
+without a stream or an ID, which is exactly what a second device sends. Refusing old `Open`s, as tried above, would only make the case rarer.

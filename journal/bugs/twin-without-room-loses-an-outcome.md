@@ -1,6 +1,6 @@
 # A tab that runs out of room lets the other tab's outcomes go
 
-Admitted by the model that wrote the [one rule](../who-releases-an-outcome.md). **It is open.**
+Admitted by the model that wrote the [one rule](../who-releases-an-outcome.md). It cannot be mended whole.
 
 **How it shows.** Two tabs share a save. One leaves outcomes unread, and the other needs their room. The first is then told that its calls are unknown. Each has run once.
 
@@ -26,3 +26,5 @@ can only be settled on its own stream, so calls would have no ID until the clien
 Neither was kept. The first stops a game that only crashed. The second still loses an outcome, and for up to an hour logs a record of some 250 numbers with each call. With 200 outcomes it would have spared the 9 that now go.
 
 **Test.** `a_tab_that_runs_out_of_room_spares_the_other_tabs_outcomes` is expected to fail.
+
+**A second reading** found that the argument holds. It proves that some limit is needed, and not that the limit must be 256, so the promises state that number.

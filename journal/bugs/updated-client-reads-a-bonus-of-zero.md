@@ -7,7 +7,7 @@ Found by a model that tested a studio's releases.
 **Cause.** The call went under its former id, so the world cut the field off, and the SDK filled in the default. Either the new schema had come and was unread, or a save had fixed the id.
 [An earlier fix](web-build-call-is-refused-after-a-publish.md) wrongly held that only a call whose arguments do not fit can gain from a newer schema.
 
-**Fix,** in every SDK. A call whose version lacks a field of the result now also waits for the frames that have come. A call that is fixed to such a version goes to a later one, if that answers in the call's own types.
+**First fix,** in every SDK. A call whose version lacks a field of the result now also waits for the frames that have come. A call that is fixed to such a version goes to a later one, if that answers in the call's own types.
 Its save cannot be rewritten, so the request has one bit of its mark flipped. The world keeps the mark with the outcome, and so any process knows which types to read. Trying both types on the bytes was rejected, since both may fit.
 
 A model that tested the first version of this found three faults. It moved restored calls too, so a twin of a7d56ffb took a committed call for one that had not run. It moved calls to a version with a grown enum, which
@@ -15,7 +15,8 @@ their own types could not read. And it tried only the current version.
 
 **Cost.** While a client is ahead of the world in a call's result, `flush` leaves that call for the next poll, and with `frameBudgetMs` it waits for the backlog.
 
-**Still open.** A call that is sent before the new schema arrives, and runs after the publish, still gets the default. So does one that was saved by then, and is sent after a restart or finds no version with its own types. No SDK can mend the first, since the world never sends the field.
-An outcome would have to name its version, which changes the protocol and what the world keeps. That was not built. `a_call_that_crosses_the_new_schema_on_its_way_has_its_whole_result` is expected to fail.
+**What that left.** A call that was sent before the new schema arrived, and ran after the publish, still got the default. So did one that was saved by then, and was sent after a restart. If its arguments needed the new version too, it was refused as unknown.
+
+**Second fix.** [Such a call now floats, and the node names the version that answered](../call-versions-and-clock-readings.md). No SDK flips a mark any more.
 
 **Tests.** `later_versions.rs`, `a_call_whose_result_lacks_a_field_is_not_sent_ahead_of_the_frames_that_have_come`, `later-versions.test.ts` and `LaterVersionTests.cs`.

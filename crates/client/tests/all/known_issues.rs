@@ -1,4 +1,4 @@
-//! Each test is expected to fail, as the README or docs/known-issues.md says.
+//! Each test is expected to fail, as docs/known-issues.md or docs/reference/promises.md says.
 
 use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, schema};
