@@ -21,7 +21,22 @@ After a change of schema, each view's first move binds it again.
 The test now counts what a crowd's members are really charged. That is nothing while the common allowance lasts.
 
 Once it is spent, a topic's work is divided among its holders, so a player with Ann's outline is left behind at another commit if she has guessed Ann's topic. Only a clock shows that, since she gets the same transactions.
-Dividing among all who have the outline would hide the holders, but would charge a player an eighth of a topic that is hers alone. Not dividing would leave honest crowds behind.
+Not dividing would leave honest crowds behind.
+
+**Dividing among all who have the outline** was built in 35057df0, and removed in 85a646f3. These are the offsets at which Eve was left behind, beside two players with her query:
+
+| Their ranking | Divided among holders | Divided among the outline |
+| --- | --- | --- |
+| The same as hers | 309 | 309 |
+| Empty | 299 | 309 |
+| Another, of four rows | 298 | 307 |
+| Another, as costly as hers | 163 | 171 |
+
+We had taken the divisor for the leak, but most of it is in the common allowance, which two rankings spend twice as fast as one. And beside 300 players with her outline, Eve could now keep 88% of the thread for all 12,000 commits of the run.
+Before, 75% left her behind after 807.
+
+No accounting can hide that two equal topics cost as much as one. Counting a topic for each holder ends honest crowds, and counting less than the real time lets a few accounts take the thread.
+The length of each commit shows the same to any clock. So this is now a stated limit of the promise.
 `a_crowds_charges_do_not_show_where_hidden_rows_lead_once_the_common_time_is_spent` is expected to fail.
 
 Of about 740 further seeds, 1269 and 2468 differ. There a change of queries was brief in one world only, so only the other's counters began again, and the test compares their fall when a topic is dropped.

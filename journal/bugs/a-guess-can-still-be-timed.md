@@ -72,3 +72,14 @@ A resume from before the loss of a permission passed the later writes, and visit
 | Nothing | Only reasoned about. It shows nothing, but a player whose view moves would scan the table for each missed step, and never catch up. |
 
 A snapshot in place of such a resume would not help, since a player can also have itself left behind, or make a long read. A mend needs indexes that keep their past.
+
+**A fifth choice** was built in 3474158a, and removed in 85a646f3. The index and the history need not be narrowed alike: it kept the keys and the flag for the index, and passed all of the table's later writes. All 1,200 seeds passed.
+These are rows of work for a player with nine cells, who moved four times during 100,000 writes:
+
+| Resume | As now | The fifth choice |
+| --- | --- | --- |
+| The first of a plain query | 119,914 | 1,848,470 |
+| The next, which finds the history filed | 10,056 | 1,445,940 |
+| The first of a join to that table | 262,583 | 112,903,193 |
+
+The last is over five seconds. Nor did it close the leak, for which the random worlds are too small: 1,000 rows that were inserted under the lost key took 63,996 if they passed the flag, and 62,934 if not, since today's index has them.

@@ -19,6 +19,8 @@ which is drawn from the node's clock. So the mark says that the search was long,
 
 **What cannot be mended.** A node keeps 32 MiB of commits, hidden writes included, since other players see those. A player who was away for longer gets a snapshot and the mark, and so learns that about that much was written.
 A history of bounded size must forget sooner when more is written. To hide that, it would have to forget as soon as the largest commits could have filled it, and then nobody could resume.
+A second look found no way round that. A history for each table would still be filled by the hidden rows of a table that she reads. One for each player would have to route every commit for all who are away.
+The log on disk is bounded too.
 `a_snapshot_does_not_show_that_hidden_writes_have_filled_the_history` is expected to fail.
 
 **Tests.** In `engine/views`: `the_mark_on_missed_events_does_not_show_how_many_were_hidden`, the test after it, and the random `hidden_writes_change_no_snapshot_nor_its_mark`.

@@ -19,7 +19,7 @@
 Not counting the rows that a search meets would have passed the test, and left the time as it was.
 
 **What it costs.** Up to two ordered indexes for each declared one. A row takes 4 rows of work more for each doubling of the viewer's own rows. A resume passes all the table's writes.
-[Joins to such a table](joins-to-others-offers-fall-behind.md) keep a small leak. `REVEALING` the indexed columns avoids the costs. A branch with two exclusions is a plain remainder, and scans.
+[Joins to such a table](joins-to-others-offers-fall-behind.md) need an index of their own. `REVEALING` the indexed columns avoids the costs. A branch with two exclusions is a plain remainder, and scans.
 
 **What the random test found.** In seed 250000296, a commit looked for a hidden row's partners although no topic was left in the group.
 

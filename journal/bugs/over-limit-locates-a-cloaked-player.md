@@ -14,4 +14,7 @@
 That is 4 MiB for a client, so a gigabyte would hold 256 players of a game like Emberfall, whose every player follows a hidden row. Rounding the count up to a power of two would still tell a large hand from a small one,
 and would turn players away from a node that is half empty. Neither was built: a node that admits players until its memory is really full tells how full it was.
 
+A second look found one gap in that argument: topics can be made again, so a node could admit queries by their texts alone, and drop topics when its memory is full. Their players would then be bound again for every commit,
+fall behind and be suspended, which tells them the same. That was only reasoned about.
+
 **Test.** `the_count_of_memory_does_not_show_where_a_hidden_avatar_is` in `engine/views`. The last test in its file is expected to fail, and shows what remains.

@@ -14,6 +14,24 @@ window's columns are tests, and pick no cell. `<> :viewer` is a remainder.
 
 **Cost.** Such a query reads the whole window. Scanning a table with `<> :viewer` [stalled logins](not-the-viewer-rule-stalls-logins.md), so its hidden rows are now skipped.
 
-**What remains.** A join on the window's columns can still pick a cell. That shows only by timing.
-
 **Tests.** The first three in `engine/views/tests/all/guesses.rs`. All failed before.
+
+## A join that picks a cell
+
+A join on the window's columns could still pick a cell, which showed by timing. With 30 stealthed units in the cell of Eve's flag, her query took 518 rows of work, and otherwise 449.
+A guard now names those columns as its `cells`, and each place that a join could steer looks at them.
+
+| Where | Mend |
+| --- | --- |
+| A read started from the joined table, or looked up each row's partners | It reads the whole window, as any other condition does |
+| A hidden write looked for topics through the join | Topics are not filed by such a join |
+| A write to a joined row searched that row's cell | Every cell lists the joined values of its visible rows, and is searched only if its list has the value |
+
+The test found that the first two permits of a group were never listed, so a snapshot passed those cells once and the others twice.
+
+**Cost.** A subscription with a join passes each cell once more when it gains it, to make the list.
+
+**What remains.** A write to a joined row still passes the hidden rows of its cell if a visible row there joins it, or if the cell has no list. It has none if it is very large, if its rule has a join of its own, or if the request or the node has no room left for lists.
+Searching the whole window instead would bring back [commits that took seconds](join-under-a-remainder-is-quadratic.md), and refusing the join would stop queries that work. Neither was built.
+
+**Tests.** `cells.rs` in `engine/views`. One is expected to fail, and shows what remains.

@@ -8,6 +8,21 @@
 
 **Fix.** Hints, the flag and the remainder are tried before the keys, and all keys are read even if the first differs.
 
-**What remains.** Timing can show how long a hidden row is.
-
 **Test.** `a_hidden_row_is_read_as_far_for_every_guess` in `engine/views`.
+
+## A hidden row's length
+
+Timing still showed how long a hidden row was, since each column before the rule's was checked again on the way. Stored rows are valid, so a text, or a list whose elements have one width, is now stepped over by its length.
+These are the best of 300 look-ups of a hidden row by its key, in a debug build on a busy machine:
+
+| The column before the rule's | A few bytes, before | 50 KB, before | A few bytes, now | 50 KB, now |
+| --- | --- | --- | --- | --- |
+| A text | 4.5 µs | 32.9 µs | 4.7 µs | 4.7 µs |
+| A list of `f32` | 4.6 µs | 42.0 µs | 4.8 µs | 5.0 µs |
+| A list of `u32` | 4.6 µs | 82.4 µs | 5.0 µs | 68.6 µs |
+
+**What remains.** A list whose elements differ in width does not store its length in bytes. A value that the rule itself tests is read whole, and so is any row by the commit that writes it.
+Storing that length would change the format of every row on disk and on the wire. A copy of the primary key's index for each branch of a rule would avoid the look-up, but would take memory from worlds that are already full,
+and would do nothing under a remainder. Neither was built.
+
+**Tests.** Those in `crates/schema/src/layout/stepping.rs`. One is expected to fail.
