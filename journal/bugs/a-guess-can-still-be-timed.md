@@ -83,3 +83,14 @@ These are rows of work for a player with nine cells, who moved four times during
 | The first of a join to that table | 262,583 | 112,903,193 |
 
 The last is over five seconds. Nor did it close the leak, for which the random worlds are too small: 1,000 rows that were inserted under the lost key took 63,996 if they passed the flag, and 62,934 if not, since today's index has them.
+
+## Five seeds that are not traced
+
+A sweep from `ORACLE_SEEDS=4100000` found these. Each gives the same numbers at 39af10a5. A test stops at its first failure, so there may be more.
+
+| Seed | Test | What differs |
+| --- | --- | --- |
+| 254101363, 1254100023 | Equal work under `<> :viewer` | A commit, by 32 and 48 rows of work. The first is kept as an expected failure. |
+| 254101172 | The same | A resume, by 3 |
+| 1004102272 | Equal work | A resume, by 10 |
+| 4100339 | Two histories | A commit leaves the player behind in one world only |

@@ -96,6 +96,25 @@ pub(super) fn is_exact(selection: &Selection) -> bool {
         && filter.safe_columns() == ColumnMask::ALL
 }
 
+/// What two selections must agree in to be one topic.
+#[derive(Eq, Hash, PartialEq)]
+pub(super) enum Sameness<'s> {
+    /// An exact group must have one topic for each key, whichever permit has let that key through.
+    Key(TableId, ColumnMask, &'s [u8], &'s Gate),
+    Whole(&'s Selection),
+}
+
+impl Sameness<'_> {
+    #[inline]
+    pub fn of(selection: &Selection) -> Sameness<'_> {
+        let filter = &selection.filter;
+        match is_exact(selection) {
+            true => Sameness::Key(filter.table, filter.equal, &filter.key, filter.gate()),
+            false => Sameness::Whole(selection),
+        }
+    }
+}
+
 impl Form {
     pub fn of(role: Role, selection: &Selection) -> Form {
         Form {

@@ -26,6 +26,7 @@ use crate::deltas::TopicId;
 use crate::work_cause::WorkCause;
 use encoded::{Encoded, Freshness};
 use form::Form;
+use form::Sameness;
 use hashbrown::{DefaultHashBuilder, HashMap};
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, Hash};
@@ -322,7 +323,7 @@ impl Topics {
     }
 
     pub fn selection(&mut self, world_at: WorldAt, role: Role, selection: Selection) -> TopicId {
-        let same = |subject: &Subject| matches!(subject, Subject::Selection(s) if *s == selection);
+        let same = |subject: &Subject| matches!(subject, Subject::Selection(s) if Sameness::of(s) == Sameness::of(&selection));
         let keyed = self.by_key(role, &selection);
         let known = match keyed {
             Some((group, code)) => self[group].topic_with(code),
@@ -454,7 +455,7 @@ impl Topics {
     }
 
     fn hash_unless_keyed(&self, role: Role, selection: &Selection) -> Option<TopicHash> {
-        (sole_code(selection).is_none()).then(|| self.hash(role, selection))
+        (sole_code(selection).is_none()).then(|| self.hash(role, &Sameness::of(selection)))
     }
 
     fn hash(&self, role: Role, subject: &impl Hash) -> TopicHash {

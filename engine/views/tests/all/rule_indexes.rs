@@ -546,3 +546,21 @@ fn a_resume_is_exact_across_a_large_ban_that_was_soon_lifted() {
         }
     }
 }
+
+#[test]
+fn a_long_key_keeps_its_rows_while_the_range_that_permits_it_moves() {
+    for at in [5, 1u64 << 60] {
+        let post = table("post", &[("id", Type::U32), ("at", Type::U64)]);
+        let rule = "EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND post.at > me.x)";
+        let mut stage = Stage::new(schema([post.rule(rule), me()]));
+        stage.put("me", row![identity(1), 1]);
+        stage.put("post", row![1, at]);
+        stage
+            .set(1, 0, &*format!("SELECT * FROM post WHERE at = {at}"))
+            .unwrap();
+        stage.put("me", row![identity(1), 2]);
+        assert_eq!(stage.told(1), "");
+        stage.commit(|writes| writes.delete("post", 1));
+        assert_eq!(stage.told(1), format!("-post 1 {at}"));
+    }
+}

@@ -457,3 +457,10 @@ fn a_write_to_a_banned_row_sets_no_moving_topic_apart() {
 fn no_index_that_sorts_by_a_hidden_column_decides_where_a_slice_ends() {
     play(3_014_209, &mut Tally::new());
 }
+
+/// An open bug: see journal/bugs/a-guess-can-still-be-timed.md.
+#[test]
+#[should_panic(expected = "failed: seed 254101363, turn 28: a commit, with")]
+fn a_commit_takes_equal_work_for_subqueries_under_an_exclusion() {
+    play(254_101_363, &mut Tally::new());
+}

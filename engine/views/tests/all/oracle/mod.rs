@@ -149,6 +149,11 @@ fn an_exclusion_on_one_side_of_a_self_join_hides_no_row_on_another() {
     Run::new(257_000_120, &mut Tally::new()).play();
 }
 
+#[test]
+fn a_changed_block_list_does_not_insert_the_rows_of_an_identity_again() {
+    Run::new(254_100_862, &mut Tally::new()).play();
+}
+
 fn play_in_slices(seed: u64, tally: &mut Tally) {
     let mut run = Run::new(seed, tally);
     let limits = Limits {
