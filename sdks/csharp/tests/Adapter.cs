@@ -156,7 +156,7 @@ namespace Worldkeep.Tests
                 View(Calls.Open), View(Calls.Remove), View(Calls.Relocate), View(Calls.Transfer), View(Calls.Crash),
                 View(Calls.Post), View(Calls.March), View(Calls.Ring),
                 View(Calls.WriteNote), View(Calls.Keep), View(Calls.Reset), View(Calls.ThrowOut), View(Calls.Appraise),
-                View(Calls.Train),
+                View(Calls.Train), View(Calls.Buy),
             }) calls.Add(name, view);
         }
 

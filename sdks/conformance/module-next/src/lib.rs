@@ -51,5 +51,5 @@ pub fn entitle(cx: &Context, id: u32, name: String) -> Result<()> {
 
 module! {
     tables: [Title, Account, Receipt, Note, Sample, Pet, Troop, Bell],
-    calls: [Entitle, Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train, Post, March, Ring],
+    calls: [Entitle, Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train, Post, March, Ring, Buy],
 }

@@ -138,6 +138,22 @@ pub fn appraise(_cx: &Context, tier: Tier) -> Result<u32> {
     Ok(tier as u32)
 }
 
+#[data]
+pub struct Loot {
+    pub gold: u32,
+    #[default(0)]
+    pub gems: u32,
+}
+
+/// This gives the adapters their bindings. The releases that they call are in `compare-sdk`.
+#[call]
+pub fn buy(_cx: &Context, id: u32, #[default(1)] count: u8) -> Result<Loot, Loot> {
+    Ok(Loot {
+        gold: id,
+        gems: count.into(),
+    })
+}
+
 #[call(admin)]
 pub fn throw_out(cx: &Context, player: Identity, reason: String) {
     cx.end_sessions(player, &reason);

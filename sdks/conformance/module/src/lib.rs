@@ -25,5 +25,5 @@ pub fn open(cx: &Context, id: u32, gold: i64, zone: u16) {
 
 module! {
     tables: [Account, Receipt, Note, Sample, Pet, Troop, Bell],
-    calls: [Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train, Post, March, Ring],
+    calls: [Open, Remove, Relocate, Transfer, Crash, WriteNote, Keep, Reset, ThrowOut, Appraise, Train, Post, March, Ring, Buy],
 }

@@ -143,6 +143,22 @@ namespace Bindings
         public byte Times;
     }
 
+    public partial struct Buy
+    {
+        public uint Id;
+        public byte Count
+        {
+            get => givenCount.Read();
+            set => givenCount = new(value);
+        }
+        internal Sdk::Defaulted<byte, defaultCount> givenCount;
+        internal struct defaultCount : Sdk::IDefault<byte>
+        {
+            public Sdk::Codec<byte> Codec => Sdk::Codec.U8;
+            public byte[] Encoded => new byte[] { 1 };
+        }
+    }
+
     public abstract partial class Shape
     {
         private Shape() { }
@@ -264,6 +280,12 @@ namespace Bindings
         Unknown = 1,
     }
 
+    public partial struct Loot
+    {
+        public uint Gold;
+        public uint Gems;
+    }
+
     public static class Codecs
     {
         public static readonly Sdk::Codec<Game::Shape> Shape = Sdk::Codec.Union(
@@ -366,6 +388,10 @@ namespace Bindings
                 _ => throw new global::System.ArgumentException($"{value} is no variant of Tier"),
             });
         public static readonly Sdk::Codec<Game::Excuse> Excuse = Sdk::Codec.Enum("Excuse", "Asleep", "Unknown").Map(position => (Game::Excuse)position, value => (int)value);
+        public static readonly Sdk::Codec<Game::Loot> Loot = Sdk::Codec.Struct<Game::Loot>(
+            "Loot",
+            Sdk::Codec.U32.Field("gold", (ref Game::Loot it) => ref it.Gold),
+            Sdk::Codec.U32.Field("gems", (ref Game::Loot it) => ref it.Gems, encodedDefault: new byte[] { 0 }));
     }
 
     public static class Tables
@@ -533,5 +559,13 @@ namespace Bindings
                 Sdk::Codec.U8.Field("times", (ref Game::Ring it) => ref it.Times)),
             Sdk::Codec.Unit,
             Sdk::Codec.String);
+        public static readonly Sdk::CallDef<Game::Buy, Game::Loot, Game::Loot> Buy = new(
+            "buy",
+            Sdk::Codec.Struct<Game::Buy>(
+                "",
+                Sdk::Codec.U32.Field("id", (ref Game::Buy it) => ref it.Id),
+                Sdk::Codec.U8.WithDefault<Game::Buy.defaultCount>().Field("count", (ref Game::Buy it) => ref it.givenCount, encodedDefault: new byte[] { 1 })),
+            Game::Codecs.Loot,
+            Game::Codecs.Loot);
     }
 }

@@ -103,6 +103,11 @@ export interface Ring {
   readonly times: number;
 }
 
+export interface Buy {
+  readonly id: number;
+  readonly count: number;
+}
+
 export type Shape =
   | { readonly tag: "Empty" }
   | { readonly tag: "Label"; readonly value: string }
@@ -193,6 +198,13 @@ export type Excuse =
   | { readonly tag: "Unknown" };
 
 const typeExcuse: worldkeep.Type = { enum: [["Asleep", { struct: [] }], ["Unknown", { struct: [] }]] };
+
+export interface Loot {
+  readonly gold: number;
+  readonly gems: number;
+}
+
+const typeLoot: worldkeep.Type = { struct: [["gold", "u32"], worldkeep.field("gems", "u32", { default: [0] })] };
 
 export const tables = {
   account: new worldkeep.TableDef<Account, number>(
@@ -323,6 +335,12 @@ export const calls = {
     [["times", "u8"]],
     { struct: [] },
     "string",
+  ),
+  buy: new worldkeep.CallDef<Buy, Loot, Loot>(
+    "buy",
+    [["id", "u32"], worldkeep.field("count", "u8", { default: [1] })],
+    typeLoot,
+    typeLoot,
   ),
 };
 

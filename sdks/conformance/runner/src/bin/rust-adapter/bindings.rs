@@ -243,6 +243,19 @@ impl schema::Call for Ring {
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Buy {
+    pub id: u32,
+    #[worldkeep(encoded_default = b"\x01")]
+    pub count: u8,
+}
+
+impl schema::Call for Buy {
+    const NAME: &'static str = "buy";
+    type Value = Loot;
+    type Error = Loot;
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
 #[repr(i32)]
 pub enum Shape {
     Empty = -1,
@@ -336,4 +349,11 @@ pub enum Excuse {
     Asleep,
     #[worldkeep(unknown)]
     Unknown,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Loot {
+    pub gold: u32,
+    #[worldkeep(encoded_default = b"\x00")]
+    pub gems: u32,
 }

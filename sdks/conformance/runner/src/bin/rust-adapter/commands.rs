@@ -1,8 +1,8 @@
 //! Carries out the runner's commands on a client.
 
 use crate::bindings::{
-    self, Appraise, Crash, Keep, March, Open, Post, Relocate, Remove, Reset, Ring, Train, Transfer,
-    WriteNote,
+    self, Appraise, Buy, Crash, Keep, March, Open, Post, Relocate, Remove, Reset, Ring, Train,
+    Transfer, WriteNote,
 };
 use crate::report::{self, AccountGold, Reporter};
 use anyhow::{Context, Result, bail};
@@ -125,6 +125,7 @@ fn call_typed(client: &mut Client, command: &Json) -> Result<Ticket> {
         Crash::NAME => call::<Crash>(client, command),
         WriteNote::NAME => call::<WriteNote>(client, command),
         Appraise::NAME => call::<Appraise>(client, command),
+        Buy::NAME => call::<Buy>(client, command),
         Train::NAME => call::<Train>(client, command),
         Post::NAME => call::<Post>(client, command),
         March::NAME => call::<March>(client, command),

@@ -1,14 +1,14 @@
 //! Prints a client's events and state as JSON lines.
 
-use crate::bindings::{Account, Bell, Note, Pet, Receipt, Sample, Train, Troop};
+use crate::bindings::{Account, Bell, Buy, Note, Pet, Receipt, Sample, Train, Troop};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use worldkeep_client::protocol::CloseReason;
 use worldkeep_client::{
-    CallError, Cause, Change, Changes, Client, DynamicRow, Event, Found, QueryId, Reason, Ticket,
-    Update,
+    CallError, Cause, Change, Changes, Client, DynamicRow, Event, Finished, Found, QueryId, Reason,
+    Ticket, Update,
 };
-use worldkeep_schema::{Codec, Outcome, Reader, Row, Type, Typed, Value};
+use worldkeep_schema::{Call, Codec, Outcome, Reader, Row, Type, Typed, Value};
 
 /// The row type of a program that knows only some of a table's columns.
 #[derive(Clone, Codec, Row)]
@@ -45,11 +45,8 @@ impl Reporter {
             }
             Event::Finished(finished) => {
                 let mut line = self.outcome(client, finished.ticket, finished.outcome.as_ref());
-                match finished.result::<Train>() {
-                    Ok(value) => line["value"] = json_of(&value),
-                    Err(CallError::Rejected(error)) => line["error"] = json_of(&error),
-                    Err(_) => {}
-                }
+                show_result::<Train>(finished, &mut line);
+                show_result::<Buy>(finished, &mut line);
                 if finished.id_taken {
                     line["outcome"] = json!("id_taken");
                 }
@@ -106,6 +103,17 @@ impl Reporter {
             }
             None => json!({"outcome": "unknown"}),
         }
+    }
+}
+
+/// For the calls whose types differ between releases, so that the schema's would not do.
+fn show_result<C: Call>(finished: &Finished, line: &mut Json) {
+    match finished.result::<C>() {
+        _ if finished.name() != Some(C::NAME) => {}
+        Ok(value) => line["value"] = json_of(&value),
+        Err(CallError::Rejected(error)) => line["error"] = json_of(&error),
+        Err(CallError::Undecodable(_)) => *line = json!({"outcome": "undecodable"}),
+        Err(_) => {}
     }
 }
 
