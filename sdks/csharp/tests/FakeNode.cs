@@ -28,6 +28,8 @@ namespace Worldkeep.Tests
         /// <summary>The offset that the next frame continues from.</summary>
         public ulong Offset;
         public ulong Features, Build, SignedInAt, LastMark;
+        /// <summary>What the last request had after its call's arguments.</summary>
+        public string LastEnding;
         /// <summary>Changes each frame that the node itself gives.</summary>
         public Func<Writer, Writer> Rewrite = frame => frame;
 
@@ -145,7 +147,8 @@ namespace Worldkeep.Tests
                     LastMark = reader.Bool() ? reader.Varint() : 1;
                     var (action, id) = ((RequestAction)reader.Int(), reader.U32());
                     acknowledged?.Add(through);
-                    requests.Add(action == RequestAction.Call ? $"{sequence}:{id}({Hex.Format(reader.Bytes())})" : $"{sequence}:{(Refusal)id}");
+                    requests.Add(action != RequestAction.Refuse ? $"{sequence}:{id}({Hex.Format(reader.Bytes())})" : $"{sequence}:{(Refusal)id}");
+                    LastEnding = Hex.Format(reader.Raw(reader.Left));
                 }
             }
             Link.Sent.Clear();

@@ -1,3 +1,4 @@
+using System;
 using Bindings;
 
 namespace Worldkeep.Tests
@@ -51,23 +52,64 @@ namespace Worldkeep.Tests
             return node;
         }
 
+        /// <summary>Answers the first call with 7 gold and 50 gems, and returns what the game is told.</summary>
+        private static string Answer(FakeNode node, ulong? version)
+        {
+            string told = null;
+            node.Client.Finished += it => told = it.As(Open) is { Kind: OutcomeKind.Committed } read ? $"{read.Value.Gems}" : "unread";
+            if (version != null) node.Give(node.Message(ServerMessage.ResultVersion).Varint(1).Varint(version.Value));
+            node.Give(node.Outcome(1, OutcomeKind.Committed).Varint(1).Bytes(new byte[] { 7, 50 }).End());
+            return told;
+        }
+
+        private static byte[] SaveOfOneCall(FakeNode node, int count = 1)
+        {
+            node.Client.Call(Open, new Chests { Count = (byte)count });
+            return node.Client.Save();
+        }
+
         public static void ACallThatWasSavedBeforeTheSchemaCameHasItsWholeResult()
         {
             foreach (var (count, hasGems) in new[] { (1, false), (5, true), (5, false) })
             {
                 var node = Meet(First(hasGems));
-                node.Client.Call(Open, new Chests { Count = (byte)count });
-                byte[] saved = node.Client.Save();
+                byte[] saved = SaveOfOneCall(node, count);
                 Publish(node, First(hasGems));
                 node.Poll();
-                Check.Equal($"1:6(0{count})", node.TakeRequests());
-                foreach (var each in new[] { node, Meet(First(hasGems), saved, node.LastMark) })
-                {
-                    int gems = -1;
-                    each.Client.Finished += outcome => gems = outcome.As(Open).Value.Gems;
-                    each.Give(each.Outcome(1, OutcomeKind.Committed).Varint(1).Bytes(new byte[] { 7, 50 }).End());
-                    Check.Equal(50, gems);
-                }
+                Check.Equal(($"1:6(0{count})", 1UL, "0001"), (node.TakeRequests(), node.LastMark, node.LastEnding));
+                var restarted = Meet(First(hasGems), saved, 1);
+                Publish(restarted, First(hasGems));
+                Check.Equal(("50", "50"), (Answer(node, 6), Answer(restarted, 6)));
+            }
+        }
+
+        public static void AResultInAVersionThatIsNotKnownIsNotRead()
+        {
+            byte[] saved = SaveOfOneCall(Meet(First(true)), count: 5);
+            Check.Equal("unread", Answer(Meet(First(true), saved, 1), 9));
+        }
+
+        public static void ACallThatAnOlderTwinSentUnderAFlippedMarkIsReadInItsOwnTypes()
+        {
+            byte[] saved = SaveOfOneCall(Meet(First(false)));
+            // Release 39af10a5 wrote the same, but for the list at the end.
+            Array.Resize(ref saved, saved.Length - 3);
+            Check.Equal("50", Answer(Meet(First(false), saved, 1 ^ 1 << 30), 6));
+            var node = Meet(First(false), Meet(First(false), saved).Client.Save());
+            Check.Equal(("1:5()", ""), (node.TakeRequests(), node.LastEnding));
+        }
+
+        public static void ASavedCallKeepsTheReadingBehindItsExpiry()
+        {
+            using var stopped = new StoppedClock();
+            var node = Meet(Open.Signature);
+            node.Client.Call(Open, new Chests(), expires: TimeSpan.FromMilliseconds(100));
+            foreach (var each in new[] { Meet(Open.Signature, node.Client.Save()), node })
+            {
+                each.Poll();
+                each.TakeRequests();
+                var ending = new Reader(Hex.Parse(each.LastEnding));
+                Check.Equal((100_000L, 100UL, 0), (ending.Zigzag(ulong.MaxValue), ending.Varint(), ending.Left));
             }
         }
     }

@@ -35,7 +35,7 @@ namespace Worldkeep.Tests
 
         public static void ANameReachesTheCallThatItWasWrittenForOrNone()
         {
-            string FromEach(Catalog world) => string.Concat(ById.Take(3).Select(it => world.AnsweringIn(it, it)?.Id.ToString() ?? "-"));
+            string FromEach(Catalog world) => string.Concat(ById.Take(3).Select(it => world.AnsweringAlike(it, null, new byte[0])?.Id.ToString() ?? "-"));
             Check.Equal("00-", FromEach(World(0)));
             Check.Equal("11-", FromEach(World(1)));
             Check.Equal("-12", FromEach(World(1, 2)));
@@ -45,7 +45,7 @@ namespace Worldkeep.Tests
         public static void ACallWithAFormerOrderOfUnnamedFieldsReachesNone()
         {
             var saved = new Signature("sell", Codec.Unit.Type, Codec.U32.Type, Codec.String.Type);
-            var reached = new[] { Sell("(0)"), Sell("(1)"), saved }.Select(it => World(3).AnsweringIn(it, it)?.Id.ToString() ?? "-");
+            var reached = new[] { Sell("(0)"), Sell("(1)"), saved }.Select(it => World(3).AnsweringAlike(it, null, new byte[0])?.Id.ToString() ?? "-");
             Check.Equal("-3-", string.Concat(reached));
             Check.Equal(3u, World(3).WithId(saved, 3).Id);
         }

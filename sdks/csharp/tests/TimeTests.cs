@@ -88,6 +88,22 @@ namespace Worldkeep.Tests
             }
         }
 
+        public static void AnExpiryCountsFromTheReadingThatGaveTheLowerBound()
+        {
+            var clock = new ServerClock();
+            // A quick answer, one that was held up on its way back, a quicker one, and one after a jump.
+            var exchanges = new[] { (0, 9000, 10, 9000), (1000, 10_000, 900, 9000), (2000, 11_000, 5, 11_000), (3000, 500, 90, 500) };
+            foreach (var (askedAt, time, wayBack, reading) in exchanges)
+            {
+                clock.Greeted(askedAt);
+                clock.Welcomed(askedAt + wayBack, 1000L * time, answersPings: true);
+                var expiry = clock.Expiry(askedAt + wayBack, askedAt + 2000).Value;
+                Check.Equal(reading, (expiry.Micros + 999) / 1000 - (long)expiry.CountedMillis);
+            }
+        }
+
+        private static long Millis(Expiry? expiry) => Millis(new Timestamp(expiry.Value.Micros));
+
         private static long Millis(Timestamp? time) => (long)Math.Round(time.Value.Micros / 1000.0);
     }
 }

@@ -4,7 +4,7 @@ import { Reader } from "./binary.js";
 import { Binding, type Row } from "./binding.js";
 import { type Cache, RowCache } from "./cache.js";
 import { Calls } from "./calls/calls.js";
-import { OTHER_TYPES } from "./calls/catalog.js";
+import { UNREADABLE } from "./calls/catalog.js";
 import {
   type CallOptions,
   decodeOutcome,
@@ -270,8 +270,7 @@ export class Client {
     // An outcome from release 0.1.0 has no mark, and comes with the lowest id that no call has. A
     // call above that may have replaced one with other types.
     const isKnown = target && (answer.mark || target.version.id < (answer.call ?? 0));
-    const unread = { value: OTHER_TYPES, error: OTHER_TYPES };
-    return decodeOutcome(found.value, isKnown ? target.readers : unread);
+    return decodeOutcome(found.value, isKnown ? target.readers : UNREADABLE);
   }
 
   /**

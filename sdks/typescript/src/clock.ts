@@ -31,7 +31,25 @@ const PERIOD_MS = 10_000;
 interface Bounds {
   readonly earliest: number;
   readonly latest: number;
+  /**
+   * The world's time in the exchange that gave `earliest`, in microseconds. If the world has run slow
+   * since, the node needs it to correct an expiry.
+   */
+  readonly readAt: bigint;
   readonly pongs: number;
+}
+
+export interface Expiry {
+  /** The world's, in microseconds. */
+  readonly time: bigint;
+  /** How long that is after the reading from which it was worked out, or 0 if that is not known. */
+  readonly countedMs: number;
+}
+
+function expiryAt(timeMs: number, { readAt }: Bounds): Expiry | null {
+  if (timeMs === Infinity) return null;
+  const time = BigInt(Math.min(Math.round(timeMs * 1000), Number.MAX_SAFE_INTEGER));
+  return { time, countedMs: Math.max(1, Math.ceil(Number(time - readAt) / 1000)) };
 }
 
 export class ServerClock {
@@ -58,14 +76,16 @@ export class ServerClock {
   }
 
   /** The most that the world's time can be when `performance.now()` is `deadline`. */
-  latest(deadline: number): number {
-    return (this.agedBounds()?.latest ?? Infinity) + deadline;
+  latest(deadline: number): Expiry | null {
+    const bounds = this.agedBounds();
+    return bounds && expiryAt(bounds.latest + deadline, bounds);
   }
 
   /** As near to that as `LATENESS_MAX_MS` allows. */
-  expiry(deadline: number): number {
-    const earliest = (this.agedBounds()?.earliest ?? Infinity) + deadline;
-    return Math.min(this.latest(deadline), earliest + LATENESS_MAX_MS);
+  expiry(deadline: number): Expiry | null {
+    const bounds = this.agedBounds();
+    if (!bounds) return null;
+    return expiryAt(Math.min(bounds.latest, bounds.earliest + LATENESS_MAX_MS) + deadline, bounds);
   }
 
   /**
@@ -137,9 +157,9 @@ export class ServerClock {
   private agedBounds(): Bounds | null {
     this.allowForSleep();
     if (!this.bounds) return null;
-    const { earliest, latest, pongs } = this.bounds;
+    const { earliest, latest, readAt, pongs } = this.bounds;
     const drift = (performance.now() - this.measuredAt) / DRIFT;
-    return { earliest: earliest - drift, latest: latest + drift, pongs };
+    return { earliest: earliest - drift, latest: latest + drift, readAt, pongs };
   }
 
   private narrow(micros: bigint, pongs: number): void {
@@ -149,10 +169,16 @@ export class ServerClock {
     const earliest = Number(micros) / 1000 - this.measuredAt;
     const latest = Number(micros) / 1000 - this.askedAt + this.sleptSinceAskingMs;
     const clamp = (time: number) => Math.min(Math.max(time, earliest), latest);
-    this.bounds =
-      old && old.earliest <= latest + JUMP_MIN_MS && earliest <= old.latest + JUMP_MIN_MS
-        ? { earliest: clamp(old.earliest), latest: clamp(old.latest), pongs: old.pongs + pongs }
-        : { earliest, latest, pongs };
+    if (old && old.earliest <= latest + JUMP_MIN_MS && earliest <= old.latest + JUMP_MIN_MS) {
+      this.bounds = {
+        earliest: clamp(old.earliest),
+        latest: clamp(old.latest),
+        readAt: old.earliest > earliest ? old.readAt : micros,
+        pongs: old.pongs + pongs,
+      };
+    } else {
+      this.bounds = { earliest, latest, readAt: micros, pongs };
+    }
     this.askedAt = null;
   }
 }

@@ -223,6 +223,9 @@ export class FrameReader {
       case "CallLimit":
         state.calls.pending.setLimit(message.value);
         break;
+      case "ResultVersion":
+        state.calls.answeredIn(message.value.sequence, message.value.call);
+        break;
       case "Pong":
         state.clock.answered(message.value);
         break;
@@ -255,7 +258,7 @@ export class FrameReader {
     const { state } = this;
     state.clock.welcomed(welcome);
     state.calls.welcomed(welcome);
-    state.calls.pending.lookUpLeft(state.questions);
+    state.calls.lookUpLeft(state.questions);
     state.history.enterTerm(welcome.term);
     state.resumable &&= welcome.build === state.nodeBuild;
     state.nodeBuild = welcome.build;

@@ -26,6 +26,7 @@ export const Feature = {
   SignIns: 128n,
   Continues: 256n,
   WholeCounts: 512n,
+  ResultVersions: 1024n,
 } as const;
 
 /** The low three bits of an item's header. */
@@ -175,14 +176,31 @@ const hello: c.Codec<
   },
 };
 
+const requestStart = c.struct({
+  sequence: c.counter,
+  acknowledged: c.counter,
+  mark: c.option(c.u64),
+  action,
+});
+/** Its last two fields are left out while they are 0 and false. */
+const request: c.Codec<
+  c.ValueOf<typeof requestStart> & { readonly countedMs: number; readonly floats: boolean }
+> = {
+  read(reader) {
+    const start = requestStart.read(reader);
+    const countedMs = reader.left > 0 ? c.counter.read(reader) : 0;
+    return { ...start, countedMs, floats: reader.left > 0 && c.bool.read(reader) };
+  },
+  write(writer, request) {
+    requestStart.write(writer, request);
+    if (request.floats || request.countedMs > 0) c.counter.write(writer, request.countedMs);
+    if (request.floats) c.bool.write(writer, true);
+  },
+};
+
 const clientVariants = c.variants({
   Hello: hello,
-  Request: c.struct({
-    sequence: c.counter,
-    acknowledged: c.counter,
-    mark: c.option(c.u64),
-    action,
-  }),
+  Request: request,
   Acknowledge: c.counter,
   Change: queryChange,
   Query: c.struct({ ticket: c.u32, query }),
@@ -347,6 +365,7 @@ const serverMessages = {
   Pong: c.i64,
   Move: move,
   MoveAccepted: c.unit,
+  ResultVersion: c.struct({ sequence: c.counter, call: c.u32 }),
 };
 export const serverMessage = c.variants(serverMessages);
 const SERVER_MESSAGES = Object.keys(serverMessages).length;

@@ -308,6 +308,7 @@ export class Session {
         wire.Feature.WholeCounts |
         wire.Feature.Moves |
         wire.Feature.SignIns |
+        wire.Feature.ResultVersions |
         (calls.stream.signedInAt !== null ? wire.Feature.Continues : 0n) |
         (this.dialer.mayHoldHello ? wire.Feature.HoldHello : 0n),
       token,

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { CallDef, type ClientOptions, type Finished } from "worldkeep";
+import { CallDef, type Client, type ClientOptions, type Finished } from "worldkeep";
 import type * as wire from "../dist/protocol.js";
 import { type FakeSocket, Frame, Scripted } from "./frames.js";
 
@@ -46,11 +46,49 @@ async function requestOn(socket: FakeSocket) {
     const request = socket.sent.find((it) => it.tag === "Request")?.value;
     if (request) {
       assert(request.action.tag === "Call");
-      return { id: request.action.value.call, mark: request.mark ?? 1n };
+      return { id: request.action.value.call, mark: request.mark ?? 1n, floats: request.floats };
     }
     await new Promise(setImmediate);
   }
 }
+
+/** A node of an earlier release names no version. */
+function answer({ socket, client }: { socket: FakeSocket; client: Client }, call: number | null) {
+  const finished = new Promise<Finished>((resolve) => client.on("finished", resolve));
+  const frame = new Frame(10);
+  if (call !== null) frame.message({ tag: "ResultVersion", value: { sequence: 1, call } });
+  socket.receive(frame.outcome(1, opened));
+  return finished;
+}
+
+test("a result in a version that is not known is not read", async (context) => {
+  const { client } = await meet(context, {}, release(7, true));
+  client.send(open, { count: 5 });
+  const saved = client.save();
+  for (const [current, named, kind] of [
+    [8, 9, "undecodable"],
+    [8, null, "undecodable"],
+    [7, null, "committed"],
+  ] as const) {
+    const next = await meet(context, { saved }, release(current, true), [1n]);
+    assert.equal((await answer(next, named)).outcome.kind, kind);
+  }
+});
+
+test("a call from an older save keeps its version, unless an older twin has flipped its mark", async (context) => {
+  const { client } = await meet(context, {}, release(7));
+  client.send(open, { count: 1 });
+  // Release 39af10a5 wrote the same, but for the list at the end.
+  const older = client.save().slice(0, -6);
+  const saved = (await meet(context, { saved: older }, release(8))).client.save();
+  const { socket } = await meet(context, { saved }, release(8));
+  assert.deepEqual(await requestOn(socket), { id: 7, mark: 1n, floats: false });
+  const { outcome } = await answer(
+    await meet(context, { saved }, release(8), [1n ^ (1n << 30n)]),
+    8,
+  );
+  assert.deepEqual(outcome.kind === "committed" && outcome.value, { gold: 7, gems: 50 });
+});
 
 test("a call that was saved before the schema came has its whole result", async (context) => {
   for (const [count, firstHasGems] of [
@@ -62,11 +100,10 @@ test("a call that was saved before the schema came has its whole result", async 
     const call = client.send(open, { count });
     const saved = client.save();
     socket.receive(new Frame(10).message(release(8, firstHasGems)));
-    const { id, mark } = await requestOn(socket);
-    assert.equal(id, 8);
-    const next = await meet(context, { saved }, release(8, firstHasGems), [mark]);
-    const afterRestart = new Promise<Finished>((resolve) => next.client.on("finished", resolve));
-    for (const each of [socket, next.socket]) each.receive(new Frame(10).outcome(1, opened));
+    assert.deepEqual(await requestOn(socket), { id: 8, mark: 1n, floats: true });
+    const next = await meet(context, { saved }, release(8, firstHasGems), [1n]);
+    const afterRestart = answer(next, 8);
+    void answer({ socket, client }, 8);
     for (const { outcome } of [await call.finished, await afterRestart]) {
       assert.deepEqual(outcome.kind === "committed" && outcome.value, { gold: 7, gems: 50 });
     }

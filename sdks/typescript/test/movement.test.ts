@@ -71,9 +71,10 @@ test("a saved call keeps its expiry", async (context) => {
   const saved = first.client.save();
   const { socket } = await live(context, { saved });
   await new Promise(setImmediate);
-  const action = socket.sent.find((sent) => sent.tag === "Request")?.value.action;
+  const { action, countedMs } = socket.sent.find((sent) => sent.tag === "Request")?.value ?? {};
   assert(action?.tag === "ExpiringCall" && action.value.expires >= 250_000n);
   assert.equal(action.value.expires, readSave(saved).requests[0]?.call?.later?.expires);
+  assert.equal(countedMs, Math.ceil(Number(action.value.expires) / 1000));
   assert.throws(() => first.client.send(pay, {}, { expiresMs: Number.NaN }), RangeError);
 });
 

@@ -102,7 +102,7 @@ test("slow polls and sleeps are measured away before a deadline is converted", (
     wall += slept;
     assert(clock.isVague && clock.asks(false));
     clock.answered(time());
-    assert.equal(clock.expiry(now), Date.now());
+    assert.equal(clock.expiry(now)?.time, BigInt(1000 * Date.now()));
   }
 });
 

@@ -74,8 +74,11 @@ test("a name reaches the call that it was written for, or none", () => {
   const fromEach = (...calls: unknown[]) =>
     own.map(
       (it) =>
-        new Catalog({ calls } as unknown as Catalog["schema"]).answeringAlike(it, undefined)
-          ?.version.id,
+        new Catalog({ calls } as unknown as Catalog["schema"]).answeringAlike(
+          it,
+          undefined,
+          new Uint8Array(),
+        )?.version.id,
     );
   assert.deepEqual(fromEach(buy), [0, 0, undefined]);
   assert.deepEqual(fromEach(pay), [1, 1, undefined]);
@@ -96,7 +99,9 @@ test("a tuple in an order that the world has given up is neither read nor sent",
   const world = new Catalog({ calls: [sell] } as unknown as Catalog["schema"]);
   const reached = (orders: string[] | "unknown", id: number) => {
     const call = new CallDef("sell", [], "u32", "u32", { orders });
-    return world.answeringAlike(call, { id, value: "u32", error: "u32" }) !== null;
+    return (
+      world.answeringAlike(call, { id, value: "u32", error: "u32" }, new Uint8Array()) !== null
+    );
   };
   assert.deepEqual([reached(["(0)"], 3), reached(["(1)"], 3)], [false, true]);
   assert.deepEqual([reached("unknown", 3), reached("unknown", 4)], [false, true]);

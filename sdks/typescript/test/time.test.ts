@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { CallDef } from "worldkeep";
+import { ServerClock } from "../dist/clock.js";
 import { Feature } from "../dist/protocol.js";
 import { Frame, Scripted } from "./frames.js";
 
@@ -62,6 +63,27 @@ test("the quickest ways set the clock until a later exchange rules them out", as
     await new Promise(setImmediate);
     assert.deepEqual(socket.sent, [], "a later Ping waits for company");
     client.lookup("1-1").catch(() => {});
+  }
+});
+
+test("an expiry counts from the reading that gave the lower bound", (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  context.mock.method(Date, "now", () => now);
+  const clock = new ServerClock();
+  // A quick answer, one that was held up on its way back, a quicker one, and one after a jump.
+  for (const [askedAt, time, wayBack, reading] of [
+    [0, 9000, 10, 9000],
+    [1000, 10_000, 900, 9000],
+    [2000, 11_000, 5, 11_000],
+    [3000, 500, 90, 500],
+  ] as const) {
+    now = askedAt;
+    clock.greeted();
+    now += wayBack;
+    clock.answered(BigInt(1000 * time));
+    const expiry = clock.expiry(askedAt + 2000);
+    assert.equal(expiry && Math.ceil(Number(expiry.time) / 1000) - expiry.countedMs, reading);
   }
 });
 

@@ -34,7 +34,8 @@ namespace Worldkeep
         /// <summary>Whether there is a way for the arguments and for the results.</summary>
         public bool Fits { get; }
 
-        private bool LacksField { get; }
+        /// <summary>Whether its results lack a field that the game reads.</summary>
+        public bool LacksField { get; }
 
         /// <summary>Whether it takes the arguments, and its results have all that the game reads.</summary>
         public bool Serves(byte[] arguments) => !LacksField && Convert(arguments) != null;
@@ -54,9 +55,6 @@ namespace Worldkeep
 
         /// <summary>Whether a result has the bytes that it would have in the other types.</summary>
         public bool AnswersIn(Signature other) => EncodeAlike(Types.Value, other.Value) && EncodeAlike(Types.Error, other.Error);
-
-        /// <summary>Whether every result can be read in the other types as it is.</summary>
-        public bool AnswersWithin(Signature other) => IsCopied(Types.Value, other.Value) && IsCopied(Types.Error, other.Error);
 
         private static bool EncodeAlike(WireType left, WireType right) => IsCopied(left, right) || IsCopied(right, left);
 
@@ -147,30 +145,29 @@ namespace Worldkeep
             return null;
         }
 
-        /// <summary>For a call whose results must have the bytes that they would have had in these types.</summary>
-        public Target AnsweringIn(Signature own, Signature types) => Array.Find(VersionsOf(own), it => it.AnswersIn(types));
-
-        /// <summary>If `asked` cannot take the arguments, a later version may, and give the bytes that a save expects.</summary>
-        public Target Taking(Target asked, Signature own, byte[] arguments)
+        /// <summary>The version to send a call to, whose results must have the bytes that they would have had under `asked`.</summary>
+        public Target AnsweringAlike(Signature own, Target asked, byte[] arguments)
         {
-            var versions = VersionsOf(own);
-            for (int at = 0; at < Array.IndexOf(versions, asked) && asked.Convert(arguments) == null; at++)
+            var (versions, types) = (VersionsOf(own), asked?.Types ?? own);
+            var found = WithId(own, asked?.Id);
+            for (int at = 0; found == null && at < versions.Length; at++)
             {
-                if (versions[at].AnswersIn(asked.Types) && versions[at].Convert(arguments) != null) return versions[at];
+                if (versions[at].AnswersIn(types)) found = versions[at];
             }
-            return asked;
+            // A later version may take the arguments, and give the bytes that a save expects.
+            for (int at = 0; at < Array.IndexOf(versions, found) && found.Convert(arguments) == null; at++)
+            {
+                if (versions[at].AnswersIn(types) && versions[at].Convert(arguments) != null) return versions[at];
+            }
+            return found;
         }
 
-        /// <summary>If `former` does not serve the call: a version whose every result has the bytes of its own types.</summary>
-        public Target LaterThan(Target former, Signature own, byte[] arguments)
-        {
-            var versions = VersionsOf(own);
-            for (int at = 0; at < Array.IndexOf(versions, former) && !former.Serves(arguments); at++)
-            {
-                if (versions[at].AnswersWithin(own) && versions[at].Convert(arguments) != null) return versions[at];
-            }
-            return null;
-        }
+        /// <summary>
+        /// For a call that floats: the current version, if that fits it. One whose version is gone stays as it is, since the name may
+        /// have another meaning by now.
+        /// </summary>
+        public Target CurrentIfFitting(Signature own, Target asked, byte[] arguments) =>
+            (asked == null || WithId(own, asked.Id) != null) && Current(own)?.Convert(arguments) != null ? Current(own) : asked;
 
         private Definition Find(string name) =>
             Array.Find(calls, it => it.Signature.Name == name) ?? Array.Find(calls, it => it.Was == name);

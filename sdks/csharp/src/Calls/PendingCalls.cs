@@ -117,13 +117,13 @@ namespace Worldkeep
                 throw new ConnectionException(EndReason.OtherWorld, "the world has lost an outcome");
         }
 
-        public void Welcomed(Welcome welcome)
+        public void Welcomed(Welcome welcome, Catalog catalog)
         {
             foreach (var request in requests)
             {
                 request.Owner ??= stream.Player;
                 if (stream.Player != null && request.Owner != stream.Player) request.Cancel();
-                if (request.HasNumber) request.Welcomed(welcome);
+                if (request.HasNumber) request.Welcomed(welcome, catalog);
             }
             Sent = requests.Count(request => request.HasNumber && request.Id.Sequence < welcome.NextSequence);
             NumberHeld();
@@ -140,19 +140,6 @@ namespace Worldkeep
                 request.MayHaveRun |= request.SavedOn != null;
                 if (request.MayHaveRun && request.HasOwnId && !request.IsIdTaken)
                     request.MarkToLookUp = request.Mark;
-            }
-        }
-
-        /// <summary>After a Welcome. Each of those calls keeps its place by a cancellation, once it has its answer.</summary>
-        public void LookUpLeft(Questions questions)
-        {
-            foreach (var request in requests.Where(request => request.MarkToLookUp != null && !request.IsLookupAsked))
-            {
-                request.IsLookupAsked = true;
-                questions.LookUp(
-                    request.FormerId,
-                    found => request.TakeFound(found.OutcomeMarked),
-                    _ => request.IsLookupAsked = false);
             }
         }
 

@@ -34,8 +34,8 @@ namespace Worldkeep
         public Signature Signature;
         /// <summary>Null if the world has no version that it fits.</summary>
         public Target Target;
-        /// <summary>In the world's time. It holds even if <see cref="Clock.Now"/> stops in a sleep.</summary>
-        public Timestamp? ExpiresAtLatest;
+        /// <summary>It holds even if <see cref="Clock.Now"/> stops in a sleep.</summary>
+        public Expiry? ExpiresAtLatest;
         /// <summary>By <see cref="Clock.Now"/>. It is converted for each sending, by all that is known by then.</summary>
         public double? Deadline;
         public Action<Predicted> Prediction;
@@ -58,10 +58,11 @@ namespace Worldkeep
         public bool WasSaved;
         /// <summary>The outcome under its number is another request's, or may be if it has no mark.</summary>
         public bool IsIdTaken;
-        /// <summary>It was last sent, or has its outcome, under <see cref="LaterMark"/>.</summary>
-        public bool IsLaterVersion;
-        /// <summary>Its save may be shared with an SDK of a7d56ffb, which takes that mark for another call's.</summary>
-        public bool IsRestored;
+        /// <summary>
+        /// Its version did not serve it when it was first sent or saved, as when the client was shipped ahead of its module. It
+        /// then follows the world's versions, and is told which one answered.
+        /// </summary>
+        public bool Floats;
         /// <summary>The ID under which a twin may have run it, on a stream that is gone.</summary>
         public RequestId FormerId;
         /// <summary>Set from when its stream is left to another client until a look-up has told what it did there.</summary>
@@ -74,10 +75,16 @@ namespace Worldkeep
         public Action<Outcome, Exception> Settle;
         /// <summary>The game has had its outcome. That is only noted here, since a result may be read on any thread.</summary>
         public volatile bool IsTaken;
+        /// <summary>It was answered in a version whose types are not known.</summary>
+        private bool isUnreadable;
+        /// <summary>An SDK of 39af10a5 has sent it to a version that answers in the call's own types.</summary>
+        private bool hasFlippedMark;
 
         public bool HasNumber => Id.Sequence != 0;
 
         public bool IsPublish => Signature == Publish.Signature;
+
+        public bool IsCallToRun => Intent == Intent.Run && !IsPublish;
 
         /// <summary>Whether it may have run on a stream that is now gone.</summary>
         public bool IsInDoubt => MayHaveRun || DateTime.UtcNow - SavedOn > SaveAgeMax;
@@ -93,40 +100,77 @@ namespace Worldkeep
         /// <summary>Whether the game has shown that it will ask for the outcome, however late.</summary>
         public bool MustBeTaken => Label != 0;
 
-        /// <summary>
-        /// The mark of a call that goes to a later version than its saves name. It tells whoever loads one of them that the result
-        /// is in the call's own types.
-        /// </summary>
-        public static ulong LaterMark(ulong mark) => mark ^ (1 << 30);
+        /// <summary>SDKs of 39af10a5 send a call under this mark if it goes to a later version than its saves name.</summary>
+        private static ulong Flipped(ulong mark) => mark ^ (1 << 30);
 
         /// <summary>For one that has a number.</summary>
-        public void Welcomed(Welcome welcome)
+        public void Welcomed(Welcome welcome, Catalog catalog)
         {
             // A client with the same save may have sent it.
             MayHaveRun |= Id.Sequence < welcome.NextSequence;
             ulong? marked = welcome.MarkOfOutcome(Id.Sequence);
-            bool isLater = marked == LaterMark(Mark);
-            if (HasOwnId) IsLaterVersion = isLater;
             // Any twin's connection came after the stream's first.
-            IsIdTaken = marked is ulong mark && !isLater
-                && (Mark == 0 ? mark != 1 && welcome.Mark > 2 : mark != Mark);
+            IsIdTaken = marked is ulong mark && mark != Flipped(Mark) && (Mark == 0 ? mark != 1 && welcome.Mark > 2 : mark != Mark);
+            if (!HasOwnId) return;
+            hasFlippedMark = marked == Flipped(Mark);
+            // A node of an earlier release names no version.
+            if (marked != null) AnsweredIn(null, catalog);
+        }
+
+        /// <summary>Until a node has named the `id`, it may be any from the call's own on.</summary>
+        public void AnsweredIn(uint? id, Catalog catalog)
+        {
+            if (!Floats) return;
+            Target = catalog?.WithId(Signature, id) ?? Target;
+            isUnreadable = Target == null || Target.Id != (id ?? catalog?.Current(Signature)?.Id);
         }
 
         /// <summary>A call that may have an outcome in the version that it has asked for only learns how that has grown.</summary>
-        public void Adapt(Catalog catalog) => Target = MayHaveRun || SavedOn != null
-            ? catalog?.WithId(Signature, Target?.Id) ?? Target
-            : catalog?.Current(Signature);
-
-        public void TakeFound(Func<ulong, WireOutcome> outcomeMarked)
+        public void Adapt(Catalog catalog)
         {
-            var later = outcomeMarked(LaterMark(MarkToLookUp.Value));
-            (Found, IsLaterVersion, MarkToLookUp) = (later ?? outcomeMarked(MarkToLookUp.Value), later != null, null);
+            if (catalog == null || IsPublish) return;
+            if (MayHaveRun || SavedOn != null)
+            {
+                Target = catalog.WithId(Signature, Target?.Id) ?? Target;
+                return;
+            }
+            Target = catalog.Current(Signature);
+            Floats = Target?.LacksField == true || catalog.AnsweringAlike(Signature, Target, Body)?.Convert(Body) == null;
         }
 
-        /// <summary>In microseconds.</summary>
-        public long? Expires(ServerClock clock) => Deadline is double deadline && clock.Expiry(Clock.Now, deadline) is Timestamp time
-            ? Math.Min(time.Micros, ExpiresAtLatest?.Micros ?? long.MaxValue)
-            : ExpiresAtLatest?.Micros;
+        /// <summary>The rest of its message, after the mark. The version is found each time, since a publish may come between two.</summary>
+        public void WriteAction(Writer writer, Catalog catalog, ServerClock clock)
+        {
+            if (IsCallToRun) WriteCall(writer, catalog, ExpiryBy(clock));
+            else if (Intent == Intent.Run && Body != null) writer.Count((int)RequestAction.Publish).Raw(Body);
+            else writer.Count((int)RequestAction.Refuse).Count((int)Refusal.Cancelled);
+        }
+
+        private void WriteCall(Writer writer, Catalog catalog, Expiry? expiry)
+        {
+            if (Floats) Target = catalog?.CurrentIfFitting(Signature, Target, Body) ?? Target;
+            var target = catalog?.AnsweringAlike(Signature, Target, Body);
+            (Target, isUnreadable) = (target ?? Target, false);
+            byte[] arguments = target?.Convert(Body);
+            writer.Count((int)(expiry == null ? RequestAction.Call : RequestAction.ExpiringCall));
+            writer.Varint(arguments == null ? Catalog.NoSuchCall : target.Id).Bytes(arguments ?? Body);
+            if (expiry != null) writer.Zigzag(expiry.Value.Micros);
+            if (Floats || expiry?.CountedMillis > 0) writer.Varint(expiry?.CountedMillis ?? 0);
+            if (Floats) writer.Bool(true);
+        }
+
+        public void TakeFound(FoundAnswer answer, Catalog catalog)
+        {
+            var flipped = answer.OutcomeMarked(Flipped(MarkToLookUp.Value));
+            (Found, hasFlippedMark, MarkToLookUp) = (flipped ?? answer.OutcomeMarked(MarkToLookUp.Value), flipped != null, null);
+            AnsweredIn(answer.Call, catalog);
+        }
+
+        public Expiry? ExpiryBy(ServerClock clock)
+        {
+            var converted = Deadline is double deadline ? clock.Expiry(Clock.Now, deadline) : null;
+            return converted == null || ExpiresAtLatest?.Micros < converted?.Micros ? ExpiresAtLatest : converted;
+        }
 
         /// <summary>Whether it should wait for another `Pong`, since it might be refused far too early.</summary>
         public bool AwaitsClock(ServerClock clock) => clock.IsVague && Deadline > Clock.Now;
@@ -151,8 +195,9 @@ namespace Worldkeep
             if (Intent == Intent.ReportUnknown) wire = wire == WireOutcome.Unknown ? wire : Found ?? WireOutcome.Unknown;
             else if (Intent == Intent.ReportOverloaded) wire = WireOutcome.Refused(Refusal.Overloaded);
             else if (IsIdTaken && !isCancelled) wire = Mark == 0 ? WireOutcome.Unknown : WireOutcome.IdTaken;
-            var target = IsLaterVersion ? new Target(Signature, 0, Signature, Target?.Types.LaterName) : Target;
-            var outcome = new Outcome(ReportedId, Label, target?.Types ?? Signature, wire);
+            var target = hasFlippedMark ? new Target(Signature, 0, Signature, Target?.Types.LaterName) : Target;
+            var types = isUnreadable ? new Signature(Signature.Name, null, null, null) : target?.Types ?? Signature;
+            var outcome = new Outcome(ReportedId, Label, types, wire);
             Settle?.Invoke(outcome, null);
             return outcome;
         }
@@ -173,28 +218,39 @@ namespace Worldkeep
         }
 
         /// <summary>Each call has this at the end of the save, unless an earlier release wrote it.</summary>
-        public void SaveLaterPart(Writer writer, ServerClock clock)
+        public void SaveLaterPart(Writer writer, Expiry? expiry)
         {
             writer.Bool(Target != null);
             Target?.Types.Value.Write(writer.Varint(Target.Id));
             Target?.Types.Error.Write(writer);
-            long? expires = Expires(clock);
-            writer.Bool(expires != null);
-            if (expires is long time) writer.Zigzag(time);
+            writer.Bool(expiry != null);
+            if (expiry != null) writer.Zigzag(expiry.Value.Micros);
         }
 
         public void RestoreLaterPart(Reader reader)
         {
             if (reader.Bool())
                 Target = new Target(Signature, reader.U32(), new Signature("", null, WireType.Read(reader), WireType.Read(reader)));
-            if (reader.Bool()) ExpiresAtLatest = new Timestamp(reader.Zigzag(ulong.MaxValue));
+            if (reader.Bool()) ExpiresAtLatest = new Expiry(reader.Zigzag(ulong.MaxValue), 0);
+        }
+
+        /// <summary>
+        /// A save ends in a list with one of these for each call. SDKs of earlier releases refuse a save that has the list, and
+        /// must, since they would misread the result of a call that floats.
+        /// </summary>
+        public void SaveSending(Writer writer, Expiry? expiry) => writer.Varint(expiry?.CountedMillis ?? 0).Bool(Floats);
+
+        public void RestoreSending(Reader reader)
+        {
+            ulong countedMillis = reader.Varint();
+            if (ExpiresAtLatest is Expiry saved) ExpiresAtLatest = new Expiry(saved.Micros, countedMillis);
+            Floats = reader.Bool();
         }
 
         public static Request Restore(Reader reader, ulong stream)
         {
             ulong sequence = reader.Varint();
             var request = new Request { Label = reader.Varint(), Signature = Publish.Signature, MayHaveRun = sequence != 0, WasSaved = true };
-            request.IsRestored = true;
             if (sequence != 0) request.Id = new RequestId(stream, sequence);
             if (reader.Bool())
             {

@@ -113,22 +113,27 @@ namespace Worldkeep
             (Player, IsSwitching) = (null, true);
         }
 
-        /// <summary>Its two parts of a save, with the rest between them.</summary>
-        public void Save(Writer writer, ulong settled, bool hasNumberedCall, Action writeRest)
+        /// <summary>The next number of a stream that is being left may be that of a call which ended as unknown.</summary>
+        public bool BelongsInSave(bool hasNumberedCall) => stream != 0 && (hasNumberedCall || !IsLeaving);
+
+        public void SavePlace(Writer writer, bool hasStream, ulong settled)
         {
-            // The next number of a stream that is being left may be that of a call which ended as unknown.
-            bool hasStream = stream != 0 && (hasNumberedCall || !IsLeaving);
-            if (!hasStream) default(Identity).Write(writer).Varint(0).Varint(0);
-            else world.Write(writer).Varint(stream).Varint(settled);
-            writeRest();
-            writer.Varint(hasStream ? owner : 0).List(leftStreams, left => left.World.Write(writer).Varint(left.Stream).Varint(left.Owner));
+            if (hasStream) world.Write(writer).Varint(stream).Varint(settled);
+            else default(Identity).Write(writer).Varint(0).Varint(0);
         }
 
-        public void Restore(Reader reader, Action<ulong> readRest)
+        /// <summary>Returns the stream's ID.</summary>
+        public ulong RestorePlace(Reader reader)
         {
             (world, stream, Settled) = (new Identity(reader), reader.Varint(), reader.Varint());
-            readRest(stream);
-            if (reader.Left == 0) return;
+            return stream;
+        }
+
+        public void SaveOwners(Writer writer, bool hasStream) =>
+            writer.Varint(hasStream ? owner : 0).List(leftStreams, it => it.World.Write(writer).Varint(it.Stream).Varint(it.Owner));
+
+        public void RestoreOwners(Reader reader)
+        {
             owner = reader.U32();
             leftStreams.AddRange(reader.List(r => (new Identity(r), r.Varint(), r.U32())));
         }

@@ -29,11 +29,13 @@ namespace Worldkeep
             Pending.NoteSaved();
             var requests = Kept.UnseenCalls().Concat(Pending.All).OrderBy(request => !request.HasNumber).ToArray();
             var writer = new Writer().Raw(SaveSignature);
-            Stream.Save(writer, Kept.Releasable(_ => true), requests.Any(request => request.HasNumber), () =>
-            {
-                HistoryMark.Write(writer, history).List(requests, request => request.Save(writer));
-                foreach (var call in requests.Where(request => !request.IsPublish)) call.SaveLaterPart(writer, clock);
-            });
+            var calls = requests.Where(it => !it.IsPublish).Select(it => (Request: it, Expiry: it.ExpiryBy(clock))).ToArray();
+            bool hasStream = Stream.BelongsInSave(requests.Any(request => request.HasNumber));
+            Stream.SavePlace(writer, hasStream, Kept.Releasable(_ => true));
+            HistoryMark.Write(writer, history).List(requests, request => request.Save(writer));
+            foreach (var (call, expiry) in calls) call.SaveLaterPart(writer, expiry);
+            Stream.SaveOwners(writer, hasStream);
+            writer.List(calls, call => call.Request.SaveSending(writer, call.Expiry));
             return writer.ToArray();
         }
 
@@ -43,14 +45,17 @@ namespace Worldkeep
             var reader = new Reader(save);
             if (!reader.Raw(SaveSignature.Length).SequenceEqual(SaveSignature))
                 throw new DecodeException("it does not start like one");
-            HistoryMark? history = null;
-            Stream.Restore(reader, stream =>
+            ulong stream = Stream.RestorePlace(reader);
+            var history = HistoryMark.Read(reader);
+            Pending.Restore(reader.List(r => Request.Restore(r, stream)));
+            var calls = Pending.All.Where(request => !request.IsPublish).ToList();
+            if (reader.Left > 0) calls.ForEach(call => call.RestoreLaterPart(reader));
+            if (reader.Left > 0) Stream.RestoreOwners(reader);
+            if (reader.Left > 0)
             {
-                history = HistoryMark.Read(reader);
-                Pending.Restore(reader.List(r => Request.Restore(r, stream)));
-                if (reader.Left == 0) return;
-                foreach (var call in Pending.All.Where(request => !request.IsPublish)) call.RestoreLaterPart(reader);
-            });
+                if (reader.Int() != calls.Count) throw new DecodeException("its end does not match its calls");
+                foreach (var call in calls) call.RestoreSending(reader);
+            }
             Kept.Restore();
             reader.Finish();
             return history;
@@ -78,46 +83,21 @@ namespace Worldkeep
             Kept.WriteDiscard(writer);
             request.Adapt(catalog);
             Pending.NoteSent();
-            bool isCall = request is { Intent: Intent.Run, IsPublish: false, Body: not null };
-            var target = isCall ? ChooseVersion(request, catalog) : null;
-            ulong mark = isCall && request.IsLaterVersion ? Request.LaterMark(request.Mark) : request.Mark;
-            bool isMarked = mark != 0 && mark != Stream.Epoch;
+            bool isMarked = request.Mark != 0 && request.Mark != Stream.Epoch;
             writer.Start(ClientMessage.Request).Varint(request.Id.Sequence).Varint(Kept.Tell()).Bool(isMarked);
-            if (isMarked) writer.Varint(mark);
-            if (request.Body == null || request.Intent != Intent.Run)
-                writer.Count((int)RequestAction.Refuse).Count((int)Refusal.Cancelled);
-            else if (request.IsPublish) writer.Count((int)RequestAction.Publish).Raw(request.Body);
-            else WriteCall(writer, request, target);
+            if (isMarked) writer.Varint(request.Mark);
+            request.WriteAction(writer, catalog, clock);
             writer.End();
             return true;
         }
 
         /// <summary>Whether the next request is a call that this schema lacks, or whose arguments or results do not fit it.</summary>
-        public bool IsNextUnknownTo(Catalog catalog) => Pending.FirstUnsent is { Intent: Intent.Run, IsPublish: false, Body: not null } request
-            && VersionFor(request, catalog)?.Serves(request.Body) != true;
+        public bool IsNextUnknownTo(Catalog catalog) => Pending.FirstUnsent is { IsCallToRun: true } request
+            && catalog?.AnsweringAlike(request.Signature, request.Target, request.Body)?.Serves(request.Body) != true;
 
-        /// <summary>It is found for each attempt, since a publish may come between two.</summary>
-        private static Target VersionFor(Request request, Catalog catalog) =>
-            catalog?.WithId(request.Signature, request.Target?.Id)
-            ?? catalog?.AnsweringIn(request.Signature, request.Target?.Types ?? request.Signature);
-
-        private static Target ChooseVersion(Request request, Catalog catalog)
-        {
-            var target = VersionFor(request, catalog);
-            if (target != null) target = catalog.Taking(target, request.Signature, request.Body);
-            var later = target != null && !request.IsRestored ? catalog.LaterThan(target, request.Signature, request.Body) : null;
-            (request.Target, request.IsLaterVersion) = (target ?? request.Target, later != null);
-            return later ?? target;
-        }
-
-        private void WriteCall(Writer writer, Request request, Target target)
-        {
-            byte[] arguments = target?.Convert(request.Body);
-            long? expires = request.Expires(clock);
-            writer.Count((int)(expires == null ? RequestAction.Call : RequestAction.ExpiringCall));
-            writer.Varint(arguments == null ? Catalog.NoSuchCall : target.Id).Bytes(arguments ?? request.Body);
-            if (expires is long time) writer.Zigzag(time);
-        }
+        /// <summary>The outcome of this request is about to come, in the version `id` of its call.</summary>
+        public void AnsweredIn(ulong sequence, uint id) =>
+            Pending.All.FirstOrDefault(request => request.Id.Sequence == sequence && request.HasOwnId)?.AnsweredIn(id, Catalog);
 
         /// <summary>Returns null for a repeat, and for a request that an earlier process made after its save.</summary>
         public Outcome Settle(ulong sequence, WireOutcome outcome)
@@ -164,8 +144,21 @@ namespace Worldkeep
             Stream.Check(welcome);
             Pending.Check(welcome);
             Stream.Welcomed(welcome, Pending.HighestSequence);
-            Pending.Welcomed(welcome);
+            Pending.Welcomed(welcome, Catalog);
             Kept.Welcomed(welcome);
+        }
+
+        /// <summary>
+        /// After a Welcome, asks what calls did on a stream that was left to another client. Each keeps its place by a
+        /// cancellation, once it has its answer.
+        /// </summary>
+        public void LookUpLeft(Questions questions)
+        {
+            foreach (var request in Pending.All.Where(request => request.MarkToLookUp != null && !request.IsLookupAsked))
+            {
+                request.IsLookupAsked = true;
+                questions.LookUp(request.FormerId, found => request.TakeFound(found, Catalog), _ => request.IsLookupAsked = false);
+            }
         }
 
         /// <summary>Returns whether the stream is to be given up, although calls may depend on it.</summary>

@@ -235,6 +235,9 @@ namespace Worldkeep
                 case ServerMessage.QueryRestored:
                     uint query = reader.U32();
                     return session => session.Subscriptions.ExpectRowsOf(query);
+                case ServerMessage.ResultVersion:
+                    var (sequence, id) = (reader.Varint(), reader.U32());
+                    return session => session.Requests.AnsweredIn(sequence, id);
                 case ServerMessage.CallLimit:
                     uint? limit = reader.Bool() ? reader.U32() : (uint?)null;
                     return session => session.Requests.Pending.SetLimit(limit);

@@ -42,8 +42,8 @@ namespace Worldkeep
     internal sealed class FoundAnswer
     {
         public readonly RequestId Request;
+        public readonly uint? Call;
         private readonly WireOutcome outcome;
-        private readonly uint? call;
         private readonly ulong mark;
 
         public FoundAnswer(Reader reader)
@@ -55,7 +55,7 @@ namespace Worldkeep
                 1 => new WireOutcome { Kind = OutcomeKind.Pending },
                 _ => new WireOutcome { Kind = OutcomeKind.Gone },
             };
-            (call, mark) = (reader.Bool() ? reader.U32() : (uint?)null, reader.Varint());
+            (Call, mark) = (reader.Bool() ? reader.U32() : (uint?)null, reader.Varint());
         }
 
         /// <summary>Null for none. Release 0.1.0 saved no mark, and any twin's connection came after the stream's first.</summary>
@@ -65,10 +65,10 @@ namespace Worldkeep
         /// <summary>Gives the result these types only if it was written in them.</summary>
         public Outcome Read(Catalog catalog, Signature signature)
         {
-            var target = mark != 0 ? catalog?.WithId(signature, call) : catalog?.Current(signature);
+            var target = mark != 0 ? catalog?.WithId(signature, Call) : catalog?.Current(signature);
             // An outcome from release 0.1.0 has no mark, and comes with the lowest id that no call has. A call above that may
             // have replaced one with other types.
-            return new Outcome(Request, 0, mark != 0 || target?.Id < call ? target?.Types : null, outcome);
+            return new Outcome(Request, 0, mark != 0 || target?.Id < Call ? target?.Types : null, outcome);
         }
     }
 

@@ -2,6 +2,16 @@ using System;
 
 namespace Worldkeep
 {
+    /// <summary>A time of the world's, as a request or a save holds it.</summary>
+    internal readonly struct Expiry
+    {
+        public readonly long Micros;
+        /// <summary>How long that is after the reading from which it was worked out, or 0 if that is not known.</summary>
+        public readonly ulong CountedMillis;
+
+        public Expiry(long micros, ulong countedMillis) => (Micros, CountedMillis) = (micros, countedMillis);
+    }
+
     /// <summary>Follows the world's time, by timing each Hello, and a `Ping` now and then. Times are in milliseconds.</summary>
     /// <remarks>
     /// A node read its clock after the question left, and before the answer came. So each exchange gives two bounds that hold
@@ -33,6 +43,11 @@ namespace Worldkeep
         /// same time.
         /// </summary>
         private (double Earliest, double Latest, int Pongs)? bounds;
+        /// <summary>
+        /// The world's time in the exchange that gave the lower bound, in microseconds. If the world has run slow since, the node
+        /// needs it to correct an expiry.
+        /// </summary>
+        private long readAt;
         private double measuredAt, due;
         private bool canPing;
         /// <summary>On this connection.</summary>
@@ -55,11 +70,11 @@ namespace Worldkeep
             At((bounds?.Pongs > 0 ? (bounds?.Earliest + bounds?.Latest) / 2 : bounds?.Earliest) + now);
 
         /// <summary>The most that the world's time can be at `deadline`.</summary>
-        public Timestamp? Latest(double now, double deadline) => At(bounds?.Latest + DriftBy(now) + deadline);
+        public Expiry? Latest(double now, double deadline) => ExpiryAt(bounds?.Latest + DriftBy(now) + deadline);
 
         /// <summary>As near to that as <see cref="LatenessMax"/> allows.</summary>
-        public Timestamp? Expiry(double now, double deadline) => bounds is var (earliest, latest, _)
-            ? At(Math.Min(latest + DriftBy(now), earliest - DriftBy(now) + LatenessMax) + deadline)
+        public Expiry? Expiry(double now, double deadline) => bounds is var (earliest, latest, _)
+            ? ExpiryAt(Math.Min(latest + DriftBy(now), earliest - DriftBy(now) + LatenessMax) + deadline)
             : null;
 
         /// <summary>
@@ -117,13 +132,18 @@ namespace Worldkeep
         private static Timestamp? At(double? time) =>
             time is double known ? new Timestamp((long)Math.Min(Math.Round(known * 1000), long.MaxValue / 2)) : null;
 
+        private Expiry? ExpiryAt(double? time) =>
+            At(time)?.Micros is long micros ? new Expiry(micros, (ulong)Math.Max(1, (micros - readAt + 999) / 1000)) : null;
+
         private void Narrow(double now, long micros, int newPongs)
         {
             if (askedAt is not double asked) return;
             double earliest = micros / 1000.0 - now, latest = micros / 1000.0 - asked + sleptSinceAsking;
             double? oldEarliest = bounds?.Earliest - DriftBy(now), oldLatest = bounds?.Latest + DriftBy(now);
             double Clamp(double time) => Math.Min(Math.Max(time, earliest), latest);
-            bounds = oldEarliest <= latest + JumpMin && earliest <= oldLatest + JumpMin
+            bool fitsOld = oldEarliest <= latest + JumpMin && earliest <= oldLatest + JumpMin;
+            if (!fitsOld || earliest >= oldEarliest) readAt = micros;
+            bounds = fitsOld
                 ? (Clamp(oldEarliest.Value), Clamp(oldLatest.Value), bounds.Value.Pongs + newPongs)
                 : (earliest, latest, newPongs);
             (measuredAt, askedAt) = (now, null);

@@ -135,7 +135,7 @@ namespace Worldkeep
         {
             ServerClock.Welcomed(Clock.Now, welcome.Time, (welcome.Features & Wire.ClockFeature) != 0);
             Requests.Welcomed(welcome);
-            Requests.Pending.LookUpLeft(Questions);
+            Requests.LookUpLeft(Questions);
             EnterTerm(welcome.Term);
             isResumable &= welcome.Build == nodeBuild;
             nodeBuild = welcome.Build;

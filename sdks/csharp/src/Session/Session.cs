@@ -232,7 +232,8 @@ namespace Worldkeep
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
             Dialer.Opened(Clock.Now);
             ulong features = Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature | (Dialer.MayHoldHello ? Wire.HoldHelloFeature : 0);
-            features |= Wire.WholeCountsFeature | Wire.SignInsFeature | (Requests.Stream.SignedInAt != null ? Wire.ContinuesFeature : 0);
+            features |= Wire.WholeCountsFeature | Wire.SignInsFeature | Wire.ResultVersionsFeature;
+            if (Requests.Stream.SignedInAt != null) features |= Wire.ContinuesFeature;
             if (link.HearsOnlyWholeMessages) features |= Wire.ShortPartsFeature;
             outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(features);
             outgoing.String(token).Bool(options.Presence);

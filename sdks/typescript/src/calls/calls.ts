@@ -5,7 +5,7 @@ import type { CallDef } from "../definitions.js";
 import { CallError, type ConnectionError, type Outcome } from "../errors.js";
 import type { Pacer } from "../pacer.js";
 import type * as wire from "../protocol.js";
-import type { Subscriptions } from "../subscriptions.js";
+import type { Questions, Subscriptions } from "../subscriptions.js";
 import { Catalog } from "./catalog.js";
 import { KeptOutcomes } from "./kept.js";
 import { PendingCalls } from "./pending.js";
@@ -13,11 +13,9 @@ import {
   type CallOptions,
   decodeOutcome,
   type Finished,
-  laterMark,
   NO_SUCH_CALL,
   type PendingCall,
   Request,
-  toMicros,
   type Work,
 } from "./request.js";
 import { type Saved, writeSave } from "./saved.js";
@@ -62,7 +60,7 @@ export class Calls {
     if (options.expiresMs !== undefined) {
       this.clock.expectDeadline();
       call.deadline = performance.now() + options.expiresMs;
-      call.expiresAtLatest = toMicros(this.clock.latest(call.deadline));
+      call.expiresAtLatest = this.clock.latest(call.deadline);
     }
     call.changesBefore = changesBefore;
     if (this.kept.manualAcknowledge) call.finished = this.watchOutcome(call);
@@ -126,15 +124,22 @@ export class Calls {
     const isUnserved = address && (address.call === NO_SUCH_CALL || call.target?.lacksField);
     if (pacer && isUnserved && pending.awaitsFrames(call, pacer)) return undefined;
     pending.noteSent(call);
-    const own = address && call.isLaterVersion ? laterMark(call.mark) : call.mark;
-    const mark = own === 0n || own === this.stream.epoch ? null : own;
+    const expiry = address && call.expiry(clock);
     const value = {
       sequence: call.sequence,
       acknowledged: kept.tell(),
-      mark,
-      action: call.action(clock, address),
+      mark: call.mark === 0n || call.mark === this.stream.epoch ? null : call.mark,
+      action: call.action(address, expiry),
+      countedMs: expiry?.countedMs ?? 0,
+      floats: address !== null && call.floats,
     };
     return { tag: "Request", value };
+  }
+
+  /** The outcome of this request is about to come, in the version `id` of its call. */
+  answeredIn(sequence: number, id: number): void {
+    const call = this.pending.all.find((it) => it.sequence === sequence);
+    if (call?.hasOwnId) call.answeredIn(id, this.catalog);
   }
 
   /** Returns `null` for a repeat, and for a request that an earlier process made after its save. */
@@ -197,8 +202,16 @@ export class Calls {
     this.stream.check(welcome);
     this.pending.check(welcome);
     this.stream.welcomed(welcome, this.pending.highestSequence);
-    this.pending.welcomed(welcome);
+    this.pending.welcomed(welcome, this.catalog);
     this.kept.welcomed(welcome);
+  }
+
+  /**
+   * After a Welcome, asks what calls did on a stream that was left to another client. Each keeps its place
+   * by a cancellation, once it has its answer.
+   */
+  lookUpLeft(questions: Questions): void {
+    for (const call of this.pending.all) call.lookUp(questions, () => this.catalog);
   }
 
   /** Returns whether the stream is to be given up, although calls may depend on it. */

@@ -29,11 +29,13 @@ export interface Version {
 }
 
 /** In place of types that a result was not written in, which might read it as another value. */
-export const OTHER_TYPES = {
+const OTHER_TYPES = {
   read(): never {
     throw new DecodeError("it is the result of another call, or the call's types have changed");
   },
 };
+
+export const UNREADABLE: ResultReaders = { value: OTHER_TYPES, error: OTHER_TYPES };
 
 /** The program's call under one of the world's versions. */
 export class Target {
@@ -96,38 +98,28 @@ export class Catalog {
     return this.readingsOf(call).all.find(hasId) ?? null;
   }
 
-  /** For a call whose results must have the bytes that they would have had under `earlier`. */
-  answeringAlike(call: CallDef, earlier: Version | undefined): Target | null {
+  /** The version to send a call to, whose results must have the bytes that they would have had under `asked`. */
+  answeringAlike(call: CallDef, asked: Version | undefined, bytes: Uint8Array): Target | null {
     const [, value, error] = call.signature;
     const isAlike = ({ version }: Target) =>
-      encodeAlike(version.value, earlier?.value ?? value) &&
-      encodeAlike(version.error, earlier?.error ?? error);
-    return this.withId(call, earlier?.id) ?? this.versionsOf(call).find(isAlike) ?? null;
-  }
-
-  /** If `fixed` cannot take the arguments, a later version may, and give the bytes that a save expects. */
-  taking(fixed: Target, call: CallDef, bytes: Uint8Array): Target {
-    const later = this.versionsAfter(fixed, call);
-    if (later.length === 0 || fixed.convert(bytes)) return fixed;
-    const { value, error } = fixed.version;
-    const isAlike = ({ version }: Target) =>
-      encodeAlike(version.value, value) && encodeAlike(version.error, error);
-    return later.find((it) => isAlike(it) && it.convert(bytes)) ?? fixed;
-  }
-
-  /** If `fixed` does not serve the call: a version whose every result has the bytes of its own types. */
-  laterThan(fixed: Target, call: CallDef, bytes: Uint8Array): Target | null {
-    const later = this.versionsAfter(fixed, call);
-    if (later.length === 0 || (!fixed.lacksField && fixed.convert(bytes))) return null;
-    const [, value, error] = call.signature;
-    const isOwn = ({ version }: Target) =>
-      isCopied(version.value, value) && isCopied(version.error, error);
-    return later.find((it) => isOwn(it) && it.convert(bytes)) ?? null;
-  }
-
-  private versionsAfter(fixed: Target, call: CallDef): readonly Target[] {
+      encodeAlike(version.value, asked?.value ?? value) &&
+      encodeAlike(version.error, asked?.error ?? error);
     const versions = this.versionsOf(call);
-    return versions.slice(0, Math.max(0, versions.indexOf(fixed)));
+    const found = this.withId(call, asked?.id) ?? versions.find(isAlike) ?? null;
+    const position = found ? versions.indexOf(found) : -1;
+    if (position <= 0 || found?.convert(bytes)) return found;
+    // A later version may take the arguments, and give the bytes that a save expects.
+    return versions.slice(0, position).find((it) => isAlike(it) && it.convert(bytes)) ?? found;
+  }
+
+  /**
+   * For a call that floats: the current version, if that fits it. One whose version is gone stays as it is,
+   * since the name may have another meaning by now.
+   */
+  currentIfFitting(call: CallDef, asked: Target | null, bytes: Uint8Array): Target | null {
+    if (asked && !this.withId(call, asked.version.id)) return asked;
+    const current = this.current(call);
+    return current?.convert(bytes) ? current : asked;
   }
 
   /** The current one first. */

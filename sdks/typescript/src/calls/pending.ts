@@ -4,7 +4,7 @@ import { type ConnectionError, closedBy } from "../errors.js";
 import type { Pacer } from "../pacer.js";
 import type { Prediction } from "../predicted.js";
 import type * as wire from "../protocol.js";
-import type { Questions } from "../subscriptions.js";
+import type { Catalog } from "./catalog.js";
 import type { Request } from "./request.js";
 import type { Stream } from "./stream.js";
 
@@ -139,12 +139,12 @@ export class PendingCalls {
     }
   }
 
-  welcomed(welcome: wire.Welcome): void {
+  welcomed(welcome: wire.Welcome, catalog: Catalog): void {
     const { identity } = this.stream;
     for (const call of this.requests) {
       call.owner ??= identity;
       if (identity !== null && call.owner !== identity) call.cancel();
-      if (call.sequence) call.welcomed(welcome, call.sequence);
+      if (call.sequence) call.welcomed(welcome, call.sequence, catalog);
       else this.stream.number(call);
     }
     const hasArrived = ({ sequence }: Request) => sequence && sequence < welcome.nextSequence;
@@ -165,11 +165,6 @@ export class PendingCalls {
         call.lookup = { request, mark, isAsked: false };
       }
     }
-  }
-
-  /** After a Welcome. Each of those calls keeps its place by a cancellation, once it has its answer. */
-  lookUpLeft(questions: Questions): void {
-    for (const call of this.requests) call.lookUp(questions);
   }
 
   /**

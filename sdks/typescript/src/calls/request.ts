@@ -1,7 +1,7 @@
 /** One call or publish, from when it is made until the program has had its outcome. */
 
 import { DecodeError } from "../binary.js";
-import type { ServerClock } from "../clock.js";
+import type { Expiry, ServerClock } from "../clock.js";
 import * as c from "../codec.js";
 import { Deferred } from "../deferred.js";
 import { CallDef } from "../definitions.js";
@@ -9,7 +9,7 @@ import type { Outcome } from "../errors.js";
 import type { Prediction } from "../predicted.js";
 import type * as wire from "../protocol.js";
 import type { Answer, Questions } from "../subscriptions.js";
-import { type Catalog, type ResultReaders, Target } from "./catalog.js";
+import { type Catalog, type ResultReaders, Target, UNREADABLE } from "./catalog.js";
 import type { WantedBy } from "./kept.js";
 import type { Intent, SavedRequest } from "./saved.js";
 
@@ -80,8 +80,8 @@ export class Request implements PendingCall {
   restored = false;
   /** `null` if the world has no version that it fits. */
   target: Target | null = null;
-  /** In the world's time, in microseconds. It holds even if `performance.now()` stops in a sleep. */
-  expiresAtLatest: bigint | null = null;
+  /** It holds even if `performance.now()` stops in a sleep. */
+  expiresAtLatest: Expiry | null = null;
   /** By `performance.now()`. It is converted for each sending, by all that is known by then. */
   deadline: number | null = null;
   prediction: Prediction | undefined;
@@ -89,8 +89,15 @@ export class Request implements PendingCall {
   wasStopped = false;
   /** The outcome under its number is another request's, or may be if it has no mark. */
   idTaken = false;
-  /** It was last sent, or has its outcome, under `laterMark`. */
-  isLaterVersion = false;
+  /**
+   * Its version did not serve it when it was first sent or saved, as when the client was shipped ahead
+   * of its module. It then follows the world's versions, and is told which one answered.
+   */
+  floats = false;
+  /** It was answered in a version whose types are not known. */
+  private isUnreadable = false;
+  /** An SDK of 39af10a5 has sent it to a version that answers in the call's own types. */
+  private hasFlippedMark = false;
   /** The ID under which a twin may have run it, on a stream that is gone. */
   formerId: wire.RequestId | null = null;
   /** Set from when its stream is left to another client until a look-up has told what it did there. */
@@ -127,7 +134,8 @@ export class Request implements PendingCall {
   }
 
   get readers(): ResultReaders {
-    return this.target && !this.isLaterVersion ? this.target.readers : this.definition.codecs;
+    if (this.isUnreadable) return UNREADABLE;
+    return this.target && !this.hasFlippedMark ? this.target.readers : this.definition.codecs;
   }
 
   /** Whether it may have an outcome in the version that it has asked for. */
@@ -135,10 +143,10 @@ export class Request implements PendingCall {
     return this.mayHaveRun || this.savedOn !== null;
   }
 
-  expires(clock: ServerClock): bigint | null {
+  expiry(clock: ServerClock): Expiry | null {
     const latest = this.expiresAtLatest;
-    const time = this.deadline === null ? null : toMicros(clock.expiry(this.deadline));
-    return time === null || (latest !== null && latest < time) ? latest : time;
+    const converted = this.deadline === null ? null : clock.expiry(this.deadline);
+    return !converted || (latest && latest.time < converted.time) ? latest : converted;
   }
 
   /** Whether it should wait for another `Pong`, since it might be refused far too early. */
@@ -176,25 +184,38 @@ export class Request implements PendingCall {
   }
 
   /** For one that has a number. */
-  welcomed(welcome: wire.Welcome, sequence: number): void {
+  welcomed(welcome: wire.Welcome, sequence: number, catalog: Catalog): void {
     // A client with the same save may have sent it.
     this.mayHaveRun ||= sequence < welcome.nextSequence;
     const kept = markOfOutcome(welcome, sequence);
     // Any twin's connection came after the stream's first.
     const isOwn = this.mark ? kept === this.mark : kept === 1n || welcome.mark <= 2n;
-    if (this.hasOwnId) this.isLaterVersion = kept === laterMark(this.mark);
-    this.idTaken = kept !== undefined && !isOwn && kept !== laterMark(this.mark);
+    this.idTaken = kept !== undefined && !isOwn && kept !== flipped(this.mark);
+    if (!this.hasOwnId) return;
+    this.hasFlippedMark = kept === flipped(this.mark);
+    // A node of an earlier release names no version.
+    if (kept !== undefined) this.answeredIn(null, catalog);
   }
 
-  lookUp(questions: Questions): void {
+  /** Until a node has named the `id`, it may be any from the call's own on. */
+  answeredIn(id: number | null, catalog: Catalog): void {
+    if (!this.floats) return;
+    const { definition } = this;
+    this.target = catalog.withId(definition, id) ?? this.target;
+    const answering = id ?? catalog.current(definition)?.version.id;
+    this.isUnreadable = !this.target || this.target.version.id !== answering;
+  }
+
+  lookUp(questions: Questions, catalog: () => Catalog): void {
     const { lookup } = this;
     if (!lookup || lookup.isAsked) return;
     lookup.isAsked = true;
     questions.push({ tag: "Lookup", value: lookup.request }).then(
       (answer) => {
-        const later = ownOutcome(answer, laterMark(lookup.mark));
-        this.isLaterVersion = later !== null;
+        const later = ownOutcome(answer, flipped(lookup.mark));
+        this.hasFlippedMark = later !== null;
         this.found = later ?? ownOutcome(answer, lookup.mark);
+        if (answer.tag === "Found") this.answeredIn(answer.value.call, catalog());
         this.lookup = null;
       },
       () => {
@@ -207,42 +228,45 @@ export class Request implements PendingCall {
   address(catalog: Catalog): Address | null {
     const { work, definition, intent } = this;
     if (!work || intent !== "Run" || "module" in work) return null;
-    const asked = catalog.answeringAlike(definition, this.target?.version);
-    const fixed = asked && catalog.taking(asked, definition, work.arguments);
-    this.target = fixed ?? this.target;
-    // A save may be shared with an SDK of a7d56ffb, which takes `laterMark` for another call's.
-    const later =
-      fixed && !this.restored ? catalog.laterThan(fixed, definition, work.arguments) : null;
-    this.isLaterVersion = later !== null;
-    const target = later ?? fixed;
+    if (this.floats)
+      this.target = catalog.currentIfFitting(definition, this.target, work.arguments);
+    const target = catalog.answeringAlike(definition, this.target?.version, work.arguments);
+    this.target = target ?? this.target;
+    this.isUnreadable = false;
     const converted = target?.convert(work.arguments);
     const id = target && converted ? target.version.id : NO_SUCH_CALL;
     return { call: id, arguments: converted ?? work.arguments };
   }
 
-  action(clock: ServerClock, value: Address | null): wire.Action {
+  action(value: Address | null, expiry: Expiry | null): wire.Action {
     const { work, intent } = this;
     if (work && intent === "Run" && "module" in work) return { tag: "Publish", value: work };
     if (!value) return { tag: "Refuse", value: { tag: "Cancelled" } };
-    const expires = this.expires(clock);
-    return expires !== null
-      ? { tag: "ExpiringCall", value: { ...value, expires } }
+    return expiry
+      ? { tag: "ExpiringCall", value: { ...value, expires: expiry.time } }
       : { tag: "Call", value };
   }
 
   /** A call that is fixed only learns how its version has grown. */
   adapt(catalog: Catalog): void {
-    const { definition, target } = this;
-    this.target = this.isFixed
-      ? (catalog.withId(definition, target?.version.id) ?? target)
-      : catalog.current(definition);
+    const { definition, work } = this;
+    if (this.isFixed) {
+      this.target = catalog.withId(definition, this.target?.version.id) ?? this.target;
+      return;
+    }
+    this.target = catalog.current(definition);
+    if (!catalog.schema || !work || "module" in work) return;
+    const taker = catalog.answeringAlike(definition, this.target?.version, work.arguments);
+    this.floats = this.target?.lacksField || !taker?.convert(work.arguments);
   }
 
   save(clock: ServerClock): SavedRequest {
     const { sequence, label, work, definition, mark, intent: tag, formerId, target } = this;
     const { name, signature } = definition;
-    const later = { version: target?.version ?? null, expires: this.expires(clock) };
-    const call = work && "arguments" in work ? { name, signature, ...work, later } : null;
+    const expiry = this.expiry(clock);
+    const later = { version: target?.version ?? null, expires: expiry?.time ?? null };
+    const sending = { countedMs: expiry?.countedMs ?? 0, floats: this.floats };
+    const call = work && "arguments" in work ? { name, signature, ...work, later, sending } : null;
     const intent = formerId ? ({ tag: "ReportUnknownAs", value: formerId } as const) : { tag };
     return { sequence: sequence ?? 0, label, call, mark, intent };
   }
@@ -254,7 +278,10 @@ export class Request implements PendingCall {
       const parameters = typeof takes === "object" && "struct" in takes ? takes.struct : [];
       const definition = new CallDef(call.name, parameters, value, error, { orders: "unknown" });
       request = new Request(definition, { arguments: call.arguments }, label);
-      request.expiresAtLatest = call.later?.expires ?? null;
+      const time = call.later?.expires ?? null;
+      if (time !== null)
+        request.expiresAtLatest = { time, countedMs: call.sending?.countedMs ?? 0 };
+      request.floats = call.sending?.floats ?? false;
       if (call.later?.version) request.target = new Target(definition, call.later.version);
     }
     if (sequence) request.assign(stream, sequence, mark);
@@ -293,11 +320,8 @@ export class Request implements PendingCall {
   }
 }
 
-/**
- * The mark of a call that goes to a later version than its saves name. It tells whoever loads one of
- * them that the result is in the call's own types.
- */
-export function laterMark(mark: bigint): bigint {
+/** SDKs of 39af10a5 send a call under this mark if it goes to a later version than its saves name. */
+function flipped(mark: bigint): bigint {
   return mark ^ (1n << 30n);
 }
 
@@ -315,11 +339,6 @@ function markOfOutcome(welcome: wire.Welcome, sequence: number): bigint | undefi
     else if (first <= sequence) return undefined;
   }
   return welcome.marks[position];
-}
-
-export function toMicros(timeMs: number): bigint | null {
-  if (timeMs === Infinity) return null;
-  return BigInt(Math.min(Math.round(timeMs * 1000), Number.MAX_SAFE_INTEGER));
 }
 
 export function decodeOutcome<V, E>(

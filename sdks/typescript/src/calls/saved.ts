@@ -1,6 +1,6 @@
 /** What a client stores to carry on in another process. The Rust client writes the same bytes. */
 
-import { fromHex, Reader, toHex, Writer } from "../binary.js";
+import { DecodeError, fromHex, Reader, toHex, Writer } from "../binary.js";
 import * as c from "../codec.js";
 import { historyMark, requestId } from "../protocol.js";
 import { typeCodec } from "../types.js";
@@ -16,6 +16,12 @@ const later = c.struct({
   version: c.option(c.struct({ id: c.u32, value: typeCodec, error: typeCodec })),
   expires: c.option(c.i64),
 });
+/**
+ * A save ends in a list with one of these for each call. SDKs of earlier releases refuse a save that has
+ * the list, and must, since they would misread the result of a call that floats.
+ */
+const sending = c.struct({ countedMs: c.counter, floats: c.bool });
+const sendings = c.list(sending);
 const call = c.struct({
   name: c.string,
   signature: c.tuple(typeCodec, typeCodec, typeCodec),
@@ -26,7 +32,12 @@ const request = {
   sequence: c.counter,
   label: c.counter,
   /** `null` for a publish, which is cancelled unless it has run. */
-  call: c.option<c.ValueOf<typeof call> & { later?: c.ValueOf<typeof later> }>(call),
+  call: c.option<
+    c.ValueOf<typeof call> & {
+      later?: c.ValueOf<typeof later>;
+      sending?: c.ValueOf<typeof sending> | undefined;
+    }
+  >(call),
 };
 /**
  * What is to become of a request that has no outcome yet. `ReportUnknown`: it may have run under
@@ -47,7 +58,7 @@ const saved = c.struct({
   history: c.option(historyMark),
   requests: c.list(c.struct({ ...request, mark: c.u64, intent })),
 });
-/** After all else, unless an earlier release wrote the save. An owner is a `playerHash`, or 0. */
+/** After the `later` parts, unless an earlier release wrote the save. An owner is a `playerHash`, or 0. */
 const owners = c.struct({
   owner: c.u32,
   leftStreams: c.list(c.struct({ world: c.opaqueId, stream: c.u64, owner: c.u32 })),
@@ -64,15 +75,23 @@ export function writeSave({ owner, leftStreams, ...save }: Saved): string {
   saved.write(writer, save);
   for (const { call } of save.requests) if (call?.later) later.write(writer, call.later);
   owners.write(writer, { owner, leftStreams });
+  sendings.write(
+    writer,
+    save.requests.flatMap(({ call }) => call?.sending ?? []),
+  );
   return SIGNATURE + toHex(writer.finish());
 }
 
 function readSigned(reader: Reader): Saved {
   const save = saved.read(reader);
-  for (const { call } of reader.left > 0 ? save.requests : []) {
-    if (call) call.later = later.read(reader);
-  }
+  const calls = save.requests.flatMap(({ call }) => call ?? []);
+  for (const call of reader.left > 0 ? calls : []) call.later = later.read(reader);
   const last = reader.left > 0 ? owners.read(reader) : NO_OWNERS;
+  if (reader.left > 0) {
+    const all = sendings.read(reader);
+    if (all.length !== calls.length) throw new DecodeError("its end does not match its calls");
+    for (const [at, call] of calls.entries()) call.sending = all[at];
+  }
   reader.finish();
   return { ...save, ...last };
 }
