@@ -104,11 +104,13 @@ fn play(pairs: &mut [Pair; 2], history: &[&'static Release], order: &[Step]) -> 
     let mut play = Play {
         world: &world,
         history,
+        links: Default::default(),
         saved: Value::Null,
         may_be_refused: BTreeSet::new(),
         reports: Vec::new(),
     };
-    let [mut game, mut twin] = pairs.each_mut().map(Process::new);
+    let [game, twin] = pairs;
+    let (mut game, mut twin) = (Process::new(game, 0), Process::new(twin, 1));
     game.start(&mut play)?;
     // One result then comes within a transaction, and the others by themselves.
     let query = json!({"do": "change", "set": {"0": "SELECT * FROM account WHERE id = 1"}});
@@ -117,6 +119,8 @@ fn play(pairs: &mut [Pair; 2], history: &[&'static Release], order: &[Step]) -> 
     for step in order {
         match step {
             Step::Call => game.buy(&mut play)?,
+            // A save without the calls would let the world forget their outcomes.
+            Step::Save if game.unfinished < PURCHASES.len() => {}
             Step::Save => game.command(&mut play, json!({"do": "save"}))?,
             Step::Cut => game.command(&mut play, json!({"do": "cut"}))?,
             Step::Send => game.send(&mut play).and_then(|()| twin.send(&mut play))?,
@@ -143,6 +147,7 @@ struct Play<'a> {
     world: &'a TestWorld,
     /// From the running release on.
     history: &'a [&'static Release],
+    links: [Link<'a>; 2],
     saved: Value,
     /// The requests that reached the node from a client that knew of no release with `count`.
     may_be_refused: BTreeSet<u64>,
@@ -180,10 +185,33 @@ impl Play<'_> {
     }
 }
 
+#[derive(Default)]
+struct Link<'a> {
+    /// It is dropped once the node has closed it, since the next connection may get its slot.
+    connection: Option<BareConnection<'a>>,
+    /// `None` stands for the end.
+    unread: VecDeque<Option<Vec<u8>>>,
+}
+
+impl Link<'_> {
+    fn fill(&mut self) {
+        while let Some(frame) = self.connection.as_ref().and_then(BareConnection::receive) {
+            self.connection.take_if(|_| frame.is_none());
+            self.unread.push_back(frame);
+        }
+    }
+
+    fn next_frame(&mut self) -> Option<Option<Vec<u8>>> {
+        self.fill();
+        self.unread.pop_front()
+    }
+}
+
 struct Process<'a> {
     pair: &'a mut Pair,
     is_dialling: bool,
-    connection: Option<BareConnection<'a>>,
+    /// Its position in [`Play::links`].
+    link: usize,
     /// Whether it has been told of a release that takes `count`.
     knows_count: bool,
     /// Each with `knows_count` as of its sending.
@@ -192,11 +220,11 @@ struct Process<'a> {
 }
 
 impl<'a> Process<'a> {
-    fn new(pair: &'a mut Pair) -> Self {
+    fn new(pair: &'a mut Pair, link: usize) -> Self {
         Process {
             pair,
             is_dialling: false,
-            connection: None,
+            link,
             knows_count: false,
             on_their_way: Vec::new(),
             unfinished: 0,
@@ -235,7 +263,7 @@ impl<'a> Process<'a> {
         for mut event in self.pair.step(&command)? {
             match event["event"].as_str().unwrap_or_default() {
                 "dialled" => {
-                    (self.is_dialling, self.connection) = (true, None);
+                    (self.is_dialling, play.links[self.link]) = (true, Link::default());
                     self.on_their_way.clear();
                 }
                 "sent" => self
@@ -265,10 +293,9 @@ impl<'a> Process<'a> {
                         .extend((!knew_count).then_some(request.sequence));
                 }
             }
-            self.connection
-                .as_ref()
-                .context("it sent while offline")?
-                .send(&bytes);
+            if let Some(connection) = &play.links[self.link].connection {
+                connection.send(&bytes);
+            }
         }
         Ok(())
     }
@@ -278,7 +305,8 @@ impl<'a> Process<'a> {
         self.knows_count = play.history[0].takes_count;
         self.read_frames(play)?;
         if std::mem::take(&mut self.is_dialling) {
-            self.connection = Some(play.world.bare_connection());
+            play.links.iter_mut().for_each(Link::fill);
+            play.links[self.link].connection = Some(play.world.bare_connection());
             self.command(play, json!({"do": "open"}))?;
             self.send(play)?;
             self.read_frames(play)?;
@@ -287,7 +315,7 @@ impl<'a> Process<'a> {
     }
 
     fn read_frames(&mut self, play: &mut Play<'a>) -> Result<()> {
-        while let Some(frame) = self.connection.as_ref().and_then(BareConnection::receive) {
+        while let Some(frame) = play.links[self.link].next_frame() {
             let command = match frame {
                 Some(frame) => json!({"do": "frame", "bytes": hex::encode(frame)}),
                 None => json!({"do": "cut"}),
