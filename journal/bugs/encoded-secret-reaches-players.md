@@ -54,3 +54,19 @@ so its time hardly depends on the secrets' length.
 fresh token that the game needs, and nothing tells the two apart.
 
 **Tests.** `every_long_part_of_a_secret_is_removed_wherever_it_lies`, `the_public_start_of_a_secret_stays_in_honest_answers`, and `odd_answers.rs`.
+
+## Parts are no longer removed
+
+**How it showed.** A model that read the code saw that the rules above know only public *starts* of a few shapes. A test then failed: the account's ID at the end of a key,
+the claims after `Bearer eyJ`, a secret URL's host and a PEM header are all 12 bytes that honest answers repeat, and the game was given `~NAME~` in their place.
+
+| Option, each only reasoned about but the last | Verdict |
+| --- | --- |
+| Teach `public_bytes` these four shapes | The next service has a fifth. |
+| Remove parts only from responses with an error status | An honest error names the account too. |
+| Seek only whole secrets | Chosen. It deleted 170 lines. A wrong answer is silent, while a key that its own service quotes cut short is no longer a key that works. |
+
+**Cost.** A quoted part stays, and the promises say so. The search for parts had also found the key of a secret that is a whole `Authorization` header, so that key is now a form of its own.
+The two tests of parts went with the promise.
+
+**Tests.** `an_answer_that_shares_only_a_part_of_a_secret_stays_as_it_is` and `a_key_is_removed_without_the_scheme_that_its_secret_begins_with`.

@@ -36,3 +36,14 @@ Over HTTP/2, the library closes the whole connection at such a header, and gives
 looks the same. A host that speaks only HTTP/2, and whose answers break the connection, is asked until `retry_for` ends.
 
 **Tests.** `server/node/src/outgoing/tests/odd_answers.rs`, and those in the writer's `outgoing/ending.rs`.
+
+## The repeat over HTTP/1.1 was a second retry loop
+
+**How it showed.** A model that read the code saw that the repeat ignored a `retry_for` of zero, for every request on the broken connection. One error over HTTP/1.1 also sent the host back to HTTP/2.
+
+**Fix.** An attempt sends once. A malformed answer fails it like a broken connection, and only switches the host's later attempts to HTTP/1.1. The writer alone decides on a repeat.
+The host goes back to HTTP/2 only while it has never answered over HTTP/1.1.
+
+**Cost.** The first such request waits for one retry's delay, and gets an error if its `retry_for` is zero.
+
+**Tests.** `an_attempt_is_sent_once_and_those_after_unreadable_http2_use_http1` and `a_host_that_speaks_only_http2_is_asked_over_it_again`.

@@ -62,8 +62,9 @@ type Sender = Client<BoxCloneSyncService<Uri, CountedStream<Stream>, BoxError>, 
 pub(super) struct Connections {
     any_version: Pools,
     only_http1: Pools,
-    /// Whether HTTP/1.1 has worked ever since this host sent something over HTTP/2 that could not be read.
+    /// Set when this host sends something over HTTP/2 that cannot be read.
     avoids_http2: AtomicBool,
+    has_answered_over_http1: AtomicBool,
 }
 
 impl Connections {
@@ -79,28 +80,37 @@ impl Connections {
             any_version: offering(&["h2", "http/1.1"]),
             only_http1: offering(&["http/1.1"]),
             avoids_http2: AtomicBool::new(false),
+            has_answered_over_http1: AtomicBool::new(false),
         })
     }
 
     /// The library for HTTP/2 cannot skip a malformed header, and drops the whole connection with all
-    /// its answers. They can then only be had by asking again over HTTP/1.1.
+    /// its answers. Later attempts then use HTTP/1.1. Only the writer decides whether there are any.
     pub async fn send(
         &self,
         message: Request<Full<Bytes>>,
         attempt: &Attempt,
     ) -> Result<Response<Incoming>, AttemptError> {
-        let mut first_error = None;
         if !self.avoids_http2.load(Relaxed) {
-            match self.any_version.send(message.clone(), attempt).await {
-                Err(error) if failures::malformed_http2(&error).is_some() => {
-                    first_error = Some(error)
-                }
-                answer => return answer.map_err(|it| failures::of_head(&it)),
-            }
+            let answer = self.any_version.send(message, attempt).await;
+            return answer.map_err(|error| {
+                let is_malformed = failures::malformed_http2(&error).is_some();
+                self.avoids_http2.fetch_or(is_malformed, Relaxed);
+                failures::of_head(&error)
+            });
         }
         let answer = self.only_http1.send(message, attempt).await;
-        self.avoids_http2.store(answer.is_ok(), Relaxed);
-        answer.map_err(|it| failures::of_head(&first_error.unwrap_or(it)))
+        let knows_http1 = self
+            .has_answered_over_http1
+            .fetch_or(answer.is_ok(), Relaxed);
+        answer.map_err(|error| {
+            if knows_http1 {
+                return failures::of_head(&error);
+            }
+            // It may speak only HTTP/2.
+            self.avoids_http2.store(false, Relaxed);
+            AttemptError::Passing(failures::in_words(&error))
+        })
     }
 }
 

@@ -19,8 +19,7 @@ pub(super) fn of_head(error: &Cause) -> AttemptError {
             AttemptError::Final("the answer's headers are too many or too long".into())
         }
         (Some(http1), _) if http1.is_parse() => AttemptError::Final(unreadable()),
-        (_, Some(http2)) if http2.is_reset() => AttemptError::Final(unreadable()),
-        // It may have been the answer to another request on the same connection.
+        // It may have been the answer to another request on the same connection, and HTTP/1.1 may do better.
         (_, Some(_)) => AttemptError::Passing(unreadable()),
         _ => AttemptError::Passing(in_words(error)),
     }

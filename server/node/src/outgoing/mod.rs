@@ -7,7 +7,6 @@ mod counted_stream;
 mod escapes;
 mod failures;
 mod host;
-mod secret_parts;
 mod secrets;
 #[cfg(test)]
 mod tests;

@@ -1,4 +1,6 @@
 //! One host's secrets. They are read for each attempt, so a changed file needs no restart.
+//!
+//! Only whole secrets are sought. Nothing tells which part of one is public, and honest answers repeat that part.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -9,7 +11,6 @@ use worldkeep_logic::outgoing::{escape, stand_in};
 use worldkeep_writer::{AttemptError, AttemptResult};
 
 use super::escapes;
-use super::secret_parts::{PART_BYTES_MIN, Parts, Spelling, public_bytes};
 
 /// As in JSON that quotes JSON that quotes a URL.
 const ESCAPE_LAYERS_MAX: usize = 3;
@@ -75,19 +76,12 @@ impl Secrets {
                 .into_iter()
                 .map(|form| (name.as_str(), form))
         });
-        let spellings = (self.0.iter()).flat_map(|(name, value)| spellings_of(name, value));
-        Forms {
-            whole: forms.collect(),
-            parts: Parts::of(spellings.collect()),
-        }
+        Forms(forms.collect())
     }
 }
 
 /// The texts that give a secret away, each with that secret's name.
-struct Forms<'a> {
-    whole: Vec<(&'a str, Vec<u8>)>,
-    parts: Parts<'a>,
-}
+struct Forms<'a>(Vec<(&'a str, Vec<u8>)>);
 
 impl Forms<'_> {
     async fn clean(&self, text: &mut String) {
@@ -111,8 +105,8 @@ impl Forms<'_> {
     }
 
     fn find_plain(&self, text: &[u8]) -> Vec<(Range<usize>, &str)> {
-        let mut found = self.parts.find(text);
-        for (name, form) in &self.whole {
+        let mut found = Vec::new();
+        for (name, form) in &self.0 {
             let starts = memchr::memmem::find_iter(text, form);
             found.extend(starts.map(|start| (start..start + form.len(), *name)));
         }
@@ -145,9 +139,11 @@ impl Forms<'_> {
 }
 
 fn forms_of(secret: &str) -> BTreeSet<Vec<u8>> {
-    let (mut forms, login) = (BTreeSet::<Vec<u8>>::new(), basic_login(secret));
+    let key = without_scheme(secret);
+    let (mut forms, login) = (BTreeSet::<Vec<u8>>::new(), basic_login(key));
     let parts = login.iter().flat_map(|it| [secret_half(it), it]);
     for text in parts
+        .chain([key])
         .filter(|it| it.len() >= ENCODED_BYTES_MIN)
         .chain([secret])
     {
@@ -179,26 +175,17 @@ fn forms_of(secret: &str) -> BTreeSet<Vec<u8>> {
     forms
 }
 
-/// The spellings in which parts of a secret are sought.
-fn spellings_of<'a>(name: &'a str, secret: &str) -> Vec<Spelling<'a>> {
-    let login = basic_login(secret);
-    let secret = login.as_deref().map_or(secret, secret_half);
-    let public = public_bytes(secret);
-    let key = &secret[public..];
-    let plain = BTreeSet::from([secret.into(), secret.to_lowercase(), secret.to_uppercase()]);
-    let mut spellings = Vec::from_iter(
-        plain
-            .into_iter()
-            .map(|it| Spelling::plain(name, it.into(), public)),
-    );
-    for digits in [hex::encode(key), hex::encode_upper(key)] {
-        spellings.push(Spelling::encoded(name, digits.into(), PART_BYTES_MIN * 2));
+/// A secret may be a whole `Authorization` header, whose scheme a host does not quote.
+fn without_scheme(secret: &str) -> &str {
+    let is_scheme = |word: &str| {
+        ["bearer", "basic"]
+            .iter()
+            .any(|it| it.eq_ignore_ascii_case(word))
+    };
+    match secret.split_once(' ') {
+        Some((word, key)) if is_scheme(word) => key,
+        _ => secret,
     }
-    // A part may share a digit with the bytes at each of its ends.
-    for digits in BTreeSet::from_iter(in_base64(key.as_bytes())) {
-        spellings.push(Spelling::encoded(name, digits, PART_BYTES_MIN * 8 / 6 - 1));
-    }
-    spellings
 }
 
 /// The `user:password` of a secret for Basic authentication.
@@ -286,64 +273,31 @@ mod tests {
     const KEY: &str = "Zq81mXv0/Lp4Rt7Yw2+Kd9Hs3Bn6Fc";
 
     #[tokio::test]
-    async fn every_long_part_of_a_secret_is_removed_wherever_it_lies() {
-        for start in 0..KEY.len() {
-            for end in start..=KEY.len() {
-                let part = &KEY[start..end];
-                let is_long = part.len() >= PART_BYTES_MIN;
-                for indent in (0..6).map(|count| " ".repeat(count)) {
-                    for quoted in [part, &escape(part), &part.to_uppercase()] {
-                        let expected =
-                            format!("{indent}{}...", if is_long { "~K~" } else { quoted });
-                        assert_eq!(
-                            cleaned(KEY, &format!("{indent}{quoted}...")).await,
-                            expected
-                        );
-                    }
-                    let text = format!("{indent}{part}");
-                    for encoded in [hex::encode(&text), BASE64_STANDARD.encode(&text)] {
-                        assert!(
-                            !is_long || cleaned(KEY, &encoded).await.contains("~K~"),
-                            "{text}"
-                        );
-                    }
+    async fn an_answer_that_shares_only_a_part_of_a_secret_stays_as_it_is() {
+        const CLAIMS: &str = "eyJhbGciOiJIUzI1NiJ9.eyJpc3MiOiJzaG9wIn0.";
+        for secret in [
+            format!("Key_{KEY}_acct_1HxAbCdEfGhIjKlM"),
+            format!("Bearer {CLAIMS}{KEY}"),
+            format!("https://hooks.chat.example/services/T0123/{KEY}"),
+            format!("-----BEGIN PRIVATE KEY-----\n{KEY}\n-----END PRIVATE KEY-----"),
+            format!("123456789012345|{KEY}"),
+        ] {
+            for public in secret.split(KEY) {
+                for honest in [public.into(), escape(public), hex::encode(public)] {
+                    assert_eq!(cleaned(&secret, &honest).await, honest);
                 }
             }
+            assert_eq!(cleaned(&secret, &format!("[{secret}]")).await, "[~K~]");
         }
     }
 
     #[tokio::test]
-    async fn the_public_start_of_a_secret_stays_in_honest_answers() {
-        for (start, honest) in [
-            ("sk-ant-api03-", "keys begin with sk-ant-api03-"),
-            ("123456789012345|", r#"{"app_id":"123456789012345"}"#),
-            ("game-client-0f3a9c:", r#"{"client":"game-client-0f3a9c"}"#),
-            (
-                "webhooks/123456789012345678/",
-                r#"{"id":123456789012345678}"#,
-            ),
-            ("xoxb-1234567890123-", "team 1234567890123"),
-            ("sk_live_51HxAbCdEfGhIjKlM", "pk_live_51HxAbCdEfGhIjKlMw7Tu"),
-            (
-                "eyJhbGciOiJIUzI1NiJ9.eyJpc3MiOiJzaG9wIn0.",
-                "eyJhbGciOiJIUzI1NiJ9.eyJpc3MiOiJzaG9wIiwiYSI6MX0.Zw",
-            ),
-        ] {
-            let secret = format!("{start}{KEY}");
-            assert_eq!(cleaned(&secret, honest).await, honest);
-            assert_eq!(
-                cleaned(&secret, &format!("{start}{KEY:.12}***")).await,
-                "~K~***"
-            );
-            assert_eq!(
-                cleaned(&secret, &format!("{start}{KEY:.20}xxx")).await,
-                "~K~xxx"
-            );
+    async fn a_key_is_removed_without_the_scheme_that_its_secret_begins_with() {
+        let login = BASE64_STANDARD.encode(format!("game-client:{KEY}"));
+        for secret in [format!("Bearer {KEY}"), format!("basic {login}")] {
+            let text = format!("Bearer game-client {KEY}");
+            assert_eq!(cleaned(&secret, &text).await, "Bearer game-client ~K~");
         }
-        let login = BASE64_STANDARD.encode(format!("game-client-0f3a9c:{KEY}"));
-        let claim = BASE64_STANDARD.encode("game-client-0f3a9c");
-        assert_eq!(cleaned(&login, &claim).await, claim);
-        assert!(cleaned(&login, &login[..48]).await.ends_with("~K~"));
     }
 
     #[tokio::test]

@@ -197,43 +197,48 @@ async fn answer_over_http2(
     _ = stream.read_to_end(&mut Vec::new()).await;
 }
 
-#[tokio::test]
-async fn a_host_whose_http2_cannot_be_read_is_asked_over_http1() {
-    let certified = rcgen::generate_simple_self_signed(["store.test".to_owned()]).unwrap();
-    let ca = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&ca, certified.cert.pem()).unwrap();
-    let mut tls = ServerConfig::builder_with_provider(worldkeep_auth::tls::client_provider())
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_no_client_auth()
-        .with_single_cert(
-            vec![certified.cert.der().clone()],
-            certified.signing_key.serialize_der().try_into().unwrap(),
-        )
-        .unwrap();
-    tls.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    let acceptor = TlsAcceptor::from(Arc::new(tls));
-    for header in [
-        ("set-cookie", "a\u{1}b"),
-        ("served by", "a"),
-        ("Upper", "a"),
-        ("connection", "close"),
-    ] {
-        let ((listener, address), acceptor) = (listen(), acceptor.clone());
-        let over_http2 = Arc::new(AtomicUsize::new(0));
-        let count = Arc::clone(&over_http2);
+/// A host that gives each request over HTTP/2 an answer with `header`.
+struct OddHost {
+    host: Host,
+    /// How many requests have come over HTTP/2, and how many over HTTP/1.1.
+    asked: Arc<[AtomicUsize; 2]>,
+    _ca: tempfile::NamedTempFile,
+}
+
+impl OddHost {
+    /// `over_http1` is given the number of the request, and returns its answer.
+    fn new(
+        header: (&'static str, &'static str),
+        versions: &[&str],
+        over_http1: impl Fn(usize) -> Vec<u8> + Send + 'static,
+    ) -> Self {
+        let certified = rcgen::generate_simple_self_signed(["store.test".to_owned()]).unwrap();
+        let ca = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&ca, certified.cert.pem()).unwrap();
+        let mut tls = ServerConfig::builder_with_provider(worldkeep_auth::tls::client_provider())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(
+                vec![certified.cert.der().clone()],
+                certified.signing_key.serialize_der().try_into().unwrap(),
+            )
+            .unwrap();
+        tls.alpn_protocols = versions.iter().map(|&it| it.into()).collect();
+        let ((listener, address), acceptor) = (listen(), TlsAcceptor::from(Arc::new(tls)));
+        let asked = Arc::<[AtomicUsize; 2]>::default();
+        let counts = Arc::clone(&asked);
         tokio::spawn(async move {
             loop {
-                let stream = acceptor
-                    .accept(listener.accept().await.unwrap().0)
-                    .await
-                    .unwrap();
+                let Ok(stream) = acceptor.accept(listener.accept().await.unwrap().0).await else {
+                    continue;
+                };
                 if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-                    count.fetch_add(1, Relaxed);
+                    counts[0].fetch_add(1, Relaxed);
                     tokio::spawn(answer_over_http2(stream, header));
                 } else {
-                    let headers = format!("connection: close\r\n{}: {}", header.0, header.1);
-                    answer_once(stream, &with_body(&headers, b"paid")).await;
+                    let answer = over_http1(counts[1].fetch_add(1, Relaxed));
+                    answer_once(stream, &answer).await;
                 }
             }
         });
@@ -243,9 +248,54 @@ async fn a_host_whose_http2_cannot_be_read_is_asked_over_http1() {
             ..OutgoingHost::default()
         };
         let host = Host::new(&settings, Resolver::new(move |_| Ok(vec![address]))).unwrap();
-        for _ in 0..3 {
-            assert_eq!(ask(&host, "POST", "", 0).await.unwrap().body, b"paid");
+        OddHost {
+            host,
+            asked,
+            _ca: ca,
         }
-        assert_eq!(over_http2.load(Relaxed), 1, "{header:?}");
+    }
+
+    /// Returns the body, or `None` if another attempt may do better, and the counts of requests.
+    async fn attempt(&self) -> (Option<Vec<u8>>, [usize; 2]) {
+        let body = match ask(&self.host, "POST", "", 0).await {
+            Ok(response) => Some(response.body),
+            Err(AttemptError::Passing(_)) => None,
+            Err(error) => panic!("{error:?}"),
+        };
+        (body, self.asked.each_ref().map(|it| it.load(Relaxed)))
+    }
+}
+
+#[tokio::test]
+async fn an_attempt_is_sent_once_and_those_after_unreadable_http2_use_http1() {
+    for header in [
+        ("set-cookie", "a\u{1}b"),
+        ("served by", "a"),
+        ("Upper", "a"),
+        ("connection", "close"),
+    ] {
+        let headers = format!("connection: close\r\n{}: {}", header.0, header.1);
+        let host = OddHost::new(header, &["h2", "http/1.1"], move |number| match number {
+            1 => Vec::new(),
+            _ => with_body(&headers, b"paid"),
+        });
+        let paid = Some(b"paid".to_vec());
+        assert_eq!(host.attempt().await, (None, [1, 0]), "{header:?}");
+        assert_eq!(host.attempt().await, (paid.clone(), [1, 1]));
+        assert_eq!(host.attempt().await, (None, [1, 2]));
+        assert_eq!(host.attempt().await, (paid, [1, 3]));
+    }
+}
+
+#[tokio::test]
+async fn a_host_that_speaks_only_http2_is_asked_over_it_again() {
+    const SETTINGS: &[u8] = &[0, 0, 0, 4, 0, 0, 0, 0, 0];
+    // One refuses the handshake, and one ignores what was offered in it.
+    for versions in [&["h2"][..], &["h2", "http/1.1"]] {
+        let host = OddHost::new(("Upper", "a"), versions, |_| SETTINGS.into());
+        for _ in 0..2 {
+            assert_eq!(host.attempt().await.0, None);
+        }
+        assert_eq!(host.attempt().await.1[0], 2, "{versions:?}");
     }
 }
