@@ -20,6 +20,8 @@ use crate::{TokenClock, crypto};
 pub(crate) const AUDIENCE: &str = "worldkeep";
 pub(crate) const PLAYER_ISSUER: &str = "worldkeep:player";
 pub(crate) const GUEST_ISSUER: &str = "worldkeep:guest";
+/// Its subject is an identity, for which an administrator acts.
+pub(crate) const STAND_IN_ISSUER: &str = "worldkeep:stand-in";
 pub(crate) const PROBE_ISSUER: &str = "worldkeep:probe";
 pub(crate) const ADMIN_ISSUER: &str = "worldkeep:admin";
 pub(crate) const READER_ISSUER: &str = "worldkeep:reader";
@@ -94,6 +96,14 @@ impl Signer {
             more_claims: Map::from_iter(lists.map(|(name, list)| (name.into(), list.into()))),
             ..Self::new(SERVICE_ISSUER, &read_secret(keys, ADMIN_KEY_FILE)?)
         })
+    }
+
+    /// Its subjects are identities, whose holders may have signed in any way. Reads only `admin.key`.
+    pub fn for_stand_ins(keys: &Path) -> Result<Self, KeyError> {
+        Ok(Self::new(
+            STAND_IN_ISSUER,
+            &read_secret(keys, ADMIN_KEY_FILE)?,
+        ))
     }
 
     /// Guests have an issuer of their own, so that no guest can share a player's identity.

@@ -12,7 +12,7 @@ use crate::oidc::{Provider, full_issuer};
 use crate::player_keys::PlayerKeys;
 use crate::token::{
     ADMIN_ISSUER, AUDIENCE, GUEST_ISSUER, METRICS_ISSUER, PLAYER_ISSUER, PROBE_ISSUER,
-    READER_ISSUER, SERVICE_ISSUER, Scope, Service, identity_of,
+    READER_ISSUER, SERVICE_ISSUER, STAND_IN_ISSUER, Scope, Service, identity_of,
 };
 use crate::token_check::{TokenError, check, rules};
 use crate::{Signer, TokenClock, WorldKeys, crypto};
@@ -121,14 +121,18 @@ impl Verifier {
         match iss.as_str() {
             GUEST_ISSUER if !self.guests => Err(TokenError::NoGuests),
             PLAYER_ISSUER | GUEST_ISSUER => self.check_player(token, iss == GUEST_ISSUER).map(drop),
-            _ if admin || iss == SERVICE_ISSUER => self.check_own(token, &self.admin_secret),
+            SERVICE_ISSUER | STAND_IN_ISSUER => self.check_own(token, &self.admin_secret),
+            _ if admin => self.check_own(token, &self.admin_secret),
             _ => self.check_foreign(&claims, token),
         }?;
         self.check_lifetime(token)?;
         if sub.is_empty() {
             return Err(TokenError::Malformed);
         }
-        let identity = identity_of(iss, sub);
+        let identity = match iss.as_str() {
+            STAND_IN_ISSUER => sub.parse().map_err(|_| TokenError::Malformed)?,
+            _ => identity_of(iss, sub),
+        };
         let service =
             (iss == SERVICE_ISSUER).then(|| jsonwebtoken::dangerous::insecure_decode_claims(token));
         Ok(Holder {

@@ -7,7 +7,8 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use serde_json::Value;
 use worldkeep_admin::{Api, Fleet};
-use worldkeep_auth::{Scope, Service, Signer};
+use worldkeep_auth::{Scope, Service, Signer, player_identity};
+use worldkeep_schema::Identity;
 
 use crate::consent::{Consent, ask_at_terminal};
 use crate::target::{DEFAULT_KEYS, Target, ready_node};
@@ -72,9 +73,12 @@ impl Publishing {
 
 #[derive(Args)]
 struct Asker {
-    /// Act as this player instead of as an administrator
-    #[arg(long = "as", value_name = "SUBJECT", conflicts_with = "token")]
+    /// Act as this player instead of as an administrator: an identity, or else a token's subject
+    #[arg(long = "as", value_name = "PLAYER", conflicts_with = "token")]
     player: Option<String>,
+    /// The same, for a subject that looks like an identity
+    #[arg(long, value_name = "SUBJECT", conflicts_with_all = ["token", "player"])]
+    as_subject: Option<String>,
     /// Print the node's whole answer
     #[arg(long)]
     json: bool,
@@ -87,13 +91,29 @@ impl Asker {
         ready_node(self.fleet()?)
     }
 
+    fn identity(&self) -> Option<Identity> {
+        match &self.player {
+            Some(player) => Some(identity_named(player)),
+            None => self.as_subject.as_deref().map(player_identity),
+        }
+    }
+
     fn fleet(&self) -> Result<Fleet> {
-        let Some(player) = &self.player else {
+        let Some(player) = self.player.as_ref().or(self.as_subject.as_ref()) else {
             return self.target.fleet();
         };
-        let token = Signer::for_players(&self.target.keys)?.sign(player, Duration::from_secs(300));
+        let signer = match self.as_subject.is_none() && player.parse::<Identity>().is_ok() {
+            true => Signer::for_stand_ins(&self.target.keys),
+            false => Signer::for_players(&self.target.keys),
+        };
+        let token = signer?.sign(player, Duration::from_secs(300));
         self.target.fleet_as(Some(&token))
     }
+}
+
+/// An identity as the history prints it, or else the subject of a player's token.
+pub fn identity_named(player: &str) -> Identity {
+    player.parse().unwrap_or_else(|_| player_identity(player))
 }
 
 pub fn parse_json(text: &str) -> Result<Value> {
@@ -162,8 +182,8 @@ impl Query {
     /// Only an administrator may ask, so a player is named in a parameter.
     pub fn explain(mut self) -> Result<()> {
         let mut parameters = parse_json(&self.parameters)?;
-        if let Some(player) = self.asker.player.take() {
-            let viewer = Signer::for_players(&self.asker.target.keys)?.identity(&player);
+        if let Some(viewer) = self.asker.identity() {
+            (self.asker.player, self.asker.as_subject) = (None, None);
             let named = parameters
                 .as_object_mut()
                 .context("the parameters must be an object")?;

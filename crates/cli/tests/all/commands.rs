@@ -259,3 +259,23 @@ fn a_node_that_cannot_start_names_the_key() {
     config.clients.threads = Some(0);
     fails(&mut start(&config), "`clients.threads`");
 }
+
+#[test]
+fn a_call_is_made_as_the_identity_that_the_history_prints() {
+    let world = World::start(options());
+    let ann = worldkeep_auth::player_identity("ann").to_string();
+    for (option, player) in [("--as", "ann"), ("--as", &ann), ("--as-subject", &ann)] {
+        world.run(&["call", "buy", r#"["stall"]"#, option, player]);
+    }
+    let config = world.cluster.node_directory(0).join("node.toml");
+    let history = succeeds(program(&["changes", "--after", "1", "--config"]).arg(config));
+    let callers = history.lines().map(|line| {
+        let line: serde_json::Value = line.parse().unwrap();
+        assert_eq!(line["admin"], false);
+        line["caller"].as_str().unwrap().to_owned()
+    });
+    let other = worldkeep_auth::player_identity(&ann).to_string();
+    assert_eq!(Vec::from_iter(callers), [&*ann, &ann, &other]);
+    let secret = ["query", "SELECT * FROM secret", "--as", &ann];
+    fails(&mut world.command(&secret), "secret");
+}
