@@ -86,3 +86,22 @@ session threads are saturated, the bots take 11.3 cores, and all other threads 2
 
 Both of those were at least in part the bots' own. At each phase's ends they asked the kernel twice about every socket, and now ask only about those that were used. And 500 slow readers read their
 backlogs in one round of the pool, where they now take turns. These change the measurement, not the servers.
+
+## The six idle cores
+
+At the peak twelve session threads are full while six cores idle, and we suspected the layout. These are single runs of 9 s of `steady.toml` with TLS, at 5655e407 on a 32-core EPYC. Runs in which the host took over 1.5 cores are left out.
+
+| Session threads; bot threads | CPUs | Cores of waiting: sessions; bots | Thousands of frames a second | p99 (ms) |
+| --- | --- | --- | --- | --- |
+| 12; 14 (kept) | divided, bots pinned | 0.2; 0 | 1,136 | 42 |
+| 15; 15 | all shared | 1.2; 1.8 | 1,155 | 125 |
+| 18; 30 | all shared | 5.3; 9.5 | 1,188 | 77 |
+
+More threads wrote 5% more frames at best, and the machine still used only 28 cores. This kernel lets a thread wait while other CPUs idle, so the idle cores are the slack that keeps waits short.
+
+With a standby killed, the kept layout was valid: the bots sent 8 ms late, and the last cache was live after 2.0 s. With 16 or 20 session threads and 20 or 30 threads of bots, they sent 15 to 69 ms late, and it took 2.1 to 2.4 s.
+
+## Why AF_XDP was slow at the peak
+
+It was the runner. On veth pairs the kernel's receiving threads took four of the bots' fourteen CPUs, and the bots need over eleven. They sent 557 ms late, their acknowledgements came too late, players fell back to WebSockets, and p99 was 1,778 ms.
+With fifteen CPUs for the bots, five for receiving and twelve for the servers, it was 54 ms. That is now the layout on veth pairs. It is a change of measurement.

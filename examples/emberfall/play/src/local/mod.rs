@@ -112,8 +112,10 @@ fn divide_cpus(layout: &Layout, players: usize) -> Result<Option<(Cpus, Cpus)>> 
     let Some(all) = Cpus::allowed().ok().filter(|_| is_full) else {
         return Ok(None);
     };
+    // Veth pairs move the receiver's half of each packet to the bots' side, and its CPUs go with it.
+    let sixteenths = if layout.veth { 10 } else { 7 };
     // The disk's interrupts tend to go to the first or the last, and are the servers' to pay for.
-    let bots = all.part(1, cores * 7 / 16);
+    let bots = all.part(1, cores * sixteenths / 16);
     Ok(Some((bots.others()?, bots)))
 }
 
@@ -165,7 +167,10 @@ fn set_up(layout: &Layout, script: &Script) -> Result<Local> {
         true => bot_cpus.as_ref().map(veth::divide).unzip(),
         false => (bot_cpus, None),
     };
-    let server_cores = layout.server_cpus.as_ref().map_or(half, Cpus::count);
+    let server_cores = match &server_cpus {
+        Some(cpus) if layout.server_cpus.is_some() || layout.veth => cpus.count(),
+        _ => half,
+    };
     let bot_cores = bot_cpus.as_ref().map_or(half, Cpus::count);
     if let Some(cpus) = bot_cpus.as_ref().filter(|_| layout.server_cpus.is_some()) {
         cpus.confine(None)?;
