@@ -30,6 +30,8 @@ mod derived;
 #[doc(hidden)]
 pub mod guest;
 pub mod http;
+#[doc(hidden)]
+pub mod image;
 mod index;
 mod instance;
 mod jobs;

@@ -65,19 +65,21 @@ impl ConfinedCompiler {
             true => priority,
             false => Priority::High,
         };
-        let machine_code = run_compiler(
-            &self.program,
-            self.wasm.spares_addresses(),
-            module,
-            bytes_max,
-            time_max,
-            priority,
-        )
-        .map_err(|error| {
-            CompileError::Host(format!("this voter could not run its compiler: {error}"))
-        })??;
-        // SAFETY: this very program has written it, and then ended with success.
-        unsafe { self.wasm.load(&machine_code) }
+        let machine_code = |module: &[u8]| {
+            run_compiler(
+                &self.program,
+                self.wasm.spares_addresses(),
+                module,
+                bytes_max,
+                time_max,
+                priority,
+            )
+            .map_err(|error| {
+                CompileError::Host(format!("this voter could not run its compiler: {error}"))
+            })?
+        };
+        // SAFETY: this very program writes it, and then ends with success.
+        unsafe { self.wasm.compile_with(module, machine_code) }
     }
 }
 

@@ -16,6 +16,12 @@ const SAVED_BYTES: usize = CARD_BYTES + 16;
 /// It may always have this much. What a larger entry took is given back, since the world may grow into it.
 pub(super) const KEPT_BYTES_MAX: usize = 8 << 20;
 
+/// Entries that start from an image write to much the same cards. Up to this many stay marked, since
+/// to restore a card after each entry costs less than to save it anew.
+const LASTING_CARDS_MAX: usize = 256;
+/// After this many entries the marks are cleared, so that cards which few entries write drop out.
+const LASTING_ENTRIES_MAX: u32 = 512;
+
 /// Every name that the rewriting exports begins so.
 pub(super) const PREFIX: &str = "worldkeep journal";
 pub(super) const MARKS: &str = "worldkeep journal marks";
@@ -42,13 +48,24 @@ pub(super) struct Journal {
     bytes: Vec<u8>,
     /// The marked cards beyond `kept_size_bytes`, which held zeros.
     fresh: Vec<usize>,
+    /// Whether the module has an [image](super::image), so that no entry is ever kept.
+    has_image: bool,
+    /// Whether the memory is that image now.
+    is_at_image: bool,
+    /// Those that have started from it since the marks were cleared.
+    entries: u32,
 }
 
 type Context<'a> = StoreContextMut<'a, Guest>;
 
 impl Journal {
     /// `None` if the module has not been rewritten.
-    pub fn of(instance: &Instance, memory: Memory, store: &mut Store<Guest>) -> Option<Box<Self>> {
+    pub fn of(
+        instance: &Instance,
+        memory: Memory,
+        has_image: bool,
+        store: &mut Store<Guest>,
+    ) -> Option<Box<Self>> {
         let marks = instance.get_memory(&mut *store, MARKS)?;
         let statics_start = instance.get_global(&mut *store, STATICS_START)?;
         let stack_cards = statics_start.get(&mut *store).i32()? as u32 >> CARD_BITS;
@@ -63,6 +80,9 @@ impl Journal {
             saved: Vec::new(),
             bytes: Vec::new(),
             fresh: Vec::new(),
+            has_image,
+            is_at_image: false,
+            entries: 0,
         }))
     }
 
@@ -136,6 +156,20 @@ impl Journal {
     /// Makes the memory as it is now that to which [`Journal::undo`] goes back.
     #[inline]
     pub fn keep(&mut self, store: Context<'_>) {
+        if !self.has_image {
+            self.clear(store);
+        }
+    }
+
+    /// Comes before each entry of a module that has an image.
+    pub fn start_from_image(&mut self, store: Context<'_>) {
+        self.undo(store);
+        self.is_at_image = false;
+        self.entries += 1;
+    }
+
+    #[inline]
+    fn clear(&mut self, store: Context<'_>) {
         let marks = self.marks.data_mut(store);
         self.saved.drain(..).for_each(|card| marks[card] = 0);
         self.fresh.drain(..).for_each(|card| marks[card] = 0);
@@ -145,6 +179,9 @@ impl Journal {
     }
 
     pub fn undo(&mut self, mut store: Context<'_>) {
+        if std::mem::replace(&mut self.is_at_image, self.has_image) {
+            return;
+        }
         let memory = self.memory.data_mut(&mut store);
         // Neighbours overlap, and the first copy of a byte is the right one.
         for (&card, saved) in self.saved.iter().zip(self.bytes.chunks(SAVED_BYTES)).rev() {
@@ -156,7 +193,11 @@ impl Journal {
             (global.set(&mut store, value)).expect("a mutable global takes its own value");
         }
         self.size_bytes = self.kept_size_bytes;
-        self.keep(store);
+        let are_few = self.saved.len() <= LASTING_CARDS_MAX && self.fresh.is_empty();
+        if !(self.has_image && are_few && self.entries < LASTING_ENTRIES_MAX) {
+            self.entries = 0;
+            self.clear(store);
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 //! and needs none after a rejection. After a trap its heap and stack may be in any state, so its
 //! instance is thrown away.
 
+mod image;
 mod imports;
 mod journal;
 mod lines;
@@ -16,6 +17,7 @@ use crate::fault::Fault;
 use crate::hosted::{self, Runtime};
 use crate::limits::{self, Limits};
 use crate::{CompileError, Compiler, Logic};
+use image::{Image, LastEngine};
 use imports::{Guest, Probe};
 use journal::Journal;
 use meter::Meter;
@@ -25,6 +27,7 @@ use wasmtime::{
     Config, Engine, InstancePre, Linker, Memory, Module, Store, Trap, TypedFunc, WasmBacktrace,
 };
 use worldkeep_module::abi::names;
+use worldkeep_module::image::TRACE;
 use worldkeep_module::lines::LineMap;
 use worldkeep_schema::{Codec, Reader};
 use worldkeep_system::Limit;
@@ -50,6 +53,7 @@ pub struct WasmCompiler {
     ticker: Ticker,
     spares_addresses: bool,
     threads: usize,
+    last_engine: LastEngine,
 }
 
 impl WasmCompiler {
@@ -96,6 +100,7 @@ impl WasmCompiler {
             ticker: Ticker::start(engine)?,
             spares_addresses,
             threads: THREADS_MAX,
+            last_engine: LastEngine::default(),
         })
     }
 
@@ -129,7 +134,11 @@ impl WasmCompiler {
     /// # Safety
     ///
     /// `machine_code` must be all that [`WasmCompiler::machine_code`] returned, in this program.
-    pub unsafe fn load(&self, machine_code: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
+    unsafe fn load(
+        &self,
+        machine_code: &[u8],
+        image: Option<Image>,
+    ) -> Result<Box<dyn Logic>, CompileError> {
         let mut reader = Reader::new(machine_code);
         let lines = LineMap::decode(&mut reader).expect("the code begins with its map");
         // SAFETY: the caller vouches for the code.
@@ -152,6 +161,7 @@ impl WasmCompiler {
         hosted::load(Wasm {
             linked,
             lines,
+            image,
             ticker: self.ticker.clone(),
             instance: None,
         })
@@ -160,9 +170,8 @@ impl WasmCompiler {
 
 impl Compiler for WasmCompiler {
     fn compile(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
-        let machine_code = self.machine_code(module)?;
-        // SAFETY: it has just been made.
-        unsafe { self.load(&machine_code) }
+        // SAFETY: that is the very function.
+        unsafe { self.compile_with(module, |module| self.machine_code(module)) }
     }
 }
 
@@ -173,6 +182,7 @@ fn refuse(why: &str, error: wasmtime::Error) -> CompileError {
 struct Wasm {
     linked: InstancePre<Guest>,
     lines: LineMap,
+    image: Option<Image>,
     ticker: Ticker,
     instance: Option<Instance>,
 }
@@ -217,11 +227,12 @@ impl Runtime for Wasm {
 
     fn enter(&mut self, input: &[u8], bridge: &mut Bridge<'_, '_>) -> Result<&[u8], Fault> {
         let reply = self.run(input, bridge).map_err(|error| {
+            let own_trace = self.instance.as_mut().and_then(Instance::own_backtrace);
             let can_undo = |it: &Guest| it.journal.as_ref().is_some_and(|it| it.can_undo());
             self.instance.take_if(|it| !can_undo(it.store.data()));
             self.undo();
-            let trace = (error.downcast_ref()).map(|trace| lines::in_words(&self.lines, trace));
-            bridge.log.backtrace = trace.unwrap_or_default();
+            let trace = || (error.downcast_ref()).map(|trace| lines::in_words(&self.lines, trace));
+            bridge.log.backtrace = own_trace.or_else(trace).unwrap_or_default();
             fault_from(error)
         })?;
         let instance = self.instance.as_ref().expect("it has just run");
@@ -239,7 +250,11 @@ impl Wasm {
             Some(instance) if instance.store.data().meter.is_within(limits) => instance,
             unusable => {
                 *unusable = None;
-                unusable.insert(Instance::new(&self.linked, &self.ticker)?)
+                unusable.insert(Instance::new(
+                    &self.linked,
+                    self.image.as_ref(),
+                    &self.ticker,
+                )?)
             }
         };
         instance.store.data_mut().begin(bridge);
@@ -254,13 +269,19 @@ struct Instance {
     memory: Memory,
     reserve: TypedFunc<u32, u32>,
     enter: TypedFunc<u32, u64>,
+    trace: Option<TypedFunc<(), u64>>,
+    has_image: bool,
     input_address: u32,
     input_capacity: usize,
 }
 
 impl Instance {
     #[cold]
-    fn new(linked: &InstancePre<Guest>, ticker: &Ticker) -> wasmtime::Result<Self> {
+    fn new(
+        linked: &InstancePre<Guest>,
+        image: Option<&Image>,
+        ticker: &Ticker,
+    ) -> wasmtime::Result<Self> {
         const STARTING: &Limits = &limits::DESCRIPTION;
         let meter = Meter::new(ticker.clone(), STARTING);
         let mut store = Store::new(linked.module().engine(), Guest::new(meter));
@@ -271,10 +292,15 @@ impl Instance {
         let memory = (instance.get_memory(&mut store, names::MEMORY))
             .ok_or_else(|| Fault::Other("the module exports no memory".into()))?;
         store.data_mut().memory = Some(memory);
-        store.data_mut().journal = Journal::of(&instance, memory, &mut store);
+        if let Some(image) = image {
+            image.write_to(memory, &mut store)?;
+        }
+        store.data_mut().journal = Journal::of(&instance, memory, image.is_some(), &mut store);
         Ok(Instance {
             reserve: instance.get_typed_func(&mut store, names::RESERVE)?,
             enter: instance.get_typed_func(&mut store, names::ENTER)?,
+            trace: image.and(instance.get_typed_func(&mut store, TRACE).ok()),
+            has_image: image.is_some(),
             store,
             memory,
             input_address: 0,
@@ -310,6 +336,9 @@ impl Instance {
             self.input_address = self.reserve.call(&mut self.store, capacity as u32)?;
             self.input_capacity = capacity;
             journal::with(&mut self.store, Journal::keep);
+        }
+        if self.has_image {
+            journal::with(&mut self.store, Journal::start_from_image);
         }
         // No entry reads another's input, so this needs no undoing.
         imports::copy_in(

@@ -3,6 +3,7 @@ mod conversions;
 mod derived;
 mod file_ages;
 mod hostile;
+mod images;
 mod known_issues;
 mod large_schemas;
 mod migrations;
