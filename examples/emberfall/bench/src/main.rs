@@ -77,6 +77,8 @@ enum Benchmark {
     Calls,
     /// The same on a writer that has a queue.
     Queued,
+    /// An action game's calls and ticks, on the writer alone.
+    Action,
     /// Timers that move many rows, on each part alone.
     Ticks,
     /// The mix, through three voters to an edge's clients.
@@ -94,7 +96,9 @@ fn main() -> Result<()> {
     let workload = match (&options.workload, options.benchmark) {
         (Some(file), _) => std::fs::read_to_string(file)
             .with_context(|| format!("cannot read {}", file.display()))?,
-        (None, Benchmark::ClusterAction | Benchmark::Deliveries) => ACTION.into(),
+        (None, Benchmark::Action | Benchmark::ClusterAction | Benchmark::Deliveries) => {
+            ACTION.into()
+        }
         (None, _) => STEADY.into(),
     };
     let mut plan = Plan::new(Workload::parse(
@@ -107,6 +111,7 @@ fn main() -> Result<()> {
     }
     match options.benchmark {
         Benchmark::Calls | Benchmark::Queued => time_calls(&plan, &options),
+        Benchmark::Action => time_action(&plan, &options),
         Benchmark::Ticks => ticks::time_alone(&plan, &options),
         Benchmark::ClusterCalls => cluster::time_calls(&plan, &options),
         Benchmark::ClusterTicks => cluster::time_ticks(&plan, &options),
@@ -185,6 +190,25 @@ fn time_calls(plan: &Plan, options: &Options) -> Result<()> {
         report(&format!("{name}/slowest-round"), slowest, "ms");
     }
     time_image(&mut start)
+}
+
+fn time_action(plan: &Plan, options: &Options) -> Result<()> {
+    let mut seeding = StageSeeding::begin()?;
+    seed::standard_world(&mut seeding, plan)?;
+    let (start, style) = (seeding.stage.world().clone(), script::Style::AsPlayed);
+    let script = script::rehearse(plan, &mut seeding.stage, options.seconds, style)?;
+    drop(seeding);
+    let (module, compiler) = (emberfall::build_module()?, WasmCompiler::new()?);
+    let mut runs = Vec::new();
+    for _ in 0..options.runs {
+        let mut stage = Stage::new(start.clone(), compiler.compile(&module)?);
+        runs.push(on_thread("writer/wasm", || {
+            time_writer(&mut stage, &script)
+        })?);
+    }
+    let each = median_seconds(&mut runs) / script.calls as f64;
+    report("writer/action", each * 1e9, "ns/call");
+    Ok(())
 }
 
 /// The name lets a profiler tell the timed runs from each other and from their preparation.

@@ -94,7 +94,7 @@ pub fn rehearse(plan: &Plan, stage: &mut Stage, seconds: u32, style: Style) -> R
         rounds.push(round);
     }
     Ok(Script {
-        calls: 1 + (rounds.len() as u64 - 1) * CALLS_PER_ROUND,
+        calls: rounds[0].len() as u64 + (rounds.len() as u64 - 1) * CALLS_PER_ROUND,
         rounds,
         rejected: stage.stats().rejected,
     })
