@@ -20,5 +20,5 @@ Giving edges a say in the limit was not tried: one small edge would stop the wor
 
 **Cost.** A test for null at each allocation, and a thread that mostly sleeps. Voters under a limit on data allow a smaller world than before. The stop near the limit of a machine or cgroup has not been run.
 
-**Tests.** In `crates/cli/tests/all/host_limits.rs`: `an_edge_that_cannot_hold_the_world_warns_and_stops_with_the_reason`, `voters_with_many_threads_refuse_growth_within_their_limit_on_data` and
+**Tests.** In `crates/cli/tests/all/host_limits.rs`: `an_edge_with_less_memory_than_its_file_says_warns_and_stops_with_the_reason`, `voters_with_many_threads_refuse_growth_within_their_limit_on_data` and
 `a_restore_onto_a_voter_that_is_too_small_is_refused`, which fail on bb8e745's program, and `the_allocators_reserve_leaves_room_for_the_stacks`.

@@ -6,7 +6,7 @@
 use crate::memory::SCHEMA_COPIES;
 use crate::system::COUNTERS;
 use crate::timers::stored;
-use crate::{Cause, MemoryLimit, Transaction, World};
+use crate::{Cause, MemoryLimit, Table, Transaction, World, memory_of};
 use std::collections::BTreeMap;
 use worldkeep_schema::Codec;
 use worldkeep_schema::limits::NAME_BYTES_MAX;
@@ -79,6 +79,21 @@ impl World {
             Some((self.room_for_publish_on(MemoryLimit::of(limit)?), name))
         });
         let of_voters = self.voters_room_for_publish();
+        listed(rooms.filter(|it| it.0 < of_voters))
+    }
+
+    /// Like all room, it is counted for a voter.
+    pub(crate) fn room_for_table_on(&self, edge: MemoryLimit, table: &Table) -> usize {
+        let for_large = 2 * edge.nearly_full.saturating_sub(self.edge_bytes());
+        for_large.max((2 * edge.large).saturating_sub(memory_of(table)))
+    }
+
+    /// Names the edges that leave this table less room than the voters do.
+    pub fn edges_that_limit_table(&self, table: &Table) -> Option<String> {
+        let rooms = self.edge_limits().into_iter().filter_map(|(name, limit)| {
+            Some((self.room_for_table_on(MemoryLimit::of(limit)?, table), name))
+        });
+        let of_voters = self.voters_room_for_table(table);
         listed(rooms.filter(|it| it.0 < of_voters))
     }
 

@@ -309,16 +309,17 @@ impl World {
         self.module.as_ref().map_or(0, |it| it.bytes().len())
     }
 
-    /// How much more memory a table may take before it is refused new rows.
-    pub fn room_for_table(&self, table: &Table) -> usize {
-        let of_voters = self.memory_limit().map_or(isize::MAX as usize, |limit| {
+    pub(crate) fn voters_room_for_table(&self, table: &Table) -> usize {
+        self.memory_limit().map_or(isize::MAX as usize, |limit| {
             let (for_large, for_small) = self.left_of(limit);
             for_large.max(for_small.min(limit.large.saturating_sub(memory_of(table))))
-        });
-        self.edge_limit().map_or(of_voters, |edge| {
-            let for_large = 2 * edge.nearly_full.saturating_sub(self.edge_bytes());
-            of_voters.min(for_large.max((2 * edge.large).saturating_sub(memory_of(table))))
         })
+    }
+
+    /// How much more memory a table may take before it is refused new rows.
+    pub fn room_for_table(&self, table: &Table) -> usize {
+        let of_edges = (self.edge_limit()).map(|it| self.room_for_table_on(it, table));
+        (self.voters_room_for_table(table)).min(of_edges.unwrap_or(usize::MAX))
     }
 
     /// By the voter's number.

@@ -22,6 +22,18 @@ impl Writer {
             // An import asks this way before it sends rows. Only the running module tells it all.
             let conversions = TableConversions::of(&self.ledger.world, logic.description(), table);
             *effect += &format!(" {conversions}");
+        } else if let Err(Outcome::Refused(refusal)) = &mut made
+            && !edit.rows.is_empty()
+            && let Some(table) = self.world().table(edit.shape.table)
+            && let Some(edges) = self.world().edges_that_limit_table(table)
+        {
+            let words = format!("these edges leave it less room than the voters do: {edges}");
+            match refusal {
+                // An import adds up its batches, and shows these words if they would not fit.
+                Refusal::DryRun(effect) => *effect += &format!(" {words}"),
+                Refusal::MemoryFull(what) => *what += &format!(" ({words})"),
+                _ => {}
+            }
         }
         self.end_edit(ticket, made);
     }

@@ -30,7 +30,7 @@ const GROWTH_BYTES_PER_MILLISECOND_MAX: u64 = 4 * MIB;
 const CHECK_PERIOD: Duration = Duration::from_millis(200);
 const TABLES_SHOWN_MAX: usize = 10;
 
-/// Set at a voter's start. It is the process's, as the limits are.
+/// Set at a node's start. It is the process's, as the limits are.
 pub(crate) static BUDGET: OnceLock<MemoryBudget> = OnceLock::new();
 
 /// The machine's memory, or the cgroup's limit if that is less.
@@ -86,13 +86,6 @@ impl MemoryBudget {
         Ok(MemoryBudget { usable_bytes })
     }
 
-    /// Only an edge starts under limits that leave less than the least.
-    fn or_least(setting_mib: Option<u64>, session_threads: usize) -> Self {
-        MemoryBudget::new(setting_mib, session_threads).unwrap_or(MemoryBudget {
-            usable_bytes: USABLE_BYTES_MIN,
-        })
-    }
-
     /// An edge runs no module and keeps no log, so a small one keeps back half as much as a voter.
     fn edge_bytes_max(self) -> u64 {
         let usable = self.usable_bytes;
@@ -132,19 +125,22 @@ impl MemoryBudget {
 }
 
 /// The size of a world at which this node gives it up, rather than run out of memory.
-pub(crate) fn of_node(config: &NodeConfig, session_threads: usize) -> NodeMemory {
+pub(crate) fn of_node(
+    config: &NodeConfig,
+    budget: MemoryBudget,
+    session_threads: usize,
+) -> NodeMemory {
     let size = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX);
     if config.id.is_some() {
         // The world may need this voter, so it goes by what it really has, and not by its setting.
-        let budget = MemoryBudget::or_least(None, session_threads);
+        // Where the limits seem to leave it nothing, only the setting has let it start.
+        let budget = MemoryBudget::new(None, session_threads).unwrap_or(budget);
         let bytes_max = size(budget.usable_bytes - budget.kept_back_bytes() / 2);
         return NodeMemory::Voter { bytes_max };
     }
     let address = config.clients.listen;
     NodeMemory::Edge {
-        bytes_max: size(
-            MemoryBudget::or_least(config.memory_mib, session_threads).edge_bytes_max(),
-        ),
+        bytes_max: size(budget.edge_bytes_max()),
         name: match System::host_name() {
             Ok(host) if address.ip().is_unspecified() => format!("{host}:{}", address.port()),
             _ => address.to_string(),
@@ -264,7 +260,7 @@ impl Node {
     /// a quarter. The session threads have what those leave.
     pub async fn keep_sharing_memory(self: Arc<Self>) {
         let groups = &self.router.connection_groups;
-        let budget = MemoryBudget::or_least(self.config.memory_mib, groups.len());
+        let budget = *BUDGET.get().expect("the node has started");
         let (size_of, size_max): (fn(&World) -> usize, _) = match self.config.id {
             Some(_) => (World::memory_bytes, budget.world_bytes_max()),
             None => (World::edge_bytes, budget.edge_bytes_max()),

@@ -125,8 +125,8 @@ pub fn check_files(
         let device = XdpDevice::find(xdp, config.clients.listen);
         (device.and_then(|device| XdpSender::check(&device))).map_err(NodeError::Xdp)?;
     }
+    MemoryBudget::new(config.memory_mib, session_threads(config))?;
     if let (Some(id), Some(data)) = (config.id, &config.data) {
-        MemoryBudget::new(config.memory_mib, session_threads(config))?;
         RealDisk::check(data)?;
         if let Some(metadata) = worldkeep_log::peek_at_metadata(data) {
             worldkeep_cluster::check_metadata(&metadata, VoterId(id), &cluster_config(config))?;
@@ -275,7 +275,6 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
     engine.sessions.frames_per_second = frames.div_ceil(connection_groups as u64);
     engine.sessions.frames_at_once_per_second = FRAMES_AT_ONCE.div_ceil(connection_groups as u64);
     engine.client_names = config.clients.authorities();
-    engine.memory = Some(memory::of_node(config, connection_groups));
     engine.sessions.stopwatch = engine.writer.stopwatch;
     // A program may be run by a user who may not read it.
     engine.sessions.build = (Program::this().and_then(|it| it.build())).unwrap_or_else(|error| {
@@ -292,7 +291,7 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
 
 fn start_engine(
     config: &NodeConfig,
-    engine: worldkeep_parts::Config,
+    mut engine: worldkeep_parts::Config,
     keys: WorldKeys,
     doorkeeper: Arc<Doorkeeper>,
     udp: Vec<UdpSocket>,
@@ -302,10 +301,11 @@ fn start_engine(
     let listener = peers_address(config)
         .map(|address| listen("peers.listen", address))
         .transpose()?;
+    let budget = MemoryBudget::new(config.memory_mib, session_threads(config))?;
+    let budget = *BUDGET.get_or_init(|| budget);
+    engine.memory = Some(memory::of_node(config, budget, session_threads(config)));
     let (parts, voter) = match (config.id, &config.data) {
         (Some(id), Some(data)) => {
-            let budget = MemoryBudget::new(config.memory_mib, session_threads(config))?;
-            let budget = BUDGET.get_or_init(|| budget);
             let storage = worldkeep_parts::open_storage(RealDisk::open(data)?, Default::default())?;
             let compiler = Arc::new(ConfinedCompiler::new(budget.compiler_bytes_max())?);
             let (parts, voter) =

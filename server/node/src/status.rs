@@ -121,7 +121,8 @@ impl Node {
             cpu_seconds: process::cpu_time().as_secs_f64(),
             cpus: process::cpu_count() as u32,
             machine: worldkeep_api::MachineTime::read(),
-            restore_bytes_max: crate::memory::BUDGET.get().map(|it| it.restore_bytes_max()),
+            restore_bytes_max: (self.config.id.and(crate::memory::BUDGET.get()))
+                .map(|it| it.restore_bytes_max()),
             rss_bytes: process::resident_bytes(),
             thread_busy_seconds: (process::cpu_time_of_threads().into_iter())
                 .map(|(name, time)| (name, time.as_secs_f64()))

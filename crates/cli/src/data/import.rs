@@ -60,6 +60,8 @@ struct Sender<'a> {
     cut: Cut,
     /// What the dry runs of all batches have found.
     found: EditEffect,
+    /// What the latest of them has said about edges with little memory.
+    small_edges: Option<String>,
 }
 
 /// The world that answers now may lack batches that were made.
@@ -117,6 +119,7 @@ impl Import {
             is_in_doubt: false,
             cut,
             found: EditEffect::default(),
+            small_edges: None,
         };
         edit.dry_run = true;
         while let Err((_, error)) = self.send_all(&mut sender, &mut edit, rows, sizes) {
@@ -129,7 +132,7 @@ impl Import {
             sender.cut.rows_max /= 2;
             sender.found = EditEffect::default();
         }
-        check_room(sender.found).with_context(refusal)?;
+        check_room(sender.found, sender.small_edges.take()).with_context(refusal)?;
         if self.editor.dry_run {
             progress(&format!(
                 "nothing was changed, as asked; all {} rows would fit",
@@ -238,7 +241,9 @@ impl Sender<'_> {
         let node = self.nodes.first().with_timeout(REQUEST_PATIENCE);
         let error = match (node.change_with_bytes(&path, body, "offset"), self.id) {
             (Ok(answer), _) if is_dry => {
-                let effect = (answer["effect"].as_str()).and_then(EditEffect::parse);
+                let text = answer["effect"].as_str().unwrap_or_default();
+                self.small_edges = text.splitn(4, ' ').nth(3).map(String::from);
+                let effect = EditEffect::parse(text);
                 self.found = self
                     .found
                     .and(effect.context("the answer has no `effect`, so it is not a node's")?);
@@ -306,13 +311,14 @@ impl Sender<'_> {
 }
 
 /// Each batch is tried alone and undone, so no dry run meets the limit that all of them would.
-fn check_room(found: EditEffect) -> Result<()> {
+fn check_room(found: EditEffect, small_edges: Option<String>) -> Result<()> {
     let mebibytes = |bytes: i64| bytes as f64 / f64::from(1 << 20);
     ensure!(
         found.added_bytes <= found.room_bytes,
-        "the rows need about {:.1} MiB of each voter's memory, and the table has room for {:.1} MiB",
+        "the rows need about {:.1} MiB of each voter's memory, and the table has room for {:.1} MiB{}",
         mebibytes(found.added_bytes),
-        mebibytes(found.room_bytes)
+        mebibytes(found.room_bytes),
+        small_edges.map_or(String::new(), |it| format!("; {it}"))
     );
     Ok(())
 }

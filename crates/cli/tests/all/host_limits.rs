@@ -265,6 +265,30 @@ fn long_modules_that_come_both_ways_and_to_all_nodes_end_no_voter_of_a_full_worl
 }
 
 #[test]
+fn the_world_keeps_to_an_edges_limit_on_data() {
+    let (_script, options) = after(r#"grep -qs -- '^data =' "$@" || ulimit -d 307200"#);
+    let mut world = World::start(options.edges(1));
+    eventually("the edge's limit", || {
+        world.cluster.admin(0).status().ok()?.edge_bytes_max
+    });
+    assert_eq!(grow(&mut world, |_| true).unwrap(), "memory_full");
+    world.cluster.restart(3).unwrap();
+    world.cluster.wait_until_agreed().unwrap();
+    let bought = world.player(3, "ann").call("buy", json!(["north"]));
+    assert_eq!(bought.unwrap()["outcome"], "committed");
+    world.cluster.check_running().unwrap();
+}
+
+#[test]
+fn an_edge_whose_limit_leaves_it_no_memory_does_not_start() {
+    let world = World::without_module(options().edges(1));
+    let (script, _) = after("ulimit -d 204800");
+    let mut check = std::process::Command::new(script.path().join("limited"));
+    let file = world.cluster.node_directory(3).join("node.toml");
+    fails(check.arg("node").arg(file).arg("--check"), "ulimit -d");
+}
+
+#[test]
 fn an_edge_with_less_memory_than_its_file_says_warns_and_stops_with_the_reason() {
     let (_script, options) = after(r#"grep -qs -- '^data =' "$@" || ulimit -d 307200"#);
     let mut world = World::start(

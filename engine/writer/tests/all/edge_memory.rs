@@ -3,8 +3,8 @@
 use crate::memory::{fill, is_committed, limited_to, put, set_limit};
 use crate::migrations::{MODULES, filled};
 use crate::rig::{ADMIN, Client, Rig, publish};
-use worldkeep_protocol::{Action, Publish};
-use worldkeep_schema::{Outcome, Refusal};
+use worldkeep_protocol::{Action, Edit, EditEffect, Publish, RowEdit, TableShape};
+use worldkeep_schema::{Codec, Outcome, Refusal};
 use worldkeep_state::{Capacity, ImageError, ImageLoader, Input, World};
 
 fn report(rig: &mut Rig, name: &str, bytes_max: usize) {
@@ -107,6 +107,29 @@ fn a_small_edge_stops_only_large_tables_and_only_while_it_is_there() {
     rig.run_seconds(32);
     assert_eq!(rig.committed.nodes_that_limit_growth(), None);
     assert!(is_committed(&put(rig, player, next, 10_000)));
+}
+
+#[test]
+fn an_import_is_told_which_edge_leaves_it_too_little_room() {
+    let (rig, player) = &mut limited_to(64 << 20);
+    let admin = &mut rig.open(ADMIN, false);
+    report(rig, "small:7400", 1 << 20);
+    let table = rig.committed.schema().table_named("upload").unwrap();
+    let mut edit = Edit::of(TableShape::whole(table));
+    edit.rows = vec![RowEdit::Upsert((u64::MAX, vec![0u8; 20_000]).to_bytes())];
+    let dry = Edit {
+        dry_run: true,
+        ..edit.clone()
+    };
+    let Outcome::Refused(Refusal::DryRun(effect)) = rig.ask(admin, Action::Edit(dry.into())) else {
+        panic!("it is not a dry run's outcome");
+    };
+    assert!(EditEffect::parse(&effect).is_some() && effect.contains("small:7400"));
+    fill(rig, player);
+    let Outcome::Refused(refusal) = rig.ask(admin, Action::Edit(edit.into())) else {
+        panic!("it was not refused");
+    };
+    assert!(refusal.to_string().contains("small:7400"), "{refusal}");
 }
 
 #[test]
