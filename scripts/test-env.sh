@@ -14,7 +14,7 @@ build_programs() {
     [ -z "${WORLDKEEP_TEST_GAMES:-}" ] || return 0
     # The example also brings in the features that only tests ask for.
     cargo build "${workspace[@]}" --lib --example trace "$@" \
-        --bin worldkeep --bin emberfall --bin={worldkeep-conformance,rust-adapter,compare-sdk} --bin promises-check
+        --bin worldkeep --bin=emberfall{,-writer-bench} --bin={worldkeep-conformance,rust-adapter,compare-sdk} --bin promises-check
     export WORLDKEEP_BIN=$programs/worldkeep WORLDKEEP_TEST_GAMES=$target/test-games
     mkdir -p "$WORLDKEEP_TEST_GAMES"
     rm -f "$WORLDKEEP_TEST_GAMES"/*.wasm

@@ -68,6 +68,9 @@ commit_working_tree() {
 
 pack_typescript_sdk() {
     (cd "$repository/sdks/typescript" && npm ci --silent && npm pack --silent --pack-destination "$work")
+    # The pattern that names the client's package must not match this one.
+    mkdir "$work/logic"
+    (cd "$repository/sdks/typescript-logic" && npm ci --silent && npm pack --silent --pack-destination "$work/logic")
 }
 
 install_from_git() {
@@ -166,13 +169,37 @@ play_new_game() {
     cd ..
 }
 
+# Only Node and the installed program are at hand.
+play_typescript_game() {
+    local rust_free=$PWD/bin:$PWD/node-only:/usr/bin:/bin
+    mkdir node-only
+    ln -s "$(command -v node)" "$(command -v npm)" node-only
+    local -x PATH=$rust_free
+    worldkeep new quarry --typescript --package "$work"/logic/*.tgz
+    cd quarry
+    ! grep -F "$root" package.json || fail "the new game depends on the checkout"
+    npm install --silent --no-audit --no-fund
+    npm test
+
+    start_dev
+    eventually worldkeep call join '{"name": "Ann"}' --as ann
+    sed -i 's/1 + cx.randomBelow(10)/4711/' src/game.ts
+    eventually awk '/^Built and published/ { builds++ } END { exit builds < 2 }' "$work/dev.log"
+    grep '^Built and published' "$work/dev.log"
+    worldkeep call dig --as ann | grep 4711
+    worldkeep publish
+    worldkeep generate typescript . | grep 'interface Miner'
+    stop_dev
+    cd ..
+}
+
 sources=("$@")
 ((${#sources[@]})) || sources=(git package)
 for source in "${sources[@]}"; do
     [[ $source == git || $source == package ]] || fail "'$source' is neither git nor package"
 done
 
-step "Packing the TypeScript SDK"
+step "Packing the npm packages"
 commit_working_tree
 pack_typescript_sdk
 for source in "${sources[@]}"; do
@@ -183,6 +210,8 @@ for source in "${sources[@]}"; do
     "install_from_$source"
     step "Playing a new game"
     play_new_game
+    step "Playing a new game in TypeScript"
+    play_typescript_game
     step "Following the tutorial"
     play_tutorial
 done

@@ -24,6 +24,17 @@ pub struct New {
     /// Depend on the Worldkeep checkout at this path
     #[arg(long, value_name = "DIR")]
     sdk: Option<PathBuf>,
+    /// Write its logic in TypeScript instead of Rust
+    #[arg(long)]
+    typescript: bool,
+    /// Depend on this packed copy of the npm package worldkeep-logic
+    #[arg(
+        long,
+        value_name = "FILE",
+        requires = "typescript",
+        conflicts_with = "sdk"
+    )]
+    package: Option<PathBuf>,
 }
 
 impl New {
@@ -33,9 +44,19 @@ impl New {
             .map(std::path::absolute)
             .transpose()?
             .map_or_else(Sdk::locate, Sdk::Path);
-        worldkeep_devtools::new_game(&self.directory, &sdk)?;
+        let install = if self.typescript {
+            worldkeep_devtools::new_typescript_game(
+                &self.directory,
+                &sdk,
+                self.package.as_deref(),
+            )?;
+            " && npm install"
+        } else {
+            worldkeep_devtools::new_game(&self.directory, &sdk)?;
+            ""
+        };
         show!(
-            "Created {0}. Next: cd {0} && worldkeep dev",
+            "Created {0}. Next: cd {0}{install} && worldkeep dev",
             self.directory.display()
         );
         Ok(())
@@ -44,7 +65,7 @@ impl New {
 
 #[derive(Args)]
 pub struct Dev {
-    /// The game's crate; its world is kept in .worldkeep inside it
+    /// The game's directory; its world is kept in .worldkeep inside it
     #[arg(default_value = ".")]
     directory: PathBuf,
     /// Throw the kept world away first
@@ -64,12 +85,7 @@ struct DevCluster {
 
 impl Dev {
     pub fn run(self) -> Result<()> {
-        let manifest = self.directory.join("Cargo.toml");
-        anyhow::ensure!(
-            manifest.exists(),
-            "there is no {}; start a game with `worldkeep new`",
-            manifest.display()
-        );
+        worldkeep_devtools::check_is_game(&self.directory)?;
         let world = self.directory.join(".worldkeep");
         if self.fresh {
             LocalCluster::erase(&world)?;
@@ -129,10 +145,16 @@ impl DevWorld for DevCluster {
     }
 }
 
+pub fn test_worlds() -> Result<()> {
+    let thread = std::thread::Builder::new().stack_size(WasmCompiler::THREAD_STACK_BYTES);
+    let drive = || worldkeep_testkit::drive(std::io::stdin().lock(), std::io::stdout().lock());
+    Ok(thread.spawn(drive)?.join().expect("it catches panics")?)
+}
+
 #[derive(Args)]
 pub struct Generate {
     language: Language,
-    /// A .wasm file, or a crate to build [default: ask the running world]
+    /// A .wasm file, or a game's directory to build [default: ask the running world]
     module: Option<PathBuf>,
     /// The file to write [default: standard output]
     #[arg(short, long, value_name = "FILE")]

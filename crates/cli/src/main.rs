@@ -62,7 +62,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Start a new game's crate
+    /// Start a new game, in Rust or in TypeScript
     New(develop::New),
     /// Run a local cluster, and publish a game to it at every save
     Dev(develop::Dev),
@@ -131,6 +131,9 @@ enum Command {
     RemoveVoter(operate::RemoveVoter),
     /// Go on from the best log that is left, after two voters have lost data
     AcceptLoss(accept_loss::AcceptLoss),
+    /// Play test worlds for the npm package `worldkeep-logic`, over standard input and output
+    #[command(hide = true)]
+    TestWorlds,
     #[command(hide = true, name = worldkeep_node::COMPILE_COMMAND)]
     CompileForNode {
         bytes_max: u64,
@@ -160,6 +163,7 @@ fn main() -> ExitCode {
         Command::New(command) => command.run(),
         Command::Dev(command) => command.run(),
         Command::Generate(command) => command.run(),
+        Command::TestWorlds => develop::test_worlds(),
         Command::Cluster(command) => command.run(),
         Command::Publish(command) => command.run(),
         Command::Rollback(command) => command.run(),

@@ -15,7 +15,7 @@ use crate::target::{DEFAULT_KEYS, Target, ready_node};
 use crate::terminal::{print_table, printable, printable_line, progress};
 use crate::{call, files, outcome};
 
-/// A `.wasm` file as it is, or a crate's directory once built.
+/// A `.wasm` file as it is, or a game's directory once built.
 pub fn read_module(path: &Path) -> Result<Vec<u8>> {
     if path.is_dir() {
         return Ok(worldkeep_devtools::build_module(path)?);
@@ -25,7 +25,7 @@ pub fn read_module(path: &Path) -> Result<Vec<u8>> {
 
 #[derive(Args)]
 pub struct Publish {
-    /// A .wasm file, - for standard input, or a crate to build
+    /// A .wasm file, - for standard input, or a game's directory to build
     #[arg(default_value = ".")]
     module: PathBuf,
     #[command(flatten)]

@@ -8,6 +8,7 @@
 //! why every local package is compiled from nothing. What comes from a registry or git is kept.
 
 use crate::lines::{Sources, with_line_map};
+use crate::typescript;
 use serde::Deserialize;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -40,8 +41,12 @@ const LOCALS_STACK_BYTES: usize = 2 << 20;
 /// Why there is no module.
 #[derive(Debug, thiserror::Error)]
 pub enum BuildError {
-    #[error("{} is not a Rust crate: it has no Cargo.toml", .0.display())]
+    #[error("{} holds no game: it has no Cargo.toml or package.json; start one with `worldkeep new`", .0.display())]
     NotACrate(PathBuf),
+    #[error("cannot run node, of which logic in TypeScript needs version 20 or later: {0}")]
+    Node(io::Error),
+    #[error("the npm package worldkeep-logic is not installed in {}; run `npm install` there", .0.display())]
+    NotInstalled(PathBuf),
     #[error(
         "no Rust compiler here builds for {TARGET}: run `rustup target add {TARGET}`, \
          or set WORLDKEEP_WASM_RUSTC to one that does"
@@ -49,7 +54,7 @@ pub enum BuildError {
     NoWasmCompiler,
     #[error("cannot run cargo: {0}")]
     Cargo(io::Error),
-    #[error("the module in {} did not compile; see cargo's messages above", .0.display())]
+    #[error("the module in {} did not compile; see the messages above", .0.display())]
     Compilation(PathBuf),
     #[error("cargo built no .wasm file for {}", .0.display())]
     NoArtifact(PathBuf),
@@ -59,7 +64,15 @@ pub enum BuildError {
     File { path: PathBuf, source: io::Error },
 }
 
-/// Builds the library crate in `directory` and returns the module, ready to publish.
+/// Fails unless `directory` holds a crate, or a game in TypeScript.
+pub fn check_is_game(directory: &Path) -> Result<(), BuildError> {
+    match directory.join("Cargo.toml").is_file() || typescript::is_game(directory) {
+        true => Ok(()),
+        false => Err(BuildError::NotACrate(directory.into())),
+    }
+}
+
+/// Builds the game in `directory`, in either language, and returns the module, ready to publish.
 ///
 /// Cargo's progress and the compiler's messages go to this process's standard error.
 pub fn build_module(directory: impl AsRef<Path>) -> Result<Vec<u8>, BuildError> {
@@ -89,6 +102,9 @@ pub(crate) struct Findings {
 }
 
 pub(crate) fn build_crate(directory: &Path, reuse: Reuse) -> Result<Vec<u8>, BuildError> {
+    if typescript::is_game(directory) {
+        return typescript::build(directory, &mut Findings::default());
+    }
     let cargo = Cargo::new(directory)?;
     let _lock = cargo.prepare(reuse)?;
     cargo.build(&mut Findings::default())
@@ -98,7 +114,7 @@ pub(crate) fn hash_of(file: &Path) -> Option<u64> {
     fs::read(file).ok().map(|content| xxh3_64(&content))
 }
 
-fn file_error(path: &Path) -> impl Fn(io::Error) -> BuildError {
+pub(crate) fn file_error(path: &Path) -> impl Fn(io::Error) -> BuildError {
     move |source| BuildError::File {
         path: path.into(),
         source,

@@ -5,6 +5,7 @@
 use crate::build::{BuildError, Cargo, Findings, Reuse};
 use crate::script_inputs::ScriptInputs;
 use crate::script_outputs::ScriptOutputs;
+use crate::typescript;
 use crate::watched::{Fingerprint, Stamp, add_package, fingerprint};
 use std::collections::BTreeSet;
 use std::io::{self, Write};
@@ -31,7 +32,7 @@ pub trait DevWorld {
     fn new_log_lines(&mut self) -> Result<Vec<String>, String>;
 }
 
-/// Publishes the crate in `directory` now and after each save, until `stop` is set.
+/// Publishes the game in `directory` now and after each save, until `stop` is set.
 pub fn dev(
     directory: &Path,
     world: &mut impl DevWorld,
@@ -103,15 +104,20 @@ struct Game {
 impl Game {
     /// Another build follows if any file changes during this one, unless it is a build script's output.
     fn build(&mut self, directory: &Path, findings: &mut Findings) -> Result<Vec<u8>, BuildError> {
-        let cargo = Cargo::new(directory)?;
+        let cargo = (!typescript::is_game(directory))
+            .then(|| Cargo::new(directory))
+            .transpose()?;
         self.watch(directory);
         let (started, mut before) = (SystemTime::now(), fingerprint(&self.watched));
-        let module = cargo.prepare(Reuse::NoLocalPackage).and_then(|_lock| {
-            // Cargo has written these by now, so any later change is someone else's.
-            let locks = self.watched.iter().filter(|it| it.ends_with("Cargo.lock"));
-            before.extend(fingerprint(&locks.cloned().collect()));
-            cargo.build(findings)
-        });
+        let module = match cargo {
+            None => typescript::build(directory, findings),
+            Some(cargo) => cargo.prepare(Reuse::NoLocalPackage).and_then(|_lock| {
+                // Cargo has written these by now, so any later change is someone else's.
+                let locks = self.watched.iter().filter(|it| it.ends_with("Cargo.lock"));
+                before.extend(fingerprint(&locks.cloned().collect()));
+                cargo.build(findings)
+            }),
+        };
         let watched_before = std::mem::take(&mut self.watched);
         self.inputs.extend(findings.inputs.drain(..));
         self.watch(directory);
@@ -139,7 +145,10 @@ impl Game {
 
     fn watch(&mut self, directory: &Path) {
         self.watched.clear();
-        add_package(directory, &mut self.watched);
+        match typescript::is_game(directory) {
+            true => typescript::add_sources(directory, &mut self.watched),
+            false => add_package(directory, &mut self.watched),
+        }
         self.watched.extend(self.inputs.iter().cloned());
     }
 

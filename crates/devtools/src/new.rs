@@ -12,6 +12,30 @@ const FILES: [(&str, &str); 5] = [
     ("src/tests.rs", include_str!("../template/tests.rs")),
 ];
 
+const TYPESCRIPT_FILES: [(&str, &str); 6] = [
+    (
+        "package.json",
+        include_str!("../template/typescript/package.json"),
+    ),
+    (
+        "tsconfig.json",
+        include_str!("../template/typescript/tsconfig.json"),
+    ),
+    (
+        "README.md",
+        include_str!("../template/typescript/README.md"),
+    ),
+    (".gitignore", "/node_modules\n/target\n/.worldkeep\n"),
+    (
+        "src/game.ts",
+        include_str!("../template/typescript/game.ts"),
+    ),
+    (
+        "src/game.test.ts",
+        include_str!("../template/typescript/game.test.ts"),
+    ),
+];
+
 #[derive(Debug, thiserror::Error)]
 pub enum NewError {
     #[error("{0:?} cannot name a crate: start with a letter, and use letters, digits, - and _")]
@@ -20,24 +44,58 @@ pub enum NewError {
     NotEmpty(PathBuf),
     #[error("{} is not a checkout of Worldkeep", .0.display())]
     NoSdk(PathBuf),
+    #[error("cannot find the npm package {}: {}", .0.display(), .1)]
+    NoPackage(PathBuf, io::Error),
+    #[error("the npm package has not been built; run `npm ci && npm run build` in {}", .0.display())]
+    PackageNotBuilt(PathBuf),
     #[error("cannot write {}: {source}", path.display())]
     Write { path: PathBuf, source: io::Error },
 }
 
 /// Writes a game that is named after `directory`, which must be absent or empty.
 pub fn new_game(directory: &Path, sdk: &Sdk) -> Result<(), NewError> {
+    let module = sdk.dependency("module").map_err(NewError::NoSdk)?;
+    let testkit = sdk.dependency("testkit").map_err(NewError::NoSdk)?;
+    write_files(directory, &FILES, |text| {
+        (text.replace("$RUST", env!("CARGO_PKG_RUST_VERSION")))
+            .replace("\"$MODULE\"", &module)
+            .replace("\"$TESTKIT\"", &testkit)
+    })
+}
+
+/// As [`new_game`], with logic in TypeScript. `package` is a file that `npm pack` made, to use instead of `sdk`.
+pub fn new_typescript_game(
+    directory: &Path,
+    sdk: &Sdk,
+    package: Option<&Path>,
+) -> Result<(), NewError> {
+    let local = |path: &Path| Ok(format!("file:{}", dunce::canonicalize(path)?.display()));
+    let package = match (package, sdk) {
+        (Some(file), _) => local(file).map_err(|error| NewError::NoPackage(file.into(), error))?,
+        (None, Sdk::Path(root)) => {
+            let package = root.join("sdks").join("typescript-logic");
+            let is_built = package.join("dist/build/engine.wasm").exists();
+            (local(&package).ok().filter(|_| is_built)).ok_or(NewError::PackageNotBuilt(package))?
+        }
+        (None, _) => env!("CARGO_PKG_VERSION").into(),
+    };
+    let package = serde_json::Value::from(package).to_string();
+    write_files(directory, &TYPESCRIPT_FILES, |text| {
+        text.replace("\"$PACKAGE\"", &package)
+    })
+}
+
+fn write_files(
+    directory: &Path,
+    files: &[(&str, &str)],
+    fill: impl Fn(String) -> String,
+) -> Result<(), NewError> {
     let name = crate_name(directory)?;
     if fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(NewError::NotEmpty(directory.into()));
     }
-    let module = sdk.dependency("module").map_err(NewError::NoSdk)?;
-    let testkit = sdk.dependency("testkit").map_err(NewError::NoSdk)?;
-    for (file, template) in FILES {
-        let text = (template.replace("$NAME", &name))
-            .replace("$RUST", env!("CARGO_PKG_RUST_VERSION"))
-            .replace("\"$MODULE\"", &module)
-            .replace("\"$TESTKIT\"", &testkit);
-        let path = directory.join(file);
+    for (file, template) in files {
+        let (path, text) = (directory.join(file), fill(template.replace("$NAME", &name)));
         let written = fs::create_dir_all(path.parent().unwrap_or(directory))
             .and_then(|()| fs::write(&path, text));
         written.map_err(|source| NewError::Write { path, source })?;

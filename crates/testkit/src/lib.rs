@@ -6,6 +6,8 @@
 //! result on every run.
 
 mod bare_connection;
+#[cfg(feature = "driver")]
+mod driver;
 mod node;
 mod options;
 mod player;
@@ -17,6 +19,9 @@ mod wasm;
 mod world;
 
 pub use bare_connection::BareConnection;
+#[cfg(feature = "driver")]
+#[doc(hidden)]
+pub use driver::drive;
 pub use options::Options;
 pub use player::{CallError, SentCall, TestPlayer};
 pub use requests::TestRequest;

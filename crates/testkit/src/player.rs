@@ -26,8 +26,8 @@ pub enum CallError<E> {
 /// A session in a [`TestWorld`]. Methods that ask the world something panic while it is offline.
 #[derive(Clone, Copy)]
 pub struct TestPlayer<'w> {
-    world: &'w TestWorld,
-    seat: usize,
+    pub(crate) world: &'w TestWorld,
+    pub(crate) seat: usize,
 }
 
 impl<'w> TestPlayer<'w> {
@@ -145,9 +145,14 @@ impl<'w> TestPlayer<'w> {
     /// Runs a query once, as this player. The rows are in the query's order.
     #[track_caller]
     pub fn query<R: Row>(&self, query: impl Into<Query>) -> Result<Vec<R>, QueryError> {
+        Ok(typed(self.dynamic_query(query.into())?))
+    }
+
+    #[track_caller]
+    pub(crate) fn dynamic_query(&self, query: Query) -> Result<Vec<DynamicRow>, QueryError> {
         self.exchange(|client| client.query(query));
         let answer = self.seat().inbox.rows.take();
-        Ok(typed(answer.expect("a query is answered")?.rows))
+        Ok(answer.expect("a query is answered")?.rows)
     }
 
     /// The cache's rows of a table, in the order of their keys.
@@ -174,12 +179,12 @@ impl<'w> TestPlayer<'w> {
     /// The events of one type that have arrived since the last time, in order.
     #[track_caller]
     pub fn take_events<E: Row>(&self) -> Vec<E> {
+        typed(self.take_dynamic_events(E::TABLE))
+    }
+
+    pub(crate) fn take_dynamic_events(&self, table: &str) -> Vec<DynamicRow> {
         let events = &mut self.seat().inbox.events;
-        typed(
-            events
-                .extract_if(.., |event| event.table() == E::TABLE)
-                .collect(),
-        )
+        (events.extract_if(.., |event| event.table() == table)).collect()
     }
 
     /// Ends the session at once, as logging out does.
@@ -243,7 +248,7 @@ impl<'w> TestPlayer<'w> {
         self.world.stage.borrow_mut().settle();
     }
 
-    fn seat(&self) -> RefMut<'w, Seat> {
+    pub(crate) fn seat(&self) -> RefMut<'w, Seat> {
         RefMut::map(self.world.stage.borrow_mut(), |stage| {
             &mut stage.seats[self.seat]
         })

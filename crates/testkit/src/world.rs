@@ -24,18 +24,9 @@ pub struct TestWorld {
 /// A timer has no caller to tell, so its failure would pass unseen.
 impl Drop for TestWorld {
     fn drop(&mut self) {
-        let node = &self.stage.get_mut().node;
-        let mut counts = node
-            .timer_failures()
-            .into_iter()
-            .zip(self.timer_failures_seen.get());
-        if counts.any(|(now, seen)| now > seen) && !std::thread::panicking() {
-            let errors = node.log.iter().filter(|line| line.level == Level::Error);
-            let errors = String::from_iter(
-                errors
-                    .take(10)
-                    .map(|it| format!("\n{}: {}", it.source, it.text)),
-            );
+        if let Some(errors) = self.take_timer_failure()
+            && !std::thread::panicking()
+        {
             panic!(
                 "a timer or a job has failed; if the test expects that, read it with `take_log`:{errors}"
             );
@@ -89,8 +80,12 @@ impl TestWorld {
         name: &str,
         claims: &[(&str, &str)],
     ) -> Result<TestPlayer<'_>, String> {
+        self.sign_in(&player_token(name, claims))
+    }
+
+    pub(crate) fn sign_in(&self, token: &str) -> Result<TestPlayer<'_>, String> {
         let mut stage = self.stage.borrow_mut();
-        let seat = stage.add_seat(&player_token(name, claims));
+        let seat = stage.add_seat(token);
         match stage.seats[seat].client.stop_reason() {
             None => Ok(TestPlayer::new(self, seat)),
             Some(Reason::Node(CloseReason::Denied(reason))) => Err(reason.clone()),
@@ -169,6 +164,18 @@ impl TestWorld {
         std::mem::take(&mut node.log)
     }
 
+    /// The log's errors, if a timer or a job has failed since the test last heard of one.
+    pub(crate) fn take_timer_failure(&self) -> Option<String> {
+        let node = &self.stage.borrow().node;
+        let counts = node.timer_failures();
+        let seen = self.timer_failures_seen.replace(counts);
+        let errors = node.log.iter().filter(|line| line.level == Level::Error);
+        let errors = errors
+            .take(10)
+            .map(|it| format!("\n{}: {}{}", it.source, it.text, it.backtrace));
+        (counts.iter().zip(seen).any(|(&now, seen)| now > seen)).then(|| errors.collect())
+    }
+
     /// As `worldkeep replace`: makes the tables hold just these rows, in one transaction. Returns the
     /// report, or why it was refused.
     pub fn replace(&self, tables: impl IntoIterator<Item = TableRows>) -> Result<String, String> {
@@ -209,7 +216,7 @@ impl TestWorld {
         self.stage.borrow_mut().node.compiler.add(module)
     }
 
-    fn request_publish(
+    pub(crate) fn request_publish(
         &self,
         module: Vec<u8>,
         consent: Vec<String>,

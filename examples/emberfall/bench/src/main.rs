@@ -9,6 +9,7 @@
 mod cluster;
 mod edge;
 mod injector;
+mod languages;
 mod queued;
 mod script;
 mod seed;
@@ -79,6 +80,8 @@ enum Benchmark {
     Queued,
     /// An action game's calls and ticks, on the writer alone.
     Action,
+    /// The same with the logic in Rust and in TypeScript, which must leave the same world.
+    Languages,
     /// Timers that move many rows, on each part alone.
     Ticks,
     /// The mix, through three voters to an edge's clients.
@@ -112,6 +115,7 @@ fn main() -> Result<()> {
     match options.benchmark {
         Benchmark::Calls | Benchmark::Queued => time_calls(&plan, &options),
         Benchmark::Action => time_action(&plan, &options),
+        Benchmark::Languages => languages::compare(&plan, &options),
         Benchmark::Ticks => ticks::time_alone(&plan, &options),
         Benchmark::ClusterCalls => cluster::time_calls(&plan, &options),
         Benchmark::ClusterTicks => cluster::time_ticks(&plan, &options),

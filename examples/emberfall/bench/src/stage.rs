@@ -23,11 +23,15 @@ pub struct Stage {
 impl Stage {
     /// `logic` stands for whichever module the writer asks to have compiled.
     pub fn new(world: World, logic: Box<dyn Logic>) -> Self {
+        Stage::with_config(world, logic, WriterConfig::default())
+    }
+
+    pub fn with_config(world: World, logic: Box<dyn Logic>, config: WriterConfig) -> Self {
         let clock = Clock {
             now: Moment(0),
             wall: world.time(),
         };
-        let mut writer = Writer::new(WriterConfig::default());
+        let mut writer = Writer::new(config);
         writer.restore(world);
         writer.lead(clock, TERM);
         Stage {
