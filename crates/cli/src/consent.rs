@@ -20,6 +20,8 @@ pub struct Consent {
         value_parser = parse_name
     )]
     names: Option<Vec<String>>,
+    #[arg(skip)]
+    statement: Option<&'static str>,
 }
 
 fn parse_name(name: &str) -> Result<String, &'static str> {
@@ -36,6 +38,11 @@ impl Consent {
         self.names.as_ref().is_some_and(Vec::is_empty)
     }
 
+    /// Sends one of the [`statements`](worldkeep_schema::statements) that only a command may make.
+    pub fn state(&mut self, statement: &'static str) {
+        self.statement = Some(statement);
+    }
+
     /// If the world wants further consent, `agree` gets its refusal and the further names.
     pub fn publish(
         &self,
@@ -43,7 +50,8 @@ impl Consent {
         dry_run: bool,
         agree: impl Fn(&str, &[String]) -> bool,
     ) -> Result<String, ApiError> {
-        let consent = self.names.clone().unwrap_or_default();
+        let mut consent = self.names.clone().unwrap_or_default();
+        consent.extend(self.statement.map(String::from));
         let mut options = PublishOptions { consent, dry_run };
         loop {
             let answer = send(options.clone());

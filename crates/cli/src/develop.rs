@@ -8,7 +8,7 @@ use clap::{Args, ValueEnum};
 use worldkeep_admin::{Fleet, LocalCluster, consent};
 use worldkeep_devtools::{DevWorld, PublishFailure, Sdk};
 use worldkeep_logic::{Compiler, WasmCompiler};
-use worldkeep_schema::{Codec, Schema};
+use worldkeep_schema::{Codec, Schema, statements};
 
 use crate::consent::Consent;
 use crate::local::{Layout, restart_ended_node};
@@ -84,7 +84,8 @@ struct DevCluster {
 }
 
 impl Dev {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.consent.state(statements::DEVELOPMENT);
         worldkeep_devtools::check_is_game(&self.directory)?;
         let world = self.directory.join(".worldkeep");
         if self.fresh {

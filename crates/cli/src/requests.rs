@@ -38,7 +38,7 @@ pub struct Publishing {
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
-    consent: Consent,
+    pub consent: Consent,
     #[command(flatten)]
     pub target: Target,
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const RIVALS: &str = "rivals";
 const RIVAL_OF: &str = "rival of";
+const REORDERED: &str = "reordered:";
 
 /// Each is a table, a column's name in lower case, and a [rival](TableDef::has_rival) for it.
 pub type Rivalries = BTreeSet<(TableId, String, TableId)>;
@@ -56,7 +57,7 @@ impl Schema {
 }
 
 impl CallDef {
-    /// Whether another call had its name before.
+    /// Whether release 0.3.0 let it take the name of another call.
     pub fn has_reused_name(&self) -> bool {
         (self.gone.iter()).any(|it| it.strip_prefix("reused:") == Some(&self.name))
     }
@@ -120,6 +121,29 @@ impl TableDef {
             add_mark(&mut self.gone, format!("variant:{path}:{name}"));
         }
     }
+}
+
+/// Whether this entry of a dropped table's or call's `gone` holds again when that comes back. The other
+/// marks name table ids or paths, and are made anew.
+pub fn outlasts_a_drop(entry: &str) -> bool {
+    !entry.contains(':') || entry.starts_with("reused:") || entry.starts_with("converted:")
+}
+
+/// Lists the structs in which a position has passed to another field. A path is like `.stall.Offer`,
+/// and is empty for the columns or parameters themselves.
+pub fn set_reordered(gone: &mut Vec<String>, paths: &[String]) {
+    gone.retain(|it| !it.starts_with(REORDERED));
+    (paths.iter()).for_each(|path| add_mark(gone, reordered_mark(path)));
+}
+
+/// It ends in a colon, since an entry that ends in `.name` is taken for the place of a name.
+pub(crate) fn reordered_mark(path: &str) -> String {
+    format!("{REORDERED}{path}:")
+}
+
+#[cfg(feature = "json")]
+pub(crate) fn has_reordered(gone: &[String]) -> bool {
+    gone.iter().any(|it| it.starts_with(REORDERED))
 }
 
 fn list_prefix(kind: &str, column: &str) -> String {

@@ -6,9 +6,10 @@
 //! | float | a number, or `"NaN"`, `"inf"`, `"-inf"` |
 //! | bytes, identity | hexadecimal |
 //! | option | `null` or the value; an option inside an option is wrapped in `[...]` |
-//! | struct | an object; an array in field order is read too. Fields with defaults may be left out |
+//! | struct | an object; an array in field order is read too, subject to [`check_arrays`]. Fields with defaults may be left out |
 //! | enum | `"Variant"`, or `{"Variant": payload}` |
 
+use crate::former_names::{has_reordered, reordered_mark};
 use crate::limits::{ARGUMENT_BYTES_MAX, ROW_BYTES_MAX};
 use crate::{Composite, Reader, StandIns, Timestamp, Type, Value};
 use serde_json::{Value as Json, json};
@@ -118,6 +119,52 @@ impl Value {
             },
         };
         Value::from_json(json, &ty).map_err(|error| error.to_string())
+    }
+}
+
+/// Refuses an array for a struct whose positions a publish has changed, since its writer may mean either
+/// order. `ty` is at `path` in the row or the arguments of the world's table or call that has this `gone`.
+pub fn check_arrays(json: &Json, ty: &Type, path: &str, gone: &[String]) -> Result<(), JsonError> {
+    if !has_reordered(gone) {
+        return Ok(());
+    }
+    let part = |json, name: &str, ty| check_arrays(json, ty, &format!("{path}.{name}"), gone);
+    match (ty, json) {
+        (Type::Option(inner), Json::Array(items)) if matches!(**inner, Type::Option(_)) => {
+            (items.iter()).try_for_each(|it| check_arrays(it, inner, path, gone))
+        }
+        (Type::Option(inner), _) => check_arrays(json, inner, path, gone),
+        (Type::List(element), Json::Array(items)) => {
+            (items.iter()).try_for_each(|it| check_arrays(it, element, path, gone))
+        }
+        (Type::Array(element, _), Json::Array(items)) => {
+            items.iter().try_for_each(|it| part(it, "0", element))
+        }
+        (Type::Array(element, _), Json::Object(items)) => {
+            items.values().try_for_each(|it| part(it, "0", element))
+        }
+        (Type::Struct(inner), Json::Array(items)) => {
+            if !items.is_empty() && gone.contains(&reordered_mark(path)) {
+                let names =
+                    Vec::from_iter(inner.fields.iter().map(|it| format!("{:?}: ...", it.name)));
+                let place = path.strip_prefix('.').map(|it| format!("in `{it}`: "));
+                return Err(JsonError::Mismatch(format!(
+                    "{}a publish has changed which field is in which position, so an array could mean \
+                     either order; give an object, as in {{{}}}",
+                    place.unwrap_or_default(),
+                    names.join(", ")
+                )));
+            }
+            (items.iter().zip(&inner.fields)).try_for_each(|(it, own)| part(it, &own.name, &own.ty))
+        }
+        (Type::Struct(inner) | Type::Enum(inner), Json::Object(object)) => {
+            let field = |name| Some(&inner.fields[inner.position_known_as(name)?]);
+            let mut given = object
+                .iter()
+                .filter_map(|(name, it)| Some((it, field(name)?)));
+            given.try_for_each(|(it, own)| part(it, &own.name, &own.ty))
+        }
+        _ => Ok(()),
     }
 }
 

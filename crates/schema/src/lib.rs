@@ -26,6 +26,7 @@ mod reader;
 mod recode;
 pub mod short;
 mod stand_ins;
+pub mod statements;
 mod time;
 mod typed;
 mod types;
@@ -46,12 +47,12 @@ pub use column_mask::ColumnMask;
 pub use definition::{
     Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,
 };
-pub use former_names::{Rivalries, gone_inside};
+pub use former_names::{Rivalries, gone_inside, outlasts_a_drop, set_reordered};
 #[cfg(feature = "glam")]
 pub use glam;
 pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId, WorldId};
 #[cfg(feature = "json")]
-pub use json::JsonError;
+pub use json::{JsonError, check_arrays};
 pub use layout::RowLayout;
 pub use orders::{CALL_PARTS, Orders, ends_a_path, former_orders, own_paths};
 pub use outcome::{OtherReason, Outcome, Refusal};

@@ -206,6 +206,16 @@ impl TestWorld {
         self.request_publish(self.link(module), consent.unwrap_or_default(), false)
     }
 
+    /// Takes the names that `--allow-data-loss` does, such as `hero.title` or `same:spend`.
+    pub fn publish_with_consent(
+        &self,
+        module: &'static Module,
+        names: &[&str],
+    ) -> Result<String, String> {
+        let consent = names.iter().map(|&it| it.into()).collect();
+        self.request_publish(self.link(module), consent, false)
+    }
+
     /// The steps that publishing `module` would take. Nothing changes.
     pub fn plan(&self, module: &'static Module) -> Result<String, String> {
         self.request_publish(self.link(module), Vec::new(), true)

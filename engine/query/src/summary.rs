@@ -4,7 +4,7 @@
 
 use crate::Scalar;
 use crate::error::{Result, invalid, too_large, unsupported};
-use crate::parse::{Clause, find_named, tokens_of};
+use crate::parse::{Clause, find_column, find_named, tokens_of};
 use crate::scalar::{Operator, integer_limits, is_float, present_type};
 use sqlparser::ast::Ident;
 use sqlparser::tokenizer::Token;
@@ -102,12 +102,8 @@ impl Column {
     }
 
     fn position(&self, shape: &TableShape) -> Result<usize> {
-        let found = find_named(&self.name, shape.columns.iter().enumerate(), |it| {
-            &it.1.name
-        });
-        Ok(found
-            .ok_or_else(|| invalid(format!("there is no column `{}`", self.text)))?
-            .0)
+        find_column(&self.name, &shape.columns)
+            .ok_or_else(|| invalid(format!("there is no column `{}`", self.text)))
     }
 }
 

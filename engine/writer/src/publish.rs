@@ -350,9 +350,21 @@ impl Writer {
             let held = self.modules.logic().map_or(0, |it| it.memory_bytes());
             self.ledger.world.set_instance_bytes(held.max(reserved));
         }
+        let submission = migration::Submission {
+            digest: publishing.module.digest(),
+            consent: publishing.consent.clone(),
+        };
         // Planning changes nothing, and a publish that ended this primary would be sent to the next.
         let world = &self.ledger.world;
-        let plan = contain_panic(|| Ok(migration::plan(world, &running, &module, module_bytes)));
+        let plan = contain_panic(|| {
+            Ok(migration::plan(
+                world,
+                &running,
+                &module,
+                module_bytes,
+                &submission,
+            ))
+        });
         let plan = plan.unwrap_or_else(|bug: QueryError| Err(bug.to_string()));
         let plan = plan.map_err(bad_module)?;
         worldkeep_query::check_rules(&plan.schema).map_err(|error| bad_module(error.0))?;

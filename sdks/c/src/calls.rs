@@ -85,6 +85,7 @@ pub unsafe extern "C" fn wk_call_json(
                     .filter(|it| !it.is_empty())
                     .unwrap_or("{}"),
             )?;
+            worldkeep_schema::check_arrays(&json, &ty, "", &own.gone)?;
             Value::from_json(&json, &ty)?.write(&ty, &mut encoded)?;
             Ok(encoded)
         };

@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value as Json;
-use worldkeep_schema::{Type, Value};
+use worldkeep_schema::{Field, Type, Value, check_arrays};
 
 use super::dialect::{Dialect, Habit, is_null_word};
 use super::records::Cell;
@@ -64,7 +64,14 @@ pub fn write(value: Json, ty: &Type, is_key: bool) -> String {
     }
 }
 
-pub fn read(cell: &Cell<'_>, ty: &Type, dialect: Dialect, spelling: Spelling<'_>) -> Result<Value> {
+pub fn read(
+    cell: &Cell<'_>,
+    column: &Field,
+    gone: &[String],
+    dialect: Dialect,
+    spelling: Spelling<'_>,
+) -> Result<Value> {
+    let ty = &column.ty;
     let mut json = match holds_text(ty) || may_be_empty(ty) && cell.text.is_empty() {
         true => text_of(cell, matches!(ty, Type::Option(_)), dialect)?,
         false => json_of(&cell.text, ty, spelling)?,
@@ -73,6 +80,9 @@ pub fn read(cell: &Cell<'_>, ty: &Type, dialect: Dialect, spelling: Spelling<'_>
         counts_microseconds: spelling.counts_microseconds || cell.text.starts_with('\''),
         ..spelling
     };
+    if json.is_array() || json.is_object() {
+        check_arrays(&json, ty, &format!(".{}", column.name), gone)?;
+    }
     spelling.rewrite(&mut json, ty)?;
     Ok(Value::from_json(&json, ty)?)
 }
@@ -219,7 +229,13 @@ mod tests {
             has_decimal_comma: true,
             ..Spelling::default()
         };
-        super::read(&cell, ty, EXPORT, spelling)
+        super::read(
+            &cell,
+            &Field::new("cell", ty.clone()),
+            &[],
+            EXPORT,
+            spelling,
+        )
     }
 
     fn optional(ty: Type) -> Type {

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::Value as Json;
-use worldkeep_schema::{CallId, Schema, TableDef, Type, Value};
+use worldkeep_schema::{CallId, Schema, TableDef, Type, Value, check_arrays};
 use worldkeep_state::{Cause, Undo, World};
 
 use super::cells::{self, GUARD_HEADING};
@@ -92,7 +92,7 @@ fn read_from(
         Ok(())
     };
     match Format::of(bytes, splitting(table, origin)) {
-        Format::Json(text) => read_json(text, &ty, spelling, &mut take)?,
+        Format::Json(text) => read_json(text, table, spelling, &mut take)?,
         Format::Csv(csv) => read_csv(csv, table, (spelling, origin), &mut take)?,
     }
     Ok(rows)
@@ -110,10 +110,11 @@ fn scratch_world(table: &TableDef) -> World {
 
 fn read_json(
     text: &[u8],
-    ty: &Type,
+    table: &TableDef,
     spelling: Spelling<'_>,
     take: &mut impl FnMut(usize, Value) -> Result<()>,
 ) -> Result<()> {
+    let ty = &table.row_type();
     for (number, row) in json_rows(text)? {
         let parse = || {
             let mut json = worldkeep_admin::read_json(row.as_bytes())?;
@@ -122,6 +123,7 @@ fn read_json(
                 counts_microseconds: spelling.counts_microseconds || is_marked,
                 ..spelling
             };
+            check_arrays(&json, ty, "", &table.gone)?;
             spelling.rewrite(&mut json, ty)?;
             anyhow::Ok(Value::from_json(&json, ty)?)
         };
@@ -217,7 +219,7 @@ fn read_row(
                 let column = &table.columns[position];
                 let value = cell
                     .context("the row ends before it")
-                    .and_then(|cell| cells::read(cell, &column.ty, dialect, spelling));
+                    .and_then(|cell| cells::read(cell, column, &table.gone, dialect, spelling));
                 values[position] =
                     value.with_context(|| format!("row {number}, column `{}`", column.name))?;
             }

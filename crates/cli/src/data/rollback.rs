@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::Value;
 use worldkeep_logic::migration::last_publish;
-use worldkeep_schema::{Offset, Timestamp};
+use worldkeep_schema::{Offset, Timestamp, statements};
 use worldkeep_state::Module;
 
 use super::replay::{Replayed, WorldReplay};
@@ -33,7 +33,8 @@ struct Replacement {
 }
 
 impl Rollback {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.publishing.consent.state(statements::PREVIOUS_MODULE);
         let config = self.node_file.path_for(&self.publishing.target)?;
         let node = ready_node(self.publishing.target.fleet()?)?;
         progress("looking for the last publish in the voters' log");

@@ -209,7 +209,12 @@ fn a_feed_goes_on_from_its_own_place_when_the_term_began_after_the_last_commit()
 fn migrated_grid() -> World {
     let modules = ["grid", "grid-next"].map(guild::build);
     let world = World::without_module(options());
-    let publish = |module| world.cluster.admin(0).publish(module, Default::default());
+    let publish = |module| {
+        world
+            .cluster
+            .admin(0)
+            .publish(module, guild::as_developer())
+    };
     publish(&modules[0]).unwrap();
     for rows in [
         "hero (id, gold) VALUES (1, 7), (2, 8), (3, 9)",
@@ -323,7 +328,7 @@ fn a_key_that_moves_under_a_new_name_is_told_from_one_that_is_renamed() {
     let modules = ["grid", "grid-next"].map(guild::build);
     let world = World::without_module(options());
     let admin = world.cluster.admin(0);
-    admin.publish(&modules[0], Default::default()).unwrap();
+    admin.publish(&modules[0], guild::as_developer()).unwrap();
     for rows in [
         "pet (id, owner) VALUES (1, 2), (2, 1)",
         "mount (id, owner) VALUES (1, 2), (2, 1)",
@@ -332,10 +337,8 @@ fn a_key_that_moves_under_a_new_name_is_told_from_one_that_is_renamed() {
     ] {
         world.run(&["edit", &format!("INSERT INTO {rows}")]);
     }
-    let options = worldkeep_admin::PublishOptions {
-        consent: vec!["pet.id".into()],
-        dry_run: false,
-    };
+    let mut options = guild::as_developer();
+    options.consent.push("pet.id".into());
     admin.publish(&modules[1], options).unwrap();
     world.run(&["edit", "UPDATE chest SET item = 'blunt' WHERE number = 1"]);
     for table in ["pet", "mount"] {
@@ -351,7 +354,12 @@ fn a_key_that_moves_under_a_new_name_is_told_from_one_that_is_renamed() {
 fn a_key_is_retyped_in_the_feed_as_the_publish_retyped_it() {
     let modules = ["grid", "grid-next"].map(guild::build);
     let world = World::without_module(options());
-    let publish = |module| world.cluster.admin(0).publish(module, Default::default());
+    let publish = |module| {
+        world
+            .cluster
+            .admin(0)
+            .publish(module, guild::as_developer())
+    };
     publish(&modules[0]).unwrap();
     // The second name, read as hex, is the first one's bytes.
     let rows = "('ann', 'sword'), ('616e6e', 'stick')";

@@ -26,6 +26,14 @@ pub fn publish_next(world: &World) {
     world.cluster.admin(0).publish(&NEXT, options).unwrap();
 }
 
+/// `grid-next` passes names on, which only `worldkeep dev` and earlier releases allow.
+pub fn as_developer() -> worldkeep_admin::PublishOptions {
+    worldkeep_admin::PublishOptions {
+        consent: vec![worldkeep_schema::statements::DEVELOPMENT.into()],
+        dry_run: false,
+    }
+}
+
 /// Returns the call's offset.
 pub fn call(world: &World, player: &str, name: &str, arguments: Value) -> u64 {
     let answer = world.player(0, player).call(name, arguments).unwrap();

@@ -23,6 +23,7 @@ mod lost_answers;
 mod meddler;
 mod memory;
 mod metrics;
+mod names;
 mod narrow_links;
 mod one_voter;
 mod operations;

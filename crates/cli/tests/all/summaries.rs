@@ -47,14 +47,14 @@ fn a_count_is_answered_by_a_node_that_is_yet_to_hear_of_a_renamed_key() {
     let modules = ["grid", "grid-next"].map(guild::build);
     let mut world = World::without_module(options());
     let (edge, admin) = (world.cluster.add_edge().unwrap(), world.cluster.admin(0));
-    admin.publish(&modules[0], Default::default()).unwrap();
+    admin.publish(&modules[0], guild::as_developer()).unwrap();
     world.run(&["edit", "INSERT INTO chest (id, item) VALUES (1, 'sword')"]);
     world.run(&["edit", "INSERT INTO hero (id, gold) VALUES (1, 7)"]);
     let far = world.cluster.admin(edge);
     let count = move || far.query("SELECT COUNT(*) AS n FROM chest", json!({}));
     eventually("the edge serves", || count().ok());
     world.cluster.pause(edge);
-    admin.publish(&modules[1], Default::default()).unwrap();
+    admin.publish(&modules[1], guild::as_developer()).unwrap();
     let asked = std::thread::spawn(count);
     std::thread::sleep(std::time::Duration::from_millis(100));
     world.cluster.resume(edge);
@@ -83,7 +83,7 @@ fn large_sums_that_wait_their_turn_outlast_a_publish() {
     let modules = ["grid", "grid-next"].map(guild::build);
     let world = World::without_module(options());
     let admin = world.cluster.admin(0);
-    admin.publish(&modules[0], Default::default()).unwrap();
+    admin.publish(&modules[0], guild::as_developer()).unwrap();
     world.run(&["edit", "INSERT INTO hero (id, gold) VALUES (1, 7)"]);
     for first in (0..300).step_by(3) {
         let rows = [0, 1, 2].map(|n| format!("({}, :item)", first + n));
@@ -94,7 +94,7 @@ fn large_sums_that_wait_their_turn_outlast_a_publish() {
         admin.change("/v1/admin/edit", &edit, "offset").unwrap();
     }
     std::thread::scope(|scope| {
-        let publish = scope.spawn(|| admin.publish(&modules[1], Default::default()).unwrap());
+        let publish = scope.spawn(|| admin.publish(&modules[1], guild::as_developer()).unwrap());
         let keep_summing = || {
             while !publish.is_finished() {
                 let found = admin.query("SELECT COUNT(item) AS n FROM chest", json!({}));

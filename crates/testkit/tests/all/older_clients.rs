@@ -273,3 +273,31 @@ fn a_stalled_call_expires_and_its_prediction_goes() {
     world.advance(second);
     assert_eq!((timely.arrive(), fire()), (Ok(first::Mood::Calm), 3));
 }
+
+#[test]
+fn a_shipped_query_follows_the_was_of_any_column() {
+    stable!(one, [Pony], { pub age: u8, #[index] pub barn: u8 }, ());
+    stable!(two, [Pony], { #[was("age")] pub years: u8, #[index] #[was("barn")] pub home: u8 }, ());
+    let world = TestWorld::new(&one::MODULE);
+    let horses = [3, 9].map(|age| one::Horse {
+        id: age,
+        breed: one::Breed::Pony,
+        age,
+        barn: 7,
+    });
+    world
+        .replace([worldkeep_testkit::TableRows::of(horses)])
+        .unwrap();
+    let texts = [
+        "SELECT * FROM horse WHERE age > 5",
+        "SELECT id, breed, age, h.barn FROM horse h WHERE h.barn = 7 AND age = 9",
+    ];
+    let ann = world.connect("ann");
+    ann.subscribe(texts[0]);
+    world.publish(&two::MODULE).unwrap();
+    assert_eq!(ann.rows::<one::Horse>().len(), 1);
+    for text in texts {
+        let found = ann.query::<one::Horse>(text).unwrap();
+        assert_eq!(Vec::from_iter(found.iter().map(|it| it.age)), [9]);
+    }
+}

@@ -33,7 +33,14 @@ fn report(name: &str, value: f64, unit: &str) {
 
 /// Migrates a world that has no log.
 fn install(world: &mut World, logic: &mut dyn Logic) {
-    let plan = migration::plan(world, &Default::default(), logic.description(), 0).unwrap();
+    let plan = migration::plan(
+        world,
+        &Default::default(),
+        logic.description(),
+        0,
+        &Default::default(),
+    )
+    .unwrap();
     plan.apply(world, &mut Undo::default(), logic, &Context::default())
         .unwrap();
 }

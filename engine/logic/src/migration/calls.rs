@@ -2,11 +2,10 @@
 //! requests, outcomes and timers that were made for the old one still mean the same.
 
 use super::correspondence::Correspondence;
-use super::former_orders::{Tuple, remember_dropped};
-use super::names::{Name, NameScope};
+use super::names::{Name, match_names};
 use super::recode::{Recode, Source, between, changes_nothing};
 use super::timers::{self, Successor};
-use super::{Plan, clients, reused_calls};
+use super::{Plan, clients};
 use crate::Description;
 use crate::chained_step::{is_chained, own_parameters};
 use std::collections::BTreeMap;
@@ -33,24 +32,15 @@ pub(super) fn plan(
     );
     let new_calls = module.schema.calls.iter();
     let new_names = Vec::from_iter(new_calls.map(|it| call_name(it, hints_of(it))));
-    let matches = (plan.match_names(world, NameScope::Calls, &old_names, &new_names))
-        .map_err(|problem| format!("the call {problem}"))?;
+    let matches =
+        match_names(&old_names, &new_names).map_err(|problem| format!("the call {problem}"))?;
 
     let (mut successors, mut kept) = (BTreeMap::new(), BTreeMap::new());
     for (position, (new, found)) in module.schema.calls.iter().zip(matches).enumerate() {
         let (name, hints) = (&new.name, hints_of(new));
-        let (scope, new_names) = (
-            NameScope::Parameters(name),
-            parameter_names(&new.parameters, hints),
-        );
-        plan.schema.calls[position].was = hints.was.clone();
         let Some(old) = found.map(|found| &old_calls[found]) else {
             plan.note(format!("add call `{name}`"));
             plan.schema.calls[position].id = new_id(plan)?;
-            plan.remember_renames(scope, &new_names);
-            let names = Correspondence::of_new(&new.parameters);
-            plan.ask_about_inner_names(world, (None, name), false, &names);
-            clients::plan_added_call(world, position, new, plan);
             continue;
         };
         if old.name != new.name {
@@ -67,7 +57,7 @@ pub(super) fn plan(
             _ => &old.parameters,
         };
         let old_names = parameter_names(parameters, running_hints_of(old));
-        let sources = (plan.match_names(world, scope, &old_names, &new_names))
+        let sources = match_names(&old_names, &parameter_names(&new.parameters, hints))
             .map_err(|problem| format!("call `{name}`: the parameter {problem}"))?;
         let id = match is_compatible(old, new, &sources) {
             true => old.id,
@@ -75,9 +65,6 @@ pub(super) fn plan(
         };
         plan.schema.calls[position].id = id;
         let arguments = Correspondence::new(parameters, &new.parameters, sources.clone());
-        // Timers may be many, so they are searched only if there is something to ask.
-        let has_values = arguments.positions().doubt().is_some() && timers::exist(world, old.id);
-        plan.ask_about_inner_names(world, (None, name), has_values, &arguments);
         kept.insert(
             old.id,
             clients::KeptCall::new(position, arguments, old, new),
@@ -97,10 +84,6 @@ pub(super) fn plan(
     for old in &world.schema().calls {
         clients::plan_call(world, old, kept.get(&old.id), plan);
     }
-    for old in old_calls.iter().filter(|it| !kept.contains_key(&it.id)) {
-        remember_dropped(world, plan, Tuple::all_in_call(old));
-    }
-    reused_calls::plan(world, plan);
     Ok(())
 }
 

@@ -7,7 +7,6 @@
 
 use super::Plan;
 use super::earlier_publishes::Fact;
-use super::recode::reorders;
 use crate::Description;
 use worldkeep_module::abi::Conversion;
 use worldkeep_schema::{Codec, Field, Schema, TableDef, TableId, Type};
@@ -120,7 +119,7 @@ impl<'a> Choice<'a> {
             own: Vec::from_iter(
                 ((0..).zip(&module.conversions)).filter(|it| it.1.table == new.name),
             ),
-            columns_change: !is_same(&stored, &row) || reorders(&stored, &row),
+            columns_change: !is_same(&stored, &row),
             stored,
         }
     }

@@ -3,7 +3,6 @@
 //! Names are matched by [`match_fields`], as they are when values are converted. So whatever the plan
 //! asks or tells about a name is about the very value that the migration puts under it.
 
-use super::positions::Positions;
 use super::recode::match_fields;
 use std::borrow::Cow;
 use worldkeep_schema::{Field, Matches, Type};
@@ -50,15 +49,6 @@ impl<'a> Correspondence<'a> {
         let mut all = Correspondence(Vec::new());
         all.add_types((Some(old), String::new()), (Some(new), String::new()));
         all
-    }
-
-    /// For the columns or parameters of something that is added.
-    pub fn of_new(new: &'a [Field]) -> Self {
-        Correspondence::new(&[], new, vec![None; new.len()])
-    }
-
-    pub fn positions(&self) -> Positions {
-        (self.0.iter().map(Level::positions).max()).unwrap_or(Positions::Kept)
     }
 
     /// `types` are those whose members the level has.

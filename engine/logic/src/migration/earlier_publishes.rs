@@ -1,5 +1,5 @@
 //! What the world remembers of earlier publishes. A rollback replaces the running module, so that
-//! module alone cannot say which conversions and renames have been published.
+//! module alone cannot say which conversions and fields have been published.
 
 use std::collections::BTreeSet;
 use worldkeep_state::{Transaction, TransactionError, World};
@@ -12,11 +12,6 @@ pub(super) struct Fact(Vec<u8>);
 impl Fact {
     pub fn new(kind: &str, content: &[u8]) -> Fact {
         Fact([kind.as_bytes(), &xxh3_128(content).to_le_bytes()].concat())
-    }
-
-    /// One that is read back from the world's counters, whose names are short.
-    pub fn readable(text: String) -> Fact {
-        Fact(text.into_bytes())
     }
 
     pub fn counter(&self) -> &[u8] {

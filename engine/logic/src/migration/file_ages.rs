@@ -6,8 +6,6 @@
 
 use super::conversions::{self, with_tables};
 use super::earlier_publishes::Fact;
-use super::http_callers::text_change;
-use super::tables::KeptTables;
 use super::{Plan, TABLES_NUMBERED};
 use crate::Description;
 use std::collections::{BTreeMap, BTreeSet};
@@ -139,13 +137,7 @@ fn has_untraced(world: &World, running: &Description) -> bool {
     }
 }
 
-pub(super) fn plan(
-    world: &World,
-    running: &Description,
-    module: &Description,
-    tables: &KeptTables<'_>,
-    plan: &mut Plan,
-) {
+pub(super) fn plan(world: &World, running: &Description, module: &Description, plan: &mut Plan) {
     let Unstamped {
         count,
         tables_numbered,
@@ -169,14 +161,6 @@ pub(super) fn plan(
         let named = conversions::by_name(table, conversion);
         if !named.is_remembered(world) && known.insert(named) {
             add_to_stamp(table, conversions::name(conversion));
-        }
-    }
-    // A file has bytes in hexadecimal, so the text "1234" would be read as two of them.
-    for old in &world.schema().tables {
-        let kept = tables.get(&old.id).filter(|it| !it.is_converted);
-        if let Some(change) = text_change(kept.map(|it| &it.names), &[]) {
-            plan.to_remember.extend(taken_facts(old.id, &old.columns));
-            add_to_stamp(old.id, change);
         }
     }
     plan.stamps = counters;

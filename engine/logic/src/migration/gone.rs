@@ -7,6 +7,7 @@ use super::correspondence::{Correspondence, Kind, Level};
 use std::collections::BTreeSet;
 use worldkeep_schema::{Field, TableDef};
 
+#[derive(Clone)]
 pub(super) struct GoneName {
     pub name: String,
     /// That of its struct.

@@ -15,23 +15,21 @@ mod converted_rows;
 mod correspondence;
 mod earlier_publishes;
 mod file_ages;
-mod former_orders;
 mod gone;
-mod http_callers;
 mod memory;
+mod name_ledger;
 mod names;
-mod positions;
 mod preparation;
 mod queries;
 mod recode;
 mod report;
-mod reused_calls;
 mod tables;
 mod timers;
 mod visibility;
 
 pub use chained_jobs::{describe_new, describe_running};
 pub use file_ages::{PARTS, Stamp, TableConversions};
+pub use name_ledger::{Submission, as_matched};
 pub use preparation::{Preparation, Records};
 pub use recode::Retype;
 pub use report::MigrationStep;
@@ -40,6 +38,7 @@ pub use tables::former_columns;
 use crate::{Context, Description, Entry, Failure, Hook, Logic, limits};
 use converted_rows::ConvertedRows;
 use earlier_publishes::Fact;
+use name_ledger::NameLedger;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
@@ -72,12 +71,14 @@ pub struct Plan {
     added_columns: BTreeMap<TableId, (Vec<Fill>, Vec<String>)>,
     calls_numbered: u64,
     tables_numbered: u64,
-    /// The conversions and renames of the new module, and of the running one, which an earlier
-    /// version of Worldkeep may have published.
+    /// What the ledger of names gains.
+    names: name_ledger::Entries,
+    /// The conversions of the new module, and of the running one, which an earlier version of
+    /// Worldkeep may have published. Also the fields and columns that come and go.
     to_remember: BTreeSet<Fact>,
     /// The tables with lower ids may have gone through conversions whose names the world lacks.
     first_named_table: u64,
-    /// The counters that make up the tables' [`Stamp`]s, and those that date a tuple's drop.
+    /// The counters that make up the tables' [`Stamp`]s.
     stamps: BTreeMap<Vec<u8>, u64>,
     added_tables: Vec<TableId>,
     /// The timers, runs and failures that change, as they are to be.
@@ -100,10 +101,11 @@ pub fn plan(
     running: &Description,
     module: &Description,
     module_bytes: usize,
+    submission: &Submission,
 ) -> Result<Plan, String> {
     let schema = module.schema.without_rust_types();
     memory::check_schema(world, &schema)?;
-    let old_schema = positions::with_rust_types(world.schema(), running);
+    let old_schema = with_rust_types(world.schema(), running);
     let tables_numbered = world.counter(TABLES_NUMBERED);
     let mut plan = Plan {
         schema,
@@ -112,6 +114,7 @@ pub fn plan(
         added_columns: BTreeMap::new(),
         calls_numbered: world.counter(CALLS_NUMBERED),
         tables_numbered,
+        names: Default::default(),
         to_remember: BTreeSet::from_iter(conversions::facts(running, world.schema())),
         first_named_table: conversions::first_named_table(world, running, tables_numbered),
         stamps: BTreeMap::new(),
@@ -122,17 +125,20 @@ pub fn plan(
         rule_indexes: RuleIndexes::default(),
         room_bytes: world.room_for_publish(module_bytes)?,
     };
-    if world.module().is_none() {
-        plan.begin_remembering_renames();
+    let ledger = NameLedger::new(world, (&old_schema, running), module, submission);
+    ledger.admit(submission, &mut plan)?;
+    let renames = BTreeMap::from_iter(module.call_hints().map(|it| (&it.call, &it.was)));
+    for call in &mut plan.schema.calls {
+        call.was = renames.get(&call.name).and_then(|&was| was.clone());
     }
+    let module = &ledger.module;
     let kept = tables::plan(world, &old_schema.tables, running, module, &mut plan)?;
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
-    file_ages::plan(world, running, module, &kept, &mut plan);
+    file_ages::plan(world, running, module, &mut plan);
     clients::plan_tables(world, &kept, &mut plan);
-    let tables = [&old_schema.tables[..], &module.schema.tables];
-    clients::plan_dropped_and_added_tables(world, tables, &kept, &mut plan);
     queries::plan(world, &mut plan);
     calls::plan(world, &old_schema.calls, running, module, &mut plan)?;
+    ledger.mark(&mut plan);
     plan.schema.list_orders_of(&module.schema);
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
     visibility::note_searches(world.schema(), &mut plan);
@@ -140,6 +146,25 @@ pub fn plan(
     memory::check_schema(world, &plan.schema)?;
     memory::check(world, &plan)?;
     Ok(plan)
+}
+
+/// The world's schema, with the Rust types that only its module knows.
+fn with_rust_types(worlds: &Schema, running: &Description) -> Schema {
+    fn take<T: Clone + PartialEq>(own: &mut T, described: &T) {
+        if own == described {
+            own.clone_from(described);
+        }
+    }
+    let mut schema = worlds.clone();
+    for (table, described) in schema.tables.iter_mut().zip(&running.schema.tables) {
+        take(&mut table.columns, &described.columns);
+    }
+    for (call, described) in schema.calls.iter_mut().zip(&running.schema.calls) {
+        take(&mut call.parameters, &described.parameters);
+        take(&mut call.value, &described.value);
+        take(&mut call.error, &described.error);
+    }
+    schema
 }
 
 /// A stored module's hook was [misunderstood](crate::job_walk::Doubts), which can happen only so often.
@@ -258,6 +283,7 @@ impl Plan {
             // A dropped table may have had this id.
             transaction.remove_counter(&table.0.to_le_bytes())?;
         }
+        self.names.store(transaction)?;
         earlier_publishes::remember(&self.to_remember, transaction)?;
         conversions::keep_first_named_table(self.first_named_table, transaction)?;
         for (counter, &value) in &self.stamps {

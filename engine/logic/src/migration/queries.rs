@@ -6,12 +6,30 @@
 //! The world does not know the game's queries, so any two tables may be in one.
 
 use super::Plan;
+use super::clients::added;
 use super::earlier_publishes::Fact;
-use worldkeep_schema::{Field, TableDef, Type, Visibility};
+use super::name_ledger::may_lack_rivalries;
+use std::collections::BTreeMap;
+use worldkeep_schema::{Field, Rivalries, TableDef, TableId, Type, Visibility};
 use worldkeep_state::World;
 
 fn has(table: &TableDef, name: &str) -> bool {
     (table.columns.iter()).any(|it| it.name.eq_ignore_ascii_case(name))
+}
+
+/// A query may also call a column by its former name.
+fn answers_to(table: &TableDef, name: &str) -> bool {
+    let mut former = table.columns.iter().filter_map(|it| it.was.as_ref());
+    has(table, name) || former.any(|was| was.eq_ignore_ascii_case(name))
+}
+
+fn is_visible(table: &TableDef) -> bool {
+    table.visibility != Visibility::Private
+}
+
+pub(super) fn was_added(world: &World, table: TableId, column: &str) -> bool {
+    let column = Field::new(column, Type::unit());
+    added(&format!("table {table}"), "", &column).is_remembered(world)
 }
 
 fn is_gone(table: &TableDef, name: &str) -> bool {
@@ -25,14 +43,17 @@ fn lost(table: &TableDef, name: &str) -> Fact {
 }
 
 pub(super) fn plan(world: &World, plan: &mut Plan) {
-    let is_visible = |table: &TableDef| table.visibility != Visibility::Private;
     let new_schema = plan.schema.clone();
-    let tables = world.schema().tables.iter().filter_map(|old| {
-        let new = new_schema.table(old.id)?;
-        (new.name == old.name).then_some((old, new))
-    });
+    let tables = world
+        .schema()
+        .tables
+        .iter()
+        .filter_map(|old| Some((old, new_schema.table(old.id)?)));
     let tables = Vec::from_iter(tables);
     let mut rivalries = world.schema().rivalries();
+    if may_lack_rivalries(world) {
+        add_unlisted(world, &tables, &mut rivalries, plan);
+    }
     for &(old, new) in &tables {
         let names = old.columns.iter().chain(&new.columns).map(|it| &it.name);
         for name in names.filter(|name| has(old, name) != has(new, name)) {
@@ -42,7 +63,7 @@ pub(super) fn plan(world: &World, plan: &mut Plan) {
                     || has(other, name) != has(now, name) && other.has_rival(name, old)
             };
             let rivals = tables.iter().filter(|(other, now)| {
-                let has_had_it = has(other, name)
+                let has_had_it = answers_to(other, name)
                     || is_gone(other, name)
                     || lost(other, name).is_remembered(world);
                 other.id != old.id && has_had_it && !is_settled(other, now)
@@ -50,14 +71,9 @@ pub(super) fn plan(world: &World, plan: &mut Plan) {
             let rivals = Vec::from_iter(rivals);
             for (before, other) in &rivals {
                 if [old, new, before, other].into_iter().all(is_visible)
-                    && has(if has(new, name) { before } else { other }, name)
+                    && answers_to(if has(new, name) { before } else { other }, name)
                 {
-                    let text = format!(
-                        "older clients' queries of both `{}` and `{}` may be refused if they write \
-                         `{name}` without its table, since that may now mean the other's",
-                        old.name, other.name
-                    );
-                    plan.stop_clients(&old.name, text);
+                    ask([old, other], name, plan);
                 }
             }
             if has(old, name) && !is_gone(new, name) {
@@ -75,4 +91,45 @@ pub(super) fn plan(world: &World, plan: &mut Plan) {
         }
     }
     plan.schema.set_rivalries(&rivalries);
+}
+
+fn ask([table, other]: [&TableDef; 2], name: &str, plan: &mut Plan) {
+    let text = format!(
+        "older clients' queries of both `{}` and `{}` may be refused if they write `{name}` without \
+         its table, since that may now mean the other's",
+        table.name, other.name
+    );
+    plan.stop_clients(&table.name, text);
+}
+
+/// 0.2.0 listed no rivals, but it did record which columns it added, and most that it dropped.
+fn add_unlisted(
+    world: &World,
+    tables: &[(&TableDef, &TableDef)],
+    rivalries: &mut Rivalries,
+    plan: &mut Plan,
+) {
+    let mut bearers = BTreeMap::<&str, Vec<&TableDef>>::new();
+    for &(old, new) in tables {
+        for column in old.columns.iter().filter(|it| has(new, &it.name)) {
+            bearers.entry(&column.name).or_default().push(old);
+        }
+    }
+    for &(old, new) in tables {
+        let names = old.columns.iter().map(|it| &it.name);
+        let added = names.filter(|name| was_added(world, old.id, name));
+        let dropped = (old.gone.iter()).filter(|name| is_gone(old, name) && !has(old, name));
+        for name in added
+            .chain(dropped)
+            .filter(|name| has(old, name) == has(new, name))
+        {
+            let others = bearers.get(&name[..]).into_iter().flatten();
+            for other in others.filter(|it| it.id != old.id) {
+                let is_new = rivalries.insert((old.id, name.to_ascii_lowercase(), other.id));
+                if is_new && is_visible(old) && is_visible(other) {
+                    ask([old, other], name, plan);
+                }
+            }
+        }
+    }
 }

@@ -1,8 +1,6 @@
 //! The conversions that follow from two types alone.
 
-use super::correspondence::Correspondence;
 use super::names::{field_names, match_names};
-use super::positions::Positions;
 use worldkeep_schema::{Crossing, Field, Matches, Reader, Type};
 pub(super) use worldkeep_schema::{Recode, Source};
 
@@ -30,15 +28,9 @@ pub(super) fn between(old: &Type, new: &Type, dropped: &mut Vec<String>) -> Resu
 }
 
 /// Whether each value keeps its bytes, and each of its parts its name. [`Type::reads`] alone does not
-/// see that a `was` has given a variant's name to another, or that wrappers have changed places.
+/// see that a `was` has given a variant's name to another.
 pub(super) fn changes_nothing(old: &Type, new: &Type) -> bool {
-    new.reads(old)
-        && between(old, new, &mut Vec::new()).is_ok_and(|it| it.is_copy())
-        && !reorders(old, new)
-}
-
-pub(super) fn reorders(old: &Type, new: &Type) -> bool {
-    Correspondence::of_types(old, new).positions() == Positions::Changed
+    new.reads(old) && between(old, new, &mut Vec::new()).is_ok_and(|it| it.is_copy())
 }
 
 pub(super) fn match_fields(old: &[Field], new: &[Field]) -> Result<Matches, String> {

@@ -9,8 +9,6 @@ pub struct MigrationStep {
     pub text: String,
     pub destroys_data: bool,
     pub stops_clients: bool,
-    /// Older clients may get or send wrong values, with no error.
-    pub misleads_clients: bool,
     /// The name by which the publisher must consent to it, if it does any of these or reveals data.
     pub consent: Option<String>,
 }
@@ -75,16 +73,8 @@ impl Plan {
             text,
             destroys_data: false,
             stops_clients: true,
-            misleads_clients: false,
             consent: named.cloned().or(Some(format!("clients:{subject}"))),
         });
-    }
-
-    /// Takes the same consent as stopping them.
-    pub(super) fn mislead_clients(&mut self, subject: &str, text: String) {
-        self.stop_clients(subject, text);
-        let step = self.steps.last_mut().expect("it was just added");
-        (step.stops_clients, step.misleads_clients) = (false, true);
     }
 
     /// Dropping what holds no rows loses nothing.
@@ -100,7 +90,6 @@ impl Plan {
             text,
             destroys_data,
             stops_clients: false,
-            misleads_clients: false,
             consent,
         });
     }
@@ -111,7 +100,6 @@ impl fmt::Display for MigrationStep {
         match (&self.consent, self.destroys_data) {
             (None, _) => write!(f, "- {}", self.text),
             (Some(_), true) => write!(f, "! {} (destroys data)", self.text),
-            _ if self.misleads_clients => write!(f, "! {} (may mislead clients)", self.text),
             _ if self.stops_clients => write!(f, "! {} (stops clients)", self.text),
             (Some(_), false) => write!(f, "! {} (reveals data)", self.text),
         }

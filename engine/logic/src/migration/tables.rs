@@ -1,7 +1,8 @@
 //! Matches new tables with old ones, and works out what becomes of their rows.
 
 use super::correspondence::Correspondence;
-use super::names::{Name, NameScope, match_names};
+use super::name_ledger::check_conversion;
+use super::names::{Name, match_names};
 use super::recode::{self, Recode, Source};
 use super::{Plan, conversions, visibility};
 use crate::{Description, Logic};
@@ -30,8 +31,8 @@ pub(super) fn plan<'a>(
 ) -> Result<KeptTables<'a>, String> {
     let old_names = table_names(running, old_tables);
     let new_names = table_names(module, &module.schema.tables);
-    let matches = (plan.match_names(world, NameScope::Tables, &old_names, &new_names))
-        .map_err(|problem| format!("the table {problem}"))?;
+    let matches =
+        match_names(&old_names, &new_names).map_err(|problem| format!("the table {problem}"))?;
     let rows_of = |table: &TableDef| world.table(table.id).map_or(0, |table| table.len());
 
     let mut kept = KeptTables::new();
@@ -61,12 +62,6 @@ pub(super) fn plan<'a>(
                 plan.note(format!("add table `{}`{}", new.name, not_from(unknown)));
                 let id = new_id(world, plan)?;
                 plan.added_tables.push(id);
-                plan.remember_renames(
-                    NameScope::Columns(id, &new.name),
-                    &column_names(module, new),
-                );
-                let names = Correspondence::of_new(&new.columns);
-                plan.ask_about_inner_names(world, (Some(id), &new.name), false, &names);
                 id
             }
         };
@@ -171,17 +166,15 @@ impl<'a> TableChange<'a> {
         if old.name != new.name {
             plan.note(format!("rename table `{}` to `{name}`", old.name));
         }
-        let matches = self.match_columns(world, plan)?;
+        let matches = self.match_columns()?;
         let choice = conversions::Choice::new(world, (self.running, self.module), (old, new));
         let conversion = match rows {
             0 => None,
             _ => choice.make(plan)?,
         };
         let names = Correspondence::new(&old.columns, &new.columns, matches.clone());
-        let is_recoded = rows > 0 && conversion.is_none();
-        plan.ask_about_inner_names(world, (Some(old.id), name), is_recoded, &names);
         let method = match conversion {
-            Some(conversion) => self.plan_conversion(world, conversion, plan)?,
+            Some(conversion) => self.plan_conversion(conversion, plan)?,
             None => Method::Recode(self.plan_columns(&matches, plan)?),
         };
         for (position, column) in old.columns.iter().enumerate() {
@@ -226,12 +219,7 @@ impl<'a> TableChange<'a> {
 
     /// The parameter has the stored names, but it is written in the new module, whose `was` may have
     /// given some of them to other variants, and whose unnamed fields may have changed places.
-    fn plan_conversion(
-        &self,
-        world: &World,
-        position: u32,
-        plan: &mut Plan,
-    ) -> Result<Method, String> {
+    fn plan_conversion(&self, position: u32, plan: &mut Plan) -> Result<Method, String> {
         let (stored, conversion) = (
             &self.old.columns,
             &self.module.conversions[position as usize],
@@ -241,7 +229,12 @@ impl<'a> TableChange<'a> {
             &conversion.from,
             (0..stored.len()).map(Some).collect(),
         );
-        plan.ask_about_inner_names(world, (Some(self.old.id), &self.new.name), true, &names);
+        check_conversion(&names).map_err(|problem| {
+            format!(
+                "the conversion `{}` cannot run: {problem}",
+                conversion.function
+            )
+        })?;
         let mut sources = Vec::new();
         for (at, field) in conversion.from.iter().enumerate() {
             sources.push(self.recode_column(at, field, plan).map_err(|problem| {
@@ -257,16 +250,10 @@ impl<'a> TableChange<'a> {
         Ok(Method::Code(position, input))
     }
 
-    fn match_columns(&self, world: &World, plan: &mut Plan) -> Result<Vec<Option<usize>>, String> {
+    fn match_columns(&self) -> Result<Vec<Option<usize>>, String> {
         let old = column_names(self.running, self.old);
         let new = column_names(self.module, self.new);
-        (plan.match_names(
-            world,
-            NameScope::Columns(self.old.id, &self.new.name),
-            &old,
-            &new,
-        ))
-        .map_err(|problem| format!("the column {problem}"))
+        match_names(&old, &new).map_err(|problem| format!("the column {problem}"))
     }
 
     fn plan_columns(&self, matches: &[Option<usize>], plan: &mut Plan) -> Result<Recode, String> {

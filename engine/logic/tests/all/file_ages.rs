@@ -29,6 +29,7 @@ in_copper!(tidied, []);
 
 fn after(releases: &[&'static Module]) -> Rig {
     let mut rig = Rig::new(native(&in_gold::MODULE));
+    rig.stated = vec!["same:hero.gems".into()];
     for module in releases {
         rig.publish(native(module)).unwrap();
     }
@@ -95,28 +96,4 @@ release! { with_gems, [Hero, Pet], [],
 fn a_column_that_comes_back_with_a_conversion_is_no_sign_of_a_newer_file() {
     let rig = after(&[&with_gems::MODULE, &in_gold::MODULE, &converting::MODULE]);
     assert_eq!(told(&rig, "hero").newer_signs, Some(Vec::new()));
-}
-
-release! { with_texts, [Hero, Pet], [],
-    #[table] pub struct Hero { #[key] pub id: u32, pub gold: u32, pub pin: Option<String> }
-    #[table] pub struct Pet { #[key] pub id: u32 }
-}
-
-release! { with_bytes, [Hero, Pet], [],
-    #[table] pub struct Hero { #[key] pub id: u32, pub gold: u32, pub pin: Option<Vec<u8>>, pub gems: Option<u32> }
-    #[table] pub struct Pet { #[key] pub id: u32 }
-}
-
-#[test]
-fn a_text_that_becomes_bytes_counts_as_a_conversion() {
-    assert_eq!(told(&after(&[&with_texts::MODULE]), "hero").stamp, Stamp(0));
-    let mut rig = after(&[&with_texts::MODULE, &with_bytes::MODULE]);
-    let hero = told(&rig, "hero");
-    assert_ne!(hero.stamp.names(), 0);
-    assert_eq!(hero.newer_signs, gems());
-    rig.publish(native(&with_bytes::MODULE)).unwrap();
-    assert_eq!(
-        ["hero", "pet"].map(|it| told(&rig, it).stamp),
-        [hero.stamp, Stamp(0)]
-    );
 }

@@ -52,7 +52,7 @@ fn the_same_module_again_changes_nothing() {
 
 version!(renamed {
     #[data] pub enum Class { Mage, Rogue { stealth: u8 }, Bard }
-    #[table] pub struct Hero { #[key] pub statue: String }
+    #[table] pub struct Statue { #[key] pub statue: String }
     #[table(was = "hero")]
     pub struct Character {
         #[key] pub id: u32,
@@ -65,7 +65,7 @@ version!(renamed {
         Ok(cx.scan(Character::NAME).descending().first().ok_or("nobody")?.coins)
     }
     #[call(timer)] pub fn tick(_: &Context, _step: u64) {}
-    module! { tables: [Hero, Character], calls: [Richest, Draw, Tick] }
+    module! { tables: [Statue, Character], calls: [Richest, Draw, Tick] }
 });
 
 #[test]
@@ -76,7 +76,7 @@ fn renaming_and_widening_keep_rows_counters_timers_and_ids() {
     let draw = rig.call_id("draw");
     let plan = rig.publish(native(&renamed::MODULE)).unwrap();
     let expected = "\
-- add table `hero`
+- add table `statue`
 - rename table `hero` to `character`
 - rename column `character.gold` to `coins`
 - retype column `character.coins` from u32 to u64
@@ -90,7 +90,7 @@ fn renaming_and_widening_keep_rows_counters_timers_and_ids() {
 ! older clients cannot call `start`: it is gone (stops clients)";
     assert_eq!(plan.to_string(), expected);
     assert_eq!(rig.applied.published.as_ref().unwrap().rewritten, []);
-    assert_eq!(rig.rows::<renamed::Hero>(), []);
+    assert_eq!(rig.rows::<renamed::Statue>(), []);
     assert_eq!(rig.call(renamed::Richest {}), Ok(300));
     assert_eq!(
         (rig.call_id("draw"), rig.call(renamed::Draw {})),
@@ -294,20 +294,6 @@ fn dropping_rows_or_timers_needs_consent_and_no_id_comes_back() {
     assert_eq!(rig.call(first::Draw {}), Ok(1));
 }
 
-version!(name_as_bytes {
-    #[data] pub enum Class { Mage, Rogue { stealth: u8 } }
-    #[table(public)]
-    pub struct Hero { #[key] pub id: u32, #[index] pub name: Vec<u8>, pub gold: u32, pub class: Class }
-    module! { tables: [Hero] }
-});
-
-#[test]
-fn a_string_becomes_bytes_when_nothing_else_changes() {
-    let mut rig = world();
-    rig.publish(native(&name_as_bytes::MODULE)).unwrap();
-    assert_eq!(rig.rows::<name_as_bytes::Hero>()[0].name, b"Ann Lee");
-}
-
 version!(narrow_tiles {
     #[table] pub struct Map { #[key] pub id: u8, pub tiles: Vec<u8>, pub layers: Vec<Option<Vec<u8>>> }
     module! { tables: [Map] }
@@ -374,7 +360,7 @@ fn a_was_that_would_be_ignored_is_refused() {
     let refusal = refusal!(world(), #[key] #[was("gold")] id: u32);
     assert_mentions(
         &refusal,
-        "`id` says that it was `gold`, but the world has both",
+        "`hero.id` says that it was `gold`, but this world knows those names as two",
     );
 }
 
@@ -434,14 +420,19 @@ fn a_rule_that_may_show_other_rows_needs_consent() {
         mail!(open, "true", { reader: u8, writer: u8 },
             #[table] pub struct Staff { #[key] pub id: u8 }
             #[table] pub struct Guest { #[key] pub id: u8 }),
-        mail!({ #[was("reader")] to: u8, #[was("writer")] reader: u8 }, [Cook, Page, Lord], {}),
         mail!({ reader: u8, writer: u8 }, [Page, Cook, Lord], {}),
+    ];
+    let reusing = [
+        mail!({ #[was("reader")] to: u8, #[was("writer")] reader: u8 }, [Cook, Page, Lord], {}),
         mail!({ reader: u8, writer: u8 },
             #[data] pub enum Rank { Cook, Page, Lord }
             #[table] pub struct Staff { #[key] pub id: u8, pub rank: Rank }
             #[table(was = "staff")] pub struct Retired { #[key] pub id: u8, pub rank: Rank }
             pub use Retired as Guest;),
     ];
+    for module in reusing {
+        assert_mentions(&rig.plan(&*module).unwrap_err(), "names of one thing");
+    }
     for module in revealing {
         let mut plan = rig.plan(&*module).unwrap();
         plan.steps.retain(|step| !step.stops_clients);

@@ -30,23 +30,6 @@ fn plan_of(releases: &[&'static Module]) -> Plan {
 release! { buy, [], [Buy], #[call] pub fn buy(cx: &Context) {} }
 release! { renamed, [], [Pay], #[call(was = "buy")] pub fn pay(cx: &Context) {} }
 release! { tidied, [], [Pay], #[call] pub fn pay(cx: &Context) {} }
-release! { reused, [], [Pay, Buy],
-    #[call(was = "buy")] pub fn pay(cx: &Context) {}
-    #[call] pub fn buy(cx: &Context) {}
-}
-
-#[test]
-fn a_calls_former_name_is_reused_only_with_consent() {
-    let releases = [
-        &buy::MODULE,
-        &renamed::MODULE,
-        &reused::MODULE,
-        &reused::MODULE,
-    ];
-    assert_eq!(plan_of(&releases[..3]).consent_needed(), ["clients:pay"]);
-    assert!(plan_of(&releases).steps.is_empty());
-}
-
 #[test]
 fn the_plan_mentions_a_calls_was_that_is_removed() {
     let plan = plan_of(&[&buy::MODULE, &renamed::MODULE, &tidied::MODULE]);
@@ -77,8 +60,6 @@ chests!(
 chests!(named, { reward: Reward, #[default] is_rare: bool });
 chests!(optional, (Option<u64>));
 chests!(nothing,);
-chests!(item_first, (u32, u64));
-chests!(price_first, (u64, u32));
 
 #[test]
 fn a_payload_that_would_be_read_as_another_value_needs_consent() {
@@ -86,7 +67,6 @@ fn a_payload_that_would_be_read_as_another_value_needs_consent() {
         [&reward::MODULE, &pair::MODULE],
         [&reward::MODULE, &named::MODULE],
         [&optional::MODULE, &nothing::MODULE],
-        [&item_first::MODULE, &price_first::MODULE],
     ] {
         assert_eq!(
             plan_of(&releases).consent_needed(),
@@ -99,7 +79,7 @@ fn a_payload_that_would_be_read_as_another_value_needs_consent() {
 fn no_default_stands_for_a_field_that_has_moved_inward() {
     let schema = plan_of(&[&reward::MODULE, &named::MODULE]).schema;
     assert_eq!(schema.calls[0].gone, ["gold"]);
-    assert_eq!(schema.tables[0].gone, ["gold"]);
+    assert_eq!(schema.tables[0].gone, ["gold", "reordered:.chest.Loot:"]);
 }
 
 macro_rules! guilds {
@@ -114,6 +94,7 @@ macro_rules! guilds {
 
 guilds!(members,);
 guilds!(with_id, #[default] pub id: u32);
+guilds!(with_required_id, pub id: u32);
 guilds!(with_rank, #[default] pub rank: u32);
 
 #[test]
@@ -131,61 +112,9 @@ fn a_column_that_hides_or_uncovers_another_tables_needs_consent() {
     );
 }
 
-release! { reused_later, [], [Pay, Buy],
-    #[call] pub fn pay(cx: &Context) {}
+release! { reused, [], [Pay, Buy],
+    #[call(was = "buy")] pub fn pay(cx: &Context) {}
     #[call] pub fn buy(cx: &Context) {}
-}
-
-release! { renamed_again, [], [Spend, Buy],
-    #[call(was = "pay")] pub fn spend(cx: &Context) {}
-    #[call] pub fn buy(cx: &Context) {}
-}
-
-#[test]
-fn a_call_says_that_it_had_a_name_for_as_long_as_another_has_it() {
-    for between in [&tidied::MODULE, &reused::MODULE] {
-        let mut rig = Rig::new(native(&buy::MODULE));
-        rig.publish(native(&renamed::MODULE)).unwrap();
-        rig.publish(native(between)).unwrap();
-        let plan = rig.plan(&*native(&reused_later::MODULE)).unwrap();
-        assert!(plan.consent_needed().contains(&"clients:buy"), "{plan}");
-        assert_mentions(&plan.to_string(), "`pay` needs #[call(was = \"buy\")]");
-        rig.publish(native(&reused::MODULE)).unwrap();
-        rig.publish(native(&buy::MODULE)).unwrap();
-    }
-}
-
-release! { on_trial, [], [Buy, BuyNew],
-    #[call] pub fn buy(cx: &Context) {}
-    #[call] pub fn buy_new(cx: &Context) {}
-}
-release! { promoted, [], [BuyOld, Buy],
-    #[call(was = "buy")] pub fn buy_old(cx: &Context) {}
-    #[call(was = "buy_new")] pub fn buy(cx: &Context) {}
-}
-
-#[test]
-fn a_reused_name_refuses_no_rollback_and_no_release_after_one() {
-    for releases in [
-        &[&on_trial::MODULE, &promoted::MODULE, &on_trial::MODULE][..],
-        &[
-            &buy::MODULE,
-            &renamed::MODULE,
-            &buy::MODULE,
-            &reused_later::MODULE,
-        ],
-    ] {
-        let calls = plan_of(releases).schema.calls;
-        assert!(calls.len() == 2 && calls.iter().all(|it| it.was.is_none()));
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn an_older_client_is_told_apart_after_consent_to_reuse_a_name_without_a_was() {
-    let schema = plan_of(&[&buy::MODULE, &renamed::MODULE, &reused_later::MODULE]).schema;
-    let former = schema.former_bearer(schema.call_named("buy").unwrap());
-    assert!(former.is_some(), "known issue: it reaches the new `buy`");
 }
 
 #[test]
@@ -198,18 +127,6 @@ fn a_modules_own_type_knows_whether_its_release_reuses_its_name() {
         ],
         [false, false, true].map(Some)
     );
-}
-
-#[test]
-fn the_schema_says_that_a_calls_name_is_reused_after_the_was_is_gone() {
-    let plan = plan_of(&[
-        &buy::MODULE,
-        &renamed::MODULE,
-        &tidied::MODULE,
-        &renamed_again::MODULE,
-    ]);
-    let marks = plan.schema.calls.iter().map(|it| it.has_reused_name());
-    assert_eq!(Vec::from_iter(marks), [false, true]);
 }
 
 release! { in_gold, [Hero], [], #[table] pub struct Hero { #[key] pub id: u32, pub gold: u32 } }
@@ -239,6 +156,17 @@ fn the_schema_keeps_which_renames_came_with_a_conversion() {
         plan.schema.tables[0].was_converted("gold")
     };
     assert!(is_marked(&in_copper::MODULE) && !is_marked(&in_coins::MODULE));
+}
+
+release! { in_optional_gold, [Hero], [], #[table] pub struct Hero { #[key] pub id: u32, #[default] pub gold: u32 } }
+
+#[test]
+fn a_rollback_does_not_put_converted_values_under_their_former_name() {
+    let mut rig = Rig::new(native(&in_optional_gold::MODULE));
+    rig.insert_bytes("hero", [vec![1, 7]]);
+    rig.publish(native(&in_copper::MODULE)).unwrap();
+    let plan = rig.publish(native(&in_optional_gold::MODULE)).unwrap();
+    assert_eq!(plan.consent_needed(), ["hero.coins"]);
 }
 
 release! { four_slots, [Bag], [], #[table(public)] pub struct Bag { #[key] pub id: u32, pub slots: [Option<u8>; 4] } }
@@ -343,6 +271,49 @@ fn a_variant_whose_rename_is_rolled_back_is_not_dropped() {
     assert_eq!(plan.schema.tables[0].dropped_variants().count(), 0);
 }
 
+#[test]
+fn nor_is_one_that_comes_back_under_its_former_name() {
+    let (first, dropped) = (&with_axe::MODULE, &without_axe::MODULE);
+    let plan = plan_of(&[
+        first,
+        &axe_renamed::MODULE,
+        &with_hatchet::MODULE,
+        dropped,
+        first,
+    ]);
+    assert_eq!(plan.schema.tables[0].dropped_variants().count(), 0);
+}
+
+release! { only_guilds, [Guild], [], #[table(public)] pub struct Guild { #[key] pub id: u32 } }
+
+#[test]
+fn a_dropped_table_comes_back_with_its_rivals_and_no_others() {
+    let (changed, dropped) = (&with_id::MODULE, &only_guilds::MODULE);
+    let releases = [&members::MODULE, changed, dropped, changed];
+    let tables = plan_of(&releases).schema.tables;
+    assert!(tables[1].has_rival("id", &tables[0]));
+    assert!(plan_of(&releases[1..]).schema.rivalries().is_empty());
+}
+
+#[test]
+fn a_column_that_an_earlier_version_added_or_dropped_gets_its_rivals() {
+    for [first, second] in [
+        [&members::MODULE, &with_id::MODULE],
+        [&with_required_id::MODULE, &members::MODULE],
+    ] {
+        let mut rig = Rig::new(native(first));
+        let mut earlier = rig.plan(&*native(second)).unwrap();
+        earlier.schema.set_rivalries(&Default::default());
+        rig.carry_out(earlier, native(second)).unwrap();
+        rig.forget_ledger();
+        let plan = rig.publish(native(second)).unwrap();
+        assert_eq!(plan.consent_needed(), ["clients:member"]);
+        let plan = rig.publish(native(second)).unwrap();
+        let tables = plan.schema.tables;
+        assert!(plan.steps.is_empty() && tables[1].has_rival("id", &tables[0]));
+    }
+}
+
 release! { secret_with_id, [Guild, Secret], [],
     #[table(public)] pub struct Guild { #[key] pub id: u32 }
     #[table] pub struct Secret { #[key] pub rank: u32, #[default] pub id: u32 }
@@ -406,289 +377,4 @@ fn a_table_that_becomes_readable_lists_no_private_rival() {
     let tables = plan_of(&releases).schema.tables;
     assert_eq!(tables[2].rivals_for("score"), [tables[1].id]);
     assert!(tables[2].has_rival("score", &tables[0]));
-}
-
-macro_rules! pins {
-    ($name:ident, $pin:ty) => {
-        release! { $name, [Door, Safe], [Enter, Reset, Recall, Expire],
-            #[data] pub struct Lock { pub pins: Vec<$pin> }
-            #[table(public)] pub struct Door { #[key] pub id: u32, pub lock: Lock }
-            #[table] pub struct Safe { #[key] pub id: u32, pub pin: $pin }
-            #[call] pub fn enter(cx: &Context, pin: $pin) {}
-            #[call(admin)] pub fn reset(cx: &Context, lock: Option<Lock>) {}
-            #[call] pub fn recall(cx: &Context) -> Result<Option<$pin>> { Ok(None) }
-            #[call(timer)] pub fn expire(cx: &Context, pin: $pin) {}
-        }
-    };
-}
-
-pins!(as_text, String);
-pins!(as_bytes, Vec<u8>);
-
-#[test]
-fn a_text_that_http_callers_would_take_for_bytes_needs_consent() {
-    let releases = [&as_text::MODULE, &as_bytes::MODULE, &as_text::MODULE];
-    for pair in releases.windows(2) {
-        let asked = ["door", "enter", "recall", "reset"].map(|it| format!("clients:{it}"));
-        assert_eq!(plan_of(pair).consent_needed(), asked);
-    }
-}
-
-macro_rules! purses {
-    ($name:ident, $($(#[$mark:meta])? $field:ident),*) => {
-        release! { $name, [Purse], [Pay],
-            #[table(public)] pub struct Purse { #[key] pub id: u32, $($(#[$mark])? pub $field: Option<u32>),* }
-            #[call] pub fn pay(cx: &Context, $($(#[$mark])? $field: Option<u32>),*) {}
-        }
-    };
-}
-
-purses!(gold, gold);
-purses!(
-    coins,
-    #[was("gold")]
-    coins
-);
-purses!(only_coins, coins);
-purses!(
-    copper,
-    #[was("coins")]
-    copper
-);
-purses!(
-    premium_gold,
-    #[was("coins")]
-    copper,
-    gold
-);
-purses!(
-    gold_again,
-    #[was("coins")]
-    gold
-);
-
-#[test]
-fn a_former_name_is_reused_only_with_consent_after_its_was_is_gone() {
-    for third in [&copper::MODULE, &only_coins::MODULE] {
-        let reuse = &premium_gold::MODULE;
-        let releases = [&gold::MODULE, &coins::MODULE, third, reuse, reuse];
-        assert_eq!(
-            plan_of(&releases[..4]).consent_needed(),
-            ["clients:pay", "clients:purse"]
-        );
-        assert!(plan_of(&releases).steps.is_empty());
-    }
-    let back = [
-        &gold::MODULE,
-        &coins::MODULE,
-        &only_coins::MODULE,
-        &gold_again::MODULE,
-    ];
-    assert!(plan_of(&back).steps.iter().all(|it| !it.misleads_clients));
-}
-
-#[test]
-fn a_calls_former_name_is_reused_only_with_consent_after_its_was_is_gone() {
-    for last in [&renamed_again::MODULE, &reused::MODULE, &buy::MODULE] {
-        let releases = [&buy::MODULE, &renamed::MODULE, &tidied::MODULE, last, last];
-        assert_eq!(plan_of(&releases[..4]).consent_needed(), ["clients:pay"]);
-        assert!(plan_of(&releases).steps.is_empty());
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: it reads the new `gold`")]
-fn an_older_client_is_stopped_after_consent_to_reuse_a_columns_name_without_a_was() {
-    let releases = [
-        &gold::MODULE,
-        &coins::MODULE,
-        &copper::MODULE,
-        &premium_gold::MODULE,
-    ];
-    let worlds = &plan_of(&releases).schema.tables[0];
-    let own = gold::MODULE.describe().schema.tables[0].row_type();
-    let rows = Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own);
-    assert!(rows.is_err(), "known issue: it reads the new `gold`");
-}
-
-release! { wallet, [Wallet], [], #[table(public, was = "purse")] pub struct Wallet { #[key] pub id: u32 } }
-release! { purse, [Purse], [], #[table(public)] pub struct Purse { #[key] pub id: u32 } }
-release! { wallet_and_purse, [Wallet, Purse], [],
-    #[table(public)] pub struct Wallet { #[key] pub id: u32 }
-    #[table(public)] pub struct Purse { #[key] pub id: u32 }
-}
-
-#[test]
-fn a_tables_former_name_is_reused_only_with_consent_after_its_was_is_gone() {
-    let reuse = &wallet_and_purse::MODULE;
-    let releases = [&purse::MODULE, &wallet::MODULE, reuse, reuse];
-    assert_eq!(plan_of(&releases[..3]).consent_needed(), ["clients:purse"]);
-    assert!(plan_of(&releases).steps.is_empty());
-    let rollback = plan_of(&[&purse::MODULE, &wallet::MODULE, &purse::MODULE]);
-    assert_eq!(rollback.consent_needed(), ["clients:wallet"]);
-}
-
-#[test]
-fn a_dropped_columns_name_is_reused_only_with_consent() {
-    for [first, reuse] in [
-        [&named_hero::MODULE, &hero_with_default::MODULE],
-        [&pet_with_name::MODULE, &named_pet::MODULE],
-    ] {
-        let releases = [first, &nameless::MODULE, reuse, reuse];
-        assert_eq!(plan_of(&releases[..3]).consent_needed(), ["clients:hero"]);
-        assert!(plan_of(&releases).steps.is_empty());
-    }
-}
-
-release! { pay_little, [], [Pay], #[call] pub fn pay(cx: &Context, gold: u16) {} }
-release! { pay_much, [], [Pay], #[call] pub fn pay(cx: &Context, gold: u32) {} }
-
-#[test]
-fn a_dropped_parameters_name_is_reused_only_with_consent() {
-    let plan = plan_of(&[&pay_little::MODULE, &tidied::MODULE, &pay_much::MODULE]);
-    assert_eq!(plan.consent_needed(), ["clients:pay"]);
-    assert_mentions(&plan.to_string(), "`gold` of `pay`, which was dropped");
-}
-
-release! { pay_gems, [], [Pay], #[call] pub fn pay(cx: &Context, gems: u32) {} }
-release! { pay_renamed, [], [Pay], #[call] pub fn pay(cx: &Context, #[was("gems")] gold: u32) {} }
-
-#[test]
-fn a_rename_takes_a_dropped_name_only_with_consent() {
-    let releases = [&pay_little::MODULE, &pay_gems::MODULE, &pay_renamed::MODULE];
-    assert_eq!(plan_of(&releases).consent_needed(), ["clients:pay"]);
-    assert!(plan_of(&releases[1..]).consent_needed().is_empty());
-}
-
-macro_rules! fees {
-    ($name:ident, $(#[$mark:meta])? $parameter:ident, $($gold:ty)?) => {
-        release! { $name, [], [Pay],
-            #[data] pub struct Fee { pub id: u32, $(pub gold: $gold)? }
-            #[call] pub fn pay(cx: &Context, $(#[$mark])? $parameter: Fee) {}
-        }
-    };
-}
-
-fees!(fee_in_gold, fee, u16);
-fees!(fee_without_gold, fee,);
-fees!(
-    cost_without_gold,
-    #[was("fee")]
-    cost,
-);
-fees!(
-    cost_in_gold,
-    #[was("fee")]
-    cost,
-    u32
-);
-
-#[test]
-#[should_panic(expected = "known issue: the plan does not ask")]
-fn a_dropped_name_is_remembered_through_a_rename_of_what_held_it() {
-    let [first, second, last] = [
-        &fee_in_gold::MODULE,
-        &fee_without_gold::MODULE,
-        &cost_in_gold::MODULE,
-    ];
-    let asks = |plan: Plan| plan.to_string().contains("which was dropped");
-    assert!(asks(plan_of(&[first, second, last])));
-    assert!(
-        asks(plan_of(&[first, second, &cost_without_gold::MODULE, last])),
-        "known issue: the plan does not ask"
-    );
-}
-
-#[test]
-fn neither_a_rollback_of_a_drop_nor_the_name_in_another_place_counts_as_reuse() {
-    let [little, much] = [&pay_little::MODULE, &pay_much::MODULE];
-    for releases in [
-        &[&named_hero::MODULE, &nameless::MODULE, &named_hero::MODULE][..],
-        &[
-            &pet_with_name::MODULE,
-            &nameless::MODULE,
-            &pet_with_name::MODULE,
-        ],
-        &[little, much, &tidied::MODULE, little],
-        &[&named_hero::MODULE, &nameless::MODULE, &named_pet::MODULE],
-    ] {
-        let plan = plan_of(releases);
-        assert!(plan.steps.iter().all(|it| !it.misleads_clients), "{plan}");
-    }
-}
-
-purses!(no_gold,);
-
-/// It looks the same as a rollback of the drop.
-#[test]
-#[should_panic(expected = "known issue: stopped clients read the new `gold`")]
-fn a_dropped_columns_name_is_reused_with_its_type_and_default_only_with_consent() {
-    let plan = plan_of(&[&gold::MODULE, &no_gold::MODULE, &gold::MODULE]);
-    assert!(
-        !plan.consent_needed().is_empty(),
-        "known issue: stopped clients read the new `gold`"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: it asks")]
-fn undoing_a_drop_asks_nothing_after_a_rename_that_was_undone() {
-    let (first, dropped) = (&gold::MODULE, &no_gold::MODULE);
-    let plan = plan_of(&[
-        first,
-        &coins::MODULE,
-        &gold_again::MODULE,
-        first,
-        dropped,
-        first,
-    ]);
-    assert!(plan.consent_needed().is_empty(), "known issue: it asks");
-}
-
-fn assert_asks(plan: &Plan, consent: &str) {
-    assert!(
-        plan.consent_needed().contains(&consent),
-        "known issue: the plan does not ask for {consent}"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the plan does not ask for clients:pay")]
-fn a_dropped_calls_name_is_reused_only_with_consent() {
-    let releases = [&pay_little::MODULE, &purse::MODULE, &pay_much::MODULE];
-    assert_asks(&plan_of(&releases), "clients:pay");
-}
-
-/// An earlier version remembered no `was` that it removed, so its world is like one that began without it.
-#[test]
-#[should_panic(expected = "the plan does not ask for clients:purse")]
-fn a_name_whose_was_an_earlier_version_removed_is_reused_only_with_consent() {
-    let releases = [&only_coins::MODULE, &premium_gold::MODULE];
-    assert_asks(&plan_of(&releases), "clients:purse");
-}
-
-release! { spend, [], [Spend], #[call(was = "pay")] pub fn spend(cx: &Context, coins: Option<u32>) {} }
-release! { spend_gold, [], [Spend],
-    #[call(was = "pay")] pub fn spend(cx: &Context, coins: Option<u32>, gold: Option<u32>) {}
-}
-
-#[test]
-#[should_panic(expected = "the plan does not ask for clients:spend")]
-fn a_parameters_former_name_is_reused_only_with_consent_after_its_call_is_renamed() {
-    let releases = [
-        &gold::MODULE,
-        &coins::MODULE,
-        &only_coins::MODULE,
-        &spend::MODULE,
-        &spend_gold::MODULE,
-    ];
-    assert_asks(&plan_of(&releases), "clients:spend");
-}
-
-/// A service reads it over HTTP.
-#[test]
-#[should_panic(expected = "the plan does not ask for clients:safe")]
-fn a_private_tables_text_becomes_bytes_only_with_consent() {
-    let releases = [&as_text::MODULE, &as_bytes::MODULE];
-    assert_asks(&plan_of(&releases), "clients:safe");
 }

@@ -165,6 +165,7 @@ fn play(seed: u64) -> usize {
         functions: Vec::new(),
     };
     let mut rig = Rig::new(running.build(&runs));
+    rig.stated = Vec::from_iter((0..20).map(|it| format!("same:hero.class.V{it}")));
     rig.insert_bytes("hero", [ROW.to_vec()]);
     let (mut releases, mut due) = (vec![running.clone()], Vec::new());
     for serial in 0..20 {

@@ -1,15 +1,18 @@
 //! A world and its logic, with none of the machinery around them.
 
 use std::sync::LazyLock;
-use worldkeep_logic::migration::{self, Plan};
+use worldkeep_logic::migration::{self, Plan, Submission};
 use worldkeep_logic::{
     Compiler, Context, Entry, Failure, Firing, Logic, Module, NativeCompiler, TimerId,
     WasmCompiler, native_module,
 };
-use worldkeep_schema::{Call, CallId, Codec, Outcome, Reader, RequestId, Row, StreamId};
+use worldkeep_schema::{
+    Call, CallId, Codec, Outcome, Reader, RequestId, Row, StreamId, statements,
+};
 use worldkeep_state::{
     Applied, Attachment, Cause, Run, Session, SessionStatus, Timer, Undo, World,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 const PUBLISHER: StreamId = StreamId(1);
 
@@ -20,6 +23,10 @@ pub struct Rig {
     /// Replays all that is committed, without any logic.
     replica: World,
     pub applied: Applied,
+    /// What the publisher states, as in `same:hero.gold`. It consents to every loss anyway.
+    pub stated: Vec<String>,
+    /// Stands for the next module's file. Without one, its description does.
+    pub next_file: Option<u128>,
 }
 
 pub fn native(module: &'static Module) -> Box<dyn Logic> {
@@ -44,7 +51,13 @@ pub fn on_both_hosts(test: impl Fn(&mut Rig)) {
 
 impl Rig {
     pub fn new(logic: Box<dyn Logic>) -> Rig {
+        Rig::with_file(logic, None)
+    }
+
+    pub fn with_file(logic: Box<dyn Logic>, next_file: Option<u128>) -> Rig {
         let mut rig = Rig {
+            stated: Vec::new(),
+            next_file,
             world: World::new(),
             logic: native(&probe::MODULE),
             context: Context::default(),
@@ -67,12 +80,22 @@ impl Rig {
         rig
     }
 
+    fn file_of(&self, logic: &dyn Logic) -> [u8; 16] {
+        let described = || xxh3_128(&logic.description().to_bytes());
+        self.next_file.unwrap_or_else(described).to_le_bytes()
+    }
+
     pub fn plan(&mut self, logic: &dyn Logic) -> Result<Plan, String> {
+        let submission = Submission {
+            digest: worldkeep_state::Module::new(self.file_of(logic).to_vec().into()).digest(),
+            consent: self.stated.iter().cloned().collect(),
+        };
         migration::plan(
             &self.world,
             self.logic.description(),
             logic.description(),
             0,
+            &submission,
         )
     }
 
@@ -83,7 +106,7 @@ impl Rig {
 
     /// A publish that fails must leave the world as it was.
     pub fn carry_out(&mut self, plan: Plan, mut logic: Box<dyn Logic>) -> Result<Plan, String> {
-        self.record(&Cause::Piece(b"module"));
+        self.record(&Cause::Piece(&self.file_of(&*logic)));
         self.record(&Cause::Stage);
         let (before, mut undo) = (self.world.checksum(), Undo::default());
         let migration = plan.apply(&mut self.world, &mut undo, &mut *logic, &self.context);
@@ -203,6 +226,16 @@ impl Rig {
         self.replay(&batch);
     }
 
+    /// Takes the place of any row with its key.
+    pub fn put_row(&mut self, table: &str, row: &[u8]) {
+        let table = self.world.schema().table_named(table).unwrap().id;
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        let mut transaction = self.world.begin(&mut undo);
+        transaction.upsert(table, row).unwrap();
+        transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
+        self.replay(&batch);
+    }
+
     pub fn put_timer(&mut self, call: &str, arguments: Vec<u8>) {
         let timer = Timer {
             id: 1,
@@ -218,11 +251,30 @@ impl Rig {
         self.replay(&batch);
     }
 
-    /// Leaves only what an earlier version would have recorded of the world's conversions and renames.
+    /// As a release that kept no ledger of names did, and so allowed any reuse.
+    pub fn publish_without_ledger(&mut self, logic: Box<dyn Logic>) {
+        self.forget_ledger();
+        let stated = std::mem::replace(&mut self.stated, vec![statements::DEVELOPMENT.into()]);
+        self.publish(logic).unwrap();
+        self.stated = stated;
+        self.forget_ledger();
+    }
+
+    pub fn forget_ledger(&mut self) {
+        self.replace_counters(b"names ", &[]);
+    }
+
+    /// Leaves only what an earlier version would have recorded of the world's conversions.
     pub fn replace_record(&mut self, counters: &[&[u8]]) {
-        let names = self.world.counter_names();
-        let is_record = |name: &Vec<u8>| name.starts_with(b"conver") || name.starts_with(b"rename");
-        let names = Vec::from_iter(names.filter(is_record));
+        self.replace_counters(b"conver", counters);
+    }
+
+    pub fn replace_counters(&mut self, prefix: &[u8], counters: &[&[u8]]) {
+        let names = Vec::from_iter(
+            self.world
+                .counter_names()
+                .filter(|it| it.starts_with(prefix)),
+        );
         let (mut undo, mut batch) = (Undo::default(), Vec::new());
         let mut transaction = self.world.begin(&mut undo);
         for name in names {

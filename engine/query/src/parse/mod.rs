@@ -10,7 +10,7 @@ mod tokens;
 pub use tokens::{has_engine_name, named_tables, possible_event_sources};
 
 pub(crate) use clauses::{Clause, tokens_of};
-pub(crate) use scope::find_named;
+pub(crate) use scope::{find_column, find_named};
 pub(crate) use term::VIEWER;
 pub(crate) use tokens::check_comments;
 

@@ -8,7 +8,7 @@ use crate::scalar::present_type;
 use crate::tree::{Column, Term};
 use crate::{Catalog, SortColumn, Table};
 use sqlparser::ast::{self, Expr, Ident, SelectItem};
-use worldkeep_schema::{ColumnMask, TableId, Visibility};
+use worldkeep_schema::{ColumnMask, Field, TableId, Visibility};
 
 const SOURCES_MAX: usize = 16;
 const ONE_TABLE: &str = "a query returns columns of one table; write `SELECT alias.*`";
@@ -57,10 +57,31 @@ fn single_name(name: &ast::ObjectName) -> Result<&Ident> {
     }
 }
 
-fn column_among(sources: &[Source], name: &Ident) -> Option<Result<(Column, FieldPath)>> {
+type FindColumn = fn(&Ident, &[Field]) -> Option<usize>;
+
+/// A shipped client may know a column by its `was`.
+pub(crate) fn find_column(name: &Ident, columns: &[Field]) -> Option<usize> {
+    by_present_name(name, columns).or_else(|| by_former_name(name, columns))
+}
+
+fn by_present_name(name: &Ident, columns: &[Field]) -> Option<usize> {
+    Some(find_named(name, columns.iter().enumerate(), |it| &it.1.name)?.0)
+}
+
+fn by_former_name(name: &Ident, columns: &[Field]) -> Option<usize> {
+    let names = (columns.iter().enumerate()).filter_map(|(at, it)| Some((at, it.was.as_ref()?)));
+    let (position, was) = find_named(name, names.clone(), |it| it.1)?;
+    // Earlier releases let a name pass from one column to another.
+    (names.filter(|it| it.1 == was).count() == 1).then_some(position)
+}
+
+fn column_among(
+    sources: &[Source],
+    name: &Ident,
+    find: FindColumn,
+) -> Option<Result<(Column, FieldPath)>> {
     let mut found = sources.iter().filter_map(|source| {
-        let columns = source.table.definition().columns.iter().enumerate();
-        let (position, _) = find_named(name, columns, |(_, field)| &field.name)?;
+        let position = find(name, &source.table.definition().columns)?;
         Some((
             Column {
                 source: source.position,
@@ -184,16 +205,14 @@ impl<'c> Scope<'c> {
         };
         let scopes = self.outward();
         let aliased = scopes.clone().find_map(|it| it.source_named(&names[0]));
-        let (found, fields) = match aliased.filter(|_| names.len() > 1) {
-            Some(source) => (
-                column_among(std::slice::from_ref(source), &names[1]),
-                &names[2..],
-            ),
-            None => (
-                { scopes }.find_map(|it| column_among(&it.sources, &names[0])),
-                &names[1..],
-            ),
+        let qualifier = aliased.filter(|_| names.len() > 1);
+        let find = |by: FindColumn| match qualifier {
+            Some(source) => column_among(std::slice::from_ref(source), &names[1], by),
+            None => (scopes.clone()).find_map(|it| column_among(&it.sources, &names[0], by)),
         };
+        let former = || find(by_former_name).filter(|_| self.author != Author::Rule);
+        let found = find(by_present_name).or_else(former);
+        let fields = &names[1 + usize::from(qualifier.is_some())..];
         let missing = || invalid(format!("there is no column `{expression}`"));
         let (column, mut path) = found.ok_or_else(missing)??;
         if aliased.is_none() || names.len() == 1 {

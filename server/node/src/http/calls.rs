@@ -11,6 +11,7 @@ use worldkeep_protocol::{Action, Origin};
 use worldkeep_schema::limits::ARGUMENT_BYTES_MAX;
 use worldkeep_schema::{
     CallDef, Codec, JsonError, Outcome, Reader, Refusal, RequestId, Schema, Type, Value,
+    check_arrays,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -208,7 +209,8 @@ fn encode_call(schema: &Schema, name: &str, json: &JsonValue) -> Result<Action, 
             limit: ARGUMENT_BYTES_MAX as u64,
         })
     };
-    let value = Value::from_json(json, &ty).map_err(|error| match error {
+    let value = check_arrays(json, &ty, "", &call.gone).and_then(|()| Value::from_json(json, &ty));
+    let value = value.map_err(|error| match error {
         JsonError::Mismatch(problem) => refusal_error(&Refusal::BadArguments(problem)),
         JsonError::TooLarge(bytes) => too_large(bytes),
     })?;

@@ -3,13 +3,15 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, Result};
-use worldkeep_logic::migration::{Retype, former_columns};
+use worldkeep_logic::migration::{Retype, as_matched, former_columns};
 use worldkeep_logic::{Compiler, Logic, WasmCompiler};
 use worldkeep_schema::{Field, RowLayout, TableDef, Type};
-use worldkeep_state::{Module, Published};
+use worldkeep_state::{Module, Published, World};
 
 /// One publish of the log.
 pub struct LoggedPublish<'a> {
+    /// As the publish left it.
+    world: &'a World,
     published: &'a Published,
     /// The module that it replaced, and the new one.
     modules: [&'a Module; 2],
@@ -17,8 +19,9 @@ pub struct LoggedPublish<'a> {
 }
 
 impl<'a> LoggedPublish<'a> {
-    pub fn new(published: &'a Published, modules: [&'a Module; 2]) -> Self {
+    pub fn new(world: &'a World, published: &'a Published, modules: [&'a Module; 2]) -> Self {
         Self {
+            world,
             published,
             modules,
             compiled: None,
@@ -35,7 +38,7 @@ impl<'a> LoggedPublish<'a> {
         if old.key.len() != new.key.len() {
             return Ok(None);
         }
-        let (old_key, new_key) = (key_columns(old), key_columns(new));
+        let (old_key, mut new_key) = (key_columns(old), key_columns(new));
         let mut kept = self.published.kept_columns.iter();
         let kept = kept.find_map(|(id, names)| (*id == new.id).then_some(names));
         let is_kept = |column: &Field| kept.is_some_and(|names| names.contains(&column.name));
@@ -47,8 +50,11 @@ impl<'a> LoggedPublish<'a> {
             let place = |column: &Field| old_key.iter().position(|it| it.name == column.name);
             new_key.iter().map(place).collect()
         } else {
-            // Only the modules say which columns were renamed.
+            // Only the modules and the ledger of names say which columns and fields were renamed.
+            let world = self.world;
             let [running, module] = self.compiled()?.each_ref().map(|it| it.description());
+            let module = &as_matched(world, running, module);
+            new_key = key_columns(module.schema.table_named(&new.name).unwrap_or(new));
             let former = former_columns((running, old), (module, new));
             let place = |&column: &u16| {
                 let former = former.as_ref()?[usize::from(column)]?;

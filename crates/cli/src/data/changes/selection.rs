@@ -98,7 +98,8 @@ impl<'a> Selection<'a> {
             self.trace_back(world, old_rows)?;
         }
         let modules = self.module.as_ref().zip(world.module());
-        let mut publish = modules.map(|modules| LoggedPublish::new(published, modules.into()));
+        let mut publish =
+            modules.map(|modules| LoggedPublish::new(world, published, modules.into()));
         let mut key_change = |old: Option<&Shown>, new: &TableDef| match (old, &mut publish) {
             (Some(old), Some(publish)) if has_begun || old.key.is_some() => {
                 let rows = old_rows.into_iter().flat_map(|rows| rows.of(old));
