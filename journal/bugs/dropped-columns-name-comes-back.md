@@ -25,3 +25,5 @@ And a nested name is forgotten once what held it is renamed, which stays open wi
 that it had only while a7d56ffb ran the world.
 
 **Test.** `a_dropped_columns_name_is_reused_only_with_consent` and the three after it in `engine/logic/tests/all/older_clients.rs`. The last is expected to fail.
+
+**Later.** [The ledger of names](../reserved-names.md) refuses such publishes, and has replaced the consents and tests that are named here.

@@ -31,3 +31,5 @@ subscribers get their rows again, and the call is refused if it comes from a sav
 
 **Test.** `unnamed_fields` in `engine/logic/tests/all`, where each open case has one that is expected to fail,
 and those on a former order in the Rust, TypeScript and C# clients.
+
+**Later.** [The ledger of names](../reserved-names.md) refuses such publishes, and has replaced the consents and tests that are named here.

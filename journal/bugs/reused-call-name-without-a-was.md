@@ -14,3 +14,5 @@ node or SDK can treat them differently. If `pay` is renamed again or closed to p
 SDKs of a7d56ffb and HTTP callers go by the name alone. Each of these publishes needs `clients:` consent.
 
 **Test.** `older_clients` in `engine/logic/tests/all`. What is open is an expected failure in `crates/client/src/catalog.rs`.
+
+**Later.** [The ledger of names](../reserved-names.md) refuses such publishes, and has replaced the consents and tests that are named here.

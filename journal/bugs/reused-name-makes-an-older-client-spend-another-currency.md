@@ -15,3 +15,5 @@ covers columns, fields, variants, parameters and calls. The SDKs stop at a reuse
 the older client's `buy`, while [the `was` stays](../marks-in-gone.md). So a game that reuses a call's name must generate its bindings again.
 
 **Test.** `older_clients` and `random_names` in `engine/logic/tests/all`. The Rust client's is in `crates/client/src/cache/mapping.rs`.
+
+**Later.** [The ledger of names](../reserved-names.md) refuses such publishes, and has replaced the consents and tests that are named here.

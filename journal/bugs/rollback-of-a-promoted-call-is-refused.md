@@ -13,3 +13,5 @@ that added `pay` after a rename of `buy` to `pay` had been rolled back.
 
 **Test.** `a_reused_name_refuses_no_rollback_and_no_release_after_one` in `engine/logic/tests/all/older_clients.rs`. The expected failure
 after it shows the cost.
+
+**Later.** [The ledger of names](../reserved-names.md) refuses such publishes, and has replaced the consents and tests that are named here.

@@ -12,3 +12,5 @@ other's values.
 **Cost.** Swapping the same names a second time needs consent.
 
 **Test.** `renames` in `engine/logic/tests/all`.
+
+**Later.** [The ledger of names](../reserved-names.md) refuses such publishes, and has replaced the consents and tests that are named here.

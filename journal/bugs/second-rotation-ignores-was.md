@@ -26,3 +26,5 @@ everyone's gold to the first rollback after an upgrade (`upgraded-world-repeats-
 name stays in use. Telling its old tables from its new ones was not worth a second counter, for a step so rare.
 
 **Cost.** One counter for each `was`. **Tests.** `renames` in `crates/logic/tests/all`.
+
+**Later.** [The ledger of names](../reserved-names.md) refuses such publishes, and has replaced the consents and tests that are named here.

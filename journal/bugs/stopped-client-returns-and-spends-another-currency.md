@@ -20,3 +20,5 @@ if a parameter's call has been renamed since, or if a [dropped name](dropped-col
 
 **A regression that stays.** A model that tested the fix renamed a field, undid that, and dropped it. Undoing the drop then asked for consent, since the world never forgets a former name.
 That only costs a question, so the fix was kept. `undoing_a_drop_asks_nothing_after_a_rename_that_was_undone` is expected to fail.
+
+**Later.** [The ledger of names](../reserved-names.md) refuses such publishes, and has replaced the consents and tests that are named here.

@@ -21,3 +21,5 @@ checked for this, and now is.
 has moved. Earlier nodes refuse a new module that has unnamed fields. A swap that also renames both wrappers looks like a rename.
 
 **Test.** `unnamed_fields` in `engine/logic/tests/all`.
+
+**Later.** [The ledger of names](../reserved-names.md) refuses such publishes, and has replaced the consents and tests that are named here.
