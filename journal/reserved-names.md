@@ -32,7 +32,8 @@ The marks for the order of tuples stay in bindings, since worlds of 0.3.0 may li
 
 - *Unnamed fields of the very same type change places.* That holds: the schema and the stored bytes stay the same. Renaming both wrappers is now refused.
 - *A query reads another column after a publish of a7d56ffb.* That release was said not to record which column came first. It did record each column
-  that it added, and listed most that it dropped. The first publish after the upgrade now gives those their rivals, with consent. It cannot tell whether
-  the other table came later, so it may refuse a sound query that leaves out the table's name. Changes that left no record stay unseen.
+  that it added, and listed most that it dropped. Giving those their rivals at the first publish after the upgrade was built with the ledger, and then removed.
+  The record does not say whether the other table came later, and clients from before and after the change send the same text. So in that release's
+  fixture an ordinary publish was refused until its publisher agreed to stop sound queries too.
 - *A query names a variant that a7d56ffb or a conversion dropped.* It gets an error. The first left no record of the name, and a conversion may have moved
   the rows to another variant, so an empty answer could be wrong.

@@ -13,5 +13,3 @@ meaning in between. Reading the name as the oldest release did was rejected, bec
 **Cost.** A newer client must name the table too, although a new world would not ask for it. Publishes of a7d56ffb left no marks.
 
 **Test.** `parts` in `engine/views/tests/all`, and `older_clients` in `engine/logic/tests/all`.
-
-**Later.** Most of a7d56ffb's changes [now get their marks too](../reserved-names.md#what-was-said-to-be-beyond-repair).

@@ -8,9 +8,7 @@
 use super::Plan;
 use super::clients::added;
 use super::earlier_publishes::Fact;
-use super::name_ledger::may_lack_rivalries;
-use std::collections::BTreeMap;
-use worldkeep_schema::{Field, Rivalries, TableDef, TableId, Type, Visibility};
+use worldkeep_schema::{Field, TableDef, TableId, Type, Visibility};
 use worldkeep_state::World;
 
 fn has(table: &TableDef, name: &str) -> bool {
@@ -51,9 +49,6 @@ pub(super) fn plan(world: &World, plan: &mut Plan) {
         .filter_map(|old| Some((old, new_schema.table(old.id)?)));
     let tables = Vec::from_iter(tables);
     let mut rivalries = world.schema().rivalries();
-    if may_lack_rivalries(world) {
-        add_unlisted(world, &tables, &mut rivalries, plan);
-    }
     for &(old, new) in &tables {
         let names = old.columns.iter().chain(&new.columns).map(|it| &it.name);
         for name in names.filter(|name| has(old, name) != has(new, name)) {
@@ -100,36 +95,4 @@ fn ask([table, other]: [&TableDef; 2], name: &str, plan: &mut Plan) {
         table.name, other.name
     );
     plan.stop_clients(&table.name, text);
-}
-
-/// 0.2.0 listed no rivals, but it did record which columns it added, and most that it dropped.
-fn add_unlisted(
-    world: &World,
-    tables: &[(&TableDef, &TableDef)],
-    rivalries: &mut Rivalries,
-    plan: &mut Plan,
-) {
-    let mut bearers = BTreeMap::<&str, Vec<&TableDef>>::new();
-    for &(old, new) in tables {
-        for column in old.columns.iter().filter(|it| has(new, &it.name)) {
-            bearers.entry(&column.name).or_default().push(old);
-        }
-    }
-    for &(old, new) in tables {
-        let names = old.columns.iter().map(|it| &it.name);
-        let added = names.filter(|name| was_added(world, old.id, name));
-        let dropped = (old.gone.iter()).filter(|name| is_gone(old, name) && !has(old, name));
-        for name in added
-            .chain(dropped)
-            .filter(|name| has(old, name) == has(new, name))
-        {
-            let others = bearers.get(&name[..]).into_iter().flatten();
-            for other in others.filter(|it| it.id != old.id) {
-                let is_new = rivalries.insert((old.id, name.to_ascii_lowercase(), other.id));
-                if is_new && is_visible(old) && is_visible(other) {
-                    ask([old, other], name, plan);
-                }
-            }
-        }
-    }
 }

@@ -115,3 +115,29 @@ fn a_field_that_an_earlier_version_dropped_stops_no_client_that_has_its_name_els
     let own = hero_with_name::MODULE.describe().schema.tables[0].row_type();
     (Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own)).unwrap();
 }
+
+macro_rules! members {
+    ($name:ident, $($columns:tt)*) => {
+        release! { $name, [Guild, Member], [],
+            #[table(public)] pub struct Guild { #[key] pub id: u32 }
+            #[table(public)] pub struct Member { #[key] pub who: u32, $($columns)* }
+        }
+    };
+}
+
+members!(without_id,);
+members!(with_id, #[default] pub id: u32);
+
+#[test]
+#[should_panic(expected = "a subquery's `id` is now the member's")]
+fn a_column_that_an_earlier_version_added_has_rivals() {
+    let mut rig = Rig::new(native(&without_id::MODULE));
+    let mut earlier = rig.plan(&*native(&with_id::MODULE)).unwrap();
+    earlier.schema.set_rivalries(&Default::default());
+    rig.carry_out(earlier, native(&with_id::MODULE)).unwrap();
+    let tables = rig.publish(native(&with_id::MODULE)).unwrap().schema.tables;
+    assert!(
+        tables[1].has_rival("id", &tables[0]),
+        "a subquery's `id` is now the member's"
+    );
+}

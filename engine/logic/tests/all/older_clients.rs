@@ -94,7 +94,6 @@ macro_rules! guilds {
 
 guilds!(members,);
 guilds!(with_id, #[default] pub id: u32);
-guilds!(with_required_id, pub id: u32);
 guilds!(with_rank, #[default] pub rank: u32);
 
 #[test]
@@ -293,25 +292,6 @@ fn a_dropped_table_comes_back_with_its_rivals_and_no_others() {
     let tables = plan_of(&releases).schema.tables;
     assert!(tables[1].has_rival("id", &tables[0]));
     assert!(plan_of(&releases[1..]).schema.rivalries().is_empty());
-}
-
-#[test]
-fn a_column_that_an_earlier_version_added_or_dropped_gets_its_rivals() {
-    for [first, second] in [
-        [&members::MODULE, &with_id::MODULE],
-        [&with_required_id::MODULE, &members::MODULE],
-    ] {
-        let mut rig = Rig::new(native(first));
-        let mut earlier = rig.plan(&*native(second)).unwrap();
-        earlier.schema.set_rivalries(&Default::default());
-        rig.carry_out(earlier, native(second)).unwrap();
-        rig.forget_ledger();
-        let plan = rig.publish(native(second)).unwrap();
-        assert_eq!(plan.consent_needed(), ["clients:member"]);
-        let plan = rig.publish(native(second)).unwrap();
-        let tables = plan.schema.tables;
-        assert!(plan.steps.is_empty() && tables[1].has_rival("id", &tables[0]));
-    }
 }
 
 release! { secret_with_id, [Guild, Secret], [],

@@ -49,10 +49,6 @@ fn holds(world: &World, kind: &str, text: &str) -> bool {
     Fact::new(kind, text.as_bytes()).is_remembered(world)
 }
 
-pub(super) fn began_before_rivalries(world: &World) -> bool {
-    !holds(world, "renames inside types from the start ", "")
-}
-
 impl<'a> Surveyor<'a> {
     /// Each with its name.
     pub fn running_members(

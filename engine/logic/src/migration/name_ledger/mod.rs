@@ -55,11 +55,6 @@ pub fn as_matched(world: &World, running: &Description, module: &Description) ->
     NameLedger::new(world, (&running.schema, running), module, &submission).module
 }
 
-/// Whether the world was founded before 0.3.0, and no later release than that has published in it.
-pub(super) fn may_lack_rivalries(world: &World) -> bool {
-    !has_begun(world) && earlier_releases::began_before_rivalries(world)
-}
-
 fn has_begun(world: &World) -> bool {
     (Entry::Module.of(Identity::WORLD, "").stored(world)).is_some()
 }
