@@ -31,5 +31,8 @@ Single runs still have up to half refused for 10 s, and waits of a second.
 
 **Cost.** At the start of a surge of calls that each cost over 1 ms, a surging player is put back by 15 ms at most until its first call has been charged.
 
-**Tests.** `long_calls_do_not_keep_a_narrow_feed_to_themselves`, among the surges, fails without the mend. `calls_that_each_take_the_feed_over_half_a_second_spare_calm_players` and
+**Tests.** `long_calls_do_not_keep_a_narrow_feed_to_themselves`, among the surges, fails without the mend. `such_calls_spare_calm_players_in_every_phase` and
 `known-issues/writer/long-calls-on-a-narrow-feed-shut-out-calm-players` are expected to fail.
+
+A test used to demand that seed 0 of the 60 KB calls goes well, and another that seed 1 does not. Two more counters in a publish's record turned seed 0 from under 5% refused to 87%.
+Of 24 seeds, 9 then went well, so each of those tests was a draw. They now count phases.

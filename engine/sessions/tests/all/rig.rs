@@ -170,10 +170,11 @@ impl Rig {
         let admin = self.join(hello(0, &[]));
         self.request(admin, Action::Publish(replacing_game(module)));
         self.run_ms(5);
-        assert!(matches!(
-            self.heard(admin).outcomes[..],
-            [Outcome::Committed { .. }]
-        ));
+        let outcomes = &self.heard(admin).outcomes;
+        assert!(
+            matches!(outcomes[..], [Outcome::Committed { .. }]),
+            "{outcomes:?}"
+        );
         self.hang_up(admin);
     }
 
@@ -429,8 +430,9 @@ impl Rig {
 /// A publish with consent to stop the clients of the rig's own game.
 pub fn replacing_game(module: Vec<u8>) -> Publish {
     let names = ["note", "online", "write", "fill", "shout"];
+    let consent = names.map(|name| format!("clients:{name}"));
     Publish {
-        consent: names.map(|name| format!("clients:{name}")).into(),
+        consent: consent.into_iter().chain(["same:online".into()]).collect(),
         ..Publish::new(module)
     }
 }
