@@ -18,6 +18,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Sessions have stored details](stored-sessions.md)
 - [One correspondence of names](one-correspondence.md)
 - [Marks in a schema's `gone`](marks-in-gone.md)
+- [A name keeps one meaning](reserved-names.md)
 - [An array's type has its element once](arrays-in-types.md)
 - [World time from three clocks](world-time.md)
 - [Devices, claims and services](devices-and-services.md)
