@@ -3,13 +3,18 @@
 //! It can be read while it grows, and restored to any offset that it covers. Every byte is under a
 //! checksum that also covers all before it, so damage is found, and told apart from a file that
 //! merely stops early. `docs/guide/backup.md` is the manual.
+//!
+//! An [`archive`] keeps a world's whole past, and can be read as such a file.
 
+pub mod archive;
+mod commit;
 mod frame;
 mod reader;
 mod recorder;
 mod recording;
 mod restore;
 
+pub use commit::{Commit, CommitCause, RowChange};
 pub use reader::Reader;
 pub use recorder::Recorder;
 pub use recording::Recording;

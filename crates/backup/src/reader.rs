@@ -26,6 +26,7 @@ pub struct Reader<R> {
     world_id: Option<WorldId>,
     world: World,
     loading: Option<(WorldId, ImageLoader)>,
+    new_loader: fn() -> ImageLoader,
     /// An image that is open in `world`, and that world once a later image has taken its place.
     image: Option<(ImageId, Option<World>)>,
     /// The records of the current frame that are not applied yet.
@@ -39,7 +40,15 @@ pub struct Reader<R> {
 impl<R: Read> Reader<R> {
     /// Loads the image that the backup starts with, and verifies its checksum.
     pub fn new(source: R) -> Result<Self, BackupError> {
+        Reader::with_loader(source, ImageLoader::new)
+    }
+
+    pub(crate) fn with_loader(
+        source: R,
+        new_loader: fn() -> ImageLoader,
+    ) -> Result<Self, BackupError> {
         let mut reader = Reader {
+            new_loader,
             frames: FrameReader::new(source)?,
             world_id: None,
             world: World::new(),
@@ -155,7 +164,7 @@ impl<R: Read> Reader<R> {
             (IMAGE, _) => {
                 let id = WorldId::from_bytes(payload).ok();
                 let id = id.filter(|&id| self.world_id.is_none_or(|known| known == id));
-                self.loading = Some((id.ok_or_else(damaged)?, ImageLoader::new()));
+                self.loading = Some((id.ok_or_else(damaged)?, (self.new_loader)()));
             }
             (CHUNK, Some((_, loader))) => loader.push(payload)?,
             (RECORDS, None) if self.world_id.is_some() => self.records = place,

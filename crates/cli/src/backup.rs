@@ -29,9 +29,9 @@ pub struct Backup {
     file: PathBuf,
     #[command(flatten)]
     node_file: NodeFile,
-    // Off by default, since the command then never ends and its file keeps growing. Use it to lose less than
-    // the time between two backups; that gain was not measured. See journal/backup-ends.md.
-    /// Go on recording every commit until Ctrl-C, so that any offset can be restored
+    // Off by default, since the command then never ends and its file keeps growing. Use it only where a stream
+    // is needed, as for an audit or a pipe. Otherwise an archive does better. See journal/archive.md.
+    /// Go on recording every commit until Ctrl-C; unlike `worldkeep archive`, this cannot be resumed
     #[arg(long)]
     follow: bool,
     // Off by default, since a backup should not hold rows that were erased. Use it just after an accident.
@@ -77,7 +77,7 @@ pub fn next_item(tail: &mut LogTail, patience: Duration) -> Result<Option<TailIt
     Ok(tail.next(patience)?)
 }
 
-fn obstacle(tail: &LogTail) -> String {
+pub fn obstacle(tail: &LogTail) -> String {
     let usual = "the log, as far as the voters say that it reaches";
     tail.waiting_for().unwrap_or(usual.to_owned())
 }
@@ -106,7 +106,7 @@ impl Backup {
         let object = s3::Object::named(&self.file).context(name.clone())?;
         ensure!(
             object.is_none() || !self.follow,
-            "S3 keeps nothing until a backup ends, so --follow needs a file or a pipe"
+            "S3 keeps nothing until a backup ends, so --follow needs a file or a pipe; `worldkeep archive` can use S3"
         );
         let upload = object.map(s3::Object::upload).transpose();
         let (upload, pipe) = (upload.with_context(|| format!("cannot create {name}"))?).unzip();

@@ -5,7 +5,11 @@ use std::io::{self, IsTerminal, Read};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
+use worldkeep_backup::archive::{Archive, Stream};
+use worldkeep_backup::{Point, Recorder};
 use worldkeep_system::{AsHandle, FileId, duplicate, is_device, is_stream};
+
+use crate::archive::place;
 
 const STANDARD: &str = "-";
 
@@ -17,12 +21,12 @@ pub fn open(path: &Path) -> io::Result<File> {
 }
 
 /// A backup's bytes. A download that fails gives an error, where its pipe would only end.
-pub struct BackupInput {
+struct Download {
     file: File,
     failure: Arc<OnceLock<String>>,
 }
 
-impl Read for BackupInput {
+impl Read for Download {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match (self.file.read(buffer)?, self.failure.get()) {
             (0, Some(failure)) => Err(io::Error::other(failure.clone())),
@@ -31,15 +35,57 @@ impl Read for BackupInput {
     }
 }
 
-/// A backup may also be in S3. The file that comes with it shows whether it is a pipe, or still written.
-pub fn open_backup(path: &Path) -> io::Result<(BackupInput, File)> {
+/// What a backup's bytes come from.
+pub enum Origin {
+    /// It may be a pipe, and its lock shows whether it is still being written.
+    File(File),
+    Archive(Archive),
+}
+
+/// A backup may also be in S3, or be an archive. That is read from an image before `start`, and if
+/// `is_following`, for as long as it grows.
+pub fn open_backup(
+    path: &Path,
+    start: Point,
+    is_following: bool,
+) -> anyhow::Result<(Box<dyn Read>, Origin)> {
+    if place::is_archive(path) {
+        let archive = place::open(path)?;
+        let stream = Stream::new(archive.clone(), start, is_following);
+        return Ok((Box::new(stream), Origin::Archive(archive)));
+    }
     let failure = Arc::default();
-    let file = match crate::s3::Object::named(path).map_err(io::Error::other)? {
-        Some(object) => (object.download(Arc::clone(&failure))).map_err(io::Error::other)?,
+    let file = match crate::s3::Object::named(path)? {
+        Some(object) => object.download(Arc::clone(&failure))?,
         None => open(path)?,
     };
-    let same = file.try_clone()?;
-    Ok((BackupInput { file, failure }, same))
+    let origin = Origin::File(file.try_clone()?);
+    Ok((Box::new(Download { file, failure }), origin))
+}
+
+impl Origin {
+    /// Unlike a file, a pipe cannot grow once its end has been read.
+    pub fn is_pipe(&self) -> bool {
+        matches!(self, Origin::File(file) if file.metadata().is_ok_and(|it| !it.is_file()))
+    }
+
+    /// Whether more may come after bytes that have no end mark.
+    pub fn may_grow(&self) -> bool {
+        match self {
+            Origin::File(file) => Recorder::is_writing(file),
+            Origin::Archive(_) => true,
+        }
+    }
+
+    /// A pipe's writer fails, and so does the whole pipeline, if any of it is left unread.
+    pub fn finish_reading(&self) -> io::Result<()> {
+        match self {
+            Origin::File(file) if self.is_pipe() => {
+                io::copy(&mut &*file, &mut io::sink()).map(drop)
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 pub fn read(path: &Path) -> io::Result<Vec<u8>> {
@@ -53,19 +99,6 @@ pub fn input_name(path: &Path) -> String {
         true => "standard input".to_owned(),
         false => path.display().to_string(),
     }
-}
-
-/// Unlike a file, a pipe cannot grow once its end has been read.
-pub fn is_pipe(file: &File) -> bool {
-    file.metadata().is_ok_and(|it| !it.is_file())
-}
-
-/// A pipe's writer fails, and so does the whole pipeline, if any of it is left unread.
-pub fn finish_reading(mut file: &File) -> io::Result<()> {
-    if is_pipe(file) {
-        io::copy(&mut file, &mut io::sink())?;
-    }
-    Ok(())
 }
 
 pub fn is_standard_output(path: &Path) -> bool {

@@ -9,6 +9,7 @@ macro_rules! show {
 
 mod accept_loss;
 mod allocator;
+mod archive;
 mod authority;
 mod backup;
 mod balancer;
@@ -109,7 +110,9 @@ enum Command {
     Found(Target),
     /// Copy a running world into a file or a pipe
     Backup(backup::Backup),
-    /// Found a world from a backup, or check one
+    /// Keep a running world's past in a folder or in S3, to restore or search any of it
+    Archive(archive::Archive),
+    /// Found a world from a backup or an archive, or check one
     Restore(restore::Restore),
     /// Let players and timers into a world that a restore left held
     Open(Target),
@@ -184,6 +187,7 @@ fn main() -> ExitCode {
         Command::Node(command) => command.run(),
         Command::Found(target) => operate::found(&target),
         Command::Backup(command) => command.run(),
+        Command::Archive(command) => command.run(),
         Command::Restore(command) => command.run(),
         Command::Open(target) => restore::open(&target),
         Command::Purge(target) => purge::purge(&target),

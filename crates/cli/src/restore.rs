@@ -9,10 +9,11 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use serde_json::json;
 use worldkeep_admin::{ApiError, Fleet, FleetError, Founding};
-use worldkeep_backup::{Image, Point, Recorder, Restored, utc};
+use worldkeep_backup::{Image, Point, Restored, utc};
 use worldkeep_schema::{Offset, Timestamp, write_bytes, write_varint};
 
-use crate::files;
+use crate::archive::lacks;
+use crate::files::{self, Origin};
 use crate::outcome::{self, show_done};
 use crate::target::{Target, ready_node};
 use crate::terminal::progress;
@@ -25,7 +26,7 @@ const CUT_SHORT: &str = "the file has no end mark, so it may lack the latest com
 
 #[derive(Args)]
 pub struct Restore {
-    /// A file from `worldkeep backup`, s3://BUCKET/KEY, a pipe, or - for standard input
+    /// A backup or an archive: a file, a folder, a name in S3, a pipe, or - for standard input
     file: PathBuf,
     /// Restore the world as it was just after this commit [default: the backup's last]
     #[arg(long)]
@@ -49,14 +50,14 @@ pub struct Restore {
 impl Restore {
     pub fn run(self) -> Result<()> {
         let name = files::input_name(&self.file);
-        let (input, file) =
-            files::open_backup(&self.file).with_context(|| format!("cannot read {name}"))?;
+        let (input, origin) = files::open_backup(&self.file, self.point(), false)
+            .with_context(|| format!("cannot read {name}"))?;
         let fleet = (!self.check).then(|| self.target.fleet()).transpose()?;
-        let is_growing = Recorder::is_writing(&file);
+        let is_growing = origin.may_grow();
         progress(&format!("reading {name}"));
         let restored =
             worldkeep_backup::restore(BufReader::new(input), self.point()).context(name.clone())?;
-        files::finish_reading(&file).context(name.clone())?;
+        origin.finish_reading().context(name.clone())?;
         let summary = format!(
             "offset {}, {} rows, checksum {:016x}, as of {}",
             restored.offset,
@@ -75,12 +76,12 @@ impl Restore {
         }
         let is_cut_short = restored.ended_early && !is_growing;
         let Some(fleet) = fleet else {
-            return self.judge(&restored, is_cut_short, &summary);
+            return self.judge(&restored, &origin, is_cut_short, &summary);
         };
         if is_cut_short {
             // The transfer may have broken off, while the backup itself is whole.
             ensure!(
-                !files::is_pipe(&file),
+                !origin.is_pipe(),
                 "nothing was restored: {name} was cut short after offset {0}; \
                  send it again, or give up any later commits with --offset {0}",
                 restored.offset
@@ -120,17 +121,36 @@ impl Restore {
     }
 
     /// One point may be sound in a backup that is not whole.
-    fn judge(&self, restored: &Restored, is_cut_short: bool, summary: &str) -> Result<()> {
+    fn judge(
+        &self,
+        restored: &Restored,
+        origin: &Origin,
+        is_cut_short: bool,
+        summary: &str,
+    ) -> Result<()> {
         let gaps = restored.gaps.iter().filter(|_| self.point() == Point::End);
         let mut faults: Vec<_> = gaps.map(ToString::to_string).collect();
         faults.extend(is_cut_short.then(|| CUT_SHORT.to_owned()));
+        let mut first = restored.first;
+        if let Origin::Archive(archive) = origin {
+            first = archive.start().offset;
+            if self.point() == Point::End {
+                progress("checking every file of the archive");
+                faults = archive
+                    .manifest()
+                    .gaps()
+                    .map(|(gap, _)| lacks(gap))
+                    .collect();
+                faults.extend(archive.check_files()?.iter().map(ToString::to_string));
+            }
+        }
         let verdict = if faults.is_empty() {
             "is intact"
         } else {
             "can be restored"
         };
         show!("world {} {verdict} at {summary}", restored.source);
-        show!("the backup starts at offset {}", restored.first);
+        show!("the backup starts at offset {first}");
         if !faults.is_empty() {
             bail!(
                 "{} is not whole: {}",

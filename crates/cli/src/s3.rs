@@ -1,5 +1,6 @@
 //! Backups in S3-compatible storage. To the commands an object is a pipe, with a thread at its far end.
 
+mod folder;
 mod retries;
 
 use std::borrow::Cow;
@@ -20,6 +21,7 @@ use worldkeep_system::OwnedHandle;
 
 use crate::outcome::in_doubt;
 use crate::terminal::{error_line, progress};
+pub use folder::S3Folder;
 use retries::Connector;
 
 /// An object has at most 10,000 parts, which some servers want to be of one size.
@@ -28,7 +30,8 @@ const PART_BYTES: u64 = 32 << 20;
 const MARK: Attribute = Attribute::Metadata(Cow::Borrowed("worldkeep-upload"));
 const EXISTS: &str = "it exists, and a backup is never overwritten";
 const RIGHTS: &str = "the key must be valid and have the rights s3:GetObject and s3:ListBucket, without which S3 \
-                      does not say that an object is missing; a backup also needs s3:PutObject and s3:AbortMultipartUpload";
+                      does not say that an object is missing; a backup also needs s3:PutObject and s3:AbortMultipartUpload, \
+                      and an archive s3:PutObject and s3:DeleteObject";
 
 pub struct Object {
     store: AmazonS3,
@@ -59,6 +62,7 @@ impl Object {
         let (connector, max_retries) = (Connector::default(), 0);
         let store = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
+            .with_config(AmazonS3ConfigKey::DisableBulkDelete, "true")
             .with_retry(RetryConfig {
                 max_retries,
                 ..RetryConfig::default()
@@ -79,9 +83,9 @@ impl Object {
 
     /// If the transfer breaks off, it sets `failure` before the pipe ends.
     pub fn download(self, failure: Arc<OnceLock<String>>) -> Result<File> {
-        let size = self
-            .size()?
-            .context("the object or its bucket was not found")?;
+        let size = self.size()?.context(
+            "the object or its bucket was not found; an archive's name ends with a slash",
+        )?;
         let (reader, mut writer) = io::pipe()?;
         thread::spawn(move || {
             for start in (0..size).step_by(PART_BYTES as usize) {

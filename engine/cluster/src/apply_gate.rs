@@ -164,6 +164,11 @@ impl ApplyGate {
 
     pub fn end_image(&mut self, cx: &mut Context, position: Position) {
         cx.emit(Effect::Restore(Restore::End));
+        self.start_after(cx, position);
+    }
+
+    /// The state is as of `position`.
+    pub fn start_after(&mut self, cx: &mut Context, position: Position) {
         self.released = Some(position.index);
         self.boundary = position;
         // So that a watermark follows the image.

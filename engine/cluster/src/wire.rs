@@ -159,6 +159,11 @@ pub(crate) enum Message {
     Trace(Trace),
     /// Payload: a note between two nodes' other parts.
     Note,
+    /// From an archive, which has stored the log up to this index and needs the rest.
+    HoldLog {
+        archive: u64,
+        stored: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Codec)]

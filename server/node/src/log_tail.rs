@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use worldkeep_auth::WorldKeys;
-use worldkeep_cluster::{DurableBatch, Effect, Event, Replica, Restore};
+use worldkeep_cluster::{DurableBatch, Effect, Event, Position, Replica, Restore};
 use worldkeep_config::NodeConfig;
 use worldkeep_net::{Established, LinkSettings, Links, Mailbox};
+use worldkeep_schema::WorldId;
 
 use crate::start::cluster_config;
 use crate::{NodeError, clock};
@@ -43,6 +44,7 @@ pub struct LogTail {
     images_begun: u32,
     turned_at: Instant,
     has_new_route: bool,
+    position: Position,
 }
 
 /// Starts to follow the voters in `config`, which may be any node's. It listens on nothing.
@@ -70,6 +72,7 @@ pub fn follow(config: &NodeConfig) -> Result<LogTail, NodeError> {
         images_begun: 0,
         turned_at: Instant::now(),
         has_new_route: false,
+        position: Position::default(),
     })
 }
 
@@ -77,6 +80,22 @@ impl LogTail {
     /// From now on it skips only what no voter can send, so a first image is the oldest there is.
     pub fn want_past(&mut self) {
         self.replica.want_past();
+    }
+
+    /// Goes on from a state that the caller has kept, with no image. It must come before all else.
+    pub fn resume(&mut self, world: WorldId, position: Position) {
+        self.replica.resume(world, position);
+        self.position = position;
+    }
+
+    /// Where the last whole image or batch that it has given ends.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// See [`Replica::hold_log`].
+    pub fn hold_log(&mut self, archive: u64, stored: u64) {
+        self.replica.hold_log(archive, stored);
     }
 
     /// [`TailItem::CaughtUp`] will come after every commit that was confirmed before this call.
@@ -138,6 +157,12 @@ impl LogTail {
     }
 
     fn note(&mut self, item: TailItem) -> TailItem {
+        self.position = match &item {
+            // The replica takes no turn while items wait, so it has nothing after the image yet.
+            TailItem::Image(Restore::End) => self.replica.boundary(),
+            TailItem::Batch(batch) => batch.position(),
+            _ => self.position,
+        };
         self.stalled_for = match item {
             TailItem::CaughtUp => None,
             TailItem::Batch(_) if self.replica.lacks_answers() => self.stalled_for,

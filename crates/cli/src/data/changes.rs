@@ -1,6 +1,8 @@
 //! `worldkeep changes`: one line of JSON for each commit.
 
 mod key_change;
+mod matcher;
+mod search;
 mod selection;
 mod start;
 
@@ -11,12 +13,15 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::{Map, Value as Json, json};
 use worldkeep_auth::admin_identity;
+use worldkeep_backup::archive::Mark;
+use worldkeep_backup::{Commit, Point};
 use worldkeep_protocol::HistoryMark;
-use worldkeep_schema::{Codec, Offset, Outcome, Reader, Schema, TableId};
-use worldkeep_state::{Applied, Published, Receipt, World};
+use worldkeep_schema::{Offset, Schema, TableId};
 
 use super::replay::{Replayed, Source, WorldReplay};
+use crate::files::Origin;
 use crate::terminal::{printable_line, progress, stop_flag, unless_unread};
+use search::Filters;
 use selection::{Request, Selection};
 
 #[derive(Args)]
@@ -36,30 +41,53 @@ pub struct Changes {
     #[arg(long)]
     follow: bool,
     #[command(flatten)]
+    filters: Filters,
+    #[command(flatten)]
     source: Source,
 }
 
 impl Changes {
     pub fn run(self) -> Result<()> {
-        let mut replay = self.source.open(true)?;
         let mut out = BufWriter::new(io::stdout().lock());
-        let printed = self.print(&mut replay, &mut out);
+        // A feed must list the rows that a publish converted, which no index has.
+        let is_feed = self.follow || self.after.is_some();
+        let is_one_rows_past = self.key.is_some() && self.source.is_archive() && !is_feed;
+        let printed = match is_one_rows_past || !self.filters.is_empty() {
+            true => self.search(&mut out),
+            false => self.print(&mut out),
+        };
         unless_unread(printed.and(out.flush().map_err(Into::into)))
     }
 
-    fn print(&self, replay: &mut WorldReplay, out: &mut impl Write) -> Result<()> {
-        let oldest = replay.world().offset();
-        let after = self.after.map_or(oldest, Offset);
-        ensure!(
-            after >= oldest,
-            "the changes up to offset {oldest} are no longer here; the oldest start is --after {oldest}"
-        );
-        progress(&format!("the oldest start is --after {oldest}"));
-        let stop = stop_flag()?;
-        let request = Request {
+    fn request(&self) -> Request<'_> {
+        Request {
             table: self.table.as_deref(),
             key: self.key.as_deref(),
+        }
+    }
+
+    fn print(&self, out: &mut impl Write) -> Result<()> {
+        let start = Point::Offset(Offset(self.after.unwrap_or(0)));
+        let replay = &mut self.source.open(start, self.follow)?;
+        let start = match replay {
+            WorldReplay::Backup(_, Origin::Archive(archive)) => archive.start(),
+            _ => Mark::of(replay.world()),
         };
+        let (oldest, time) = (start.offset, worldkeep_backup::utc(start.time));
+        let after = self.after.map_or(oldest, Offset);
+        let start = match self.source.is_live() && oldest > Offset(0) {
+            true => format!(
+                "the oldest start is --after {oldest}, as of {time}; for earlier changes, read an archive with --backup"
+            ),
+            false => format!("the oldest start is --after {oldest}"),
+        };
+        ensure!(
+            after >= oldest,
+            "the changes up to offset {oldest} are no longer here; {start}"
+        );
+        progress(&start);
+        let stop = stop_flag()?;
+        let request = self.request();
         let mut selection = Selection::new(request, replay.world());
         let mut unproven = (self.term).map(|term| HistoryMark {
             term,
@@ -94,7 +122,11 @@ impl Changes {
                     if let Some(published) = &applied.published {
                         let next = selection.after_publish(world, published, old_rows.as_ref())?;
                         if let Some(old_rows) = &old_rows {
-                            let line = publish_json(world, applied, published, selection.schema());
+                            let line = publish_json(
+                                &Commit::of(world, applied),
+                                [selection.schema(), world.schema()],
+                                &published.dropped,
+                            );
                             let changes = next.changes_since(
                                 (&selection, old_rows),
                                 world,
@@ -107,7 +139,7 @@ impl Changes {
                     } else if is_shown {
                         let mut changes = selection.changes(applied).peekable();
                         if changes.peek().is_some() {
-                            write_line(out, &commit_json(world, applied), changes)?;
+                            write_line(out, &commit_json(&Commit::of(world, applied)), changes)?;
                         }
                     }
                 }
@@ -176,62 +208,33 @@ fn write_line(
     writeln!(out, "]}}")
 }
 
-fn publish_json(world: &World, applied: &Applied, published: &Published, earlier: &Schema) -> Json {
+fn publish_json(commit: &Commit<'_>, [earlier, schema]: [&Schema; 2], dropped: &[TableId]) -> Json {
     let names = |ids: &[TableId], schema: &Schema| -> Json {
         let tables = ids.iter().filter_map(|&id| schema.table(id));
         tables.map(|table| table.name.clone()).collect()
     };
     let renamed = earlier.tables.iter().filter_map(|old| {
-        let new = world.schema().table(old.id)?;
+        let new = schema.table(old.id)?;
         (new.name != old.name).then(|| (old.name.clone(), json!(new.name)))
     });
-    let mut line = commit_json(world, applied);
-    line["rewritten"] = names(&published.rewritten, world.schema());
-    line["dropped"] = names(&published.dropped, earlier);
+    let mut line = commit_json(commit);
+    line["rewritten"] = names(&commit.rewritten, schema);
+    line["dropped"] = names(dropped, earlier);
     line["renamed"] = Map::from_iter(renamed).into();
     line
 }
 
-/// When the latest commit was made, by what and by whom.
-fn commit_json(world: &World, applied: &Applied) -> Json {
-    let (cause, stream) = match &applied.receipt {
-        Some(Receipt::Outcome { request, .. }) => match applied {
-            Applied {
-                published: Some(_), ..
-            } => ("publish", Some(request.stream)),
-            Applied { call: None, .. } => ("edit", Some(request.stream)),
-            _ => ("call", Some(request.stream)),
-        },
-        // A stream that is attached again without presence also takes its player offline.
-        Some(Receipt::Opened { stream, .. } | Receipt::Detached { stream, .. }) => {
-            let is_online = world
-                .stream(*stream)
-                .is_some_and(|it| it.session().keeps_online());
-            (
-                if is_online { "connect" } else { "disconnect" },
-                Some(*stream),
-            )
-        }
-        Some(Receipt::OpenRefused { .. }) | None => ("timer", None),
-    };
-    let by = match &applied.receipt {
-        Some(Receipt::Outcome {
-            outcome: Outcome::Committed { value, .. },
-            ..
-        }) if cause == "edit" => String::decode(&mut Reader::new(value)).ok(),
-        _ => None,
-    };
-    let session = stream.and_then(|id| Some(world.stream(id)?.session()));
+fn commit_json(commit: &Commit<'_>) -> Json {
     // A client of the protocol sends any name that it likes, but its identity comes from its token's.
-    let by = by.filter(|name| session.is_some_and(|it| it.owner == admin_identity(name)));
+    let by = (commit.claimed_by).filter(|name| commit.caller == Some(admin_identity(name)));
     json!({
-        "offset": world.offset().0,
-        "term": world.history_mark().term.to_string(),
-        "time": worldkeep_backup::utc(world.time()),
-        "cause": cause,
-        "call": applied.call.and_then(|id| Some(&world.call(id)?.name)),
-        "caller": session.map(|session| session.owner.to_string()),
-        "admin": session.is_some_and(|session| session.admin),
+        "offset": commit.offset.0,
+        "term": commit.term.to_string(),
+        "time": worldkeep_backup::utc(commit.time),
+        "cause": commit.cause.name(),
+        "call": commit.call,
+        "caller": commit.caller.map(|it| it.to_string()),
+        "admin": commit.is_admin,
         "by": by,
     })
 }

@@ -4,6 +4,7 @@ use std::io::{self, BufWriter, Write};
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, ValueEnum};
+use worldkeep_backup::Point;
 use worldkeep_logic::migration::Stamp;
 use worldkeep_schema::{Offset, TableDef};
 
@@ -53,17 +54,14 @@ impl Export {
             mark.offset,
             mark.term
         ));
-        if let WorldReplay::Backup(_, file) = &replay {
-            crate::files::finish_reading(file)?;
-        }
-        Ok(())
+        replay.finish()
     }
 
     fn replay(&self) -> Result<WorldReplay> {
-        let (mut replay, wanted) = (
-            self.source.open(self.offset.is_some())?,
-            self.offset.map(Offset),
-        );
+        let wanted = self.offset.map(Offset);
+        let mut replay = self
+            .source
+            .open(wanted.map_or(Point::End, Point::Offset), false)?;
         let mut is_abandoned = false;
         loop {
             let offset = replay.world().offset();

@@ -1,20 +1,21 @@
 //! A copy of a world that goes through its past one record at a time, from the voters or a backup.
 
-use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use worldkeep_backup::{BackupError, Gap, Reader, Recorder};
+use worldkeep_backup::archive::Archive;
+use worldkeep_backup::{BackupError, Gap, Point, Reader};
 use worldkeep_cluster::{DurableBatch, Restore as ImageStep};
 use worldkeep_node::{LogTail, TailItem};
 use worldkeep_schema::WorldId;
 use worldkeep_state::{Applied, Cause, ImageLoader, World};
 
+use crate::archive::place;
 use crate::backup::{follow, next_item};
-use crate::files;
+use crate::files::{self, Origin};
 use crate::target::NodeFile;
 
 const POLL_PERIOD: Duration = Duration::from_millis(50);
@@ -24,15 +25,14 @@ const POLL_PERIOD: Duration = Duration::from_millis(50);
 pub struct Source {
     #[command(flatten)]
     node_file: NodeFile,
-    /// Read this backup instead of a running world; - is standard input
+    /// Read this backup or archive instead of a running world; - is standard input
     #[arg(long, value_name = "FILE", conflicts_with = "config")]
     backup: Option<PathBuf>,
 }
 
 pub enum WorldReplay {
     Live(Box<Live>),
-    /// With its file, whose lock shows whether it is still being written.
-    Backup(Box<Reader<BufReader<files::BackupInput>>>, File),
+    Backup(Box<Reader<BufReader<Box<dyn Read>>>>, Origin),
 }
 
 pub enum Replayed {
@@ -58,21 +58,41 @@ pub struct Live {
 }
 
 impl Source {
-    /// Starts at the oldest offset there is, or if `is_past_wanted` is false, at any.
-    pub fn open(&self, is_past_wanted: bool) -> Result<WorldReplay> {
+    /// Starts no later than `start`, if the past reaches that far.
+    pub fn open(&self, start: Point, is_following: bool) -> Result<WorldReplay> {
         match &self.backup {
-            Some(path) => WorldReplay::of_backup(path),
-            None => WorldReplay::of_world(&self.node_file.path()?, is_past_wanted),
+            Some(path) => WorldReplay::of_backup(path, start, is_following),
+            None => WorldReplay::of_world(&self.node_file.path()?, start != Point::End),
         }
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.backup.is_none()
+    }
+
+    pub fn is_archive(&self) -> bool {
+        self.backup.as_deref().is_some_and(place::is_archive)
+    }
+
+    pub fn archive(&self) -> Result<Option<Archive>> {
+        let open = |path: &Path| {
+            place::open(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        (self
+            .backup
+            .as_deref()
+            .filter(|_| self.is_archive())
+            .map(open))
+        .transpose()
     }
 }
 
 impl WorldReplay {
-    pub fn of_backup(path: &Path) -> Result<WorldReplay> {
-        let open = || -> Result<WorldReplay, BackupError> {
-            let (input, file) = files::open_backup(path)?;
+    pub fn of_backup(path: &Path, start: Point, is_following: bool) -> Result<WorldReplay> {
+        let open = || -> Result<WorldReplay> {
+            let (input, origin) = files::open_backup(path, start, is_following)?;
             let reader = Reader::new(BufReader::new(input))?;
-            Ok(WorldReplay::Backup(Box::new(reader), file))
+            Ok(WorldReplay::Backup(Box::new(reader), origin))
         };
         open().with_context(|| format!("cannot read {}", files::input_name(path)))
     }
@@ -123,12 +143,20 @@ impl WorldReplay {
     /// Whether it is of a backup whose recorder has gone without marking its end. One more step may
     /// still find what that wrote last.
     pub fn is_abandoned(&self) -> bool {
-        matches!(self, WorldReplay::Backup(reader, file) if !reader.is_finished() && !Recorder::is_writing(file))
+        matches!(self, WorldReplay::Backup(reader, origin) if !reader.is_finished() && !origin.may_grow())
     }
 
     /// If so, a step waits for the next record, and is never [`Replayed::Current`].
     pub fn is_piped(&self) -> bool {
-        matches!(self, WorldReplay::Backup(_, file) if files::is_pipe(file))
+        matches!(self, WorldReplay::Backup(_, origin) if origin.is_pipe())
+    }
+
+    /// Reads the rest of a pipe.
+    pub fn finish(&self) -> Result<()> {
+        match self {
+            WorldReplay::Backup(_, origin) => Ok(origin.finish_reading()?),
+            WorldReplay::Live(_) => Ok(()),
+        }
     }
 
     pub fn step(&mut self) -> Result<Replayed> {
@@ -142,14 +170,14 @@ impl WorldReplay {
                 before_publish(world);
             }
         };
-        let (reader, file) = match self {
+        let (reader, origin) = match self {
             WorldReplay::Live(live) => return live.step(look),
-            WorldReplay::Backup(reader, file) => (reader, file),
+            WorldReplay::Backup(reader, origin) => (reader, origin),
         };
         Ok(match reader.advance_after(look) {
             Ok(true) => Replayed::Record,
             Ok(false) if reader.is_finished() => Replayed::End,
-            Ok(false) if files::is_pipe(file) => {
+            Ok(false) if origin.is_pipe() => {
                 bail!(
                     "the backup was cut short after offset {}",
                     reader.world().offset()

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::Value;
+use worldkeep_backup::Point;
 use worldkeep_logic::migration::last_publish;
 use worldkeep_schema::{Offset, Timestamp, statements};
 use worldkeep_state::Module;
@@ -18,7 +19,7 @@ use crate::terminal::progress;
 pub struct Rollback {
     #[command(flatten)]
     node_file: NodeFile,
-    /// A backup that covers the publish, in case the voters' logs no longer do
+    /// A backup or an archive that covers the publish, in case the voters' logs no longer do
     #[arg(long, value_name = "FILE")]
     backup: Option<PathBuf>,
     #[command(flatten)]
@@ -54,7 +55,7 @@ impl Rollback {
             give --backup, or publish the earlier module's file";
         drop(live);
         if let (None, Some(path)) = (&found, &self.backup) {
-            let mut backup = WorldReplay::of_backup(path)?;
+            let mut backup = WorldReplay::of_backup(path, Point::Offset(Offset(0)), false)?;
             found = last_replacement(&mut backup)?;
             // The running module may have been published more than once, after different ones.
             let end = backup.world();

@@ -42,7 +42,7 @@ fn at(cluster: &LocalCluster, arguments: &[&str]) -> Command {
 }
 
 /// The busy till's sales after a restore, which starts held if `extra` names a point.
-fn restored_sales(world: &World, file: &str, extra: &[&str]) -> u64 {
+pub fn restored_sales(world: &World, file: &str, extra: &[&str]) -> u64 {
     let (cluster, _directory) = restore(world, file, extra);
     assert_eq!(cluster.admin(0).status().unwrap().held, !extra.is_empty());
     if !extra.is_empty() {

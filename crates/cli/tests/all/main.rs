@@ -1,5 +1,7 @@
 //! Tests of the `worldkeep` program, on clusters of real processes.
 
+mod archives;
+mod archives_in_s3;
 mod backups;
 mod bans;
 mod certificates;
@@ -40,6 +42,7 @@ mod replacements;
 mod request_ids;
 mod rollbacks;
 mod s3;
+mod searches;
 mod security;
 mod sign_in;
 mod small_nodes;

@@ -51,6 +51,8 @@ pub(crate) struct Edge {
     no_room: Option<no_room::NoRoom>,
     /// Whether it is to skip as little of the world's history as it can.
     wants_past: bool,
+    /// What it asks the voters to keep, and when it is to ask again.
+    log_hold: Option<(Message, Moment)>,
     past_search: Option<PastSearch>,
     /// The token to reply with.
     catching_up: Option<(u64, ExtentPoll)>,
@@ -89,6 +91,7 @@ impl Edge {
             bootstrap: None,
             no_room: None,
             wants_past: false,
+            log_hold: None,
             past_search: None,
             catching_up: None,
             log: ReplicaLog::default(),
@@ -113,6 +116,29 @@ impl Edge {
 
     pub fn want_past(&mut self) {
         self.wants_past = true;
+    }
+
+    pub fn resume(&mut self, cx: &mut Context, world: WorldId, position: Position) {
+        cx.world = Some(world);
+        self.gate.start_after(cx, position);
+        self.start_log_after(position);
+    }
+
+    fn start_log_after(&mut self, position: Position) {
+        self.log = ReplicaLog::starting_after(position);
+        self.remembered_commits = RememberedCommits::default().ending_at(position);
+    }
+
+    pub fn boundary(&self) -> Position {
+        self.gate.boundary()
+    }
+
+    pub fn hold_log(&mut self, archive: u64, stored: u64) {
+        let due = self.log_hold.take().map(|(_, due)| due);
+        self.log_hold = Some((
+            Message::HoldLog { archive, stored },
+            due.unwrap_or_default(),
+        ));
     }
 
     pub fn lacks_answers(&self) -> bool {
@@ -488,6 +514,11 @@ impl Edge {
             self.log.evict(released, cx.tuning.tail_bytes);
             self.log.prune(self.log.evicted_through());
         }
+        if let Some((hold, due)) = &mut self.log_hold
+            && cx.tick(due, cx.tuning.election_timeout)
+        {
+            (self.contacts.members().iter()).for_each(|voter| cx.send(voter.id, hold.clone()));
+        }
         self.advance_past_search(cx);
         self.advance_catching_up(cx);
         self.report(cx, source_status.route.is_some() && !source_status.lagging);
@@ -532,10 +563,9 @@ impl Edge {
         if *begun && download.is_complete() {
             let position = download.position();
             self.gate.end_image(cx, position);
-            self.log = ReplicaLog::starting_after(position);
-            self.remembered_commits = RememberedCommits::default().ending_at(position);
             // The voter that had room to send its checkpoint may be the primary.
             cx.send(download.source(), Message::Leave);
+            self.start_log_after(position);
             self.upstream.search_afresh();
             let majority = self.majority();
             // The image may be of another history than the poll, and the caller judges that.

@@ -105,7 +105,13 @@ impl Voter {
         let through = if self.store.disk_low {
             (self.checkpoints.manifest(cx)).map(|newest| newest.position.0.index)
         } else {
-            previous.map(|previous| previous.index)
+            // A low disk refuses calls, so archives give way while there is still room until the next turn.
+            let needed = self.checkpoints.room_needed() + 8 * self.checkpoints.interval_bytes(cx);
+            let held_after = match self.store.free_bytes > needed {
+                true => self.log_holds.prunable_through(cx),
+                false => u64::MAX,
+            };
+            previous.map(|previous| previous.index.min(held_after))
         };
         if let Some((through, released)) = through.zip(self.gate.released()) {
             self.store

@@ -87,6 +87,7 @@ impl Voter {
                 (self.inputs).push_part(cx, edge.into(), part, &received.payload)
             }
             Message::Progress(progress) => self.reporter.push(cx, progress),
+            Message::HoldLog { archive, stored } => self.log_holds.heard(cx, archive, stored),
             Message::Leave => {
                 self.uploads.finished(edge.into());
                 self.feed.forget(edge);

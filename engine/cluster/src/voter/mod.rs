@@ -22,6 +22,7 @@ mod election;
 mod fork;
 mod founding;
 mod joining;
+mod log_holds;
 mod loss;
 mod messages;
 mod metadata;
@@ -97,6 +98,7 @@ pub(crate) struct Voter {
     checkpoints: Checkpoints,
     loader: Option<Loader>,
     uploads: Uploads,
+    log_holds: log_holds::LogHolds,
     repairs: Repairs,
     purges: Purges,
     gate: ApplyGate,
@@ -222,6 +224,7 @@ impl Voter {
             checkpoints,
             loader,
             uploads: Uploads::default(),
+            log_holds: log_holds::LogHolds::default(),
             repairs,
             purges: Purges::default(),
             gate,

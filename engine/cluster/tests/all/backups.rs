@@ -392,3 +392,58 @@ fn a_voter_that_has_lost_its_seat_does_not_help_to_tell_an_edge_that_it_has_caug
     });
     assert!(cluster.status(FIRST_EDGE).released >= durable);
 }
+
+/// Kills an edge that holds the log, and after `absence` starts one that has its state. Returns how
+/// many images that one needs.
+fn images_after_an_absence(absence: impl FnOnce(&mut Cluster)) -> u64 {
+    let mut cluster = Cluster::new(1, tiny(), 1);
+    cluster.run_loaded(ms(500));
+    cluster.settle();
+    let world = cluster.status(FIRST_EDGE).world.unwrap();
+    let process = cluster.process(FIRST_EDGE);
+    let (state, position) = (process.app.committed, process.replica.boundary());
+    process.replica.hold_log(7, position.index);
+    cluster.run(ms(500));
+    cluster.kill(FIRST_EDGE);
+    absence(&mut cluster);
+    cluster.run_loaded(ms(3_000));
+    cluster.start(FIRST_EDGE);
+    let process = cluster.process(FIRST_EDGE);
+    process.app.committed = state;
+    process.replica.resume(world, position);
+    process.replica.want_past();
+    cluster.run(ms(5_000));
+    cluster.settle();
+    cluster.status(FIRST_EDGE).counters.restores
+}
+
+#[test]
+fn voters_keep_the_log_of_an_archive_for_a_quarter_of_an_hour() {
+    for (minutes, images) in [(14, 0), (16, 1)] {
+        let absence = |cluster: &mut Cluster| {
+            cluster.run_loaded(ms(3_000));
+            let [primary, ..] = cluster.roles();
+            cluster.cut_power(primary);
+            cluster.start(primary);
+            cluster.run(ms(minutes * 60_000));
+        };
+        assert_eq!(images_after_an_absence(absence), images);
+    }
+}
+
+#[test]
+fn a_held_log_gives_way_before_a_disk_runs_low() {
+    let absence = |cluster: &mut Cluster| {
+        for voter in 1..=3 {
+            let disk = &cluster.machine(voter).disk;
+            disk.set_capacity(Some(
+                disk.used_bytes() + 24 * tiny().checkpoint_log_bytes + (64 << 10),
+            ));
+        }
+        for _ in 0..1_000 {
+            cluster.run_loaded(ms(20));
+            assert!((1..=3).all(|voter| !cluster.status(voter).disk_low));
+        }
+    };
+    assert_eq!(images_after_an_absence(absence), 1);
+}

@@ -286,7 +286,7 @@ impl<'a> Selection<'a> {
 }
 
 impl Request<'_> {
-    fn key_in(&self, table: &TableDef) -> Result<Option<Vec<u8>>> {
+    pub fn key_in(&self, table: &TableDef) -> Result<Option<Vec<u8>>> {
         let Some(text) = self.key else {
             return Ok(None);
         };
@@ -389,7 +389,7 @@ fn key_text(table: &TableDef, key: &[u8]) -> Result<String> {
     Ok(printable_line(&key_type(table)?.json_of(key).to_string()))
 }
 
-fn change_json(table: &TableDef, before: Option<Json>, after: Option<Json>) -> Json {
+pub fn change_json(table: &TableDef, before: Option<Json>, after: Option<Json>) -> Json {
     json!({ "table": table.name, "before": before, "after": after })
 }
 

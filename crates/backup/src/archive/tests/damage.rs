@@ -1,0 +1,143 @@
+use bytes::Bytes;
+use worldkeep_schema::Codec;
+
+use super::memory_store::Files;
+use super::*;
+use crate::archive::part::{compress, decompress};
+
+/// An archive with three images or more, merged files and pieces.
+fn sample(seed: u64) -> (Source, Files) {
+    let (mut source, store) = (Source::new(seed), MemoryStore::default());
+    let mut writer = Writer::start(store.for_process(None), &mut source, None, &[]).unwrap();
+    for _ in 0..40 {
+        source.add_batch();
+        writer.follow(&source).unwrap();
+        writer.collector.advance_image().unwrap();
+        writer.collector.flush(None).unwrap();
+    }
+    assert!(open(store.copy()).unwrap().manifest().images.len() > 2);
+    (source, store.copy())
+}
+
+fn open(files: Files) -> Result<Archive> {
+    Archive::open(Arc::new(MemoryStore::of(files)))
+}
+
+fn garbled(rng: &mut fastrand::Rng, bytes: &[u8]) -> Vec<u8> {
+    let (mut bytes, at) = (bytes.to_vec(), rng.usize(..bytes.len()));
+    match rng.u8(..6) {
+        0 => bytes.truncate(at),
+        1 => _ = bytes.remove(at),
+        2 => _ = bytes.splice(at..=at, [0xff; 9].into_iter().chain([1])),
+        _ => bytes[at] ^= 1 << rng.u8(..8),
+    }
+    bytes
+}
+
+#[test]
+fn a_damaged_missing_or_foreign_file_is_named_and_gives_no_wrong_answer() {
+    for seed in seeds(0..3) {
+        let ((mut source, files), (_, foreign)) = (sample(seed), sample(!seed));
+        for (name, bytes) in &files {
+            let others = (files.values().chain(foreign.values())).filter(|it| *it != bytes);
+            let other = source.rng.choice(Vec::from_iter(others)).cloned();
+            for replacement in [None, other, Some(garbled(&mut source.rng, bytes).into())] {
+                let mut files = files.clone();
+                files.remove(name);
+                files.extend(replacement.map(|it| (name.clone(), it)));
+                let Ok(archive) = open(files) else {
+                    assert_eq!(name, MANIFEST);
+                    continue;
+                };
+                let faults = archive.check_files().unwrap();
+                if name == MANIFEST {
+                    assert!(!faults.is_empty() && checksum_at(&archive, Point::End).is_err());
+                    continue;
+                }
+                assert!(
+                    matches!(&faults[..], [only] if only.to_string().contains(name)),
+                    "{faults:?}"
+                );
+                let last = source.world.offset();
+                let any = Offset(source.rng.u64(..=last.0));
+                for (point, offset) in [(Point::End, last), (Point::Offset(any), any)] {
+                    match checksum_at(&archive, point) {
+                        Ok(found) => {
+                            assert_eq!(found, (offset, source.checksums[offset.0 as usize]))
+                        }
+                        Err(error) => {
+                            assert!(error.to_string().contains(name), "{error}");
+                            // The image before it leads there too.
+                            assert!(
+                                name.ends_with(".log")
+                                    || archive.manifest().images[0]
+                                        .files
+                                        .iter()
+                                        .any(|it| it.name == *name)
+                            );
+                        }
+                    }
+                }
+                match whole_history(&archive) {
+                    Ok(history) => assert_eq!(history, source.commits),
+                    Err(error) => assert!(error.to_string().contains(name), "{error}"),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_place_with_files_but_no_manifest_is_left_alone() {
+    let (mut source, mut files) = sample(1);
+    files.remove(MANIFEST);
+    let store = MemoryStore::of(files.clone());
+    let started = Writer::start(store.clone(), &mut source, None, &[]);
+    assert!(matches!(started, Err(ArchiveError::NotEmpty(_))));
+    assert_eq!(store.copy(), files);
+}
+
+/// Each change gets valid checksums, so that it reaches a decoder.
+#[test]
+fn no_content_makes_a_reader_panic() {
+    let (_, files) = sample(1);
+    let sound = Manifest::unseal(&files[MANIFEST]).unwrap();
+    for seed in seeds(0..600) {
+        let (mut rng, mut files, mut manifest) =
+            (fastrand::Rng::with_seed(seed), files.clone(), sound.clone());
+        let log = &mut manifest.logs[rng.usize(..sound.logs.len())];
+        let mut part = Part::read(&MemoryStore::of(files.clone()), &log.file).unwrap();
+        let kind = rng.u8(..4);
+        let mut garble = |packed: &[u8]| compress(&garbled(&mut rng, &decompress(packed).unwrap()));
+        match kind {
+            0 => part.blocks[0] = garble(&part.blocks[0]),
+            1 => part.history[0].0 = garble(&part.history[0].0),
+            _ => {}
+        }
+        let (file, mut bytes) = part.encode(log.file.name.clone());
+        log.file = file;
+        if kind == 2 {
+            bytes = log.file.replace_directory(&bytes, garble);
+        }
+        files.insert(log.file.name.clone(), bytes);
+        let body = match kind {
+            3 => garbled(&mut rng, &manifest.to_bytes()),
+            _ => manifest.to_bytes(),
+        };
+        files.insert(MANIFEST.into(), Manifest::seal_body(&body));
+        let Ok(archive) = open(files) else { continue };
+        _ = (archive.check_files(), whole_history(&archive));
+        if let Ok(mut reader) =
+            crate::Reader::new(Stream::new(archive, Point::Offset(Offset(0)), false))
+        {
+            while reader.advance().is_ok_and(|has_more| has_more) {}
+        }
+    }
+    for length in 0..files[MANIFEST].len() {
+        let cut: Bytes = files[MANIFEST].slice(..length);
+        assert!(matches!(
+            Manifest::unseal(&cut),
+            Err(ArchiveError::Damaged(_))
+        ));
+    }
+}

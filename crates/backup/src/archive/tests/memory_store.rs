@@ -1,0 +1,110 @@
+//! A store whose writer can be killed before or after any of its steps.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+
+use crate::archive::{MANIFEST, Store};
+
+pub type Files = BTreeMap<String, Bytes>;
+
+#[derive(Clone, Default)]
+pub struct MemoryStore {
+    pub files: Arc<Mutex<Files>>,
+    claimed: Arc<Mutex<Option<Bytes>>>,
+    /// Each change takes two: one before it is made, and one after.
+    steps_left: Arc<Mutex<Option<usize>>>,
+    /// Runs before each read of a data file.
+    pub before_read: Option<Arc<dyn Fn() + Send + Sync>>,
+}
+
+impl MemoryStore {
+    pub fn of(files: Files) -> Self {
+        MemoryStore {
+            files: Arc::new(Mutex::new(files)),
+            ..MemoryStore::default()
+        }
+    }
+
+    /// The same files, as another process sees them.
+    pub fn for_process(&self, steps: Option<usize>) -> Self {
+        MemoryStore {
+            files: Arc::clone(&self.files),
+            steps_left: Arc::new(Mutex::new(steps)),
+            ..MemoryStore::default()
+        }
+    }
+
+    pub fn copy(&self) -> Files {
+        self.files.lock().unwrap().clone()
+    }
+
+    fn step(&self) -> io::Result<()> {
+        if let Some(left) = &mut *self.steps_left.lock().unwrap() {
+            *left = left.checked_sub(1).ok_or(io::Error::other("killed"))?;
+        }
+        Ok(())
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Files) -> io::Result<()>) -> io::Result<()> {
+        self.step()?;
+        change(&mut self.files.lock().unwrap())?;
+        self.step()
+    }
+}
+
+impl Store for MemoryStore {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.copy().into_keys().collect())
+    }
+
+    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.before_read.as_ref().inspect(|it| it());
+        let files = self.files.lock().unwrap();
+        let file = files.get(name).ok_or(ErrorKind::NotFound)?;
+        let [start, end] = [range.start, range.end].map(|it| file.len().min(it as usize));
+        Ok(file.slice(start..end))
+    }
+
+    fn write(&self, name: &str, bytes: &Bytes) -> io::Result<()> {
+        self.change(|files| {
+            // Until the write has returned, any part of the file may be there.
+            let earlier = files.insert(name.into(), bytes.slice(..bytes.len() / 2));
+            assert_eq!(earlier, None, "{name} was written twice");
+            Ok(())
+        })?;
+        self.files
+            .lock()
+            .unwrap()
+            .insert(name.into(), bytes.clone());
+        Ok(())
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.change(|files| Ok(_ = files.remove(name)))
+    }
+
+    fn read_manifest(&self) -> io::Result<Option<Bytes>> {
+        Ok(self.files.lock().unwrap().get(MANIFEST).cloned())
+    }
+
+    fn claim_manifest(&self) -> io::Result<Option<Bytes>> {
+        let mut claimed = self.claimed.lock().unwrap();
+        *claimed = self.read_manifest()?;
+        Ok(claimed.clone())
+    }
+
+    fn replace_manifest(&self, bytes: &Bytes) -> io::Result<()> {
+        let mut claimed = self.claimed.lock().unwrap();
+        self.change(|files| {
+            if files.get(MANIFEST) != claimed.as_ref() {
+                return Err(ErrorKind::AlreadyExists.into());
+            }
+            files.insert(MANIFEST.into(), claimed.insert(bytes.clone()).clone());
+            Ok(())
+        })
+    }
+}

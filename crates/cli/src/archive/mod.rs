@@ -1,0 +1,374 @@
+//! `worldkeep archive`. This thread follows the voters and keeps a copy of the world, and another stores.
+
+pub mod place;
+mod stored;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Args;
+use worldkeep_backup::archive::{
+    self, ArchiveError, Collector, Job, Keeper, LogPosition, Manifest, Sizes,
+};
+use worldkeep_backup::{Gap, utc};
+use worldkeep_cluster::{Fatal, Position, Restore as ImageStep};
+use worldkeep_node::{LogTail, NodeError, TailItem};
+use worldkeep_schema::{Offset, Timestamp};
+
+use crate::backup::{follow, next_item, obstacle};
+use crate::target::NodeFile;
+use crate::terminal::{progress, stop_flag};
+use place::Patient;
+use stored::Progress;
+
+/// How often it stores what has come. Each time costs two requests to S3.
+const STORE_PERIOD: Duration = Duration::from_secs(2);
+const TURN: Duration = Duration::from_millis(50);
+const REPORT_PERIOD: Duration = Duration::from_secs(10);
+/// Each may hold 32 MiB.
+const JOBS_AHEAD: usize = 2;
+const NEW_PLACE: &str = "keep it, and begin a new archive in another place";
+
+#[derive(Args)]
+pub struct Archive {
+    /// A folder, or s3://BUCKET/PREFIX/
+    place: PathBuf,
+    #[command(flatten)]
+    node_file: NodeFile,
+    // Unset by default, since a service that lost this option must not delete anything.
+    /// Delete what is no longer needed to reach back this far [default: keep all]
+    #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u32).range(1..))]
+    keep_days: Option<u32>,
+    // Empty by default, since only the game knows which tables nobody will ask about. See
+    // journal/archive.md for what it saves.
+    /// Leave busy tables out of the index that `changes` searches; they are still restored
+    #[arg(long, value_name = "TABLE,...", value_delimiter = ',')]
+    unindexed: Vec<String>,
+    /// Serve /metrics for Prometheus at this address, such as 0.0.0.0:7600
+    #[arg(long, value_name = "ADDRESS")]
+    metrics: Option<SocketAddr>,
+    /// End once it has all that was confirmed before it began
+    #[arg(long)]
+    once: bool,
+    /// The same, and then write a new image and delete all that is older, with all erased rows
+    #[arg(long)]
+    erase_past: bool,
+    /// Consent to --erase-past
+    #[arg(long, requires = "erase_past")]
+    allow_data_loss: bool,
+    /// Only show what the archive holds
+    #[arg(long, conflicts_with_all = ["once", "erase_past", "keep_days", "unindexed", "metrics"])]
+    list: bool,
+}
+
+impl Archive {
+    pub fn run(self) -> Result<()> {
+        let name = self.place.display().to_string();
+        if self.list || self.erase_past {
+            let archive = place::open(&self.place).context(name.clone())?;
+            if self.list {
+                describe(archive.manifest());
+                return Ok(());
+            }
+            let start = archive.start();
+            ensure!(
+                self.allow_data_loss,
+                "nothing was erased: this would delete the world's whole past from {name}, back to offset {} \
+                 and {}; to consent, add --allow-data-loss",
+                start.offset,
+                utc(start.time)
+            );
+        }
+        let (stop, tail) = (stop_flag()?, follow(&self.node_file.path()?, false)?);
+        self.keep(tail, &stop).context(name)
+    }
+
+    fn keep(&self, tail: LogTail, stop: &AtomicBool) -> Result<()> {
+        let store = place::store(&self.place)?;
+        let keep = (self.keep_days).map(|days| Duration::from_hours(24 * u64::from(days)));
+        let run = u64::from_le_bytes(worldkeep_auth::random_bytes());
+        let mut keeper = Keeper::open(Arc::clone(&store), Sizes::default(), keep, run)?;
+        keeper.set_store(Arc::new(Patient(store)));
+        let (archive, id) = (keeper.archive(), keeper.manifest().id);
+        let stored = Progress::of(keeper.manifest());
+        self.metrics.map(|it| stored.serve(it)).transpose()?;
+
+        let (jobs, taken) = mpsc::sync_channel(JOBS_AHEAD);
+        let (sent, done) = (stored.clone(), stored.clone());
+        let keeping = std::thread::Builder::new().spawn(move || store_all(keeper, taken, &done))?;
+        let send = move |job| {
+            sent.lock().jobs_left += 1;
+            // The keeper's own error is told instead.
+            jobs.send(job).map_err(|_| ArchiveError::TakenOver)
+        };
+        let mut archiving = Archiving {
+            collector: Collector::new(send, Sizes::default(), self.unindexed.clone()),
+            tail,
+            id,
+            stored,
+            gap: None,
+            stored_at: Instant::now(),
+        };
+        let resumed = archive.map_or(Ok(()), |it| archiving.resume(&it));
+        let result = resumed.and_then(|()| self.follow(&mut archiving, stop));
+        let gap = archiving.gap;
+        archiving.collector.end();
+        let manifest = keeping.join().expect("the keeper does not panic")?;
+        result?;
+        let (first, last) = (manifest.images[0].at.offset, manifest.end.offset);
+        match gap.filter(|it| it.resumes > first) {
+            Some(gap) => bail!("it reaches offset {last}, but {}", lacks(gap)),
+            None => progress(&format!("the archive holds offsets {first} to {last}")),
+        }
+        Ok(())
+    }
+
+    fn follow(
+        &self,
+        archiving: &mut Archiving<impl FnMut(Job) -> archive::Result<()>>,
+        stop: &AtomicBool,
+    ) -> Result<()> {
+        let is_brief = self.once || self.erase_past;
+        let mut is_first_round = true;
+        loop {
+            let (began, next_round) = (now(), Instant::now() + STORE_PERIOD);
+            let is_stopped = stop.load(Ordering::Relaxed);
+            ensure!(
+                !(is_stopped && is_brief),
+                "stopped before it had caught up with the world"
+            );
+            if is_stopped {
+                ensure!(
+                    archiving.collector.has_started(),
+                    "stopped before it had an image of the world"
+                );
+                progress("storing all that was confirmed until now; a second signal gives that up");
+            }
+            if !archiving.catch_up(is_brief || is_stopped, (!is_stopped).then_some(stop))? {
+                continue;
+            }
+            if !archiving.collector.has_started() {
+                progress("storing an image of the world");
+                archiving.collector.start()?;
+                archiving.tail.want_past();
+            }
+            archiving.store(Some(began))?;
+            if std::mem::take(&mut is_first_round) {
+                let schema = archiving.collector.world().schema();
+                for name in (self.unindexed.iter())
+                    .filter(|name| schema.tables.iter().all(|it| it.name != **name))
+                {
+                    progress(&format!(
+                        "warning: the world has no table `{name}` to leave unindexed"
+                    ));
+                }
+                if !is_brief {
+                    show!("caught up at offset {}", archiving.wait_until_stored()?);
+                }
+            }
+            if self.erase_past {
+                return Ok(archiving.collector.erase_past()?);
+            }
+            if is_brief || is_stopped {
+                while is_brief && archiving.collector.advance_image()? {}
+                return Ok(());
+            }
+            while Instant::now() < next_round && !stop.load(Ordering::Relaxed) {
+                archiving.turn(false)?;
+            }
+        }
+    }
+}
+
+fn store_all(mut keeper: Keeper, jobs: mpsc::Receiver<Job>, stored: &Progress) -> Result<Manifest> {
+    for job in jobs {
+        keeper
+            .perform(job)
+            .inspect_err(|_| stored.lock().has_failed = true)?;
+        stored.note(keeper.manifest());
+        stored.lock().jobs_left -= 1;
+    }
+    Ok(keeper.manifest().clone())
+}
+
+struct Archiving<S> {
+    tail: LogTail,
+    collector: Collector<S>,
+    /// The archive's own.
+    id: u64,
+    stored: Progress,
+    /// The latest that this run has left.
+    gap: Option<Gap>,
+    stored_at: Instant,
+}
+
+impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
+    fn resume(&mut self, archive: &archive::Archive) -> Result<()> {
+        let manifest = archive.manifest();
+        progress(&format!(
+            "loading the world as it was at offset {}",
+            manifest.end.offset
+        ));
+        self.collector.resume(archive)?;
+        let LogPosition { term, index } = manifest.position;
+        self.tail.resume(manifest.world, Position { term, index });
+        self.tail.want_past();
+        Ok(())
+    }
+
+    /// Takes in all that was confirmed before this call. Returns false if it was stopped first.
+    fn catch_up(&mut self, may_give_up: bool, stop: Option<&AtomicBool>) -> Result<bool> {
+        self.tail.catch_up();
+        let mut report_at = Instant::now() + REPORT_PERIOD;
+        while !self.turn(may_give_up)? {
+            if stop.is_some_and(|it| it.load(Ordering::Relaxed)) {
+                return Ok(false);
+            }
+            if self.stored_at.elapsed() > 2 * STORE_PERIOD {
+                self.store(None)?;
+            }
+            if report_at < Instant::now() {
+                report_at = Instant::now() + REPORT_PERIOD;
+                let offset = self.collector.world().offset();
+                progress(&format!(
+                    "at offset {offset}; waiting for {}",
+                    obstacle(&self.tail)
+                ));
+            }
+        }
+        Ok(true)
+    }
+
+    fn store(&mut self, covered_until: Option<Timestamp>) -> Result<()> {
+        self.stored_at = Instant::now();
+        Ok(self.collector.flush(covered_until)?)
+    }
+
+    /// Returns the offset that is stored.
+    fn wait_until_stored(&mut self) -> Result<Offset> {
+        loop {
+            let stored = *self.stored.lock();
+            ensure!(!stored.has_failed, "the archive cannot be written");
+            match stored.end {
+                Some((offset, _)) if stored.jobs_left == 0 => return Ok(offset),
+                _ => std::thread::sleep(TURN / 5),
+            }
+        }
+    }
+
+    /// Returns whether it has just caught up.
+    fn turn(&mut self, may_give_up: bool) -> Result<bool> {
+        let stored = *self.stored.lock();
+        // Until its first image is stored, it needs only what it has not been given.
+        let needed_after = match stored.end {
+            Some((_, index)) => index,
+            None => self.tail.position().index,
+        };
+        if needed_after > 0 {
+            self.tail.hold_log(self.id, needed_after);
+        }
+        if stored.jobs_left == 0 {
+            self.collector.advance_image()?;
+        }
+        let end = Instant::now() + TURN;
+        while let Some(left) = end.checked_duration_since(Instant::now()) {
+            let item = match may_give_up {
+                true => next_item(&mut self.tail, left),
+                false => self.tail.next(left).map_err(Into::into),
+            };
+            match item {
+                Ok(Some(TailItem::CaughtUp)) => return Ok(true),
+                Ok(Some(item)) => self.take(item)?,
+                Ok(None) => break,
+                // What it has may be all that is left of those commits.
+                Err(error) => return self.store(None).and(Err(explain(error))),
+            }
+        }
+        Ok(false)
+    }
+
+    fn take(&mut self, item: TailItem) -> Result<()> {
+        let Position { term, index } = self.tail.position();
+        let position = LogPosition { term, index };
+        match item {
+            TailItem::Image(ImageStep::Begin { world }) => self.collector.begin_loading(world),
+            TailItem::Image(ImageStep::Chunk(chunk)) => self.collector.load(&chunk)?,
+            TailItem::Image(ImageStep::End) => {
+                if let Some(gap) = self.collector.end_loading(position)? {
+                    progress(&format!(
+                        "warning: the voters no longer had its next commit, so {}",
+                        lacks(gap)
+                    ));
+                    self.gap = Some(gap);
+                }
+            }
+            TailItem::Batch(batch) => self.collector.records(batch.records(), position)?,
+            TailItem::CaughtUp => {}
+        }
+        Ok(())
+    }
+}
+
+/// A node would be told to start again, which does not help here.
+fn explain(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(NodeError::Fatal(Fatal::WorldChanged)) => {
+            anyhow!(
+                "the voters hold another world than this archive, as after a restore; {NEW_PLACE}"
+            )
+        }
+        Some(NodeError::Fatal(Fatal::HistoryChanged)) => {
+            anyhow!(
+                "the voters have lost commits that this archive has, as when their disks go back to a snapshot; {NEW_PLACE}"
+            )
+        }
+        _ => error,
+    }
+}
+
+fn now() -> Timestamp {
+    Timestamp(jiff::Timestamp::now().as_microsecond())
+}
+
+pub fn lacks(Gap { after, resumes }: Gap) -> String {
+    format!(
+        "the archive lacks the commits from offset {} to {resumes}",
+        after.next()
+    )
+}
+
+pub fn describe(manifest: &Manifest) {
+    let mebibytes = |bytes: u64| format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20));
+    let (first, end) = (manifest.images[0].at, manifest.end);
+    show!(
+        "world {}, in {}",
+        manifest.world,
+        mebibytes(manifest.size_bytes())
+    );
+    show!("from offset {} at {}", first.offset, utc(first.time));
+    show!(
+        "to offset {} at {}",
+        end.offset,
+        utc(end.time.max(manifest.covered_until))
+    );
+    for image in &manifest.images {
+        let (at, size) = (image.at, mebibytes(image.size_bytes()));
+        show!(
+            "image of {size} at offset {} and {}",
+            at.offset,
+            utc(at.time)
+        );
+    }
+    for (gap, [start, end]) in manifest.gaps() {
+        show!(
+            "{}, made between {} and {}",
+            lacks(gap),
+            utc(start),
+            utc(end)
+        );
+    }
+}
