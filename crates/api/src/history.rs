@@ -17,9 +17,12 @@ pub struct Sample {
     pub at: f64,
     pub is_primary: bool,
     pub commits_per_second: Option<f64>,
-    /// These three are the primary's.
+    /// These four are the primary's.
     pub refused_per_second: f64,
     pub failed_per_second: f64,
+    /// Of timers, jobs' steps and the disconnect hook, which have no caller to tell.
+    #[serde(default)]
+    pub timers_rejected_per_second: f64,
     pub writer_busy: f64,
     pub clients: u64,
     /// From a call's arrival until its watchers' frames leave.

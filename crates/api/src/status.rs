@@ -308,10 +308,13 @@ pub struct ModuleLine {
     /// The call or hook.
     pub source: String,
     pub text: String,
+    /// These two are set on the line that tells how a call failed. The offset is the latest that it saw.
+    pub caller: Option<String>,
+    pub after_offset: Option<u64>,
 }
 
 impl ModuleLine {
-    /// How many of the latest lines a node keeps.
+    /// How many of the latest lines a node keeps, beside a few of each call's older errors.
     pub const KEPT_MAX: usize = 2_000;
 }
 

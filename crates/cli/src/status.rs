@@ -274,7 +274,7 @@ impl NodeLog {
                 if self.failure.take().is_some() {
                     progress(&format!("{url} answers again"));
                 }
-                if was_asked && lines.len() == ModuleLine::KEPT_MAX {
+                if was_asked && lines.len() >= ModuleLine::KEPT_MAX {
                     progress(&format!(
                         "warning: {url} logs faster than it is read, so lines may be missing"
                     ));
@@ -303,8 +303,14 @@ fn format_line(line: &ModuleLine) -> String {
         seconds / 60 % 60,
         seconds % 60
     );
+    let failed_at = line.caller.as_ref().zip(line.after_offset);
+    let failed_at =
+        failed_at.map(|(caller, offset)| format!(" (caller {caller}, after offset {offset})"));
     printable_line(&format!(
-        "{clock} {:5} {}: {}",
-        line.level, line.source, line.text
+        "{clock} {:5} {}: {}{}",
+        line.level,
+        line.source,
+        line.text,
+        failed_at.unwrap_or_default()
     ))
 }

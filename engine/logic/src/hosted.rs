@@ -188,12 +188,18 @@ impl<R: Runtime> Hosted<R> {
     }
 
     #[cold]
-    fn failure(&mut self, fault: Fault, context: &Context, publishes: bool) -> Failure {
+    fn failure(
+        &mut self,
+        fault: Fault,
+        (context, offset): (&Context, worldkeep_schema::Offset),
+        publishes: bool,
+    ) -> Failure {
         if let Fault::Restart = fault {
             self.log.forget_entry();
             return Failure::Restart;
         }
         self.log.write_failure(fault.to_string(), context.now);
+        self.log.failed_at = Some((context.caller, offset));
         if let Fault::Host(_) = fault {
             self.host_has_failed = true;
             return Failure::Host(fault.to_string());
@@ -341,8 +347,9 @@ impl<R: Runtime> Logic for Hosted<R> {
         if let (Some(job), Some(step), Ok(Ok(()))) = (chained_job, shortened_step, &accepted) {
             accepted = (step.schedule_next((job, arguments), context.now, transaction)).map(Ok);
         }
-        let mut result =
-            accepted.unwrap_or_else(|fault| Err(self.failure(fault, context, publishes)));
+        let mut result = accepted.unwrap_or_else(|fault| {
+            Err(self.failure(fault, (context, transaction.world().offset()), publishes))
+        });
         if result.is_err() {
             self.runtime.undo();
             if transaction.has_lacked_memory() && self.start_anew(transaction) {

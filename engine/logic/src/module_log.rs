@@ -3,7 +3,7 @@
 use crate::Level;
 use crate::backtrace::Rations;
 use crate::limits::{LOG_LINE_BYTES_MAX, LOG_LINES_MAX};
-use worldkeep_schema::Timestamp;
+use worldkeep_schema::{Identity, Offset, Timestamp};
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct LogLine {
@@ -13,6 +13,8 @@ pub struct LogLine {
     pub text: String,
     /// For a failure, the game's own lines, in words that follow the text. It may be empty.
     pub backtrace: String,
+    /// For a call's failure: its caller, and the latest commit that it saw.
+    pub failed_at: Option<(Identity, Offset)>,
 }
 
 #[derive(Default)]
@@ -20,6 +22,8 @@ pub(crate) struct ModuleLog {
     pub lines: Vec<LogLine>,
     /// Of the running entry, whose name is looked up only if there are any.
     pending: Vec<(Level, String, String)>,
+    /// Set if the last of those tells how the entry failed.
+    pub failed_at: Option<(Identity, Offset)>,
     /// Set by a runtime at each fault.
     pub backtrace: String,
     rations: Rations,
@@ -45,6 +49,7 @@ impl ModuleLog {
     /// The entry will run again, and write its lines again.
     pub fn forget_entry(&mut self) {
         self.pending.clear();
+        self.failed_at = None;
     }
 
     #[inline]
@@ -60,8 +65,10 @@ impl ModuleLog {
                 source: source().into(),
                 text,
                 backtrace,
+                failed_at: None,
             });
         self.lines.extend(lines);
+        self.lines.last_mut().expect("there was one").failed_at = self.failed_at.take();
     }
 }
 

@@ -112,6 +112,7 @@ impl Writer {
             source: name.into(),
             text,
             backtrace: String::new(),
+            failed_at: None,
         });
     }
 

@@ -6,7 +6,8 @@ const LONG_TIMEOUT_MS = 15000;
 const HISTORY_SECONDS = 3600;
 /** Covers the time for which a request is under way, and events that are noticed late. */
 const OVERLAP_SECONDS = 20;
-export const LOG_LINES_KEPT = 200;
+/** Of each level from each call, so that one call's flood hides no other's lines. */
+const LOG_LINES_KEPT = 20;
 
 export const now = () => Date.now() / 1000;
 
@@ -79,6 +80,11 @@ export class Node {
 
   async #readLog() {
     const lines = await this.ask(`/v1/admin/logs?after=${this.log.at(-1)?.time ?? 0}`);
-    this.log = [...this.log, ...lines].slice(-LOG_LINES_KEPT);
+    const kinds = new Map();
+    for (const line of [...this.log, ...lines]) {
+      const kind = `${line.level} ${line.source}`;
+      kinds.set(kind, [...(kinds.get(kind) ?? []), line].slice(-LOG_LINES_KEPT));
+    }
+    this.log = [...kinds.values()].flat().sort((a, b) => a.time - b.time);
   }
 }

@@ -1,12 +1,13 @@
 // The tables under the plots.
 
 import { answering, newestOf, primaryOf } from "./health.js";
-import { LOG_LINES_KEPT } from "./node.js";
+import { now } from "./node.js";
 import { bytes, clockTime, count, duration, element, percent, showTable, showText } from "./text.js";
 
 const EVENTS_KEPT = 200;
 /** Nodes notice one event at slightly different times. */
 const SAME_EVENT_SECONDS = 10;
+const EARLIER_FAILURES_SECONDS = 24 * 3600;
 const QUERIES_SHOWN = 20;
 const NO_PRIMARY = "only the primary knows, and this page does not reach it";
 
@@ -75,8 +76,14 @@ function showErrors(nodes) {
       tone: "trouble",
     })),
   );
+  // A restart resets the counts, but a voter keeps the log's line for each call that failed.
+  const failures = nodes.flatMap((node) => node.log.filter(({ caller }) => caller)).sort((a, b) => a.time - b.time);
+  const isCounted = (name) => [...errors, ...timerRows.map(({ cells: [call, outcome] }) => ({ call, outcome }))].some(({ call, outcome }) => call === name && outcome === "failed");
+  const earlierRows = [...new Map(failures.map((line) => [line.source, line])).values()]
+    .filter(({ source, time }) => !isCounted(source) && time / 1e6 > now() - EARLIER_FAILURES_SECONDS)
+    .map(({ source, time, text }) => ({ key: `${source} earlier`, cells: [source, "failed", `last at ${when(time / 1e6)}: ${text}`, "", ""], tone: "trouble" }));
   showText(element("errors-note"), primaryOf(nodes) ? "since the voters started" : NO_PRIMARY);
-  showTable("errors", [["Call"], ["Outcome"], ["Reason", "prose"], ...numbers("A second", "In all")], [...timerRows, ...errors.map(row)], "None is known.");
+  showTable("errors", [["Call"], ["Outcome"], ["Reason", "prose"], ...numbers("A second", "In all")], [...timerRows, ...earlierRows, ...errors.map(row)], "None is known.");
 }
 
 function showCalls(primary) {
@@ -96,8 +103,9 @@ function showQueries(nodes) {
 
 function showLog(nodes) {
   const lines = nodes.flatMap((node) => node.log).sort((a, b) => b.time - a.time);
-  const row = ({ time, level, source, text }) => ({ key: time, cells: [when(time / 1e6), level, source, text], tone: level === "error" && "trouble" });
-  showTable("log", [["Time"], ["Level"], ["From"], ["Text", "prose"]], lines.slice(0, LOG_LINES_KEPT).map(row), "It has logged nothing on these nodes.");
+  const failedAt = ({ caller, after_offset }) => (caller ? ` (caller ${caller}, after offset ${after_offset})` : "");
+  const row = (line) => ({ key: line.time, cells: [when(line.time / 1e6), line.level, line.source, line.text + failedAt(line)], tone: line.level === "error" && "trouble" });
+  showTable("log", [["Time"], ["Level"], ["From"], ["Text", "prose"]], lines.map(row), "These nodes have kept no line of it.");
 }
 
 export async function showTables(nodes) {

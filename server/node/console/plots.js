@@ -43,7 +43,11 @@ const PLOTS = [
     title: "Errors a second",
     unit: rough,
     least: 2,
-    lines: [line("refused", (it) => (it.is_primary ? it.refused_per_second : null)), line("failed", (it) => (it.is_primary ? it.failed_per_second : null))],
+    lines: [
+      line("refused", (it) => (it.is_primary ? it.refused_per_second : null)),
+      line("failed", (it) => (it.is_primary ? it.failed_per_second : null)),
+      line("timers rejected", (it) => (it.is_primary ? it.timers_rejected_per_second : null)),
+    ],
   },
   { id: "writer", title: "The writer's load", unit: percent, least: 1, lines: [line("", (it) => (it.is_primary ? Math.min(1, it.writer_busy) : null))] },
 ];

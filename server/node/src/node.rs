@@ -249,7 +249,8 @@ impl Node {
 
     /// Logs changes of role, and what game logic has logged.
     async fn keep_reporting(self: Arc<Self>) {
-        let (mut reported, mut last_line) = (None, 0);
+        // Lines of earlier runs were logged then.
+        let (mut reported, mut last_line) = (None, self.router.module_log.run_began);
         loop {
             let status = self.replica_status().await;
             let current = Some((
@@ -280,7 +281,7 @@ impl Node {
                 );
             }
             for line in self.router.module_log.after(last_line) {
-                tracing::info!(target: "module", severity = line.level, source = line.source, text = line.text, "game logic");
+                tracing::info!(target: "module", severity = line.level, source = line.source, text = line.text, caller = line.caller, after_offset = line.after_offset, "game logic");
                 last_line = line.time;
             }
             sleep(REPORT_PERIOD).await;

@@ -86,3 +86,58 @@ fn check_absent_voter(options: LocalOptions) {
     let page = page_at(link.trim());
     assert!(page.contains("a seat is empty"), "{page}");
 }
+
+/// Has a call fail, and restarts the only voter once its file has that line.
+fn world_restarted_after_a_failure() -> World {
+    let mut world = World::start(options().voters(1));
+    world.player(0, "ann").call("crash", json!({})).unwrap();
+    let file = world
+        .cluster
+        .node_directory(0)
+        .join("data/module-log.jsonl");
+    eventually("the line to be saved", || {
+        std::fs::read_to_string(&file)
+            .ok()
+            .filter(|it| it.contains("crash"))
+    });
+    world.cluster.kill(0);
+    world.cluster.restart(0).unwrap();
+    world.cluster.wait_until_serving().unwrap();
+    world
+}
+
+#[test]
+fn a_failed_calls_line_names_its_caller_and_offset_and_outlasts_a_restart_but_not_a_purge() {
+    let mut world = world_restarted_after_a_failure();
+    let ann = worldkeep_auth::player_identity("ann");
+    let named = format!("(caller {ann}, after offset 1)");
+    eventually("the earlier line", || {
+        world.run(&["logs"]).contains(&named).then_some(())
+    });
+    let went_down = |world: &World| {
+        let history: serde_json::Value = world.cluster.admin(0).get("/v1/admin/history").ok()?;
+        let mut events = history["events"].as_array()?.iter();
+        events.find(|it| it["text"] == "voter 1 went down")?["at"].as_f64()
+    };
+    assert!(eventually("the event", || went_down(&world)) < 0.0);
+
+    world.run(&["purge"]);
+    world.cluster.restart(0).unwrap();
+    eventually("the file to be read", || went_down(&world));
+    assert!(!world.run(&["logs"]).contains("crash"));
+}
+
+#[test]
+#[ignore = "needs Chromium, so `./test web` runs it"]
+fn the_console_shows_what_failed_before_a_restart_and_when_the_voter_went_down() {
+    let world = world_restarted_after_a_failure();
+    let page = page_at(world.run(&["console"]).trim());
+    for expected in [
+        "voter 1 went down",
+        "last at ",
+        ", after offset 1)",
+        "timers rejected",
+    ] {
+        assert!(page.contains(expected), "{expected}: {page}");
+    }
+}

@@ -14,6 +14,7 @@ type Published = Option<(Option<Moment>, [u8; 16])>;
 const STANDSTILL_SECONDS: f64 = 3.0;
 /// How often a node must have served after a standstill, before what it finds counts as new again.
 const LOOKS_TO_CATCH_UP: u32 = 3;
+const WENT_DOWN: &str = "went down";
 
 #[derive(Default)]
 pub(super) struct Witness {
@@ -34,28 +35,37 @@ struct Voter {
     boot: Option<u32>,
     /// In a row. The first may only show that this node has stood still.
     silent_looks: u32,
+    /// When it was last heard in the run that `boot` names.
+    heard_at: f64,
 }
 
 impl Voter {
-    fn see(&mut self, now: f64, voter: &VoterStatus) -> Option<Event> {
+    fn see(&mut self, now: f64, voter: &VoterStatus) -> Vec<Event> {
         let looks = if voter.is_silent() {
             self.silent_looks + 1
         } else {
             0
         };
         let old_boot = voter.boot.and_then(|boot| self.boot.replace(boot));
-        let (at, kind, what) = match (replace(&mut self.silent_looks, looks), looks) {
-            _ if old_boot.is_some() && old_boot != voter.boot => (now, EventKind::Start, "started"),
-            (_, 2) => (
-                now - voter.silent_seconds?,
-                EventKind::Trouble,
-                "fell silent",
-            ),
-            (2.., 0) => (now, EventKind::Recovery, "answers again"),
-            _ => return None,
+        let heard_at = voter.silent_seconds.map_or(self.heard_at, |it| now - it);
+        let last_heard_at = replace(&mut self.heard_at, heard_at);
+        let has_restarted = old_boot.is_some() && voter.boot.is_some() && old_boot != voter.boot;
+        let started = (now, EventKind::Start, "started");
+        let told = match (replace(&mut self.silent_looks, looks), looks) {
+            // It was back before its silence could be told.
+            (..2, _) if has_restarted => {
+                vec![(last_heard_at, EventKind::Trouble, WENT_DOWN), started]
+            }
+            _ if has_restarted => vec![started],
+            (_, 2) => vec![(heard_at, EventKind::Trouble, "fell silent")],
+            (2.., 0) => vec![(now, EventKind::Recovery, "answers again")],
+            _ => Vec::new(),
         };
-        let text = format!("voter {} {what}", voter.id);
-        Some(Event { at, kind, text })
+        Vec::from_iter(told.into_iter().map(|(at, kind, what)| Event {
+            at,
+            kind,
+            text: format!("voter {} {what}", voter.id),
+        }))
     }
 }
 
@@ -74,6 +84,15 @@ impl Witness {
             at: 0.0,
             kind: EventKind::Start,
             text: format!("{} started", self.name),
+        }
+    }
+
+    /// The end of its last run, still without a time.
+    pub fn fall(&self) -> Event {
+        Event {
+            at: 0.0,
+            kind: EventKind::Trouble,
+            text: format!("{} {WENT_DOWN}", self.name),
         }
     }
 
@@ -200,5 +219,9 @@ mod tests {
             "module abababab was published"
         );
         assert_eq!(see((5, 3), (Some(8), 0.0), 2), "");
+        assert_eq!(
+            see((5, 3), (Some(9), 0.0), 2),
+            "voter 2 went down; voter 2 started"
+        );
     }
 }

@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::task::spawn_blocking;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use worldkeep_api::{Event, History, Role, Sample, Spread, Status};
 use worldkeep_metrics::Distribution;
 
@@ -41,6 +42,7 @@ impl Node {
         let mut ticks = interval(SAMPLE_PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         self.kept().events.push_back(witness.start());
+        tokio::spawn(Arc::clone(&self).keep_module_log(witness.fall()));
         loop {
             ticks.tick().await;
             let reading = self.read().await;
@@ -53,6 +55,31 @@ impl Node {
             let mut kept = self.kept();
             keep_latest(&mut kept.events, events, EVENTS_KEPT);
             keep_latest(&mut kept.samples, sample, SAMPLES_KEPT);
+        }
+    }
+
+    /// A voter's file also shows when its last run ended, which no other node may have seen.
+    async fn keep_module_log(self: Arc<Self>, fall: Event) {
+        let (Some(directory), node) = (self.config.data.clone(), Arc::clone(&self)) else {
+            return;
+        };
+        match spawn_blocking(move || node.router.module_log.open_file(&directory)).await {
+            Ok(Ok(last_seen)) => {
+                let ago = last_seen.and_then(|it| it.elapsed().ok());
+                let at = ago.map(|it| self.started.elapsed().as_secs_f64() - it.as_secs_f64());
+                (self.kept().events).extend(at.map(|at| Event {
+                    at: at.min(0.0),
+                    ..fall
+                }));
+            }
+            Ok(Err(error)) => return tracing::warn!(%error, "cannot keep the module's log on disk"),
+            Err(_) => return,
+        }
+        loop {
+            let node = Arc::clone(&self);
+            // A disk that fails is reported by the log that shares it.
+            _ = spawn_blocking(move || node.router.module_log.save()).await;
+            sleep(SAMPLE_PERIOD).await;
         }
     }
 
@@ -109,6 +136,9 @@ impl Reading {
             commits_per_second: is_live.then(|| rate(|it| it.offset as f64)),
             refused_per_second: rate(|it| it.calls_refused as f64),
             failed_per_second: rate(|it| it.calls_failed as f64),
+            timers_rejected_per_second: rate(|it| {
+                it.timer_errors.iter().map(|it| it.rejected as f64).sum()
+            }),
             writer_busy: rate(|it| it.writer_busy_seconds),
             clients: now.clients,
             delivery_seconds: spread(self.delivery.since(&last.delivery)),

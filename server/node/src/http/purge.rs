@@ -37,6 +37,10 @@ pub(super) async fn purge(
         _ => unreachable!("a purge is no transaction"),
     };
     (gateway.node.router.command(Command::Purge).await).map_err(purge_error)?;
+    let node = std::sync::Arc::clone(&gateway.node);
+    let erased = tokio::task::spawn_blocking(move || node.router.module_log.erase_file()).await;
+    (erased.expect("a panic ends the process"))
+        .map_err(|it| purge_error(CommandError::Disk(it.to_string())))?;
     tracing::info!(by = %caller.principal.identity, "purged the disk");
     Json::ok(if list_kept {
         json!({ "kept": Vec::from_iter(kept.lines()) })
