@@ -1,9 +1,12 @@
 //! An index that is kept current but not read: one that is being built for the table's next
 //! definition, a few rows at a time, or one that the table may yet go back to.
 
+mod waiting;
+
 use crate::SlotId;
 use crate::index::{Index, Indexed};
-use worldkeep_schema::IndexDef;
+use waiting::Waiting;
+use worldkeep_schema::{IndexDef, IndexKind};
 
 /// Equal keys make a unique index slow, and this many are no passing state of a transaction.
 const CLASHES_MAX: usize = 1024;
@@ -11,8 +14,10 @@ const CLASHES_MAX: usize = 1024;
 #[derive(Clone, Debug)]
 pub(crate) struct SpareIndex {
     pub(crate) index: Index,
-    /// It has the rows in the slots below this, which is `u32::MAX` once it has been built.
+    /// It has the rows in the slots below this, which is `u32::MAX` once it has seen them all.
     end: u32,
+    /// Those of them that are not in `index` yet, while an ordered one is built.
+    waiting: Option<Box<Waiting>>,
     rows: usize,
     /// For a unique index: its rows that have no `None`, less their different keys.
     clashes: usize,
@@ -34,14 +39,24 @@ impl SpareIndex {
         SpareIndex {
             index,
             end: u32::MAX,
+            waiting: None,
             rows,
             clashes: 0,
             is_dropped: true,
         }
     }
 
+    /// A slot that waits counts as half.
     pub(crate) fn slots_left(&self, table: Indexed<'_>) -> u32 {
+        self.unseen_slots(table) + self.listed_slots().div_ceil(2)
+    }
+
+    fn unseen_slots(&self, table: Indexed<'_>) -> u32 {
         table.rows.slot_count().saturating_sub(self.end)
+    }
+
+    fn listed_slots(&self) -> u32 {
+        self.waiting.as_ref().map_or(0, |it| it.listed())
     }
 
     pub(crate) fn has_clash(&self) -> bool {
@@ -53,19 +68,39 @@ impl SpareIndex {
     }
 
     pub(crate) fn build(&mut self, table: Indexed<'_>, slots: u32, key: &mut Vec<u8>) {
-        for _ in 0..slots.min(self.slots_left(table)) {
-            if self.clashes > CLASHES_MAX {
-                return;
-            }
+        if self.end == 0 && self.index.def.kind == IndexKind::Ordered {
+            self.waiting = Some(Box::new(Waiting::new(&self.index, table)));
+        }
+        let mut steps = u64::from(slots) << u8::from(self.waiting.is_some());
+        while steps > 0 && self.unseen_slots(table) > 0 && self.clashes <= CLASHES_MAX {
             let slot = SlotId(self.end);
-            self.end += 1;
-            if table.rows.get(slot).is_some() {
+            (self.end, steps) = (self.end + 1, steps - 1);
+            match (&mut self.waiting, table.rows.get(slot)) {
+                (Some(waiting), Some(_)) => {
+                    waiting.add(&self.index, table, slot, key);
+                    self.rows += 1;
+                }
+                (None, Some(_)) => self.insert(table, slot, key),
+                // It needs no second step.
+                (Some(_), None) => steps = steps.saturating_sub(1),
+                (None, None) => {}
+            }
+        }
+        if self.unseen_slots(table) > 0 {
+            return;
+        }
+        self.end = u32::MAX;
+        while steps > 0
+            && self.clashes <= CLASHES_MAX
+            && let Some(waiting) = self.waiting.as_mut().filter(|it| it.listed() > 0)
+        {
+            steps -= 1;
+            if let Some(slot) = waiting.take(table) {
+                self.rows -= 1;
                 self.insert(table, slot, key);
             }
         }
-        if self.slots_left(table) == 0 {
-            self.end = u32::MAX;
-        }
+        self.waiting.take_if(|it| it.listed() == 0);
     }
 
     pub(crate) fn insert(&mut self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) {
@@ -82,7 +117,9 @@ impl SpareIndex {
 
     /// The row must still be in its slot.
     pub(crate) fn remove(&mut self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) {
-        if slot.0 < self.end {
+        if self.waiting.as_mut().is_some_and(|it| it.remove(slot)) {
+            self.rows -= 1;
+        } else if slot.0 < self.end {
             self.index.remove(table, slot, key);
             self.rows -= 1;
             self.clashes -= usize::from(self.has_clash() && self.has_key_of(table, slot, key));

@@ -511,3 +511,39 @@ fn rows_get_an_added_column_once_while_they_move_and_many_threads_read() {
         check(&copy);
     });
 }
+
+/// Rows change, go and move to other slots between the steps, before and after they are dealt.
+#[test]
+fn an_ordered_index_that_is_built_in_steps_beside_writes_matches_the_model() {
+    for (seed, keys) in (0..40).zip(
+        [60_000]
+            .into_iter()
+            .chain([5, 300, 3000].into_iter().cycle()),
+    ) {
+        let (whole, mut bare) = (def(1), def(1));
+        let wanted = bare.indexes.pop().unwrap();
+        let (mut rng, mut table, mut model) =
+            (Rng::with_seed(seed), Table::new(bare), Model::new());
+        (0..2 * keys).for_each(|_| write_at_random(&mut rng, keys, &mut table, &mut model));
+        // A node that has missed the last steps builds the rest at the publish.
+        let (missed, drained_at) = (rng.u32(..2) * rng.u32(..20), rng.u32(..40));
+        for steps_left in (missed + 1..=20).rev() {
+            table.build_index(&wanted, steps_left);
+            (0..keys / 20 + 1)
+                .for_each(|_| write_at_random(&mut rng, keys, &mut table, &mut model));
+            for (key, _) in model.extract_if(.., |key, _| steps_left == drained_at && key % 4 > 0) {
+                table.remove(table.find(&key.to_bytes()).unwrap());
+            }
+        }
+        assert!(missed > 0 || table.index_progress(&wanted).unwrap().slots_left == 0);
+        assert_eq!(table.redefine(whole.clone()), None);
+        (0..20).for_each(|_| check_reads(&mut rng, keys, &table, &model));
+        let mut rebuilt = Table::new(whole);
+        model
+            .values()
+            .for_each(|row| _ = rebuilt.insert(&row.to_bytes()));
+        assert_eq!(table.size_bytes(), rebuilt.size_bytes());
+        let all = |it: &Table| Vec::from_iter(it.lookup(BY_GROUP_AND_SCORE, &[]).map(decode));
+        assert!(all(&table) == all(&rebuilt), "seed {seed}");
+    }
+}

@@ -61,7 +61,7 @@ impl Index {
     /// returns what the long keys take.
     fn build_tree(&self, table: Indexed<'_>, has: Has<'_>) -> Option<(Tree, usize)> {
         let Indexed { layout, rows } = table;
-        let bounds = self.bounds_of_parts(table, has);
+        let bounds = self.bounds_of_parts(table, has, (PARTS_MAX, SAMPLES_PER_PART));
         let parts = rows.deal(bounds.len() + 1, |slot, _, key| {
             let entry = has(slot).then(|| self.entry(table, slot, key))?;
             Some((bounds.partition_point(|bound| *bound < entry.0), entry))
@@ -98,14 +98,19 @@ impl Index {
     }
 
     /// Keys that cut the index into parts of about equal size.
-    fn bounds_of_parts(&self, table: Indexed<'_>, has: Has<'_>) -> Vec<SmallBytes> {
+    pub(crate) fn bounds_of_parts(
+        &self,
+        table: Indexed<'_>,
+        has: Has<'_>,
+        (parts_max, samples_per_part): (usize, usize),
+    ) -> Vec<SmallBytes> {
         let slot_count = table.rows.slot_count();
-        let stride = PART_ROWS.max(slot_count as usize / PARTS_MAX) / SAMPLES_PER_PART;
+        let stride = PART_ROWS.max(slot_count as usize / parts_max) / samples_per_part;
         let (slots, mut key) = ((0..slot_count).step_by(stride | 1).map(SlotId), Vec::new());
         let slots = slots.filter(|&slot| table.rows.get(slot).is_some() && has(slot));
         let mut sample = Vec::from_iter(slots.map(|slot| self.entry(table, slot, &mut key).0));
         sample.sort_unstable();
-        let bounds = sample.into_iter().step_by(SAMPLES_PER_PART);
+        let bounds = sample.into_iter().step_by(samples_per_part);
         bounds.skip(1).collect()
     }
 }
