@@ -44,3 +44,17 @@ showed none in one.
   would decode it twice.
 - **Timers are never moved.** Each frame pushes a client's silence deadline back; the old entry fires early and is set
   again, once in 1.5 s instead of once a frame.
+
+## Long frames
+
+At an action game's pace a frame has some 25 deliveries. It often goes plain, and a packed one tells where only the operations in its first 128 bytes start.
+So in `./bench deliveries` a quarter of the client's time was spent waiting for rows, half of it for those that leave a moving view.
+
+| Option | ns a delivery, in two rounds in turn |
+| --- | --- |
+| Before | 304, 301 |
+| A frame of over 200 bytes first fetches each changing table that is at most 16 times as long (chosen) | 252, 257 |
+| That, and a table's position remembered in place of the binary search | 252, 262 |
+
+These ran at load averages of 130 to 145, which makes frames longer than they would be. The search had 7% of the samples, but those belonged to the mispredicted jump before it.
+After the change no line of the profile has over 5%. What is left is decoding, the list of changes and the call of the handler for each transaction.

@@ -28,7 +28,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use store::{AnyStore, Operation, RowStore};
 use worldkeep_protocol::ops::Item;
 use worldkeep_protocol::{QueryId, TableShape};
-use worldkeep_schema::{Codec, Offset, Reader, Row, TableId, limits};
+use worldkeep_schema::{Burst, Codec, Offset, Reader, Row, TableId, limits};
 
 /// A table is worth fetching ahead if one frame in this many changes it.
 const HEAT_OF_CHANGE: u8 = 4;
@@ -99,17 +99,21 @@ impl Cache {
     /// Step 0 names the list of tables, 1 the tables that change often, and 2 their rows.
     #[cfg(feature = "net")]
     #[inline]
-    pub(crate) fn prefetch(&mut self, step: usize, burst: &mut worldkeep_schema::Burst) {
-        if step == 0 {
-            return burst.add_whole(&self.tables[..]);
+    pub(crate) fn prefetch(&mut self, step: usize, burst: &mut Burst) {
+        match step {
+            0 => burst.add_whole(&self.tables[..]),
+            1 => (self.tables.iter().filter(|entry| entry.heat > 0))
+                .for_each(|entry| burst.add_whole(&*entry.store)),
+            _ => self.prefetch_changing_tables(store::PREFETCHED_BYTES_MAX, burst),
         }
+    }
+
+    /// Names the rows of those that take no more than `bytes_max` each.
+    #[inline]
+    fn prefetch_changing_tables(&mut self, bytes_max: usize, burst: &mut Burst) {
         for entry in self.tables.iter_mut().filter(|entry| entry.heat > 0) {
-            if step == 1 {
-                burst.add_whole(&*entry.store);
-            } else {
-                entry.heat -= 1;
-                entry.store.prefetch_rows(burst);
-            }
+            entry.heat -= 1;
+            entry.store.prefetch_rows(bytes_max, burst);
         }
     }
 

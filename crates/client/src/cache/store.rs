@@ -15,7 +15,9 @@ use worldkeep_protocol::{TableShape, ops};
 use worldkeep_schema::{Burst, CacheLine, Codec, Reader};
 
 /// Of a larger table, too little of what is fetched ahead would be used.
-const PREFETCHED_BYTES_MAX: usize = 1600;
+pub(super) const PREFETCHED_BYTES_MAX: usize = 1600;
+/// Ten bytes of a frame change about one row, and fetching ten times this is quicker than waiting for it.
+const PREFETCHED_BYTES_PER_FRAME_BYTE: usize = 16;
 
 /// Turns the bytes of one shape into rows.
 pub(super) trait Binding: 'static {
@@ -72,8 +74,7 @@ pub(super) trait AnyStore: Any + Send {
     fn len(&self) -> usize;
     fn replaced(&self) -> Option<&Arc<ReplacedTypes>>;
     fn encoded_shape(&self) -> &[u8];
-    #[cfg_attr(not(feature = "net"), expect(dead_code))]
-    fn prefetch_rows(&self, burst: &mut Burst);
+    fn prefetch_rows(&self, bytes_max: usize, burst: &mut Burst);
     /// Asks for the memory of the row whose key these bytes may start with.
     fn prefetch_row(&self, bytes: &[u8]);
     /// On an error the rows are as they were.
@@ -100,7 +101,14 @@ impl Cache {
     /// Fetches the rows that a frame will change side by side, before the first is needed.
     /// `starts` are where operations may start in `frame`. A wrong one does no harm.
     #[inline]
-    pub(crate) fn look_ahead(&self, frame: &[u8], starts: impl Iterator<Item = usize>) {
+    pub(crate) fn look_ahead(&mut self, frame: &[u8], starts: impl Iterator<Item = usize>) {
+        // Only a packed frame has starts, and only for its first bytes. So a long one gets whole tables.
+        let bytes_max = frame.len() * PREFETCHED_BYTES_PER_FRAME_BYTE;
+        if bytes_max > 2 * PREFETCHED_BYTES_MAX {
+            let burst = &mut Burst::default();
+            self.prefetch_changing_tables(bytes_max, burst);
+            burst.fetch();
+        }
         for mut body in starts.map(|start| Reader::new(&frame[start..])) {
             if let Some(entry) = ops::read_table(&mut body).and_then(|table| self.entry(table)) {
                 entry.store.prefetch_row(body.rest());
@@ -284,14 +292,8 @@ impl<B: Binding<Row: Send> + Send> AnyStore for RowStore<B> {
         &self.encoded_shape
     }
 
-    fn prefetch_rows(&self, burst: &mut Burst) {
-        let if_few = |bytes| {
-            if bytes <= PREFETCHED_BYTES_MAX {
-                bytes
-            } else {
-                0
-            }
-        };
+    fn prefetch_rows(&self, bytes_max: usize, burst: &mut Burst) {
+        let if_few = |bytes| if bytes <= bytes_max { bytes } else { 0 };
         let buckets = self.rows.num_buckets();
         let row_bytes = if_few(buckets * size_of::<B::Row>());
         let start = CacheLine::at(self.middle.saturating_sub(row_bytes));
