@@ -38,6 +38,7 @@ It then assumes the worst of what it could not see: 70 ms before it noticed a sl
 
 **What is left.** Clients of 39af10a5 and earlier name no reading, so the node still guesses for them. A node that started after a slowdown had ended knows nothing of it. A client that brings it an older reading
 through a slow login can be late by at most that login's duration, until its first `Pong`. A call that is restored there from a save can be late by what the world lost since the save.
+A test in `time.rs` is expected to fail for this. Assuming the worst on every new node would refuse calls early after each rolling restart, so a mend must keep the total loss in the world's own state.
 
 ## Cost
 

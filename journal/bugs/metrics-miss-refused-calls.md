@@ -1,10 +1,14 @@
-# Metrics miss the calls that SDKs refuse
+# Metrics counted only some of the refused calls
 
-**Found by** a model that overloaded the writer with builds of derived data.
+**The problem.** Under overload a node limits its clients' calls, and their SDKs refuse the rest without sending them. A script with 800 players counted their refusals, and found far more than `worldkeep_call_errors_total`.
 
-**How it showed.** Of 33,159 calls, players saw 8,370 refused, and the metrics counted 4,214.
+| Option | Trouble |
+| --- | --- |
+| Send the refused calls | The limit exists because refusals alone can fill the feed |
+| Estimate them from each connection's usual rate | It would be a guess, and wrong in the very surges that matter |
+| Have clients report their number | Chosen |
 
-**Cause.** The writer ran 24,789 and refused 4,214. The other 4,156 never reached it. Under a node's limit on calls, an SDK finishes the rest as `Overloaded` by itself, and tells nobody.
+A client sends `Refused` ahead of its next request, or once the limit is lifted, so an overloaded node gets no further packet. The count has a metric of its own, because it rests on the clients' word and must not set off an alert.
+A client that stops before it reports, and any client of 0.3.0 or earlier, is still not counted.
 
-**Not mended.** A client message with the count would mend it, under a new feature bit, and taken only from a connection that has been told a limit. All three SDKs must get it together, since
-`compare-sdk` compares what they send.
+**Tests.** `calls.rs` in the Rust client and `requests.rs` in the sessions. Every tenth of the SDKs' compared traces now sets and lifts limits.

@@ -23,7 +23,7 @@ use pending::PendingCalls;
 use std::time::Duration;
 use stream::Stream;
 pub(crate) use unseen::Unseen;
-use worldkeep_protocol::{ClientMessage, HistoryMark, Resume, Welcome};
+use worldkeep_protocol::{ClientMessage, Features, HistoryMark, Resume, Welcome};
 use worldkeep_schema::{Moment, Offset, Outcome, Refusal, StreamId};
 
 /// Stream IDs start at 1.
@@ -34,6 +34,9 @@ pub(crate) struct Calls {
     pub stream: Stream,
     pub pending: PendingCalls,
     pub kept: KeptOutcomes,
+    /// The calls that a limit has refused since a node was last told, and whether this node counts them.
+    untold_refusals: u32,
+    may_tell_refusals: bool,
 }
 
 impl Calls {
@@ -45,6 +48,8 @@ impl Calls {
             stream,
             pending,
             kept,
+            untold_refusals: 0,
+            may_tell_refusals: false,
         }
     }
 
@@ -86,6 +91,7 @@ impl Calls {
         let last_number = self.pending.numbers().next_back().unwrap_or(0);
         self.stream.welcomed(welcome, last_number);
         self.kept.welcomed(welcome);
+        self.may_tell_refusals = welcome.features.has(Features::REFUSALS);
         self.pending.welcomed(welcome, &mut self.stream, catalog);
         Ok(())
     }
@@ -133,7 +139,20 @@ impl Calls {
     /// The oldest call, if the node's limit has kept it from a number.
     pub fn next_refused(&mut self) -> Option<Finished> {
         let call = self.pending.take_refused()?;
-        Some(self.finish(call, Some(Outcome::Refused(Refusal::Cancelled))))
+        let finished = self.finish(call, Some(Outcome::Refused(Refusal::Cancelled)));
+        if finished.outcome == Some(Outcome::Refused(Refusal::Overloaded)) {
+            self.untold_refusals = self.untold_refusals.saturating_add(1);
+        }
+        Some(finished)
+    }
+
+    /// While the limit lasts, they are not worth a packet of their own.
+    #[inline]
+    pub fn tell_refusals(&mut self) -> Option<ClientMessage> {
+        let is_due = self.untold_refusals > 0
+            && self.may_tell_refusals
+            && (self.pending.limit().is_none() || self.pending.first_unsent_number().is_some());
+        is_due.then(|| ClientMessage::Refused(std::mem::take(&mut self.untold_refusals)))
     }
 
     /// After a Welcome: whether a request's outcome was let go since its save.

@@ -32,6 +32,8 @@ pub enum ClientMessage {
     MoveRequest(MoveRequest),
     /// Takes effect with the next request, or when the node repeats one.
     Discard(Discard),
+    /// So many more calls were refused by the client itself, under a `CallLimit`. Only metrics count them.
+    Refused(u32),
     /// The number of a later version's message, which a node passes over.
     Unknown(u64),
 }
@@ -47,6 +49,7 @@ const GOODBYE: u64 = 6;
 const PING: u64 = 7;
 const MOVE_REQUEST: u64 = 8;
 const DISCARD: u64 = 9;
+const REFUSED: u64 = 10;
 
 impl Codec for ClientMessage {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -64,6 +67,7 @@ impl Codec for ClientMessage {
             Self::Ping => PING.encode(out),
             Self::MoveRequest(request) => write_variant(out, MOVE_REQUEST, request),
             Self::Discard(discard) => write_variant(out, DISCARD, discard),
+            Self::Refused(count) => write_variant(out, REFUSED, count),
             Self::Unknown(number) => number.encode(out),
         };
         match self {
@@ -92,6 +96,7 @@ impl Codec for ClientMessage {
                 PING => Self::Ping,
                 MOVE_REQUEST => Self::MoveRequest(Codec::decode(reader)?),
                 DISCARD => Self::Discard(Codec::decode(reader)?),
+                REFUSED => Self::Refused(Codec::decode(reader)?),
                 number => Self::Unknown(number),
             })
         })

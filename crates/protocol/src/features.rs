@@ -28,6 +28,8 @@ impl Features {
     pub const WHOLE_COUNTS: Features = Features(512);
     /// A `ResultVersion` comes before each result that is repeated, or whose request floats.
     pub const RESULT_VERSIONS: Features = Features(1024);
+    /// The node takes `Refused`.
+    pub const REFUSALS: Features = Features(2048);
     /// All that a node offers.
     pub const OFFERED: Features = Features(
         Self::SHORT_PARTS.0
@@ -38,7 +40,8 @@ impl Features {
             | Self::HOLD_HELLO.0
             | Self::SIGN_INS.0
             | Self::WHOLE_COUNTS.0
-            | Self::RESULT_VERSIONS.0,
+            | Self::RESULT_VERSIONS.0
+            | Self::REFUSALS.0,
     );
 
     pub fn has(self, feature: Features) -> bool {

@@ -27,6 +27,7 @@ export const Feature = {
   Continues: 256n,
   WholeCounts: 512n,
   ResultVersions: 1024n,
+  Refusals: 2048n,
 } as const;
 
 /** The low three bits of an item's header. */
@@ -214,6 +215,7 @@ const clientVariants = c.variants({
     isUrgent: c.bool,
   }),
   Discard: c.struct({ through: c.counter, except: c.list(c.counter) }),
+  Refused: c.u32,
 });
 const sizedClientMessage = sized(clientVariants);
 

@@ -309,6 +309,7 @@ export class Session {
         wire.Feature.Moves |
         wire.Feature.SignIns |
         wire.Feature.ResultVersions |
+        wire.Feature.Refusals |
         (calls.stream.signedInAt !== null ? wire.Feature.Continues : 0n) |
         (this.dialer.mayHoldHello ? wire.Feature.HoldHello : 0n),
       token,

@@ -28,7 +28,8 @@ impl Client {
                     | Features::PACKED.0
                     | Features::WHOLE_COUNTS.0
                     | Features::SIGN_INS.0
-                    | Features::RESULT_VERSIONS.0,
+                    | Features::RESULT_VERSIONS.0
+                    | Features::REFUSALS.0,
             ),
             presence: rest.presence,
             resume: rest.calls.resume(offset, &rest.token),
@@ -119,6 +120,7 @@ impl Client {
             return None;
         }
         (rest.queries.next_change().map(ClientMessage::Change))
+            .or_else(|| rest.calls.tell_refusals())
             .or_else(|| {
                 let (call, catalog) = (rest.calls.pending.first_unsent()?, rest.catalog.as_deref());
                 if catalog.is_some_and(|catalog| rest.queries.holds_up(call, catalog)) {

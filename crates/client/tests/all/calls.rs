@@ -403,3 +403,35 @@ fn a_look_up_asks_for_the_outcome_as_this_release_knows_it() {
     harness.client.lookup(request);
     assert!((harness.sent()).contains(&ClientMessage::Lookup(request)));
 }
+
+#[test]
+fn a_node_that_counts_them_hears_of_each_refusal_once_and_in_company() {
+    use worldkeep_client::protocol::Features;
+
+    for offers in [true, false] {
+        let mut harness = Harness::new(config());
+        harness.greet();
+        let ServerMessage::Welcome(mut greeting) = crate::frames::welcome(1, 1, 0) else {
+            unreachable!();
+        };
+        greeting.features = Features(Features::REFUSALS.0 * u64::from(offers));
+        let greeting = Frame::from(0).message(ServerMessage::Welcome(greeting));
+        harness.receive(greeting.block(10, true, &[], Frame::default()));
+        let mut told = |limit, calls| {
+            harness.receive(Frame::from(10).message(ServerMessage::CallLimit(limit)));
+            pay(&mut harness, calls);
+            let mut sent = harness.sent();
+            harness.now = harness.now + std::time::Duration::from_millis(20);
+            sent.extend(harness.sent());
+            Vec::from_iter(sent.into_iter().filter_map(|it| match it {
+                ClientMessage::Refused(count) => Some(count),
+                _ => None,
+            }))
+        };
+        assert!(told(Some(0), 2).is_empty() && told(Some(0), 3).is_empty());
+        assert_eq!(told(None, 0), Vec::from_iter(offers.then_some(5)));
+        assert!(told(Some(0), 1).is_empty());
+        assert_eq!(told(Some(1), 1), Vec::from_iter(offers.then_some(1)));
+        assert!(told(None, 0).is_empty());
+    }
+}

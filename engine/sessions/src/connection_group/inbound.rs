@@ -208,6 +208,10 @@ impl ConnectionGroup {
                 live.requests.acknowledge(through, &mut self.uplink)?
             }
             ClientMessage::Discard(discard) => live.requests.discard(discard)?,
+            ClientMessage::Refused(count) => {
+                (self.config.metrics.calls_refused_by_clients_total).inc_by(count.into());
+                Worth::Nothing
+            }
             ClientMessage::Goodbye => {
                 connection.said_goodbye = true;
                 Worth::Nothing

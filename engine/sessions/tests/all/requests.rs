@@ -480,3 +480,16 @@ fn a_welcome_names_the_gaps_among_the_outcomes_that_it_repeats() {
         assert_eq!(new.welcome().marks.len(), new.outcomes.len());
     }
 }
+
+#[test]
+fn calls_that_clients_refused_themselves_are_counted() {
+    let config = Config::default();
+    let refused = config.metrics.calls_refused_by_clients_total.clone();
+    let mut rig = Rig::new(config);
+    let player = rig.join(hello(1, &[]));
+    assert!((rig.heard(player).welcome().features).has(Features::REFUSALS));
+    for count in [3, 40] {
+        rig.send(player, &ClientMessage::Refused(count));
+    }
+    assert_eq!(refused.get(), 43.0);
+}

@@ -332,3 +332,18 @@ fn a_call_expires_on_time_if_clocks_are_set_back_in_a_quiet_world() {
         assert!(!world.runs(step), "it ran late");
     }
 }
+
+#[test]
+#[should_panic(expected = "the step ran 400 ms late")]
+fn a_call_expires_on_time_on_a_node_that_started_after_the_world_caught_up() {
+    let mut before = SlowWorld::new(500 * MS);
+    before.names_reading = true;
+    before.run_ms(6000);
+    let step = before.step(50);
+    before.run_ms(450);
+    let mut after = SlowWorld::new(Duration::ZERO);
+    after.rig.clock.wall = before.rig.clock.wall;
+    (after.rig.group).set_agreed_time(after.rig.clock, Duration::ZERO);
+    assert!(!before.runs(step.clone()));
+    assert!(!after.runs(step), "the step ran 400 ms late");
+}

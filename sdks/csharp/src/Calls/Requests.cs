@@ -12,6 +12,9 @@ namespace Worldkeep
         public readonly PendingCalls Pending;
         public readonly KeptOutcomes Kept;
         private readonly ServerClock clock;
+        /// <summary>The calls that a limit has refused since a node was last told.</summary>
+        private uint untoldRefusals;
+        private bool mayTellRefusals;
 
         public Requests(bool manualAcknowledge, ServerClock clock) =>
             (Pending, Kept, this.clock) = (new(Stream), new(Stream, manualAcknowledge), clock);
@@ -122,7 +125,17 @@ namespace Worldkeep
         {
             if (!Pending.HasOneToRefuse) return null;
             if (Pending.Oldest.Intent == Intent.Run) Pending.Oldest.Intent = Intent.ReportOverloaded;
+            if (Pending.Oldest.Intent == Intent.ReportOverloaded) untoldRefusals++;
             return FinishOldest(WireOutcome.Refused(Refusal.Cancelled));
+        }
+
+        /// <summary>While the limit lasts, they are not worth a packet of their own.</summary>
+        public bool WriteRefusals(Writer writer)
+        {
+            if (untoldRefusals == 0 || !mayTellRefusals || Pending.Limit != null && Pending.FirstUnsent?.HasNumber != true) return false;
+            writer.Start(ClientMessage.Refused).Varint(untoldRefusals).End();
+            untoldRefusals = 0;
+            return true;
         }
 
         private Outcome FinishOldest(WireOutcome outcome)
@@ -146,6 +159,7 @@ namespace Worldkeep
             Stream.Welcomed(welcome, Pending.HighestSequence);
             Pending.Welcomed(welcome, Catalog);
             Kept.Welcomed(welcome);
+            mayTellRefusals = (welcome.Features & Wire.RefusalsFeature) != 0;
         }
 
         /// <summary>

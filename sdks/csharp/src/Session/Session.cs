@@ -232,7 +232,7 @@ namespace Worldkeep
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
             Dialer.Opened(Clock.Now);
             ulong features = Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature | (Dialer.MayHoldHello ? Wire.HoldHelloFeature : 0);
-            features |= Wire.WholeCountsFeature | Wire.SignInsFeature | Wire.ResultVersionsFeature;
+            features |= Wire.WholeCountsFeature | Wire.SignInsFeature | Wire.ResultVersionsFeature | Wire.RefusalsFeature;
             if (Requests.Stream.SignedInAt != null) features |= Wire.ContinuesFeature;
             if (link.HearsOnlyWholeMessages) features |= Wire.ShortPartsFeature;
             outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(features);
@@ -341,7 +341,8 @@ namespace Worldkeep
             if (outgoing.Length > 0) Send(outgoing.Length);
         }
 
-        private bool WriteNext() => Subscriptions.WriteNext(outgoing) || WriteRequest() || Questions.WriteNext(outgoing);
+        private bool WriteNext() =>
+            Subscriptions.WriteNext(outgoing) || Requests.WriteRefusals(outgoing) || WriteRequest() || Questions.WriteNext(outgoing);
 
         private bool WriteRequest()
         {

@@ -4,7 +4,7 @@ import type { ServerClock } from "../clock.js";
 import type { CallDef } from "../definitions.js";
 import { CallError, type ConnectionError, type Outcome } from "../errors.js";
 import type { Pacer } from "../pacer.js";
-import type * as wire from "../protocol.js";
+import * as wire from "../protocol.js";
 import type { Questions, Subscriptions } from "../subscriptions.js";
 import { Catalog } from "./catalog.js";
 import { KeptOutcomes } from "./kept.js";
@@ -28,6 +28,9 @@ export class Calls {
   catalog = new Catalog(null);
   /** The calls behind the promises that `resultOf` has made, if the program acknowledges by hand. */
   private readonly results = new WeakMap<Promise<unknown>, Request>();
+  /** The calls that a limit has refused since a node was last told, and whether this node counts them. */
+  private untoldRefusals = 0;
+  private mayTellRefusals = false;
 
   constructor(
     saved: Saved | null,
@@ -114,6 +117,12 @@ export class Calls {
   next(subscriptions: Subscriptions, pacer: Pacer | null): wire.ClientMessage | undefined {
     const { pending, kept, catalog, clock } = this;
     const call = pending.firstUnsent;
+    // While the limit lasts, refusals are not worth a packet of their own.
+    if (this.untoldRefusals && this.mayTellRefusals && (pending.limit === null || call?.sequence)) {
+      const value = this.untoldRefusals;
+      this.untoldRefusals = 0;
+      return { tag: "Refused", value };
+    }
     if (!call?.sequence || call.lookup || call.awaitsClock(clock)) return undefined;
     if (subscriptions.holdsUp(call.changesBefore, catalog.schema)) return undefined;
     if (!kept.makeRoomFor(call.sequence, pending.sent)) return undefined;
@@ -165,6 +174,7 @@ export class Calls {
     if (!this.pending.hasOneToRefuse) return undefined;
     const call = this.pending.oldest as Request;
     if (call.intent === "Run") call.intent = "ReportOverloaded";
+    if (call.intent === "ReportOverloaded") this.untoldRefusals++;
     return this.finishOldest({ kind: "refused", refusal: { tag: "Cancelled" }, temporary: false });
   }
 
@@ -204,6 +214,7 @@ export class Calls {
     this.stream.welcomed(welcome, this.pending.highestSequence);
     this.pending.welcomed(welcome, this.catalog);
     this.kept.welcomed(welcome);
+    this.mayTellRefusals = (welcome.features & wire.Feature.Refusals) !== 0n;
   }
 
   /**

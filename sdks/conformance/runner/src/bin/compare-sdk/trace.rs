@@ -6,6 +6,9 @@ use serde_json::{Value, json};
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_conformance_module::{MODULE, Open, Relocate, Transfer};
+use worldkeep_protocol::packed::{Room, Unpacker};
+use worldkeep_protocol::{ServerMessage, ops};
+use worldkeep_schema::{Codec, Reader};
 use worldkeep_testkit::{BareConnection, TestWorld};
 
 const STEPS: usize = 150;
@@ -33,6 +36,8 @@ struct Trace<'a> {
     on_their_way: VecDeque<Vec<u8>>,
     is_welcomed: bool,
     is_closed: bool,
+    /// Set in the traces whose node sets and lifts limits on calls.
+    unpacker: Option<Unpacker>,
     /// Changes of queries, and look-ups. One-off queries are left out, since each SDK numbers them its own way.
     unanswered: usize,
     saves: Vec<Value>,
@@ -58,6 +63,7 @@ pub fn play(pair: &mut Pair, seed: u64) -> Result<()> {
         on_their_way: VecDeque::new(),
         is_welcomed: false,
         is_closed: false,
+        unpacker: None,
         unanswered: 0,
         saves: Vec::new(),
         requests: Vec::new(),
@@ -71,6 +77,9 @@ pub fn play(pair: &mut Pair, seed: u64) -> Result<()> {
         24..28 => trace.other_player(),
         _ => trace.carry(),
     })?;
+    if seed % 10 == 5 {
+        return trace.play_under_limits();
+    }
     (0..MOVING_STEPS * usize::from(seed.is_multiple_of(10))).try_for_each(|step| {
         match trace.rng.u16(..1500) {
             _ if trace.is_closed => trace.reconnect(),
@@ -103,8 +112,39 @@ impl Trace<'_> {
         Ok(())
     }
 
+    fn play_under_limits(&mut self) -> Result<()> {
+        while self.is_closed {
+            self.reconnect()?;
+        }
+        self.reconnect()?;
+        self.unpacker = Some(Unpacker::default());
+        (0..4 * STEPS).try_for_each(|_| match self.rng.u8(..100) {
+            0 => self.reconnect(),
+            1..30 => {
+                let cancel = self.rng.u8(..8) == 0;
+                self.call(0, cancel, false)
+            }
+            _ => self.carry(),
+        })
+    }
+
+    /// A limit of 0 is left out, since it refuses calls by a timer.
+    fn perhaps_with_limit(&mut self, frame: Vec<u8>) -> Result<Vec<u8>> {
+        let (Some(unpacker), mut room) = (&mut self.unpacker, Room::default()) else {
+            return Ok(frame);
+        };
+        let mut reader = Reader::new(unpacker.unpack(&frame, &mut room)?);
+        let mut frame = u64::decode(&mut reader)?.to_bytes();
+        if self.is_welcomed && self.rng.u8(..6) == 0 {
+            let limit = Some(self.rng.u32(..3)).filter(|&calls| calls > 0);
+            ops::write_message(&mut frame, &ServerMessage::CallLimit(limit));
+        }
+        Ok([&frame, reader.rest()].concat())
+    }
+
     fn carry(&mut self) -> Result<()> {
         if std::mem::take(&mut self.is_dialling) {
+            (self.unpacker.iter_mut()).for_each(|it| *it = Unpacker::default());
             self.connection = Some(self.world.bare_connection());
             return self.command(json!({"do": "open"}));
         }
@@ -120,7 +160,10 @@ impl Trace<'_> {
         {
             // C# still reads a Welcome that comes after its Goodbye.
             Some(Some(_)) if self.is_closed && !self.is_welcomed => Ok(()),
-            Some(Some(frame)) => self.command(json!({"do": "frame", "bytes": hex::encode(frame)})),
+            Some(Some(frame)) => {
+                let bytes = hex::encode(self.perhaps_with_limit(frame)?);
+                self.command(json!({"do": "frame", "bytes": bytes}))
+            }
             Some(None) => self.command(json!({"do": "cut"})),
             None => Ok(()),
         }
