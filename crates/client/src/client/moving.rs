@@ -65,6 +65,11 @@ impl Client {
         self.session.attempt.is_some()
     }
 
+    #[cfg(feature = "net")]
+    pub(crate) fn node_being_tried(&self) -> Option<usize> {
+        Some(self.session.attempt.as_deref()?.node)
+    }
+
     /// For a move.
     #[cfg(feature = "net")]
     #[inline]

@@ -78,7 +78,7 @@ impl Slot {
         let Some(address) = resolver.any_address(shared.instant)? else {
             return Ok(());
         };
-        let (endpoint, options) = (&resolver.endpoint, &self.setup.options);
+        let (endpoint, options) = (&resolver.endpoint, &self.setup.options_for(node));
         let socket = Socket::connect(endpoint, address, options, shared.instant)?;
         (self.next_socket.insert(socket.into()))
             .register(&shared.registry, Token(token.0 | NEXT_TOKEN))

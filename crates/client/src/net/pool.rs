@@ -132,6 +132,7 @@ impl Pool {
             backlog: None,
             setup: Box::new(Setup {
                 options,
+                cut_off: None,
                 resolvers,
                 unresolved: None,
                 dialled: None,
@@ -255,8 +256,20 @@ impl Pool {
     pub fn set_conditions(&mut self, id: ClientId, conditions: Conditions) {
         let slot = self.touch(id);
         slot.setup.options.conditions = conditions;
-        for socket in (slot.socket.iter_mut()).chain(slot.next_socket.as_deref_mut()) {
-            socket.set_conditions(conditions);
+        slot.apply_conditions();
+    }
+
+    /// Imitates the loss of the way to one of the client's nodes, while the others can be reached.
+    pub fn cut_off(&mut self, id: ClientId, node: Option<usize>) {
+        let slot = self.slots[id.0].as_mut().expect("no such client");
+        let last = std::mem::replace(&mut slot.setup.cut_off, node);
+        let in_use = [Some(slot.client.node()), slot.client.node_being_tried()];
+        if last != node
+            && [last, node]
+                .iter()
+                .any(|it| it.is_some() && in_use.contains(it))
+        {
+            self.touch(id).apply_conditions();
         }
     }
 

@@ -75,6 +75,8 @@ pub(super) struct Backlog {
 /// What only connecting needs.
 pub(super) struct Setup {
     pub options: SocketOptions,
+    /// The one of the client's nodes to which nothing gets through.
+    pub cut_off: Option<usize>,
     /// For each of the client's nodes, its place in `Shared::resolvers`.
     pub resolvers: Vec<usize>,
     /// The node to connect to as soon as its name has been looked up.
@@ -85,7 +87,26 @@ pub(super) struct Setup {
     pub opened: Option<(usize, SocketAddr)>,
 }
 
+impl Setup {
+    pub fn options_for(&self, node: usize) -> SocketOptions {
+        let mut options = self.options.clone();
+        options.conditions.black_hole |= self.cut_off == Some(node);
+        options
+    }
+}
+
 impl Slot {
+    /// Gives its sockets the conditions of the ways to their nodes.
+    pub fn apply_conditions(&mut self) {
+        let nodes = [Some(self.client.node()), self.client.node_being_tried()];
+        let sockets = [self.socket.as_mut(), self.next_socket.as_deref_mut()];
+        for (socket, node) in sockets.into_iter().zip(nodes) {
+            if let Some((socket, node)) = socket.zip(node) {
+                socket.set_conditions(self.setup.options_for(node).conditions);
+            }
+        }
+    }
+
     #[inline]
     pub fn prefetch(&mut self, step: usize, burst: &mut Burst) {
         if let (0, Some(socket)) = (step, &self.socket) {
@@ -288,7 +309,7 @@ impl Slot {
                     return Ok(());
                 };
                 self.setup.dialled = Some((at, address));
-                let options = &self.setup.options;
+                let options = &self.setup.options_for(node);
                 let mut socket =
                     Socket::connect(&resolver.endpoint, address, options, shared.instant)?;
                 socket.connect_by = self.client.connect_patience().map(|time| shared.now + time);

@@ -10,7 +10,7 @@ use crate::wire::{Notice, Recovery};
 use crate::workload::Phase;
 use fastrand::Rng;
 use std::time::Duration;
-use worldkeep_client::{Conditions, Status};
+use worldkeep_client::Status;
 use worldkeep_schema::Timestamp;
 
 /// A node that has delivered nothing for this long, when it is expected to be lost, has been.
@@ -293,19 +293,11 @@ impl Troubles {
         self.fault = Some(fault);
     }
 
-    /// Makes the bot's socket silent if, and only if, it leads to a node that is cut off.
+    /// Makes a bot's sockets silent if, and only if, they lead to a node that is cut off.
     pub fn rewire(&self, index: usize, roster: &mut Roster) {
-        let (bot, pool) = (&mut roster.bots[index], &mut roster.pool);
-        let Some((id, fault)) = bot.client.zip(self.fault.as_ref()) else {
-            return;
-        };
-        let black_hole = fault.cut_off && fault.nodes.contains(&pool.client(id).node());
-        if bot.link.black_hole != black_hole {
-            bot.link = Conditions {
-                black_hole,
-                ..bot.link
-            };
-            pool.set_conditions(id, bot.link);
+        if let Some((id, fault)) = roster.bots[index].client.zip(self.fault.as_ref()) {
+            let node = fault.nodes.first().filter(|_| fault.cut_off);
+            roster.pool.cut_off(id, node.copied());
         }
     }
 
