@@ -1,7 +1,7 @@
 //! Which node to try next, and when.
 //!
-//! The first retry is at once and goes to a random other node, so that a lost node's clients
-//! spread out. Later ones go round the list, with a growing, jittered delay. That spares nodes which
+//! The first retry is at once. It goes where the lost node had said, or to a random other node, so
+//! that its clients spread out. Later ones go round the list, with a growing, jittered delay. That spares nodes which
 //! answer, so those that cannot be reached are passed over, and cost one delay a round.
 //! A long delay is spent at the node, which holds the Hello in case it starts to serve.
 
@@ -25,6 +25,8 @@ pub(crate) struct Dialer {
     /// Whether the last connection ended by its node's fault before it was live.
     pub was_turned_away: bool,
     pub last_failed_move: Option<usize>,
+    /// Where the last live node has said to go if it is lost, best last. Each is tried once.
+    fallbacks: Vec<usize>,
     node_count: usize,
     failures: u32,
     timeouts: u32,
@@ -54,6 +56,7 @@ impl Dialer {
             preferred: config.preferred_node,
             was_turned_away: false,
             last_failed_move: None,
+            fallbacks: Vec::new(),
             node_count,
             failures: 0,
             timeouts: 0,
@@ -83,6 +86,33 @@ impl Dialer {
     pub fn live(&mut self, now: Moment) {
         self.live_since.get_or_insert(now);
         self.connect_patience = None;
+        self.fallbacks.retain(|&at| at != self.node);
+    }
+
+    pub fn note_fallbacks(&mut self, listed: &[String], named: &[String]) {
+        let find = |name: &String| {
+            (0..listed.len()).find(|&at| at != self.node && is_named(&listed[at], name))
+        };
+        self.fallbacks = named.iter().rev().filter_map(find).collect();
+        self.fallbacks.dedup();
+    }
+
+    /// The node to ask about the present one, which may be a balancer.
+    pub fn choose_fallback(&mut self) -> usize {
+        let any = self.random_other();
+        self.fallbacks.last().copied().unwrap_or(any)
+    }
+
+    fn random_other(&mut self) -> usize {
+        (self.node + self.random.u32(1..self.node_count.max(2) as u32) as usize) % self.node_count
+    }
+
+    /// For a node that has accepted the client in place of its lost one.
+    pub fn left_lost_node(&mut self, now: Moment, next: usize) {
+        let fallbacks = std::mem::take(&mut self.fallbacks);
+        self.lost(now, true);
+        self.fallbacks = fallbacks.into_iter().filter(|&at| at != next).collect();
+        self.node = next;
     }
 
     /// Other nodes may have gone with it, as when a zone is lost. A machine accepts a connection
@@ -115,9 +145,7 @@ impl Dialer {
             others.retain(|&at| at != failed);
         }
         self.random.shuffle(&mut others);
-        let find = |name: &String| {
-            (others.iter()).find(|&&at| authority(&listed[at]).eq_ignore_ascii_case(name))
-        };
+        let find = |name: &String| (others.iter()).find(|&&at| is_named(&listed[at], name));
         *(named.iter().find_map(find).or(others.first())).unwrap_or(&self.node)
     }
 
@@ -129,7 +157,8 @@ impl Dialer {
         }
         let next = match (node_at_fault, self.failures) {
             (false, _) => self.preferred.unwrap_or(self.node),
-            (true, 0) => self.node + self.random.u32(1..self.node_count.max(2) as u32) as usize,
+            (true, _) if let Some(named) = self.fallbacks.pop() => named,
+            (true, 0) => self.random_other(),
             (true, _) => self.node + 1,
         };
         self.node = next % self.node_count;
@@ -146,7 +175,10 @@ impl Dialer {
     }
 }
 
-fn authority(url: &str) -> &str {
+fn is_named(url: &str, name: &str) -> bool {
     let rest = url.split_once("://").map_or(url, |(_, rest)| rest);
-    rest.split(['/', '?']).next().unwrap_or(rest)
+    rest.split(['/', '?'])
+        .next()
+        .unwrap_or(rest)
+        .eq_ignore_ascii_case(name)
 }

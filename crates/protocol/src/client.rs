@@ -1,7 +1,7 @@
 //! Messages from a client.
 
 use crate::framing::{read_sized, write_sized};
-use crate::{Discard, Edit, Features, HistoryMark, Query, QueryChange, QueryId, VERSION};
+use crate::{Discard, Edit, Features, HistoryMark, NodeId, Query, QueryChange, QueryId, VERSION};
 use std::convert::identity;
 use worldkeep_schema::{
     CallId, Codec, DecodeError, Offset, Reader, Refusal, RequestId, StreamId, Timestamp, WorldId,
@@ -34,6 +34,8 @@ pub enum ClientMessage {
     Discard(Discard),
     /// So many more calls were refused by the client itself, under a `CallLimit`. Only metrics count them.
     Refused(u32),
+    /// May come before the Hello. Answered by `MoveAccepted` once the cluster has lost that node, or by `Close`.
+    FallbackRequest(NodeId),
     /// The number of a later version's message, which a node passes over.
     Unknown(u64),
 }
@@ -50,6 +52,7 @@ const PING: u64 = 7;
 const MOVE_REQUEST: u64 = 8;
 const DISCARD: u64 = 9;
 const REFUSED: u64 = 10;
+const FALLBACK_REQUEST: u64 = 11;
 
 impl Codec for ClientMessage {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -68,6 +71,7 @@ impl Codec for ClientMessage {
             Self::MoveRequest(request) => write_variant(out, MOVE_REQUEST, request),
             Self::Discard(discard) => write_variant(out, DISCARD, discard),
             Self::Refused(count) => write_variant(out, REFUSED, count),
+            Self::FallbackRequest(node) => write_variant(out, FALLBACK_REQUEST, node),
             Self::Unknown(number) => number.encode(out),
         };
         match self {
@@ -97,6 +101,7 @@ impl Codec for ClientMessage {
                 MOVE_REQUEST => Self::MoveRequest(Codec::decode(reader)?),
                 DISCARD => Self::Discard(Codec::decode(reader)?),
                 REFUSED => Self::Refused(Codec::decode(reader)?),
+                FALLBACK_REQUEST => Self::FallbackRequest(Codec::decode(reader)?),
                 number => Self::Unknown(number),
             })
         })

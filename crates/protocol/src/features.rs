@@ -30,6 +30,8 @@ impl Features {
     pub const RESULT_VERSIONS: Features = Features(1024);
     /// The node takes `Refused`.
     pub const REFUSALS: Features = Features(2048);
+    /// The node may send `Fallback`.
+    pub const FALLBACKS: Features = Features(4096);
     /// All that a node offers.
     pub const OFFERED: Features = Features(
         Self::SHORT_PARTS.0
@@ -41,7 +43,8 @@ impl Features {
             | Self::SIGN_INS.0
             | Self::WHOLE_COUNTS.0
             | Self::RESULT_VERSIONS.0
-            | Self::REFUSALS.0,
+            | Self::REFUSALS.0
+            | Self::FALLBACKS.0,
     );
 
     pub fn has(self, feature: Features) -> bool {

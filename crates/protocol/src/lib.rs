@@ -33,7 +33,9 @@ pub use query::{
     FIRST_LIST_SHAPE, Query, QueryChange, QueryError, QueryErrorKind, QueryId, Rows, TableShape,
 };
 pub use replacement::{Replacement, TableRows};
-pub use server::{Block, CloseReason, Found, Move, Origin, ServerMessage, Welcome};
+pub use server::{
+    Block, CloseReason, Fallback, Found, Move, NodeId, Origin, ServerMessage, Welcome,
+};
 
 use std::time::Duration;
 use worldkeep_schema::limits;

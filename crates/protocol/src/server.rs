@@ -47,10 +47,25 @@ pub enum ServerMessage {
     Pong(Timestamp),
     /// Asks the client to try one other node, while it plays on here.
     Move(Move),
-    /// Answers a `MoveRequest`: the client may leave its last node, and send its Hello.
+    /// Answers a `MoveRequest` or a `FallbackRequest`: the client may leave its last node, and send its Hello.
     MoveAccepted,
     /// The value or error of this request, which follows, is in the types of this version of its call.
     ResultVersion { sequence: u64, call: CallId },
+    /// Where to go if this node is lost. It replaces the last one.
+    Fallback(Fallback),
+}
+
+/// Stands for a node among the others. It means nothing to a client.
+#[derive(Clone, Copy, Debug, Codec, Eq, Ord, PartialEq, PartialOrd)]
+pub struct NodeId(pub u64);
+
+#[derive(Clone, Debug, Codec, PartialEq)]
+pub struct Fallback {
+    pub own: NodeId,
+    /// A longer silence is a reason to send another node a `FallbackRequest`.
+    pub silence_ms: u32,
+    /// As in [`Move::nodes`].
+    pub nodes: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Codec, PartialEq)]

@@ -32,7 +32,8 @@ impl ConnectionGroupPart {
     fn tell_occupancy(&mut self, now: Moment, mail_out: &mut MailOut) -> Option<Moment> {
         let occupancy = Some(self.sessions.occupancy()).filter(|it| *it != self.told.0)?;
         let due = self.told.1 + OCCUPANCY_PERIOD;
-        if now < due && occupancy.is_draining == self.told.0.is_draining {
+        let urgent = |it: Occupancy| (it.is_draining, it.suspect.is_some());
+        if now < due && urgent(occupancy) == urgent(self.told.0) {
             return Some(due);
         }
         self.told = (occupancy, now);
@@ -58,6 +59,7 @@ impl Part for ConnectionGroupPart {
                 self.sessions.set_agreed_time(time, spread)
             }
             ToConnectionGroup::Directions(directions) => self.sessions.follow(directions),
+            ToConnectionGroup::NodeLost(node) => self.sessions.node_is_lost(clock.now, node),
         }
     }
 

@@ -87,6 +87,8 @@ pub enum ToConnectionGroup {
     /// The time on which the voters' clocks agree, and how much later it may be.
     AgreedTime(worldkeep_schema::Clock, std::time::Duration),
     Directions(Directions),
+    /// A majority of the voters cannot reach this node.
+    NodeLost(worldkeep_protocol::NodeId),
 }
 
 impl From<Event> for Mail {

@@ -227,7 +227,8 @@ impl Part for ReplicaPart {
         }
         self.replica.set_wall_clock(clock);
         let wake = self.replica.advance(clock.now);
-        self.spread.advance(clock.now, &mut self.replica, mail_out);
+        let ask_at = self.spread.advance(clock.now, &mut self.replica, mail_out);
+        let wake = ask_at.map_or(wake, |at| at.min(wake));
         self.tell_agreed_time(mail_out);
         while let Some(effect) = self.replica.poll_effect() {
             self.address(clock.now, effect, mail_out);

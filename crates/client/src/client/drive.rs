@@ -7,6 +7,7 @@
 use super::link_patience::LinkPatience;
 use super::moving::Attempt;
 use super::panics::Interruption;
+use super::suspicion::Alarm;
 use super::{Client, Handler};
 use crate::token::Answer;
 use crate::{Event, Reason};
@@ -86,12 +87,16 @@ pub(super) struct Session {
     /// The program asked to reconnect while a logout was under way, which ends first.
     reopens: bool,
     must_disconnect: bool,
-    listening: bool,
+    pub listening: bool,
     pub heard_at: Moment,
     /// How long after `heard_at` the node is given up.
     pub patience: Duration,
     /// What requests on their way add to that. It is worked out only once the rest has run out.
     pub upload_patience: Duration,
+    /// When to ask another node about this one's silence.
+    pub alarm: Alarm,
+    /// The node that was left on such an answer, until the program has been told.
+    pub untold_loss: Option<usize>,
     /// When to connect, or to send a heartbeat. During a handshake, when that began.
     pub due: Moment,
     /// When to send one between the Welcome and the rows, which may be long on a narrow link.
@@ -134,6 +139,8 @@ impl Session {
             heard_at: Moment(0),
             patience: Duration::ZERO,
             upload_patience: Duration::ZERO,
+            alarm: Alarm::default(),
+            untold_loss: None,
             due: Moment(0),
             early_heartbeat: None,
             acknowledged_at: Moment(0),
@@ -216,8 +223,8 @@ impl Client {
     #[inline]
     pub fn next_wake(&self) -> Option<Moment> {
         let own = self.connection_wake();
-        let attempt = self.session.attempt.as_deref().map(Attempt::next_wake);
-        attempt.map_or(own, |at| Some(own.map_or(at, |own| own.min(at))))
+        self.attempt_wake()
+            .map_or(own, |at| Some(own.map_or(at, |own| own.min(at))))
     }
 
     #[inline]
@@ -293,6 +300,7 @@ impl Client {
     pub(crate) fn measured_round_trip(&mut self, round_trip: Duration) {
         let excess = self.rest.link_patience.measured(round_trip);
         self.session.patience = self.session.patience.saturating_sub(excess);
+        self.set_alarm(self.session.heard_at);
     }
 
     /// Bytes have arrived, if only part of a frame, or the handshake has taken a step.
@@ -357,6 +365,10 @@ impl Client {
     fn next_effect(&mut self, now: Moment, handler: &mut impl Handler) -> Option<Effect> {
         if self.is_keeping_panic() {
             return None;
+        }
+        if let Some(node) = self.session.untold_loss.take() {
+            let reason = &Reason::Silent;
+            self.tell(handler, Event::Disconnected { node, reason });
         }
         if self.session.may_send {
             // After a long pause the node has dropped the connection, whatever frames are still
@@ -476,6 +488,7 @@ impl Client {
         (self.rest.unfinished_block, self.session.is_in_block) = (None, false);
         (self.rest.parts, self.rest.unpacker) = Default::default();
         self.session.awaits_rest = false;
+        (self.session.alarm, self.rest.suspicion.node) = Default::default();
         (self.rest.link_patience, self.rest.uploads) = Default::default();
         if let Some(catalog) = &self.rest.catalog
             && let Some(call) = self.rest.calls.pending.newest()

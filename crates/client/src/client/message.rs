@@ -115,8 +115,10 @@ impl Client {
             (ServerMessage::Pong(time), _) => {
                 let now = self.exact_time(now);
                 self.rest.clock.answered(now, time);
+                self.set_alarm(now);
             }
             (ServerMessage::Move(ask), _) => self.asked_to_move(ask),
+            (ServerMessage::Fallback(fallback), _) => self.note_fallback(now, &fallback),
             (ServerMessage::MoveAccepted, _) => return Err(broken("an answer to no question")),
             (ServerMessage::Term(term), _) => self.enter_term(term),
             (ServerMessage::Progress(offset), _) => self.progress(offset, handler)?,
@@ -182,6 +184,7 @@ impl Client {
         if self.session.phase == Phase::Syncing {
             self.enter(Phase::Live, now, 1);
             self.rest.dialer.live(now);
+            self.set_alarm(now);
             (self.session.may_send, self.session.has_work) = (true, true);
         }
     }

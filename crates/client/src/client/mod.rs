@@ -14,6 +14,7 @@ mod panics;
 mod prefetch;
 mod sending;
 mod server_clock;
+mod suspicion;
 mod uploads;
 
 pub use drive::Effect;
@@ -66,6 +67,7 @@ struct Rest {
     questions: Questions,
     dialer: Dialer,
     allows_moves: bool,
+    suspicion: suspicion::Suspicion,
     /// As of the last block.
     watches_events: bool,
     parts: Parts,
@@ -135,6 +137,7 @@ impl Client {
             questions: Questions::default(),
             dialer,
             allows_moves: false,
+            suspicion: Default::default(),
             watches_events: false,
             parts: Parts::default(),
             unpacker: Unpacker::default(),

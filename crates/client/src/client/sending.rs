@@ -41,7 +41,8 @@ impl Client {
             signed_in_at: rest.calls.stream.signed_in_at().unwrap_or(0),
             ..Hello::new(rest.token.clone())
         };
-        hello.features.0 |= Features::MOVES.0 * u64::from(rest.allows_moves);
+        hello.features.0 |=
+            (Features::MOVES.0 | Features::FALLBACKS.0) * u64::from(rest.allows_moves);
         hello.features.0 |=
             Features::CONTINUES.0 * u64::from(rest.calls.stream.signed_in_at().is_some());
         if may_hold {

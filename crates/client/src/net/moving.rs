@@ -14,7 +14,8 @@ impl Slot {
     /// Returns whether the second socket has taken the place of the first.
     #[inline]
     pub(super) fn tend_move(&mut self, token: Token, shared: &mut Shared) -> bool {
-        self.client.is_trying_to_move() && self.drive_move(token, shared)
+        (self.client.is_trying_to_move() || self.client.is_suspicious(shared.now))
+            && self.drive_move(token, shared)
     }
 
     /// The node to move to, as soon as its name has been looked up.

@@ -456,7 +456,8 @@ impl Pool {
         };
         // If this thread was held up, the node's frames may be waiting behind other sockets'
         // events. Look before blaming the node.
-        if slot.client.is_out_of_patience(self.shared.now)
+        if (slot.client.is_out_of_patience(self.shared.now)
+            || slot.client.is_suspicious(self.shared.now))
             && let Some(socket) = &mut slot.socket
         {
             socket.assume_readable();

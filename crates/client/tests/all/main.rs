@@ -6,6 +6,7 @@ mod calls;
 mod connection;
 mod crashes;
 mod expiry;
+mod fallbacks;
 mod frames;
 mod harness;
 mod known_issues;

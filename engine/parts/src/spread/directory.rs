@@ -1,7 +1,7 @@
 //! What the primary knows of the nodes' players, and when and how fast it has them move.
 
 use super::lateness::{self, Lateness};
-use super::{Advice, PERIOD, Report, shares};
+use super::{Advice, PERIOD, Report, shares, survivors};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use worldkeep_cluster::Peer;
@@ -221,7 +221,9 @@ impl Directory {
         for mut region in regions {
             plan(&mut region);
             let near = destinations(region.iter().map(|it| &**it));
-            for entry in region {
+            let survivors = survivors::of_each(&region);
+            for (entry, survivors) in region.into_iter().zip(survivors) {
+                entry.advice.survivors.0 = Some(survivors);
                 entry.advice.share = entry.share;
                 entry.advice.is_late = entry.needs_relief();
                 // One that comes after all shows that the node can be reached.

@@ -7,15 +7,20 @@
 mod directory;
 mod lateness;
 mod shares;
+mod survivors;
 #[cfg(test)]
 mod tests;
+mod verdict;
 
 use crate::{Config, Mail, MailOut, ToConnectionGroup};
 use directory::Directory;
 use std::time::Duration;
+use verdict::{Verdicts, Word};
 use worldkeep_cluster::{Peer, Replica, Role, VoterId};
-use worldkeep_schema::{Codec, Moment, Reader};
-use worldkeep_sessions::{DIRECTIONS_PERIOD as PERIOD, Destination, Directions, Occupancy};
+use worldkeep_schema::{Codec, DecodeError, Moment, Reader};
+use worldkeep_sessions::{
+    DIRECTIONS_PERIOD as PERIOD, Destination, Directions, Occupancy, Survivors,
+};
 
 /// Only fresh reports tell one late node from a stall of all.
 const LATE_REPORT_PERIOD: Duration = Duration::from_millis(200);
@@ -25,6 +30,24 @@ const LATE_REPORT_PERIOD: Duration = Duration::from_millis(200);
 enum Note {
     Report(Report),
     Advice(Advice),
+    Word(Word),
+}
+
+/// Fields that 0.3.0 lacks. They come last, and are the default if they are missing.
+#[derive(Clone, Debug, Default)]
+struct Later<T>(T);
+
+impl<T: Codec + Default> Codec for Later<T> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.encode(out);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        match reader.is_empty() {
+            true => Ok(Later::default()),
+            false => T::decode(reader).map(Later),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Codec)]
@@ -39,6 +62,8 @@ struct Report {
     load: NodeLoad,
     slack: Duration,
     round_trips: Vec<(VoterId, Duration)>,
+    /// Whether it has lately refused calls for lack of room.
+    is_refusing: Later<bool>,
 }
 
 /// Over the last second.
@@ -59,6 +84,8 @@ struct Advice {
     send: u32,
     is_late: bool,
     destinations: Vec<Destination>,
+    /// Where its players should go if it is lost.
+    survivors: Later<Option<Vec<Destination>>>,
 }
 
 pub(crate) struct Spread {
@@ -72,6 +99,7 @@ pub(crate) struct Spread {
     reported_at: Moment,
     /// Empty, but on the primary.
     directory: Directory,
+    verdicts: Verdicts,
 }
 
 impl Spread {
@@ -85,6 +113,7 @@ impl Spread {
             report_due: Moment(0),
             reported_at: Moment(0),
             directory: Directory::new(config.imbalance_ignored),
+            verdicts: Verdicts::default(),
         }
     }
 
@@ -104,9 +133,14 @@ impl Spread {
         self.occupancy.iter().map(|it| it.players).sum()
     }
 
-    /// The replica's heartbeat calls this often enough.
+    /// The replica's heartbeat calls this often enough, unless it returns a time.
     #[inline]
-    pub fn advance(&mut self, now: Moment, replica: &mut Replica, mail_out: &mut MailOut) {
+    pub fn advance(
+        &mut self,
+        now: Moment,
+        replica: &mut Replica,
+        mail_out: &mut MailOut,
+    ) -> Option<Moment> {
         if now >= self.report_due {
             self.report_due = now + PERIOD;
             self.report(now, replica, mail_out);
@@ -116,11 +150,38 @@ impl Spread {
         {
             self.report(now, replica, mail_out);
         }
+        let suspect = self.occupancy.iter().find_map(|it| it.suspect);
+        let ask_at = self.verdicts.ask(now, suspect);
+        self.send_words(now, replica, mail_out);
+        ask_at
+    }
+
+    #[inline]
+    fn send_words(&mut self, now: Moment, replica: &mut Replica, mail_out: &mut MailOut) {
+        while let Some((to, word)) = self.verdicts.outbox.pop() {
+            match to == replica.id() {
+                true => self.hear(now, to, word, mail_out),
+                false => replica.send_note(to, Note::Word(word).to_bytes().into()),
+            }
+        }
+    }
+
+    fn hear(&mut self, now: Moment, from: Peer, word: Word, mail_out: &mut MailOut) {
+        if let Some(node) = self.verdicts.hear(now, from, word) {
+            let tell = |group| Mail::ConnectionGroup(group, ToConnectionGroup::NodeLost(node));
+            mail_out.extend((0..self.occupancy.len() as u16).map(tell));
+        }
     }
 
     fn report(&mut self, now: Moment, replica: &mut Replica, mail_out: &mut MailOut) {
         self.reported_at = now;
         let status = replica.status();
+        let voters = status.voters.iter().map(|it| {
+            let voter = Peer::from(it.member.id);
+            let measured = status.round_trips.iter().find(|it| it.0 == voter);
+            (voter, measured.map_or(Duration::ZERO, |it| it.1))
+        });
+        (self.verdicts).greet(now, voters.collect());
         let to_voter = |(peer, round_trip)| match peer {
             Peer::Voter(voter) => Some((voter, round_trip)),
             Peer::Edge(_) => None,
@@ -135,6 +196,7 @@ impl Spread {
             load: self.load,
             slack: self.slack,
             round_trips: round_trips.filter_map(to_voter).collect(),
+            is_refusing: Later(self.occupancy.iter().any(|it| it.is_refusing)),
         };
         if status.role == Role::Primary {
             self.directory.lead(now, status.id);
@@ -165,7 +227,11 @@ impl Spread {
                     self.hand_out(advice, replica, mail_out);
                 }
             }
-            Ok(Note::Advice(advice)) => self.follow(advice, mail_out),
+            Ok(Note::Advice(advice)) => self.follow(advice, replica.id(), mail_out),
+            Ok(Note::Word(word)) => {
+                self.hear(now, from, word, mail_out);
+                self.send_words(now, replica, mail_out);
+            }
             Err(_) => {}
         }
     }
@@ -173,13 +239,17 @@ impl Spread {
     fn hand_out(&self, all: Vec<(Peer, Advice)>, replica: &mut Replica, mail_out: &mut MailOut) {
         for (node, advice) in all {
             match node == replica.id() {
-                true => self.follow(advice, mail_out),
+                true => self.follow(advice, node, mail_out),
                 false => replica.send_note(node, Note::Advice(advice).to_bytes().into()),
             }
         }
     }
 
-    fn follow(&self, advice: Advice, mail_out: &mut MailOut) {
+    fn follow(&self, advice: Advice, own: Peer, mail_out: &mut MailOut) {
+        let survivors = advice.survivors.0.map(|nodes| Survivors {
+            own: verdict::id_of(own),
+            nodes: nodes.into(),
+        });
         let mut players = self.players();
         let mut unsent = advice.send.min(players.saturating_sub(advice.share));
         // A new socket goes to the connection group that has the fewest.
@@ -195,6 +265,7 @@ impl Spread {
                 is_late: advice.is_late,
                 take: room.min(even_share.saturating_sub(occupancy.players)),
                 destinations: Option::clone(&destinations),
+                survivors: survivors.clone(),
             };
             mail_out.push(Mail::ConnectionGroup(
                 group,

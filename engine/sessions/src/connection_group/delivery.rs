@@ -1,6 +1,7 @@
 //! Copies each connection's part of a delta batch into its outbox.
 
 use super::backlog::DELIVERY_COST;
+use super::moves::MoveArrival;
 use super::outbox::{OpenFrame, PORTION_BYTES, TransactionHead};
 use super::reads::Reads;
 use super::requests::Requests;
@@ -249,7 +250,7 @@ impl ConnectionGroup {
                 self.connections[slot as usize].is_known_to_committed = false;
                 self.free_if_unused(slot);
             }
-            ToConnection::MoveAccepted => self.accept_move(now, slot),
+            ToConnection::MoveAccepted => self.accept_move(now, slot, MoveArrival::Accepted),
             ToConnection::Close(reason) => self.close(ConnectionSlot(slot), reason.clone()),
             _ => self.add_message(now, slot, |group| group.write_message(now, slot, message)),
         }

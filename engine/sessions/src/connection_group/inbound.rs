@@ -6,8 +6,7 @@ use super::screening::screen;
 use super::{ConnectionGroup, ConnectionSlot, Phase};
 use crate::messages::{Greeting, Intent, Read};
 use worldkeep_protocol::{
-    Action, ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, MoveRequest,
-    ServerMessage, VERSION,
+    Action, ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, ServerMessage, VERSION,
 };
 use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
 
@@ -51,8 +50,12 @@ impl ConnectionGroup {
             let before = reader.rest().len();
             match self.connections[id.0 as usize].phase {
                 Phase::Ended => return Ok(()),
-                Phase::Greeting if let Some(request) = self.read_move_request(id, &mut reader) => {
-                    self.consider_move(id.0, &request)?;
+                Phase::Greeting if let Some(request) = self.read_request(id, &mut reader) => {
+                    match request {
+                        ClientMessage::MoveRequest(it) => self.consider_move(id.0, &it)?,
+                        ClientMessage::FallbackRequest(it) => self.consider_fallback(id.0, it)?,
+                        _ => return Err(malformed(NO_HELLO)),
+                    }
                 }
                 Phase::Greeting => {
                     check_version(reader.clone())?;
@@ -81,19 +84,13 @@ impl ConnectionGroup {
         }
     }
 
-    /// Only a connection's first message may be one.
-    fn read_move_request(
-        &self,
-        id: ConnectionSlot,
-        reader: &mut Reader<'_>,
-    ) -> Option<MoveRequest> {
+    /// Only a connection's first message may ask to be taken from another node.
+    fn read_request(&self, id: ConnectionSlot, reader: &mut Reader<'_>) -> Option<ClientMessage> {
         let is_first = self.connections[id.0 as usize].mobility.arrival == MoveArrival::Unannounced;
         let start = reader.rest().first().filter(|_| is_first);
         start.filter(|it| !HELLO_STARTS.contains(it))?;
         let mut rest = reader.clone();
-        let (ClientMessage::MoveRequest(request), _) = decode(&mut rest).ok()? else {
-            return None;
-        };
+        let (request, _) = decode(&mut rest).ok()?;
         *reader = rest;
         Some(request)
     }
@@ -103,7 +100,7 @@ impl ConnectionGroup {
         if arrival == MoveArrival::Requested || self.frames[slot as usize].len() > 0 {
             return Err(malformed("a Hello came before its move was accepted"));
         }
-        let is_moving = arrival == MoveArrival::Accepted;
+        let is_moving = arrival.is_accepted();
         let from = hello.resume.as_ref().and_then(|resume| resume.offset);
         self.frames[slot as usize].start_at(from.unwrap_or_default());
         self.fanout.reuse(slot);
@@ -117,6 +114,7 @@ impl ConnectionGroup {
         connection.phase = Phase::Opening;
         connection.is_known_to_committed = true;
         connection.wants_short_parts = hello.features.has(Features::SHORT_PARTS);
+        connection.vigil.is_wanted = hello.features.has(Features::FALLBACKS);
         connection.packing.use_features(hello.features);
         connection.admin = signed_in.principal.admin;
         connection.grant = signed_in.grant.clone();
@@ -224,7 +222,9 @@ impl ConnectionGroup {
                 self.pacer.hurry(slot, frame);
                 Worth::Nothing
             }
-            ClientMessage::MoveRequest(_) => return Err(malformed("a move after the Hello")),
+            ClientMessage::MoveRequest(_) | ClientMessage::FallbackRequest(_) => {
+                return Err(malformed("a move after the Hello"));
+            }
             ClientMessage::Unknown(_) => Worth::Nothing,
         };
         connection.idle_messages += u32::from(matches!(worth, Worth::Nothing));

@@ -4,6 +4,7 @@ mod backlog;
 mod call_limit;
 mod delivery;
 mod discards;
+mod fallback;
 mod held_memory;
 mod inbound;
 mod lag;
@@ -25,6 +26,7 @@ mod usual_rate;
 mod world_time;
 mod write;
 
+pub use fallback::Survivors;
 pub use moves::{DIRECTIONS_PERIOD, Destination, Directions, Occupancy};
 pub use pacer::LinkReport;
 pub use shared_bytes::SharedFrame;
@@ -36,6 +38,7 @@ use crate::event_tables::EventTables;
 use crate::messages::{FromConnection, Intent};
 use backlog::Backlog;
 use bytes::Bytes;
+use fallback::{Fallbacks, Vigil};
 use held_memory::HeldMemory;
 pub use loans::Loans;
 use moves::{Mobility, Moves};
@@ -169,6 +172,7 @@ pub struct ConnectionGroup {
     world_time: WorldTime,
     memory_limit: Option<MemoryLimit>,
     moves: Moves,
+    fallbacks: Fallbacks,
     status: GroupStatus,
 }
 
@@ -197,6 +201,7 @@ struct Connection {
     idle_messages: u32,
     said_goodbye: bool,
     mobility: Mobility,
+    vigil: Vigil,
 }
 
 /// A full socket, and the frame that filled it.
@@ -262,6 +267,7 @@ impl ConnectionGroup {
             world_time: WorldTime::default(),
             memory_limit: None,
             moves: Moves::default(),
+            fallbacks: Fallbacks::default(),
             status: GroupStatus::default(),
             config,
         }
@@ -389,6 +395,7 @@ impl ConnectionGroup {
             Phase::Live(mut live) => live.requests.abandon(&mut self.uplink),
         }
         self.moves.occupancy.players -= u32::from(connection.mobility.can_move);
+        self.fallbacks.forget(slot, &mut connection.vigil);
         let clean = connection.said_goodbye;
         connection.blocked = None;
         // Its topics go on delivering until committed state has heard of this.

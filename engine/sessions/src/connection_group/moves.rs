@@ -6,11 +6,11 @@
 //! Attempts fail most when nodes are overloaded, and each costs a handshake. So while a drain has
 //! time, repeated attempts count towards its pace, and the clients take turns.
 
-use super::{ConnectionGroup, Phase};
+use super::{ConnectionGroup, Phase, Survivors};
 use crate::messages::Intent;
 use std::sync::Arc;
 use std::time::Duration;
-use worldkeep_protocol::{CloseReason, Move, MoveRequest, ServerMessage};
+use worldkeep_protocol::{CloseReason, Move, MoveRequest, NodeId, ServerMessage};
 use worldkeep_schema::{Codec, Moment};
 
 /// A node gives its groups new [`Directions`] this often.
@@ -40,6 +40,8 @@ pub struct Directions {
     pub is_late: bool,
     /// `None` until the primary has named them. Empty if no other node takes clients.
     pub destinations: Option<Arc<[Destination]>>,
+    /// `None` under a primary that names none.
+    pub survivors: Option<Survivors>,
 }
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -57,6 +59,10 @@ pub struct Occupancy {
     /// Those that have been accepted from other nodes since the start.
     pub arrivals: u64,
     pub is_draining: bool,
+    /// Whether it has lately refused a call for lack of room.
+    pub is_refusing: bool,
+    /// A node of which clients here wait to hear whether it is lost.
+    pub suspect: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -93,6 +99,13 @@ pub(super) enum MoveArrival {
     Unannounced,
     Requested,
     Accepted,
+    FromLostNode,
+}
+
+impl MoveArrival {
+    pub fn is_accepted(self) -> bool {
+        matches!(self, MoveArrival::Accepted | MoveArrival::FromLostNode)
+    }
 }
 
 impl Moves {
@@ -200,16 +213,25 @@ impl ConnectionGroup {
         }
     }
 
-    pub fn follow(&mut self, directions: Directions) {
+    pub fn follow(&mut self, mut directions: Directions) {
         if !self.moves.occupancy.is_draining {
             // A little faster, so that all are asked before the next directions.
             self.moves.per_second = 1.25 * directions.send as f32 / DIRECTIONS_PERIOD.as_secs_f32();
+        }
+        if let Some(survivors) = directions.survivors.take() {
+            self.fallbacks.follow(survivors);
         }
         self.moves.directions = directions;
     }
 
     pub fn occupancy(&self) -> Occupancy {
-        self.moves.occupancy
+        let refused_at = self.uplink.refused_at;
+        Occupancy {
+            is_refusing: refused_at > Moment(0)
+                && self.moves.credited_at < refused_at + DIRECTIONS_PERIOD,
+            suspect: self.fallbacks.suspect(),
+            ..self.moves.occupancy
+        }
     }
 
     /// Checks all that could get the Hello refused, while the client still has its last node.
@@ -242,10 +264,10 @@ impl ConnectionGroup {
         Ok(())
     }
 
-    pub(super) fn accept_move(&mut self, now: Moment, slot: u32) {
+    pub(super) fn accept_move(&mut self, now: Moment, slot: u32, arrival: MoveArrival) {
         let connection = &mut self.connections[slot as usize];
         if matches!(connection.phase, Phase::Greeting) {
-            (connection.heard_at, connection.mobility.arrival) = (now, MoveArrival::Accepted);
+            (connection.heard_at, connection.mobility.arrival) = (now, arrival);
             let frame = &mut self.frames[slot as usize];
             frame.message(&ServerMessage::MoveAccepted);
             self.pacer.hurry(slot, frame);

@@ -1,7 +1,8 @@
 //! Visits every connection a few times a second, a slice at a time, for all that depends on time:
 //! heartbeats, timeouts, retries, draining, and the bound on all outboxes together.
 
-use super::moves::{MoveArrival, drained};
+use super::fallback::QUIET_MAX;
+use super::moves::drained;
 use super::{ConnectionGroup, ConnectionSlot, Phase, overdue};
 use std::time::Duration;
 use worldkeep_protocol::{CLIENT_SILENCE_MAX, CloseReason, HEARTBEAT_PERIOD, ServerMessage};
@@ -9,8 +10,6 @@ use worldkeep_schema::Moment;
 
 const SLICES: usize = 5;
 const SLICE_PERIOD: Duration = Duration::from_millis(25);
-/// Quiet for this long, a connection gets a heartbeat: in time, though it may wait a whole round.
-const QUIET_MAX: Duration = HEARTBEAT_PERIOD.saturating_sub(Duration::from_millis(175));
 const HIGH_WATER_PERIOD: Duration = Duration::from_secs(5);
 /// Of the clients that do not move, a draining group closes so many in each slice, unless that would take too long.
 const DRAINED_PER_SLICE: usize = 25;
@@ -89,7 +88,7 @@ impl ConnectionGroup {
             // Only a live client can be asked to move. One that is moving here will soon be.
             Phase::Admitted
                 if *to_drain > 0
-                    && !(connection.mobility.arrival == MoveArrival::Accepted
+                    && !(connection.mobility.arrival.is_accepted()
                         && self.moves.waits_for(&connection.mobility)) =>
             {
                 *to_drain -= 1;
@@ -130,7 +129,13 @@ impl ConnectionGroup {
         if live.tell_limit(frame) {
             self.pacer.hurry(slot as u32, frame);
         }
-        if !frame.scheduled && now.since(connection.written_at) >= QUIET_MAX {
+        let quiet = now.since(connection.written_at);
+        let seed = u64::from(self.number) << 32 | slot as u64;
+        if let Some(fallback) = self.fallbacks.visit(&mut connection.vigil, seed, quiet) {
+            frame.message(&ServerMessage::Fallback(fallback));
+            self.pacer.schedule(now, slot as u32, frame);
+        }
+        if !frame.scheduled && quiet >= connection.vigil.quiet_max() {
             frame.trim();
             frame.heartbeat(self.offset);
             self.pacer.schedule(now, slot as u32, frame);

@@ -7,6 +7,7 @@ mod behind;
 mod crowds;
 mod endings;
 mod events;
+mod fallbacks;
 mod floating;
 mod game;
 mod history;

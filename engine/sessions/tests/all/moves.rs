@@ -132,8 +132,8 @@ fn clients_are_asked_one_by_one_and_those_who_stay_ever_more_rarely() {
     let directions = Directions {
         send: 10,
         take: 0,
-        is_late: false,
         destinations: Some(destinations.into()),
+        ..Directions::default()
     };
     rig.group.follow(directions.clone());
     rig.run_ms(400);
