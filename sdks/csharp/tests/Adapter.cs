@@ -84,6 +84,7 @@ namespace Worldkeep.Tests
                 Saved = options.Get("saved") is string saved ? Hex.Parse(saved) : null,
                 OpenSocket = openSocket,
                 RetryDelayMax = Clock.Watch.IsRunning ? new ClientOptions().RetryDelayMax : TimeSpan.Zero,
+                SilenceMax = options.Get("silence_max_ms") is decimal ms ? TimeSpan.FromMilliseconds((double)ms) : new ClientOptions().SilenceMax,
                 Presence = options.Get("presence") is not false,
                 ManualAcknowledge = options.Get("manual_acknowledge") is true,
                 Tables = bindings switch { "none" => new TableDef[0], "gold_only" => new TableDef[] { Purses }, _ => Tables.All },

@@ -1,8 +1,8 @@
 /**
  * Which node to try next, and when.
  *
- * The first retry is at once and goes to a random other node, so that a lost node's clients spread
- * out. Later ones go round the list, with a growing, jittered delay. That spares nodes which answer,
+ * The first retry is at once. It goes where the lost node had said, or to a random other node, so
+ * that its clients spread out. Later ones go round the list, with a growing, jittered delay. That spares nodes which answer,
  * so those that cannot be reached are passed over, and cost one delay a round.
  * A long delay is spent at the node, which holds the Hello in case it starts to serve.
  */
@@ -28,6 +28,8 @@ export class Dialer {
   private unreached = 1;
   /** For a move. Unless the client is there now, that failed. */
   private lastChosen: number | null = null;
+  /** Where the last live node has said to go if it is lost, best first. Each is tried once. */
+  private fallbacks: number[] = [];
   private liveSince: number | null = null;
   /** When the latest Hello was sent, if its node may hold it. */
   private heldSince: number | null = null;
@@ -55,13 +57,42 @@ export class Dialer {
    * be a balancer, so it is tried if there is no other.
    */
   chooseForMove(named: readonly string[]): number {
-    const allOthers = [...this.urls.keys()].filter((node) => node !== this.node);
+    const allOthers = this.others;
     const others = allOthers.filter((node) => node !== this.lastChosen || allOthers.length === 1);
-    const isNamed = (name: string) => (node: number) => this.urlOf(node).split("/")[2] === name;
-    const best = named.map((name) => others.filter(isNamed(name))).find((it) => it.length > 0);
+    const best = named.map((name) => this.named(name, others)).find((it) => it.length > 0);
     const choices = best ?? others;
     this.lastChosen = choices[Math.floor(Math.random() * choices.length)] ?? this.node;
     return this.lastChosen;
+  }
+
+  private get others(): number[] {
+    return [...this.urls.keys()].filter((node) => node !== this.node);
+  }
+
+  private named(name: string, nodes: readonly number[]): number[] {
+    return nodes.filter((node) => this.urlOf(node).split("/")[2] === name);
+  }
+
+  noteFallbacks(names: readonly string[]): void {
+    this.fallbacks = [...new Set(names.flatMap((name) => this.named(name, this.others)))];
+  }
+
+  /** The node to ask about the present one, which may be a balancer. */
+  chooseFallback(): number {
+    return this.fallbacks[0] ?? this.randomOther();
+  }
+
+  private randomOther(): number {
+    const count = this.urls.length;
+    return (this.node + 1 + Math.floor(Math.random() * (count - 1))) % count;
+  }
+
+  /** For a node that has accepted the client in place of its lost one. */
+  leftLostNode(next: number): void {
+    const others = this.fallbacks.filter((node) => node !== next);
+    this.lost(true);
+    this.fallbacks = others;
+    this.node = next;
   }
 
   get patience(): number {
@@ -83,7 +114,9 @@ export class Dialer {
   }
 
   live(): void {
-    this.liveSince ??= performance.now();
+    if (this.liveSince !== null) return;
+    this.liveSince = performance.now();
+    this.fallbacks = this.fallbacks.filter((node) => node !== this.node);
   }
 
   timedOut(): void {
@@ -99,8 +132,10 @@ export class Dialer {
     const count = this.urls.length;
     if (performance.now() - (this.liveSince ?? Infinity) >= STABLE_AFTER_MS) this.forgetFailures();
     this.liveSince = null;
-    const step = this.failures === 0 ? 1 + Math.floor(Math.random() * (count - 1)) : 1;
-    this.node = (nodeAtFault ? this.node + step : (this.preferred ?? this.node)) % count;
+    const next = nodeAtFault
+      ? (this.fallbacks.shift() ?? (this.failures === 0 ? this.randomOther() : this.node + 1))
+      : (this.preferred ?? this.node);
+    this.node = next % count;
     const isPassedOver = this.unreached++ % count !== 0;
     const spentMs = this.heldSince === null ? 0 : performance.now() - this.heldSince;
     this.heldSince = null;

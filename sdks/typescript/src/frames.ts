@@ -65,6 +65,8 @@ export class FrameReader {
   abandoned = false;
   /** The node's latest request to move, until the session takes it. */
   move: wire.Move | null = null;
+  /** The same for its word on where to go if it is lost. */
+  fallback: wire.Fallback | null = null;
   /** A Welcome renews this token, and not one that the program has set since. */
   readonly tokenSent: string;
   private unfinished: Reader | null = null;
@@ -231,6 +233,9 @@ export class FrameReader {
         break;
       case "Move":
         this.move = message.value;
+        break;
+      case "Fallback":
+        this.fallback = message.value;
         break;
       case "MoveAccepted":
         throw broken("an answer to no question");

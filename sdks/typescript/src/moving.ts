@@ -5,7 +5,7 @@
 
 import { DecodeError, Reader } from "./binary.js";
 import { encode } from "./codec.js";
-import { peekAtMessage, type State } from "./frames.js";
+import { peekAtMessage } from "./frames.js";
 import * as wire from "./protocol.js";
 import { bytesOf, hangUp, type Socket } from "./socket.js";
 
@@ -26,11 +26,13 @@ export class MoveAttempt {
   private isOver = false;
   private timer: ReturnType<typeof setTimeout>;
 
-  /** `ended` gets the node's answer, if there is one, and returns whether it takes the socket over. */
+  /**
+   * `request` is made once the socket is open. `ended` gets the node's answer, if there is one, and
+   * returns whether it takes the socket over.
+   */
   constructor(
     private readonly socket: Socket,
-    state: State,
-    isUrgent: boolean,
+    request: () => wire.ClientMessage | null,
     patienceMs: number,
     private readonly ended: (answer: wire.ServerMessage | null) => boolean,
   ) {
@@ -38,13 +40,12 @@ export class MoveAttempt {
     const giveUp = () => this.end(null);
     this.timer = setTimeout(giveUp, patienceMs);
     socket.addEventListener("open", () => {
-      const { token, calls, cache } = state;
+      const message = request();
       this.handshakeMs = performance.now() - started;
-      if (this.isOver || this.handshakeMs > patienceMs || !calls.stream.id) return giveUp();
+      if (this.isOver || this.handshakeMs > patienceMs || !message) return giveUp();
       clearTimeout(this.timer);
       this.timer = setTimeout(giveUp, patienceMs);
-      const value = { token, world: calls.stream.id.world, offset: cache.offset, isUrgent };
-      socket.send(encode(wire.clientMessage, { tag: "MoveRequest", value }));
+      socket.send(encode(wire.clientMessage, message));
     });
     socket.addEventListener("message", ({ data }) => this.isOver || this.end(answerIn(data)));
     socket.addEventListener("error", giveUp);

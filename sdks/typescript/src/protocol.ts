@@ -28,6 +28,7 @@ export const Feature = {
   WholeCounts: 512n,
   ResultVersions: 1024n,
   Refusals: 2048n,
+  Fallbacks: 4096n,
 } as const;
 
 /** The low three bits of an item's header. */
@@ -216,6 +217,7 @@ const clientVariants = c.variants({
   }),
   Discard: c.struct({ through: c.counter, except: c.list(c.counter) }),
   Refused: c.u32,
+  FallbackRequest: c.u64,
 });
 const sizedClientMessage = sized(clientVariants);
 
@@ -349,6 +351,7 @@ const found = {
 };
 
 const move = c.struct({ nodes: c.list(c.string), isUrgent: c.bool });
+const fallback = c.struct({ own: c.u64, silenceMs: c.u32, nodes: c.list(c.string) });
 
 const serverMessages = {
   Welcome: welcome,
@@ -368,6 +371,7 @@ const serverMessages = {
   Move: move,
   MoveAccepted: c.unit,
   ResultVersion: c.struct({ sequence: c.counter, call: c.u32 }),
+  Fallback: fallback,
 };
 export const serverMessage = c.variants(serverMessages);
 const SERVER_MESSAGES = Object.keys(serverMessages).length;
@@ -384,6 +388,7 @@ export type Action = c.ValueOf<typeof action>;
 export type Block = c.ValueOf<typeof block>;
 export type ClientMessage = c.ValueOf<typeof clientMessage>;
 export type CloseReason = c.ValueOf<typeof closeReason>;
+export type Fallback = c.ValueOf<typeof fallback>;
 export type HistoryMark = c.ValueOf<typeof historyMark>;
 export type Move = c.ValueOf<typeof move>;
 export type Publish = c.ValueOf<typeof publish>;

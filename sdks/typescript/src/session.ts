@@ -4,12 +4,15 @@ import { DecodeError, Writer } from "./binary.js";
 import type { Dialer } from "./dialer.js";
 import { broken, ConnectionError, closedBy, incompatible } from "./errors.js";
 import { emptyCache, FrameReader, report, type State } from "./frames.js";
+import { helloFor } from "./hello.js";
 import { MoveAttempt, nearPatienceMs } from "./moving.js";
 import { Pacer } from "./pacer.js";
 import { Parts } from "./parts.js";
-import { LivePatience } from "./patience.js";
+import { LinkPatience, LivePatience } from "./patience.js";
 import * as wire from "./protocol.js";
+import { recover } from "./recovery.js";
 import { bytesOf, hangUp, type Socket } from "./socket.js";
+import { Suspicion } from "./suspicion.js";
 import { isSamePlayer } from "./token.js";
 import { Unpacker } from "./unpacker.js";
 import { Uploads } from "./uploads.js";
@@ -27,10 +30,6 @@ export interface SessionOptions {
 
 /** If this thread was busy, frames may be queued behind the timer. They get this long to show. */
 const SECOND_LOOK_MS = 50;
-/** A handshake is two or three round trips, and each loss on a long link costs several. */
-const HANDSHAKES_OF_PATIENCE = 6;
-const ROUND_TRIPS_OF_PATIENCE = 2 * HANDSHAKES_OF_PATIENCE;
-const LINK_PATIENCE_MAX_MS = 6000;
 /** Keeps a program that calls again on each refusal from spinning. */
 const REFUSAL_DELAY_MS = 20;
 /** A node drops a client that has sent nothing for this long. */
@@ -44,7 +43,9 @@ export class Session {
   private parts = new Parts();
   private unpacker = new Unpacker();
   private uploads = new Uploads();
+  private linkPatience = new LinkPatience(0, 0);
   private readonly livePatience = new LivePatience();
+  private readonly suspicion = new Suspicion();
   private readonly pacer: Pacer | null;
   private closing = false;
   private flushQueued = false;
@@ -59,12 +60,9 @@ export class Session {
   private hasAskedForToken = false;
   private hasRenewedForMove = false;
   private attempt: MoveAttempt | null = null;
+  /** Whether that attempt asks about a silence, and so ends with it. */
+  private isSuspecting = false;
   private heardAt = 0;
-  /** What the link of this connection adds to `silenceMaxMs`. */
-  private linkPatienceMs = 0;
-  /** Only a call with no other before it is timed, and never one that is sent again. */
-  private mayTimeCall = false;
-  private timedCall: { readonly sentAt: number; readonly settled: number } | null = null;
   private sentAt = 0;
   /** The same by the time of day, which goes on while the machine sleeps. */
   private sentOn = 0;
@@ -209,30 +207,85 @@ export class Session {
     this.use(socket);
   }
 
-  private tryToMove({ nodes, isUrgent }: wire.Move): void {
-    if (this.attempt || !this.isLive) return;
-    const node = this.dialer.chooseForMove(nodes);
+  private get roundTripMs(): number {
+    return Math.min(this.state.clock.roundTrip ?? Infinity, this.linkPatience.roundTripMs);
+  }
+
+  /** `accepted` returns whether the client has left for that node. */
+  private askNode(
+    node: number,
+    request: () => wire.ClientMessage | null,
+    patienceMs: number,
+    accepted: (socket: Socket, handshakeMs: number) => boolean,
+  ): void {
     let socket: Socket;
     try {
       socket = this.open(this.dialer.urlOf(node));
     } catch {
       return;
     }
-    const byHandshakeMs = this.linkPatienceMs / ROUND_TRIPS_OF_PATIENCE;
-    const patienceMs = isUrgent
-      ? this.options.silenceMaxMs / 2 + this.linkPatienceMs
-      : nearPatienceMs(Math.min(this.state.clock.roundTrip ?? Infinity, byHandshakeMs));
-    const attempt = new MoveAttempt(socket, this.state, isUrgent, patienceMs, (answer) => {
+    const attempt = new MoveAttempt(socket, request, patienceMs, (answer) => {
       this.attempt = null;
+      this.isSuspecting = false;
       if (answer?.tag === "Close" && answer.value.tag === "Unauthenticated") void this.renewToken();
-      if (answer?.tag !== "MoveAccepted" || !this.mayLeave) return false;
+      return answer?.tag === "MoveAccepted" && accepted(socket, attempt.handshakeMs);
+    });
+    this.attempt = attempt;
+  }
+
+  private tryToMove({ nodes, isUrgent }: wire.Move): void {
+    if (this.attempt || !this.isLive) return;
+    const node = this.dialer.chooseForMove(nodes);
+    const patienceMs = isUrgent
+      ? this.options.silenceMaxMs / 2 + this.linkPatience.ms
+      : nearPatienceMs(this.roundTripMs);
+    const request = () => {
+      const { token, calls, cache } = this.state;
+      const value = calls.stream.id && {
+        token,
+        world: calls.stream.id.world,
+        offset: cache.offset,
+        isUrgent,
+      };
+      return value && ({ tag: "MoveRequest", value } as const);
+    };
+    this.askNode(node, request, patienceMs, (socket, handshakeMs) => {
+      if (!this.mayLeave) return false;
       this.forgetConnection();
       this.dialer.node = node;
       this.use(socket);
-      this.hello(attempt.handshakeMs, true);
+      this.hello(handshakeMs, true);
       return true;
     });
-    this.attempt = attempt;
+  }
+
+  /** Asks another node whether the cluster has lost this one, if it is time to. Returns when it may be. */
+  private suspectNode(now: number, leftMs: number): number {
+    const { suspicion, dialer } = this;
+    if (!this.isLive || !suspicion.node) return Infinity;
+    if (this.attempt) return now + SECOND_LOOK_MS;
+    if (suspicion.rings(now, this.heardAt, this.roundTripMs)) {
+      const [lost, next] = [dialer.node, dialer.chooseFallback()];
+      const request = { tag: "FallbackRequest", value: suspicion.node.own } as const;
+      this.askNode(
+        next,
+        () => request,
+        leftMs + SECOND_LOOK_MS,
+        (socket, handshakeMs) => {
+          if (!this.isLive) return false;
+          suspicion.wasTrue();
+          this.forgetConnection();
+          dialer.leftLostNode(next);
+          this.use(socket);
+          this.tellOfLoss(lost, silent());
+          if (this.socket === socket) this.hello(handshakeMs, false);
+          return true;
+        },
+      );
+      this.isSuspecting = this.attempt !== null;
+    }
+    // If the node is heard again, its next silence may be due as soon as this.
+    return Math.min(suspicion.due(this.heardAt, this.roundTripMs), now + suspicion.node.silenceMs);
   }
 
   /** A query on events that has no answer yet would miss those of the calls that follow it. */
@@ -282,7 +335,7 @@ export class Session {
     socket.addEventListener("error", failed);
     socket.addEventListener("close", failed);
     this.heardAt = performance.now();
-    this.linkPatienceMs = 0;
+    this.linkPatience = new LinkPatience(0, 0);
     this.watch();
   }
 
@@ -290,45 +343,16 @@ export class Session {
     this.hasRenewedForMove = false;
     this.dialer.opened();
     this.state.clock.greeted();
-    this.linkPatienceMs = Math.min(HANDSHAKES_OF_PATIENCE * handshakeMs, LINK_PATIENCE_MAX_MS);
-    if (this.state.calls.mustLeaveNow) {
-      this.state.calls.loseStream();
-      this.state.resumable = false;
-    }
-    const { cache, calls, subscriptions, questions, resumable, token, schema } = this.state;
-    const offset = resumable ? cache.offset : null;
-    const { queries, suspended, hasNewQueries } = subscriptions.forHello(resumable);
-    const hello = {
-      version: wire.VERSION,
-      // A WebSocket shows nothing of a message until all of it has come.
-      features:
-        wire.Feature.ShortParts |
-        wire.Feature.Clock |
-        wire.Feature.Packed |
-        wire.Feature.WholeCounts |
-        wire.Feature.Moves |
-        wire.Feature.SignIns |
-        wire.Feature.ResultVersions |
-        wire.Feature.Refusals |
-        (calls.stream.signedInAt !== null ? wire.Feature.Continues : 0n) |
-        (this.dialer.mayHoldHello ? wire.Feature.HoldHello : 0n),
-      token,
-      presence: this.options.presence,
-      resume: calls.resume(offset, token),
-      schemaHash: schema?.hash ?? 0n,
-      queries,
-      history: this.state.history.mark(cache.offset),
-      settled: calls.stream.settled,
-      suspended,
-      hasNewQueries,
-      build: this.state.nodeBuild,
-      signInId: calls.stream.signInId,
-      signedInAt: calls.stream.signedInAt ?? 0,
-    };
+    const hello = helloFor(this.state, this.options.presence, this.dialer.mayHoldHello);
+    const { cache, calls, questions, resumable } = this.state;
     questions.askAgain();
-    this.mayTimeCall = calls.pending.length === 0;
-    this.timedCall = null;
-    this.frames = new FrameReader(this.state, offset ?? 0, this.dialer.node, hasMoved);
+    this.linkPatience = new LinkPatience(handshakeMs, calls.pending.length);
+    this.frames = new FrameReader(
+      this.state,
+      resumable ? cache.offset : 0,
+      this.dialer.node,
+      hasMoved,
+    );
     this.heardAt = this.acknowledgedAt = performance.now();
     this.send([{ tag: "Hello", value: hello }]);
   }
@@ -355,8 +379,9 @@ export class Session {
   }
 
   private hear(at: number): void {
+    if (this.isSuspecting) this.attempt?.end(null);
     if (at <= this.heardAt) return;
-    const isLate = at - this.heardAt > this.options.silenceMaxMs + this.linkPatienceMs;
+    const isLate = at - this.heardAt > this.options.silenceMaxMs + this.linkPatience.ms;
     this.livePatience.heard(at, isLate);
     this.heardAt = at;
   }
@@ -386,23 +411,18 @@ export class Session {
     if (this.isLive) {
       this.dialer.live();
       this.hasAskedForToken = false;
-      this.timeCall();
+      this.linkPatience.heard(this.heardAt, this.state.calls);
       if (frames.move) this.tryToMove(frames.move);
       frames.move = null;
+      if (frames.fallback) {
+        this.dialer.noteFallbacks(frames.fallback.nodes);
+        this.suspicion.node = frames.fallback;
+        frames.fallback = null;
+        this.watch();
+      }
     }
     this.flushSoon();
     return isDone;
-  }
-
-  /** A handshake is also slow if the node was busy then, so a quick call lowers the patience. */
-  private timeCall(): void {
-    const { calls } = this.state;
-    if (this.timedCall && calls.stream.settled > this.timedCall.settled) {
-      const patienceMs = ROUND_TRIPS_OF_PATIENCE * (this.heardAt - this.timedCall.sentAt);
-      this.linkPatienceMs = Math.min(this.linkPatienceMs, patienceMs);
-      this.timedCall = null;
-    }
-    this.mayTimeCall ||= calls.pending.length === 0;
   }
 
   /** Notices a silent node, and keeps up the client's own heartbeat. */
@@ -416,13 +436,13 @@ export class Session {
         : this.dialer.patience * (phase === "greeting" ? 2 : 1);
     const now = performance.now();
     // Their sum could outlast the grace period.
-    const addedMs = Math.max(this.linkPatienceMs, this.uploads.patienceMs(this.heardAt));
+    const addedMs = Math.max(this.linkPatience.ms, this.uploads.patienceMs(this.heardAt));
     const holdMs = phase === "greeting" && this.dialer.mayHoldHello ? wire.HELLO_HOLD_MS : 0;
     const left = this.heardAt + patience * silenceMaxMs + addedMs + holdMs - now;
     if (left <= 0 && secondLook) {
       this.dialer.timedOut();
       if (phase === "live") this.livePatience.fellSilent(now);
-      this.lose(new ConnectionError("silent", "the node did not answer in time"));
+      this.lose(silent());
       return;
     }
     const isHeartbeatDue = now - this.sentAt >= wire.CLIENT_HEARTBEAT_MS;
@@ -436,7 +456,9 @@ export class Session {
       this.acknowledgedAt = now;
     }
     const delay =
-      left <= 0 ? SECOND_LOOK_MS : Math.min(left, silenceMaxMs, wire.CLIENT_HEARTBEAT_MS);
+      left <= 0
+        ? SECOND_LOOK_MS
+        : Math.min(left, this.suspectNode(now, left) - now, silenceMaxMs, wire.CLIENT_HEARTBEAT_MS);
     this.after(delay, () => this.watch(left <= 0));
   }
 
@@ -465,10 +487,7 @@ export class Session {
       this.acknowledgedAt = now;
     }
     this.sendLive(messages);
-    if (this.mayTimeCall && hasRequest) {
-      this.mayTimeCall = false;
-      this.timedCall = { sentAt: this.sentAt, settled: calls.stream.settled };
-    }
+    if (hasRequest) this.linkPatience.called(this.sentAt, calls);
   }
 
   /** It waits until no connection brings more rows. */
@@ -539,7 +558,7 @@ export class Session {
 
   private forgetConnection(): void {
     const { socket, frames } = this;
-    this.socket = this.frames = null;
+    this.socket = this.frames = this.suspicion.node = null;
     this.closing = false;
     if (frames) frames.abandoned = true;
     this.pacer?.clear();
@@ -567,7 +586,8 @@ export class Session {
       this.tellOfLoss(node, reason);
       return;
     }
-    const recovery = this.recover(reason);
+    this.isCacheStale ||= reason.close?.tag === "OtherWorld";
+    const recovery = recover(this.state, reason);
     if (this.stopReason) return;
     if (recovery === "stop") {
       this.stop(reason);
@@ -619,50 +639,14 @@ export class Session {
     events.emit("stopped", reason);
     this.emptyStaleCache();
   }
-
-  private giveUpStream(isGone: boolean): void {
-    const { state } = this;
-    state.resumable = false;
-    state.calls.streamRefused(isGone);
-  }
-
-  /** `here` means that the node was not at fault. */
-  private recover({ kind, close }: ConnectionError): "here" | "elsewhere" | "stop" {
-    const { state } = this;
-    switch (close?.tag ?? kind) {
-      case "protocol":
-        state.resumable = false;
-        return "elsewhere";
-      case "Superseded":
-        if (state.calls.evicted()) this.giveUpStream(false);
-        return "elsewhere";
-      case "network":
-      case "silent":
-      case "OverLimit":
-      case "Unavailable":
-        return "elsewhere";
-      case "dropped":
-      case "Lagging":
-      case "Silent":
-        return "here";
-      case "OtherWorld":
-      case "StreamGone":
-        if (close?.tag === "OtherWorld") {
-          if (state.cache.offset > 0) state.calls.pending.historyLost();
-          this.isCacheStale = true;
-          state.history.forget();
-        }
-        this.giveUpStream(close?.tag === "StreamGone");
-        return "here";
-      default:
-        if (close?.tag === "Other" && close.value.isTemporary) return "elsewhere";
-        return close?.tag === "BadQuery" && state.subscriptions.blameHello() ? "here" : "stop";
-    }
-  }
 }
 
 function dropped(): ConnectionError {
   return new ConnectionError("dropped", "the program dropped the connection");
+}
+
+function silent(): ConnectionError {
+  return new ConnectionError("silent", "the node did not answer in time");
 }
 
 function closed(): ConnectionError {

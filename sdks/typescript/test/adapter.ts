@@ -26,6 +26,7 @@ interface Options {
   saved?: string;
   saved_calls?: (keyof typeof calls)[];
   manual_acknowledge?: boolean;
+  silence_max_ms?: number;
   presence?: boolean;
   fresh_token?: boolean;
   save_in_updates?: boolean;
@@ -78,6 +79,7 @@ class Adapter {
       preferredNode: options.node,
       saved: options.saved,
       presence: options.presence ?? true,
+      ...(options.silence_max_ms ? { silenceMaxMs: options.silence_max_ms } : {}),
       manualAcknowledge: options.manual_acknowledge ?? false,
       tables: options.bindings ? bindings[options.bindings] : tables,
       ...link?.options,

@@ -62,3 +62,29 @@ test("it plays on if the next node fails or refuses, and renews its token", asyn
   next.receive(accepted());
   assert.deepEqual([client.node, tags(next)], [0, ["MoveRequest"]]);
 });
+
+test("it asks about a silent node, and leaves only if that is lost and still silent", async (context) => {
+  const node = new Scripted({
+    nodes: ["a", "b:1", "c:2"],
+    preferredNode: 0,
+    silenceMaxMs: 600_000,
+  });
+  context.after(() => node.stop());
+  const [socket, { client }] = [await node.accept(), node];
+  const reasons: string[] = [];
+  client.on("disconnected", ({ reason }) => reasons.push(reason.kind));
+  const value = { own: 7n, silenceMs: 20, nodes: ["stranger:1", "c:2", "b:1"] };
+  socket.receive(new Frame(0).welcome().block({ reset: true }).message({ tag: "Fallback", value }));
+
+  const first = await node.accept();
+  assert.deepEqual(first.sent, [{ tag: "FallbackRequest", value: 7n }]);
+  socket.receive(new Frame(10).transaction());
+  first.receive(accepted());
+  assert.deepEqual([client.node, client.status, reasons], [0, "live", []]);
+
+  const second = await node.accept();
+  second.receive(accepted());
+  const hello = second.sent[1];
+  assert.equal(hello?.tag === "Hello" && hello.value.resume?.offset, 11);
+  assert.deepEqual([client.node, client.status, reasons], [2, "connecting", ["silent"]]);
+});

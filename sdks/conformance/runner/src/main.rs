@@ -2,6 +2,7 @@
 //! the scenarios describes them and the adapter.
 
 mod adapter;
+mod fallbacks;
 mod limiter;
 mod old_saves;
 mod packed;

@@ -1,6 +1,7 @@
 //! A scenario's steps, and how each is played.
 
 use crate::adapter::{Adapter, PATIENCE, rows_of};
+use crate::fallbacks::await_fallbacks;
 use crate::limiter::Limiter;
 use crate::pattern::Variables;
 use anyhow::{Context, Result, bail, ensure};
@@ -50,6 +51,8 @@ enum Fault {
     Crash,
     KillNode,
     PauseNode,
+    /// Once the nodes know each other and have told their clients where to go.
+    PauseKnownNode,
     PauseNextNode,
     DrainNode,
     ChangeAddress,
@@ -287,11 +290,13 @@ impl Play<'_> {
                 std::thread::sleep(Duration::from_millis(300));
                 return Ok(());
             }
-            Fault::KillNode | Fault::PauseNode | Fault::PauseNextNode | Fault::DrainNode => {
-                self.client(client)?.state()?["node"]
-                    .as_u64()
-                    .context("no node")? as usize
-            }
+            Fault::KillNode
+            | Fault::PauseNode
+            | Fault::PauseKnownNode
+            | Fault::PauseNextNode
+            | Fault::DrainNode => self.client(client)?.state()?["node"]
+                .as_u64()
+                .context("no node")? as usize,
         };
         let is_next = matches!(fault, Fault::PauseNextNode);
         let node = (node + usize::from(is_next)) % self.cluster.node_count();
@@ -302,6 +307,10 @@ impl Play<'_> {
                 return self.await_state(client, step, |state| Ok(state["node"] != node));
             }
             Fault::KillNode => self.cluster.kill(node),
+            Fault::PauseKnownNode => {
+                await_fallbacks(self.cluster, node)?;
+                self.cluster.pause(node)
+            }
             _ => self.cluster.pause(node),
         }
         self.harmed.push(node);

@@ -35,8 +35,8 @@ namespace Worldkeep
 
     /// <summary>Which node to try next, and when. Times are in milliseconds.</summary>
     /// <remarks>
-    /// The first retry is at once and goes to a random other node, so that a lost node's clients spread out. Later ones go
-    /// round the list, with a growing, jittered delay. That spares nodes which answer, so those that cannot be reached are
+    /// The first retry is at once. It goes where the lost node had said, or to a random other node, so that its clients spread out.
+    /// Later ones go round the list, with a growing, jittered delay. That spares nodes which answer, so those that cannot be reached are
     /// passed over, and cost one delay a round. A long delay is spent at the node, which holds the Hello in case it starts to serve.
     /// </remarks>
     internal sealed class Dialer
@@ -56,6 +56,8 @@ namespace Worldkeep
         private int unreached = 1;
         /// <summary>For a move. Unless the client is there now, that failed.</summary>
         private int lastChosen = -1;
+        /// <summary>Where the last live node has said to go if it is lost, best first. Each is tried once.</summary>
+        private List<int> fallbacks = new List<int>();
         private double? liveSince;
         /// <summary>When the latest Hello was sent, if its node may hold it.</summary>
         private double? heldSince;
@@ -93,7 +95,11 @@ namespace Worldkeep
 
         private double Delay(int doublings) => Math.Min(FirstDelay * Math.Pow(2, doublings), delayMax);
 
-        public void Live(double now) => (liveSince, acceptPatience) = (liveSince ?? now, null);
+        public void Live(double now)
+        {
+            (liveSince, acceptPatience) = (liveSince ?? now, null);
+            fallbacks.Remove(Node);
+        }
 
         /// <summary>
         /// Other nodes may have gone with it, as when a zone is lost. A machine accepts a connection within a round trip however
@@ -107,13 +113,44 @@ namespace Worldkeep
         /// </summary>
         public (int Node, Dial Dial) ChooseForMove(string[] named)
         {
-            var others = Enumerable.Range(0, dials.Length).Where(node => node != Node).OrderBy(_ => random.Next()).ToList();
+            var others = Others.OrderBy(_ => random.Next()).ToList();
             if (others.Count > 1) others.Remove(lastChosen);
-            var known = named.SelectMany(name => others.Where(node => dials[node].Address.Authority == name));
-            lastChosen = known.Concat(others).Append(Node).First();
-            var dial = dials[lastChosen].Copy();
+            return AtAnyAddress(lastChosen = Named(named, others).Concat(others).Append(Node).First());
+        }
+
+        private IEnumerable<int> Others => Enumerable.Range(0, dials.Length).Where(node => node != Node);
+
+        private IEnumerable<int> Named(string[] names, IEnumerable<int> nodes) =>
+            names.SelectMany(name => nodes.Where(node => dials[node].Address.Authority == name));
+
+        private (int Node, Dial Dial) AtAnyAddress(int node)
+        {
+            var dial = dials[node].Copy();
             dial.Unserved = random.Next(1 << 16);
-            return (lastChosen, dial);
+            return (node, dial);
+        }
+
+        public void NoteFallbacks(string[] names) => fallbacks = Named(names, Others).Distinct().ToList();
+
+        /// <summary>The node to ask about the present one, which may be a balancer.</summary>
+        public (int Node, Dial Dial) ChooseFallback() => AtAnyAddress(fallbacks.Count > 0 ? fallbacks[0] : RandomOther());
+
+        private int RandomOther() => (Node + 1 + random.Next(dials.Length - 1)) % dials.Length;
+
+        /// <summary>For a node that has accepted the client in place of its lost one.</summary>
+        public void LeftLostNode(double now, int next)
+        {
+            var others = fallbacks.FindAll(node => node != next);
+            Lost(now, true);
+            (fallbacks, Node) = (others, next);
+        }
+
+        private int NextElsewhere()
+        {
+            if (fallbacks.Count == 0) return failures == 0 ? RandomOther() : Node + 1;
+            int named = fallbacks[0];
+            fallbacks.RemoveAt(0);
+            return named;
         }
 
         public void TimedOut() => timeouts++;
@@ -126,8 +163,7 @@ namespace Worldkeep
             if (isNodeAtFault && liveSince == null) dials[Node].Unserved++;
             if (now - liveSince >= StableAfter) ForgetFailures();
             liveSince = null;
-            int step = failures == 0 ? 1 + random.Next(dials.Length - 1) : 1;
-            Node = (isNodeAtFault ? Node + step : preferred ?? Node) % dials.Length;
+            Node = (isNodeAtFault ? NextElsewhere() : preferred ?? Node) % dials.Length;
             bool isPassedOver = unreached++ % dials.Length != 0;
             double since = heldSince ?? now;
             heldSince = null;

@@ -223,6 +223,9 @@ namespace Worldkeep
                 case ServerMessage.Pong:
                     var (heardAt, time) = (Clock.Now, reader.Zigzag(ulong.MaxValue));
                     return session => session.ServerClock.Answered(heardAt, time);
+                case ServerMessage.Fallback:
+                    var (own, silence, survivors) = (reader.Varint(), reader.Varint(), reader.List(r => r.String()));
+                    return session => session.NoteFallback(own, silence, survivors);
                 case ServerMessage.Move:
                     var (nodes, isUrgent) = (reader.List(r => r.String()), reader.Bool());
                     return session => session.TryToMove(nodes, isUrgent);

@@ -146,6 +146,7 @@ namespace Worldkeep
             if (wish != Wish.None) Grant(now);
             if (attempt != null) TendMove(now);
             if (link != null) Watch(now);
+            if (phase == Phase.Live) SuspectNode(now);
             EmptyStaleCache();
             if (link == null && StopReason == null && now >= connectAt) Connect(now);
             if (phase == Phase.Live) RefuseHeld(now);
@@ -232,7 +233,7 @@ namespace Worldkeep
             link.Decoder.Announced = isResumable ? Cache.Offset : 0;
             Dialer.Opened(Clock.Now);
             ulong features = Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature | (Dialer.MayHoldHello ? Wire.HoldHelloFeature : 0);
-            features |= Wire.WholeCountsFeature | Wire.SignInsFeature | Wire.ResultVersionsFeature | Wire.RefusalsFeature;
+            features |= Wire.WholeCountsFeature | Wire.SignInsFeature | Wire.ResultVersionsFeature | Wire.RefusalsFeature | Wire.FallbacksFeature;
             if (Requests.Stream.SignedInAt != null) features |= Wire.ContinuesFeature;
             if (link.HearsOnlyWholeMessages) features |= Wire.ShortPartsFeature;
             outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(features);
@@ -399,6 +400,7 @@ namespace Worldkeep
         {
             link?.Close();
             (link, phase, staging, refusalDue, isArriving) = (null, Phase.Offline, null, null, false);
+            suspicion.Node = null;
             Cache.Reset();
             Requests.Pending.SetLimit(null);
             if (Requests.Pending.Count > 0) Subscriptions.NoteCallsInDoubt(Requests.Pending.Newest, Requests.Catalog);

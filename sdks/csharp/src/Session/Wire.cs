@@ -5,14 +5,14 @@ namespace Worldkeep
     // The enums are in the order of their numbers on the wire.
     internal enum ItemKind : byte { Transaction, Insert, Update, Delete, Event, Committed, Outcome, Message }
 
-    internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, Ping, MoveRequest, Discard, Refused }
+    internal enum ClientMessage { Hello, Request, Acknowledge, Change, Query, Lookup, Goodbye, Ping, MoveRequest, Discard, Refused, FallbackRequest }
 
     internal enum RequestAction { Call, Refuse, Publish, ExpiringCall = 7 }
 
     internal enum ServerMessage
     {
         Welcome, Close, Schema, Resumed, Block, ChangeRefused, Rows, Found, Progress, Term, QueriesSuspended, QueryRestored,
-        CallLimit, Pong, Move, MoveAccepted, ResultVersion,
+        CallLimit, Pong, Move, MoveAccepted, ResultVersion, Fallback,
         /// <summary>Any that a later version has added.</summary>
         Unknown,
     }
@@ -25,7 +25,7 @@ namespace Worldkeep
         /// <summary>For how many milliseconds a node that does not serve may keep a Hello that has the last of those.</summary>
         public const double HelloHold = 1500;
         public const ulong ShortPartsFeature = 1, SignInsFeature = 128, ContinuesFeature = 256, WholeCountsFeature = 512;
-        public const ulong ResultVersionsFeature = 1024, RefusalsFeature = 2048;
+        public const ulong ResultVersionsFeature = 1024, RefusalsFeature = 2048, FallbacksFeature = 4096;
         public const string Path = "/v1/connect";
         public const int MessageBytesMax = 256 << 10;
         /// <summary>All queries must fit in one Hello, beside a token.</summary>

@@ -19,6 +19,9 @@ pub fn configure(options: &Json, asked: Sender<TokenRequest>) -> Result<Config> 
     let mut config = Config::new(nodes).token(text(&options["token"])?);
     config.preferred_node = options["node"].as_u64().map(|node| node as usize);
     config.presence = options["presence"] != false;
+    if let Some(ms) = options["silence_max_ms"].as_u64() {
+        config.silence_max = std::time::Duration::from_millis(ms);
+    }
     config.manual_acknowledge = options["manual_acknowledge"] == true;
     if let Some(saved) = options["saved"].as_str() {
         config.saved = Some(Saved::from_bytes(&hex::decode(saved)?)?);
