@@ -126,6 +126,9 @@ impl ReplicaPart {
         let to_writer = |effect| Mail::Writer(ToWriter::Effect(effect));
         let to_groups = (0..self.connection_groups)
             .map(|group| Mail::ConnectionGroup(group, ToConnectionGroup::Effect(effect.clone())));
+        if let Effect::Serving(true) = effect {
+            self.spread.serves_again();
+        }
         let mail = match effect {
             Effect::Restore(Restore::Begin { .. } | Restore::End)
             | Effect::Durable(_)

@@ -17,7 +17,15 @@ const TOLERANCE: f32 = 0.1;
 const PERIODS_TO_SETTLE: usize = 3;
 /// To or from one session thread in a period. Each costs a TLS handshake and a resume.
 const MOVES_PER_THREAD: u32 = 50;
-/// The same to a node that relieves a late one.
+/// A node that is taking players and keeps up gets this part of its share in a period, up to the second.
+const REFILLED_PART: u32 = 4;
+const REFILLED_MAX: u32 = 1500;
+const REFILL_HALVINGS_MAX: u32 = 4;
+/// A node that sends gives up no more than this part in a period, unless that is under its usual pace.
+const SENT_PART: u32 = 8;
+/// In a period, in the whole cluster and for whatever reason but a drain. Every node applies each login.
+const MOVES_MAX: u32 = 3000;
+/// To each thread of a node that relieves a late one.
 const URGENT_MOVES_PER_THREAD: u32 = 150;
 /// A node that gets none of so many players, and so many more for each node of its region, is not
 /// among the clients' addresses. Behind a balancer, each finds it only by chance.
@@ -54,6 +62,9 @@ pub(super) struct Entry {
     offers: f32,
     periods_waited: u32,
     has_new_arrivals: bool,
+    /// For so many more periods, a quick refill may be what makes it late. Each time that it is, that slows down.
+    pub periods_excused: u32,
+    refill_halvings: u32,
     advice: Advice,
 }
 
@@ -92,6 +103,11 @@ impl Entry {
         MOVES_PER_THREAD * self.report.threads
     }
 
+    /// As one that has just come back. Its players need not wait to see whether that lasts.
+    fn is_nearly_empty(&self) -> bool {
+        self.room() > self.report.players.max(REFILLED_PART * self.pace())
+    }
+
     fn is_near(&self, other: &Entry) -> bool {
         self.report.round_trips.iter().all(|(voter, own)| {
             let mut theirs = other.report.round_trips.iter();
@@ -103,7 +119,11 @@ impl Entry {
     fn wants(&self, offers_max: f32) -> u32 {
         let most = self.room().min(self.pace());
         match self.has_new_arrivals {
-            true => most,
+            true if self.report.load.delay > lateness::LATE => most,
+            true => {
+                let quick = (self.share / REFILLED_PART).min(REFILLED_MAX) >> self.refill_halvings;
+                quick.min(self.room()).max(most)
+            }
             false => most.min((offers_max - self.offers).ceil() as u32),
         }
     }
@@ -176,6 +196,8 @@ impl Directory {
         let ignored = self.imbalance_ignored;
         let tolerance = |share: u32| ignored.max((TOLERANCE * share as f32) as u32);
         let is_steady = (self.totals.iter()).all(|it| it.abs_diff(total) <= tolerance(total));
+        let is_known = self.totals.len() == PERIODS_TO_SETTLE;
+        let mut budget = self.budget();
         self.advise(now, |region| {
             lateness::judge(region);
             if region.iter().any(|it| it.lateness.is_lasting()) {
@@ -190,22 +212,37 @@ impl Directory {
             let is_off =
                 |it: &&mut Entry| strictness * (it.room() + it.excess()) > tolerance(it.share);
             // A drain has the others' room to itself.
-            let periods =
-                match region.iter().any(is_off) && !region.iter().any(|it| it.is_draining()) {
-                    true if is_steady => periods + 1,
-                    true => (periods + 1).min(PERIODS_TO_SETTLE - 1),
-                    false => 0,
-                };
+            let periods = match region.iter().any(is_off)
+                && !region.iter().any(|it| it.is_draining())
+            {
+                true if is_steady && is_known && region.iter().any(|it| it.is_nearly_empty()) => {
+                    PERIODS_TO_SETTLE.max(periods + 1)
+                }
+                true if is_steady => periods + 1,
+                true => (periods + 1).min(PERIODS_TO_SETTLE - 1),
+                false => 0,
+            };
             region.iter_mut().for_each(|it| it.uneven_periods = periods);
             let offers_max = OFFERS_MIN + OFFERS_PER_NODE * region.len() as f32;
             wait_for_arrivals(region, offers_max);
-            send_players(region, offers_max);
+            budget -= send_players(region, offers_max, budget);
             (region.iter_mut()).for_each(|it| it.has_new_arrivals = false);
         })
     }
 
+    /// If most nodes refuse calls, the world has no room, and logins would only take more of it.
+    fn budget(&self) -> u32 {
+        let hosts = self.nodes.values().filter(|it| it.report.players > 0);
+        let refusing = hosts.clone().filter(|it| it.report.is_refusing.0).count();
+        MOVES_MAX * u32::from(2 * refusing <= hosts.count())
+    }
+
     /// `plan` gets each region, and sets its shares.
-    fn advise(&mut self, now: Moment, plan: impl Fn(&mut [&mut Entry])) -> Vec<(Peer, Advice)> {
+    fn advise(
+        &mut self,
+        now: Moment,
+        mut plan: impl FnMut(&mut [&mut Entry]),
+    ) -> Vec<(Peer, Advice)> {
         // Until then, some nodes may not have reported to this primary.
         if (self.lead).is_none_or(|(_, since)| now.since(since) < 3 * PERIOD / 2) {
             return Vec::new();
@@ -242,6 +279,11 @@ impl Directory {
 
 fn wait_for_arrivals(region: &mut [&mut Entry], offers_max: f32) {
     for entry in region {
+        let is_overfed = entry.periods_excused > 0 && entry.report.load.delay > lateness::LATE;
+        entry.refill_halvings = (entry.refill_halvings + u32::from(is_overfed))
+            .min(REFILL_HALVINGS_MAX)
+            * u32::from(entry.is_spreading());
+        entry.periods_excused = entry.periods_excused.saturating_sub(1);
         entry.periods_waited += u32::from(entry.offers >= offers_max || entry.periods_waited > 0);
         if entry.periods_waited > PERIODS_TO_ARRIVE + PERIODS_LEFT_OUT {
             (entry.offers, entry.periods_waited) = (0.0, 0);
@@ -249,8 +291,9 @@ fn wait_for_arrivals(region: &mut [&mut Entry], offers_max: f32) {
     }
 }
 
-/// Each node with too many sends its part of what the others can take in a period.
-fn send_players(region: &mut [&mut Entry], offers_max: f32) {
+/// Each node with too many sends its part of what the others can take in a period. Returns how many
+/// that makes.
+fn send_players(region: &mut [&mut Entry], offers_max: f32, budget: u32) -> u32 {
     let is_urgent = (region.iter()).any(|it| it.needs_relief());
     let relieves = |it: &Entry| is_urgent && it.report.players > 0;
     let wants = |it: &Entry| match relieves(it) {
@@ -262,10 +305,12 @@ fn send_players(region: &mut [&mut Entry], offers_max: f32) {
     let mut sent = 0;
     for entry in region.iter_mut().filter(|it| it.leavers() > 0) {
         let own = u64::from(entry.leavers());
-        let part = ((wanted - sent) * own).div_ceil(excess).min(own) as u32;
+        let part = ((wanted.min(budget.into()) - sent) * own)
+            .div_ceil(excess)
+            .min(own) as u32;
         entry.advice.send = match entry.lateness.is_lasting() {
             true => part,
-            false => part.min(entry.pace()),
+            false => part.min(entry.pace().max(entry.report.players / SENT_PART)),
         };
         (sent, excess) = (sent + u64::from(entry.advice.send), excess - own);
     }
@@ -275,6 +320,13 @@ fn send_players(region: &mut [&mut Entry], offers_max: f32) {
     {
         entry.offers += wants(entry) as f32 * (sent as f32 / wanted.max(1) as f32);
     }
+    for entry in region
+        .iter_mut()
+        .filter(|it| sent > 0 && !relieves(it) && wants(it) > it.pace())
+    {
+        entry.periods_excused = PERIODS_TO_ARRIVE + 1;
+    }
+    sent as u32
 }
 
 /// The open nodes with the most room.

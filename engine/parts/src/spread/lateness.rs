@@ -22,6 +22,10 @@ const VERY_LATE: Duration = Duration::from_millis(80);
 /// For so many periods a limit outlasts the lateness, and twice as long each further time.
 const LIMIT_PERIODS: u32 = 60;
 const LIMIT_DOUBLINGS_MAX: u32 = 5;
+/// So many of a region's nodes may have limits, or one in so many. More late nodes mean that it lacks
+/// machines, and their players would only make the others late too.
+const LIMITED_MAX: usize = 2;
+const NODES_PER_LIMITED: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Lateness {
@@ -41,7 +45,7 @@ impl Lateness {
         self.periods_late >= PERIODS_TO_CONFIRM
     }
 
-    fn advance(&mut self, report: &Report, delay_max: Duration) {
+    fn advance(&mut self, report: &Report, delay_max: Duration, may_be_relieved: bool) {
         let (
             players,
             NodeLoad {
@@ -66,7 +70,7 @@ impl Lateness {
                 false => (1, GIVEN_UP),
             };
             self.periods_late = self.periods_late.saturating_add(periods);
-            if self.is_lasting() {
+            if self.is_lasting() && (may_be_relieved || players == 0) {
                 let given_up = GIVEN_UP_MIN.max((part * players as f32) as u32);
                 let limit = self.limit.unwrap_or(players).min(players);
                 self.limit = Some(limit.saturating_sub(given_up));
@@ -92,10 +96,24 @@ pub(super) fn judge(region: &mut [&mut Entry]) {
     delays.sort_unstable();
     let middle = delays.get(delays.len().saturating_sub(1) / 2);
     let delay_max = middle.map_or(LATE, |&it| LATE.max(TIMES_THE_MIDDLE * it));
-    for entry in region {
+    let limited = region.iter().filter(|it| it.lateness.was_host).count();
+    let has_place = limited < LIMITED_MAX.max(delays.len() / NODES_PER_LIMITED);
+    let is_candidate = |it: &Entry| {
+        let report = &it.report;
+        report.is_open
+            && report.players > 0
+            && report.load.delay > delay_max
+            && (has_place || it.lateness.was_host)
+    };
+    // One at a time, and the one that has begun goes on.
+    let relieved = (0..region.len())
+        .filter(|&at| is_candidate(region[at]))
+        .max_by_key(|&at| (region[at].lateness.was_host, region[at].report.load.delay));
+    for (at, entry) in region.iter_mut().enumerate() {
         let report = &entry.report;
         match report.is_open {
-            true => (entry.lateness).advance(report, delay_max),
+            true if entry.periods_excused > 0 && report.load.delay > delay_max => {}
+            true => (entry.lateness).advance(report, delay_max, relieved == Some(at)),
             // It may come back on a better machine.
             false => entry.lateness = Lateness::default(),
         }

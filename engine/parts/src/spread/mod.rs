@@ -97,6 +97,8 @@ pub(crate) struct Spread {
     occupancy: Vec<Occupancy>,
     report_due: Moment,
     reported_at: Moment,
+    /// Since it last began to serve.
+    has_had_arrivals: bool,
     /// Empty, but on the primary.
     directory: Directory,
     verdicts: Verdicts,
@@ -112,17 +114,38 @@ impl Spread {
             occupancy: vec![Occupancy::default(); config.connection_groups.into()],
             report_due: Moment(0),
             reported_at: Moment(0),
+            has_had_arrivals: false,
             directory: Directory::new(config.imbalance_ignored),
             verdicts: Verdicts::default(),
         }
     }
 
     pub fn set_occupancy(&mut self, group: u16, occupancy: Occupancy) {
-        let was_draining = self.is_draining();
+        let (was_draining, arrivals) = (self.is_draining(), self.arrivals());
         self.occupancy[usize::from(group)] = occupancy;
         if self.is_draining() != was_draining {
             self.report_due = Moment(0);
         }
+        // The primary sends few players here until it hears that they arrive.
+        if self.arrivals() > arrivals && !std::mem::replace(&mut self.has_had_arrivals, true) {
+            self.report_soon();
+        }
+    }
+
+    /// For news that the primary should have by its next period. Its own reports set those periods.
+    fn report_soon(&mut self) {
+        if !self.directory.is_leading() {
+            self.report_due = Moment(0);
+        }
+    }
+
+    fn arrivals(&self) -> u64 {
+        self.occupancy.iter().map(|it| it.arrivals).sum()
+    }
+
+    pub fn serves_again(&mut self) {
+        self.has_had_arrivals = false;
+        self.report_soon();
     }
 
     fn is_draining(&self) -> bool {
@@ -192,7 +215,7 @@ impl Spread {
             is_open: status.serving && !self.is_draining(),
             threads: self.occupancy.len() as u32,
             players: self.players(),
-            arrivals: self.occupancy.iter().map(|it| it.arrivals).sum(),
+            arrivals: self.arrivals(),
             load: self.load,
             slack: self.slack,
             round_trips: round_trips.filter_map(to_voter).collect(),

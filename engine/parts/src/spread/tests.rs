@@ -13,6 +13,8 @@ struct Node {
     keeps_up_with: f32,
     /// In seconds.
     backlog: f32,
+    /// Since the last period.
+    arrivals: u32,
 }
 
 struct Model {
@@ -23,6 +25,8 @@ struct Model {
     last_reports: Vec<Report>,
     /// Set behind a balancer that takes the nodes in turn.
     turn: Option<usize>,
+    /// A player who arrives is as much work in that period as so many who play.
+    arrival_cost: f32,
     asks: u32,
     moves: u32,
     moves_in_a_period_max: u32,
@@ -47,6 +51,7 @@ impl Model {
             players_per_thread: 5000.0,
             keeps_up_with: 1e6,
             backlog: 0.0,
+            arrivals: 0,
         };
         let mut directory = Directory::new(16);
         directory.lead(Moment(0), peer(0));
@@ -56,6 +61,7 @@ impl Model {
             now: Moment(0),
             last_reports: Vec::new(),
             turn: None,
+            arrival_cost: 0.0,
             asks: 0,
             moves: 0,
             moves_in_a_period_max: 0,
@@ -74,7 +80,8 @@ impl Model {
             let noise = 1.0 + 0.15 * (period as f32 * 1.7 + at as f32).sin();
             let players = node.report.players as f32;
             let room = node.report.threads as f32 * node.players_per_thread;
-            let growth = ((players + 1.0) / node.keeps_up_with - 1.0).min(1.0);
+            let arrivals = std::mem::take(&mut node.arrivals) as f32 * self.arrival_cost;
+            let growth = ((players + arrivals + 1.0) / node.keeps_up_with - 1.0).min(1.0);
             let lasting_delay = Duration::from_secs_f32(node.backlog * f32::from(growth >= 0.0));
             node.backlog = (node.backlog + growth).max(0.0);
             node.report.load = NodeLoad {
@@ -104,6 +111,7 @@ impl Model {
                 if !*is_unlisted && report.players < advice[to].1.share {
                     (report.players, report.arrivals) = (report.players + 1, report.arrivals + 1);
                     self.nodes[from].report.players -= 1;
+                    self.nodes[to].arrivals += 1;
                     self.moves += 1;
                 }
             }
@@ -124,7 +132,7 @@ fn players_leave_the_primary_and_each_moves_once() {
     let mut model = Model::new(&[3000, 0, 0, 0]);
     model.nodes[3].report.threads = 4;
     assert_eq!(model.run(45), [0, 750, 750, 1500]);
-    assert_eq!((model.moves, model.moves_in_a_period_max), (3000, 100));
+    assert!(model.moves == 3000 && model.moves_in_a_period_max <= 3000 / 8);
     model.assert_at_rest();
 }
 
@@ -156,7 +164,7 @@ fn an_added_edge_fills_even_behind_a_balancer() {
             players[21] > 1800 && players[21] == model.moves,
             "{players:?}"
         );
-        assert!(model.moves_in_a_period_max <= 100);
+        assert!(model.moves_in_a_period_max <= 2000 / 4);
         model.assert_at_rest();
     }
 }
@@ -276,6 +284,83 @@ fn many_late_nodes_do_not_overload_those_that_look_roomy() {
     for _ in 0..50 {
         let players = model.run(1);
         assert!(players.iter().all(|&it| it < 1300), "{players:?}");
+    }
+}
+
+/// As in a run with 200,000 players: the edges' networks are nearly full, while their threads look idle.
+#[test]
+fn relieving_a_quarter_of_many_full_nodes_makes_no_other_late() {
+    let mut model = Model::new(&[3400; 61]);
+    (model.nodes[0].report.players, model.arrival_cost) = (0, 3.0);
+    for (at, node) in model.nodes.iter_mut().enumerate() {
+        node.players_per_thread = 8500.0;
+        node.keeps_up_with = if at % 4 == 1 { 1500.0 } else { 3900.0 };
+    }
+    for period in 0..120 {
+        model.run(1);
+        let sound = model.nodes.iter().filter(|it| it.keeps_up_with > 3400.0);
+        let late = sound.filter(|it| it.backlog > 0.0).count();
+        assert_eq!(late, 0, "so many more nodes are late in period {period}");
+    }
+    assert!(model.moves > 3000 && model.moves_in_a_period_max <= 3000);
+}
+
+#[test]
+fn nobody_moves_while_most_nodes_refuse_calls() {
+    let mut model = Model::new(&[0, 6000, 6000, 6000, 0]);
+    model.nodes[3].keeps_up_with = 3000.0;
+    (model.nodes[1..3].iter_mut()).for_each(|it| it.report.is_refusing.0 = true);
+    model.run(20);
+    assert_eq!(model.asks, 0);
+    model.nodes[2].report.is_refusing.0 = false;
+    assert!(model.run(20)[3] <= 3000);
+}
+
+#[test]
+fn a_node_that_comes_back_is_refilled_in_seconds_and_more_slowly_once_that_makes_it_late() {
+    for (arrival_cost, seconds, backlog_max) in [(3.0, 10, 0.0), (12.0, 60, 0.75)] {
+        let mut model = Model::new(&[13_300, 13_300, 13_300]);
+        model.arrival_cost = arrival_cost;
+        model.run(5);
+        let mut back = model.nodes[2].clone();
+        (back.report.players, back.report.names) = (0, vec!["3".into()]);
+        back.keeps_up_with = 16_000.0;
+        model.nodes.push(back);
+        for _ in 0..seconds {
+            model.run(1);
+            assert!(
+                model.nodes[3].backlog <= backlog_max,
+                "{}",
+                model.nodes[3].backlog
+            );
+        }
+        assert!(model.run(0)[3] > 9000, "{:?}", model.run(0));
+        model.run(30);
+        model.assert_at_rest();
+    }
+}
+
+#[test]
+fn a_lost_nodes_players_are_to_go_to_open_nodes_and_mostly_where_the_room_is() {
+    let mut model = Model::new(&[4000, 12_000, 19_000, 5000, 0]);
+    model.nodes[4].report.is_open = false;
+    model.run(2);
+    let advice = model.directory.advise_for_drain(model.now);
+    let mut survivors = advice[1].1.survivors.0.clone().unwrap();
+    survivors.sort_by_key(|it| it.room);
+    let [full, half_full, empty] = &survivors[..] else {
+        panic!("{survivors:?}");
+    };
+    assert_eq!([&full.names[0], &empty.names[0]], ["2", "0"]);
+    assert!(10 * full.room < half_full.room && empty.room < 2 * half_full.room);
+}
+
+#[test]
+fn notes_of_0_3_0_are_understood() {
+    let advice = Note::Advice(Advice::default()).to_bytes();
+    let report = Note::Report(Report::default()).to_bytes();
+    for note in [advice, report] {
+        Note::from_bytes(&note[..note.len() - 1]).map(drop).unwrap();
     }
 }
 
