@@ -80,6 +80,16 @@ impl Client {
         self.session.attempt.is_some()
     }
 
+    /// Whether it is making a connection, and gets no frames meanwhile.
+    #[cfg(feature = "net")]
+    #[inline]
+    pub(crate) fn is_connecting(&self) -> bool {
+        match &self.session.attempt {
+            Some(attempt) => matches!(attempt.purpose, Purpose::Fallback { .. }),
+            None => self.session.phase != Phase::Live && !self.session.is_arriving,
+        }
+    }
+
     #[inline]
     pub(super) fn attempt_wake(&self) -> Option<Moment> {
         match &self.session.attempt {

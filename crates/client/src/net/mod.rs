@@ -1,6 +1,7 @@
 //! Clients over real sockets.
 
 mod blocking;
+mod connecting;
 mod datagrams;
 mod endpoint;
 mod moving;

@@ -3,6 +3,7 @@
 //! A frame is read into a buffer that all clients share, and decoded in place.
 //! Nothing happens between calls to [`Pool::poll`], and the only other threads look up names.
 
+use super::connecting::Connecting;
 use super::endpoint::{Endpoint, Resolver};
 use super::moving::NEXT_TOKEN;
 use super::slot::{Setup, Shared, Slot};
@@ -55,6 +56,7 @@ pub struct Pool {
     free: Vec<usize>,
     /// Slots with work that no socket event will announce.
     queue: Vec<usize>,
+    connecting: Connecting,
     /// Slots that are to read again, and by when. Each has a backlog, and all at once would hold up the others.
     resuming: VecDeque<(usize, Moment)>,
     resumed_at: Moment,
@@ -92,6 +94,7 @@ impl Pool {
             slots: Vec::new(),
             free: Vec::new(),
             queue: Vec::new(),
+            connecting: Connecting::default(),
             resuming: VecDeque::new(),
             resumed_at: Moment(0),
             timers: Timers::default(),
@@ -306,13 +309,40 @@ impl Pool {
             handler(id, client, event);
         });
         let timeout = match self.timers.next() {
-            _ if handled || !self.queue.is_empty() || !self.resuming.is_empty() => Duration::ZERO,
+            _ if handled || self.has_work() || !self.resuming.is_empty() => Duration::ZERO,
             Some(due) => timeout.min(due.since(self.shared.now)),
             None => timeout,
         };
         self.wait(timeout)?;
         self.serve_queue(&mut handler);
+        self.serve_connecting(Duration::MAX, &mut handler);
         Ok(())
+    }
+
+    fn has_work(&self) -> bool {
+        !(self.queue.is_empty() && self.connecting.is_empty())
+    }
+
+    /// At least one takes a step.
+    #[inline]
+    fn serve_connecting(
+        &mut self,
+        budget: Duration,
+        handler: &mut impl FnMut(ClientId, &mut Client, Event<'_>),
+    ) {
+        if !self.connecting.is_empty() {
+            self.read_clock();
+            let end = self.shared.now + self.connecting.turn(self.shared.now).min(budget);
+            while let Some(at) = self.connecting.pop() {
+                self.queue.push(at);
+                self.serve_queue(handler);
+                self.read_clock();
+                if self.shared.now >= end {
+                    break;
+                }
+            }
+        }
+        self.connecting.last_turn_ended = self.shared.now;
     }
 
     /// For a game loop: does not wait, and applies whole transactions until `budget` is spent.
@@ -328,11 +358,12 @@ impl Pool {
         self.shared.deadline = self.shared.instant.checked_add(budget);
         let started = self.shared.instant;
         self.serve_queue(&mut handler);
+        self.serve_connecting(budget.saturating_sub(started.elapsed()), &mut handler);
         while !self.queue.is_empty() && started.elapsed() < budget {
             self.serve_waiting(&mut handler);
         }
         self.shared.deadline = None;
-        Ok(!self.queue.is_empty())
+        Ok(self.has_work())
     }
 
     /// Queues the slots whose sockets or timers are ready.
@@ -353,11 +384,10 @@ impl Pool {
                 }
             {
                 socket.note(event);
-                if !std::mem::replace(&mut slot.queued, true) {
-                    self.queue.push(at);
-                }
+                slot.line_up(at, self.shared.now, &mut self.queue, &mut self.connecting);
             }
         }
+        self.connecting.are_others_waiting = self.events.iter().count() == EVENTS_PER_POLL;
         self.resume_due();
         self.fire_timers();
         Ok(())
@@ -393,7 +423,11 @@ impl Pool {
 
     fn fire_timers(&mut self) {
         while let Some(at) = self.timers.take_due(self.shared.now) {
-            self.touch(ClientId(at)).is_due = true;
+            let slot = self.slots[at]
+                .as_mut()
+                .expect("a timer ends with its client");
+            slot.is_due = true;
+            slot.line_up(at, self.shared.now, &mut self.queue, &mut self.connecting);
         }
     }
 

@@ -1,5 +1,6 @@
 //! One client of a pool, joined to its socket.
 
+use super::connecting::{Connecting, Progress};
 use super::datagrams::Turn;
 use super::endpoint::Resolver;
 use super::socket::{self, Socket, SocketOptions};
@@ -114,6 +115,27 @@ impl Slot {
             burst.add_span(self.handler_memory.0, self.handler_memory.1);
         }
         self.client.prefetch(step, burst);
+    }
+
+    /// For a slot whose socket or timer is ready.
+    #[inline]
+    pub fn line_up(
+        &mut self,
+        at: usize,
+        now: Moment,
+        queue: &mut Vec<usize>,
+        connecting: &mut Connecting,
+    ) {
+        if std::mem::replace(&mut self.queued, true) {
+            return;
+        }
+        match &self.socket {
+            Some(socket) if socket.is_ending() => connecting.push(at, Progress::YetToDial),
+            Some(_) if self.client.is_connecting() => connecting.push(at, Progress::UnderWay),
+            // Only a timer tells of a silence.
+            Some(_) if !(self.is_due && self.client.is_suspicious(now)) => queue.push(at),
+            _ => connecting.push(at, Progress::YetToDial),
+        }
     }
 
     /// Reads what has arrived, and does all that the client then asks for.

@@ -185,6 +185,11 @@ impl Socket {
         }
     }
 
+    #[inline]
+    pub fn is_ending(&self) -> bool {
+        self.ending
+    }
+
     /// Whether TCP has connected since the last time. The event may not have been seen yet.
     #[inline]
     pub fn take_connected(&mut self) -> bool {
