@@ -5,14 +5,13 @@ import type { Dialer } from "./dialer.js";
 import { broken, ConnectionError, closedBy, incompatible } from "./errors.js";
 import { emptyCache, FrameReader, report, type State } from "./frames.js";
 import { helloFor } from "./hello.js";
-import { MoveAttempt, nearPatienceMs } from "./moving.js";
+import { Mover } from "./moving.js";
 import { Pacer } from "./pacer.js";
 import { Parts } from "./parts.js";
 import { LinkPatience, LivePatience } from "./patience.js";
 import * as wire from "./protocol.js";
 import { recover } from "./recovery.js";
 import { bytesOf, hangUp, type Socket } from "./socket.js";
-import { Suspicion } from "./suspicion.js";
 import { isSamePlayer } from "./token.js";
 import { Unpacker } from "./unpacker.js";
 import { Uploads } from "./uploads.js";
@@ -45,7 +44,6 @@ export class Session {
   private uploads = new Uploads();
   private linkPatience = new LinkPatience(0, 0);
   private readonly livePatience = new LivePatience();
-  private readonly suspicion = new Suspicion();
   private readonly pacer: Pacer | null;
   private closing = false;
   private flushQueued = false;
@@ -59,9 +57,7 @@ export class Session {
    */
   private hasAskedForToken = false;
   private hasRenewedForMove = false;
-  private attempt: MoveAttempt | null = null;
-  /** Whether that attempt asks about a silence, and so ends with it. */
-  private isSuspecting = false;
+  private readonly mover: Mover;
   private heardAt = 0;
   private sentAt = 0;
   /** The same by the time of day, which goes on while the machine sleeps. */
@@ -81,6 +77,13 @@ export class Session {
       throw new RangeError("frameBudgetMs must be a number of milliseconds, 0 or more");
     }
     this.pacer = frameBudgetMs === undefined ? null : new Pacer(frameBudgetMs);
+    this.mover = new Mover(state, dialer, {
+      isLive: () => this.isLive,
+      roundTripMs: () => this.roundTripMs,
+      open: (url) => this.open(url),
+      renewToken: () => void this.renewToken(),
+      arrive: (socket, handshakeMs, lostNode) => this.arrive(socket, handshakeMs, lostNode),
+    });
     this.after(0, () => this.connect());
   }
 
@@ -211,89 +214,12 @@ export class Session {
     return Math.min(this.state.clock.roundTrip ?? Infinity, this.linkPatience.roundTripMs);
   }
 
-  /** `accepted` returns whether the client has left for that node. */
-  private askNode(
-    node: number,
-    request: () => wire.ClientMessage | null,
-    patienceMs: number,
-    accepted: (socket: Socket, handshakeMs: number) => boolean,
-  ): void {
-    let socket: Socket;
-    try {
-      socket = this.open(this.dialer.urlOf(node));
-    } catch {
-      return;
-    }
-    const attempt = new MoveAttempt(socket, request, patienceMs, (answer) => {
-      this.attempt = null;
-      this.isSuspecting = false;
-      if (answer?.tag === "Close" && answer.value.tag === "Unauthenticated") void this.renewToken();
-      return answer?.tag === "MoveAccepted" && accepted(socket, attempt.handshakeMs);
-    });
-    this.attempt = attempt;
-  }
-
-  private tryToMove({ nodes, isUrgent }: wire.Move): void {
-    if (this.attempt || !this.isLive) return;
-    const node = this.dialer.chooseForMove(nodes);
-    const patienceMs = isUrgent
-      ? this.options.silenceMaxMs / 2 + this.linkPatience.ms
-      : nearPatienceMs(this.roundTripMs);
-    const request = () => {
-      const { token, calls, cache } = this.state;
-      const value = calls.stream.id && {
-        token,
-        world: calls.stream.id.world,
-        offset: cache.offset,
-        isUrgent,
-      };
-      return value && ({ tag: "MoveRequest", value } as const);
-    };
-    this.askNode(node, request, patienceMs, (socket, handshakeMs) => {
-      if (!this.mayLeave) return false;
-      this.forgetConnection();
-      this.dialer.node = node;
-      this.use(socket);
-      this.hello(handshakeMs, true);
-      return true;
-    });
-  }
-
-  /** Asks another node whether the cluster has lost this one, if it is time to. Returns when it may be. */
-  private suspectNode(now: number, leftMs: number): number {
-    const { suspicion, dialer } = this;
-    if (!this.isLive || !suspicion.node) return Infinity;
-    if (this.attempt) return now + SECOND_LOOK_MS;
-    if (suspicion.rings(now, this.heardAt, this.roundTripMs)) {
-      const [lost, next] = [dialer.node, dialer.chooseFallback()];
-      const request = { tag: "FallbackRequest", value: suspicion.node.own } as const;
-      this.askNode(
-        next,
-        () => request,
-        leftMs + SECOND_LOOK_MS,
-        (socket, handshakeMs) => {
-          if (!this.isLive) return false;
-          suspicion.wasTrue();
-          this.forgetConnection();
-          dialer.leftLostNode(next);
-          this.use(socket);
-          this.tellOfLoss(lost, silent());
-          if (this.socket === socket) this.hello(handshakeMs, false);
-          return true;
-        },
-      );
-      this.isSuspecting = this.attempt !== null;
-    }
-    // If the node is heard again, its next silence may be due as soon as this.
-    return Math.min(suspicion.due(this.heardAt, this.roundTripMs), now + suspicion.node.silenceMs);
-  }
-
-  /** A query on events that has no answer yet would miss those of the calls that follow it. */
-  private get mayLeave(): boolean {
-    const { calls, subscriptions, schema } = this.state;
-    return (
-      !this.closing && calls.stream.mayNumber && !subscriptions.awaitsEvents(schema?.schema ?? null)
-    );
+  /** Takes up a connection to a node that has accepted the client. */
+  private arrive(socket: Socket, handshakeMs: number, lostNode: number | null): void {
+    this.forgetConnection();
+    this.use(socket);
+    if (lostNode !== null) this.tellOfLoss(lostNode, silent());
+    if (this.socket === socket) this.hello(handshakeMs, lostNode === null);
   }
 
   /** For the next attempt at a move. The client plays on, whether or not the game has a token. */
@@ -379,7 +305,7 @@ export class Session {
   }
 
   private hear(at: number): void {
-    if (this.isSuspecting) this.attempt?.end(null);
+    this.mover.heard();
     if (at <= this.heardAt) return;
     const isLate = at - this.heardAt > this.options.silenceMaxMs + this.linkPatience.ms;
     this.livePatience.heard(at, isLate);
@@ -412,11 +338,11 @@ export class Session {
       this.dialer.live();
       this.hasAskedForToken = false;
       this.linkPatience.heard(this.heardAt, this.state.calls);
-      if (frames.move) this.tryToMove(frames.move);
+      if (frames.move)
+        this.mover.tryToMove(frames.move, this.options.silenceMaxMs / 2 + this.linkPatience.ms);
       frames.move = null;
       if (frames.fallback) {
-        this.dialer.noteFallbacks(frames.fallback.nodes);
-        this.suspicion.node = frames.fallback;
+        this.mover.noteFallback(frames.fallback);
         frames.fallback = null;
         this.watch();
       }
@@ -458,7 +384,12 @@ export class Session {
     const delay =
       left <= 0
         ? SECOND_LOOK_MS
-        : Math.min(left, this.suspectNode(now, left) - now, silenceMaxMs, wire.CLIENT_HEARTBEAT_MS);
+        : Math.min(
+            left,
+            this.mover.suspectNode(now, this.heardAt, left + SECOND_LOOK_MS) - now,
+            silenceMaxMs,
+            wire.CLIENT_HEARTBEAT_MS,
+          );
     this.after(delay, () => this.watch(left <= 0));
   }
 
@@ -558,7 +489,8 @@ export class Session {
 
   private forgetConnection(): void {
     const { socket, frames } = this;
-    this.socket = this.frames = this.suspicion.node = null;
+    this.socket = this.frames = null;
+    this.mover.forgetNode();
     this.closing = false;
     if (frames) frames.abandoned = true;
     this.pacer?.clear();
@@ -575,7 +507,7 @@ export class Session {
   private lose(cause: ConnectionError): void {
     const reason = this.closing ? closed() : cause;
     const { frames } = this;
-    this.attempt?.end(null);
+    this.mover.giveUp();
     this.forgetConnection();
 
     const { node } = this.dialer;
