@@ -121,6 +121,13 @@ fn write_header(out: &mut Vec<u8>, kind: u64, argument: u64) {
     write_varint(out, argument << KIND_BITS | kind);
 }
 
+/// How many bytes an insert has before its row, and a delete before its key.
+#[inline]
+pub fn row_header_bytes(table: TableId) -> usize {
+    let header = u64::from(table.0) << KIND_BITS | DELETE;
+    header.ilog2() as usize / 7 + 1
+}
+
 #[inline]
 pub fn write_transaction(out: &mut Vec<u8>, advance: u64, elapsed_ms: u64, tag: &[u8]) {
     write_header(out, TRANSACTION, tag.len() as u64);

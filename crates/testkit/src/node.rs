@@ -10,7 +10,8 @@ use std::time::Duration;
 use worldkeep_logic::{CompileError, Compiler, LogLine, Logic, NativeCompiler};
 use worldkeep_schema::{Clock, Codec, Moment, Timestamp, WorldId};
 use worldkeep_sessions::{
-    CommittedOutput, CommittedState, Config, ConnectionGroup, GroupOutput, Sockets, ViewsConfig,
+    BatchRouter, CommittedOutput, CommittedState, Config, ConnectionGroup, GroupOutput, Sockets,
+    ViewsConfig,
 };
 use worldkeep_state::{Input, World};
 use worldkeep_writer::{Attempt, AttemptResult, Effect, Writer, WriterConfig};
@@ -22,6 +23,7 @@ const TURN: Duration = Duration::from_millis(1);
 pub(crate) struct Node {
     writer: Writer,
     committed: CommittedState,
+    router: BatchRouter,
     pub group: ConnectionGroup,
     pub compiler: NativeCompiler,
     pub log: Vec<LogLine>,
@@ -58,6 +60,7 @@ impl Node {
         Node {
             writer,
             committed,
+            router: BatchRouter::default(),
             group: ConnectionGroup::new(0, sessions, Arc::new(Names)),
             compiler: NativeCompiler::with_backtraces(),
             log: Vec::new(),
@@ -101,6 +104,7 @@ impl Node {
             busy = true;
         }
         if let Some(delta_batch) = from_committed.delta_batch {
+            let delta_batch = self.router.finish(delta_batch);
             self.group.add_delta_batch(self.network, &delta_batch);
             busy = true;
         }

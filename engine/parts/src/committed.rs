@@ -2,7 +2,7 @@
 
 use crate::node_memory::{NodeMemory, no_room};
 use crate::restore::Restorer;
-use crate::{Config, Mail, MailOut, Part, ToCommitted, ToConnectionGroup, ToReplica, TraceNote};
+use crate::{Config, Mail, MailOut, Part, ToCommitted, ToReplica, TraceNote};
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_cluster::{DurableBatch, Effect, Event, ImageId, Restore, Watermark};
@@ -16,7 +16,6 @@ const WATERMARK_RECHECK: Duration = Duration::from_millis(2);
 pub struct CommittedPart {
     committed: CommittedState,
     restorer: Restorer,
-    connection_groups: u16,
     /// The replica's name for the image being taken, and the world's.
     image: Option<(ImageId, worldkeep_state::ImageId)>,
     image_chunk_bytes: usize,
@@ -48,7 +47,6 @@ impl CommittedPart {
         CommittedPart {
             committed: CommittedState::new(sessions, views, config.cluster.boot),
             restorer: Restorer::new(has_writer, config.memory.as_ref().map(NodeMemory::capacity)),
-            connection_groups: config.connection_groups,
             image: None,
             image_chunk_bytes: config.image_chunk_bytes,
             waiting: VecDeque::new(),
@@ -267,11 +265,7 @@ impl Part for CommittedPart {
         }
         let mut output = CommittedOutput::default();
         let wake = self.committed.poll(clock.now, &mut output);
-        if let Some(delta_batch) = output.delta_batch {
-            mail_out.extend((0..self.connection_groups).map(|group| {
-                Mail::ConnectionGroup(group, ToConnectionGroup::DeltaBatch(delta_batch.clone()))
-            }));
-        }
+        mail_out.extend(output.delta_batch.map(Mail::Router));
         mail_out.extend(output.inputs.map(|inputs| Event::Inputs(inputs).into()));
         if self.lease != self.committed.lease() {
             self.lease = self.committed.lease();

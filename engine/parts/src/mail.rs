@@ -4,7 +4,7 @@ use std::sync::Arc;
 use worldkeep_cluster::{CommandError, Effect, Event, LinkOp, Watermark};
 use worldkeep_log::{Job, Position};
 use worldkeep_logic::{CompileError, LogLine, Logic};
-use worldkeep_sessions::{DeltaBatch, Directions, FromConnection, Occupancy};
+use worldkeep_sessions::{DeltaBatch, Directions, FromConnection, Occupancy, UnfinishedBatch};
 use worldkeep_state::{Module, World};
 use worldkeep_writer::{Attempt, AttemptId, AttemptResult};
 
@@ -18,6 +18,8 @@ pub enum Mail {
     Writer(ToWriter),
     Compiler(Compilation),
     Committed(ToCommitted),
+    /// From committed state.
+    Router(UnfinishedBatch),
     ConnectionGroup(u16, ToConnectionGroup),
     Link(LinkOp),
     /// Answers an [`Event::Command`].

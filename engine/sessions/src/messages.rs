@@ -12,7 +12,7 @@ use worldkeep_protocol::{
 use worldkeep_schema::{CallId, Moment, Offset, Outcome, Principal, RequestId, Timestamp, WorldId};
 use worldkeep_state::MemoryLimit;
 use worldkeep_state::{Purpose, World};
-use worldkeep_views::{ConnectionId, DeltaSteps, Deltas};
+use worldkeep_views::{ConnectionId, DeltaSteps, Deltas, RequestOps};
 
 /// From a connection group. A connection's id is not reused until its `Leave` has been answered.
 #[derive(Debug)]
@@ -148,7 +148,7 @@ pub(crate) enum ToConnection {
     Bulk(Vec<u8>, Bytes),
     Block {
         block: Block,
-        ops: Vec<u8>,
+        ops: RequestOps,
     },
     /// A missed transaction.
     Replay {
@@ -193,7 +193,8 @@ impl DeltaBatch {
         self.owned_bytes += size_of::<ToConnection>()
             + match &message {
                 ToConnection::Items(bytes) | ToConnection::Bulk(_, bytes) => bytes.len(),
-                ToConnection::Block { ops, .. } | ToConnection::Replay { ops, .. } => ops.len(),
+                ToConnection::Block { ops, .. } => ops.len(),
+                ToConnection::Replay { ops, .. } => ops.len(),
                 _ => 0,
             };
         self.entries

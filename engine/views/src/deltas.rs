@@ -1,5 +1,6 @@
 //! What [`crate::Views`] tells the connection groups: encoded operations, and who is to get them.
 
+use crate::delta_router::{CellCopy, Instruction, Instructions};
 use std::ops::{BitOr, Range};
 use worldkeep_store::SlotId;
 
@@ -10,21 +11,41 @@ pub struct ConnectionId {
     pub slot: u32,
 }
 
-/// A buffer that many commits and subscriptions append to, and that every connection group then reads.
+/// A buffer that many commits and subscriptions append to. A [`DeltaRouter`](crate::DeltaRouter) finishes it,
+/// and then every connection group reads it.
 #[derive(Debug, Default)]
 pub struct Deltas {
     pub(crate) steps: Vec<DeltaStep>,
     pub(crate) ops: Vec<u8>,
     pub(crate) topics: Vec<TopicId>,
     pub(crate) sides: Vec<(TopicId, Sides)>,
+    pub(crate) instructions: Instructions,
+    /// What the router has written for each keyed commit.
+    pub(crate) keyed_steps: Vec<DeltaSteps>,
+    /// Those to which it adds cells.
+    pub(crate) request_ops: Vec<Vec<u8>>,
 }
 
-/// The part of a [`Deltas`] that one call made. Every connection group must run every one, in order.
+/// The part of a [`Deltas`] that one call made. Every connection group must run every one, in order,
+/// once it is [finished](Deltas::finished).
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 #[must_use]
 pub struct DeltaSteps {
+    /// For a keyed commit, its number among those and then [`KEYED`].
     steps: Span,
-    ops: Span,
+    /// The operations that are not one connection's own.
+    shared_ops: Span,
+    op_bytes: u32,
+}
+
+const KEYED: u32 = u32::MAX;
+
+/// The operations of a snapshot or a change of queries.
+#[derive(Debug, Default)]
+pub struct RequestOps {
+    /// The position and the length of those that come first, while they wait in a [`Deltas`].
+    waiting: Option<(u32, usize)>,
+    bytes: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -62,14 +83,21 @@ impl Deltas {
         self.ops.clear();
         self.topics.clear();
         self.sides.clear();
+        self.instructions.clear();
+        self.keyed_steps.clear();
+        self.request_ops.clear();
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.steps.is_empty()
+    /// Whether the router has anything to do with it, even if no connection has.
+    pub fn is_unfinished(&self) -> bool {
+        !self.instructions.list.is_empty()
     }
 
+    /// With about what the router will add.
+    #[inline]
     pub fn bytes(&self) -> usize {
         size_of_val(&self.steps[..])
+            + self.instructions.bytes()
             + self.ops.len()
             + size_of_val(&self.topics[..])
             + size_of_val(&self.sides[..])
@@ -83,15 +111,16 @@ impl Deltas {
 
     /// The place of the operations of `steps` that are not one connection's own.
     pub fn shared_ops(&self, steps: DeltaSteps) -> Range<usize> {
-        let own_end = self
-            .steps_of(steps)
-            .iter()
-            .rev()
-            .find_map(|step| match step {
-                DeltaStep::Own { ops, .. } => Some(ops.end),
-                _ => None,
-            });
-        own_end.unwrap_or(steps.ops.start) as usize..steps.ops.end as usize
+        steps.shared_ops.range()
+    }
+
+    /// What `steps` have become, once the router has been here. They may then be empty.
+    #[inline]
+    pub fn finished(&self, steps: DeltaSteps) -> DeltaSteps {
+        match steps.steps.end {
+            KEYED => self.keyed_steps[steps.steps.start as usize],
+            _ => steps,
+        }
     }
 
     #[inline]
@@ -99,13 +128,81 @@ impl Deltas {
         &self.steps[steps.steps.range()]
     }
 
+    /// With those that the router is yet to copy.
+    #[inline]
+    pub(crate) fn op_bytes(&self) -> usize {
+        self.ops.len() + self.instructions.copied_bytes
+    }
+
     /// The steps that `write` appends.
     #[inline]
     pub(crate) fn record<T>(&mut self, write: impl FnOnce(&mut Deltas) -> T) -> (DeltaSteps, T) {
-        let (steps, ops) = (self.steps.len(), self.ops.len());
+        let (steps, ops, op_bytes) = (self.steps.len(), self.ops.len(), self.op_bytes());
         let result = write(self);
-        let (steps, ops) = (Span::since(steps, &self.steps), Span::since(ops, &self.ops));
-        (DeltaSteps { steps, ops }, result)
+        let own_end = self.steps[steps..]
+            .iter()
+            .rev()
+            .find_map(|step| match step {
+                DeltaStep::Own { ops, .. } => Some(ops.end as usize),
+                _ => None,
+            });
+        let steps = DeltaSteps {
+            steps: Span::since(steps, &self.steps),
+            shared_ops: Span::since(own_end.unwrap_or(ops), &self.ops),
+            op_bytes: (self.op_bytes() - op_bytes) as u32,
+        };
+        (steps, result)
+    }
+
+    /// Leaves the changes that have just been added to the instructions to the router, as one commit.
+    #[inline]
+    pub(crate) fn end_keyed_commit(&mut self) -> DeltaSteps {
+        let start = (self.keyed_steps.len() + self.instructions.commit_ends.len()) as u32;
+        self.instructions.end_commit();
+        DeltaSteps {
+            steps: Span { start, end: KEYED },
+            ..DeltaSteps::default()
+        }
+    }
+
+    /// Gives a connection the operations from `start` on, with the cells among them, which have so many bytes.
+    pub(crate) fn add_own(
+        &mut self,
+        connection: ConnectionId,
+        start: usize,
+        (copies, bytes): (&[CellCopy], usize),
+    ) {
+        if !copies.is_empty() {
+            let (step, copies) = (
+                self.steps.len() as u32,
+                self.instructions.add_copies(copies, bytes),
+            );
+            (self.instructions.list).push(Instruction::CopyToStep { step, copies });
+        }
+        let ops = Span::since(start, &self.ops);
+        self.steps.push(DeltaStep::Own { connection, ops });
+    }
+
+    /// The same for the operations of a request.
+    pub(crate) fn add_request(
+        &mut self,
+        mut ops: Vec<u8>,
+        (copies, bytes): (&[CellCopy], usize),
+    ) -> RequestOps {
+        if copies.is_empty() {
+            return ops.into();
+        }
+        let (request, copies) = (
+            self.request_ops.len() as u32,
+            self.instructions.add_copies(copies, bytes),
+        );
+        (self.instructions.list).push(Instruction::CopyToRequest { request, copies });
+        let waiting = Some((request, ops.len() + bytes));
+        self.request_ops.push(std::mem::take(&mut ops));
+        RequestOps {
+            waiting,
+            bytes: ops,
+        }
     }
 
     pub(crate) fn rewatch(
@@ -135,7 +232,44 @@ impl DeltaSteps {
     /// No connection gets more than this of them.
     #[inline]
     pub fn op_bytes(self) -> usize {
-        self.ops.range().len()
+        self.op_bytes as usize
+    }
+}
+
+impl RequestOps {
+    pub fn len(&self) -> usize {
+        self.waiting.map_or(0, |it| it.1) + self.bytes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Takes what the router has made of them, out of the `deltas` in which they were begun.
+    pub fn finish(&mut self, deltas: &mut Deltas) {
+        if let Some((position, length)) = self.waiting.take() {
+            let first = std::mem::take(&mut deltas.request_ops[position as usize]);
+            assert_eq!(first.len(), length, "the router has been here");
+            let later = std::mem::replace(&mut self.bytes, first);
+            self.bytes.extend_from_slice(&later);
+        }
+    }
+
+    /// They must be [finished](RequestOps::finish).
+    pub fn bytes(&self) -> &[u8] {
+        assert!(self.waiting.is_none(), "they are finished");
+        &self.bytes
+    }
+
+    pub(crate) fn append(&mut self, ops: &[u8]) {
+        self.bytes.extend_from_slice(ops);
+    }
+}
+
+impl From<Vec<u8>> for RequestOps {
+    fn from(bytes: Vec<u8>) -> RequestOps {
+        let waiting = None;
+        RequestOps { waiting, bytes }
     }
 }
 

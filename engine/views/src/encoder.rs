@@ -109,8 +109,36 @@ impl Encoder {
     }
 
     #[inline]
-    fn layout<'a>(&'a self, table: &'a Table) -> &'a RowLayout {
+    pub fn layout<'a>(&'a self, table: &'a Table) -> &'a RowLayout {
         self.narrowed.as_ref().unwrap_or(table.layout())
+    }
+
+    /// Of what an insert or a delete has before its row or its key.
+    #[inline]
+    pub fn header_bytes(&self) -> usize {
+        ops::row_header_bytes(self.shape)
+    }
+
+    /// Of a row's delete, and of its insert.
+    #[inline]
+    pub fn op_bytes(&self, table: &Table, row: &[u8]) -> [usize; 2] {
+        let key_bytes = table.layout().key(row, &mut Vec::new()).len();
+        [key_bytes, self.narrowed_bytes(table, row)].map(|it| self.header_bytes() + it)
+    }
+
+    /// Whether an update gives its row's insert another length.
+    #[inline]
+    pub fn resizes(&self, table: &Table, [old, new]: [&[u8]; 2], changed: ColumnMask) -> bool {
+        changed.intersects(self.columns)
+            && self.narrowed_bytes(table, old) != self.narrowed_bytes(table, new)
+    }
+
+    #[inline]
+    fn narrowed_bytes(&self, table: &Table, row: &[u8]) -> usize {
+        match self.narrowed {
+            None => row.len(),
+            Some(_) => table.values(row, self.columns).map(<[u8]>::len).sum(),
+        }
     }
 
     #[inline]

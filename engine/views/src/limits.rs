@@ -43,8 +43,8 @@ pub struct Limits {
     pub resumed_transactions_max: usize,
     /// The recent commits that are kept for resumes.
     pub history_bytes_max: usize,
-    /// The small topics' rows that are kept encoded, for the next view that moves there.
-    pub encoded_bytes_max: usize,
+    /// The cell tables of the router, all together. The rows of a cell that has none are read from the store.
+    pub cell_table_bytes_max: usize,
     /// The rows that rankings keep in order for want of an index, all together.
     pub ordered_rows_max: usize,
     /// The joined values that are listed for the keys that rules open, all together.
@@ -67,7 +67,7 @@ impl Default for Limits {
             deltas_bytes_max: 64 << 20,
             resumed_transactions_max: 10_000,
             history_bytes_max: 32 << 20,
-            encoded_bytes_max: 32 << 20,
+            cell_table_bytes_max: 32 << 20,
             ordered_rows_max: 500_000,
             joined_values_max: 1 << 20,
         }

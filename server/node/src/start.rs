@@ -375,7 +375,7 @@ fn spawn_parts(
             &router,
         )?;
     }
-    threads::spawn_committed(parts.committed, &router)?;
+    threads::spawn_committed(parts.committed, parts.router, &router)?;
     let tunnels = Tunnels::spawn(udp.split_off(udp.len() / 2), &router)?;
     let mut xdp = xdp.into_iter();
     let offers = Offers::new(udp.len());

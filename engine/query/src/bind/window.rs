@@ -6,7 +6,7 @@ use crate::tree::{Condition, Term};
 use crate::{Comparison, Filter, Key, Scalar, Table};
 use smallvec::SmallVec;
 use std::ops::RangeInclusive;
-use worldkeep_schema::ColumnMask;
+use worldkeep_schema::{ColumnMask, TableId};
 
 /// It lies wholly within its columns' types, so it has as many cells wherever it is.
 #[derive(Clone, Debug)]
@@ -59,24 +59,26 @@ impl Window {
         Some(Window { axes })
     }
 
-    /// Gives the filter of each cell that `other` lacks. `key` is only lent as a buffer.
+    /// Gives the key of each cell that `other` lacks. `key` is only lent as a buffer.
     #[inline]
     pub fn cells_outside(
         &self,
         other: &Window,
         table: &Table,
         key: &mut Vec<u8>,
-        mut give: impl FnMut(Filter),
+        mut give: impl FnMut(&[u8]),
     ) {
-        let equal = self.columns();
         key.clear();
-        complete((&self.axes, Some(&other.axes)), table, key, &mut |key| {
-            give(Filter {
-                equal,
-                key: Key::from_slice(key),
-                ..Filter::all(table.id())
-            })
-        });
+        complete((&self.axes, Some(&other.axes)), table, key, &mut give);
+    }
+
+    /// The filter of the cell with that key.
+    pub fn cell(&self, table: TableId, key: &[u8]) -> Filter {
+        Filter {
+            equal: self.columns(),
+            key: Key::from_slice(key),
+            ..Filter::all(table)
+        }
     }
 }
 

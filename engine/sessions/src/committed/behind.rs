@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_protocol::{Block, ops};
 use worldkeep_schema::{Moment, Offset, Outcome};
-use worldkeep_views::{ConnectionId, MissedTransaction};
+use worldkeep_views::{ConnectionId, MissedTransaction, RequestOps};
 
 /// A client that has not caught up in this time gets a snapshot.
 pub(super) const CATCHING_UP_MAX: Duration = Duration::from_secs(5);
@@ -64,7 +64,7 @@ impl Behind {
         }
     }
 
-    pub fn send_block(&mut self, delta_batch: &mut DeltaBatch, block: Block, ops: Vec<u8>) {
+    pub fn send_block(&mut self, delta_batch: &mut DeltaBatch, block: Block, ops: RequestOps) {
         (self.announced, self.is_held) = (block.offset, false);
         delta_batch.tell(self.connection, ToConnection::Block { block, ops });
     }

@@ -6,7 +6,7 @@ use super::{CommittedState, Loaded};
 use crate::messages::{BatchEntry, ToConnection};
 use std::time::Duration;
 use worldkeep_protocol::{Block, CloseReason, ServerMessage};
-use worldkeep_views::{CacheRows, ConnectionId, Need, Update};
+use worldkeep_views::{CacheRows, ConnectionId, Need, RequestOps, Update};
 
 impl CommittedState {
     /// Does a slice of the work for a connection's cache.
@@ -170,7 +170,7 @@ fn block_of(
         ops,
         shapes,
     }: CacheRows,
-) -> (Block, Vec<u8>) {
+) -> (Block, RequestOps) {
     let (reset, has_all_events) = (false, false);
     (
         Block {

@@ -1,8 +1,8 @@
-//! The delta batch being written, and those that connection groups are still reading.
+//! The delta batch being written, and those that the router or connection groups are still at.
 
+use crate::batch_router::{BatchReceipt, UnfinishedBatch};
 use crate::messages::DeltaBatch;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use worldkeep_schema::Offset;
 use worldkeep_state::World;
 
@@ -14,7 +14,7 @@ const SPARES_MAX: usize = 8;
 #[derive(Default)]
 pub(super) struct DeltaBatches {
     pub open: DeltaBatch,
-    unread: VecDeque<(Arc<DeltaBatch>, usize)>,
+    unread: VecDeque<(BatchReceipt, usize)>,
     unread_bytes: usize,
     spares: Vec<DeltaBatch>,
     last_offset: Offset,
@@ -33,20 +33,19 @@ impl DeltaBatches {
 
     /// Takes back the delta batches that every connection group has dropped.
     pub fn reclaim(&mut self) {
-        while let Some((delta_batch, size)) =
-            self.unread.pop_front_if(|(r, _)| Arc::strong_count(r) == 1)
-        {
+        while let Some((receipt, size)) = self.unread.pop_front_if(|it| it.0.is_read()) {
             self.unread_bytes -= size;
             if size <= REUSED_BYTES_MAX && self.spares.len() < SPARES_MAX {
-                self.spares.extend(Arc::into_inner(delta_batch));
+                self.spares.extend(receipt.into_batch());
             }
         }
     }
 
     /// Ends the open delta batch at the world's offset, if connection groups have a use for it.
-    pub fn close(&mut self, world: Option<&World>, has_clients: bool) -> Option<Arc<DeltaBatch>> {
+    pub fn close(&mut self, world: Option<&World>, has_clients: bool) -> Option<UnfinishedBatch> {
         let offset = world.map_or(Offset(0), World::offset);
-        if self.open.entries.is_empty() && (offset == self.last_offset || !has_clients) {
+        let is_empty = self.open.entries.is_empty() && !self.open.deltas.is_unfinished();
+        if is_empty && (offset == self.last_offset || !has_clients) {
             self.open.clear();
             return None;
         }
@@ -56,11 +55,11 @@ impl DeltaBatches {
         self.open.memory_limit = world.and_then(World::memory_limit);
         let mut next = self.spares.pop().unwrap_or_default();
         next.clear();
-        let delta_batch = Arc::new(std::mem::replace(&mut self.open, next));
-        let size = delta_batch.size();
+        let size = self.open.size();
+        let (delta_batch, receipt) = UnfinishedBatch::new(std::mem::replace(&mut self.open, next));
         self.unread_bytes += size;
         self.closed += 1;
-        self.unread.push_back((delta_batch.clone(), size));
+        self.unread.push_back((receipt, size));
         Some(delta_batch)
     }
 }

@@ -20,7 +20,8 @@ mod welcome;
 
 pub use apply::Taken;
 
-use crate::messages::{BatchEntry, DeltaBatch, FromConnection, Greeting, Intent, ToConnection};
+use crate::batch_router::UnfinishedBatch;
+use crate::messages::{BatchEntry, FromConnection, Greeting, Intent, ToConnection};
 use crate::{Config, ViewsConfig};
 use behind::Behind;
 use bytes::Bytes;
@@ -31,7 +32,6 @@ use logins::Logins;
 use players::{LOGINS_AT_ONCE, LOGINS_PER_SECOND, Players, Task};
 use schemas::Schemas;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 use suspended::Retries;
 use worldkeep_protocol::{CloseReason, Features};
@@ -90,8 +90,8 @@ struct Loaded {
 
 #[derive(Default)]
 pub struct CommittedOutput {
-    /// For every connection group.
-    pub delta_batch: Option<Arc<DeltaBatch>>,
+    /// For the [`BatchRouter`](crate::BatchRouter), and then for every connection group.
+    pub delta_batch: Option<UnfinishedBatch>,
     /// For the writer.
     pub inputs: Option<Bytes>,
 }

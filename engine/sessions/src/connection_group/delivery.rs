@@ -354,7 +354,7 @@ impl ConnectionGroup {
                     &mut connection.sealed,
                     &mut self.shared,
                     &self.config,
-                    (&start, ops),
+                    (&start, ops.bytes()),
                 );
                 frame.announce(block.offset);
             }

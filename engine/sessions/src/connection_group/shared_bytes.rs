@@ -82,7 +82,7 @@ impl SharedBytes {
         // For each slot, its spans so far of one stretch, and where that ends.
         let mut open: Vec<(Vec<Range<u32>>, usize)> = Vec::new();
         fanout.route(deltas, steps, |slot, place| {
-            if place.start < common.start {
+            if !common.contains(&place.start) {
                 return portions.push((slot, self.share(&deltas.ops()[place])));
             }
             if open.len() <= slot as usize {

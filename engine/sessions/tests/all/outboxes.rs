@@ -520,7 +520,7 @@ fn apply_backlog(query: &str, note: impl Fn(u32) -> (u32, Vec<u8>)) {
             rest = &rest[bytes..];
             let mut output = CommittedOutput::default();
             rig.committed.poll(rig.clock.now, &mut output);
-            unread.extend(output.delta_batch);
+            unread.extend(output.delta_batch.map(|it| rig.router.finish(it)));
         }
         let (closed, read) = rig.committed.delta_batch_counts();
         assert!((1..=7).contains(&unread.len()), "each holds one note");

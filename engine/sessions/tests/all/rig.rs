@@ -17,6 +17,7 @@ pub struct Rig {
     pub clock: Clock,
     pub group: ConnectionGroup,
     pub committed: CommittedState,
+    pub router: worldkeep_sessions::BatchRouter,
     writer: Writer,
     wires: Wires,
     /// While false, inputs are lost, as in a failover.
@@ -148,6 +149,7 @@ impl Rig {
         let mut rig = Rig {
             clock: Clock::default(),
             group: ConnectionGroup::new(0, config.clone(), Arc::new(Numbers)),
+            router: Default::default(),
             committed: CommittedState::new(config, views, 1),
             writer: Writer::new(WriterConfig {
                 stopwatch: None,
@@ -302,7 +304,8 @@ impl Rig {
         self.committed.poll(now, &mut from_committed);
         self.run_writer(from_committed.inputs);
         if let Some(delta_batch) = from_committed.delta_batch {
-            self.group.add_delta_batch(now, &delta_batch);
+            self.group
+                .add_delta_batch(now, &self.router.finish(delta_batch));
         }
         self.wires.now = now;
         self.group.flush(now, &mut self.wires);

@@ -41,6 +41,7 @@ pub struct Rig {
     writer: Writer,
     writer_free_at: Moment,
     committed: CommittedState,
+    router: worldkeep_sessions::BatchRouter,
     group: ConnectionGroup,
     disk: Part,
     pub feed: Part,
@@ -134,6 +135,7 @@ impl Rig {
                 ..WriterConfig::default()
             }),
             writer_free_at: Moment(0),
+            router: Default::default(),
             committed: CommittedState::new(Config::default(), ViewsConfig::default(), 1),
             group: ConnectionGroup::new(0, Config::default(), Arc::new(Positions)),
             disk: Part::new(disk),
@@ -207,7 +209,8 @@ impl Rig {
             self.writer.inputs(clock_at(now), inputs);
         }
         if let Some(delta_batch) = from_committed.delta_batch {
-            self.group.add_delta_batch(now, &delta_batch);
+            self.group
+                .add_delta_batch(now, &self.router.finish(delta_batch));
         }
         let mut frames = Frames(Vec::new());
         while {

@@ -15,7 +15,8 @@ use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::{CallId, Identity, Principal, Reader, Schema, Value};
 use worldkeep_state::{Applied, Cause, Transaction, Undo, World};
 use worldkeep_views::{
-    Arrival, ConnectionId, DeltaSteps, Deltas, Fanout, Has, Limits, Need, Update, Views,
+    Arrival, ConnectionId, DeltaRouter, DeltaSteps, Deltas, Fanout, Has, Limits, Need, Update,
+    Views,
 };
 
 /// The one that nodes run with.
@@ -26,6 +27,7 @@ struct Bench {
     primary: World,
     world: World,
     views: Views,
+    router: DeltaRouter,
     fanout: Fanout,
     deltas: Deltas,
     applied: Applied,
@@ -92,6 +94,7 @@ impl Bench {
             world,
             fanout: Fanout::new(0),
             deltas: Deltas::default(),
+            router: DeltaRouter::default(),
             applied: Applied::default(),
             deliveries: 0,
             fanout_time: Duration::ZERO,
@@ -135,6 +138,10 @@ impl Bench {
                 &mut self.deltas,
                 &mut updates,
             );
+            self.router.finish(&mut self.deltas);
+            if let Some(Update::Snapshot { rows, .. }) = updates.first_mut() {
+                rows.ops.finish(&mut self.deltas);
+            }
             slices.push(start.elapsed());
             self.fan_out(&[steps]);
             if need == Need::Nothing {
@@ -174,6 +181,7 @@ impl Bench {
                 steps.push((self.views).commit(&self.world, &self.applied, &mut self.deltas));
             }
         }
+        self.router.finish(&mut self.deltas);
         let time = start.elapsed();
         self.fan_out(&steps);
         time
@@ -193,6 +201,7 @@ impl Bench {
                 self.views
                     .commit(&self.world, &self.applied, &mut self.deltas),
             );
+            self.router.finish(&mut self.deltas);
             times.push(start.elapsed());
         }
         self.commit_time += batch_start.elapsed();
@@ -202,12 +211,14 @@ impl Bench {
     }
 
     fn fan_out(&mut self, steps: &[DeltaSteps]) {
+        self.router.finish(&mut self.deltas);
         let start = Instant::now();
         for &steps in steps {
-            self.fanout.run(&self.deltas, steps, |slot, ops| {
-                std::hint::black_box((slot, ops));
-                self.deliveries += 1;
-            });
+            self.fanout
+                .run(&self.deltas, self.deltas.finished(steps), |slot, ops| {
+                    std::hint::black_box((slot, ops));
+                    self.deliveries += 1;
+                });
         }
         self.fanout_time += start.elapsed();
         self.deltas.clear();

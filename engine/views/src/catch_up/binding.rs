@@ -33,7 +33,6 @@ impl BoundSet {
         let limits = Limits {
             commit_work_max: limits.step_work(),
             searches_work_max: limits.brief_work,
-            encoded_bytes_max: 0,
             // Those lists must be shown every write.
             joined_values_max: 0,
             paced: false,

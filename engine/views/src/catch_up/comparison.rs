@@ -5,20 +5,19 @@
 //! only if it must be counted.
 
 use super::Slice;
-use super::window_order::WindowOrder;
 use crate::deltas::{Sides, TopicId};
 use crate::encoder::Encoder;
 use crate::gathered_rows::GatheredRows;
 use crate::limits::{KEPT_BYTES_MAX, at_most};
 use crate::subscriber_set::{
     OpPlace, Overlaps, Subscriber, SubscriberSet, Subscription, TopicIds, for_each_row,
-    topics_to_count,
+    request_sort_key, topics_to_count, turn_for,
 };
 use crate::topics::{Role, Subject, Topics};
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_protocol::{QueryError, QueryId};
-use worldkeep_query::{Filter, Key, Table};
+use worldkeep_query::{Filter, Table};
 use worldkeep_schema::limits::{ROW_BYTES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Codec, Offset, Principal, TableId};
 use worldkeep_search::{Budget, Search, SharedSearch, WorldAt, primary_key, work};
@@ -39,7 +38,7 @@ pub(super) struct Comparison {
     unread: Vec<Unread>,
     /// Its search, if that is too long for a step, and how many more rows it may give.
     search: Option<(SharedSearch, usize)>,
-    /// By their shapes and keys, with the connection's columns.
+    /// With the connection's columns. A request's are in the order of its operations, and a commit's by shape and key.
     rows: [GatheredRows; 2],
     /// Of the second view, toward the limit on a client's rows.
     counted_rows: usize,
@@ -49,7 +48,8 @@ pub(super) struct Comparison {
     tried_events: usize,
     /// A commit's operations wait here for their order.
     placed: GatheredRows,
-    window_order: WindowOrder,
+    /// For those of a commit's rows that come cell by cell, under the same keys as in `rows`: the turns of their cells.
+    turns: GatheredRows,
     ops: Vec<u8>,
 }
 
@@ -66,6 +66,8 @@ struct Unread {
     side: usize,
     topic: TopicId,
     query: QueryId,
+    /// Set if its rows come cell by cell.
+    turn: Option<u64>,
     /// The rows that it has given so far, even if other topics have them too.
     row_count: u32,
 }
@@ -84,10 +86,7 @@ impl Comparison {
         let old = subscriber_set.staying(subscriber, catalog);
         let new = TopicIds::from_iter(subscriber_set.watched(&subscriber.topics()));
         (slice.latest.budget).spend((old.len() + new.len()) * work::HELD_TOPIC);
-        let window_order = match offsets[BEFORE] < offsets[AFTER] {
-            true => WindowOrder::new(topics, [&old, &new], &subscriber.windows()),
-            false => WindowOrder::default(),
-        };
+        let cell_shapes = subscriber_set.cell_shapes_for(subscriber, [&old, &new]);
         let mut steady = new.clone();
         steady.retain(|id| {
             is_on_events(*id) || old.binary_search(id).is_ok() && !touched.contains(id)
@@ -111,11 +110,15 @@ impl Comparison {
             let mut ids = BTreeSet::from_iter(ids.into_iter().filter(is_unread));
             for it in &subscriber.subscriptions {
                 let own = it.topics.iter().filter(|id| ids.remove(id));
-                unread.extend(own.map(|&topic| Unread {
-                    side,
-                    topic,
-                    query: it.query.id,
-                    row_count: 0,
+                unread.extend(own.map(|&topic| {
+                    Unread {
+                        side,
+                        topic,
+                        query: it.query.id,
+                        turn: (cell_shapes.binary_search(&it.shape_id()).ok())
+                            .map(|_| turn_for(topics, topic)),
+                        row_count: 0,
+                    }
                 }));
             }
         }
@@ -171,7 +174,7 @@ impl Comparison {
             bytes_by_query: BTreeMap::new(),
             tried_events: 0,
             placed: GatheredRows::default(),
-            window_order,
+            turns: GatheredRows::default(),
             ops: Vec::new(),
         }
     }
@@ -180,11 +183,10 @@ impl Comparison {
         let gathered = self
             .rows
             .iter()
-            .chain([&self.placed])
+            .chain([&self.placed, &self.turns])
             .map(GatheredRows::held_bytes);
         gathered.sum::<usize>()
             + self.search.as_ref().map_or(0, |it| it.0.bytes())
-            + self.window_order.held_bytes()
             + self.ops.capacity()
     }
 
@@ -219,8 +221,6 @@ impl Comparison {
             }
         } else if !self.event_tables.is_empty() {
             self.write_events(slice.latest.at(self.offsets[AFTER]), &subscriber_set.topics);
-        } else if !self.window_order.is_found() {
-            (self.window_order).step(slice, self.offsets[AFTER], &subscriber_set.topics);
         } else if self.rows.iter().any(|it| it.first().is_some()) {
             if self.ops.is_empty() && !self.is_of_commit() {
                 // Growing would copy megabytes in one step.
@@ -326,7 +326,11 @@ impl Comparison {
     /// Takes a row of the topic that is under way.
     fn add(&mut self, latest: WorldAt, topics: &Topics, row: &[u8]) {
         let &Unread {
-            side, topic, query, ..
+            side,
+            topic,
+            query,
+            turn,
+            ..
         } = self.unread.last().expect("one is under way");
         let table = latest.catalog.table(topics.group_of(topic).form.table);
         let shape = topics.role(topic).shape().expect("it is watched");
@@ -334,8 +338,16 @@ impl Comparison {
         if self.is_steady(latest.at(self.offsets[AFTER]), topics, (shape, row)) {
             return;
         }
-        let mut key = Key::from_slice(&shape.0.to_be_bytes());
-        key.extend_from_slice(&primary_key(table, row));
+        // A commit can take a row to another cell, and its two sides must meet.
+        let key = request_sort_key(
+            shape,
+            turn.filter(|_| !self.is_of_commit()),
+            &primary_key(table, row),
+        );
+        if let Some(turn) = turn.filter(|_| self.is_of_commit()) {
+            latest.budget.spend(work::GATHERED_ROW);
+            self.turns.insert(&key, &turn.to_be_bytes());
+        }
         let row = self.tables[&shape].encoder.narrow(table, row);
         (latest.budget).spend(work::GATHERED_ROW + row.len() / work::BYTES_PER_ROW);
         if self.rows[side].insert(&key, &row) {
@@ -398,6 +410,9 @@ impl Comparison {
             return false;
         };
         latest.budget.spend(1 + row.len() / work::BYTES_PER_ROW);
+        let turn = (self.turns.first().filter(|it| it.0 == key))
+            .map(|it| u64::from_be_bytes(it.1.try_into().expect("a turn")));
+        turn.inspect(|_| self.turns.pass_first());
         let (shape, key) = (TableId(u16::from_be_bytes([key[0], key[1]])), &key[2..]);
         let ComparedTable {
             table,
@@ -417,7 +432,7 @@ impl Comparison {
                     latest.catalog.table(*table),
                     key,
                 )
-                .or_else(|| (self.window_order.place_of(shape, key)).map(OpPlace::InWindow))
+                .or(turn.map(|it| OpPlace::InCell(taken[AFTER], it, key)))
                 .unwrap_or(OpPlace::Keyed(*table, key)),
             };
             self.place_op(&place.sort_key(shape));

@@ -10,13 +10,12 @@ mod commit_work;
 mod comparison;
 mod history_walk;
 mod read;
-mod window_order;
 
 use crate::former_events::FormerEvents;
 use crate::limits::outlasted_history;
 use crate::plans::Plans;
 use crate::subscriber_set::{SubscribedQuery, Subscriber, SubscriberSet};
-use crate::{ConnectionId, Deltas, Limits};
+use crate::{ConnectionId, Deltas, Limits, RequestOps};
 use binding::{Binding, BoundSet, CONNECTION};
 use history_walk::{HistoryWalk, Walked};
 use read::ViewRead;
@@ -383,7 +382,7 @@ impl CatchUp {
                     return Ok(Some(Found::Rows(CacheRows {
                         offset,
                         time: latest.at(offset).time(),
-                        ops,
+                        ops: ops.into(),
                         shapes,
                     })));
                 }
@@ -430,7 +429,7 @@ fn tables_of(subscriber: &Subscriber) -> Vec<TableId> {
 pub struct CacheRows {
     pub offset: Offset,
     pub time: Timestamp,
-    pub ops: Vec<u8>,
+    pub ops: RequestOps,
     /// Of all the connection's tables. `ops` assume that any other, or any in another shape, is dropped.
     pub shapes: Vec<TableShape>,
 }

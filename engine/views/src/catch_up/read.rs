@@ -138,7 +138,6 @@ impl ViewRead {
                 topics.unlist(id);
             }
         }
-        self.touched.iter().for_each(|&id| topics.mark_changed(id));
         let is_touched =
             |it: &mut Subscription| it.topics.iter().any(|id| self.touched.contains(id));
         let touched = self

@@ -1,7 +1,9 @@
 //! One transaction: binds again the connections whose anchors it changed, and writes the operations.
 
+use super::cells::cell_shapes;
 use super::matching::{Matching, report};
 use super::op_order::sort_rows;
+use super::operations::write_shared;
 use super::permission_changes::Apart;
 use super::routing::{Hit, RowRouter};
 use super::subscription::distinct;
@@ -21,7 +23,7 @@ use worldkeep_store::{CacheLine, SlotId};
 /// it moves takes its own view along, however many they are.
 const MOVE_WORK_PER_WRITTEN_ROW: usize = 2048;
 /// One connection's own move gets less than a search that many may share.
-pub(crate) const MOVE_WORK_MAX: usize = 25_000;
+const MOVE_WORK_MAX: usize = 25_000;
 
 type AnchorIds = SmallVec<[TopicId; 4]>;
 pub(super) type ViewMoves = Vec<(SubscriberId, ViewMove, ReboundQueries)>;
@@ -106,7 +108,12 @@ impl SubscriberSet {
         self.tried += router.tried.get();
         let (mut overgrown, broken) = (false, router.broken.get_mut());
         for hit in &matched.hits {
-            overgrown |= self.count(after, &matched.rows[hit.row as usize], hit);
+            let change = &matched.rows[hit.row as usize];
+            overgrown |= self.count(after, change, hit);
+            if self.topics[hit.group].table_count > 0 && !change.columns.is_empty() {
+                self.topics
+                    .pass_change(hit.topic, change, hit.sides, deltas);
+            }
         }
         let heeded = std::mem::replace(&mut self.heeded_verdicts, self.loads.verdicts);
         if overgrown || !broken.is_empty() || self.loads.verdicts > heeded {
@@ -130,10 +137,18 @@ impl SubscriberSet {
         if let Some(topics) = oversized {
             matched.hits.retain(|hit| !topics.contains(&hit.topic));
         }
-        sort_rows(after.catalog, |row| matched.rows[row], &mut matched.hits);
+        let row_of = |hit: &Hit| {
+            let change = matched.rows[hit.row as usize];
+            (after.catalog.table(change.table), change)
+        };
+        sort_rows(row_of, &mut matched.hits);
         for hits in (matched.hits).chunk_by_mut(|left, right| left.row == right.row) {
-            let change = &matched.rows[hits[0].row as usize];
-            self.write_shared(after.catalog, change, hits, deltas);
+            write_shared(
+                row_of(&hits[0]),
+                hits,
+                |it| self.topics[it.group].encoder(),
+                deltas,
+            );
         }
         // The order of their ids would show which others have made.
         (matched.counts).sort_by_key(|it| self.topics.role(it.0).shape());
@@ -346,15 +361,17 @@ impl SubscriberSet {
         }
         let [old, new]: [TopicIds; 2] = [old, new].map(|held| self.watched(&held).collect());
         (old != new).then(|| {
-            let windows = self.subscribers[SlotId(id)].windows();
-            (id, ViewMove::new(&self.topics, old, new, windows), movers)
+            let shapes = cell_shapes(&self.topics, [&self.subscribers[SlotId(id)]], [&old, &new]);
+            (id, ViewMove::new(&self.topics, old, new, shapes), movers)
         })
     }
 
-    /// Keeps a selection's row count, and drops its encoded rows. Returns whether it grew past the limit.
+    /// Keeps a selection's row count, and the size of its cell table. Returns whether it grew past the limit.
     #[inline]
     pub(super) fn count(&mut self, after: WorldAt, change: &Change, hit: &Hit) -> bool {
-        self.topics.mark_changed(hit.topic);
+        if self.topics[hit.group].table_count > 0 {
+            self.topics.resize_table(hit.topic, change, hit.sides);
+        }
         if hit.sides == Sides::BOTH || after.catalog.table(change.table).holds_events() {
             return false;
         }

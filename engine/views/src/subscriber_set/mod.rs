@@ -1,5 +1,6 @@
 //! Connections that commits keep up to date together, and the topics that they hold.
 
+mod cells;
 mod commit;
 mod counts;
 mod joining;
@@ -20,10 +21,12 @@ mod subscription;
 mod unions;
 mod view_move;
 
-pub(crate) use commit::MOVE_WORK_MAX;
+pub(crate) use cells::{CellShapes, cell_shapes};
 pub use loads::TIME_SHARE;
-pub(crate) use op_order::OpPlace;
+pub(crate) use op_order::{OpPlace, request_sort_key, sort_rows};
+pub(crate) use operations::write_shared;
 pub(crate) use overlaps::Overlaps;
+pub(crate) use routing::Hit;
 pub(crate) use row_counts::topics_to_count;
 pub(crate) use subscriber::{Subscriber, check_ids};
 pub(crate) use subscription::{SubscribedQuery, Subscription, blame};
@@ -34,12 +37,11 @@ use crate::deltas::TopicId;
 use crate::limits::at_most;
 use crate::topics::Topics;
 use crate::work_cause::WorkCause;
-use crate::{ConnectionId, Deltas, Limits};
+use crate::{ConnectionId, Deltas, Limits, RequestOps};
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use loads::Loads;
 use op_order::{OpOrder, OwnOps};
-use routing::Hit;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use subscription::distinct;
@@ -71,7 +73,7 @@ pub(crate) struct SubscriberSet {
     unions: Unions,
     /// Kept for their capacity.
     hits: Vec<Hit>,
-    look_ups: Vec<keyed::LookUp>,
+    keyed: keyed::KeyedCommit,
     cells: Vec<sliding::Cell>,
     key: Vec<u8>,
 }
@@ -96,7 +98,7 @@ impl SubscriberSet {
             heeded_verdicts: 0,
             unions: Unions::default(),
             hits: Vec::new(),
-            look_ups: Vec::new(),
+            keyed: Default::default(),
             cells: Vec::new(),
             key: Vec::new(),
         }
@@ -125,14 +127,12 @@ impl SubscriberSet {
         &mut self,
         world_at: WorldAt,
         subscriber: &mut Subscriber,
-    ) -> Result<Vec<u8>, QueryError> {
+        deltas: &mut Deltas,
+    ) -> Result<RequestOps, QueryError> {
         let old = self.staying(subscriber, world_at.catalog);
-        let view_move = ViewMove::new(
-            &self.topics,
-            old,
-            self.watched(&subscriber.topics()).collect(),
-            SmallVec::new(),
-        );
+        let new = TopicIds::from_iter(self.watched(&subscriber.topics()));
+        let cell_shapes = self.cell_shapes_for(subscriber, [&old, &new]);
+        let view_move = ViewMove::new(&self.topics, old, new, cell_shapes);
         let (budget, mut ops) = (world_at.budget, Vec::new());
         budget.spend((view_move.old.len() + view_move.new.len()) * work::HELD_TOPIC);
         let mut own = OwnOps::new(&mut ops, OpOrder::OfRequest);
@@ -148,12 +148,22 @@ impl SubscriberSet {
             &[],
             &mut own,
         );
-        own.end_sorting();
-        budget.spend(ops.len() / work::BYTES_PER_ROW);
+        let (bytes, (copies, copied_bytes)) = (own.len(), own.finish());
+        budget.spend(bytes / work::BYTES_PER_ROW);
         row_counts::complete(world_at, &mut self.topics, subscriber, &self.limits);
         budget.check()?;
-        self.check_size(subscriber, ops.len())?;
-        Ok(ops)
+        self.check_size(subscriber, bytes)?;
+        self.topics.pass_instructions(deltas);
+        Ok(deltas.add_request(ops, (&copies, copied_bytes)))
+    }
+
+    /// For a connection that goes from its present queries, if any, to those of `subscriber`.
+    pub fn cell_shapes_for(&self, subscriber: &Subscriber, topics: [&[TopicId]; 2]) -> CellShapes {
+        let subscribers = self
+            .get(subscriber.connection)
+            .into_iter()
+            .chain([subscriber]);
+        cell_shapes(&self.topics, subscribers, topics)
     }
 
     /// The connection's present topics whose rows its client keeps on changing to the queries of `subscriber`.

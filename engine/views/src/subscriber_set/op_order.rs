@@ -4,10 +4,11 @@
 //! a rule has it.
 
 use super::routing::Hit;
+use crate::delta_router::{CellCopy, CellTableId};
 use crate::topics::TopicGroup;
 use smallvec::SmallVec;
 use std::ops::Range;
-use worldkeep_query::{Catalog, Key};
+use worldkeep_query::{Key, Table};
 use worldkeep_schema::{Reader, TableId};
 use worldkeep_search::primary_key;
 use worldkeep_state::Change;
@@ -23,8 +24,7 @@ enum Place {
 
 impl Place {
     #[inline]
-    fn of(catalog: &Catalog, change: Change) -> Place {
-        let table = catalog.table(change.table);
+    fn of((table, change): (&Table, Change)) -> Place {
         if table.holds_events() {
             return Place::Event;
         }
@@ -40,13 +40,9 @@ impl Place {
 
 /// Takes hits that are sorted by row. Those of one row stay together, in their order.
 #[inline]
-pub(super) fn sort_rows<'a>(
-    catalog: &Catalog,
-    row_at: impl Fn(usize) -> Change<'a>,
-    hits: &mut [Hit],
-) {
+pub(crate) fn sort_rows<'a>(row_of: impl Fn(&Hit) -> (&'a Table, Change<'a>), hits: &mut [Hit]) {
     let rows = hits.chunk_by(|left, right| left.row == right.row);
-    let place = |hits: &[Hit]| Place::of(catalog, row_at(hits[0].row as usize));
+    let place = |hits: &[Hit]| Place::of(row_of(&hits[0]));
     if hits.first().map(|it| it.row) == hits.last().map(|it| it.row)
         || rows.clone().map(place).is_sorted()
     {
@@ -66,9 +62,8 @@ pub(crate) enum OpPlace<'k> {
     Keyed(TableId, &'k [u8]),
     Event(usize),
     Count,
-    /// With its place among the unwritten rows that windows of cells gain or lose. Those stay as they are read,
-    /// since sorting them would double a node's work at an action game's pace. No rule has a say in them.
-    InWindow(usize),
+    /// An unwritten row of a [cell](super::cells) that is added or not, with that cell's turn and its own key.
+    InCell(bool, u64, &'k [u8]),
 }
 
 impl OpPlace<'_> {
@@ -78,7 +73,12 @@ impl OpPlace<'_> {
             OpPlace::Keyed(table, key) => (1, u64::from(table.0) << 32 | key.len() as u64, key),
             OpPlace::Event(position) => (2, position as u64, &[][..]),
             OpPlace::Count => (3, 0, &[][..]),
-            OpPlace::InWindow(place) => (4, place as u64, &[][..]),
+            OpPlace::InCell(is_added, turn, key) => {
+                let start = [4, u8::from(is_added)].into_iter();
+                return start
+                    .chain(request_sort_key(shape, Some(turn), key))
+                    .collect();
+            }
         };
         let mut sort_key = Key::from_slice(&(kind << 56 | number).to_be_bytes());
         sort_key.extend(key.iter().rev().copied().chain(shape.0.to_be_bytes()));
@@ -86,10 +86,17 @@ impl OpPlace<'_> {
     }
 }
 
+/// Sorts the operations of a request. A row has a `turn` if it comes [cell by cell](super::cells).
+pub(crate) fn request_sort_key(shape: TableId, turn: Option<u64>, key: &[u8]) -> Key {
+    let mut sort_key = Key::from_slice(&shape.0.to_be_bytes());
+    turn.inspect(|it| sort_key.extend_from_slice(&it.to_be_bytes()));
+    sort_key.extend_from_slice(key);
+    sort_key
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum OpOrder {
     AsWritten,
-    /// By shape and key.
     OfRequest,
     OfCommit,
 }
@@ -99,8 +106,12 @@ pub(super) struct OwnOps<'o> {
     pub bytes: &'o mut Vec<u8>,
     start: usize,
     order: OpOrder,
-    /// Each one's sort key, and where its bytes are.
-    noted: Vec<(Key, Range<usize>)>,
+    /// The cells that the router is to copy among them, and how many bytes those have.
+    copies: SmallVec<[CellCopy; 32]>,
+    copied_bytes: usize,
+    noted_copies: usize,
+    /// The sort key of each operation or cell, where its bytes are, and its position among the copies.
+    noted: Vec<(Key, Range<usize>, Option<u32>)>,
 }
 
 impl<'o> OwnOps<'o> {
@@ -111,8 +122,43 @@ impl<'o> OwnOps<'o> {
             bytes,
             start,
             order,
+            copies: SmallVec::new(),
+            copied_bytes: 0,
+            noted_copies: 0,
             noted,
         }
+    }
+
+    /// In bytes, with the cells.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.bytes.len() - self.start + self.copied_bytes
+    }
+
+    /// Takes a table with the size of its operations.
+    #[inline]
+    pub fn copy_cell(&mut self, (table, bytes): (CellTableId, usize), is_added: bool) {
+        let after = (self.bytes.len() - self.start) as u32;
+        self.copies.extend((bytes > 0).then_some(CellCopy {
+            table,
+            is_added,
+            after,
+        }));
+        self.copied_bytes += bytes;
+    }
+
+    /// Must follow the rows of each cell, whether they are written or copied.
+    #[inline]
+    pub fn note_cell(&mut self, shape: TableId, (is_added, turn): (bool, u64)) {
+        let sort_key = match self.order {
+            OpOrder::AsWritten => return,
+            OpOrder::OfRequest => request_sort_key(shape, Some(turn), &[]),
+            OpOrder::OfCommit => OpPlace::InCell(is_added, turn, &[]).sort_key(shape),
+        };
+        let from = self.noted.last().map_or(self.start, |it| it.1.end);
+        let copy = (self.noted_copies < self.copies.len()).then_some(self.noted_copies as u32);
+        self.noted_copies = self.copies.len();
+        self.noted.push((sort_key, from..self.bytes.len(), copy));
     }
 
     /// Must follow whatever is written for a group's topics: inserts and deletes, or one other operation.
@@ -137,25 +183,32 @@ impl<'o> OwnOps<'o> {
             };
             let sort_key = match self.order {
                 OpOrder::OfCommit => place.sort_key(shape),
-                _ => shape.0.to_be_bytes().into_iter().chain(key).collect(),
+                _ => request_sort_key(shape, None, &key),
             };
             let end = self.bytes.len() - reader.rest().len();
-            self.noted.push((sort_key, from..end));
+            self.noted.push((sort_key, from..end, None));
             from = end;
         }
     }
 
     /// Sorts them as a read in slices does, so that they do not show how much work they took either.
-    /// Any later ones stay as they are written.
+    /// Returns the cells to copy, and how many bytes those have.
     #[inline]
-    pub fn end_sorting(&mut self) {
-        let order = std::mem::replace(&mut self.order, OpOrder::AsWritten);
-        if order == OpOrder::AsWritten || self.noted.is_sorted_by_key(|it| &it.0) {
-            return;
+    pub fn finish(mut self) -> (SmallVec<[CellCopy; 32]>, usize) {
+        if self.noted.is_sorted_by_key(|it| &it.0) {
+            return (self.copies, self.copied_bytes);
         }
         self.noted.sort_by(|left, right| left.0.cmp(&right.0));
-        let written = self.start..self.bytes.len();
-        (self.noted.drain(..)).for_each(|it| self.bytes.extend_from_within(it.1));
+        let (written, mut copies) = (self.start..self.bytes.len(), SmallVec::new());
+        for (_, bytes, copy) in self.noted {
+            let after = (self.bytes.len() - written.end) as u32;
+            copies.extend(copy.map(|it| CellCopy {
+                after,
+                ..self.copies[it as usize]
+            }));
+            self.bytes.extend_from_within(bytes);
+        }
         self.bytes.drain(written);
+        (copies, self.copied_bytes)
     }
 }

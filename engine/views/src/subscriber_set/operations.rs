@@ -10,9 +10,10 @@ use super::subscription::distinct;
 use super::view_move::{Touched, ViewMove};
 use super::{Subscriber, SubscriberSet, row_counts};
 use crate::deltas::{DeltaStep, Sides, Span, TopicId};
+use crate::encoder::Encoder;
 use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
-use worldkeep_query::Catalog;
+use worldkeep_query::{Catalog, Table};
 use worldkeep_schema::TableId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_search::{Lapses, WorldAt, work};
@@ -84,7 +85,7 @@ impl SubscriberSet {
                 continue;
             }
             let budget = self.move_budget();
-            if deltas.ops.len() > self.limits.deltas_bytes_max {
+            if deltas.op_bytes() > self.limits.deltas_bytes_max {
                 self.evict(id, Eviction::TooLong, deltas);
                 continue;
             }
@@ -112,6 +113,7 @@ impl SubscriberSet {
             let touched = Touched {
                 written: &written,
                 unwritten: &unwritten,
+                hits: &by_topic,
             };
             merge(&mut hits, 0);
             // A slide writes all but its counts in order.
@@ -136,14 +138,13 @@ impl SubscriberSet {
                 (touched, rows.as_ref().filter(|it| !it.by_topic.is_empty())),
                 (&mut ops, SNAPSHOT_BYTES_MAX),
             );
-            ops.end_sorting();
+            let (bytes, (copies, copied_bytes)) = (ops.len(), ops.finish());
             row_counts::complete(
                 own,
                 &mut self.topics,
                 &mut self.subscribers[SlotId(id)],
                 &self.limits,
             );
-            let bytes = deltas.ops.len() - start;
             self.work += budget.spent();
             self.tried += bytes / work::BYTES_PER_ROW;
             self.count_move(id, movers, budget.spent() + bytes / work::BYTES_PER_ROW);
@@ -158,8 +159,8 @@ impl SubscriberSet {
                 deltas.ops.truncate(start);
                 self.evict(id, Eviction::after(&budget), deltas);
             } else {
-                let ops = Span::since(start, &deltas.ops);
-                deltas.steps.push(DeltaStep::Own { connection, ops });
+                self.topics.pass_instructions(deltas);
+                deltas.add_own(connection, start, (&copies, copied_bytes));
             }
         }
     }
@@ -173,7 +174,8 @@ impl SubscriberSet {
     ) {
         let place = |hit: &Hit| (hit.row, self.topics[hit.group].form.role.shape());
         hits.sort_unstable_by_key(place);
-        sort_rows(catalog, |row| rows[row], hits);
+        let row_of = |hit: &Hit| rows[hit.row as usize];
+        sort_rows(|it| (catalog.table(row_of(it).table), row_of(it)), hits);
         for hits in hits.chunk_by(|left, right| place(left) == place(right)) {
             let change = &rows[hits[0].row as usize];
             let sides = hits
@@ -189,52 +191,49 @@ impl SubscriberSet {
             );
         }
     }
+}
 
-    /// Encodes one row once for each shape and choice of columns. A connection has only one choice for a shape.
-    #[inline]
-    pub(super) fn write_shared(
-        &self,
-        catalog: &Catalog,
-        change: &Change,
-        hits: &mut [Hit],
-        deltas: &mut Deltas,
-    ) {
-        let table = catalog.table(change.table);
-        let encoder = |hit: &Hit| self.topics[hit.group].encoder();
-        if hits.len() > 1 {
-            hits.sort_unstable_by_key(|hit| {
-                let output = encoder(hit).output();
-                (output.shape, output.columns.0, hit.topic)
-            });
+/// Encodes one row once for each shape and choice of columns. A connection has only one choice for a shape.
+#[inline]
+pub(crate) fn write_shared<'e>(
+    (table, change): (&Table, Change),
+    hits: &mut [Hit],
+    encoder: impl Fn(&Hit) -> &'e Encoder,
+    deltas: &mut Deltas,
+) {
+    if hits.len() > 1 {
+        hits.sort_unstable_by_key(|hit| {
+            let output = encoder(hit).output();
+            (output.shape, output.columns.0, hit.topic)
+        });
+    }
+    for hits in hits.chunk_by(|left, right| encoder(left).output() == encoder(right).output()) {
+        let mut encode = |sides| {
+            let (encoder, ops) = (encoder(&hits[0]), &mut deltas.ops);
+            Span::extending(ops, |out| encoder.write_change(table, &change, sides, out))
+        };
+        if let [Hit { topic, sides, .. }] = *hits {
+            let op = encode(sides);
+            deltas
+                .steps
+                .extend((!op.is_empty()).then_some(DeltaStep::Row { topic, op }));
+            continue;
         }
-        for hits in hits.chunk_by(|left, right| encoder(left).output() == encoder(right).output()) {
-            let mut encode = |sides| {
-                let (encoder, ops) = (encoder(&hits[0]), &mut deltas.ops);
-                Span::extending(ops, |out| encoder.write_change(table, change, sides, out))
-            };
-            if let [Hit { topic, sides, .. }] = *hits {
-                let op = encode(sides);
-                deltas
-                    .steps
-                    .extend((!op.is_empty()).then_some(DeltaStep::Row { topic, op }));
-                continue;
+        let all = hits
+            .iter()
+            .fold(Sides::NEITHER, |sides, hit| sides | hit.sides);
+        let occurs = |sides| sides == all || hits.iter().any(|hit| hit.sides == sides);
+        let ops = Sides::SOME.map(|sides| {
+            if occurs(sides) {
+                encode(sides)
+            } else {
+                Span::default()
             }
-            let all = hits
-                .iter()
-                .fold(Sides::NEITHER, |sides, hit| sides | hit.sides);
-            let occurs = |sides| sides == all || hits.iter().any(|hit| hit.sides == sides);
-            let ops = Sides::SOME.map(|sides| {
-                if occurs(sides) {
-                    encode(sides)
-                } else {
-                    Span::default()
-                }
-            });
-            if ops.iter().any(|op| !op.is_empty()) {
-                let sides = hits.iter().map(|hit| (hit.topic, hit.sides));
-                let topics = Span::extending(&mut deltas.sides, |out| out.extend(sides));
-                deltas.steps.push(DeltaStep::Netted { topics, ops });
-            }
+        });
+        if ops.iter().any(|op| !op.is_empty()) {
+            let sides = hits.iter().map(|hit| (hit.topic, hit.sides));
+            let topics = Span::extending(&mut deltas.sides, |out| out.extend(sides));
+            deltas.steps.push(DeltaStep::Netted { topics, ops });
         }
     }
 }

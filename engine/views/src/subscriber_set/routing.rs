@@ -26,7 +26,7 @@ const WORK_PER_HIT: usize = 4;
 const SEARCHES_PER_COMMIT: usize = 10;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Hit {
+pub(crate) struct Hit {
     /// A position among the affected rows.
     pub row: u32,
     pub topic: TopicId,

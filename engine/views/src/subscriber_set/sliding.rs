@@ -5,44 +5,33 @@
 
 use super::commit::ReboundQueries;
 use super::view_move::{ViewMove, turn_for_cell};
-use super::{Subscriber, SubscriberId, SubscriberSet, Subscription, TopicIds};
+use super::{SubscriberId, SubscriberSet, Subscription, TopicIds};
 use crate::Deltas;
 use crate::deltas::TopicId;
-use crate::topics::{Role, sole_code};
+use crate::topics::{Form, TopicGroupId, short_code};
 use smallvec::SmallVec;
-use worldkeep_query::{Selection, Window};
-use worldkeep_schema::TableId;
+use worldkeep_query::Window;
 use worldkeep_search::{WorldAt, work};
 use worldkeep_store::SlotId;
 
 /// One that comes or goes.
 pub(super) struct Cell {
     /// The position of its query.
-    query: usize,
+    query: u32,
     is_added: bool,
-    role: Role,
-    selection: Selection,
+    group: TopicGroupId,
+    /// Its key is so many of the code's low bytes.
+    code: u64,
+    key_bytes: u8,
+    /// Once it has been looked up, unless it is new.
+    topic: Option<TopicId>,
 }
-
-/// The shapes of those of a connection's queries that can slide.
-pub(crate) type Windows = SmallVec<[TableId; 4]>;
 
 /// Another query in its shape may have some of the same rows.
 #[inline]
 fn is_alone_in_shape(query: &Subscription, all: &[Subscription]) -> bool {
     let alike = all.iter().filter(|it| it.shape_id() == query.shape_id());
     alike.count() == 1
-}
-
-impl Subscriber {
-    pub fn windows(&self) -> Windows {
-        let all = &self.subscriptions;
-        let can_slide = |it: &&Subscription| it.window.is_some() && is_alone_in_shape(it, all);
-        all.iter()
-            .filter(can_slide)
-            .map(|it| it.shape_id())
-            .collect()
-    }
 }
 
 impl SubscriberSet {
@@ -56,15 +45,24 @@ impl SubscriberSet {
         deltas: &mut Deltas,
     ) -> Option<(ViewMove, ReboundQueries)> {
         let windows = self.find_cells(after, (id, anchor))?;
-        (self.cells.iter()).for_each(|it| self.topics.foresee(it.role, &it.selection));
+        // The cells' waits for memory overlap only if all are asked for before any is needed.
+        for cell in &mut self.cells {
+            cell.topic = self.topics[cell.group].topic_with(cell.code);
+            cell.topic.inspect(|&it| self.topics.prefetch(it));
+        }
         let subscriber = &mut self.subscribers[SlotId(id)];
         let (mut old, mut new) = (TopicIds::new(), TopicIds::new());
         let mut turns = SmallVec::new();
         for cell in self.cells.drain(..) {
-            let turn = turn_for_cell(cell.role, &cell.selection).expect("its key is all it asks");
-            let topic = self.topics.selection(after, cell.role, cell.selection);
+            let query = &mut subscriber.subscriptions[cell.query as usize];
+            let Form { table, role, .. } = self.topics[cell.group].form;
+            let topic = cell.topic.unwrap_or_else(|| {
+                let key = &cell.code.to_le_bytes()[..cell.key_bytes.into()];
+                let window = query.window.as_ref().expect("it slides");
+                (self.topics).selection(after, role, window.cell(table, key).into())
+            });
+            let turn = turn_for_cell(role.shape().expect("it is watched"), cell.code);
             turns.push((topic, turn));
-            let query = &mut subscriber.subscriptions[cell.query];
             (self.topics).count_hold(
                 topic,
                 query.follows_hidden && query.prepared.is_personal,
@@ -103,7 +101,7 @@ impl SubscriberSet {
                 new,
                 turns,
                 has_all: false,
-                windows: Windows::new(),
+                cell_shapes: SmallVec::new(),
             },
             movers,
         ))
@@ -117,7 +115,7 @@ impl SubscriberSet {
         (id, anchor): (SubscriberId, TopicId),
     ) -> Option<SmallVec<[(usize, Window); 4]>> {
         let queries = &self.subscribers[SlotId(id)].subscriptions;
-        let (mut windows, mut followed) = (SmallVec::new(), None);
+        let (mut windows, mut followed, mut are_short) = (SmallVec::new(), None, true);
         self.cells.clear();
         for (query, it) in queries
             .iter()
@@ -134,22 +132,32 @@ impl SubscriberSet {
                 ));
             }
             let (table, role) = (after.catalog.table(plan.table()), it.role());
-            let new = old.around(table, followed?)?;
+            let (new, mut group) = (old.around(table, followed?)?, None);
             for (window, other, is_added) in [(old, &new, false), (&new, old, true)] {
-                window.cells_outside(other, table, &mut self.key, |filter| {
+                window.cells_outside(other, table, &mut self.key, |key| {
+                    group = group.or_else(|| {
+                        Some(
+                            self.topics
+                                .by_key(role, &old.cell(table.id(), key).into())?
+                                .0,
+                        )
+                    });
+                    let Some((group, code)) = group.zip(short_code([key].into_iter())) else {
+                        return are_short = false;
+                    };
+                    self.topics[group].prefetch(code);
                     self.cells.push(Cell {
-                        query,
+                        query: query as u32,
                         is_added,
-                        role,
-                        selection: filter.into(),
+                        group,
+                        code,
+                        key_bytes: key.len() as u8,
+                        topic: None,
                     })
                 });
             }
             windows.push((query, new));
         }
-        self.cells
-            .iter()
-            .all(|it| sole_code(&it.selection).is_some())
-            .then_some(windows)
+        are_short.then_some(windows)
     }
 }

@@ -1,17 +1,17 @@
 //! The rows that enter and leave when a connection's topics change.
 
+use super::cells::{CellShapes, MovedCell};
 use super::op_order::OwnOps;
 use super::overlaps::Overlaps;
 use super::permission_changes::RowsApart;
-use super::sliding::Windows;
+use super::routing::Hit;
 use super::subscription::distinct;
 use super::{TopicIds, lacking};
 use crate::deltas::TopicId;
-use crate::topics::{ENCODED_BYTES_MAX, RankingReader, Role, Subject, Topics, sole_code};
+use crate::topics::{RankingReader, Subject, Topics, sole_code};
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, Hash, Hasher};
-use worldkeep_query::Selection;
 use worldkeep_schema::TableId;
 use worldkeep_search::{WorldAt, conceal_order, work};
 use worldkeep_state::Rows;
@@ -24,21 +24,23 @@ pub(super) struct ViewMove {
     pub old: TopicIds,
     pub new: TopicIds,
     /// When each topic that comes or goes is read. The order of their ids would show which were made. Sorted.
-    pub turns: SmallVec<[(TopicId, u64); 12]>,
+    pub turns: SmallVec<[(TopicId, u64); 20]>,
     /// Otherwise it slides over a public table. It then leaves out the topics that stay, of which none has
     /// a row of those that move.
     pub has_all: bool,
-    /// Their rows come last. A slide names none, since it moves nothing else.
-    pub windows: Windows,
+    /// A slide names none, since it moves nothing else.
+    pub cell_shapes: CellShapes,
 }
 
-/// The rows whose operations a commit has written already. Both are sorted.
+/// The rows whose operations a commit has written already. All are sorted.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Touched<'t> {
     /// By their tables.
     pub written: &'t [(TableId, &'t [u8])],
     /// By the connection's shapes.
     pub unwritten: &'t [(TableId, &'t [u8])],
+    /// By topic.
+    pub hits: &'t [Hit],
 }
 
 /// Whether a topic is added, and its turn.
@@ -52,7 +54,7 @@ struct Besides<'a, 'b> {
 }
 
 impl ViewMove {
-    pub fn new(topics: &Topics, old: TopicIds, new: TopicIds, windows: Windows) -> ViewMove {
+    pub fn new(topics: &Topics, old: TopicIds, new: TopicIds, cell_shapes: CellShapes) -> ViewMove {
         let moved = lacking(&old, &new).chain(lacking(&new, &old));
         let turns = distinct(moved.map(|id| (id, turn_for(topics, id))).collect());
         ViewMove {
@@ -60,7 +62,7 @@ impl ViewMove {
             new,
             turns,
             has_all: true,
-            windows,
+            cell_shapes,
         }
     }
 
@@ -83,7 +85,7 @@ impl ViewMove {
         (touched, apart): (Touched, Option<&RowsApart<'a>>),
         (out, room): (&mut OwnOps, usize),
     ) -> bool {
-        let bytes_max = out.bytes.len() + room;
+        let bytes_max = out.len() + room;
         let mut known: SmallVec<[(TableId, Overlaps); 4]> = SmallVec::new();
         let removed = lacking(&self.old, &self.new).map(|topic| (false, self.turn_of(topic)));
         let added = lacking(&self.new, &self.old).map(|topic| (true, self.turn_of(topic)));
@@ -92,14 +94,10 @@ impl ViewMove {
             moved.retain(|it: &mut Moved| !topics.role(it.1.1).is_count());
         }
         moved.sort_unstable();
-        let is_window = |shape| !self.has_all || self.windows.contains(&shape);
-        if !self.windows.is_empty() {
-            moved.sort_by_key(|it| topics.role(it.1.1).shape().is_some_and(is_window));
-        }
         let found = prefetch(world_at, topics, if apart.is_none() { &moved } else { &[] });
         let least_rows = |(position, &(added, (_, id))): (usize, &Moved)| match found.get(position)
         {
-            _ if topics.group_of(id).is_guarded || topics.encoded(id, added).is_some() => 0,
+            _ if topics.group_of(id).is_guarded || topics.cell_table(id, added).is_some() => 0,
             Some(Some(rows)) if topics.group_of(id).search().exact => rows.size_hint().0,
             _ if topics[id].ranking().is_some() => 0,
             _ => world_at.least_rows_to_pass(topics[id].selection()),
@@ -108,12 +106,27 @@ impl ViewMove {
             return false;
         }
         let mut found = found.into_iter();
-        for (added, (_, topic)) in moved {
+        for (added, (turn, topic)) in moved {
+            if world_at.budget.is_exhausted() || out.len() > bytes_max {
+                break;
+            }
             let found = found.next().flatten();
             let table = topics.group_of(topic).form.table;
             let shape = topics.role(topic).shape().expect("it is watched");
-            if is_window(shape) {
-                out.end_sorting();
+            if !self.has_all || self.cell_shapes.binary_search(&shape).is_ok() {
+                let cell = MovedCell {
+                    topic,
+                    is_added: added,
+                    found,
+                    is_touched: touched
+                        .hits
+                        .binary_search_by_key(&topic, |it| it.topic)
+                        .is_ok(),
+                    written: rows_of(touched.written, table),
+                };
+                cell.write(world_at, topics, (out, bytes_max));
+                out.note_cell(shape, (added, turn));
+                continue;
             }
             let position = known.iter().position(|(id, _)| *id == shape);
             let position = position.unwrap_or_else(|| {
@@ -130,37 +143,28 @@ impl ViewMove {
                 known.push((shape, Overlaps::new(topics, shape, held)));
                 known.len() - 1
             });
-            let overlaps = &known[position].1;
-            let is_alone = apart.is_none() && overlaps.are_none();
-            if let Some(ops) = topics.encoded(topic, added).filter(|_| is_alone) {
-                out.bytes.extend_from_slice(ops);
-                topics.note_use_of_encoded(topic);
-            } else {
-                let besides = Besides {
-                    overlaps,
-                    touched: [
-                        rows_of(touched.written, table),
-                        rows_of(touched.unwritten, shape),
-                    ],
-                    apart,
-                };
-                self.write_stored_rows(
-                    world_at,
-                    topics,
-                    (topic, added, found),
-                    besides,
-                    (out.bytes, bytes_max),
-                );
-            }
+            let besides = Besides {
+                overlaps: &known[position].1,
+                touched: [
+                    rows_of(touched.written, table),
+                    rows_of(touched.unwritten, shape),
+                ],
+                apart,
+            };
+            let buffer_max = out.bytes.len() + (bytes_max - out.len());
+            self.write_stored_rows(
+                world_at,
+                topics,
+                (topic, added, found),
+                besides,
+                (out.bytes, buffer_max),
+            );
             out.note(topics.group_of(topic), None);
-            if world_at.budget.is_exhausted() || out.bytes.len() > bytes_max {
-                break;
-            }
         }
         true
     }
 
-    /// Reads one topic that is added or removed. If that ends in time, the topic keeps what was found.
+    /// Reads one topic that is added or removed. If that ends in time, the topic keeps its count.
     fn write_stored_rows<'a>(
         &self,
         world_at: WorldAt<'a, '_>,
@@ -173,10 +177,9 @@ impl ViewMove {
         }: Besides<'a, '_>,
         (out, bytes_max): (&mut Vec<u8>, usize),
     ) {
-        let is_worth_keeping = topics.is_worth_encoding(topic);
         let group = topics.group_of(topic);
         let (table, encoder) = (world_at.catalog.table(group.form.table), group.encoder());
-        let write = |row, is_insert, out: &mut Vec<u8>| match is_insert {
+        let write = |row, out: &mut Vec<u8>| match added {
             true => encoder.write_insert(table, row, out),
             false => encoder.write_delete(table, row, out),
         };
@@ -198,20 +201,13 @@ impl ViewMove {
         };
         let read = apart.and_then(|it| it.by_topic.get(&topic));
         let conceals = group.is_guarded;
-        // A topic that nobody holds is about to be dropped, or may be one player's own rows.
-        let mut keeps =
-            alone && topics[topic].holders > 0 && !table.holds_events() && is_worth_keeping;
-        let (start, mut count, mut kept) = (out.len(), 0, SmallVec::<[&[u8]; 64]>::new());
+        let mut count = 0;
         let visit = |row: &'a [u8]| {
             count += 1;
             let is_touched = (touched.iter())
                 .any(|it| it.binary_search_by(|(_, other)| (*other).cmp(row)).is_ok());
             if !is_touched && (alone || !is_reported(row)) {
-                write(row, added, out);
-            }
-            keeps &= !is_touched && out.len() - start <= ENCODED_BYTES_MAX;
-            if keeps {
-                kept.push(row);
+                write(row, out);
             }
             out.len() <= bytes_max
         };
@@ -239,16 +235,6 @@ impl ViewMove {
         if world_at.budget.is_exhausted() || out.len() > bytes_max {
             return;
         }
-        if keeps {
-            let end = out.len();
-            kept.iter().for_each(|row| write(row, !added, out));
-            let (own, opposite) = out[start..].split_at(end - start);
-            match added {
-                true => topics.keep_encoded(topic, own, opposite),
-                false => topics.keep_encoded(topic, opposite, own),
-            }
-            out.truncate(end);
-        }
         topics.set_row_count(topic, read.map_or(count, |it| it.1));
     }
 }
@@ -257,10 +243,13 @@ impl ViewMove {
 pub(crate) fn turn_for(topics: &Topics, id: TopicId) -> u64 {
     let (mut hasher, role) = (FixedState::default().build_hasher(), topics.role(id));
     match &topics[id].subject {
-        Subject::Selection(selection) => match turn_for_cell(role, selection) {
-            Some(turn) => return turn,
-            None => selection.hash(&mut hasher),
-        },
+        Subject::Selection(selection) => {
+            let code = sole_code(selection).filter(|_| selection.filter.guard.is_none());
+            match role.shape().zip(code) {
+                Some((shape, code)) => return turn_for_cell(shape, code),
+                None => selection.hash(&mut hasher),
+            }
+        }
         Subject::Ranking(it) => {
             (&it.spec.order, it.spec.limit).hash(&mut hasher);
             topics.inputs(&it.spec).for_each(|it| it.hash(&mut hasher));
@@ -272,9 +261,8 @@ pub(crate) fn turn_for(topics: &Topics, id: TopicId) -> u64 {
 
 /// The cells of one shape stay together.
 #[inline]
-pub(super) fn turn_for_cell(role: Role, selection: &Selection) -> Option<u64> {
-    let code = sole_code(selection).filter(|_| selection.filter.guard.is_none())?;
-    Some(u64::from(role.shape()?.0) << 48 | FixedState::default().hash_one(code) >> 16)
+pub(super) fn turn_for_cell(shape: TableId, code: u64) -> u64 {
+    u64::from(shape.0) << 48 | FixedState::default().hash_one(code) >> 16
 }
 
 /// Asks for memory in rounds, so that the waits of all the topics overlap. Returns what [`WorldAt::prefetch`] does.
@@ -288,7 +276,7 @@ fn prefetch<'a>(
         .take(PREFETCHED_TOPICS_MAX)
         .map(|&(added, (_, topic))| {
             Some(topic)
-                .filter(|_| !topics.prefetch_encoded(topic, added))
+                .filter(|_| topics.cell_table(topic, added).is_none())
                 .inspect(|_| topics.prefetch_subject(topic))
         });
     let stored = SmallVec::<[_; PREFETCHED_TOPICS_MAX]>::from_iter(stored);

@@ -4,10 +4,11 @@
 
 use super::TopicGroupId;
 use super::form::{Form, Join, Role, Search};
-use super::index::{Fit, TopicIndex, short_code_of_row};
+use super::index::{Fit, TopicIndex};
 use super::permits::Permits;
 use super::viewer_index::ViewerIndex;
-use crate::deltas::{Sides, TopicId};
+use crate::delta_router::KeyedGroup;
+use crate::deltas::TopicId;
 use crate::encoder::Encoder;
 use crate::work_cause::WorkCause;
 use foldhash::fast::FixedState;
@@ -33,7 +34,12 @@ pub(crate) struct TopicGroup {
     /// Whether a commit can take one of its topics from a connection that may then not see its rows.
     pub can_close: bool,
     /// Set if connections get its topics' rows, and those ask nothing of a row but its values in these columns.
-    key_columns: Option<ColumnMask>,
+    pub key_columns: Option<ColumnMask>,
+    /// How many of those topics have keys that are too long for the router, and how many have cell tables there.
+    pub long_keys: usize,
+    pub table_count: usize,
+    /// A cell that has one row at most is read from the store as quickly.
+    pub may_keep_tables: bool,
     /// By the topics' own filters, or by their drivers'.
     index: TopicIndex,
     /// Its own and each semi-join's, as they were when its topics were made.
@@ -126,12 +132,16 @@ impl TopicGroup {
         }
         let mut gates =
             (search.map(|it| &it.gate).into_iter()).chain(semi_joins.iter().map(|it| &it.gate));
+        let key_columns = search
+            .filter(|it| it.exact && it.gate.flag.is_none() && matches!(form.role, Role::Rows(_)))
+            .map(|it| it.filing.equal);
+        let table = catalog.table(form.table);
         TopicGroup {
-            key_columns: search
-                .filter(|it| {
-                    it.exact && it.gate.flag.is_none() && matches!(form.role, Role::Rows(_))
-                })
-                .map(|it| it.filing.equal),
+            key_columns,
+            long_keys: 0,
+            table_count: 0,
+            may_keep_tables: key_columns
+                .is_some_and(|it| has_rows && table.is_public() && !table.is_identified_by(it)),
             can_close: gates.any(|it| it.can_close()),
             is_guarded: !sides.clone().all(|(id, _)| catalog.table(id).is_public()),
             encoder: form.role.encoder(catalog.table(form.table)),
@@ -396,35 +406,19 @@ impl TopicGroup {
         self.index.only(sole_code)
     }
 
-    /// Gives the codes of the topics that have a changed row, if they exist, and fetches their places.
-    /// Returns false instead if the row's key cannot tell.
+    /// What the router needs to find its topics, if it can.
+    pub(super) fn as_keyed(&self) -> Option<KeyedGroup> {
+        self.key_columns.map(|columns| KeyedGroup {
+            table: self.tables[0].clone(),
+            columns,
+            output: self.encoder().output(),
+        })
+    }
+
+    /// Whether its topics are *cells*: the public rows that have some values.
     #[inline]
-    pub fn for_each_code(
-        &self,
-        table: &Table,
-        change: &Change,
-        mut give: impl FnMut(u64, Sides),
-    ) -> bool {
-        let Some(columns) = self.key_columns else {
-            return false;
-        };
-        let mut give = |code, sides| {
-            self.prefetch(code);
-            give(code, sides);
-        };
-        let code = |row| short_code_of_row((table, row), columns);
-        if let (Some(_), Some(new), false) =
-            (change.old, change.new, change.columns.intersects(columns))
-        {
-            return code(new).map(|it| give(it, Sides::BOTH)).is_some();
-        }
-        let (old, new) = (change.old.map(code), change.new.map(code));
-        if old == Some(None) || new == Some(None) {
-            return false;
-        }
-        old.flatten().inspect(|&it| give(it, Sides::BEFORE));
-        new.flatten().inspect(|&it| give(it, Sides::AFTER));
-        true
+    pub fn has_cells(&self) -> bool {
+        self.key_columns.is_some() && !self.is_guarded
     }
 
     /// Visits at least the topics whose indexed filter passes `row`, a row of that filter's table.

@@ -7,13 +7,14 @@
 
 use super::r_tree::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
 use crate::FlatMap;
-use crate::deltas::TopicId;
+use crate::deltas::{Sides, TopicId};
 use foldhash::quality::RandomState;
 use smallvec::SmallVec;
 use std::hash::BuildHasher;
 use std::ops::Bound;
 use worldkeep_query::{Filter, Scalar, Table, Test};
 use worldkeep_schema::ColumnMask;
+use worldkeep_state::Change;
 use worldkeep_store::{Slab, SlotId};
 
 /// Stands for infinity, which would make the R-tree's volumes meaningless.
@@ -74,7 +75,7 @@ pub(super) fn safe_ranges(filter: &Filter) -> impl Iterator<Item = (usize, [f64;
 }
 
 #[inline]
-pub(super) fn short_code<'k>(values: impl Iterator<Item = &'k [u8]>) -> Option<u64> {
+pub(crate) fn short_code<'k>(values: impl Iterator<Item = &'k [u8]>) -> Option<u64> {
     let (mut code, mut length) = (0, 0);
     for value in values {
         if length + value.len() > SHORT_KEY_BYTES {
@@ -89,8 +90,29 @@ pub(super) fn short_code<'k>(values: impl Iterator<Item = &'k [u8]>) -> Option<u
 }
 
 #[inline]
-pub(super) fn short_code_of_row((table, row): (&Table, &[u8]), columns: ColumnMask) -> Option<u64> {
+fn short_code_of_row((table, row): (&Table, &[u8]), columns: ColumnMask) -> Option<u64> {
     table.layout().number_of(row, columns, SHORT_KEY_BYTES)
+}
+
+/// Gives the codes of a changed row's values in `columns`, each with the sides on which the row has it. Returns
+/// false if it has left out a long one.
+#[inline]
+pub(crate) fn for_each_short_code(
+    (table, columns): (&Table, ColumnMask),
+    change: &Change,
+    mut give: impl FnMut(u64, Sides),
+) -> bool {
+    let mut give = |row, sides| {
+        let code = short_code_of_row((table, row), columns);
+        code.map(|it| give(it, sides)).is_some()
+    };
+    match (change.old, change.new) {
+        (Some(_), Some(new)) if !change.columns.intersects(columns) => give(new, Sides::BOTH),
+        (old, new) => {
+            old.is_none_or(|it| give(it, Sides::BEFORE))
+                & new.is_none_or(|it| give(it, Sides::AFTER))
+        }
+    }
 }
 
 impl Filing {

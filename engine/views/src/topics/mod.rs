@@ -3,7 +3,7 @@
 //! A topic lives from [`Topics::selection`] or [`Topics::ranking`] until a [`Topics::sweep`] finds
 //! it unheld. So work that fails half way leaves nothing behind, and ids stay valid between sweeps.
 
-mod encoded;
+mod cell_tables;
 mod exclusions;
 mod form;
 mod group;
@@ -15,17 +15,15 @@ mod ranking;
 mod ranking_topics;
 mod viewer_index;
 
-pub(crate) use encoded::ENCODED_BYTES_MAX;
-pub(crate) use form::{Role, sole_code};
+pub(crate) use form::{Form, Role, sole_code};
 pub(crate) use group::TopicGroup;
-pub(crate) use index::Fit;
+pub(crate) use index::{Fit, for_each_short_code, short_code};
 pub(crate) use ranking::{Boundary, BoundaryMove, Ranking, RankingReader, RankingSpec};
 
 use crate::Limits;
 use crate::deltas::TopicId;
 use crate::work_cause::WorkCause;
-use encoded::{Encoded, Freshness};
-use form::Form;
+use cell_tables::{KeptTable, RouterLink};
 use form::Sameness;
 use hashbrown::{DefaultHashBuilder, HashMap};
 use smallvec::SmallVec;
@@ -37,8 +35,8 @@ use worldkeep_search::{WorldAt, work};
 use worldkeep_store::{Slab, SlotId, SlotIndex};
 
 /// These figures include the slack of hash tables. `tests/subscription_memory.rs` compares them with an
-/// allocator's. The first is for a topic's entries in its group's index, in the loads and in a fanout.
-const TOPIC_BYTES: usize = size_of::<Topic>() + 128;
+/// allocator's. The first is for a topic's entries in its group's index, in the loads, in the router and in a fanout.
+const TOPIC_BYTES: usize = size_of::<Topic>() + 192;
 /// One that its key does not decide has an account of its own, and may have a tree or a permit.
 const TRIED_FILTER_BYTES: usize = 1536;
 const GROUP_BYTES: usize = 3072;
@@ -59,7 +57,7 @@ pub(crate) struct Topics {
     /// By table id.
     interests: Vec<Interest>,
     maybe_unheld: Vec<TopicId>,
-    freshness: Freshness,
+    router: Option<RouterLink>,
     /// How many more rows rankings may keep in order.
     ordered_room: usize,
     ordered_rows_max: usize,
@@ -73,7 +71,7 @@ pub(crate) struct Topics {
 type TopicHash = [u8; 8];
 
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
-pub(crate) struct TopicGroupId(u32);
+pub(crate) struct TopicGroupId(pub u32);
 
 /// What a move needs of every topic comes first, and takes one cache line.
 #[repr(C, align(64))]
@@ -89,7 +87,8 @@ pub(crate) struct Topic {
     pub holders: u32,
     /// How many queries hold it that follow no hidden row.
     open_holds: u32,
-    encoded: Encoded,
+    /// The one that the router keeps of its rows.
+    table: Option<KeptTable>,
     /// The offset at which it was made.
     pub born: Offset,
     /// An anchor's subscribers, or an input's rankings.
@@ -204,7 +203,6 @@ impl Topic {
 impl Topics {
     pub fn new(limits: &Limits) -> Topics {
         Topics {
-            freshness: Freshness::new(limits.encoded_bytes_max),
             ordered_room: limits.ordered_rows_max,
             ordered_rows_max: limits.ordered_rows_max,
             joined_room: limits.joined_values_max,
@@ -435,7 +433,7 @@ impl Topics {
 
     /// The group that knows `selection` by its key alone, if there is one, and that key's code.
     #[inline]
-    fn by_key(&self, role: Role, selection: &Selection) -> Option<(TopicGroupId, u64)> {
+    pub fn by_key(&self, role: Role, selection: &Selection) -> Option<(TopicGroupId, u64)> {
         let (code, filter) = (sole_code(selection)?, &selection.filter);
         let fits = |TopicGroup { form, .. }: &TopicGroup| {
             (form.table, form.role) == (filter.table, role)
@@ -487,7 +485,7 @@ impl Topics {
                     growth: 0,
                     holders: 0,
                     open_holds: 0,
-                    encoded: Encoded::default(),
+                    table: None,
                     dependents: SmallVec::new(),
                 })
                 .0,
@@ -500,6 +498,7 @@ impl Topics {
     /// Lets changed rows and new bindings find one that is not listed. No equal one may be.
     pub fn list(&mut self, world_at: WorldAt, id: TopicId) {
         self[id].listed = true;
+        self.tell_router_of_topic(id, true);
         if let Some(hash) = self.hash_of(id) {
             self.interned.insert(&hash, id.slot());
         }
@@ -519,6 +518,7 @@ impl Topics {
         if !std::mem::take(&mut self[id].listed) {
             return;
         }
+        self.tell_router_of_topic(id, false);
         if let Some(hash) = self.hash_of(id) {
             self.interned.remove(&hash, id.slot());
         }
@@ -538,7 +538,6 @@ impl Topics {
 
     fn remove(&mut self, id: TopicId) {
         self.unlist(id);
-        self.drop_encoded(id);
         let topic = self.topics.remove(id.slot());
         self.bytes -= topic.subject.bytes();
         self.boundary_bytes -= topic.boundary_bytes();
@@ -550,6 +549,7 @@ impl Topics {
         let group = &mut self.groups[topic.group.slot()];
         group.topic_count -= 1;
         if group.topic_count == 0 {
+            self.tell_router_of_group(topic.group, false);
             let form = self.groups.remove(topic.group.slot()).form;
             self.for_each_list(&form, |groups| groups.retain(|&group| group != topic.group));
             self.forms.remove(&form);
@@ -562,6 +562,7 @@ impl Topics {
             return known;
         }
         let group = TopicGroupId(self.groups.insert(TopicGroup::new(catalog, form.clone())).0);
+        self.tell_router_of_group(group, true);
         self.for_each_list(&form, |groups| {
             if groups.last() != Some(&group) {
                 groups.push(group);
@@ -599,6 +600,13 @@ impl Topics {
             self.interests.resize(table + 1, Interest::default());
         }
         &mut self.interests[table]
+    }
+}
+
+impl IndexMut<TopicGroupId> for Topics {
+    #[inline]
+    fn index_mut(&mut self, group: TopicGroupId) -> &mut TopicGroup {
+        &mut self.groups[group.slot()]
     }
 }
 

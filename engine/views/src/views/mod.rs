@@ -69,6 +69,7 @@ pub struct Statistics {
     /// Distinct forms of topic. A commit looks at each one on the tables that it writes.
     pub groups: usize,
     pub history_bytes: usize,
+    pub cell_table_bytes: usize,
     /// The oldest offset that can be resumed from.
     pub history_start: Offset,
     /// All so far, in commits and outside them. It depends on no clock.
@@ -93,7 +94,11 @@ impl Past {
 impl Views {
     /// After the world is replaced, as by a restore, make a new one.
     pub fn new(world: &World, limits: Limits) -> Views {
-        let catalog = Catalog::new(world.schema());
+        let (catalog, mut subscriber_set) =
+            (Catalog::new(world.schema()), SubscriberSet::new(limits));
+        subscriber_set
+            .topics
+            .link_to_router(limits.cell_table_bytes_max);
         Views {
             past: Past {
                 catalog,
@@ -104,7 +109,7 @@ impl Views {
                 history: History::new(world.offset(), limits.history_bytes_max),
             },
             plans: Plans::default(),
-            subscriber_set: SubscriberSet::new(limits),
+            subscriber_set,
             limits,
             behind: HashMap::default(),
             resuming: HashMap::default(),
@@ -120,45 +125,85 @@ impl Views {
     }
 
     /// Takes every record that has an offset, straight after `world` applied it; others are ignored.
-    /// The steps are empty if no connection is affected. Call [`Views::take_evicted`] next.
+    /// The steps are empty, at the latest once they are [finished](Deltas::finished), if no connection is affected.
+    /// Call [`Views::take_evicted`] next.
+    #[inline]
     pub fn commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) -> DeltaSteps {
-        let (steps, ()) = deltas.record(|deltas| {
-            match (applied.offset, &applied.published) {
-                (None, _) => {}
-                (Some(_), None) => self.write_commit(world, applied, deltas),
-                (Some(_), Some(published)) => self.publish(world, applied, published, deltas),
-            }
-            if !self.subscriber_set.evicted.is_empty() {
-                self.leave_behind(world.offset(), deltas);
-            }
-            while let Some(connection) = self.subscriber_set.resized.pop() {
-                self.count_holding(connection);
-            }
-        });
-        steps
+        match (applied.offset, &applied.published) {
+            (None, _) => DeltaSteps::default(),
+            (Some(_), None) => self.write_commit(world, applied, deltas),
+            (Some(_), Some(published)) => self.record(world, deltas, |views, deltas| {
+                views.publish(world, applied, published, deltas)
+            }),
+        }
     }
 
     #[inline]
-    fn write_commit(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
-        let (subscriber_set, changes) = (&mut self.subscriber_set, applied.changes_and_events());
-        let connections = subscriber_set.len();
-        let has_connections = connections > 0;
-        (subscriber_set.loads).begin_commit(world.time(), changes.len(), connections);
+    fn write_commit(
+        &mut self,
+        world: &World,
+        applied: &Applied,
+        deltas: &mut Deltas,
+    ) -> DeltaSteps {
+        let changes = applied.changes_and_events();
+        let has_connections = self.subscriber_set.len() > 0;
         let is_keyed = has_connections
-            && subscriber_set.begin_keyed(world, &self.past.catalog, changes.clone());
+            && (self.subscriber_set).begin_keyed(world, &self.past.catalog, changes.clone());
         // Meanwhile the memory for its look-ups arrives.
         self.remember(world, applied, changes);
+        self.pace(world, applied);
         let unlimited = Budget::new(UNLIMITED);
-        if has_connections
-            && !(is_keyed
-                && self.subscriber_set.end_keyed(
-                    self.past.latest(world, &unlimited),
-                    applied,
-                    deltas,
-                ))
+        let latest = self.past.latest(world, &unlimited);
+        if !has_connections {
+            DeltaSteps::default()
+        } else if is_keyed
+            && let Some(steps) = self.subscriber_set.end_keyed(latest, applied, deltas)
         {
+            steps
+        } else {
+            self.record(world, deltas, |views, deltas| {
+                views.route(world, applied, deltas)
+            })
+        }
+    }
+
+    /// It is never left to the router, since it may have steps already.
+    fn write_publish(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
+        self.remember(world, applied, applied.changes_and_events());
+        self.pace(world, applied);
+        if self.subscriber_set.len() > 0 {
             self.route(world, applied, deltas);
         }
+    }
+
+    #[inline]
+    fn pace(&mut self, world: &World, applied: &Applied) {
+        let (rows, connections) = (
+            applied.changes_and_events().len(),
+            self.subscriber_set.len(),
+        );
+        (self.subscriber_set.loads).begin_commit(world.time(), rows, connections);
+    }
+
+    /// The steps of a commit that may move views or leave them behind.
+    #[inline(never)]
+    fn record(
+        &mut self,
+        world: &World,
+        deltas: &mut Deltas,
+        write: impl FnOnce(&mut Views, &mut Deltas),
+    ) -> DeltaSteps {
+        let (steps, ()) = deltas.record(|deltas| {
+            write(self, deltas);
+            if !self.subscriber_set.evicted.is_empty() {
+                self.leave_behind(world.offset(), deltas);
+            }
+        });
+        while let Some(connection) = self.subscriber_set.resized.pop() {
+            self.count_holding(connection);
+        }
+        self.subscriber_set.topics.pass_instructions(deltas);
+        steps
     }
 
     #[inline]
@@ -218,7 +263,7 @@ impl Views {
             .map(|change| change.new.or(change.old).map_or(0, <[u8]>::len));
         let oversized = sizes.sum::<usize>() > TRANSACTION_BYTES_MAX;
         if !published.schema_changed && published.rewritten.is_empty() && !oversized {
-            return self.write_commit(world, applied, deltas);
+            return self.write_publish(world, applied, deltas);
         }
         let old = std::mem::replace(&mut self.past.catalog, Catalog::new(world.schema()));
         (self.past.former_events).add(
@@ -244,7 +289,7 @@ impl Views {
         // The rows before it are read as it left them, which is enough to match its own changes.
         (self.past.history).restart_tables(&without_past, Offset(world.offset().0 - 1));
         if !oversized {
-            return self.write_commit(world, applied, deltas);
+            return self.write_publish(world, applied, deltas);
         }
         self.past.oversized = Some(world.offset());
         self.remember(
@@ -288,6 +333,7 @@ impl Views {
         self.read_room.forget(connection);
         self.rest_answer(connection);
         let (steps, _) = deltas.record(|deltas| self.subscriber_set.remove(connection, deltas));
+        self.subscriber_set.topics.pass_instructions(deltas);
         self.count_holding(connection);
         steps
     }
@@ -324,6 +370,8 @@ impl Views {
             connections: self.subscriber_set.len() + self.behind.len(),
             topics: self.subscriber_set.topics.len(),
             groups: self.subscriber_set.topics.group_count(),
+            cell_table_bytes: self.limits.cell_table_bytes_max
+                - self.subscriber_set.topics.cell_table_room(),
             history_bytes: self.past.history.bytes(),
             history_start: self.past.history.start().max(self.past.schema_since),
             work: self.work + self.commit_work(),

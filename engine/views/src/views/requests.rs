@@ -214,8 +214,9 @@ impl Views {
                 may_read,
                 changes: self.changes.remove(&connection).unwrap_or_default(),
             };
-            let (need, behind) = turn.run(behind);
-            (need, behind, turn.changes)
+            let ((need, behind), changes) = (turn.run(behind), turn.changes);
+            self.subscriber_set.topics.pass_instructions(deltas);
+            (need, behind, changes)
         });
         self.work += budget.spent();
         let is_done = matches!(need, Need::Nothing | Need::NextCommit);

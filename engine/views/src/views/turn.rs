@@ -133,7 +133,7 @@ impl Turn<'_> {
             subscriber.add(subscription, latest.catalog, limits)
         });
         let rows = bound
-            .and_then(|()| self.live.rows_for(latest, &mut subscriber))
+            .and_then(|()| self.live.rows_for(latest, &mut subscriber, self.deltas))
             .map(|ops| {
                 let (offset, shapes) = (latest.offset, subscriber.shapes(latest.catalog));
                 self.live.install(subscriber, self.deltas);
@@ -339,7 +339,7 @@ impl Turn<'_> {
         behind.may_suspend = true;
         let fits = rows.ops.len() + replacement.events.ops.len() <= FRAME_BYTES_MAX;
         if fits {
-            rows.ops.extend_from_slice(&replacement.events.ops);
+            rows.ops.append(&replacement.events.ops);
         }
         self.updates.push(Update::Snapshot {
             rows,

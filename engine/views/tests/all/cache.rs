@@ -67,7 +67,7 @@ impl Cache {
             | Update::Changed(Ok(rows))
             | Update::Restored(_, rows) => {
                 self.reshape(rows.shapes.clone());
-                self.apply(&rows.ops);
+                self.apply(rows.ops.bytes());
             }
             Update::Refused(_) | Update::Changed(Err(_)) | Update::NotRestored(..) => {}
         }

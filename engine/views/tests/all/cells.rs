@@ -42,9 +42,9 @@ fn assert_equal_work(work: impl Fn(&mut Stage, &str, u32) -> usize) {
 
 fn commit_work(stage: &mut Stage, text: &str, commit: impl FnOnce(&mut Stage)) -> usize {
     stage.set(1, 0, text).unwrap();
-    let before = stage.views.commit_work();
+    let before = stage.commit_work();
     commit(stage);
-    stage.views.commit_work() - before
+    stage.commit_work() - before
 }
 
 #[test]

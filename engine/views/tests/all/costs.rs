@@ -28,7 +28,8 @@ fn only_a_change_of_cell_binds_a_view_again_and_reads_only_the_edges() {
     stage.set(1, 0, around("monster", 1)).unwrap();
     assert_eq!(stage.work(|stage| stage.put("avatar", row![1, 5, 5, 9])), 0);
     let work = stage.work(|stage| stage.put("avatar", row![1, 6, 5, 9]));
-    assert!((700..783).contains(&work), "{work}");
+    // The cells that it leaves have tables.
+    assert!((400..483).contains(&work), "{work}");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::tables::{numbers, schema};
 use worldkeep_protocol::{Query, QueryId};
 use worldkeep_schema::Schema;
 use worldkeep_state::Migration;
-use worldkeep_views::{Deltas, Has, Limits, Need, Update};
+use worldkeep_views::{Has, Limits, Need, Update};
 
 const HEROES: &str = "SELECT * FROM hero";
 const HITS: &str = "SELECT * FROM hit";
@@ -100,13 +100,7 @@ fn events_are_kept_however_long_a_snapshot_waits_for_its_turn() {
     let published = stage.world.offset();
     for _ in 0..50 {
         strike(&mut stage, 100);
-        let (deltas, updates) = (&mut Deltas::default(), &mut Vec::new());
-        while stage
-            .views
-            .advance(&stage.world, (connection(1), false), deltas, updates)
-            .1
-            != Need::Reading
-        {}
+        while stage.slice_that_may_read(1, false).1 != Need::Reading {}
     }
     assert!(stage.views.statistics().history_start > published);
     assert_eq!(snapshot(&mut stage), (5000, true));

@@ -129,10 +129,10 @@ fn market_of_items(players: std::ops::Range<u32>) -> Stage {
 #[test]
 fn an_offer_is_not_tried_on_all_who_join_to_the_offers_of_others() {
     let mut stage = market_of_items(10..2010);
-    let before = stage.views.commit_work();
+    let before = stage.commit_work();
     stage.put("offer", row![1, identity(10), 1, 702]);
     assert_eq!(stage.told(70), "+item 1 0");
-    let work = stage.views.commit_work() - before;
+    let work = stage.commit_work() - before;
     assert!(work < 1000, "{work}");
 }
 
@@ -146,9 +146,9 @@ fn a_join_that_others_have_too_does_not_meet_a_players_own_offer() {
                 stage.set(seller, end, &*text).unwrap();
             }
             stage.put("offer", row![1, identity(seller), 1, price]);
-            let before = stage.views.commit_work();
+            let before = stage.commit_work();
             stage.put("item", row![1, 1]);
-            stage.views.commit_work() - before
+            stage.commit_work() - before
         });
         assert_eq!(right, wrong, "among {players:?}");
     }

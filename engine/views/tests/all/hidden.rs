@@ -181,7 +181,10 @@ fn the_order_of_answers_and_snapshots_shows_no_hidden_row() {
         stage.put("card", row![2, 1]);
         let snapshot = stage.set_while(1, 0, "SELECT * FROM card", |_| {});
         let texts = ["SELECT * FROM card", "SELECT * FROM card LIMIT 1"];
-        (texts.map(|text| stage.ask(1, text)), snapshot.unwrap().ops)
+        (
+            texts.map(|text| stage.ask(1, text)),
+            snapshot.unwrap().ops.bytes().to_vec(),
+        )
     });
     assert_eq!(seen[0], seen[1]);
 }

@@ -171,9 +171,9 @@ fn assert_a_tick_under_ranks_costs_by_its_rows(watchers: u32) {
         };
         stage.set(10 + n, 0, rank).unwrap();
     }
-    let before = stage.views.commit_work();
+    let before = stage.commit_work();
     stage.commit(|writes| (0..SCORES).for_each(|n| writes.put("score", row![n, n + 1])));
-    let work = stage.views.commit_work() - before + stage.work(|it| _ = it.catch_up());
+    let work = stage.commit_work() - before + stage.work(|it| _ = it.catch_up());
     assert!(stage.evicted.is_empty() && stage.caches.values().all(|it| it.told.len() == 1));
     let most = 200 * (SCORES + watchers) as usize;
     assert!(work < most, "each count passes the rows: {work}");

@@ -225,9 +225,9 @@ fn a_commit_moves_only_so_many_followers_and_the_others_get_it_afterwards() {
     let mut stage = stage(Limits::default());
     let followers = 1000..2000;
     (followers.clone()).for_each(|client| stage.set(client, 0, AROUND).unwrap());
-    let before = stage.views.commit_work();
+    let before = stage.commit_work();
     stage.put("unit", row![0, 2, 5, 0]);
-    let work = stage.views.commit_work() - before;
+    let work = stage.commit_work() - before;
     assert!(work < 120_000, "{work}; all the moves take a million");
     assert!(stage.told(BYSTANDER).contains("unit 0"));
     assert!(stage.catch_up() > 800 && stage.evicted.is_empty());
@@ -399,10 +399,10 @@ fn a_move_that_cannot_end_in_its_commit_is_not_begun() {
     stage.set(1, 0, ESTATE).unwrap();
     for guild in 1..8 {
         stage.pass(Duration::from_millis(200));
-        let before = stage.views.commit_work();
+        let before = stage.commit_work();
         stage.put("player", row![0, guild]);
         assert_eq!(stage.evicted, [(1, Eviction::TooLong)], "at {guild}");
-        assert!(stage.views.commit_work() - before < 1000);
+        assert!(stage.commit_work() - before < 1000);
         assert_eq!(stage.catch_up(), 1);
         stage.set(ADMIN, 0, ESTATE).unwrap();
         assert_eq!(stage.caches[&1].rows().len(), 100);

@@ -91,7 +91,7 @@ fn large_moves_during_a_read_cost_their_commits_nothing() {
     };
     stage.set_while(1, 0, AROUND, step).unwrap();
     assert_eq!(stage.caches[&1].rows().len(), ROWS as usize - 4);
-    assert_eq!(stage.views.commit_work(), 0);
+    assert_eq!(stage.commit_work(), 0);
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn a_one_off_query_is_answered_though_every_commit_changes_all_its_rows() {
         stage.rows_while(1, &join, toggle).unwrap().count,
         u64::from(ROWS)
     );
-    assert_eq!(stage.views.commit_work(), 0);
+    assert_eq!(stage.commit_work(), 0);
 }
 
 #[test]

@@ -42,9 +42,9 @@ fn a_tick_does_not_take_its_rows_times_the_queries_that_try_them() {
                 .set(client, 0, Query::new(text).bind("n", client))
                 .unwrap();
         }
-        let before = stage.views.commit_work();
+        let before = stage.commit_work();
         stage.fill("price", 1000, |n| row![n, n, 1]);
-        let work = stage.views.commit_work() - before;
+        let work = stage.commit_work() - before;
         assert!(work < 1_000_000, "{work} for {text}");
         assert!(stage.told(CALM).ends_with("price 999 999 1"));
         stage.catch_up();

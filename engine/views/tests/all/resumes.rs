@@ -231,7 +231,12 @@ fn a_crowd_that_is_left_behind_sorts_a_shared_table_once() {
         numbers("orc", "id zone").hashed("zone"),
         numbers("ship", "id zone"),
     ]);
-    let mut stage = Stage::new(tables);
+    // Nobody would be left behind if the orcs could be copied.
+    let limits = Limits {
+        cell_table_bytes_max: 0,
+        ..Limits::default()
+    };
+    let mut stage = Stage::limited(tables, limits);
     stage.fill("score", 100_000, |n| row![n, n * 7919 % 100_003]);
     stage.fill("orc", 20_000, |n| row![n, n % 16]);
     stage.put("ship", row![1, 0]);

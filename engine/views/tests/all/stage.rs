@@ -12,8 +12,8 @@ use worldkeep_state::{
     Applied, Attachment, Cause, Migration, Session, SessionStatus, Transaction, Undo, World,
 };
 use worldkeep_views::{
-    Arrival, CacheRows, ConnectionId, DeltaSteps, Deltas, Eviction, Fanout, Has, Limits, Need,
-    Update, Views,
+    Arrival, CacheRows, ConnectionId, DeltaRouter, DeltaSteps, Deltas, Eviction, Fanout, Has,
+    Limits, Need, Update, Views,
 };
 
 const GROUPS: u32 = 2;
@@ -28,6 +28,7 @@ pub struct Stage {
     primary: World,
     pub world: World,
     pub views: Views,
+    router: DeltaRouter,
     fanouts: Vec<Fanout>,
     deltas: Deltas,
     /// Of the clients that are connected.
@@ -110,6 +111,7 @@ impl Stage {
             primary: world.clone(),
             views: Views::new(&world, limits),
             world,
+            router: DeltaRouter::default(),
             fanouts: (0..GROUPS as u16).map(Fanout::new).collect(),
             deltas: Deltas::default(),
             caches: BTreeMap::new(),
@@ -196,7 +198,7 @@ impl Stage {
         while !reader.is_empty() {
             self.world.apply_next(&mut reader, &mut applied).unwrap();
             let steps = self.views.commit(&self.world, &applied, &mut self.deltas);
-            delivered.append(&mut self.run(steps));
+            delivered.append(&mut self.run(steps, &mut []));
         }
         self.world
             .file_rows(if self.delays_filing { 0 } else { usize::MAX });
@@ -218,7 +220,17 @@ impl Stage {
         assert!(delivered.is_empty(), "a delivery to nobody");
     }
 
-    fn run(&mut self, steps: DeltaSteps) -> BTreeMap<u32, Vec<u8>> {
+    fn run(&mut self, steps: DeltaSteps, updates: &mut [Update]) -> BTreeMap<u32, Vec<u8>> {
+        self.router.finish(&mut self.deltas);
+        for update in updates {
+            if let Update::Snapshot { rows, .. }
+            | Update::Changed(Ok(rows))
+            | Update::Restored(_, rows) = update
+            {
+                rows.ops.finish(&mut self.deltas);
+            }
+        }
+        let steps = self.deltas.finished(steps);
         let mut delivered = BTreeMap::<u32, Vec<u8>>::new();
         for (group, fanout) in (0..).zip(&mut self.fanouts) {
             fanout.run(&self.deltas, steps, |slot, ops| {
@@ -235,14 +247,18 @@ impl Stage {
 
     /// Does one slice of a client's work. The caller must apply the updates.
     pub fn slice(&mut self, client: u32) -> (Vec<Update>, Need) {
+        self.slice_that_may_read(client, true)
+    }
+
+    pub fn slice_that_may_read(&mut self, client: u32, may_read: bool) -> (Vec<Update>, Need) {
         let (before, mut updates) = (self.views.work(), Vec::new());
         let (steps, need) = (self.views).advance(
             &self.world,
-            (connection(client), true),
+            (connection(client), may_read),
             &mut self.deltas,
             &mut updates,
         );
-        assert!(self.run(steps).is_empty());
+        assert!(self.run(steps, &mut updates).is_empty());
         self.longest_slice = self.longest_slice.max(self.views.work() - before);
         self.trailing.remove(&client);
         self.trailing
@@ -400,7 +416,7 @@ impl Stage {
 
     pub fn disconnect(&mut self, client: u32) -> Cache {
         let steps = self.views.remove(connection(client), &mut self.deltas);
-        assert!(self.run(steps).is_empty());
+        assert!(self.run(steps, &mut []).is_empty());
         self.trailing.remove(&client);
         self.caches.remove(&client).unwrap_or_default()
     }
@@ -486,6 +502,11 @@ impl Stage {
     /// What the client's latest transaction or change of queries held.
     pub fn told(&self, client: u32) -> String {
         self.caches[&client].told.join(", ")
+    }
+
+    /// All that commits have taken so far, the router's part included.
+    pub fn commit_work(&self) -> usize {
+        self.views.commit_work() + self.router.work()
     }
 
     /// The rows that `act` reads.

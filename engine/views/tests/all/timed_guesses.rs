@@ -59,13 +59,13 @@ fn the_commit_that_ends_a_permission_tries_none_of_its_own_values() {
     assert_equal_work(|code| {
         let mut stage = guilds(1);
         stage.set(10, 0, GUESS).unwrap();
-        let before = stage.views.commit_work();
+        let before = stage.commit_work();
         stage.commit(|writes| {
             writes.delete("member", 10);
             writes.put("note", row![1, 10, code]);
         });
         assert!(stage.caches[&10].rows().is_empty());
-        stage.views.commit_work() - before
+        stage.commit_work() - before
     });
 }
 
@@ -91,13 +91,13 @@ fn a_commit_that_opens_or_closes_a_key_tries_only_the_side_that_is_shown() {
             stage.put("lock", row![1, 4711]);
             stage.put("note", row![1, guild, old]);
             stage.set(10, 0, *text).unwrap();
-            let before = stage.views.commit_work();
+            let before = stage.commit_work();
             stage.commit(|writes| {
                 writes.put("member", row![10, identity(10), 99]);
                 writes.put("note", row![1, guild, new]);
             });
             assert!(stage.evicted.is_empty() && stage.caches[&10].rows().is_empty());
-            stage.views.commit_work() - before
+            stage.commit_work() - before
         });
     }
 }

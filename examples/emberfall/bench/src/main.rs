@@ -84,6 +84,8 @@ enum Benchmark {
     Languages,
     /// Timers that move many rows, on each part alone.
     Ticks,
+    /// An action game's calls and ticks on an edge alone, and clients that leave it and come back.
+    Edge,
     /// The mix, through three voters to an edge's clients.
     ClusterCalls,
     /// The timers, likewise.
@@ -99,9 +101,10 @@ fn main() -> Result<()> {
     let workload = match (&options.workload, options.benchmark) {
         (Some(file), _) => std::fs::read_to_string(file)
             .with_context(|| format!("cannot read {}", file.display()))?,
-        (None, Benchmark::Action | Benchmark::ClusterAction | Benchmark::Deliveries) => {
-            ACTION.into()
-        }
+        (
+            None,
+            Benchmark::Action | Benchmark::Edge | Benchmark::ClusterAction | Benchmark::Deliveries,
+        ) => ACTION.into(),
         (None, _) => STEADY.into(),
     };
     let mut plan = Plan::new(Workload::parse(
@@ -117,6 +120,7 @@ fn main() -> Result<()> {
         Benchmark::Action => time_action(&plan, &options),
         Benchmark::Languages => languages::compare(&plan, &options),
         Benchmark::Ticks => ticks::time_alone(&plan, &options),
+        Benchmark::Edge => edge::time_alone(&plan, &options),
         Benchmark::ClusterCalls => cluster::time_calls(&plan, &options),
         Benchmark::ClusterTicks => cluster::time_ticks(&plan, &options),
         Benchmark::ClusterAction => cluster::time_action(&plan, &options),

@@ -1,5 +1,6 @@
 //! One thread for each part of the engine, and the mail between them.
 
+mod committed;
 mod mail_helper;
 pub(crate) mod replica;
 mod router;
@@ -15,11 +16,12 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use worldkeep_net::Mailbox;
-use worldkeep_parts::{CommittedPart, MailOut, Part, WriterPart};
+use worldkeep_parts::{MailOut, Part, WriterPart};
 use worldkeep_schema::Clock;
 
 use crate::clock;
 use crate::process::{self, Priority};
+pub(crate) use committed::spawn_committed;
 use mail_helper::{MailHelper, Usage};
 pub(crate) use router::{MailSender, Router, VoterAddresses};
 
@@ -81,16 +83,6 @@ pub(crate) fn spawn_writer(writer: WriterPart, router: &Arc<Router>) -> io::Resu
     let (address, shared) = (&router.voter.writer, Arc::clone(router));
     let slack = move || shared.slack.for_writer();
     spawn_with_helper("writer", writer, address, router, slack)
-}
-
-pub(crate) fn spawn_committed(part: CommittedPart, router: &Arc<Router>) -> io::Result<()> {
-    spawn_with_helper(
-        "committed",
-        part,
-        &router.committed,
-        router,
-        Duration::default,
-    )
 }
 
 /// For the single threads that every call passes through.

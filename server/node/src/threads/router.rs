@@ -180,6 +180,9 @@ impl MailSender {
                 Mail::Writer(message) => self.writer.messages.push(message),
                 Mail::Compiler(job) => self.compiler.messages.push(job),
                 Mail::Committed(message) => self.committed.messages.push(message),
+                Mail::Router(_) => {
+                    unreachable!("the router runs before committed state's mail is sent")
+                }
                 Mail::ConnectionGroup(group, message) => self.connection_groups[usize::from(group)]
                     .messages
                     .push(message),

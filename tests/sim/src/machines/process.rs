@@ -20,6 +20,7 @@ pub(crate) enum Thread {
     Compiler,
     Replica,
     Committed,
+    Router,
     ConnectionGroup(u16),
 }
 
@@ -33,6 +34,7 @@ impl Thread {
             Mail::Writer(_) => Thread::Writer,
             Mail::Compiler(_) => Thread::Compiler,
             Mail::Committed(_) => Thread::Committed,
+            Mail::Router(_) => Thread::Router,
             Mail::ConnectionGroup(group, _) => Thread::ConnectionGroup(*group),
             _ => return None,
         })
@@ -46,7 +48,8 @@ impl Thread {
             Thread::Compiler => 3,
             Thread::Replica => 4,
             Thread::Committed => 5,
-            Thread::ConnectionGroup(group) => 6 + usize::from(group),
+            Thread::Router => 6,
+            Thread::ConnectionGroup(group) => 7 + usize::from(group),
         }
     }
 }
@@ -123,7 +126,7 @@ impl Process {
     }
 
     pub fn threads(&self) -> Vec<Thread> {
-        let mut threads = vec![Thread::Replica, Thread::Committed];
+        let mut threads = vec![Thread::Replica, Thread::Committed, Thread::Router];
         threads.extend((0..self.parts.connection_groups.len() as u16).map(Thread::ConnectionGroup));
         if self.voter.is_some() {
             threads.extend([

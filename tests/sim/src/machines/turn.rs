@@ -276,6 +276,7 @@ impl Process {
                 self.commit(clock, mail_out, oracle)?;
                 self.parts.committed.handle(clock, message, mail_out)
             }
+            (_, Mail::Router(batch), _) => self.parts.router.handle(clock, batch, mail_out),
             (_, Mail::ConnectionGroup(group, message), _) => {
                 self.parts.connection_groups[usize::from(group)].handle(clock, message, mail_out)
             }
@@ -331,6 +332,7 @@ impl Process {
         match thread {
             Thread::Replica => self.parts.replica.poll(clock, mail_out),
             Thread::Committed => self.parts.committed.poll(clock, mail_out),
+            Thread::Router => self.parts.router.poll(clock, mail_out),
             Thread::ConnectionGroup(group) => {
                 self.parts.connection_groups[usize::from(group)].poll(clock, mail_out)
             }

@@ -268,7 +268,7 @@ fn in_both<T: PartialEq + Debug>(
     what: &str,
     act: impl Fn(&mut World) -> T,
 ) -> T {
-    let work = |world: &World| [world.stage.views.work(), world.stage.views.commit_work()];
+    let work = |world: &World| [world.stage.views.work(), world.stage.commit_work()];
     let events = |world: &World| Some(world.stage.caches.get(&PLAYER)?.events.clone());
     let [left, right] = (worlds.each_mut()).map(|world| (act(world), work(world), events(world)));
     assert_eq!(left, right, "{what}\n{:?}", worlds[0].stage.world.schema());

@@ -2,6 +2,7 @@
 //!
 //! `ORACLE_SEEDS=1000..50000` runs other seeds.
 
+mod cell_tables;
 mod equal_work;
 mod generate;
 mod hidden_writes;
@@ -183,6 +184,10 @@ fn limits(rng: &mut Rng) -> Limits {
         },
         2 => Limits {
             history_bytes_max: rng.usize(..20_000),
+            ..real
+        },
+        3 => Limits {
+            cell_table_bytes_max: 1000,
             ..real
         },
         _ => real,

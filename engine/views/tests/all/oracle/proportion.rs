@@ -123,13 +123,13 @@ fn play(seed: u64) {
     for _ in 0..COMMITS {
         let table = rng.choice(&schema.tables).unwrap();
         let key = rng.u32(..ROWS);
-        let (row, before) = (row(&mut rng, table, key), stage.views.commit_work());
+        let (row, before) = (row(&mut rng, table, key), stage.commit_work());
         stage.commit(|writes| writes.0.upsert(table.id, &encode(table, &row)).unwrap());
         sqlite.put(table, row);
         assert_eq!(stage.evicted, [], "{context}");
         let told = BTreeSet::from_iter(stage.caches.values().flat_map(|cache| &cache.told));
         (work, effect) = (
-            work.max((stage.views.commit_work() - before) / (1 + told.len())),
+            work.max((stage.commit_work() - before) / (1 + told.len())),
             effect + told.len(),
         );
     }
@@ -165,11 +165,11 @@ fn follow(seed: u64) -> usize {
     FOLLOWERS.for_each(|client| stage.set(client, 0, select.query()).expect(&context));
     let mut too_long = 0;
     for table in schema.tables.iter().cycle().take(4) {
-        let (row, before) = (row(&mut rng, table, 0), stage.views.commit_work());
+        let (row, before) = (row(&mut rng, table, 0), stage.commit_work());
         stage.pass(Duration::from_secs(1));
         stage.commit(|writes| writes.0.upsert(table.id, &encode(table, &row)).unwrap());
         sqlite.put(table, row);
-        let work = stage.views.commit_work() - before;
+        let work = stage.commit_work() - before;
         assert!(work <= COMMIT_WORK_MAX, "work of {work}, {context}");
         too_long += stage.catch_up();
         for (client, why) in std::mem::take(&mut stage.evicted) {

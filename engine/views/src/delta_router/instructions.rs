@@ -1,0 +1,156 @@
+//! What [`Views`](crate::Views) leaves for the [`DeltaRouter`](super::DeltaRouter) to do.
+
+use crate::deltas::{Span, TopicId};
+use crate::encoder::CacheOutput;
+use crate::topics::TopicGroupId;
+use std::sync::Arc;
+use worldkeep_query::Table;
+use worldkeep_schema::short::append;
+use worldkeep_schema::{ColumnMask, TableId};
+use worldkeep_state::Change;
+
+/// The name of a cell table. It is used again once that table is closed.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct CellTableId(pub u32);
+
+/// A topic that its key decides, with that key's code if it is short.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct KeyedTopic {
+    pub id: TopicId,
+    pub group: TopicGroupId,
+    pub code: Option<u64>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Instruction {
+    /// Forget everything: what follows is about another copy of the world.
+    Restart,
+    AddGroup(TopicGroupId, Box<KeyedGroup>),
+    RemoveGroup(TopicGroupId),
+    List(KeyedTopic),
+    Unlist(KeyedTopic),
+    /// With the inserts of all its rows, in the order of their keys.
+    OpenTable(KeyedTopic, CellTableId, Box<[u8]>),
+    CloseTable(KeyedTopic, CellTableId),
+    /// A row that some other commit has written, as a span of `rows`.
+    Put(CellTableId, Span),
+    Take(CellTableId, Span),
+    /// Write the operations of the keyed commits up to this position in `commit_ends`, and keep the tables.
+    Route {
+        until: u32,
+    },
+    /// Add a span of `copies` to the operations of one connection's step, or to those of a request.
+    CopyToStep {
+        step: u32,
+        copies: Span,
+    },
+    CopyToRequest {
+        request: u32,
+        copies: Span,
+    },
+}
+
+/// A group whose topics ask nothing of a row but its values in `columns`.
+#[derive(Debug)]
+pub(crate) struct KeyedGroup {
+    pub table: Arc<Table>,
+    pub columns: ColumnMask,
+    pub output: CacheOutput,
+}
+
+/// The inserts or the deletes of all of a cell's rows.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CellCopy {
+    pub table: CellTableId,
+    pub is_added: bool,
+    /// So many bytes of the other operations come before it.
+    pub after: u32,
+}
+
+/// The old row and then the new one. Their lengths count from 1, so that 0 means absent.
+#[derive(Debug)]
+pub(crate) struct PassedChange {
+    columns: ColumnMask,
+    start: u32,
+    lengths: [u32; 2],
+    pub table: TableId,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Instructions {
+    pub list: Vec<Instruction>,
+    /// Those of the keyed commits, and where each commit's end.
+    pub changes: Vec<PassedChange>,
+    pub commit_ends: Vec<u32>,
+    pub rows: Vec<u8>,
+    pub copies: Vec<CellCopy>,
+    /// Of the operations that `copies` stand for.
+    pub copied_bytes: usize,
+}
+
+impl Instructions {
+    pub fn clear(&mut self) {
+        self.list.clear();
+        self.changes.clear();
+        self.commit_ends.clear();
+        self.rows.clear();
+        self.copies.clear();
+        self.copied_bytes = 0;
+    }
+
+    /// With what they will add.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.list[..])
+            + size_of_val(&self.changes[..])
+            + self.rows.len()
+            + self.copied_bytes
+    }
+
+    #[inline]
+    pub fn add_change(&mut self, change: &Change) {
+        let length_of = |row: Option<&[u8]>| row.map_or(0, |row| row.len() as u32 + 1);
+        self.changes.push(PassedChange {
+            columns: change.columns,
+            start: self.rows.len() as u32,
+            lengths: [length_of(change.old), length_of(change.new)],
+            table: change.table,
+        });
+        append(&mut self.rows, change.old.unwrap_or_default());
+        append(&mut self.rows, change.new.unwrap_or_default());
+    }
+
+    /// Makes a keyed commit of the changes since the last.
+    #[inline]
+    pub fn end_commit(&mut self) {
+        self.commit_ends.push(self.changes.len() as u32);
+        let until = self.commit_ends.len() as u32;
+        match self.list.last_mut() {
+            Some(Instruction::Route { until: last }) => *last = until,
+            _ => self.list.push(Instruction::Route { until }),
+        }
+    }
+
+    #[inline]
+    pub fn change(&self, position: u32) -> Change<'_> {
+        let passed = &self.changes[position as usize];
+        let mut rest = &self.rows[passed.start as usize..];
+        let mut next = |length: u32| rest.split_off(..length.checked_sub(1)? as usize);
+        Change {
+            table: passed.table,
+            old: next(passed.lengths[0]),
+            new: next(passed.lengths[1]),
+            columns: passed.columns,
+        }
+    }
+
+    pub fn add_row(&mut self, row: &[u8]) -> Span {
+        Span::extending(&mut self.rows, |rows| append(rows, row))
+    }
+
+    /// `bytes` is what they stand for.
+    pub fn add_copies(&mut self, copies: &[CellCopy], bytes: usize) -> Span {
+        self.copied_bytes += bytes;
+        Span::extending(&mut self.copies, |all| all.extend_from_slice(copies))
+    }
+}
