@@ -30,8 +30,8 @@ const QUERIES: [&str; 11] = [
     "SELECT * FROM unit ORDER BY hp LIMIT 3",
 ];
 
-/// A sign's key is long, and not its first column.
-fn game(rng: &mut Rng) -> Schema {
+/// A sign's key is long, and not its first column. A publish changes no index: see journal/cell-tables.md.
+fn game(seed: u64, rng: &mut Rng) -> Schema {
     let columns = [
         ("x", Type::U32),
         ("y", Type::U32),
@@ -42,7 +42,7 @@ fn game(rng: &mut Rng) -> Schema {
     sign.0.key = vec![2];
     let chest = numbers("chest", "id x y owner").hashed("x y");
     schema([
-        match rng.u8(..4) {
+        match seed % 4 {
             0 => unit,
             1 => unit.ordered("x y"),
             _ => unit.hashed("x y"),
@@ -103,7 +103,7 @@ fn play(seed: u64, limits: Limits, tally: &mut Tally) -> Vec<Vec<u8>> {
     let (rng, mut sent) = (&mut Rng::with_seed(seed), Vec::new());
     // The codes of cells take one byte, grow on the way, or are too long for the router.
     let corner = rng.choice([1, 1, 125, (1 << 21) - 3]).unwrap();
-    let mut stage = Stage::limited(game(rng), limits);
+    let mut stage = Stage::limited(game(seed, rng), limits);
     (0..10).for_each(|_| stage.commit(|writes| (0..40).for_each(|_| write(writes, rng, corner))));
     let mut queries = Vec::from_iter(CLIENTS.map(|client| {
         let own = (0..rng.u32(1..4)).map(|id| (QueryId(id), query(rng, corner, (client, id))));
@@ -139,7 +139,7 @@ fn play(seed: u64, limits: Limits, tally: &mut Tally) -> Vec<Vec<u8>> {
                 stage.caches.insert(client, away);
             }
             4 => {
-                stage.publish(Migration::new(&game(rng)), |writes| {
+                stage.publish(Migration::new(&game(seed, rng)), |writes| {
                     write(writes, rng, corner)
                 });
                 for (client, _) in std::mem::take(&mut stage.evicted) {
@@ -188,8 +188,9 @@ fn cell_tables_change_no_byte_that_a_client_is_sent() {
         let expected = play(seed, with_room(0), &mut tally);
         for limits in [real, with_room(6000), sliced] {
             let sent = play(seed, limits, &mut tally);
-            let differs = (sent.iter().zip(&expected)).position(|(left, right)| left != right);
-            assert_eq!(differs, None, "seed {seed}, {limits:?}");
+            for (step, (sent, expected)) in sent.iter().zip(&expected).enumerate() {
+                assert_eq!(sent, expected, "seed {seed}, step {step}, {limits:?}");
+            }
         }
     }
     assert!(tally.values().min() > Some(&seeds(40).count()), "{tally:?}");
