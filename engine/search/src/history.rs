@@ -1,4 +1,5 @@
-//! The latest commits, with the rows as they were before each. Bounded in bytes.
+//! The latest commits, with the rows as they were before each. It keeps a fixed number of
+//! bytes, and at high rates a fixed time, as far as the node has room.
 //!
 //! Appending only copies. To find the changes to the rows with some key, a block builds a hash
 //! chain for those columns when it is first asked, and keeps it for the next resume. So a node
@@ -10,6 +11,7 @@ use crate::change_chains::{ChainKey, Chains};
 use hashbrown::HashMap;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::time::Duration;
 use worldkeep_query::Catalog;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
@@ -23,6 +25,8 @@ const UNCHAINED_MAX: usize = 32;
 /// While resumes keep reading its oldest block, the history may grow to this many times its size.
 /// In a storm, clients wait for each other for longer than they were away.
 const STORM_GROWTH: usize = 4;
+/// It is enough for a client to notice that its node is gone, and to reach another.
+const KEPT_TIME: Duration = Duration::from_secs(4);
 const CHAINS_MAX: usize = 64;
 /// Passing over this many changes to other tables is as much work as reading a row.
 const SKIPS_PER_ROW: usize = 32;
@@ -35,6 +39,8 @@ pub struct History {
     pub search_cache: RefCell<SearchCache>,
     blocks: VecDeque<Block>,
     bytes_max: usize,
+    /// What it may take beyond that, to keep [`KEPT_TIME`].
+    extra_bytes_max: usize,
     /// The oldest offset that has been read since the last block was opened.
     wanted: Cell<Option<Offset>>,
     filing_work: Cell<usize>,
@@ -76,6 +82,7 @@ impl History {
             search_cache: RefCell::default(),
             blocks: VecDeque::new(),
             bytes_max,
+            extra_bytes_max: 0,
             wanted: Cell::new(None),
             filing_work: Cell::new(0),
         }
@@ -100,6 +107,12 @@ impl History {
 
     pub fn bytes(&self) -> usize {
         self.blocks.iter().map(Block::size).sum()
+    }
+
+    /// Lets it grow by so much to keep a few seconds. Returns how much of that it takes now.
+    pub fn allow_extra_bytes(&mut self, bytes: usize) -> usize {
+        self.extra_bytes_max = bytes;
+        self.bytes().saturating_sub(self.bytes_max).min(bytes)
     }
 
     /// Forgets only the changes to `tables`, up to the latest commit, which is at `start`. They stay
@@ -136,7 +149,7 @@ impl History {
         changes: impl Iterator<Item = Change<'a>>,
     ) {
         if self.is_block_full() {
-            self.open_block(offset);
+            self.open_block(offset, time);
         }
         let block = self.blocks.back_mut().expect("an open block");
         assert_eq!(offset, block.end(), "a gap in the commits");
@@ -162,14 +175,19 @@ impl History {
     }
 
     #[cold]
-    fn open_block(&mut self, first: Offset) {
+    fn open_block(&mut self, first: Offset, time: Timestamp) {
         let (mut bytes, mut block) = (self.bytes(), Block::default());
         let expected = self.blocks.back().map_or(0, Block::size);
         let wanted = self.wanted.take();
         while bytes + expected > self.bytes_max
             && let Some(oldest) = self.blocks.pop_front_if(|oldest| {
-                wanted.is_none_or(|wanted| oldest.end() <= wanted)
-                    || bytes + expected > STORM_GROWTH * self.bytes_max
+                let is_wanted = wanted.is_some_and(|wanted| wanted < oldest.end());
+                let is_recent = oldest
+                    .commits
+                    .last()
+                    .is_some_and(|it| time < it.time + KEPT_TIME);
+                !(is_wanted && bytes + expected <= STORM_GROWTH * self.bytes_max
+                    || is_recent && bytes + expected <= self.bytes_max + self.extra_bytes_max)
             })
         {
             bytes -= oldest.size();

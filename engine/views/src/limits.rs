@@ -41,7 +41,7 @@ pub struct Limits {
     pub deltas_bytes_max: usize,
     /// A client that has missed more while it was away gets a snapshot.
     pub resumed_transactions_max: usize,
-    /// The recent commits that are kept for resumes.
+    /// The recent commits that are kept for resumes, whatever their age.
     pub history_bytes_max: usize,
     /// The cell tables of the router, all together. The rows of a cell that has none are read from the store.
     pub cell_table_bytes_max: usize,

@@ -8,6 +8,9 @@ use std::time::Duration;
 use worldkeep_protocol::{Block, CloseReason, ServerMessage};
 use worldkeep_views::{CacheRows, ConnectionId, Need, RequestOps, Update};
 
+/// It lasts a few seconds at the highest rates.
+const EXTRA_HISTORY_BYTES_MAX: usize = 512 << 20;
+
 impl CommittedState {
     /// Does a slice of the work for a connection's cache.
     pub(super) fn advance(&mut self, connection: ConnectionId, may_read: bool) -> Need {
@@ -85,15 +88,17 @@ impl CommittedState {
         closed
     }
 
-    /// Gives all subscriptions together their part of the node's memory. Returns how much of it they take.
+    /// Gives all subscriptions together their part of the node's memory, and the history a quarter as much.
+    /// Returns how much they both take.
     pub fn limit_subscriptions(&mut self, bytes: usize) -> usize {
         self.views_config.subscription_bytes_max = bytes;
         let Some(loaded) = &mut self.loaded else {
             return 0;
         };
         loaded.views.set_subscription_bytes_max(bytes);
+        let history = (loaded.views).allow_extra_history(EXTRA_HISTORY_BYTES_MAX.min(bytes / 4));
         self.shed_subscriptions();
-        self.views().subscription_bytes()
+        self.views().subscription_bytes() + history
     }
 
     fn send(

@@ -321,6 +321,11 @@ impl Views {
         self.past.purged_at = world.offset();
     }
 
+    /// Lets the history grow by so much when commits come quickly. Returns how much of that it takes now.
+    pub fn allow_extra_history(&mut self, bytes: usize) -> usize {
+        self.past.history.allow_extra_bytes(bytes)
+    }
+
     /// The oldest offset that may still be read.
     pub fn history_start(&self) -> Offset {
         self.past.history.start()

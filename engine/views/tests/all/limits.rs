@@ -286,6 +286,29 @@ fn the_history_is_bounded_and_what_it_forgot_is_not_resumed() {
 }
 
 #[test]
+fn the_history_keeps_four_seconds_as_far_as_it_has_room() {
+    const BYTES: usize = 20_000;
+    let mut stage = limited(|limits| limits.history_bytes_max = BYTES);
+    // Returns how many tenths of a second it then keeps, and how many more bytes it takes for that.
+    let mut play = |per_tenth: u32, room: usize| {
+        stage.views.allow_extra_history(room);
+        for _ in 0..100 {
+            stage.pass(std::time::Duration::from_millis(100));
+            (0..per_tenth).for_each(|n| stage.put("score", row![n, stage.world.offset().0 as u32]));
+        }
+        let kept = stage.world.offset().0 - stage.views.history_start().0;
+        assert!(stage.views.statistics().history_bytes <= (BYTES + room) * 5 / 4);
+        (
+            kept / u64::from(per_tenth),
+            stage.views.allow_extra_history(room),
+        )
+    };
+    assert!(matches!(play(100, 1 << 20), (40..45, 100_000..)));
+    assert!(matches!(play(100, 50_000), (5..25, ..=50_000)));
+    assert!(matches!(play(4, 1 << 20), (40.., ..5000)));
+}
+
+#[test]
 fn a_storm_resumes_those_who_wait_in_it_although_a_few_fail_and_commits_go_on() {
     const BYTES: usize = 200_000;
     let mut stage = limited(|limits| limits.history_bytes_max = BYTES);
