@@ -305,7 +305,8 @@ fn the_history_keeps_four_seconds_as_far_as_it_has_room() {
     };
     assert!(matches!(play(100, 1 << 20), (40..45, 100_000..)));
     assert!(matches!(play(100, 50_000), (5..25, ..=50_000)));
-    assert!(matches!(play(4, 1 << 20), (40.., ..5000)));
+    let (tenths, extra) = play(4, 1 << 20);
+    assert!(tenths >= 40 && extra < BYTES, "{tenths} {extra}");
 }
 
 #[test]
