@@ -3,14 +3,17 @@
 //! Methods that take a `row` expect one that [`RowLayout::check`] accepts, and may panic otherwise.
 
 mod patches;
+mod shapes;
 mod stepping;
 
 use crate::column_mask::ColumnMask;
 use crate::short::{append, same};
 use crate::{DecodeError, Field, Reader, Type};
+use shapes::Shapes;
+pub use shapes::ShortUpdate;
 use stepping::step_over;
 
-#[derive(Clone, Debug, Eq, PartialEq)]
+#[derive(Clone, Debug)]
 pub struct RowLayout {
     columns: Vec<Column>,
     key: Vec<u16>,
@@ -18,7 +21,16 @@ pub struct RowLayout {
     key_leads: bool,
     /// That of the first column if it is the whole key, as it mostly is.
     key_width: Width,
+    shapes: Shapes,
 }
+
+impl PartialEq for RowLayout {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.columns, &self.key) == (&other.columns, &other.key)
+    }
+}
+
+impl Eq for RowLayout {}
 
 #[derive(Clone, Debug, Eq, PartialEq)]
 struct Column {
@@ -159,6 +171,7 @@ impl RowLayout {
             columns,
             key: key.to_vec(),
             key_leads: key.iter().copied().eq(0..key.len() as u16),
+            shapes: Shapes::default(),
         }
     }
 

@@ -53,7 +53,7 @@ pub use glam;
 pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId, WorldId};
 #[cfg(feature = "json")]
 pub use json::{JsonError, check_arrays};
-pub use layout::RowLayout;
+pub use layout::{RowLayout, ShortUpdate};
 pub use orders::{CALL_PARTS, Orders, ends_a_path, former_orders, own_paths};
 pub use outcome::{OtherReason, Outcome, Refusal};
 pub use reader::{DecodeError, Reader};

@@ -6,6 +6,42 @@
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
+/// A short row, with whatever lies behind it. Work on it has a fixed length, and so needs no branch
+/// by the row's own.
+#[derive(Clone, Copy, Debug)]
+pub struct Padded<'a> {
+    room: &'a [u8; Padded::BYTES_MAX],
+    length: usize,
+}
+
+impl<'a> Padded<'a> {
+    pub const BYTES_MAX: usize = 30;
+
+    /// The first `length` of these bytes, if that is short and they reach far enough.
+    #[inline(always)]
+    pub fn at_start_of(bytes: &'a [u8], length: usize) -> Option<Self> {
+        let room = bytes.first_chunk()?;
+        (length <= room.len()).then_some(Padded { room, length })
+    }
+
+    #[inline(always)]
+    pub fn bytes(self) -> &'a [u8] {
+        &self.room[..self.length]
+    }
+
+    #[inline(always)]
+    pub(crate) fn room(self) -> &'a [u8; Padded::BYTES_MAX] {
+        self.room
+    }
+
+    #[inline(always)]
+    pub fn append_to(self, out: &mut Vec<u8>) {
+        let end = out.len() + self.length;
+        out.extend_from_slice(self.room);
+        out.truncate(end);
+    }
+}
+
 /// The first and the last `N` bytes, which between them cover any length up to twice that.
 #[inline(always)]
 fn ends<const N: usize>(bytes: &[u8]) -> Option<(&[u8; N], &[u8; N])> {

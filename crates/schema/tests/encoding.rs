@@ -434,3 +434,69 @@ fn an_array_is_its_elements_and_no_other_number_of_them() {
     assert!(<[[u16; 2]; 2]>::from_bytes(&bytes[..4]).is_err() && ty.check(&bytes[..4]).is_err());
     assert_eq!(ty.to_string(), "[[u16; 2]; 2]");
 }
+
+#[test]
+fn a_short_update_is_the_key_and_the_patch_or_nothing() {
+    use worldkeep_schema::Field;
+    use worldkeep_schema::short::Padded;
+
+    let pair = Type::structure(
+        "Pair",
+        vec![Field::new("a", Type::U32), Field::new("b", Type::U8)],
+    );
+    let types = [
+        Type::Bool,
+        Type::U8,
+        Type::U16,
+        Type::I32,
+        Type::U64,
+        Type::F32,
+        Type::String,
+        Type::unit(),
+        Type::Option(Box::new(Type::U32)),
+        Type::List(Box::new(Type::U16)),
+        Type::Array(Box::new(Type::I16), 2),
+        Type::enumeration(
+            "Either",
+            vec![
+                Field::new("No", Type::unit()),
+                Field::new("Yes", pair.clone()),
+            ],
+        ),
+        pair,
+    ];
+    let (mut rng, mut taken) = (fastrand::Rng::with_seed(7), 0);
+    let byte =
+        |rng: &mut fastrand::Rng| rng.choice([0, 0, 1, 1, 1, 2, 4, 0x7f, 0x80, 0xff]).unwrap();
+    for _ in 0..2000 {
+        let columns = (0..rng.usize(2..12)).map(|_| rng.choice(&types).unwrap().clone());
+        let columns = Vec::from_iter(columns.map(|ty| Field::new("c", ty)));
+        let mut layout = RowLayout::new(&columns, rng.choice([&[0][..], &[0, 1], &[1]]).unwrap());
+        // Each row is a step from the last, so that shapes come again, and others are much like them.
+        let mut old = [0; Padded::BYTES_MAX];
+        for _ in 0..300 {
+            let Ok(length) = layout.read_row(&mut Reader::new(&old)).map(<[u8]>::len) else {
+                break;
+            };
+            let mut new = old;
+            (0..rng.u8(1..4)).for_each(|_| new[rng.usize(..=length.min(29))] = byte(&mut rng));
+            let padded = |room| Padded::at_start_of(room, length).unwrap();
+            let mut written = vec![9];
+            if let Some(update) =
+                layout.write_short_update(padded(&old), padded(&new), &mut written)
+            {
+                let (old, new, mut expected) = (&old[..length], &new[..length], vec![9]);
+                layout.write_key(old, &mut expected);
+                assert!(new[..update.key_bytes] == expected[1..]);
+                let changed = layout.check_and_write_patch(old, new, &mut expected);
+                assert_eq!(changed.map(|it| it.0), Ok(update.changed.into()));
+                assert_eq!(written, expected);
+                taken += 1;
+            }
+            if layout.read_row(&mut Reader::new(&new)).is_ok() && rng.u8(..4) == 0 {
+                old = new;
+            }
+        }
+    }
+    assert!(taken > 10_000, "{taken}");
+}

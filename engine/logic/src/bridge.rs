@@ -175,6 +175,18 @@ impl<'a, 'w> Bridge<'a, 'w> {
         Ok(tx.get(listed(&self.binding.tables, subject.table, "table")?, key)?)
     }
 
+    /// Serves most of [`Op::Update`] and [`Op::Upsert`], and returns whether it did.
+    #[cfg(feature = "wasm")]
+    #[inline(always)]
+    pub fn update_last_found(
+        &mut self,
+        table: u32,
+        row: worldkeep_schema::short::Padded<'_>,
+    ) -> Result<bool, Fault> {
+        let tx = self.transaction.as_mut().ok_or_else(outside_a_call)?;
+        Ok(tx.update_last_found(listed(&self.binding.tables, table, "table")?, row)?)
+    }
+
     /// Apart, so that the commonest requests need no large frame.
     #[inline(never)]
     fn serve_other(

@@ -6,8 +6,7 @@ use worldkeep_schema::TableId;
 use worldkeep_store::{KeyHash, SlotId, Table};
 
 const READS_NOTED_MAX: usize = 8;
-/// Tables whose ids differ by this share a cursor. It is prime, since the engine's ids are round.
-const CURSORS: usize = 31;
+const CURSORS: usize = 32;
 
 /// Where a row once was.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -69,14 +68,34 @@ impl RowFinder {
         self.reads.clear();
     }
 
+    /// Tries the one likeliest slot in line.
     #[inline(always)]
     pub(crate) fn read<'a>(&mut self, table: &'a Table, key: &[u8]) -> Option<&'a [u8]> {
         let id = table.def().id;
-        let cursor = &mut self.cursors[usize::from(id.0) % CURSORS];
-        for (bit, hint) in self.hints.iter().enumerate() {
-            if hint.table == id
-                && let Some(row) = cursor.move_to(hint.slot, table, key)
-            {
+        let cursor = &mut self.cursors[cursor_of(id)];
+        let hinted = self.hints.iter().position(|hint| hint.table == id);
+        let (slot, hint_used) = match hinted {
+            Some(bit) => (self.hints[bit].slot, 1 << bit),
+            None if self.reads.len() == READS_NOTED_MAX && cursor.is_sweeping() => {
+                (SlotId(cursor.slot.0.wrapping_add(1)), 0)
+            }
+            None => return self.search(table, key),
+        };
+        let Some(row) = cursor.move_to(slot, table, key) else {
+            return self.search(table, key);
+        };
+        self.hints_used |= hint_used;
+        Some(row)
+    }
+
+    #[inline(never)]
+    fn search<'a>(&mut self, table: &'a Table, key: &[u8]) -> Option<&'a [u8]> {
+        let id = table.def().id;
+        let cursor = &mut self.cursors[cursor_of(id)];
+        // The first hint for this table has been tried.
+        let hints = self.hints.iter().enumerate().filter(|it| it.1.table == id);
+        for (bit, hint) in hints.skip(1) {
+            if let Some(row) = cursor.move_to(hint.slot, table, key) {
                 self.hints_used |= 1 << bit;
                 return Some(row);
             }
@@ -95,6 +114,12 @@ impl RowFinder {
         Some(row)
     }
 
+    /// Any row of any table may be in it by now.
+    #[inline(always)]
+    pub(crate) fn last_slot(&self, table: TableId) -> SlotId {
+        self.cursors[cursor_of(table)].slot
+    }
+
     /// A row that is written is mostly the one of its table that was read last.
     #[inline(always)]
     pub(crate) fn for_write<'a>(
@@ -102,7 +127,7 @@ impl RowFinder {
         table: &'a Table,
         key: &[u8],
     ) -> Option<(SlotId, &'a [u8])> {
-        let slot = self.cursors[usize::from(table.def().id.0) % CURSORS].slot;
+        let slot = self.last_slot(table.def().id);
         match table.row_with_key(slot, key) {
             Some(row) => Some((slot, row)),
             None => self.other_for_write(table, key),
@@ -111,7 +136,7 @@ impl RowFinder {
 
     fn other_for_write<'a>(&mut self, table: &'a Table, key: &[u8]) -> Option<(SlotId, &'a [u8])> {
         let id = table.def().id;
-        let cursor = &mut self.cursors[usize::from(id.0) % CURSORS];
+        let cursor = &mut self.cursors[cursor_of(id)];
         let mut hints = self.hints.iter().filter(|hint| hint.table == id);
         let row = (hints.find_map(|hint| cursor.move_to(hint.slot, table, key)))
             .or_else(|| cursor.find(table, key, table.hash(key), &mut self.plain_searches));
@@ -120,4 +145,10 @@ impl RowFinder {
         }
         Some((cursor.slot, row?))
     }
+}
+
+/// The engine's ids are round, so their high bits keep them from the cursors of a game's first tables.
+#[inline(always)]
+fn cursor_of(TableId(id): TableId) -> usize {
+    usize::from(id ^ id >> 8) % CURSORS
 }

@@ -35,15 +35,22 @@ pub(crate) struct SlotCursor {
 struct Trust(u8);
 
 impl Trust {
+    const FULL: u8 = 4;
+
     #[inline(always)]
     fn is_earned(self) -> bool {
         self.0 >= 2
     }
 
     #[inline(always)]
+    fn is_steady(self) -> bool {
+        self.0 == Trust::FULL
+    }
+
+    #[inline(always)]
     fn note(&mut self, is_right: bool) {
         self.0 = if is_right {
-            (self.0 + 1).min(4)
+            (self.0 + 1).min(Trust::FULL)
         } else {
             self.0.saturating_sub(1)
         };
@@ -61,6 +68,12 @@ impl SlotCursor {
         let row = table.row_with_key(slot, key)?;
         self.slot = slot;
         Some(row)
+    }
+
+    /// Whether the next row is likely to lie just behind the last.
+    #[inline(always)]
+    pub(crate) fn is_sweeping(&self) -> bool {
+        self.sweep.is_steady()
     }
 
     /// It makes no guess while `plain_searches` lasts.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
 use worldkeep_schema::limits::whole_rows_bytes_max;
-use worldkeep_schema::short::{append, same};
+use worldkeep_schema::short::{Padded, append, same};
 use worldkeep_schema::{ColumnMask, DecodeError, TableId, write_varint};
 use worldkeep_store::{SlotId, Table};
 
@@ -21,7 +21,7 @@ const OVERHEAD_BYTES: usize = 4;
 /// Room for more keys than this is given back after a transaction.
 const KEPT_KEYS_MAX: usize = 1 << 17;
 /// The engine's tables share the last, and the game's the others.
-const SWEEPS: usize = 16;
+const SWEEPS: usize = 17;
 
 /// Lives in the world between transactions only so that its buffers are reused.
 #[derive(Debug, Default)]
@@ -30,7 +30,6 @@ pub(crate) struct PendingWrites {
     /// Positions in `touched`, once it is too long to search. It catches up when it is needed.
     by_key: HashTable<u32>,
     hasher: DefaultHashBuilder,
-    keys: Vec<u8>,
     /// A bit for each key in `touched`, which spares most searches of it.
     key_bits: u64,
     /// By table, a slot from which on no row has been written. So a sweep needs no search.
@@ -65,9 +64,10 @@ pub(crate) struct PendingWrites {
 #[derive(Debug)]
 struct Touched {
     table: TableId,
+    /// In the undo's bytes, as is the next.
     key: Range<usize>,
-    /// The row as the transaction found it, in the undo's bytes.
-    before: Option<Range<usize>>,
+    /// The row as the transaction found it. No row is empty.
+    before: Range<usize>,
     /// The most that it has been.
     size: Size,
     /// Its net change, in `operations`, and how far that may grow.
@@ -116,7 +116,6 @@ impl PendingWrites {
         }
         self.touched.clear();
         self.by_key.clear();
-        self.keys.clear();
         self.operations.clear();
         (self.is_tangled, self.draft_start, self.key_bits) = (false, 0, 0);
         self.unwritten_from = [0; SWEEPS];
@@ -154,28 +153,81 @@ impl PendingWrites {
         new: Option<&[u8]>,
         undo: &mut Undo,
     ) -> Result<(), TransactionError> {
-        let (slot, current) = current.unzip();
-        let is_first_write = self.sweep_to(table.def().id, slot.filter(|_| new.is_some()));
+        let (id, (slot, current)) = (table.def().id, current.unzip());
         let row_bytes = (new.map_or(0, <[u8]>::len)).max(current.map_or(0, <[u8]>::len));
-        let first_byte = key.first().map_or(0, |&byte| u16::from(byte));
-        let bit = 1 << (first_byte.wrapping_add(table.def().id.0) % 64);
-        if !is_first_write
-            && self.key_bits & bit != 0
-            && let Some(position) = self.find(table.def().id, key)
-        {
+        if let Some(position) = self.earlier_write(id, key, slot.filter(|_| new.is_some()), undo) {
             return self.touch_again(position, table, new, row_bytes, undo);
         }
-        let (table, size) = (
-            table.def().id,
-            Size::of(self.operations.len() - self.draft_start, row_bytes),
-        );
-        self.grow(size)?;
+        self.touch_first(id, row_bytes, || match current {
+            Some(row) => {
+                let before = undo.keep_row(id, |out| append(out, row));
+                (undo.keep(key), before)
+            }
+            None => (undo.keep_absence(id, key), 0..0),
+        })
+    }
+
+    /// Does the work of [`PendingWrites::draft`] and [`PendingWrites::touch`] for the commonest
+    /// update, and returns the columns that change. For any other it returns `None`.
+    #[inline(always)]
+    pub(crate) fn touch_short(
+        &mut self,
+        table: &mut Table,
+        (slot, new): (SlotId, Padded<'_>),
+        undo: &mut Undo,
+    ) -> Option<Result<ColumnMask, TransactionError>> {
+        let id = table.def().id;
+        self.operations.truncate(self.draft_start);
+        write_op(op::UPDATE, id, &mut self.operations);
+        let (old, update) = table.write_short_update(slot, new, &mut self.operations)?;
+        let (new, key) = (new.bytes(), &new.bytes()[..update.key_bytes]);
+        let touched = match self.earlier_write(id, key, Some(slot), undo) {
+            Some(position) => self.touch_again(position, table, Some(new), new.len(), undo),
+            None => self.touch_first(
+                id,
+                new.len(),
+                #[inline(always)]
+                || {
+                    let before = undo.keep_row(id, |out| old.append_to(out));
+                    (before.start..before.start + key.len(), before)
+                },
+            ),
+        };
+        Some(touched.map(|()| ColumnMask(update.changed.into())))
+    }
+
+    /// The key's position in `touched`. `updated` is its slot, unless the write inserts or deletes.
+    #[inline(always)]
+    fn earlier_write(
+        &mut self,
+        table: TableId,
+        key: &[u8],
+        updated: Option<SlotId>,
+        undo: &Undo,
+    ) -> Option<usize> {
+        let first_byte = key.first().map_or(0, |&byte| u16::from(byte));
+        let bit = 1 << (first_byte.wrapping_add(table.0) % 64);
+        let may_be_known = self.key_bits & bit != 0;
         self.key_bits |= bit;
+        match !self.sweep_to(table, updated) && may_be_known {
+            true => self.find(table, key, &undo.bytes),
+            false => None,
+        }
+    }
+
+    /// Makes the draft the key's net change. `keep` returns where the undo has the key and the row.
+    #[inline(always)]
+    fn touch_first(
+        &mut self,
+        table: TableId,
+        row_bytes: usize,
+        keep: impl FnOnce() -> (Range<usize>, Range<usize>),
+    ) -> Result<(), TransactionError> {
         let operation = self.draft_start..self.operations.len();
+        let size = Size::of(operation.end - operation.start, row_bytes);
+        self.grow(size)?;
         self.draft_start = operation.end;
-        let before = undo.keep_row(table, key, current);
-        append(&mut self.keys, key);
-        let key = self.keys.len() - key.len()..self.keys.len();
+        let (key, before) = keep();
         self.touched.push(Touched {
             table,
             key,
@@ -202,6 +254,7 @@ impl PendingWrites {
     }
 
     /// Puts the key's new net change in the place of its last, or behind all others if it is longer.
+    #[inline(never)]
     fn touch_again(
         &mut self,
         position: usize,
@@ -216,12 +269,12 @@ impl PendingWrites {
             },
             start,
         ) = (&self.touched[position], self.draft_start);
-        let (before, size) = (before.clone().map(|row| &undo.bytes[row]), *size);
+        let (before, size) = (&undo.bytes[before.clone()], *size);
         self.operations.truncate(start);
         write_operation(
             table,
-            &self.keys[key.clone()],
-            before,
+            &undo.bytes[key.clone()],
+            Some(before).filter(|it| !it.is_empty()),
             new,
             &mut self.operations,
         )
@@ -245,15 +298,16 @@ impl PendingWrites {
         Ok(())
     }
 
-    #[inline]
-    fn find(&mut self, table: TableId, key: &[u8]) -> Option<usize> {
-        let is_it = |each: &Touched| each.table == table && same(&self.keys[each.key.clone()], key);
+    /// `kept` is the undo's bytes.
+    #[inline(never)]
+    fn find(&mut self, table: TableId, key: &[u8], kept: &[u8]) -> Option<usize> {
+        let is_it = |each: &Touched| each.table == table && same(&kept[each.key.clone()], key);
         if self.touched.len() <= LINEAR_KEYS_MAX {
             return self.touched.iter().position(is_it);
         }
         let hash_at = |&position: &u32| {
             let Touched { table, key, .. } = &self.touched[position as usize];
-            hash(&self.hasher, *table, &self.keys[key.clone()])
+            hash(&self.hasher, *table, &kept[key.clone()])
         };
         for position in self.by_key.len() as u32..self.touched.len() as u32 {
             (self.by_key).insert_unique(hash_at(&position), position, hash_at);
@@ -291,7 +345,7 @@ impl PendingWrites {
 
     /// Makes a write that [`PendingWrites::touch`] has allowed. What it does to the indexes of a
     /// migration is known only afterwards, and so counts against the next write.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn write(&mut self, table: &mut Table, write: impl FnOnce(&mut Table)) {
         let of_indexes = |it: &Table| memory_of_indexes(it.index_bytes()) + it.added_bytes();
         let before = self.room_bytes.map(|_| of_indexes(table));
@@ -303,7 +357,7 @@ impl PendingWrites {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn grow(&mut self, growth: Size) -> Result<(), TransactionError> {
         let (size, limit) = (
             self.size.combine(growth, usize::wrapping_add),

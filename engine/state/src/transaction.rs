@@ -9,7 +9,7 @@ use crate::system::is_system;
 use crate::{Cause, PERIOD_MIN, PlaceHints, RowFinder, Undo, World};
 use std::mem;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
-use worldkeep_schema::short::append;
+use worldkeep_schema::short::{Padded, append, copy};
 use worldkeep_schema::{ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind};
 use worldkeep_store::{Store, Table};
 
@@ -138,14 +138,62 @@ impl Transaction<'_> {
     /// Fails unless a row has this key.
     #[inline]
     pub fn update(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
-        check_kind_and_size(self.table(table)?, TableKind::Rows, row)?;
-        self.put_row(table, row, Some(true))
+        self.replace(table, row, Some(true))
     }
 
     #[inline]
     pub fn upsert(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
+        self.replace(table, row, None)
+    }
+
+    #[inline(never)]
+    fn replace(
+        &mut self,
+        table: TableId,
+        row: &[u8],
+        exists: Option<bool>,
+    ) -> Result<(), TransactionError> {
+        let mut room = [0; Padded::BYTES_MAX];
+        if let Some(start) = room.get_mut(..row.len()) {
+            copy(start, row);
+        }
+        if let Some(row) = Padded::at_start_of(&room, row.len())
+            && self.update_last_found(table, row)?
+        {
+            return Ok(());
+        }
         check_kind_and_size(self.table(table)?, TableKind::Rows, row)?;
-        self.put_row(table, row, None)
+        self.put_row(table, row, exists)
+    }
+
+    /// A quick [update](Transaction::update) of the row of this table that was found last, as
+    /// most are. If this is any other, it changes nothing and returns `false`.
+    #[inline(always)]
+    pub fn update_last_found(
+        &mut self,
+        id: TableId,
+        row: Padded<'_>,
+    ) -> Result<bool, TransactionError> {
+        let World {
+            store,
+            pending,
+            postponed,
+            ..
+        } = &mut *self.world;
+        let table = store.table_mut(id).filter(|_| !is_system(id));
+        let Some(table) = table.filter(|_| pending.needs_no_measure()) else {
+            return Ok(false);
+        };
+        let slot = pending.found.last_slot(id);
+        let Some(changed) = pending.touch_short(table, (slot, row), self.undo) else {
+            return Ok(false);
+        };
+        let changed = changed?;
+        if changed.intersects(table.indexed_mask()) {
+            postpone_indexing(table, postponed);
+        }
+        table.replace(slot, row.bytes(), changed);
+        Ok(true)
     }
 
     /// Returns whether there was such a row.
@@ -324,12 +372,17 @@ fn table_to_write<'a>(
     postponed: &mut Option<Vec<TableId>>,
 ) -> &'a mut Table {
     let table = store.table_mut(id).expect("a table that was checked");
+    postpone_indexing(table, postponed);
+    table
+}
+
+#[inline]
+fn postpone_indexing(table: &mut Table, postponed: &mut Option<Vec<TableId>>) {
     if let Some(postponed) = postponed
         && table.postpone_indexing()
     {
-        postponed.push(id);
+        postponed.push(table.def().id);
     }
-    table
 }
 
 #[inline]

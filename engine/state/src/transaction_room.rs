@@ -3,6 +3,7 @@
 //! It takes what it adds to the world, and for a while also the means to undo it, its record, and
 //! each row before and after. Most transactions end before they are measured for the first time.
 
+use crate::touched_keys::PendingWrites;
 use crate::{Table, Transaction, TransactionError};
 use worldkeep_schema::limits::{TRANSACTION_BYTES_MAX, whole_rows_bytes_max};
 
@@ -48,6 +49,16 @@ impl Default for TransactionRoom {
             world_bytes: None,
             denied: None,
         }
+    }
+}
+
+impl PendingWrites {
+    /// Whether the next write may leave out all counting of memory.
+    #[inline(always)]
+    pub(crate) fn needs_no_measure(&self) -> bool {
+        self.size.whole < self.room.next_measure
+            && !self.sizes.is_watching
+            && self.room_bytes.is_none()
     }
 }
 

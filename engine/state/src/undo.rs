@@ -82,20 +82,26 @@ impl Undo {
         self.bytes.len() - bytes.len()..self.bytes.len()
     }
 
-    /// Notes what `key` holds before a write, and returns where the row is kept, if there is one.
+    /// Notes that `key` holds no row before a write, and returns where the key is kept.
     #[inline]
+    pub(crate) fn keep_absence(&mut self, table: TableId, key: &[u8]) -> Range<usize> {
+        let kept = self.keep(key);
+        self.steps.push(UndoOp::Absent(table, kept.clone()));
+        kept
+    }
+
+    /// Notes the row that a write replaces, which `append` adds, and returns where it is kept.
+    #[inline(always)]
     pub(crate) fn keep_row(
         &mut self,
         table: TableId,
-        key: &[u8],
-        row: Option<&[u8]>,
-    ) -> Option<Range<usize>> {
-        let kept = self.keep(row.unwrap_or(key));
-        self.steps.push(match row {
-            Some(_) => UndoOp::Present(table, kept.clone()),
-            None => UndoOp::Absent(table, kept.clone()),
-        });
-        row.map(|_| kept)
+        append: impl FnOnce(&mut Vec<u8>),
+    ) -> Range<usize> {
+        let start = self.bytes.len();
+        append(&mut self.bytes);
+        let kept = start..self.bytes.len();
+        self.steps.push(UndoOp::Present(table, kept.clone()));
+        kept
     }
 }
 

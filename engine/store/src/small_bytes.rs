@@ -3,9 +3,10 @@
 use crate::Captured;
 use std::cmp::Ordering;
 use std::ops::Deref;
-use worldkeep_schema::{short, write_bytes};
+use worldkeep_schema::short::{self, Padded};
+use worldkeep_schema::write_bytes;
 
-pub(crate) const INLINE_BYTES_MAX: usize = 30;
+pub(crate) const INLINE_BYTES_MAX: usize = Padded::BYTES_MAX;
 
 #[derive(Clone, Debug)]
 pub(crate) enum SmallBytes {
@@ -37,6 +38,14 @@ impl SmallBytes {
             }
         };
         u64::from_be_bytes(*bytes.first_chunk().expect("both are longer"))
+    }
+
+    #[inline(always)]
+    pub(crate) fn padded(&self) -> Option<Padded<'_>> {
+        match self {
+            SmallBytes::Inline(length, inline) => Padded::at_start_of(inline, (*length).into()),
+            SmallBytes::Heap(_) => None,
+        }
     }
 
     /// What a string of this length takes from the allocator, which rounds sizes up.

@@ -221,7 +221,7 @@ impl RowLayout {
     }
 
     #[inline]
-    fn mask_bytes(&self) -> usize {
+    pub(super) fn mask_bytes(&self) -> usize {
         self.columns.len().div_ceil(8)
     }
 }

@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ptr::NonNull;
 use wasmtime::{Caller, Engine, Linker, Memory, ResourceLimiter, WasmBacktrace};
 use worldkeep_module::abi::{Op, Subject, names};
-use worldkeep_schema::short;
+use worldkeep_schema::short::{self, Padded};
 
 const TABLE_ELEMENTS_MAX: usize = 1 << 20;
 
@@ -88,7 +88,7 @@ impl Guest {
         let Some(mut bridge) = self.bridge else {
             return Ok(());
         };
-        // SAFETY: as in `request`, which neither grows nor saves memory while it uses the bridge.
+        // SAFETY: as in `split_with_bridge`. No request grows or saves memory while it uses the bridge.
         let bridge = unsafe { bridge.as_mut() };
         bridge.hold_for_module(self.held_bytes() + more, is_usual)
     }
@@ -139,12 +139,26 @@ impl ResourceLimiter for Guest {
 pub(super) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Guest>> {
     let mut linker = Linker::new(engine);
     linker.func_wrap(names::IMPORTS, names::REQUEST, request)?;
-    linker.func_wrap(names::IMPORTS, names::TAKE_OUTPUT, take_output)?;
+    linker.func_wrap(
+        names::IMPORTS,
+        names::TAKE_OUTPUT,
+        |mut caller: Caller<'_, Guest>, output| take_output(&mut caller, output),
+    )?;
     Ok(linker)
 }
 
+/// An address in the module's memory, and a length or a capacity.
+type Span = (u32, u32);
+
+/// The answer to a request that has this count and output.
+#[inline(always)]
+fn answer(count: u32, length: usize) -> wasmtime::Result<u64> {
+    Ok(u64::from(count) << 32 | length as u64)
+}
+
+/// The two commonest requests have functions of their own, with small frames.
 #[expect(clippy::too_many_arguments, reason = "WebAssembly passes only numbers")]
-#[inline]
+#[inline(always)]
 fn request(
     mut caller: Caller<'_, Guest>,
     op: u32,
@@ -155,74 +169,109 @@ fn request(
     output: u32,
     output_capacity: u32,
 ) -> wasmtime::Result<u64> {
-    let Some(op) = Op::from_code(op) else {
-        return serve_journal(caller, op, table, index);
-    };
-    let (memory, guest) = split(&mut caller)?;
-    // SAFETY: the pointer is set only while `Wasm::run` holds the bridge's exclusive borrow and
-    // does not use it. No request runs the module, so there is no second reference.
-    let bridge = unsafe { guest.bridge.ok_or_else(too_early)?.as_mut() };
-    let (address, input) = (input, slice(memory, input, input_length)?);
-    let subject = Subject { table, index };
-    let count = match op {
-        Op::Get => match bridge.get(subject, input)? {
-            None => return Ok(0),
-            Some(row) if row.len() <= output_capacity as usize && guest.journal.is_none() => {
-                copy_in(memory, output, row)?;
-                return Ok(1 << 32 | row.len() as u64);
-            }
-            Some(row) => {
-                guest.output.clear();
-                short::append(&mut guest.output, row);
-                1
-            }
-        },
-        _ => match bridge.serve(op, subject, input, &mut guest.output) {
-            Err(Fault::NeedsSite) => {
-                let (input, output) = ((address, input_length), (output, output_capacity));
-                return filter_at_site(caller, bridge, subject, input, output);
-            }
-            served => served?,
-        },
-    };
-    let length = guest.output.len();
-    if length > 0 && length <= output_capacity as usize {
-        match guest.journal {
-            Some(_) => take_output(caller, output)?,
-            None => copy_in(memory, output, &guest.output)?,
+    const GET: u32 = Op::Get as u32;
+    const UPDATE: u32 = Op::Update as u32;
+    const UPSERT: u32 = Op::Upsert as u32;
+    let (input, output) = ((input, input_length), (output, output_capacity));
+    match op {
+        GET => get(&mut caller, table, input, output),
+        UPDATE | UPSERT if update_last_found(&mut caller, table, input)? => answer(1, 0),
+        _ => serve(caller, op, Subject { table, index }, input, output),
+    }
+}
+
+#[inline(always)]
+fn get(
+    caller: &mut Caller<'_, Guest>,
+    table: u32,
+    (input, input_length): Span,
+    (output, output_capacity): Span,
+) -> wasmtime::Result<u64> {
+    let (memory, guest, bridge) = split_with_bridge(caller)?;
+    let key = slice(memory, input, input_length)?;
+    match bridge.get(Subject { table, index: 0 }, key)? {
+        None => answer(0, 0),
+        Some(row) if row.len() <= output_capacity as usize && guest.journal.is_none() => {
+            copy_in(memory, output, row)?;
+            answer(1, row.len())
+        }
+        Some(row) => {
+            guest.output.clear();
+            short::append(&mut guest.output, row);
+            give_output(caller, 1, (output, output_capacity))
         }
     }
-    Ok(u64::from(count) << 32 | length as u64)
+}
+
+#[inline(always)]
+fn update_last_found(
+    caller: &mut Caller<'_, Guest>,
+    table: u32,
+    (input, input_length): Span,
+) -> wasmtime::Result<bool> {
+    let (memory, _, bridge) = split_with_bridge(caller)?;
+    let rest = memory.get(input as usize..).unwrap_or_default();
+    match Padded::at_start_of(rest, input_length as usize) {
+        Some(row) => Ok(bridge.update_last_found(table, row)?),
+        None => Ok(false),
+    }
+}
+
+#[inline(never)]
+fn serve(
+    mut caller: Caller<'_, Guest>,
+    op: u32,
+    subject: Subject,
+    input: Span,
+    output: Span,
+) -> wasmtime::Result<u64> {
+    let Some(op) = Op::from_code(op) else {
+        return serve_journal(caller, op, subject.table, subject.index);
+    };
+    let (memory, guest, bridge) = split_with_bridge(&mut caller)?;
+    let bytes = slice(memory, input.0, input.1)?;
+    let count = match bridge.serve(op, subject, bytes, &mut guest.output) {
+        Err(Fault::NeedsSite) => filter_at_site(&mut caller, subject, input)?,
+        served => served?,
+    };
+    give_output(&mut caller, count, output)
+}
+
+/// Output that does not fit is held for [`take_output`].
+#[inline(never)]
+fn give_output(
+    caller: &mut Caller<'_, Guest>,
+    count: u32,
+    (output, output_capacity): Span,
+) -> wasmtime::Result<u64> {
+    let length = caller.data().output.len();
+    if length > 0 && length <= output_capacity as usize {
+        take_output(caller, output)?;
+    }
+    answer(count, length)
 }
 
 #[cold]
 fn filter_at_site(
-    mut caller: Caller<'_, Guest>,
-    bridge: &mut Bridge<'_, '_>,
+    caller: &mut Caller<'_, Guest>,
     subject: Subject,
-    (input, input_length): (u32, u32),
-    (output, output_capacity): (u32, u32),
-) -> wasmtime::Result<u64> {
+    (input, input_length): Span,
+) -> Result<u32, Fault> {
     let mut site = DefaultHasher::new();
     for frame in WasmBacktrace::force_capture(&caller).frames() {
         (frame.func_index(), frame.module_offset()).hash(&mut site);
     }
+    let (memory, guest, bridge) = split_with_bridge(caller)?;
     bridge.doubts.site = Some(site.finish());
-    let (memory, guest) = split(&mut caller)?;
     let input = slice(memory, input, input_length)?;
-    let count = bridge.serve(Op::Filter, subject, input, &mut guest.output)?;
-    let length = guest.output.len();
-    if length <= output_capacity as usize {
-        take_output(caller, output)?;
-    }
-    Ok(u64::from(count) << 32 | length as u64)
+    bridge.serve(Op::Filter, subject, input, &mut guest.output)
 }
 
-#[inline(never)]
-fn take_output(mut caller: Caller<'_, Guest>, output: u32) -> wasmtime::Result<()> {
+#[inline]
+fn take_output(caller: &mut Caller<'_, Guest>, output: u32) -> wasmtime::Result<()> {
     let length = caller.data().output.len();
-    save(&mut caller, output as usize, length)?;
-    let (memory, guest) = split(&mut caller)?;
+    save(caller, output as usize, length)?;
+    let (memory, guest) = split(caller)?;
     Ok(copy_in(memory, output, &guest.output)?)
 }
 
@@ -287,7 +336,25 @@ fn save(caller: &mut Caller<'_, Guest>, address: usize, length: usize) -> wasmti
     saved.unwrap_or(Ok(()))
 }
 
-#[inline]
+#[inline(always)]
+fn split_with_bridge<'a>(
+    caller: &'a mut Caller<'_, Guest>,
+) -> Result<
+    (
+        &'a mut [u8],
+        &'a mut Guest,
+        &'a mut Bridge<'static, 'static>,
+    ),
+    Fault,
+> {
+    let (memory, guest) = split(caller)?;
+    // SAFETY: the pointer is set only while `Wasm::run` holds the bridge's exclusive borrow and
+    // does not use it. This reference borrows the store, so there is no second.
+    let bridge = unsafe { guest.bridge.ok_or_else(too_early)?.as_mut() };
+    Ok((memory, guest, bridge))
+}
+
+#[inline(always)]
 fn split<'a>(caller: &'a mut Caller<'_, Guest>) -> Result<(&'a mut [u8], &'a mut Guest), Fault> {
     let memory = caller.data().memory.ok_or_else(too_early)?;
     Ok(memory.data_and_store_mut(caller))
@@ -295,15 +362,14 @@ fn split<'a>(caller: &'a mut Caller<'_, Guest>) -> Result<(&'a mut [u8], &'a mut
 
 #[inline]
 pub(super) fn slice(memory: &[u8], address: u32, length: u32) -> Result<&[u8], Fault> {
-    let rest = memory.get(address as usize..);
-    rest.and_then(|rest| rest.get(..length as usize))
-        .ok_or_else(out_of_bounds)
+    let start = address as usize;
+    (memory.get(start..start.wrapping_add(length as usize))).ok_or_else(out_of_bounds)
 }
 
-#[inline]
+#[inline(always)]
 pub(super) fn copy_in(memory: &mut [u8], address: u32, bytes: &[u8]) -> Result<(), Fault> {
-    let rest = memory.get_mut(address as usize..);
-    let target = rest.and_then(|rest| rest.get_mut(..bytes.len()));
+    let start = address as usize;
+    let target = memory.get_mut(start..start.wrapping_add(bytes.len()));
     short::copy(target.ok_or_else(out_of_bounds)?, bytes);
     Ok(())
 }

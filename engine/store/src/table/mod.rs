@@ -22,8 +22,10 @@ use added_indexes::AddedIndex;
 use added_sizes::AddedSizes;
 use lengths::Lengths;
 use std::ops::Bound;
+use worldkeep_schema::short::Padded;
 use worldkeep_schema::{
-    ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, TableDef, write_bytes,
+    ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, ShortUpdate, TableDef,
+    write_bytes,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -260,6 +262,20 @@ impl Table {
         self.layout.has_key(row, key).then_some(row)
     }
 
+    /// As [`RowLayout::write_short_update`], for the row in any slot, which it also returns. It gives
+    /// up if a unique index would have to be checked.
+    #[inline(always)]
+    pub fn write_short_update(
+        &mut self,
+        slot: SlotId,
+        new: Padded<'_>,
+        out: &mut Vec<u8>,
+    ) -> Option<(Padded<'_>, ShortUpdate)> {
+        let old = self.rows.get(slot)?.padded()?;
+        let update = self.layout.write_short_update(old, new, out)?;
+        (update.changed & self.unique_mask.0 as u32 == 0).then_some((old, update))
+    }
+
     /// Every row, in an order that may differ between replicas.
     pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
         self.rows.iter().map(|(_, row)| &row[..])
@@ -349,8 +365,7 @@ impl Table {
     #[inline(always)]
     pub fn replace(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
         let mut added = self.added.iter();
-        let is_plain = !changed.intersects(self.indexed_mask)
-            && !changed.intersects(self.added_sizes.mask)
+        let is_plain = !changed.intersects(self.indexed_mask | self.added_sizes.mask)
             && self.spares.is_empty()
             && self.written_keys.is_none()
             && !added.any(|it| it.index.mask.intersects(changed));
@@ -369,7 +384,7 @@ impl Table {
         self.file(slot, changed);
     }
 
-    #[inline]
+    #[inline(always)]
     fn overwrite(&mut self, slot: SlotId, row: &[u8]) {
         let stored = &mut self.rows[slot];
         self.row_sum = self
