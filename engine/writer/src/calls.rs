@@ -2,7 +2,6 @@
 //! copy of a request can run after its caller was told anything about it.
 
 use crate::Writer;
-use crate::long_call_reserve::BRIEF_CALL;
 use crate::payer::Payer;
 use crate::shares::WorkKind;
 use crate::turns::Turn;
@@ -123,16 +122,7 @@ impl Writer {
             true => self.run_in_current_version(ticket, call, sender),
             false => self.run_call(ticket, call, sender, false),
         }
-        let work = self.charge_by_weight(payer, call.weight);
-        self.costs.add(call.call, work.took);
-        if let Payer::Player(player) = payer {
-            self.lead.load.note_call(work.took, work.bytes);
-            self.lead.reserves.note_caller(self.ledger.now, player);
-            if work.took > BRIEF_CALL {
-                let ran = self.stopwatch.cpu_time_within(work.took);
-                (self.lead.reserves).draw(self.ledger.now, player, call.call, ran);
-            }
-        }
+        self.charge_for_call(payer, call);
     }
 
     /// A request for whose refusal the log has no room is left unread, and its node sends it again.

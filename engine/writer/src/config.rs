@@ -1,7 +1,6 @@
 //! The writer's settings.
 
-use std::sync::OnceLock;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use worldkeep_protocol::{Edit, Query, QueryError, QueryErrorKind};
 use worldkeep_schema::Principal;
 use worldkeep_state::World;
@@ -71,7 +70,16 @@ const CPU_CLOCK: Option<fn() -> Duration> = Some(|| {
 #[cfg(not(unix))]
 const CPU_CLOCK: Option<fn() -> Duration> = None;
 
+/// An `Instant` reads the same clock, with three times the instructions.
+#[cfg(target_os = "linux")]
 fn elapsed() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn elapsed() -> Duration {
+    use std::{sync::OnceLock, time::Instant};
     static START: OnceLock<Instant> = OnceLock::new();
     START.get_or_init(Instant::now).elapsed()
 }

@@ -84,10 +84,10 @@ impl Load {
         self.cost(took, bytes)
     }
 
-    /// Also notes work that was a player's call.
+    /// Also notes work that was so many calls of players.
     #[inline]
-    pub(crate) fn note_call(&mut self, took: Duration, bytes: u64) {
-        self.recent.calls += 1;
+    pub(crate) fn note_calls(&mut self, count: u32, took: Duration, bytes: u64) {
+        self.recent.calls += count;
         self.recent.call_time += took.min(WORK_MAX);
         self.recent.call_bytes += bytes;
     }
@@ -99,10 +99,13 @@ impl Load {
 
     #[inline]
     fn cost(&self, took: Duration, bytes: u64) -> Duration {
-        match self.nanos_per_byte {
-            0 => took,
-            price => took + Duration::from_nanos(bytes * price),
-        }
+        took + Duration::from_nanos(self.nanos_for(bytes))
+    }
+
+    /// The waits that so many bytes of records cause.
+    #[inline]
+    pub(crate) fn nanos_for(&self, bytes: u64) -> u64 {
+        bytes * self.nanos_per_byte
     }
 
     /// Takes how long a call has waited, and returns whether that shows crowding.

@@ -2,6 +2,7 @@
 
 use crate::Writer;
 use crate::modules::Compiled;
+use crate::stopwatch::nanos;
 use std::time::Duration;
 use worldkeep_schema::CallId;
 
@@ -42,13 +43,18 @@ pub struct CallCost {
     pub time: Duration,
 }
 
-/// By call id. Those are given out one after another, so this stays about as long as the schema.
+/// Counts and nanoseconds, by call id. Those are given out one after another, so this stays about as long as the schema.
 #[derive(Default)]
-pub(crate) struct Costs(Vec<(u64, Duration)>);
+pub(crate) struct Costs(Vec<(u64, u64)>);
 
 impl Costs {
     #[inline]
     pub(crate) fn add(&mut self, call: CallId, time: Duration) {
+        self.add_nanos(call, nanos(time));
+    }
+
+    #[inline]
+    pub(crate) fn add_nanos(&mut self, call: CallId, time: u64) {
         let position = call.0 as usize;
         if self.0.len() <= position {
             self.0.resize(position + 1, Default::default());
@@ -78,7 +84,7 @@ impl Writer {
             (count > 0).then(|| CallCost {
                 name: call.name.clone(),
                 count,
-                time,
+                time: Duration::from_nanos(time),
             })
         });
         let mut costs: Vec<_> = costs.collect();

@@ -6,14 +6,25 @@ use std::time::Duration;
 /// Reading the CPU clock is a system call, so slices that are closer than this share one reading.
 const CPU_MARK_LASTS: Duration = Duration::from_millis(1);
 
+/// It counts nanoseconds, since every call reads it, and arithmetic on a `Duration` is several times as slow.
 pub(crate) struct Stopwatch {
     read: Option<fn() -> Duration>,
-    poll_start: Duration,
-    start: Duration,
-    last: Duration,
+    poll_start: u64,
+    start: u64,
+    last: u64,
     read_cpu: Option<fn() -> Duration>,
     /// One instant, on this stopwatch and on the CPU clock.
-    cpu_mark: Option<(Duration, Duration)>,
+    cpu_mark: Option<(u64, Duration)>,
+}
+
+#[inline]
+pub(crate) const fn nanos(time: Duration) -> u64 {
+    time.as_nanos() as u64
+}
+
+#[inline]
+fn between(earlier: u64, later: u64) -> Duration {
+    Duration::from_nanos(later.saturating_sub(earlier))
 }
 
 impl Stopwatch {
@@ -22,10 +33,15 @@ impl Stopwatch {
             read: config.stopwatch,
             read_cpu: config.stopwatch.and(config.cpu_clock),
             cpu_mark: None,
-            poll_start: Duration::ZERO,
-            start: Duration::ZERO,
-            last: Duration::ZERO,
+            poll_start: 0,
+            start: 0,
+            last: 0,
         }
+    }
+
+    #[inline]
+    fn now(&self) -> u64 {
+        self.read.map_or(0, |read| nanos(read()))
     }
 
     pub(crate) fn begin_poll(&mut self) {
@@ -36,33 +52,35 @@ impl Stopwatch {
     /// From the poll's start to the last lap.
     #[inline]
     pub(crate) fn in_poll(&self) -> Duration {
-        self.last.saturating_sub(self.poll_start)
+        between(self.poll_start, self.last)
     }
 
     /// The same until now, without ending the lap.
     pub(crate) fn in_poll_now(&self) -> Duration {
-        (self.read).map_or(Duration::ZERO, |read| {
-            read().saturating_sub(self.poll_start)
-        })
+        between(self.poll_start, self.now())
     }
 
     /// Returns the time since the last restart.
     pub(crate) fn restart(&mut self) -> Duration {
         self.lap();
-        self.last
-            .saturating_sub(std::mem::replace(&mut self.start, self.last))
+        between(std::mem::replace(&mut self.start, self.last), self.last)
     }
 
     /// The time since the last lap.
     #[inline]
     pub(crate) fn lap(&mut self) -> Duration {
-        let now = self.read.map_or(Duration::ZERO, |read| read());
+        Duration::from_nanos(self.lap_nanos())
+    }
+
+    #[inline]
+    pub(crate) fn lap_nanos(&mut self) -> u64 {
+        let now = self.now();
         now.saturating_sub(std::mem::replace(&mut self.last, now))
     }
 
     /// Must come before each slice whose laps [`Stopwatch::cpu_time_within`] is asked about.
     pub(crate) fn mark_cpu(&mut self) {
-        if (self.cpu_mark).is_none_or(|(at, _)| self.last.saturating_sub(at) > CPU_MARK_LASTS) {
+        if (self.cpu_mark).is_none_or(|(at, _)| between(at, self.last) > CPU_MARK_LASTS) {
             self.cpu_mark = self.read_cpu.map(|read| (self.last, read()));
         }
     }
@@ -78,6 +96,6 @@ impl Stopwatch {
     /// From the restart to the last lap.
     #[inline]
     pub(crate) fn elapsed(&self) -> Duration {
-        self.last.saturating_sub(self.start)
+        between(self.start, self.last)
     }
 }

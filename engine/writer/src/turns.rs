@@ -4,14 +4,16 @@
 //! others, or the writer is crowded with costly calls. It is then set aside in its sender's
 //! [queue](crate::sender_queues).
 
+mod charges;
+
 use crate::calls::RequestTicket;
-use crate::load::WORK_MAX;
 use crate::payer::Payer;
 use crate::prefetch::UpcomingInputs;
 use crate::sender_queues::SenderQueues;
 use crate::shares::{KINDS, Shares, WorkKind};
 use crate::unread_inputs::Waiting;
 use crate::{SLICE, Writer};
+use charges::Uncounted;
 use std::time::Duration;
 use worldkeep_schema::{Codec, DecodeError, Reader};
 use worldkeep_state::{CallInput, Input};
@@ -19,12 +21,6 @@ use worldkeep_state::{CallInput, Input};
 const TURN_INPUTS_MAX: usize = 1024;
 /// So many turns in a row may go to reading while players wait in a queue.
 const READING_TURNS_MAX: u32 = 8;
-/// While the writer has room, a sender is charged no more than this at once. It is less than an
-/// account holds, so whoever happens to meet a pause of the writer keeps its place.
-const CHARGE_WITH_ROOM_MAX: Duration = Duration::from_millis(2);
-/// While no player waits, briefer calls are charged in pieces of this size, each to whoever's call
-/// ends it. That is right on average, and spares most calls a look at their sender's account.
-const PIECE: Duration = Duration::from_micros(30);
 /// A stay in a queue costs a few microseconds among many senders. Calls that are on average cheaper than
 /// this keep their order of arrival in a crowd, or a backlog would slow the writer and never clear.
 const WORTH_ORDERING: Duration = Duration::from_micros(30);
@@ -57,10 +53,7 @@ pub(crate) struct Turns {
     spent: Duration,
     /// How many of the latest turns have gone to reading.
     reading_turns: u32,
-    /// The bytes of records that have been paid for.
-    bytes_counted: u64,
-    /// The start of the next [`PIECE`].
-    uncharged: Duration,
+    uncounted: Uncounted,
 }
 
 impl Turns {
@@ -100,7 +93,10 @@ impl Turns {
 impl Writer {
     pub(crate) fn take_turns(&mut self) {
         self.lead.turns.spent = Duration::ZERO;
-        self.lead.turns.bytes_counted = self.ledger.written_bytes();
+        self.lead
+            .turns
+            .uncounted
+            .take_bytes(self.ledger.written_bytes());
         for kind in self.lead.turns.shares.order() {
             if self.has_work(kind) {
                 let spent = self.lead.turns.spent;
@@ -257,6 +253,7 @@ impl Writer {
                 since,
             });
         }
+        self.count_brief_calls();
         count
     }
 
@@ -371,69 +368,4 @@ impl Writer {
         }
         self.count_work(WorkKind::Players);
     }
-
-    /// Charges the kind for all since the last lap.
-    #[inline]
-    pub(crate) fn count_work(&mut self, kind: WorkKind) -> Work {
-        let work = self.measure_work();
-        self.lead.turns.shares.charge(kind, work.cost);
-        work
-    }
-
-    /// Counts all since the last lap as load, and charges nobody.
-    #[inline]
-    pub(crate) fn measure_work(&mut self) -> Work {
-        let (took, written) = (self.stopwatch.lap(), self.ledger.written_bytes());
-        let turns = &mut self.lead.turns;
-        let bytes = written - std::mem::replace(&mut turns.bytes_counted, written);
-        let cost = self.lead.load.add_work(took, bytes);
-        turns.spent += cost;
-        self.lead.overdue.note_work(took.min(WORK_MAX));
-        Work { took, bytes, cost }
-    }
-
-    /// A mere backlog of cheap calls is charged as if there were room, so as not to slow the writer.
-    #[inline]
-    fn charges_each_call(&self) -> bool {
-        self.lead.load.is_crowded() && (!self.lead.turns.calls_are_cheap() || self.is_overloaded())
-    }
-
-    /// Charges the payer and its kind for all since the last lap.
-    #[inline]
-    pub(crate) fn charge(&mut self, payer: Payer) -> Work {
-        self.charge_by_weight(payer, 1)
-    }
-
-    #[inline]
-    pub(crate) fn charge_by_weight(&mut self, payer: Payer, weight: u8) -> Work {
-        let work = self.count_work(payer.kind());
-        self.charge_if_long(payer.kind(), work.took);
-        let is_exact = self.charges_each_call();
-        let turns = &mut self.lead.turns;
-        let cost = if is_exact {
-            work.cost * weight.into()
-        } else if work.cost < PIECE
-            && payer.kind() == WorkKind::Players
-            && turns.players().is_empty()
-        {
-            turns.uncharged += work.cost;
-            if turns.uncharged < PIECE {
-                return work;
-            }
-            turns.uncharged -= PIECE;
-            PIECE
-        } else {
-            work.cost.min(CHARGE_WITH_ROOM_MAX)
-        };
-        turns.queues(payer.kind()).charge(payer, cost);
-        work
-    }
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Work {
-    pub(crate) took: Duration,
-    pub(crate) bytes: u64,
-    /// The time that it took, and the waits that its records cause.
-    cost: Duration,
 }
