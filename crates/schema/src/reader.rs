@@ -130,7 +130,10 @@ impl<'a> Reader<'a> {
             [a, b @ 0x80..=0xff, c @ 1..0x80, ref rest @ ..] => {
                 (low(a) | low(b) << 7 | low(c) << 14, rest)
             }
-            _ => long_varint(self.rest)?,
+            _ => match word_varint(self.rest) {
+                (_, 0) => any_varint(self.rest)?,
+                (value, length) => (value, self.rest.get(length..).unwrap_or_default()),
+            },
         };
         Ok(value)
     }
@@ -187,27 +190,37 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// A number whose first byte is not its last, and the bytes after it.
-fn long_varint(bytes: &[u8]) -> Result<(u64, &[u8]), DecodeError> {
+/// A number whose first byte is not its last, and its length. That is 0 unless the number is valid
+/// and has eight bytes at most.
+#[inline(never)]
+fn word_varint(bytes: &[u8]) -> (u64, usize) {
     // Near the end of the input, two halves that overlap make the word.
     let half = |half: &[u8; 4]| u64::from(u32::from_le_bytes(*half));
     let word = match (
         bytes.first_chunk(),
         bytes.first_chunk().zip(bytes.last_chunk()),
     ) {
-        (Some(&word), _) => Some(u64::from_le_bytes(word)),
-        (_, halves) => halves.map(|(low, high)| half(low) | half(high) << (8 * (bytes.len() - 4))),
+        (Some(&word), _) => u64::from_le_bytes(word),
+        (_, Some((low, high))) => half(low) | half(high) << (8 * (bytes.len() - 4)),
+        _ => return (0, 0),
     };
-    if let Some(word) = word {
-        let last = (!word & 0x8080_8080_8080_8080).trailing_zeros() as usize / 8;
-        if last < 8 && bytes.get(last).is_some_and(|&byte| byte != 0) {
-            let sevens = word & 0x7f7f_7f7f_7f7f_7f7f >> (8 * (7 - last));
-            let pairs = sevens & 0x007f_007f_007f_007f | sevens >> 1 & 0x3f80_3f80_3f80_3f80;
-            let fours = pairs & 0x0000_3fff_0000_3fff | pairs >> 2 & 0x0fff_c000_0fff_c000;
-            let value = fours & 0x0fff_ffff | fours >> 4 & 0x00ff_ffff_f000_0000;
-            return Ok((value, &bytes[last + 1..]));
-        }
+    let ends = !word & 0x8080_8080_8080_8080;
+    // Its bytes, up to the first that ends it.
+    let own = ends ^ ends.wrapping_sub(1);
+    // A last byte of 0 is either past the input, or no part of the shortest form.
+    if ends == 0 || word & own <= own >> 8 {
+        return (0, 0);
     }
+    let sevens = word & own & 0x7f7f_7f7f_7f7f_7f7f;
+    let pairs = sevens & 0x007f_007f_007f_007f | sevens >> 1 & 0x3f80_3f80_3f80_3f80;
+    let fours = pairs & 0x0000_3fff_0000_3fff | pairs >> 2 & 0x0fff_c000_0fff_c000;
+    let value = fours & 0x0fff_ffff | fours >> 4 & 0x00ff_ffff_f000_0000;
+    (value, ends.trailing_zeros() as usize / 8 + 1)
+}
+
+/// The same of any length, with the bytes after it.
+#[inline(never)]
+fn any_varint(bytes: &[u8]) -> Result<(u64, &[u8]), DecodeError> {
     let mut value = 0;
     for (position, &byte) in bytes.iter().enumerate() {
         if byte == 0 || (position == 9 && byte > 1) {

@@ -94,7 +94,7 @@ impl CallCatalog {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn call(&self, id: CallId) -> Option<(&CallDef, &RowLayout)> {
         // Ids are positions until a publish retires a call.
         let (call, place) = match self.schema.calls.get(id.0 as usize) {

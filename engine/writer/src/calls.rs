@@ -79,7 +79,7 @@ pub(crate) struct Sender {
 impl Writer {
     /// `None` for a request that is a repeat, early, late, or from a connection that was replaced,
     /// and for one that must wait for memory.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn sender_in_turn(&self, ticket: RequestTicket) -> Option<Sender> {
         let stream = self.world().stream(ticket.request.stream)?;
         let session = stream.session();
@@ -192,13 +192,17 @@ impl Writer {
     fn admit(&self, call: &CallInput<'_>, sender: Sender, turn: Turn) -> Result<(), Refusal> {
         let Principal { identity, admin } = sender.principal;
         check_size(call.arguments.len(), ARGUMENT_BYTES_MAX)?;
-        match self.world().call(call.call).map(|call| call.access) {
-            None => return Err(Refusal::UnknownCall),
-            Some(Access::Anyone) => {}
-            Some(Access::Admin) if admin => {}
-            Some(Access::Admin | Access::Timer) => return Err(Refusal::Forbidden),
+        let checked = self.world().check_call(call.call, call.arguments);
+        let access = match &checked {
+            Ok(call) => call.access,
+            Err(_) => (self.world().call(call.call).ok_or(Refusal::UnknownCall)?).access,
+        };
+        match access {
+            Access::Anyone => {}
+            Access::Admin if admin => {}
+            Access::Admin | Access::Timer => return Err(Refusal::Forbidden),
         }
-        self.world().check_call(call.call, call.arguments)?;
+        checked?;
         // World time stands still during a poll, however long the work before this call has taken.
         if call
             .expires

@@ -11,11 +11,12 @@ use crate::payer::Payer;
 use crate::prefetch::UpcomingInputs;
 use crate::sender_queues::SenderQueues;
 use crate::shares::{KINDS, Shares, WorkKind};
-use crate::unread_inputs::Waiting;
+use crate::unread_inputs::{ReadInput, Waiting};
 use crate::{SLICE, Writer};
+use bytes::Buf;
 use charges::Uncounted;
 use std::time::Duration;
-use worldkeep_schema::{Codec, DecodeError, Reader};
+use worldkeep_schema::Reader;
 use worldkeep_state::{CallInput, Input};
 
 const TURN_INPUTS_MAX: usize = 1024;
@@ -212,46 +213,57 @@ impl Writer {
     }
 
     pub(crate) fn read_inputs_up_to(&mut self, count_max: usize) -> usize {
-        self.read_each(count_max, Reading::ToRun, |writer, reader, since| {
-            writer.run_input(reader, Turn::Arrived(since))
-        })
+        self.read_each(
+            count_max,
+            Reading::ToRun,
+            #[inline(always)]
+            |writer, input, encoded, since| writer.run_input(input, encoded, Turn::Arrived(since)),
+        )
     }
 
-    /// Gives unread inputs to `take`, each with the time when it came. Returns how many.
+    /// Gives unread inputs to `take`, each with its bytes and the time when it came. Returns how many.
     #[inline]
     pub(crate) fn read_each(
         &mut self,
         count_max: usize,
         reading: Reading,
-        mut take: impl FnMut(&mut Self, &mut Reader<'_>, Duration) -> Result<(), DecodeError>,
+        mut take: impl FnMut(&mut Self, ReadInput<'_>, &[u8], Duration),
     ) -> usize {
         let uses_accounts = self.charges_each_call() || !self.lead.turns.players().is_empty();
         let (mut count, mut has_room) = (0, count_max > 0);
-        while has_room && let Some(Waiting { inputs, since }) = self.lead.unread_inputs.pop() {
-            let mut reader = Reader::new(&inputs);
-            while has_room && !reader.is_empty() {
+        while has_room
+            && let Some(Waiting { mut inputs, since }) = self.lead.unread_inputs.pop_to_read()
+        {
+            let mut rest = &inputs[..];
+            while has_room && !rest.is_empty() {
                 let upcoming = UpcomingInputs {
-                    rest_of_piece: reader.rest(),
                     unread_inputs: &self.lead.unread_inputs,
                     accounts: uses_accounts
                         .then(|| &self.lead.turns.queues[WorkKind::Players as usize]),
                     will_run: matches!(reading, Reading::ToRun),
                 };
-                self.lead
-                    .call_prefetch
-                    .before_input(upcoming, &self.ledger.world);
-                if take(self, &mut reader, since).is_err() {
-                    self.stats.inputs_dropped += 1;
-                    reader = Reader::new(&[]);
-                    break;
+                let encoded;
+                match (self.lead.call_prefetch).next_call(rest, upcoming, &self.ledger.world) {
+                    Some((call, length)) => {
+                        (encoded, rest) = rest.split_at(length);
+                        take(self, ReadInput::Call(call), encoded, since);
+                    }
+                    None => {
+                        let mut reader = Reader::new(rest);
+                        let Ok(input) = ReadInput::read(&mut reader) else {
+                            self.stats.inputs_dropped += 1;
+                            rest = &[];
+                            break;
+                        };
+                        (encoded, rest) = (reader.read_since(rest), reader.rest());
+                        take(self, input, encoded, since);
+                    }
                 }
                 count += 1;
                 has_room = count < count_max && !self.slice_is_spent();
             }
-            self.lead.unread_inputs.push_front(Waiting {
-                inputs: inputs.slice_ref(reader.rest()),
-                since,
-            });
+            inputs.advance(inputs.len() - rest.len());
+            (self.lead.unread_inputs).put_back_rest(Waiting { inputs, since });
         }
         self.count_brief_calls();
         count
@@ -290,23 +302,20 @@ impl Writer {
         let taken = taken.expect("a queue is never empty");
         let is_login = matches!(kind, WorkKind::Logins | WorkKind::Rechecks);
         if !is_login || self.lead.load.clock() - taken.since <= LOGIN_WAIT_MAX {
-            let ran = self.run_input(&mut Reader::new(&taken.input), turn);
-            ran.expect("the input was read before");
+            let input = ReadInput::read(&mut Reader::new(&taken.input));
+            self.run_input(input.expect("it was read before"), &taken.input, turn);
         }
         let took = self.lead.turns.spent - spent;
         self.lead.turns.queues(kind).end_turn(payer, took);
     }
 
-    #[inline]
-    fn run_input(&mut self, reader: &mut Reader<'_>, turn: Turn) -> Result<(), DecodeError> {
+    #[inline(always)]
+    fn run_input(&mut self, input: ReadInput<'_>, encoded: &[u8], turn: Turn) {
         self.carry_out_endings();
-        let start = reader.rest();
-        if let Some(call) = CallInput::read(reader)? {
-            self.request_call(&call, reader.read_since(start), turn);
-            return Ok(());
+        match input {
+            ReadInput::Call(call) => self.request_call(&call, encoded, turn),
+            ReadInput::Other(input) => self.run_other(input, encoded, turn),
         }
-        *reader = Reader::new(start);
-        Input::decode(reader).map(|input| self.run_other(input, reader.read_since(start), turn))
     }
 
     pub(crate) fn run_other(&mut self, input: Input, encoded: &[u8], turn: Turn) {
@@ -328,7 +337,7 @@ impl Writer {
     }
 
     /// Whether an input may run now, or must be set aside.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn may_run(&mut self, payer: Payer, turn: Turn) -> bool {
         let Turn::Arrived(since) = turn else {
             return true;

@@ -3,12 +3,15 @@
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::time::Duration;
+use worldkeep_schema::{Codec, DecodeError, Reader};
+use worldkeep_state::{CallInput, Input};
 
 #[derive(Default)]
 pub(crate) struct UnreadInputs {
     pieces: VecDeque<Waiting>,
     size_bytes: usize,
     arrived_bytes: u64,
+    reorderings: u64,
 }
 
 pub(crate) struct Waiting {
@@ -52,16 +55,52 @@ impl UnreadInputs {
         self.pieces.push_back(waiting);
     }
 
+    /// It stays the same for as long as inputs are only added at the back and read in order.
+    #[inline]
+    pub(crate) fn reorderings(&self) -> u64 {
+        self.reorderings
+    }
+
     pub(crate) fn push_front(&mut self, waiting: Waiting) {
+        self.reorderings += 1;
+        self.put_back_rest(waiting);
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<Waiting> {
+        self.reorderings += 1;
+        self.pop_to_read()
+    }
+
+    /// Takes what has not been read of [`UnreadInputs::pop_to_read`]'s piece.
+    #[inline]
+    pub(crate) fn put_back_rest(&mut self, waiting: Waiting) {
         if !waiting.inputs.is_empty() {
             self.size_bytes += waiting.inputs.len();
             self.pieces.push_front(waiting);
         }
     }
 
-    pub(crate) fn pop(&mut self) -> Option<Waiting> {
+    #[inline]
+    pub(crate) fn pop_to_read(&mut self) -> Option<Waiting> {
         let waiting = self.pieces.pop_front()?;
         self.size_bytes -= waiting.inputs.len();
         Some(waiting)
+    }
+}
+
+/// An input that has been read. A call borrows its arguments.
+pub(crate) enum ReadInput<'a> {
+    Call(CallInput<'a>),
+    Other(Input),
+}
+
+impl<'a> ReadInput<'a> {
+    pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let start = reader.clone();
+        if let Some(call) = CallInput::read(reader)? {
+            return Ok(ReadInput::Call(call));
+        }
+        *reader = start;
+        Input::decode(reader).map(ReadInput::Other)
     }
 }

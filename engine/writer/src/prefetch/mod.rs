@@ -15,6 +15,7 @@ use arguments::KeyArguments;
 use arrayvec::ArrayVec;
 use callers::CallersRows;
 use recent_places::PlacesByStream;
+use std::ops::Range;
 use worldkeep_schema::Reader;
 use worldkeep_state::{CacheLine, CallInput, PlaceHints, Prefetcher, RowPlace, Transaction, World};
 
@@ -23,16 +24,23 @@ pub(crate) struct CallPrefetch {
     places_by_stream: PlacesByStream,
     key_arguments: KeyArguments,
     callers_rows: CallersRows,
-    /// How many inputs have been scanned and not run.
-    inputs_ahead: usize,
-    /// What they were scanned for.
-    will_run: bool,
+    /// The calls that were read ahead, of which so many have been taken.
+    group: ArrayVec<ReadAhead, { Prefetcher::GROUP }>,
+    taken: usize,
+    /// Whether they were read in order to run, and the [reorderings](UnreadInputs::reorderings) then.
+    read_for: (bool, u64),
 }
 
-/// The inputs that have not run.
+/// A call without its bytes, which stay in their piece.
+struct ReadAhead {
+    call: CallInput<'static>,
+    arguments: Range<usize>,
+    length: usize,
+}
+
+/// The inputs that have not run, after the piece that is being read.
 #[derive(Clone, Copy)]
 pub(crate) struct UpcomingInputs<'a> {
-    pub(crate) rest_of_piece: &'a [u8],
     pub(crate) unread_inputs: &'a UnreadInputs,
     /// The players' queues, if each call will look at its sender's account.
     pub(crate) accounts: Option<&'a SenderQueues>,
@@ -40,19 +48,36 @@ pub(crate) struct UpcomingInputs<'a> {
     pub(crate) will_run: bool,
 }
 
-impl<'a> UpcomingInputs<'a> {
-    fn pieces(self) -> impl Iterator<Item = &'a [u8]> {
-        std::iter::once(self.rest_of_piece).chain(self.unread_inputs.pieces())
+impl UpcomingInputs<'_> {
+    #[inline]
+    fn purpose(self) -> (bool, u64) {
+        (self.will_run, self.unread_inputs.reorderings())
     }
 }
 
 impl CallPrefetch {
-    #[inline]
-    pub(crate) fn before_input(&mut self, upcoming: UpcomingInputs<'_>, world: &World) {
-        if self.inputs_ahead == 0 || self.will_run != upcoming.will_run {
-            self.look(upcoming, world);
+    /// Comes before each input. If that is a call, this returns it and its length.
+    #[inline(always)]
+    pub(crate) fn next_call<'a>(
+        &mut self,
+        rest_of_piece: &'a [u8],
+        upcoming: UpcomingInputs<'_>,
+        world: &World,
+    ) -> Option<(CallInput<'a>, usize)> {
+        if self.taken == self.group.len() || self.read_for != upcoming.purpose() {
+            self.look(rest_of_piece, upcoming, world);
         }
-        self.inputs_ahead = self.inputs_ahead.saturating_sub(1);
+        let next = self.group.get(self.taken)?;
+        self.taken += 1;
+        let call = CallInput {
+            arguments: &rest_of_piece[next.arguments.clone()],
+            ..next.call
+        };
+        debug_assert_eq!(
+            CallInput::read(&mut Reader::new(rest_of_piece)),
+            Ok(Some(call))
+        );
+        Some((call, next.length))
     }
 
     #[inline]
@@ -75,16 +100,26 @@ impl CallPrefetch {
 
     /// A group ends before anything but a call.
     #[inline(never)]
-    fn look(&mut self, upcoming: UpcomingInputs<'_>, world: &World) {
-        (self.inputs_ahead, self.will_run) = (0, upcoming.will_run);
+    fn look(&mut self, rest_of_piece: &[u8], upcoming: UpcomingInputs<'_>, world: &World) {
+        self.group.clear();
+        (self.taken, self.read_for) = (0, upcoming.purpose());
         let mut prefetcher = Prefetcher::new(world);
         let mut places_by_stream = ArrayVec::<_, { Prefetcher::GROUP }>::new();
-        'scan: for mut piece in upcoming.pieces().map(Reader::new) {
-            while !piece.is_empty() {
+        let pieces = std::iter::once(rest_of_piece).chain(upcoming.unread_inputs.pieces());
+        'scan: for mut piece in pieces.map(Reader::new) {
+            while let start @ [_, ..] = piece.rest() {
                 let Ok(Some(call)) = CallInput::read(&mut piece) else {
                     break 'scan;
                 };
-                self.inputs_ahead += 1;
+                let arguments_at = call.arguments.as_ptr().addr() - start.as_ptr().addr();
+                self.group.push(ReadAhead {
+                    call: CallInput {
+                        arguments: &[],
+                        ..call
+                    },
+                    arguments: arguments_at..arguments_at + call.arguments.len(),
+                    length: start.len() - piece.rest().len(),
+                });
                 prefetcher.want_stream(call.stream);
                 if upcoming.will_run {
                     let recent = self.places_by_stream.get(call.stream);

@@ -8,9 +8,9 @@ use crate::calls::RequestTicket;
 use crate::payer::Payer;
 use crate::shares::WorkKind;
 use crate::turns::Reading;
-use crate::unread_inputs::Waiting;
-use worldkeep_schema::{Codec, Reader, Refusal};
-use worldkeep_state::{CallInput, Input};
+use crate::unread_inputs::{ReadInput, Waiting};
+use worldkeep_schema::Refusal;
+use worldkeep_state::CallInput;
 
 const GROUP_INPUTS: usize = 512;
 /// Refusing fewer would save less than sifting costs, and a writer that has room would not get clear.
@@ -45,20 +45,16 @@ impl Writer {
         self.carry_out_endings();
         self.note_overload();
         let (share, mut kept) = (share.max(SHARE_MIN), Vec::new());
-        self.read_each(GROUP_INPUTS, Reading::ToSift, |writer, reader, _| {
-            let start = reader.rest();
-            match CallInput::read(reader)? {
-                Some(call) if writer.refuse_if_heavy(&call, share) => return Ok(()),
-                Some(_) => {}
-                None => {
-                    *reader = Reader::new(start);
-                    Input::decode(reader)?;
+        self.read_each(
+            GROUP_INPUTS,
+            Reading::ToSift,
+            |writer, input, encoded, _| {
+                if !matches!(input, ReadInput::Call(call) if writer.refuse_if_heavy(&call, share)) {
+                    kept.extend_from_slice(encoded);
+                    writer.lead.shedding.sifted += 1;
                 }
-            }
-            kept.extend_from_slice(reader.read_since(start));
-            writer.lead.shedding.sifted += 1;
-            Ok(())
-        });
+            },
+        );
         let inputs = kept.into();
         self.lead
             .unread_inputs
