@@ -5,8 +5,11 @@
 //! but the copying. Tables, indexes, calls and conversions are named by their position in the
 //! [`Description`].
 
+mod usual_start;
+
+pub(crate) use usual_start::UsualStart;
 use worldkeep_schema::limits::{DECLARED_DEADLINE_MS_MAX, DECLARED_WRITES_MIB_MAX};
-use worldkeep_schema::{Access, Codec, Field, Identity, Repeat, Schema, Timestamp, Typed};
+use worldkeep_schema::{Access, Codec, Field, Identity, Repeat, Schema, Timestamp, Typed, short};
 
 /// The host, as a module sees it.
 pub trait Host {
@@ -34,6 +37,18 @@ pub enum Entry {
     Convert(u32),
     /// No input. Brings one kind of derived data up to date.
     Derive(u32),
+}
+
+impl Entry {
+    /// Appends it with a header and what follows that.
+    #[inline(always)]
+    pub fn write_input(self, header: &Header, rest: &[u8], out: &mut Vec<u8>) {
+        match UsualStart::of(self, header) {
+            Some(UsualStart(start)) => out.extend_from_slice(&start),
+            None => (self, *header).encode(out),
+        }
+        short::append(out, rest);
+    }
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]

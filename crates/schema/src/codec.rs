@@ -100,9 +100,7 @@ fn write_wide_varint(out: &mut Vec<u8>, value: u64) {
 fn write_long_varint(out: &mut Vec<u8>, value: u64) {
     const CONTINUES: u64 = 0x8080_8080_8080_8080;
     let length = value.ilog2() as usize / 7 + 1;
-    let halves = value & 0x0fff_ffff | value << 4 & 0x0fff_ffff_0000_0000;
-    let quarters = halves & 0x0000_3fff_0000_3fff | halves << 2 & 0x3fff_0000_3fff_0000;
-    let bytes = quarters & 0x007f_007f_007f_007f | quarters << 1 & 0x7f00_7f00_7f00_7f00;
+    let bytes = short::spread_sevens(value);
     let end = out.len() + length;
     if length <= 8 {
         out.extend_from_slice(&(bytes | CONTINUES >> (8 * (9 - length))).to_le_bytes());

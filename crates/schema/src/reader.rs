@@ -211,10 +211,7 @@ fn word_varint(bytes: &[u8]) -> (u64, usize) {
     if ends == 0 || word & own <= own >> 8 {
         return (0, 0);
     }
-    let sevens = word & own & 0x7f7f_7f7f_7f7f_7f7f;
-    let pairs = sevens & 0x007f_007f_007f_007f | sevens >> 1 & 0x3f80_3f80_3f80_3f80;
-    let fours = pairs & 0x0000_3fff_0000_3fff | pairs >> 2 & 0x0fff_c000_0fff_c000;
-    let value = fours & 0x0fff_ffff | fours >> 4 & 0x00ff_ffff_f000_0000;
+    let value = crate::short::join_sevens(word & own);
     (value, ends.trailing_zeros() as usize / 8 + 1)
 }
 

@@ -64,6 +64,22 @@ pub fn same(left: &[u8], right: &[u8]) -> bool {
     }
 }
 
+/// Gives each seven of a number's lowest 56 bits a byte, as its encoding does.
+#[inline(always)]
+pub fn spread_sevens(value: u64) -> u64 {
+    let halves = value & 0x0fff_ffff | value << 4 & 0x0fff_ffff_0000_0000;
+    let quarters = halves & 0x0000_3fff_0000_3fff | halves << 2 & 0x3fff_0000_3fff_0000;
+    quarters & 0x007f_007f_007f_007f | quarters << 1 & 0x7f00_7f00_7f00_7f00
+}
+
+/// The reverse, which leaves out the top bit of each byte.
+#[inline(always)]
+pub fn join_sevens(word: u64) -> u64 {
+    let pairs = word & 0x007f_007f_007f_007f | word >> 1 & 0x3f80_3f80_3f80_3f80;
+    let fours = pairs & 0x0000_3fff_0000_3fff | pairs >> 2 & 0x0fff_c000_0fff_c000;
+    fours & 0x0fff_ffff | fours >> 4 & 0x00ff_ffff_f000_0000
+}
+
 /// How many bytes the two start with in common.
 #[inline]
 pub fn common_length(left: &[u8], right: &[u8]) -> usize {

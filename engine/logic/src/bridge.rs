@@ -83,14 +83,21 @@ pub(crate) struct Bridge<'a, 'w> {
     pub is_hook: bool,
     /// Whether the entry is a [chained step](crate::chained_step).
     pub is_chained_step: bool,
-    pub shortened_step: Option<ShortenedStep>,
     /// Whether no filter is in [doubt](Doubts), as in a native module or one with derived data.
     pub has_own_find: bool,
-    pub doubts: Doubts,
     /// Whether the module has asked to build derived data outside a call.
     pub has_asked_to_build: bool,
     /// Whether the entry only builds derived data.
     pub is_build: bool,
+    /// Made by the first request that needs it.
+    pub scans: Option<Box<Scans>>,
+}
+
+/// What the host remembers of an entry's scans and filters.
+#[derive(Default)]
+pub(crate) struct Scans {
+    pub doubts: Doubts,
+    pub shortened_step: Option<ShortenedStep>,
     walk: JobWalk,
     /// Where a chained step stands. It scans only once, so any later scan is the game's own.
     chained_walk: JobWalk,
@@ -116,14 +123,10 @@ impl<'a, 'w> Bridge<'a, 'w> {
             first_scan: None,
             is_hook: false,
             is_chained_step: false,
-            shortened_step: None,
             has_own_find: false,
-            doubts: Doubts::default(),
             has_asked_to_build: false,
             is_build: false,
-            walk: JobWalk::default(),
-            chained_walk: JobWalk::default(),
-            stepped: None,
+            scans: None,
         }
     }
 
@@ -202,7 +205,9 @@ impl<'a, 'w> Bridge<'a, 'w> {
         let tx = match (op, &mut self.transaction) {
             (Op::Panic, _) => {
                 let text = line_text(input);
-                self.doubts.note_panic(&text);
+                if let Some(scans) = &mut self.scans {
+                    scans.doubts.note_panic(&text);
+                }
                 return Err(Fault::Panic(text));
             }
             (Op::Build, None) => {
@@ -230,11 +235,12 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 if !is_unique || self.has_own_find || rows.clone().nth(1).is_none() {
                     return write_rows(rows, scan_bytes, output);
                 }
-                if self.doubts.is_find()? {
+                let scans = self.scans.get_or_insert_default();
+                if scans.doubts.is_find()? {
                     return write_rows(rows.take(1), scan_bytes, output);
                 }
                 write_rows(rows.clone(), scan_bytes, output).or_else(|fault| {
-                    self.doubts.note_overflow(fault);
+                    scans.doubts.note_overflow(fault);
                     output.clear();
                     write_rows(rows.take(2), usize::MAX, output)
                 })
@@ -251,22 +257,25 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 )
             }
             Op::NextRow => {
-                let exclusive = std::mem::take(&mut self.walk) != JobWalk::Begun { is_ahead: true };
+                let scans = self.scans.get_or_insert_default();
+                let exclusive =
+                    std::mem::take(&mut scans.walk) != JobWalk::Begun { is_ahead: true };
                 let place = Option::from_bytes(input)?.map(|values| Edge { values, exclusive });
                 next_row(tx.table(id()?)?, index, &place.unwrap_or_default(), output)
             }
             Op::Scan => {
+                let scans = self.scans.get_or_insert_default();
                 let (table, mut range) = (tx.table(id()?)?, Range::from_bytes(input)?);
                 if self.is_chained_step && self.first_scan.is_none() && range.limit > 0 {
-                    self.walk = JobWalk::Begun { is_ahead: false };
+                    scans.walk = JobWalk::Begun { is_ahead: false };
                 }
                 self.first_scan.get_or_insert(subject);
-                self.doubts.check_scan()?;
-                let Some(lower) = self.walk.start_of_scan(subject, &range) else {
+                scans.doubts.check_scan()?;
+                let Some(lower) = scans.walk.start_of_scan(subject, &range) else {
                     return scan(table, index, (&range, 0), scan_bytes, output);
                 };
-                if let JobWalk::At { may_tie: true, .. } = self.walk {
-                    match self.doubts.answer_scan() {
+                if let JobWalk::At { may_tie: true, .. } = scans.walk {
+                    match scans.doubts.answer_scan() {
                         ScanAnswer::NextOfPass => {}
                         ScanAnswer::AsAsked => {
                             return scan(table, index, (&range, 0), scan_bytes, output);
@@ -283,14 +292,14 @@ impl<'a, 'w> Bridge<'a, 'w> {
                     output,
                 )?;
                 if count > 0 {
-                    self.doubts.note_row();
-                    self.walk = JobWalk::at(subject, table, output);
+                    scans.doubts.note_row();
+                    scans.walk = JobWalk::at(subject, table, output);
                     if rows_wanted > 1 {
                         let step = ShortenedStep::new(rows_wanted, table, index, output);
-                        self.shortened_step = Some(step);
+                        scans.shortened_step = Some(step);
                     }
                     if self.is_chained_step {
-                        self.chained_walk = std::mem::take(&mut self.walk);
+                        scans.chained_walk = std::mem::take(&mut scans.walk);
                     }
                 }
                 Ok(count)
@@ -317,8 +326,12 @@ impl<'a, 'w> Bridge<'a, 'w> {
             }
             Op::Emit => answer(tx.emit(id()?, input)?, output),
             Op::Schedule => {
-                let id = schedule(tx, binding, &self.chained_walk, input)?;
-                if let Some(timer) = self.stepped.take()
+                let walk = self
+                    .scans
+                    .as_ref()
+                    .map_or(&JobWalk::Idle, |it| &it.chained_walk);
+                let id = schedule(tx, binding, walk, input)?;
+                if let Some(timer) = self.scans.as_mut().and_then(|it| it.stepped.take())
                     && let Some(then) = tx.world().timer(id.0).filter(|it| it.repeat.is_none())
                 {
                     tx.set_then(timer, then.id, binding.is_job(then.call))?;
@@ -343,23 +356,25 @@ impl<'a, 'w> Bridge<'a, 'w> {
             },
             Op::Cancel => Ok(tx.cancel(TimerId::from_bytes(input)?.0)?.into()),
             Op::StartStep => {
+                let scans = self.scans.get_or_insert_default();
                 let run = tx.world().run(TimerId::from_bytes(input)?.0);
                 let run = run.ok_or_else(|| Fault::Other("a job has no pass under way".into()))?;
                 let is_ahead = run.place.as_ref().is_some_and(JobCursor::is_ahead);
-                self.walk = JobWalk::Begun { is_ahead };
+                scans.walk = JobWalk::Begun { is_ahead };
                 answer(run.place.map(|place| place.values), output)
             }
             Op::EndStep => {
+                let scans = self.scans.get_or_insert_default();
                 let mut end = StepEnd::from_bytes(input)?;
-                if self.doubts.end_step(end.rows, end.place.is_none())?
-                    && let JobWalk::At { values, .. } = &self.walk
+                if scans.doubts.end_step(end.rows, end.place.is_none())?
+                    && let JobWalk::At { values, .. } = &scans.walk
                 {
                     end.place = Some(values.clone());
                     // It takes this for a cancelled pass, and so sets no `then`.
-                    return end_step(tx, (id()?, index), &self.walk, end).map(|_| 0);
+                    return end_step(tx, (id()?, index), &scans.walk, end).map(|_| 0);
                 }
-                self.stepped = (end.place.is_none()).then(|| tx.world().timer_of_pass(end.pass.0));
-                end_step(tx, (id()?, index), &self.walk, end)
+                scans.stepped = (end.place.is_none()).then(|| tx.world().timer_of_pass(end.pass.0));
+                end_step(tx, (id()?, index), &scans.walk, end)
             }
             Op::SetTag => answer(tx.set_tag(input)?, output),
             Op::IsOnline => Ok(tx.is_online(Identity::from_bytes(input)?).into()),

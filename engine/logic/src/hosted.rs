@@ -63,7 +63,7 @@ pub(crate) struct Hosted<R> {
     /// Whether the call under way has had a new instance for want of memory.
     has_started_anew: bool,
     /// Kept while a call starts again.
-    doubts: Option<Doubts>,
+    doubts: Option<Box<Doubts>>,
     log: ModuleLog,
     input: Vec<u8>,
 }
@@ -295,12 +295,9 @@ impl<R: Runtime> Logic for Hosted<R> {
             },
         };
         self.input.clear();
-        entry.encode(&mut self.input);
-        match self.doubts.as_ref().and_then(|it| it.seed) {
-            Some(seed) => Context { seed, ..*context }.encode(&mut self.input),
-            None => context.encode(&mut self.input),
-        }
-        append(&mut self.input, arguments);
+        let seed = self.doubts.as_ref().and_then(|it| it.seed);
+        let seed = seed.unwrap_or(context.seed);
+        entry.write_input(&Context { seed, ..*context }, arguments, &mut self.input);
         reply.clear();
 
         if !self.is_apart {
@@ -332,15 +329,23 @@ impl<R: Runtime> Logic for Hosted<R> {
         bridge.is_hook = matches!(entry, abi::Entry::Hook(_));
         bridge.is_chained_step = chained_job.is_some();
         if let Some(doubts) = self.doubts.take() {
-            bridge.doubts = doubts;
+            bridge.scans.get_or_insert_default().doubts = *doubts;
         }
         bridge.log.backtrace.clear();
-        let answer = derived.and_then(|()| self.runtime.enter(&self.input, &mut bridge));
+        let mut answer = match derived {
+            Ok(()) => self.runtime.enter(&self.input, &mut bridge),
+            Err(fault) => Err(fault),
+        };
         self.first_scan = bridge.first_scan;
-        let (shortened_step, mut doubts) = (bridge.shortened_step, bridge.doubts);
-        let answer = (doubts.end_try(context.seed, self.derivations.wanted.is_some())).and(answer);
-        if doubts.seed.is_some() {
-            self.doubts = Some(doubts);
+        let mut shortened_step = None;
+        if let Some(scans) = bridge.scans {
+            std::hint::cold_path();
+            let mut doubts = scans.doubts;
+            answer = (doubts.end_try(context.seed, self.derivations.wanted.is_some())).and(answer);
+            if doubts.seed.is_some() {
+                self.doubts = Some(Box::new(doubts));
+            }
+            shortened_step = scans.shortened_step;
         }
         let mut accepted =
             answer.and_then(|answer| accept(&self.description, entry, answer, transaction, reply));
@@ -418,7 +423,7 @@ fn name_of(description: &Description, entry: abi::Entry) -> &str {
 }
 
 /// Checks an answer against the declared types, since clients will decode it, and copies it.
-#[inline]
+#[inline(always)]
 fn accept(
     description: &Description,
     entry: abi::Entry,
@@ -455,8 +460,10 @@ fn accept(
             bytes.len()
         )));
     }
-    ty.check(bytes)
-        .map_err(|error| Fault::Other(format!("the result is not a {ty}: {error}")))?;
-    append(reply, bytes);
+    if !(bytes.is_empty() && matches!(ty, Type::Struct(it) if it.fields.is_empty())) {
+        ty.check(bytes)
+            .map_err(|error| Fault::Other(format!("the result is not a {ty}: {error}")))?;
+        append(reply, bytes);
+    }
     Ok(result)
 }

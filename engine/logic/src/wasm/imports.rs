@@ -262,7 +262,7 @@ fn filter_at_site(
         (frame.func_index(), frame.module_offset()).hash(&mut site);
     }
     let (memory, guest, bridge) = split_with_bridge(caller)?;
-    bridge.doubts.site = Some(site.finish());
+    bridge.scans.get_or_insert_default().doubts.site = Some(site.finish());
     let input = slice(memory, input, input_length)?;
     bridge.serve(Op::Filter, subject, input, &mut guest.output)
 }
