@@ -285,7 +285,11 @@ fn fields_of(ty: Type) -> Vec<Field> {
 }
 
 fn run_call<C: Handler>(cx: &Context, arguments: &[u8], reply: &mut Vec<u8>) {
-    write_reply(decode::<C>(arguments).worldkeep_run(cx), reply);
+    match decode::<C>(arguments).worldkeep_run(cx) {
+        // Most calls return nothing, and in WebAssembly a function's entry is costly.
+        Ok(value) if size_of::<C::Value>() == 0 => (REPLY_OK, value).encode(reply),
+        result => write_reply(result, reply),
+    }
 }
 
 #[inline(never)]

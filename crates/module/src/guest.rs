@@ -80,13 +80,20 @@ pub fn reserve(length: usize) -> *mut u8 {
 
 pub fn enter(module: &'static Module, input_length: usize) -> u64 {
     INSTANCE.with_borrow_mut(|instance| {
-        let instance = instance.get_or_insert_with(|| {
-            panic::set_hook(Box::new(report_panic));
-            Instance::new(module)
-        });
+        let instance = match instance {
+            Some(instance) => instance,
+            None => start(instance, module),
+        };
         let reply = INPUT.with_borrow(|input| instance.enter(&input[..input_length], &mut Imports));
         (reply.as_ptr() as u64) << 32 | reply.len() as u64
     })
+}
+
+#[cold]
+#[inline(never)]
+fn start<'a>(instance: &'a mut Option<Instance>, module: &'static Module) -> &'a mut Instance {
+    panic::set_hook(Box::new(report_panic));
+    instance.insert(Instance::new(module))
 }
 
 fn report_panic(panic: &PanicHookInfo<'_>) {

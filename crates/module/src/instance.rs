@@ -1,6 +1,6 @@
 //! Runs a module's entry points. The same code runs in WebAssembly and natively.
 
-use crate::abi::{Entry, Header, Hook};
+use crate::abi::{Entry, Header, Hook, UsualStart};
 use crate::context::{Buffers, Linked};
 use crate::declare::write_reply;
 use crate::{Context, Module, Result};
@@ -23,10 +23,24 @@ impl Instance {
     }
 
     /// Runs the [`Entry`] that `input` starts with, and returns its reply.
+    #[inline(always)]
     pub fn enter(&mut self, input: &[u8], host: &mut Linked<'_>) -> &[u8] {
+        self.reply.clear();
+        match UsualStart::read(input) {
+            Some((position, header, arguments)) => {
+                let cx = Context::new(header, host, &mut self.buffers);
+                (self.module.calls[position].run)(&cx, arguments, &mut self.reply);
+                self.buffers.add_tag(&mut self.reply);
+            }
+            None => self.enter_any(input, host),
+        }
+        &self.reply
+    }
+
+    #[inline(never)]
+    fn enter_any(&mut self, input: &[u8], host: &mut Linked<'_>) {
         let (module, reply) = (self.module, &mut self.reply);
         let mut input = Reader::new(input);
-        reply.clear();
         match Entry::decode(&mut input).expect("the host names an entry") {
             // With one place that reads the header, the compiler reads it in line.
             entry @ (Entry::Call(_) | Entry::Hook(_)) => {
@@ -55,6 +69,5 @@ impl Instance {
             }
             Entry::Describe => write_reply(Result::<_>::Ok(module.describe()), reply),
         }
-        reply
     }
 }
