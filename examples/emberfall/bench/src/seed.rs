@@ -62,6 +62,8 @@ impl StageSeeding {
             stage: Stage::new(World::new(), native_logic()?),
             slowest: Duration::ZERO,
         };
+        // A login must know the world's time.
+        seeding.stage.play(&[])?;
         log_in_admin(&mut seeding)?;
         let publish = Input::Request {
             stream: stream_of(seeding.world(), ADMIN),

@@ -4,13 +4,15 @@ use anyhow::Result;
 use bytes::Bytes;
 use std::time::Duration;
 use worldkeep_logic::{CompileError, Logic};
-use worldkeep_schema::{Call, Clock, Codec, Moment, StreamId};
+use worldkeep_schema::{Call, Clock, Codec, Moment, StreamId, Timestamp};
 use worldkeep_state::{CallInput, Input, World};
 use worldkeep_writer::{Effect, Stats, Writer, WriterConfig};
 
 pub const NODE_BOOT: u64 = 1;
 pub const ROUND: Duration = Duration::from_millis(1);
 const TERM: u64 = 1;
+/// In 2027, so that times take as many bytes as in a real world.
+const FIRST_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
 
 pub struct Stage {
     writer: Writer,
@@ -29,7 +31,7 @@ impl Stage {
     pub fn with_config(world: World, logic: Box<dyn Logic>, config: WriterConfig) -> Self {
         let clock = Clock {
             now: Moment(0),
-            wall: world.time(),
+            wall: world.time().max(FIRST_TIME),
         };
         let mut writer = Writer::new(config);
         writer.restore(world);
