@@ -229,7 +229,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
             ),
             Op::All => write_rows(tx.table(id()?)?.rows(), scan_bytes, output),
             Op::Filter => {
-                let table = tx.indexed_table(id()?)?;
+                let table = tx.table_to_look_up(id()?, index)?;
                 let (is_unique, rows) =
                     (index_of(table, index)?.unique, table.lookup(index, input));
                 if !is_unique || self.has_own_find || rows.clone().nth(1).is_none() {
@@ -246,7 +246,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 })
             }
             Op::Find => {
-                let table = tx.indexed_table(id()?)?;
+                let table = tx.table_to_look_up(id()?, index)?;
                 let def = index_of(table, index)?;
                 let is_named =
                     |row: &&[u8]| !(def.unique && table.layout().has_none(row, &def.columns));

@@ -4,6 +4,7 @@
 //! Every argument may come from game logic and is checked; a write that fails changes nothing and
 //! leaves the transaction usable.
 
+use crate::postponed::Postponed;
 use crate::session_endings::ENDINGS_MAX;
 use crate::system::is_system;
 use crate::{Cause, PERIOD_MIN, PlaceHints, RowFinder, Undo, World};
@@ -96,18 +97,6 @@ impl Transaction<'_> {
         self.world.table(id).ok_or_else(|| no_such_table(id))
     }
 
-    /// For reads through a hash index.
-    #[inline]
-    pub fn indexed_table(&mut self, id: TableId) -> Result<&Table, TransactionError> {
-        if let Some(postponed) = &mut self.world.postponed
-            && let Some(position) = postponed.iter().position(|&each| each == id)
-            && let Some(table) = self.world.store.table_mut(postponed.swap_remove(position))
-        {
-            table.catch_up();
-        }
-        self.table(id)
-    }
-
     #[inline(always)]
     pub fn get(&mut self, id: TableId, key: &[u8]) -> Result<Option<&[u8]>, TransactionError> {
         let World { store, pending, .. } = &mut *self.world;
@@ -188,11 +177,7 @@ impl Transaction<'_> {
         let Some(changed) = pending.touch_short(table, (slot, row), self.undo) else {
             return Ok(false);
         };
-        let changed = changed?;
-        if changed.intersects(table.indexed_mask()) {
-            postpone_indexing(table, postponed);
-        }
-        table.replace(slot, row.bytes(), changed);
+        postponed.replace(table, slot, row.bytes(), changed?);
         Ok(true)
     }
 
@@ -314,7 +299,7 @@ impl Transaction<'_> {
         check_unique(table, row, changed, &mut pending.index_key)?;
         pending.touch(table, key, slot.zip(old), Some(row), self.undo)?;
         pending.write(table, |table| match slot {
-            Some(slot) => table.replace(slot, row, changed),
+            Some(slot) => postponed.replace(table, slot, row, changed),
             None => _ = table.insert(row),
         });
         Ok(())
@@ -369,20 +354,11 @@ impl Drop for Transaction<'_> {
 fn table_to_write<'a>(
     store: &'a mut Store,
     id: TableId,
-    postponed: &mut Option<Vec<TableId>>,
+    postponed: &mut Postponed,
 ) -> &'a mut Table {
     let table = store.table_mut(id).expect("a table that was checked");
-    postpone_indexing(table, postponed);
+    postponed.before_write(table);
     table
-}
-
-#[inline]
-fn postpone_indexing(table: &mut Table, postponed: &mut Option<Vec<TableId>>) {
-    if let Some(postponed) = postponed
-        && table.postpone_indexing()
-    {
-        postponed.push(table.def().id);
-    }
 }
 
 #[inline]

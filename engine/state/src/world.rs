@@ -2,6 +2,7 @@
 
 use crate::added_indexes::AddedIndexes;
 use crate::image::Images;
+use crate::postponed::Postponed;
 use crate::publish::{CallCatalog, Staged};
 use crate::record::{mismatch, op};
 use crate::streams::Streams;
@@ -33,8 +34,7 @@ pub struct World {
     pub(crate) pending: PendingWrites,
     /// Room for a key that must be pieced together.
     pub(crate) key: Vec<u8>,
-    /// The tables whose indexes may be behind, while that is allowed.
-    pub(crate) postponed: Option<Vec<TableId>>,
+    pub(crate) postponed: Postponed,
     pub(crate) watch: Watch,
     pub(crate) claims: crate::SessionClaims,
     pub(crate) added_indexes: Option<Box<AddedIndexes>>,
@@ -65,7 +65,7 @@ impl Default for World {
             images: Images::default(),
             pending: PendingWrites::default(),
             key: Vec::new(),
-            postponed: None,
+            postponed: Postponed::default(),
             watch: Watch::default(),
             claims: Default::default(),
             added_indexes: None,
@@ -87,12 +87,15 @@ impl Clone for World {
             images: Images::default(),
             pending: PendingWrites::default(),
             key: Vec::new(),
-            postponed: None,
+            postponed: Postponed::default(),
             watch: Watch::default(),
             claims: Default::default(),
             added_indexes: None,
             instance_bytes: 0,
         };
+        if self.unfiled_memory_bytes() > 0 {
+            copy.store.tables_mut().for_each(Table::file_all);
+        }
         self.images.ids().for_each(|image| copy.cancel_image(image));
         copy.store
             .tables_mut()
@@ -252,20 +255,6 @@ impl World {
         let parts = (self.catalog.checksum, rows, streams);
         let all = (self.position, parts, module, self.staged.checksum());
         xxh3_64(&all.to_bytes()) ^ self.terms.checksum().unwrap_or(0)
-    }
-
-    /// Lets transactions leave changes to indexes for later, which is quicker. Until
-    /// [`World::catch_up_indexes`], the world may be used only for transactions and for reads by
-    /// key, and indexes may be read only through [`Transaction::indexed_table`].
-    pub fn postpone_indexing(&mut self) {
-        self.postponed.get_or_insert_default();
-    }
-
-    pub fn catch_up_indexes(&mut self) {
-        for id in self.postponed.take().unwrap_or_default() {
-            let table = self.store.table_mut(id);
-            table.expect("a table that was written").catch_up();
-        }
     }
 
     /// Writes a record that changes no row and takes no offset.

@@ -230,6 +230,7 @@ impl Groups {
     }
 }
 
+#[inline]
 pub(crate) fn group_bytes(key: &[u8]) -> usize {
     size_of::<Group>() + SlotIndex::ENTRY_BYTES + SmallBytes::heap_bytes(key.len())
 }

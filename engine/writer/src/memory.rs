@@ -51,6 +51,8 @@ pub(crate) struct Memory {
     module_excess: Reservation,
     instance_watch: InstanceWatch,
     large_bytes: usize,
+    /// How much the world's size may be too low by, for [unfiled rows](World::postpone_indexing).
+    pub(crate) unfiled_bytes_max: usize,
     /// The size to which one transaction may take the world, if an edge sets one.
     size_max_for_edges: Option<usize>,
     /// The world is short of room, and its streams are large.
@@ -75,7 +77,7 @@ impl Memory {
         let Some(limit) = self.limit else {
             (self.level, self.streams_are_crowded, self.ration) = (Level::Roomy, false, None);
             (self.refuses_streams, self.outcomes, self.size_max_for_edges) = (false, None, None);
-            return self.streams_that_fit = None;
+            return (self.streams_that_fit, self.unfiled_bytes_max) = (None, usize::MAX);
         };
         let (size, of_streams) = (world.memory_bytes(), world.stream_memory_bytes());
         self.large_bytes = limit.large;
@@ -101,6 +103,11 @@ impl Memory {
                 Level::Roomy
             }
         };
+        // Near any limit the size must be exact.
+        let slack = (world.edge_limit()).map_or(limit.large, |it| it.large.min(limit.large)) / 2;
+        let size_max = (limit.nearly_full.saturating_sub(self.module_excess.wanted))
+            .min(self.size_max_for_edges.unwrap_or(usize::MAX));
+        self.unfiled_bytes_max = slack * usize::from(size + 4 * slack < size_max);
     }
 
     /// Returns whether the world nearly fills an edge. A voter's `size` grows twice as much, or more.

@@ -49,7 +49,7 @@ fn enter<T>(world: &mut World, entry: impl FnOnce(&mut Bridge<'_, '_>) -> T) -> 
 
 fn ask(bridge: &mut Bridge<'_, '_>, op: Op, input: impl Codec) -> (u32, Vec<u8>) {
     let mut output = Vec::new();
-    bridge.doubts.site = Some(0);
+    bridge.scans.get_or_insert_default().doubts.site = Some(0);
     let count = bridge.serve(op, Subject::default(), &input.to_bytes(), &mut output);
     (count.unwrap(), output)
 }
@@ -158,7 +158,7 @@ impl Runtime for StoredJob {
         let mut ask = |op, input: Vec<u8>| {
             let mut output = Vec::new();
             if let Op::Filter = op {
-                bridge.doubts.site = sites.next();
+                bridge.scans.get_or_insert_default().doubts.site = sites.next();
             }
             bridge.serve(op, Subject::default(), &input, &mut output)?;
             Ok::<_, Fault>(output)

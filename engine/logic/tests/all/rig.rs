@@ -172,7 +172,7 @@ impl Rig {
     /// Commits if the entry succeeds, and checks that it left no trace otherwise.
     pub fn invoke(&mut self, entry: Entry, arguments: &[u8]) -> (Result<(), Failure>, Vec<u8>) {
         let (mut undo, mut reply, mut batch) = (Undo::default(), Vec::new(), Vec::new());
-        self.world.postpone_indexing();
+        self.world.postpone_indexing(usize::MAX);
         let mut transaction = self.world.begin(&mut undo);
         let result = (self.logic).invoke(
             entry,

@@ -211,11 +211,11 @@ fn a_transaction_reads_its_own_writes_through_an_index_that_waits() {
     schema.tables[0].indexes[0].unique = false;
     let (mut world, mut undo) = (World::with_schema(schema), Undo::default());
     let row = |id: u32| row(id, 7, 0);
-    world.postpone_indexing();
+    world.postpone_indexing(usize::MAX);
     let mut transaction = world.begin(&mut undo);
     for count in 1..=3 {
         transaction.insert(ACCOUNTS, &row(count)).unwrap();
-        let table = transaction.indexed_table(ACCOUNTS).unwrap();
+        let table = transaction.table_to_look_up(ACCOUNTS, 0).unwrap();
         assert_eq!(table.lookup(0, &[7]).count() as u32, count);
     }
     transaction.commit(&Cause::Timer(CALL), &mut Vec::new());

@@ -6,6 +6,7 @@ mod added_sizes;
 mod lengths;
 mod loading;
 mod redefinition;
+mod unfiled;
 
 pub use added_columns::{AddedColumns, Fill};
 pub use loading::LoadError;
@@ -22,6 +23,7 @@ use added_indexes::AddedIndex;
 use added_sizes::AddedSizes;
 use lengths::Lengths;
 use std::ops::Bound;
+use unfiled::Unfiled;
 use worldkeep_schema::short::Padded;
 use worldkeep_schema::{
     ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, ShortUpdate, TableDef,
@@ -41,6 +43,7 @@ pub struct Table {
     rows: Slab<SmallBytes>,
     by_key: SlotIndex,
     indexes: Vec<Index>,
+    unfiled: Unfiled,
     spares: Vec<SpareIndex>,
     added: Vec<AddedIndex>,
     added_sizes: AddedSizes,
@@ -67,6 +70,7 @@ impl Table {
             rows: Slab::default(),
             by_key: SlotIndex::default(),
             indexes: def.indexes.iter().cloned().map(Index::new).collect(),
+            unfiled: Unfiled::default(),
             spares: Vec::new(),
             added: Vec::new(),
             added_sizes: AddedSizes::default(),
@@ -287,6 +291,8 @@ impl Table {
     #[inline]
     pub fn lookup(&self, index: usize, values: &[u8]) -> Rows<'_> {
         if self.index(index).def.kind == IndexKind::Hash {
+            let is_filed = self.unfiled.is_empty() || self.index(index).def.unique;
+            assert!(is_filed, "the index is behind its table");
             return self.index(index).find(self.indexed(), values);
         }
         let mut key = Vec::with_capacity(2 * values.len());
@@ -364,15 +370,19 @@ impl Table {
     /// `changed` must hold every indexed column in which the rows differ. The key stays the same.
     #[inline(always)]
     pub fn replace(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
-        let mut added = self.added.iter();
-        let is_plain = !changed.intersects(self.indexed_mask | self.added_sizes.mask)
-            && self.spares.is_empty()
-            && self.written_keys.is_none()
-            && !added.any(|it| it.index.mask.intersects(changed));
-        match is_plain {
+        match !changed.intersects(self.indexed_mask) && self.has_only_indexes_on(changed) {
             true => self.overwrite(slot, row),
             false => self.replace_and_refile(slot, row, changed),
         }
+    }
+
+    /// Whether nothing but its own indexes has to follow a change to these columns.
+    #[inline(always)]
+    fn has_only_indexes_on(&self, changed: ColumnMask) -> bool {
+        !changed.intersects(self.added_sizes.mask)
+            && self.spares.is_empty()
+            && self.written_keys.is_none()
+            && !(self.added.iter()).any(|it| it.index.mask.intersects(changed))
     }
 
     fn replace_and_refile(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
@@ -427,6 +437,7 @@ impl Table {
         if let Some((from, to)) = last.zip(self.rows.shorten()) {
             let key = self.layout.key(&self.rows[to], &mut self.scratch);
             self.by_key.refile(key, from, to);
+            self.unfiled.follow_move(from, to);
             let end_move = |index: &mut Index, table: Indexed<'_>, to, key: &mut Vec<u8>| {
                 index.end_move(table, (from, to), key);
             };

@@ -22,6 +22,10 @@ impl Writer {
         self.reserve_for_module();
         self.let_edge_limits_lapse();
         self.measure_with_instance();
+        if self.world().unfiled_memory_bytes() > self.memory.unfiled_bytes_max {
+            self.ledger.world.catch_up_indexes();
+            self.measure_with_instance();
+        }
         let memory = &self.memory;
         if memory.is_short() && memory.instance_watch.next_look <= self.ledger.now {
             self.take_back_freed_memory();

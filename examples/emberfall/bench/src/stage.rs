@@ -66,6 +66,10 @@ impl Stage {
         self.pass(ROUND);
         self.deliver(pieces)?;
         while self.poll() {}
+        // A rehearsal chooses its calls through the indexes.
+        if self.log.is_some() {
+            self.writer.indexed_world();
+        }
         Ok(())
     }
 
