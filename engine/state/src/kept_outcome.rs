@@ -11,13 +11,27 @@ const COMMITTED: u8 = 0;
 #[inline(always)]
 pub fn write_kept(outcome: &Outcome, origin: Origin, out: &mut Vec<u8>) {
     match outcome {
-        Outcome::Committed { offset, value } => {
-            out.push(COMMITTED);
-            write_varint(out, offset.0);
-            write_bytes(out, value);
+        Outcome::Committed { offset, value } => write_committed(*offset, value, origin, out),
+        _ => {
+            outcome.encode(out);
+            write_origin(origin, out);
         }
-        _ => outcome.encode(out),
     }
+}
+
+#[inline(always)]
+pub(crate) fn write_committed(offset: Offset, value: &[u8], origin: Origin, out: &mut Vec<u8>) {
+    out.push(COMMITTED);
+    write_varint(out, offset.0);
+    match value {
+        [] => out.push(0),
+        _ => write_bytes(out, value),
+    }
+    write_origin(origin, out);
+}
+
+#[inline(always)]
+fn write_origin(origin: Origin, out: &mut Vec<u8>) {
     write_varint(out, origin.call.map_or(0, |call| u64::from(call.0) + 1));
     write_varint(out, origin.mark);
 }

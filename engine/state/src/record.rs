@@ -108,19 +108,18 @@ impl<'a> Cause<'a> {
         match self {
             Cause::Time(time) => (TIME, *time).encode(out),
             &Cause::Request {
-                mut request,
+                request,
+                acknowledged,
+                call: None,
+                outcome,
+            } => Self::write_request(terms, takes_offset, (request, acknowledged, outcome), out),
+            &Cause::Request {
+                request,
                 acknowledged,
                 call,
                 outcome,
             } => {
-                let short = terms.shorten(request.stream, SHORT_REQUEST.into());
-                match short.filter(|_| call.is_none()) {
-                    Some((terms_back, distance)) => {
-                        out.push(SHORT_REQUEST + terms_back as u8);
-                        request.stream = StreamId(distance);
-                    }
-                    None => (REQUEST, call).encode(out),
-                }
+                (REQUEST, call).encode(out);
                 write_ending(request, acknowledged, outcome, out);
             }
             Cause::Timer(call) => (TIMER, *call).encode(out),
@@ -169,6 +168,25 @@ impl<'a> Cause<'a> {
         if takes_offset {
             out[start] |= TAKES_OFFSET;
         }
+    }
+
+    /// Writes a [`Cause::Request`] that names no call.
+    #[inline(always)]
+    pub(crate) fn write_request(
+        terms: &Terms,
+        takes_offset: bool,
+        (mut request, acknowledged, outcome): EndedRequest<'_>,
+        out: &mut Vec<u8>,
+    ) {
+        let offset_bit = u8::from(takes_offset) * TAKES_OFFSET;
+        match terms.shorten(request.stream, SHORT_REQUEST.into()) {
+            Some((terms_back, distance)) => {
+                out.push((SHORT_REQUEST + terms_back as u8) | offset_bit);
+                request.stream = StreamId(distance);
+            }
+            None => (REQUEST | offset_bit, None::<CallId>).encode(out),
+        }
+        write_ending(request, acknowledged, outcome, out);
     }
 
     /// Nearly every record is one, so those who read many take it apart from the other causes.

@@ -113,7 +113,7 @@ impl Stream {
     }
 
     /// The bytes that it would keep if its owner acknowledged this far.
-    #[inline]
+    #[inline(always)]
     pub fn kept_bytes_after(&self, acknowledged: u64) -> usize {
         if acknowledged + 1 >= self.next_sequence {
             return 0;

@@ -107,12 +107,18 @@ impl PendingWrites {
         self.endings.clear();
     }
 
+    #[cold]
+    fn give_back_room(&mut self) {
+        *self = PendingWrites {
+            committed_endings: std::mem::take(&mut self.committed_endings),
+            ..PendingWrites::default()
+        };
+    }
+
+    #[inline]
     pub(crate) fn reset(&mut self, size_bytes_max: usize) {
         if self.touched.capacity() > KEPT_KEYS_MAX || self.room.denied.is_some() {
-            *self = PendingWrites {
-                committed_endings: std::mem::take(&mut self.committed_endings),
-                ..PendingWrites::default()
-            };
+            self.give_back_room();
         }
         self.touched.clear();
         self.by_key.clear();
@@ -382,7 +388,7 @@ impl PendingWrites {
     }
 
     /// Appends the net changes, the events, the tag and the closing zero.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn write_operations(&self, out: &mut Vec<u8>) {
         match self.is_tangled {
             true => (self.touched.iter())

@@ -4,14 +4,18 @@
 //! Every argument may come from game logic and is checked; a write that fails changes nothing and
 //! leaves the transaction usable.
 
+use crate::kept_outcome::write_committed;
 use crate::postponed::Postponed;
 use crate::session_endings::ENDINGS_MAX;
 use crate::system::is_system;
 use crate::{Cause, PERIOD_MIN, PlaceHints, RowFinder, Undo, World};
 use std::mem;
+use worldkeep_protocol::Origin;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
 use worldkeep_schema::short::{Padded, append, copy};
-use worldkeep_schema::{ColumnMask, DecodeError, Identity, Offset, Refusal, TableId, TableKind};
+use worldkeep_schema::{
+    ColumnMask, DecodeError, Identity, Offset, Refusal, RequestId, TableId, TableKind,
+};
 use worldkeep_store::{Store, Table};
 
 const MORE: &str = "a timer or an administrator's call can declare up to 8 MiB with `writes_mib`";
@@ -241,6 +245,31 @@ impl Transaction<'_> {
         self.world.position.offset = self.offset();
     }
 
+    /// Commits for a request, whose outcome has this value. It also acknowledges earlier ones.
+    #[inline(always)]
+    pub fn commit_request(
+        mut self,
+        (request, acknowledged): (RequestId, u64),
+        (value, origin): (&[u8], Origin),
+        out: &mut Vec<u8>,
+    ) {
+        let (mut outcome, offset) = (mem::take(&mut self.world.pending.buffer), self.offset());
+        outcome.clear();
+        write_committed(offset, value, origin, &mut outcome);
+        Cause::write_request(
+            &self.world.terms,
+            true,
+            (request, acknowledged, &outcome),
+            out,
+        );
+        self.keep_changes(out);
+        (self
+            .world
+            .end_request(request, acknowledged, &outcome, Some(self.undo)))
+        .expect("the writer's own record");
+        (self.world.pending.buffer, self.world.position.offset) = (outcome, offset);
+    }
+
     /// As [`Transaction::commit`] but with no offset, so only timers may have been changed.
     #[inline]
     pub fn record(mut self, cause: &Cause<'_>, out: &mut Vec<u8>) {
@@ -256,7 +285,7 @@ impl Transaction<'_> {
             .expect("the writer's own record");
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn keep_changes(&mut self, out: &mut Vec<u8>) {
         self.world.pending.write_operations(out);
         self.rollback = None;
@@ -338,14 +367,21 @@ impl Transaction<'_> {
 }
 
 impl Drop for Transaction<'_> {
-    #[inline]
+    #[inline(always)]
     fn drop(&mut self) {
-        if let Some((steps, bytes)) = self.rollback {
-            self.world.undo_steps(self.undo, steps);
-            self.undo.bytes.truncate(bytes);
-            if self.has_lacked_memory() {
-                self.world.pending.reset(TRANSACTION_BYTES_MAX);
-            }
+        if let Some(start) = self.rollback {
+            self.roll_back(start);
+        }
+    }
+}
+
+impl Transaction<'_> {
+    #[inline(never)]
+    fn roll_back(&mut self, (steps, bytes): (usize, usize)) {
+        self.world.undo_steps(self.undo, steps);
+        self.undo.bytes.truncate(bytes);
+        if self.has_lacked_memory() {
+            self.world.pending.reset(TRANSACTION_BYTES_MAX);
         }
     }
 }

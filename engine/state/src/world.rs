@@ -352,17 +352,21 @@ impl World {
         mut undo: Option<&mut Undo>,
     ) -> Result<(), RecordError> {
         let slot = self.stream_slot(request.stream)?;
-        self.streams.change_requests(slot, |stream| {
-            if stream.next_sequence() != request.sequence {
-                return Err(mismatch(format!("request {request} is out of turn")));
-            }
-            acknowledge(stream, acknowledged, undo.as_deref_mut())?;
-            stream.push_outcome(outcome);
-            if let Some(undo) = undo {
-                undo.steps.push(UndoOp::Ended(request.stream));
-            }
-            Ok(())
-        })
+        self.streams.change_requests(
+            slot,
+            #[inline(always)]
+            |stream| {
+                if stream.next_sequence() != request.sequence {
+                    return Err(mismatch(format!("request {request} is out of turn")));
+                }
+                acknowledge(stream, acknowledged, undo.as_deref_mut())?;
+                stream.push_outcome(outcome);
+                if let Some(undo) = undo {
+                    undo.steps.push(UndoOp::Ended(request.stream));
+                }
+                Ok(())
+            },
+        )
     }
 
     #[cold]

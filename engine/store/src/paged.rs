@@ -143,7 +143,7 @@ impl<T> Index<SlotId> for Paged<T> {
 }
 
 impl<T> IndexMut<SlotId> for Paged<T> {
-    #[inline]
+    #[inline(always)]
     fn index_mut(&mut self, slot: SlotId) -> &mut T {
         &mut self.pages[slot.0 as usize / PAGE_LENGTH][slot.0 as usize % PAGE_LENGTH]
     }

@@ -57,13 +57,20 @@ impl SmallBytes {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn set(&mut self, bytes: &[u8]) {
         match self {
             SmallBytes::Inline(length, inline) if bytes.len() <= INLINE_BYTES_MAX => {
                 short::copy(&mut inline[..bytes.len()], bytes);
                 *length = bytes.len() as u8;
             }
+            _ => self.set_long(bytes),
+        }
+    }
+
+    #[inline(never)]
+    fn set_long(&mut self, bytes: &[u8]) {
+        match self {
             SmallBytes::Heap(heap) if heap.len() == bytes.len() => heap.copy_from_slice(bytes),
             _ => *self = SmallBytes::new(bytes),
         }

@@ -6,14 +6,13 @@ use crate::payer::Payer;
 use crate::shares::WorkKind;
 use crate::turns::Turn;
 use std::hash::{DefaultHasher, Hasher};
-use std::mem;
 use worldkeep_logic::{Context, Entry, Failure};
 use worldkeep_protocol::{Action, Origin};
 use worldkeep_schema::limits::{
     ARGUMENT_BYTES_MAX, KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX,
 };
 use worldkeep_schema::{Access, CallId, Outcome, Principal, Refusal, RequestId, StreamId};
-use worldkeep_state::{CallInput, Cause, Input, Session, SessionStatus, write_kept};
+use worldkeep_state::{CallInput, Cause, Input, Session, SessionStatus, Transaction, write_kept};
 
 /// What every request says about its place in its stream.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -285,16 +284,7 @@ impl Writer {
         let outcome = match ran {
             Ok(()) => {
                 self.lead.call_prefetch.learn(call, &transaction);
-                let outcome = Outcome::Committed {
-                    offset: transaction.offset(),
-                    value: mem::take(&mut self.reply),
-                };
-                let cause =
-                    request_cause(ticket, Some(call.call), &outcome, &mut self.encoded_outcome);
-                transaction.commit(&cause, batch);
-                if let Outcome::Committed { value, .. } = outcome {
-                    self.reply = value;
-                }
+                commit_request(transaction, (ticket, Some(call.call)), &self.reply, batch);
                 self.stats.committed += 1;
                 return;
             }
@@ -372,6 +362,17 @@ fn payer_of(sender: Principal, stream: StreamId) -> Payer {
         true => Payer::Administrator(stream),
         false => Payer::Player(sender.identity),
     }
+}
+
+#[inline(always)]
+pub(crate) fn commit_request(
+    transaction: Transaction<'_>,
+    (ticket, call): (RequestTicket, Option<CallId>),
+    value: &[u8],
+    batch: &mut Vec<u8>,
+) {
+    let (ended, mark) = ((ticket.request, ticket.acknowledged), ticket.mark);
+    transaction.commit_request(ended, (value, Origin { call, mark }), batch);
 }
 
 #[inline(always)]

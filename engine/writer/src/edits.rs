@@ -2,7 +2,7 @@
 //! its writes. Anywhere else it would read rows that calls go on changing.
 
 use crate::Writer;
-use crate::calls::{RequestTicket, Sender, check_size, request_cause};
+use crate::calls::{RequestTicket, Sender, check_size, commit_request};
 use std::borrow::Borrow;
 use worldkeep_logic::migration::TableConversions;
 use worldkeep_protocol::{Edit, EditEffect, EditError, Query, RowEdit, TableShape};
@@ -110,10 +110,7 @@ impl Writer {
             };
             return Err(Outcome::Refused(Refusal::DryRun(effect.to_string())));
         }
-        let offset = transaction.offset();
-        let outcome = Outcome::Committed { offset, value };
-        let cause = request_cause(ticket, None, &outcome, &mut self.encoded_outcome);
-        transaction.commit(&cause, batch);
+        commit_request(transaction, (ticket, None), &value, batch);
         Ok(())
     }
 

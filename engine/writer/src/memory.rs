@@ -141,7 +141,7 @@ impl Memory {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn admit(&mut self, transaction: &Transaction<'_>) -> Result<(), Refusal> {
         self.admit_size(transaction, self.size_max())?;
         match self.is_short() {

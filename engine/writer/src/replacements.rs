@@ -2,7 +2,7 @@
 //! writes, and is then made as one edit for each table.
 
 use crate::Writer;
-use crate::calls::{RequestTicket, Sender, request_cause};
+use crate::calls::{RequestTicket, Sender, commit_request};
 use crate::edits::{apply, error_at};
 use std::collections::HashSet;
 use worldkeep_protocol::{Edit, EditError, Replacement, RowEdit, TableRows, TableShape};
@@ -83,12 +83,8 @@ impl Writer {
         if *dry_run {
             return Err(Outcome::Refused(Refusal::DryRun(report)));
         }
-        let (offset, value) = (transaction.offset(), (by.clone(), report).to_bytes());
-        let outcome = Outcome::Committed { offset, value };
-        transaction.commit(
-            &request_cause(ticket, None, &outcome, &mut self.encoded_outcome),
-            batch,
-        );
+        let value = (by.clone(), report).to_bytes();
+        commit_request(transaction, (ticket, None), &value, batch);
         Ok(())
     }
 }
