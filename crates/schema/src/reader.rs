@@ -1,5 +1,7 @@
 //! A cursor over bytes that may come from anyone. It never panics and never allocates.
 
+use crate::short::join_sevens;
+
 /// Bounds the stack that a recursive message can use. Each level of a type takes one.
 const NESTING_MAX: u8 = 64;
 const UNLIMITED: u32 = u32::MAX;
@@ -130,8 +132,9 @@ impl<'a> Reader<'a> {
             [a, b @ 0x80..=0xff, c @ 1..0x80, ref rest @ ..] => {
                 (low(a) | low(b) << 7 | low(c) << 14, rest)
             }
-            _ => match word_varint(self.rest) {
-                (_, 0) => any_varint(self.rest)?,
+            _ => match long_varint(self.rest) {
+                TRUNCATED => return Err(DecodeError::Truncated),
+                (_, 0) => return Err(DecodeError::BadInteger),
                 (value, length) => (value, self.rest.get(length..).unwrap_or_default()),
             },
         };
@@ -190,10 +193,13 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// A number whose first byte is not its last, and its length. That is 0 unless the number is valid
-/// and has eight bytes at most.
+/// What [`long_varint`] returns for no number. A `Result` would not fit in two registers.
+const TRUNCATED: (u64, usize) = (0, 0);
+const BAD_INTEGER: (u64, usize) = (1, 0);
+
+/// A number whose first byte is not its last, and its length.
 #[inline(never)]
-fn word_varint(bytes: &[u8]) -> (u64, usize) {
+fn long_varint(bytes: &[u8]) -> (u64, usize) {
     // Near the end of the input, two halves that overlap make the word.
     let half = |half: &[u8; 4]| u64::from(u32::from_le_bytes(*half));
     let word = match (
@@ -202,31 +208,27 @@ fn word_varint(bytes: &[u8]) -> (u64, usize) {
     ) {
         (Some(&word), _) => u64::from_le_bytes(word),
         (_, Some((low, high))) => half(low) | half(high) << (8 * (bytes.len() - 4)),
-        _ => return (0, 0),
+        _ => 0,
     };
     let ends = !word & 0x8080_8080_8080_8080;
     // Its bytes, up to the first that ends it.
     let own = ends ^ ends.wrapping_sub(1);
     // A last byte of 0 is either past the input, or no part of the shortest form.
-    if ends == 0 || word & own <= own >> 8 {
-        return (0, 0);
+    if ends != 0 && word & own > own >> 8 {
+        return (
+            join_sevens(word & own),
+            ends.trailing_zeros() as usize / 8 + 1,
+        );
     }
-    let value = crate::short::join_sevens(word & own);
-    (value, ends.trailing_zeros() as usize / 8 + 1)
-}
-
-/// The same of any length, with the bytes after it.
-#[inline(never)]
-fn any_varint(bytes: &[u8]) -> Result<(u64, &[u8]), DecodeError> {
     let mut value = 0;
     for (position, &byte) in bytes.iter().enumerate() {
         if byte == 0 || (position == 9 && byte > 1) {
-            return Err(DecodeError::BadInteger);
+            return BAD_INTEGER;
         }
         value |= u64::from(byte & 0x7f) << (7 * position);
         if byte < 0x80 {
-            return Ok((value, &bytes[position + 1..]));
+            return (value, position + 1);
         }
     }
-    Err(DecodeError::Truncated)
+    TRUNCATED
 }

@@ -6,7 +6,7 @@
 mod stopped_passes;
 mod waiters;
 
-use crate::calls::{RequestTicket, Sender, request_cause};
+use crate::calls::{RequestTicket, Sender, commit_request};
 use crate::timers::{MEMORY_PAUSE, RUN_WAIT, SLEEP_MAX, SLICE_TIMERS_MAX, Undone};
 use crate::{SLICE, Writer};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use stopped_passes::StoppedPasses;
 use waiters::Waiters;
 use worldkeep_logic::{Failure, limits};
 use worldkeep_protocol::TimerCommand;
-use worldkeep_schema::{Allowance, Moment, Outcome, Refusal};
+use worldkeep_schema::{Allowance, Moment, Refusal};
 use worldkeep_state::{FAILURES_MAX, Run, Timer};
 
 /// Steps take one part in this many of the time of the writer, or of the node that is slowest.
@@ -228,12 +228,7 @@ impl Writer {
             let problem = format!("there is no {what} with the id {id}");
             return self.refuse(ticket, None, Refusal::BadArguments(problem));
         }
-        let outcome = Outcome::Committed {
-            offset: transaction.offset(),
-            value: Vec::new(),
-        };
-        let cause = request_cause(ticket, None, &outcome, &mut self.encoded_outcome);
-        transaction.commit(&cause, batch);
+        commit_request(transaction, (ticket, None), &[], batch);
         self.stats.committed += 1;
     }
 }
