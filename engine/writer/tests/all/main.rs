@@ -9,6 +9,7 @@ mod load;
 mod memory;
 mod migrations;
 mod module_memory;
+mod moves;
 mod order;
 mod outages;
 mod outgoing;
