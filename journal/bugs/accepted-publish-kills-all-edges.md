@@ -26,12 +26,15 @@ which is slower.
 
 **What is left.** A plan counts bytes for a voter, and takes an edge to need half. For large rows an edge needs a third, so some publishes that would just fit are refused. A node
 checks its size between batches, so one that was unknown to the writer can still run out within a single record, such as a migration that rewrites a large table at once.
+`a_node_that_missed_a_publish_sees_its_size_coming` is expected to fail until that is mended: replay would have to measure while it applies a migration.
 
-**Mended later.** A reader of the fix found three gaps.
+**Mended later.** A reader of the fix and a test found four gaps.
 
 - An edge whose `ulimit` left it under 64 MiB by the estimate started all the same, and claimed 64 MiB. That figure was made up, and either stopped the world's large tables at 28 MiB or
   was more than the edge had. Such an edge is now refused at its start, as a voter is. A voter with `memory_mib` under such a limit gave up any world of over 48 MiB, and now goes by its setting.
 - The test of an edge under `ulimit -d` had been changed to overstate the edge's memory, so nothing showed that the limit is found without a setting. `the_world_keeps_to_an_edges_limit_on_data` does, and passed at once.
+- A late spare once stated a limit that the world had outgrown, and so stopped its large tables. It had measured its copy as soon as the replica served, while batches still waited
+  for the committed thread. It now goes by that thread's own word. Only a test on a busy machine showed this, once.
 - A refused import did not say which edge had too little room. The dry run's answer now names them.
 
 **Tests.** `engine/writer/tests/all/edge_memory.rs` and `crates/cli/tests/all/small_nodes.rs`.

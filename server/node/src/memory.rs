@@ -238,11 +238,12 @@ impl Node {
             // A spare that the world has outgrown would make it full at once, and keep all players out.
             let is_spare = status.role == Role::Spare;
             let known = visit(&self.router.committed, move |it| {
-                let world = it.world()?;
+                // The replica serves once it has handed the log over, which may not be applied yet.
+                let world = it.world().filter(|_| it.status().serving)?;
                 (!is_spare || !budget.is_outgrown(world.memory_bytes()))
                     .then(|| world.voter_limits())
             });
-            if let Some(known) = known.await.filter(|_| status.serving)
+            if let Some(known) = known.await
                 && (known.get(&voter) != Some(&size_bytes_max)
                     || !voters.is_empty() && known.keys().any(|id| !voters.contains(id)))
             {

@@ -160,3 +160,54 @@ fn a_voter_with_less_memory_than_the_others_is_named() {
     let reason = rig.committed.nodes_that_limit_growth().unwrap();
     assert!(reason.contains("nodes: voter 4 (4 MiB);"), "{reason}");
 }
+
+mod before_seeding {
+    use worldkeep_module::prelude::*;
+
+    module! { tables: [], calls: [] }
+}
+
+mod seeding {
+    use worldkeep_module::prelude::*;
+
+    #[table]
+    pub struct Tile {
+        #[key]
+        pub id: u32,
+        #[index(ordered)]
+        pub height: u8,
+    }
+
+    fn seed(cx: &Context) -> Result<()> {
+        (0..50_000).for_each(|id| cx.insert(&Tile { id, height: 0 }));
+        Ok(())
+    }
+
+    module! { tables: [Tile], calls: [], migrate: seed }
+}
+
+/// An open bug: see journal/bugs/accepted-publish-kills-all-edges.md. A node looks at its size between
+/// batches, and a small one has only as much again in reserve.
+#[test]
+#[should_panic(expected = "in one batch")]
+fn a_node_that_missed_a_publish_sees_its_size_coming() {
+    let rig = &mut Rig::without_module(Default::default());
+    let admin = &mut rig.open(ADMIN, false);
+    assert!(is_committed(&publish_fully(
+        rig,
+        admin,
+        &before_seeding::MODULE
+    )));
+    rig.log_runs = false;
+    let request = rig.start(admin, Action::Publish(publish(&seeding::MODULE)));
+    while !rig.outcomes.contains_key(&request) {
+        rig.settle();
+        let before = rig.committed.edge_bytes().max(1 << 20);
+        rig.commit(1);
+        let after = rig.committed.edge_bytes();
+        assert!(
+            after <= 2 * before,
+            "from {before} bytes to {after} in one batch"
+        );
+    }
+}
