@@ -161,13 +161,13 @@ fn a_voter_with_less_memory_than_the_others_is_named() {
     assert!(reason.contains("nodes: voter 4 (4 MiB);"), "{reason}");
 }
 
-mod before_seeding {
+pub mod before_seeding {
     use worldkeep_module::prelude::*;
 
     module! { tables: [], calls: [] }
 }
 
-mod seeding {
+pub mod seeding {
     use worldkeep_module::prelude::*;
 
     #[table]
