@@ -1,11 +1,11 @@
 //! Counts the requests that did not commit, by call and reason.
 
-use crate::Writer;
 use crate::timer_errors::rejection_in_words;
 use hashbrown::HashMap;
 use std::cell::Cell;
 use worldkeep_logic::limits::PAST_DEADLINE;
 use worldkeep_schema::{CallId, Codec, Outcome, Reader, Refusal, Type, Value};
+use worldkeep_state::World;
 
 /// A game's texts may hold what players typed, so only so many of a call's are told apart.
 const TEXTS_MAX: usize = 8;
@@ -63,10 +63,10 @@ fn place_of_panic(outcome: &Outcome) -> Option<&str> {
         .next()
 }
 
-impl Writer {
-    pub(crate) fn count_error(&mut self, call: Option<CallId>, outcome: &Outcome) {
+impl ErrorCounts {
+    pub(crate) fn count(&mut self, world: &World, call: Option<CallId>, outcome: &Outcome) {
         // A client can name any id.
-        let call = call.and_then(|id| self.world().call(id));
+        let call = call.and_then(|id| world.call(id));
         let mut reason = match (outcome, call.map(|it| &it.error)) {
             (
                 Outcome::Refused(Refusal::DryRun(_) | Refusal::Cancelled)
@@ -82,7 +82,7 @@ impl Writer {
             (Outcome::Rejected(_), Some(_)) => Reason::Text,
         };
         let id = call.map(|it| it.id);
-        let counts = self.error_counts.0.entry(id).or_default();
+        let counts = self.0.entry(id).or_default();
         if reason == Reason::Text {
             let texts = counts.iter().filter(|it| it.reason == Reason::Text);
             if texts.filter(|it| it.example != *outcome).count() >= TEXTS_MAX {
@@ -111,10 +111,10 @@ impl Writer {
     }
 
     /// For the calls of the current module.
-    pub fn call_errors(&self) -> Vec<CallErrors> {
+    pub(crate) fn in_words(&self, world: &World) -> Vec<CallErrors> {
         let mut all = Vec::new();
-        for (id, counts) in &self.error_counts.0 {
-            let (call, ty) = match id.map(|id| self.world().call(id)) {
+        for (id, counts) in &self.0 {
+            let (call, ty) = match id.map(|id| world.call(id)) {
                 Some(Some(call)) => (call.name.as_str(), &call.error),
                 Some(None) => continue,
                 None => ("", &Type::String),

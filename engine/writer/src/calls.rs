@@ -322,7 +322,7 @@ impl Writer {
         call: Option<CallId>,
         outcome: &Outcome,
     ) {
-        self.count_error(call, outcome);
+        self.error_counts.count(&self.ledger.world, call, outcome);
         self.ledger.record(&request_cause(
             ticket,
             call,

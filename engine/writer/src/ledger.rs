@@ -3,8 +3,10 @@
 use bytes::Bytes;
 use std::collections::VecDeque;
 use worldkeep_logic::migration::Records;
-use worldkeep_schema::{Moment, Timestamp};
-use worldkeep_state::{Cause, RecordError, Transaction, Undo, World};
+use worldkeep_schema::{CallId, Moment, StreamId, Timestamp};
+use worldkeep_state::{
+    Cause, RecordError, SessionDetails, Transaction, TransactionError, Undo, World,
+};
 
 /// A batch is closed once it has this size, so it is seldom more than one record larger.
 const BATCH_BYTES: usize = 128 << 10;
@@ -81,6 +83,33 @@ impl Ledger {
     pub(crate) fn record(&mut self, cause: &Cause<'_>) {
         self.before_record();
         self.world.record(cause, &mut self.undo, &mut self.batch);
+    }
+
+    /// Records a change to one call's timers, which takes no offset.
+    pub(crate) fn record_timers<T>(
+        &mut self,
+        call: CallId,
+        change: impl FnOnce(&mut Transaction<'_>) -> Result<T, TransactionError>,
+    ) -> T {
+        let (mut transaction, batch) = self.begin();
+        let result = change(&mut transaction).expect("one timer fits in a transaction");
+        transaction.record(&Cause::Timer(call), batch);
+        result
+    }
+
+    /// Records a change to a session's details, if it is one.
+    pub(crate) fn change_details(
+        &mut self,
+        stream: StreamId,
+        change: impl FnOnce(&mut SessionDetails),
+    ) {
+        let before = self.world.session_details(stream);
+        let mut details = before.clone();
+        change(&mut details);
+        if details != before {
+            let (transaction, batch) = self.begin();
+            transaction.record_session_details(stream, &details, batch);
+        }
     }
 
     /// Commits changes that were made under an undo of their own, in a batch of their own.

@@ -9,11 +9,12 @@ mod instance;
 mod large_transactions;
 mod outcome_share;
 
-use crate::Writer;
 use crate::admission::FEW_STREAMS;
 use crate::calls::{RequestTicket, Sender};
+use crate::ledger::Ledger;
 pub(crate) use edge_limits::EdgeLimits;
 use instance::InstanceWatch;
+pub(crate) use instance::reserve_for_module;
 use outcome_share::OutcomeShare;
 use std::collections::BTreeMap;
 use worldkeep_logic::Failure;
@@ -288,42 +289,45 @@ fn name_of(growth: Growth<'_>, world: &World) -> String {
     }
 }
 
-impl Writer {
+impl Memory {
     /// Twice as many as one-shot timers may take, so that those cannot keep out a job that deletes
     /// rows, or cost a timer its ticks.
-    pub(crate) fn has_too_many_runs(&self) -> bool {
-        self.memory.is_short() && self.world().run_count() >= 2 * self.memory.waiting_runs_max()
+    pub(crate) fn has_too_many_runs(&self, world: &World) -> bool {
+        self.is_short() && world.run_count() >= 2 * self.waiting_runs_max()
     }
 
     /// For a pass, or a tick that catches up. Each call may always have one run, since it may be the
     /// job that makes room.
-    pub(crate) fn admit_as_run(&mut self, timer: &Timer) -> Result<(), Refusal> {
-        if self.has_too_many_runs() && self.world().run(timer.id).is_none() {
-            let earlier = self.memory.extra_runs.get(&timer.call);
-            if earlier.is_some_and(|run| self.world().run(*run).is_some()) {
+    pub(crate) fn admit_as_run(&mut self, world: &World, timer: &Timer) -> Result<(), Refusal> {
+        if self.has_too_many_runs(world) && world.run(timer.id).is_none() {
+            let earlier = self.extra_runs.get(&timer.call);
+            if earlier.is_some_and(|run| world.run(*run).is_some()) {
                 return Err(Refusal::MemoryFull("the table `$runs`".into()));
             }
-            self.memory.extra_runs.insert(timer.call, timer.id);
+            self.extra_runs.insert(timer.call, timer.id);
         }
         Ok(())
     }
 
-    /// How many calls, firings and logins this writer has refused for want of memory, and the
-    /// latest reason while it leads a world that is still short of it.
-    pub fn memory_refusals(&self) -> (u64, Option<&Refusal>) {
-        let latest = self.memory.last_refusal.as_ref();
-        (self.memory.refusals, self.term.and(latest))
+    /// How many there have been, and the latest while the world is still short of memory.
+    pub(crate) fn refusals(&self) -> (u64, Option<&Refusal>) {
+        (self.refusals, self.last_refusal.as_ref())
     }
+}
 
-    pub(crate) fn hear_memory_limit(&mut self, voter: u32, size_bytes_max: u64, voters: &[u32]) {
-        let known = self.world().voter_limits();
-        let mut limits = known.clone();
-        limits.insert(voter, size_bytes_max);
-        limits.retain(|voter, _| voters.is_empty() || voters.contains(voter));
-        if limits != known {
-            let (transaction, batch) = self.ledger.begin();
-            transaction.set_voter_limits(&limits, batch);
-            self.reserve_for_module();
-        }
+/// Records a voter's limit, and drops those of any that are not among `voters`. Returns whether that changed any.
+pub(crate) fn hear_voter_limit(
+    ledger: &mut Ledger,
+    (voter, size_bytes_max): (u32, u64),
+    voters: &[u32],
+) -> bool {
+    let known = ledger.world.voter_limits();
+    let mut limits = known.clone();
+    limits.insert(voter, size_bytes_max);
+    limits.retain(|voter, _| voters.is_empty() || voters.contains(voter));
+    if limits != known {
+        let (transaction, batch) = ledger.begin();
+        transaction.set_voter_limits(&limits, batch);
     }
+    limits != known
 }

@@ -308,7 +308,8 @@ impl Writer {
             let line = format!("request {id} to {} {verdict}: {error}", summary.host);
             self.log_for_call(timer.call, line);
         }
-        self.record_timers(timer.call, |change| change.end_attempt(outgoing));
+        self.ledger
+            .record_timers(timer.call, |change| change.end_attempt(outgoing));
     }
 }
 

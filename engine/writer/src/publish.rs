@@ -268,7 +268,8 @@ impl Writer {
         preparing: Option<Preparing>,
     ) -> Result<Option<Preparing>, Refusal> {
         if preparing.is_none() {
-            self.take_back_freed_memory();
+            self.memory
+                .take_back_freed(&mut self.ledger, &mut self.modules);
         }
         let prepared = preparing.map(Preparing::finish).transpose()?;
         let context = self.context(publishing.publisher);

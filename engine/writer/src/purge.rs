@@ -5,6 +5,7 @@
 
 use crate::Writer;
 use crate::calls::{RequestTicket, Sender};
+use crate::runs::leave_erased_row;
 use std::collections::BTreeMap;
 use worldkeep_protocol::Discard;
 use worldkeep_schema::{CallId, Outcome, Refusal, RequestId, StreamId};
@@ -35,14 +36,15 @@ impl Writer {
         let failures = self.world().failures().map(|run| (run, true));
         for (before, has_failed) in Vec::from_iter(runs.chain(failures)) {
             let mut run = before.clone();
-            self.leave_erased_row(&mut run);
+            leave_erased_row(&self.ledger.world, &mut run);
             // Nothing tells which rows an error quotes.
             run.error = run.error.map(|_| PURGED_ERROR.into());
             if run != before {
-                self.record_timers(run.timer.call, |change| match has_failed {
-                    true => change.put_failure(&run),
-                    false => change.put_run(&run),
-                });
+                self.ledger
+                    .record_timers(run.timer.call, |change| match has_failed {
+                        true => change.put_failure(&run),
+                        false => change.put_run(&run),
+                    });
             }
         }
     }

@@ -11,6 +11,7 @@ use crate::timers::{MEMORY_PAUSE, RUN_WAIT, SLEEP_MAX, SLICE_TIMERS_MAX, Undone}
 use crate::{SLICE, Writer};
 use std::time::Duration;
 use stopped_passes::StoppedPasses;
+pub(crate) use stopped_passes::leave_erased_row;
 use waiters::Waiters;
 use worldkeep_logic::{Failure, limits};
 use worldkeep_protocol::TimerCommand;
@@ -38,7 +39,7 @@ pub(crate) struct Runs {
     /// The most that a recent step cost any node.
     node_cost: Duration,
     waiters: Waiters,
-    stopped: StoppedPasses,
+    pub(crate) stopped: StoppedPasses,
 }
 
 impl Default for Runs {
@@ -116,7 +117,9 @@ impl Writer {
         if may_be_retried && self.world().work_before_pass(run.timer.id).is_some() {
             (self.lead.runs.waiters).add(run.timer.id, &self.ledger.world);
             run.at = self.ledger.time + RUN_WAIT;
-            return self.record_timers(call, |change| change.put_run(&run));
+            return self
+                .ledger
+                .record_timers(call, |change| change.put_run(&run));
         }
         let next = run.timer.next_tick(run.started);
         // A job's step moves its pass on by itself.
@@ -138,11 +141,13 @@ impl Writer {
         };
         let error = self.report_timer_error(call, &failure);
         match failure {
-            Failure::Rejected if !is_job => self.record_timers(call, |it| it.end_run(&mut run)),
+            Failure::Rejected if !is_job => {
+                self.ledger.record_timers(call, |it| it.end_run(&mut run))
+            }
             // A tick that has waited for memory is used up as any other.
             _ if !is_job && run.timer.repeat.is_some() => {
                 let next = self.pause_after_failure(&run.timer, &failure);
-                self.record_timers(call, |change| {
+                self.ledger.record_timers(call, |change| {
                     change.cancel(run.timer.id)?;
                     change.move_timer(&mut run.timer, next)
                 });
@@ -158,9 +163,10 @@ impl Writer {
         (self.lead.runs.waiters).add(run.timer.id, &self.ledger.world);
         self.lead.runs.stopped.add(run.timer.id, &run);
         // The words take memory too.
-        let error = Some(error).filter(|_| !self.has_too_many_runs());
+        let error = Some(error).filter(|_| !self.memory.has_too_many_runs(&self.ledger.world));
         (run.at, run.error) = (self.ledger.time + MEMORY_PAUSE, error);
-        self.record_timers(call, |change| change.put_run(&run));
+        self.ledger
+            .record_timers(call, |change| change.put_run(&run));
     }
 
     pub(crate) fn retry_or_keep(&mut self, mut run: Run, failure: &Failure, error: String) {
@@ -173,7 +179,9 @@ impl Writer {
         run.at = now + delay.copied().unwrap_or_default();
         (run.attempts, run.error) = (run.attempts + 1, Some(error));
         if delay.is_some() {
-            return self.record_timers(call, |change| change.put_run(&run));
+            return self
+                .ledger
+                .record_timers(call, |change| change.put_run(&run));
         }
         self.stats.runs_given_up += 1;
         if !self.memory.has_room_for_failure(self.world()) {
@@ -187,8 +195,10 @@ impl Writer {
             _ => self.pause_after_failure(&run.timer, failure),
         };
         // A failure is kept for good, and the last step may have deleted its rows.
-        self.leave_erased_row(&mut run);
-        let kept = self.record_timers(call, |change| change.fail_run(run.clone(), next));
+        leave_erased_row(&self.ledger.world, &mut run);
+        let kept = self
+            .ledger
+            .record_timers(call, |change| change.fail_run(run.clone(), next));
         kept.inspect(|&id| self.lead.runs.stopped.add(id, &run));
         let text = match kept {
             Some(id) => format!("the failure is kept in $failures with the id {id}"),
@@ -200,7 +210,8 @@ impl Writer {
     /// A failure is larger than its timer, which is all that the world has made room for.
     fn keep_as_timer(&mut self, mut timer: Timer) {
         timer.due = self.ledger.time + UNKEPT_FAILURE_PAUSE;
-        self.record_timers(timer.call, |change| change.put_timer_back(&timer));
+        self.ledger
+            .record_timers(timer.call, |change| change.put_timer_back(&timer));
         let id = timer.id;
         let text =
             format!("$failures has no room, so timer {id} is put off by {UNKEPT_FAILURE_PAUSE:?}");

@@ -15,6 +15,7 @@ use crate::admission::{admit_stream, is_newcomer};
 use crate::payer::Payer;
 use crate::shares::WorkKind;
 use crate::turns::Turn;
+use claims::{have_passed, session_attached_as};
 use hooks::{Arrival, When};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -154,8 +155,8 @@ impl Writer {
             },
             Input::Detach { stream, .. } => session(stream)?.owner,
             Input::Claims(attachment, ref claims) => {
-                let session = self.session_attached_as(attachment)?;
-                let have_passed = self.have_passed(&session, claims);
+                let session = session_attached_as(&self.ledger.world, attachment)?;
+                let have_passed = have_passed(&self.ledger.world, &session, claims);
                 return (!have_passed).then_some(Payer::Recheck(session.owner));
             }
             _ => return None,
@@ -429,13 +430,14 @@ impl Writer {
     fn expire(&mut self, session: Session) {
         if let SessionStatus::Ended(_) = session.status {
             return self.in_one_batch(|this| {
-                this.change_details(session.stream, |it| *it = SessionDetails::default());
+                this.ledger
+                    .change_details(session.stream, |it| *it = SessionDetails::default());
                 this.ledger.record(&Cause::Forget(session.stream));
             });
         }
         let status = SessionStatus::Ended(self.ledger.time);
         let ended = self.in_one_batch(|this| {
-            this.change_details(session.stream, |it| {
+            this.ledger.change_details(session.stream, |it| {
                 it.absence = match it.absence {
                     Absence::AwaitsHook => Absence::SentForHook,
                     _ if session.presence => Absence::TimedOut,

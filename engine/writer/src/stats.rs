@@ -1,10 +1,10 @@
 //! What the writer has done, for operators. The counts include work that was later undone.
 
-use crate::Writer;
 use crate::modules::Compiled;
 use crate::stopwatch::nanos;
+use crate::{CallErrors, Writer};
 use std::time::Duration;
-use worldkeep_schema::CallId;
+use worldkeep_schema::{CallId, Refusal};
 
 /// Counts since the start, and two current sizes.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -65,6 +65,18 @@ impl Costs {
 }
 
 impl Writer {
+    /// How the calls of the current module have ended here, apart from commits.
+    pub fn call_errors(&self) -> Vec<CallErrors> {
+        self.error_counts.in_words(self.world())
+    }
+
+    /// How many calls, firings and logins this writer has refused for want of memory, and the
+    /// latest reason while it leads a world that is still short of it.
+    pub fn memory_refusals(&self) -> (u64, Option<&Refusal>) {
+        let (count, latest) = self.memory.refusals();
+        (count, self.term.and(latest))
+    }
+
     pub fn stats(&self) -> Stats {
         Stats {
             queued_bytes: self.lead.unread_inputs.size_bytes() + self.lead.turns.size_bytes(),

@@ -10,7 +10,7 @@ use crate::shares::WorkKind;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Firing, TimerId};
-use worldkeep_schema::{CallId, Identity, Moment, Principal, Refusal, Timestamp};
+use worldkeep_schema::{Identity, Moment, Principal, Refusal, Timestamp};
 use worldkeep_state::{Cause, Run, Tick, Timer, Transaction, TransactionError, World};
 
 /// How long work that found no memory waits for its next try.
@@ -163,11 +163,13 @@ impl Writer {
                 return self.lead.rests.begin(Tick { due, id }, now + wait);
             }
             self.stats.timers_fired += 1;
-            if let Err(refusal) = self.admit_as_run(&timer) {
+            if let Err(refusal) = self.memory.admit_as_run(&self.ledger.world, &timer) {
                 return self.move_on(timer, &refusal);
             }
             let run = Run::new(timer, now);
-            return self.record_timers(run.timer.call, |change| change.put_run(&run));
+            return self
+                .ledger
+                .record_timers(run.timer.call, |change| change.put_run(&run));
         }
         self.stats.timers_fired += 1;
         let (next, written) = (timer.next_tick(now), self.ledger.written_bytes());
@@ -184,7 +186,8 @@ impl Writer {
             _ if timer.repeat.is_some() => self.pause_after_failure(&timer, &failure),
             _ => return self.retry_or_keep(Run::new(timer, now), &failure, error),
         };
-        self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
+        self.ledger
+            .record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
 
     /// Returns the tick at which a timer that repeats goes on.
@@ -219,7 +222,9 @@ impl Writer {
         let now = self.ledger.time;
         let waits = match timer.repeat {
             None => self.world().run_count() < self.memory.waiting_runs_max(),
-            Some(_) => timer.catches_up() && self.admit_as_run(&timer).is_ok(),
+            Some(_) => {
+                timer.catches_up() && self.memory.admit_as_run(&self.ledger.world, &timer).is_ok()
+            }
         };
         if waits {
             return self.wait_for_memory(Run::new(timer, now), refusal);
@@ -235,7 +240,8 @@ impl Writer {
             return self.lead.rests.begin(Tick { due, id }, later);
         }
         let next = timer.tick_after(later).or(Some(later));
-        self.record_timers(timer.call, |change| change.move_timer(&mut timer, next));
+        self.ledger
+            .record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
 
     /// Makes the timer's call in one transaction with `prepare`, and commits both or neither.
@@ -289,17 +295,5 @@ impl Writer {
         }
         transaction.commit(&Cause::Timer(timer.call), batch);
         Ok(())
-    }
-
-    /// Records a change to one call's timers, which takes no offset.
-    pub(crate) fn record_timers<T>(
-        &mut self,
-        call: CallId,
-        change: impl FnOnce(&mut Transaction<'_>) -> Result<T, TransactionError>,
-    ) -> T {
-        let (mut transaction, batch) = self.ledger.begin();
-        let result = change(&mut transaction).expect("one timer fits in a transaction");
-        transaction.record(&Cause::Timer(call), batch);
-        result
     }
 }

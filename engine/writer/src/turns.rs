@@ -7,6 +7,7 @@
 mod charges;
 
 use crate::calls::RequestTicket;
+use crate::memory::{hear_voter_limit, reserve_for_module};
 use crate::payer::Payer;
 use crate::prefetch::UpcomingInputs;
 use crate::sender_queues::SenderQueues;
@@ -326,12 +327,20 @@ impl Writer {
         }
         match input {
             Input::StepCost(cost) => self.lead.runs.hear_step_cost(cost),
-            Input::EdgeLimit { name, bytes_max } => self.hear_edge_limit(&name, bytes_max),
+            Input::EdgeLimit { name, bytes_max } => {
+                self.lead
+                    .edge_limits
+                    .hear(&mut self.ledger, &name, bytes_max)
+            }
             Input::MemoryLimit {
                 voter,
                 size_bytes_max,
                 voters,
-            } => self.hear_memory_limit(voter, size_bytes_max, &voters),
+            } => {
+                if hear_voter_limit(&mut self.ledger, (voter, size_bytes_max), &voters) {
+                    reserve_for_module(&mut self.ledger, &mut self.modules);
+                }
+            }
             input => self.session_input(&input, encoded, turn),
         }
     }

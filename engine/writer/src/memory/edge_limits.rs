@@ -1,10 +1,10 @@
 //! Keeps the world's record of the edges that have less memory than the voters.
 
-use crate::Writer;
+use crate::ledger::Ledger;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_schema::Moment;
-use worldkeep_state::edge_name_as_kept;
+use worldkeep_state::{World, edge_name_as_kept};
 
 /// Silence is counted in looks, so that a writer which was held up forgets no edge.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
@@ -41,58 +41,53 @@ impl EdgeLimits {
     pub(crate) fn next_wake(&self) -> Option<Moment> {
         (self.heard.as_ref().is_none_or(|it| !it.is_empty())).then_some(self.next_look)
     }
-}
 
-impl Writer {
-    fn heard_edges(&mut self) -> &mut BTreeMap<String, Heard> {
-        self.lead.edge_limits.heard.get_or_insert_with(|| {
-            let known = self.ledger.world.edge_limits().into_iter();
+    fn heard_edges(&mut self, world: &World) -> &mut BTreeMap<String, Heard> {
+        self.heard.get_or_insert_with(|| {
+            let known = world.edge_limits().into_iter();
             known
                 .map(|(name, limit)| (name, Heard::now(limit)))
                 .collect()
         })
     }
 
-    pub(crate) fn hear_edge_limit(&mut self, name: &str, bytes_max: u64) {
-        let known = self.heard_edges().entry(edge_name_as_kept(name).into());
+    pub(crate) fn hear(&mut self, ledger: &mut Ledger, name: &str, bytes_max: u64) {
+        let known = self
+            .heard_edges(&ledger.world)
+            .entry(edge_name_as_kept(name).into());
         let known = known.or_insert(Heard::now(u64::MAX));
         if (bytes_max <= known.bytes_max || known.silent_looks >= LOOKS_BEFORE_RAISING)
             && std::mem::replace(known, Heard::now(bytes_max)).bytes_max != bytes_max
         {
-            self.record_edge_limits();
+            self.record(ledger);
         }
     }
 
     #[inline]
-    pub(super) fn let_edge_limits_lapse(&mut self) {
-        if self
-            .lead
-            .edge_limits
-            .next_wake()
-            .is_some_and(|it| it <= self.ledger.now)
-        {
-            self.lead.edge_limits.next_look = self.ledger.now + LOOK_PERIOD;
-            self.heard_edges().retain(|_, edge| {
+    pub(crate) fn let_lapse(&mut self, ledger: &mut Ledger) {
+        if self.next_wake().is_some_and(|it| it <= ledger.now) {
+            self.next_look = ledger.now + LOOK_PERIOD;
+            self.heard_edges(&ledger.world).retain(|_, edge| {
                 edge.silent_looks += 1;
                 edge.silent_looks <= SILENT_LOOKS_MAX
             });
-            self.record_edge_limits();
+            self.record(ledger);
         }
     }
 
     /// An edge that the world has outgrown gives it up, so nothing is held back for its sake.
     #[cold]
-    fn record_edge_limits(&mut self) {
-        let size = self.world().edge_bytes() as u64;
+    fn record(&mut self, ledger: &mut Ledger) {
+        let size = ledger.world.edge_bytes() as u64;
         let heard = self
-            .heard_edges()
+            .heard_edges(&ledger.world)
             .iter()
             .filter(|(_, it)| it.bytes_max >= size);
         let mut limits = Vec::from_iter(heard.map(|(name, it)| (name.clone(), it.bytes_max)));
         limits.sort_by_key(|&(_, limit)| limit);
         let limits = BTreeMap::from_iter(limits.into_iter().take(RECORDED_MAX));
-        if limits != self.world().edge_limits() {
-            let (transaction, batch) = self.ledger.begin();
+        if limits != ledger.world.edge_limits() {
+            let (transaction, batch) = ledger.begin();
             transaction.set_edge_limits(&limits, batch);
         }
     }

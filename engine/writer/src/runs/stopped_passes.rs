@@ -1,7 +1,7 @@
 //! Moves a pass that has stopped off a row that is deleted. Its place is a copy of that row's values,
 //! which every later checkpoint and backup would otherwise hold.
 
-use crate::Writer;
+use crate::ledger::Ledger;
 use std::collections::BTreeSet;
 use worldkeep_schema::Offset;
 use worldkeep_state::{Run, World};
@@ -10,7 +10,7 @@ use worldkeep_state::{Run, World};
 const CHECKS_PER_SLICE: usize = 16;
 
 #[derive(Default)]
-pub(super) struct StoppedPasses {
+pub(crate) struct StoppedPasses {
     /// Those that have failed or wait for another try, among some that have gone on since.
     ids: BTreeSet<u64>,
     last_checked: u64,
@@ -47,36 +47,34 @@ impl StoppedPasses {
         self.last_checked = *later.or(self.ids.first())?;
         Some(self.last_checked)
     }
-}
 
-impl Writer {
     #[inline]
-    pub(crate) fn tend_stopped_passes(&mut self) {
-        self.lead.runs.stopped.follow(&self.ledger.world);
+    pub(crate) fn tend(&mut self, ledger: &mut Ledger) {
+        self.follow(&ledger.world);
         for _ in 0..CHECKS_PER_SLICE {
-            let Some(id) = self.lead.runs.stopped.next() else {
+            let Some(id) = self.next() else {
                 return;
             };
-            let failure = self.world().failure(id);
+            let failure = ledger.world.failure(id);
             let has_failed = failure.is_some();
-            let run = failure.or_else(|| self.world().run(id));
+            let run = failure.or_else(|| ledger.world.run(id));
             let Some(mut run) = run.filter(|run| run.place.is_some()) else {
-                self.lead.runs.stopped.ids.remove(&id);
+                self.ids.remove(&id);
                 continue;
             };
-            if self.leave_erased_row(&mut run) {
-                self.record_timers(run.timer.call, |change| match has_failed {
+            if leave_erased_row(&ledger.world, &mut run) {
+                ledger.record_timers(run.timer.call, |change| match has_failed {
                     true => change.put_failure(&run),
                     false => change.put_run(&run),
                 });
             }
         }
     }
+}
 
-    /// Returns whether its place has moved.
-    pub(crate) fn leave_erased_row(&self, run: &mut Run) -> bool {
-        let moved = (run.place.as_ref()).and_then(|it| self.world().place_past_erased_row(it));
-        let moved = moved.filter(|it| Some(it) != run.place.as_ref());
-        moved.map(|place| run.place = Some(place)).is_some()
-    }
+/// Returns whether its place has moved.
+pub(crate) fn leave_erased_row(world: &World, run: &mut Run) -> bool {
+    let moved = (run.place.as_ref()).and_then(|it| world.place_past_erased_row(it));
+    let moved = moved.filter(|it| Some(it) != run.place.as_ref());
+    moved.map(|place| run.place = Some(place)).is_some()
 }

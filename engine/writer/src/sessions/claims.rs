@@ -4,12 +4,10 @@
 //! token. Claims that are not known to have passed are left unheard. A call that needs them asks
 //! for them, and they are checked then.
 
-use super::NotYet;
-use super::hooks::When;
-use crate::Writer;
+use crate::ledger::Ledger;
 use ring::digest::{SHA256, digest};
 use worldkeep_schema::Codec;
-use worldkeep_state::{Attachment, Session, SessionStatus};
+use worldkeep_state::{Attachment, Session, SessionStatus, World};
 
 /// These change when a token is merely renewed.
 const OF_THE_TOKEN: [&str; 4] = ["exp", "iat", "jti", "nbf"];
@@ -26,39 +24,21 @@ fn digest_of(session: &Session, claims: &[(String, String)]) -> Option<[u8; 16]>
     digest(&SHA256, &bytes).as_ref().first_chunk().copied()
 }
 
-impl Writer {
-    pub(super) fn have_passed(&self, session: &Session, claims: &[(String, String)]) -> bool {
-        let may_have_skipped_hook = session.presence && session.epoch > 1 && !session.admin;
-        !may_have_skipped_hook
-            || self.world().session_details(session.stream).passed_claims
-                == digest_of(session, claims)
-    }
+pub(super) fn have_passed(world: &World, session: &Session, claims: &[(String, String)]) -> bool {
+    let may_have_skipped_hook = session.presence && session.epoch > 1 && !session.admin;
+    !may_have_skipped_hook
+        || world.session_details(session.stream).passed_claims == digest_of(session, claims)
+}
 
-    /// Takes the claims that a call has asked for.
-    pub(super) fn hear_claims(
-        &mut self,
-        attachment: Attachment,
-        claims: &Vec<(String, String)>,
-        when: When,
-    ) -> Result<(), NotYet> {
-        if let Some(session) = self.session_attached_as(attachment)
-            && (self.have_passed(&session, claims) || self.check_claims(session, claims, when)?)
-        {
-            self.keep_claims(&session, claims);
-        }
-        Ok(())
-    }
+pub(super) fn session_attached_as(world: &World, attachment: Attachment) -> Option<Session> {
+    let session = *world.stream_attached_as(attachment)?.session();
+    (session.status == SessionStatus::Attached).then_some(session)
+}
 
-    pub(super) fn session_attached_as(&self, attachment: Attachment) -> Option<Session> {
-        let session = *self.world().stream_attached_as(attachment)?.session();
-        (session.status == SessionStatus::Attached).then_some(session)
+pub(super) fn keep_claims(ledger: &mut Ledger, session: &Session, claims: &Vec<(String, String)>) {
+    if session.presence && !session.admin {
+        let digest = digest_of(session, claims);
+        ledger.change_details(session.stream, |it| it.passed_claims = digest);
     }
-
-    pub(super) fn keep_claims(&mut self, session: &Session, claims: &Vec<(String, String)>) {
-        if session.presence && !session.admin {
-            let digest = digest_of(session, claims);
-            self.change_details(session.stream, |it| it.passed_claims = digest);
-        }
-        self.ledger.world.hear_claims(session.attachment, claims);
-    }
+    ledger.world.hear_claims(session.attachment, claims);
 }

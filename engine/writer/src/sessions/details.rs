@@ -1,10 +1,11 @@
 //! Keeps a session's [`SessionDetails`] in step with it.
 
 use super::NotYet;
+use super::claims::{have_passed, keep_claims, session_attached_as};
 use super::hooks::{Arrival, When};
 use crate::Writer;
 use worldkeep_schema::StreamId;
-use worldkeep_state::{Absence, Purpose, Seen, Session, SessionDetails, SessionStatus};
+use worldkeep_state::{Absence, Purpose, Seen, Session, SessionStatus};
 
 /// Each reload of a page adds one to a session. Only a client that has had no Welcome depends on them.
 const SIGN_IN_IDS_MAX: usize = 8;
@@ -50,9 +51,9 @@ impl Writer {
                 this.note_sign_in(&asked, seen, earlier_sign_in);
             }
             this.change_session(session, arrival, when)?;
-            if this.session_attached_as(session.attachment).is_some() {
+            if session_attached_as(&this.ledger.world, session.attachment).is_some() {
                 this.take_sign_in_from_other_streams(&session, seen.sign_in_id);
-                this.change_details(session.stream, |it| {
+                this.ledger.change_details(session.stream, |it| {
                     it.absence = match awaits_hook || (is_repeat && it.awaits_hook()) {
                         true => Absence::AwaitsHook,
                         false => Absence::None,
@@ -60,11 +61,11 @@ impl Writer {
                     it.ending.iter_mut().for_each(|it| it.is_latest = false);
                 });
                 let is_resume = before.is_some_and(|it| it.keeps_online());
-                if !is_resume || this.have_passed(&session, claims) {
-                    this.keep_claims(&session, claims);
+                if !is_resume || have_passed(&this.ledger.world, &session, claims) {
+                    keep_claims(&mut this.ledger, &session, claims);
                 }
             } else {
-                this.change_details(session.stream, |it| {
+                this.ledger.change_details(session.stream, |it| {
                     it.signed_in_at = old.signed_in_at;
                     it.sign_in_ids.retain(|id| old.sign_in_ids.contains(id));
                 });
@@ -79,7 +80,7 @@ impl Writer {
             session.presence && stream.is_none_or(|it| !it.session().keeps_online());
         // A client without presence is no device, so it goes ahead of none.
         let now = self.ledger.time.0.max(0) as u64 * u64::from(session.presence);
-        self.change_details(session.stream, |it| {
+        self.ledger.change_details(session.stream, |it| {
             let signs_in = match seen.purpose {
                 Purpose::SignIn => true,
                 Purpose::Continue(_) => false,
@@ -114,7 +115,7 @@ impl Writer {
         let streams = (self.world().streams_of(session.owner, StreamId(0))).take_while(|_| id != 0);
         let others = (streams.map(|it| it.session().stream)).filter(|&it| it != session.stream);
         for stream in Vec::from_iter(others) {
-            self.change_details(stream, |details| {
+            self.ledger.change_details(stream, |details| {
                 let ended = details.ending.iter_mut().map(|it| &mut it.sign_in_ids);
                 (ended.chain([&mut details.sign_in_ids]))
                     .for_each(|ids| ids.retain(|&it| it != id));
@@ -128,21 +129,8 @@ impl Writer {
         let is_client = session.presence || before.presence || purpose != Purpose::Unknown;
         let is_new = is_client && (has_ended || session.presence != before.presence);
         let id = is_new.then(|| self.world().next_stream().0);
-        self.change_details(session.stream, |it| it.id = id.or(it.id));
-    }
-
-    pub(super) fn change_details(
-        &mut self,
-        stream: StreamId,
-        change: impl FnOnce(&mut SessionDetails),
-    ) {
-        let before = self.world().session_details(stream);
-        let mut details = before.clone();
-        change(&mut details);
-        if details != before {
-            let (transaction, batch) = self.ledger.begin();
-            transaction.record_session_details(stream, &details, batch);
-        }
+        self.ledger
+            .change_details(session.stream, |it| it.id = id.or(it.id));
     }
 
     /// So that a failover keeps all of the work's records, or none.

@@ -38,7 +38,8 @@ impl Writer {
             Purpose::Unknown | Purpose::Continue(_) => {}
         }
         let reason = ending.reason.clone();
-        self.change_details(stream, |it| it.ending = Some(ending));
+        self.ledger
+            .change_details(stream, |it| it.ending = Some(ending));
         Some(reason)
     }
 
@@ -57,7 +58,7 @@ impl Writer {
         // After a failover, the sessions of the node that died still count as attached.
         let is_connected = session.status == SessionStatus::Attached
             && (self.lead.sessions.leases).contains_key(&session.attachment.node_boot);
-        self.change_details(session.stream, |details| {
+        self.ledger.change_details(session.stream, |details| {
             let mut sign_in_ids =
                 (details.ending.take()).map_or_else(Vec::new, |it| it.sign_in_ids);
             for id in details.sign_in_ids.drain(..) {

@@ -7,6 +7,7 @@
 //! Games ban players in the connect hook, so every other session of a player must pass it too. For
 //! those it runs as a check, whose writes are undone.
 
+use super::claims::{have_passed, keep_claims, session_attached_as};
 use super::{NotYet, over_limit};
 use crate::Writer;
 use crate::calls::{owner_of, shortened};
@@ -14,7 +15,7 @@ use crate::modules::Compiled;
 use worldkeep_logic::{Entry, Failure, Hook, Login};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Codec;
-use worldkeep_state::{Cause, Session, SessionStatus};
+use worldkeep_state::{Attachment, Cause, Session, SessionStatus};
 
 const TIMERS_WAIT: &str = "timers are overdue, and wait for room on the voters' disks";
 
@@ -44,6 +45,22 @@ pub(super) struct Arrival<'a> {
 }
 
 impl Writer {
+    /// Takes the claims that a call has asked for.
+    pub(super) fn hear_claims(
+        &mut self,
+        attachment: Attachment,
+        claims: &Vec<(String, String)>,
+        when: When,
+    ) -> Result<(), NotYet> {
+        if let Some(session) = session_attached_as(&self.ledger.world, attachment)
+            && (have_passed(&self.ledger.world, &session, claims)
+                || self.check_claims(session, claims, when)?)
+        {
+            keep_claims(&mut self.ledger, &session, claims);
+        }
+        Ok(())
+    }
+
     /// Records the session, with the hook that the change calls for.
     pub(super) fn change_session(
         &mut self,
@@ -55,7 +72,8 @@ impl Writer {
         if let SessionStatus::Ended(_) = session.status
             && (when != When::Later || !self.runs_logic(&session))
         {
-            self.change_details(session.stream, |it| it.passed_claims = None);
+            self.ledger
+                .change_details(session.stream, |it| it.passed_claims = None);
         }
         if self.needed_for(&session) != Needed::default()
             && matches!(self.modules.active(), Some(Compiled::Failed(_)))
@@ -309,7 +327,11 @@ impl Writer {
                 String::from_bytes(&self.reply).expect("a hook's error was checked")
             }
             Failure::Failed(problem) => {
-                self.count_error(None, &worldkeep_schema::Outcome::Failed(problem.clone()));
+                self.error_counts.count(
+                    &self.ledger.world,
+                    None,
+                    &worldkeep_schema::Outcome::Failed(problem.clone()),
+                );
                 problem
             }
             Failure::Restart => unreachable!("the hook has run again"),
