@@ -11,8 +11,8 @@ use worldkeep_writer::{Effect, Stats, Writer, WriterConfig};
 pub const NODE_BOOT: u64 = 1;
 pub const ROUND: Duration = Duration::from_millis(1);
 const TERM: u64 = 1;
-/// In 2027, so that times take as many bytes as in a real world.
-const FIRST_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
+/// In 2023, so that times take as many bytes as in a real world, and a real world keeps its own.
+const FIRST_TIME: Timestamp = Timestamp(1_700_000_000_000_000);
 
 pub struct Stage {
     writer: Writer,
