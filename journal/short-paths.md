@@ -73,7 +73,7 @@ until somebody reads that index. From the first read by logic on, the table is k
 **Threads before and after the writer were not built.** The plan was that one decodes and admits, and another keeps outcomes and encodes. After the steps above, all that the first could take
 is about 500 instructions, and the second about 800 and two cache misses. Without any cost for handing over, the two would leave about 0.83 of today's time. Against that stand two more
 wake-ups for each call, and streams that would no longer roll back with the world. The local steps gained more, and they save the work where threads would only move it. The threads remain the next step, and even they would not reach 0.39:
-the module and its requests alone are 0.45 of 39af10a5's instructions.
+the module, its requests and entering it are by themselves 0.45 of 39af10a5's instructions.
 
 ## The types
 

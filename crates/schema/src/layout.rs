@@ -151,6 +151,8 @@ fn skip_varint(reader: &mut Reader<'_>, bits: u8) -> Result<(), DecodeError> {
         [0..0x80, ..] => 1,
         [_, 1..0x80, ..] => 2,
         [_, 0x80..=0xff, 1..0x80, ..] if bits > 16 => 3,
+        [_, 0x80..=0xff, 0x80..=0xff, 1..0x80, ..] if bits > 16 => 4,
+        [_, 0x80..=0xff, 0x80..=0xff, 0x80..=0xff, 1..0x10, ..] if bits > 16 => 5,
         _ => {
             return (reader.varint()? >> (bits - 1) <= 1)
                 .then_some(())

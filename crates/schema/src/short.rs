@@ -24,6 +24,13 @@ impl<'a> Padded<'a> {
         (length <= room.len()).then_some(Padded { room, length })
     }
 
+    /// For bytes that have nothing behind them.
+    #[inline]
+    pub fn copied_to(room: &'a mut [u8; Padded::BYTES_MAX], bytes: &[u8]) -> Option<Self> {
+        copy(room.get_mut(..bytes.len())?, bytes);
+        Padded::at_start_of(room, bytes.len())
+    }
+
     #[inline(always)]
     pub fn bytes(self) -> &'a [u8] {
         &self.room[..self.length]

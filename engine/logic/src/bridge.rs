@@ -14,7 +14,7 @@ use scans::{index_of, next_row, rank, rows_between, scan, write_rows};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use worldkeep_module::abi::{Conflict, Edge, Op, Range, Schedule, StepEnd, Subject};
-use worldkeep_schema::short::append;
+use worldkeep_schema::short::{Padded, append};
 use worldkeep_schema::{CallId, Codec, Identity, Reader, Schema, TableId, write_bytes};
 use worldkeep_state::{JobCursor, Transaction, TransactionError};
 
@@ -147,7 +147,9 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 append(output, row.unwrap_or_default());
                 Ok(row.is_some().into())
             }
-            (Op::Update, Some(tx)) => written(tx.update(id()?, input), output),
+            (Op::Update | Op::Upsert, Some(tx)) => {
+                written(tx.put(id()?, input, op == Op::Update), output)
+            }
             _ => self.serve_other(op, subject, input, output),
         }
     }
@@ -178,14 +180,9 @@ impl<'a, 'w> Bridge<'a, 'w> {
         Ok(tx.get(listed(&self.binding.tables, subject.table, "table")?, key)?)
     }
 
-    /// Serves most of [`Op::Update`] and [`Op::Upsert`], and returns whether it did.
-    #[cfg(feature = "wasm")]
+    /// Serves most of [`Op::Update`] and [`Op::Upsert`], and returns whether it did. A host tries it first.
     #[inline(always)]
-    pub fn update_last_found(
-        &mut self,
-        table: u32,
-        row: worldkeep_schema::short::Padded<'_>,
-    ) -> Result<bool, Fault> {
+    pub fn update_last_found(&mut self, table: u32, row: Padded<'_>) -> Result<bool, Fault> {
         let tx = self.transaction.as_mut().ok_or_else(outside_a_call)?;
         Ok(tx.update_last_found(listed(&self.binding.tables, table, "table")?, row)?)
     }
@@ -219,7 +216,6 @@ impl<'a, 'w> Bridge<'a, 'w> {
         };
         match op {
             Op::Insert => written(tx.insert(id()?, input), output),
-            Op::Upsert => written(tx.upsert(id()?, input), output),
             Op::Delete => Ok(tx.delete(id()?, input)?.into()),
             Op::Count => answer(tx.table(id()?)?.len() as u64, output),
             Op::NextId => answer(tx.next_value(&id()?.0.to_le_bytes())?, output),
@@ -420,7 +416,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
                     output,
                 )
             }
-            Op::Get | Op::Update | Op::Panic => unreachable!("it was answered above"),
+            Op::Get | Op::Update | Op::Upsert | Op::Panic => unreachable!("it was answered above"),
         }
     }
 }

@@ -12,6 +12,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use worldkeep_module::abi::{Host, Op, Subject};
 use worldkeep_module::{Instance, Module, panic_text};
+use worldkeep_schema::short::Padded;
 
 /// The bytes to publish so that a [`NativeCompiler`] which knows `module` runs it.
 pub fn native_module(module: &Module) -> Vec<u8> {
@@ -145,7 +146,19 @@ impl Host for Bridge<'_, '_> {
     fn request(&mut self, op: Op, subject: Subject, input: &[u8], output: &mut Vec<u8>) -> u32 {
         IN_MODULE.set(false);
         self.has_own_find = true;
-        let served = self.serve(op, subject, input, output);
+        let room = &mut [0; _];
+        let row = matches!(op, Op::Update | Op::Upsert).then(|| Padded::copied_to(room, input));
+        let served = match row
+            .flatten()
+            .map(|row| self.update_last_found(subject.table, row))
+        {
+            Some(Ok(true)) => {
+                output.clear();
+                Ok(1)
+            }
+            Some(Err(fault)) => Err(fault),
+            Some(Ok(false)) | None => self.serve(op, subject, input, output),
+        };
         IN_MODULE.set(true);
         served.unwrap_or_else(|fault| {
             note_fault(fault);

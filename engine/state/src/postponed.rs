@@ -50,12 +50,11 @@ impl Postponed {
         row: &[u8],
         changed: ColumnMask,
     ) {
-        let is_allowed = !is_system(table.def().id)
-            && self.unfiled_bytes + memory_of_indexes(table.unfiled_row_bytes())
-                <= self.unfiled_bytes_max;
-        if is_allowed && table.may_leave_unfiled(slot, row, changed) {
+        let unfiled_bytes = self.unfiled_bytes + memory_of_indexes(table.unfiled_row_bytes());
+        let may_add = unfiled_bytes <= self.unfiled_bytes_max && !is_system(table.def().id);
+        if table.may_leave_unfiled(slot, row, changed, may_add) {
             if table.replace_unfiled(slot, row) {
-                self.unfiled_bytes += memory_of_indexes(table.unfiled_row_bytes());
+                self.unfiled_bytes = unfiled_bytes;
             }
         } else {
             self.before_write(table);

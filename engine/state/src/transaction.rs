@@ -12,7 +12,7 @@ use crate::{Cause, PERIOD_MIN, PlaceHints, RowFinder, Undo, World};
 use std::mem;
 use worldkeep_protocol::Origin;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
-use worldkeep_schema::short::{Padded, append, copy};
+use worldkeep_schema::short::{Padded, append};
 use worldkeep_schema::{
     ColumnMask, DecodeError, Identity, Offset, Refusal, RequestId, TableId, TableKind,
 };
@@ -131,32 +131,38 @@ impl Transaction<'_> {
     /// Fails unless a row has this key.
     #[inline]
     pub fn update(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
-        self.replace(table, row, Some(true))
+        self.put_trying_last_found(table, row, true)
     }
 
     #[inline]
     pub fn upsert(&mut self, table: TableId, row: &[u8]) -> Result<(), TransactionError> {
-        self.replace(table, row, None)
+        self.put_trying_last_found(table, row, false)
     }
 
     #[inline(never)]
-    fn replace(
+    fn put_trying_last_found(
         &mut self,
         table: TableId,
         row: &[u8],
-        exists: Option<bool>,
+        must_exist: bool,
     ) -> Result<(), TransactionError> {
-        let mut room = [0; Padded::BYTES_MAX];
-        if let Some(start) = room.get_mut(..row.len()) {
-            copy(start, row);
-        }
-        if let Some(row) = Padded::at_start_of(&room, row.len())
+        if let Some(row) = Padded::copied_to(&mut [0; _], row)
             && self.update_last_found(table, row)?
         {
             return Ok(());
         }
+        self.put(table, row, must_exist)
+    }
+
+    /// An update or an upsert, for a caller that has tried [`Transaction::update_last_found`].
+    pub fn put(
+        &mut self,
+        table: TableId,
+        row: &[u8],
+        must_exist: bool,
+    ) -> Result<(), TransactionError> {
         check_kind_and_size(self.table(table)?, TableKind::Rows, row)?;
-        self.put_row(table, row, exists)
+        self.put_row(table, row, must_exist.then_some(true))
     }
 
     /// A quick [update](Transaction::update) of the row of this table that was found last, as

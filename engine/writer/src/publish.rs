@@ -106,7 +106,9 @@ impl Writer {
             Some(current) if self.sender_in_turn(current).is_none() => self.end_publish(),
             _ => {}
         }
-        self.ledger.world.catch_up_indexes();
+        if publisher.admin {
+            self.ledger.world.catch_up_indexes();
+        }
         if let Err(refusal) = self.admit_publish(publisher, &publish) {
             return self.refuse(ticket, None, self.naming_edges(refusal));
         }

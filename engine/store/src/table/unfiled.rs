@@ -48,13 +48,20 @@ impl Unfiled {
 }
 
 impl Table {
-    /// Whether [`Table::replace_unfiled`] can make this change.
+    /// Whether [`Table::replace_unfiled`] can make this change. Unless it `may_add` one, only a row
+    /// that is unfiled already may stay so.
     #[inline]
-    pub fn may_leave_unfiled(&self, slot: SlotId, row: &[u8], changed: ColumnMask) -> bool {
+    pub fn may_leave_unfiled(
+        &self,
+        slot: SlotId,
+        row: &[u8],
+        changed: ColumnMask,
+        may_add: bool,
+    ) -> bool {
         let mut indexes = self.indexes.iter();
         !self.unfiled.is_read
             && row.len() <= INLINE_BYTES_MAX
-            && (self.unfiled.slots.len() < UNFILED_MAX || self.unfiled.has(slot))
+            && ((may_add && self.unfiled.slots.len() < UNFILED_MAX) || self.unfiled.has(slot))
             && indexes.all(|it| it.groups().is_some() || !it.mask.intersects(changed))
             && self.has_only_indexes_on(changed)
     }
