@@ -1,7 +1,7 @@
 # Short paths on the writer
 
 **Problem.** An action game needs more than one core of the writer at 40,000 players. Its thread was to take at most 0.65 of 39af10a5's time for each call of
-`action.toml`, ticks included, and `./bench width` was to make 1.5 times the commits. RESULT
+`action.toml`, ticks included, and `./bench width` was to make 1.5 times the commits. The writer alone now takes about 0.68.
 
 ## How it was measured
 
