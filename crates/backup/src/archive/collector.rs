@@ -239,17 +239,17 @@ impl<S: FnMut(Job) -> Result<()>> Collector<S> {
 
     /// Begins an epoch at `first`, unless the last one will do.
     fn follow_schema(&mut self, first: Offset, dropped: Vec<TableId>) {
-        let tables = self.world.schema().tables.clone();
-        let kept = tables.iter().filter(|it| !self.left_out.contains(&it.name));
+        let schema = Schema::clone(self.world.schema());
+        let kept = schema
+            .tables
+            .iter()
+            .filter(|it| !self.left_out.contains(&it.name));
         let epoch = Epoch {
             first,
             time: self.world.time(),
             dropped,
             indexed: kept.map(|it| (it.id, columns_to_index(it))).collect(),
-            schema: Schema {
-                tables,
-                ..Schema::default()
-            },
+            schema,
         };
         self.tables = Tables::of(&epoch);
         let will_do = |last: &Epoch| last.schema == epoch.schema && last.indexed == epoch.indexed;

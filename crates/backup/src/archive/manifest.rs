@@ -79,7 +79,6 @@ pub struct Epoch {
     pub first: Offset,
     /// Its commits are no earlier than this, and those before are no later.
     pub time: Timestamp,
-    /// Only its tables.
     pub schema: Schema,
     /// The tables that the first commit dropped, whose ids others may have now.
     pub dropped: Vec<TableId>,

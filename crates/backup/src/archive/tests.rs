@@ -2,6 +2,7 @@
 //! reader against a plain record of those histories. `ARCHIVE_SEEDS=100..5000` plays other seeds.
 
 mod damage;
+mod format;
 mod kills;
 mod memory_store;
 mod source;

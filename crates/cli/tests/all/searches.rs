@@ -55,7 +55,8 @@ impl Search {
             arguments.extend(["--caller".into(), caller.clone()]);
             has_commit.push(Box::new(move |line| line["caller"] == caller));
         }
-        if let Some(&name) = ["forge", "melt", "join"].get(rng.usize(..9)) {
+        // A replay that ends before the publish would not know `melt`.
+        if let Some(&name) = ["forge", "join"].get(rng.usize(..6)) {
             arguments.extend(["--call".into(), name.into()]);
             has_commit.push(Box::new(move |line| line["call"] == name));
         }
@@ -168,6 +169,7 @@ fn a_search_of_the_index_or_of_the_log_finds_what_a_plain_filter_of_the_feed_doe
             "other rows",
         ),
         (&["item", "x"], "not a key of"),
+        (&["--call", "froge"], "no call `froge`"),
         (&["swords", "1"], "there is no table `swords`"),
         (&["--since", "1h", "--until", "2h"], "later than"),
         (&["--since", "3d"], "this history starts after offset 1"),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use serde_json::json;
 use worldkeep_backup::archive::{Epoch, Term};
 use worldkeep_backup::{Commit, CommitCause, RowChange};
@@ -30,6 +30,8 @@ pub struct Matcher<'a> {
     /// Why the request means nothing under this schema.
     problem: Option<anyhow::Error>,
     was_ever_understood: bool,
+    /// The call that is asked for, until a schema has it.
+    unknown_call: Option<&'a str>,
     /// Why the key or the condition could not be read for the first table of that name.
     first_problem: Option<String>,
     /// Whether any of this schema's commits are in the range.
@@ -63,6 +65,7 @@ impl<'a> Matcher<'a> {
             has_dropped_one: false,
             problem: None,
             was_ever_understood: false,
+            unknown_call: filters.call.as_deref(),
             first_problem: None,
             is_searched: false,
             misses: Vec::new(),
@@ -76,6 +79,7 @@ impl<'a> Matcher<'a> {
     /// The commits from `first` on have this schema. A table is followed to a new name.
     pub fn enter(&mut self, schema: &Schema, dropped: &[TableId], first: Offset) {
         self.note_miss(first);
+        (self.unknown_call).take_if(|name| schema.calls.iter().any(|it| it.name == *name));
         let earlier = std::mem::replace(&mut self.schema, schema.clone());
         let mut followed = std::mem::take(&mut self.tables);
         self.has_dropped_one = dropped.iter().any(|id| followed.contains_key(id));
@@ -151,6 +155,9 @@ impl<'a> Matcher<'a> {
 
     /// Fails if no schema so far has had what was asked for.
     pub fn check(&mut self) -> Result<()> {
+        if let Some(name) = self.unknown_call {
+            bail!("this history has no call `{name}`");
+        }
         let problem = self.problem.take_if(|_| !self.was_ever_understood);
         problem.map_or(Ok(()), |it| {
             Err(self.first_problem.take().map_or(it, anyhow::Error::msg))

@@ -7,12 +7,13 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use worldkeep_backup::archive::{Archive, Epoch, Mark, Search};
 use worldkeep_backup::{Commit, Gap, Point, RowChange, utc};
-use worldkeep_schema::{Offset, Timestamp};
+use worldkeep_schema::{Identity, Offset, Timestamp};
 
 use super::Changes;
 use super::matcher::Matcher;
 use crate::archive::lacks;
 use crate::data::replay::{Replayed, WorldReplay};
+use crate::requests::identity_named;
 use crate::terminal::{progress, stop_flag};
 
 #[derive(Args)]
@@ -124,6 +125,18 @@ impl Changes {
             range.first.time <= range.last.time,
             "--since is later than --until"
         );
+        // An identity that has lost a digit would otherwise just find nothing.
+        if let Some(subject) = self
+            .filters
+            .caller
+            .as_ref()
+            .filter(|it| it.parse::<Identity>().is_err())
+        {
+            progress(&format!(
+                "that caller is taken for a token's subject, whose identity is {}",
+                identity_named(subject)
+            ));
+        }
         let mut matcher = Matcher::new(self.request(), &self.filters);
         match self
             .source
