@@ -7,11 +7,11 @@ use serde::Deserialize;
 use serde_json::json;
 use worldkeep_auth::random_bytes;
 
+use crate::patience::Patience;
 use crate::{Api, ApiError, Role, Status};
 
 const POLL_PERIOD: Duration = Duration::from_millis(50);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(300);
 
 /// Some of one world's nodes, as an administrator reaches them.
 pub struct Fleet {
@@ -431,7 +431,7 @@ fn keep_trying<T>(
     progress: Progress<'_>,
     attempt: impl Fn() -> Result<T, Setback>,
 ) -> Result<T, FleetError> {
-    let (start, mut reported) = (Instant::now(), Instant::now());
+    let (mut patience, mut reported) = (Patience::new(Instant::now()), Instant::now());
     loop {
         let state = match attempt() {
             Ok(result) => return Ok(result),
@@ -439,7 +439,7 @@ fn keep_trying<T>(
             Err(Setback::Failed(error)) => return Err(FleetError::Unfinished(error)),
             Err(Setback::Displaced(reason)) => return Err(FleetError::Interrupted(reason)),
         };
-        if start.elapsed() > PATIENCE {
+        if patience.is_used_up(Instant::now(), &state) {
             return Err(FleetError::TimedOut(state));
         }
         if reported.elapsed() >= PROGRESS_PERIOD {

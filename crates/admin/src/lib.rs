@@ -16,6 +16,7 @@ mod error;
 mod fleet;
 mod founding;
 mod local;
+mod patience;
 mod process;
 mod relay;
 mod resolver;
