@@ -62,6 +62,9 @@ With real nodes, the command was killed and the world wrote 576 MB of log, past 
 - The test of readers beside a writer hung, because its readers waited for the writer inside the thread pool that the writer compresses on. That was the test's own doing.
 - A hold keeps old checkpoints as well as log, which doubled the expected disk use: 1.1 GB for those 576 MB. The manual says so.
 
+A model that had not written it then ran the real programs through kills, pauses, failovers, migrations, purges, a full disk and interrupted erasures. It compared searches and restores with
+its callers' own record, and found nothing wrong.
+
 ## What is left
 
 A search does not list the rows that a publish converted, since that could be the whole table. The feed does. Arguments and random seeds are not in the log, so a call cannot be replayed by itself.
