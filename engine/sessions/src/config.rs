@@ -22,6 +22,9 @@ pub struct Config {
     pub frames_at_once_per_second: u64,
     /// The packet budget. Above it frames wait for as long as it takes.
     pub frames_per_second: u64,
+    /// The frames a second that the network is trusted with, until it has shown what it carries.
+    /// `None` if there is no network, as on loopback.
+    pub first_ration: Option<u64>,
     /// No frame waits longer than this for the budget.
     pub hold_max: Duration,
     /// Live traffic held for one client, except in a burst. The default leaves room for the
@@ -63,6 +66,7 @@ impl Default for Config {
             loans: Loans::default(),
             frames_at_once_per_second: 100_000,
             frames_per_second: 100_000,
+            first_ration: None,
             hold_max: Duration::from_millis(35),
             outbox_bytes_max: OUTBOX_BYTES_MAX - 128 * KIB,
             burst_bytes_max: 16 * MIB,

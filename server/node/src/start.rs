@@ -36,6 +36,8 @@ const FEW_CONNECTIONS: usize = 10_000;
 const SESSION_THREADS_MAX: usize = 16;
 /// So many frames a second take under half a core, and are not worth any wait to save.
 const FRAMES_AT_ONCE: u64 = 40_000;
+/// With the players' own packets, about what the narrowest virtual machines' networks pass.
+const FIRST_RATION: u64 = 70_000;
 const HTTP_THREADS_MAX: usize = 4;
 
 /// Runs a node until it is told to stop or to restart. Its threads end only with the process.
@@ -274,6 +276,10 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
     engine.sessions.connection_groups = connection_groups as u16;
     engine.sessions.frames_per_second = frames.div_ceil(connection_groups as u64);
     engine.sessions.frames_at_once_per_second = FRAMES_AT_ONCE.div_ceil(connection_groups as u64);
+    // An operator who sets a limit knows the network.
+    let first = config.clients.frames_per_second_max.unwrap_or(FIRST_RATION);
+    engine.sessions.first_ration = (!config.clients.listen.ip().is_loopback())
+        .then(|| first.div_ceil(connection_groups as u64));
     engine.client_names = config.clients.authorities();
     engine.sessions.stopwatch = engine.writer.stopwatch;
     // A program may be run by a user who may not read it.

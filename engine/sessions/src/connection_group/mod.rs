@@ -134,6 +134,10 @@ pub struct GroupStatus {
     pub outbox_bytes_max: usize,
     /// How long the oldest waiting frame has been held.
     pub hold: Duration,
+    /// By how much that could grow before it is the longest.
+    pub spare_hold: Duration,
+    /// The frames a second that its share of the network takes, if that has been found full.
+    pub network_max: Option<u32>,
 }
 
 pub struct ConnectionGroup {
@@ -371,6 +375,8 @@ impl ConnectionGroup {
     pub fn status(&self, now: Moment) -> GroupStatus {
         GroupStatus {
             hold: self.pacer.hold(now),
+            spare_hold: self.config.hold_max.saturating_sub(self.pacer.hold(now)),
+            network_max: self.pacer.network_max().map(|it| it as u32),
             queued_bytes: self.held.bytes,
             outbox_bytes_max: self.sweep.outbox_bytes_max(),
             ..self.status

@@ -2,10 +2,12 @@
 //!
 //! Frames queue from their first pending change. While they are few, they leave at once. More than
 //! that wait, and so grow, but only for a time that no player can see. Past that they leave as fast
-//! as the thread can write them, unless the operator's limit or [`congestion`] holds them longer,
-//! up to `hold_max`. A caller's own result goes before them all.
+//! as the thread can write them, unless the operator's limit or the network's [`ration`] holds
+//! them longer. A caller's own result goes before them all.
 
 mod congestion;
+mod ration;
+mod silence;
 mod unnoticed_hold;
 
 use super::GroupStatus;
@@ -13,6 +15,8 @@ use super::outbox::OpenFrame;
 use crate::Config;
 pub use congestion::LinkReport;
 use congestion::{Congestion, Load};
+use ration::Ration;
+use silence::Silence;
 use std::collections::VecDeque;
 use std::time::Duration;
 use unnoticed_hold::{HOLD_MIN, UNSEEN, Unseen};
@@ -22,6 +26,9 @@ use worldkeep_schema::Moment;
 const BURST: Duration = Duration::from_millis(4);
 /// The least sleep while waiting for budget, so that frames leave in groups.
 const TICK: Duration = Duration::from_millis(1);
+
+/// Frames come in bursts, so a ration that they use up still has room now and then.
+const RATIONED_FOR: Duration = Duration::from_millis(50);
 
 /// One frame in this many is a held one if any is due, so that snapshots cannot starve live traffic.
 const HELD_TURN: u8 = 8;
@@ -38,6 +45,11 @@ pub(super) struct Pacer {
     /// The operator's.
     limit: FrameBudget,
     congestion: Congestion,
+    /// Follows the ration.
+    network: FrameBudget,
+    /// Until then, it counts as used up.
+    rationed_until: Moment,
+    silence: Silence,
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +65,7 @@ struct Held {
 }
 
 /// A rate of frames.
+#[derive(Default)]
 struct FrameBudget {
     nanos_per_frame: u64,
     /// It is spent up to this time, in nanoseconds.
@@ -61,10 +74,13 @@ struct FrameBudget {
 
 impl FrameBudget {
     fn new(frames_per_second: u64) -> Self {
-        FrameBudget {
-            nanos_per_frame: 1_000_000_000 / frames_per_second.max(1),
-            spent_until: 0,
-        }
+        let mut budget = FrameBudget::default();
+        budget.set(frames_per_second);
+        budget
+    }
+
+    fn set(&mut self, frames_per_second: u64) {
+        self.nanos_per_frame = 1_000_000_000 / frames_per_second.max(1);
     }
 
     /// Debt is capped, or a spell over the budget would hold frames long after it ended.
@@ -80,6 +96,7 @@ impl FrameBudget {
 
 impl Pacer {
     pub fn new(config: &Config) -> Self {
+        let ration = Ration::new(config.first_ration, config.hold_max);
         Pacer {
             held: VecDeque::new(),
             urgent: VecDeque::new(),
@@ -89,7 +106,10 @@ impl Pacer {
             unseen_hold: HOLD_MIN,
             at_once: FrameBudget::new(config.frames_at_once_per_second),
             limit: FrameBudget::new(config.frames_per_second),
-            congestion: Congestion::new(config.hold_max, config.connection_groups),
+            congestion: Congestion::new(ration, config.connection_groups),
+            network: FrameBudget::default(),
+            rationed_until: Moment(0),
+            silence: Silence::default(),
         }
     }
 
@@ -131,7 +151,7 @@ impl Pacer {
     pub fn next(&mut self, now: Moment, frames: &mut [OpenFrame]) -> Option<u32> {
         loop {
             let is_held_turn = self.urgent.is_empty() || self.urgent_in_a_row + 1 >= HELD_TURN;
-            let entry = if is_held_turn && self.held_due().is_some_and(|due| due <= now) {
+            let entry = if is_held_turn && self.held_due(now).is_some_and(|due| due <= now) {
                 self.urgent_in_a_row = 0;
                 self.held.pop_front()?.entry
             } else if let Some(entry) = self.urgent.pop_front() {
@@ -139,6 +159,9 @@ impl Pacer {
                 entry
             } else {
                 self.urgent_in_a_row = 0;
+                if !self.held.is_empty() && self.network.has_room_at() > now {
+                    self.rationed_until = now + RATIONED_FOR;
+                }
                 return None;
             };
             let frame = &mut frames[entry.slot as usize];
@@ -168,15 +191,27 @@ impl Pacer {
     pub fn spend(&mut self, now: Moment) {
         self.at_once.spend(now);
         self.limit.spend(now);
+        self.network.spend(now);
     }
 
-    pub fn begin_turn(&mut self, now: Moment) {
-        self.congestion.begin_turn(now);
+    pub fn begin_turn(&mut self, now: Moment, status: &GroupStatus) {
+        self.congestion.begin_turn(now, self.load(now, status));
+        (self.network).set(self.congestion.ration().frames_per_second() as u64);
     }
 
-    /// False while frames wait for the thread, the network or the operator's limit.
+    /// False while frames wait for the thread, the operator's limit, or a network that has been full.
     pub fn has_room(&self, now: Moment) -> bool {
-        self.hold(now) <= UNSEEN + 2 * TICK && self.congestion.hold() < HOLD_MIN
+        let is_narrow = self.is_rationed(now) && self.congestion.ration().is_tried();
+        self.hold(now) <= UNSEEN + 2 * TICK && !is_narrow
+    }
+
+    /// Whether frames wait for the network's ration, and not for the thread.
+    pub fn is_rationed(&self, now: Moment) -> bool {
+        now < self.rationed_until
+    }
+
+    pub fn network_max(&self) -> Option<f32> {
+        self.congestion.ration().resting()
     }
 
     pub fn is_network_full(&self, now: Moment) -> bool {
@@ -184,12 +219,16 @@ impl Pacer {
     }
 
     pub fn hear_link(&mut self, now: Moment, report: LinkReport, status: &GroupStatus) {
-        let load = Load {
+        self.silence.hear(now, self.is_rationed(now));
+        self.congestion.hear(now, report, self.load(now, status));
+    }
+
+    fn load(&self, now: Moment, status: &GroupStatus) -> Load {
+        Load {
             frames: status.frames,
             connections: status.connections,
             hold: self.hold(now),
-        };
-        self.congestion.hear(now, report, load);
+        }
     }
 
     /// When [`Pacer::next`] will have something.
@@ -197,13 +236,13 @@ impl Pacer {
         if !self.urgent.is_empty() {
             return Some(now);
         }
-        match self.held_due()? {
+        match self.held_due(now)? {
             due if due <= now => Some(now),
             due => Some(due.max(now + TICK)),
         }
     }
 
-    fn held_due(&self) -> Option<Moment> {
+    fn held_due(&self, now: Moment) -> Option<Moment> {
         let &Held {
             since,
             unseen_until,
@@ -211,15 +250,17 @@ impl Pacer {
         } = self.held.front()?;
         let due = (self.at_once.has_room_at().min(unseen_until))
             .max(self.limit.has_room_at())
-            .max(since + self.congestion.hold());
-        Some(due.min(since + self.hold_max))
+            .min(since + self.hold_max);
+        let latest = since + self.congestion.ration().hold_max() + self.silence.paused_since(since);
+        let due = due.max(self.network.has_room_at().min(latest));
+        Some(self.silence.pauses_until(now).map_or(due, |it| it.max(due)))
     }
 
     /// The part of [`Pacer::hold`] that is not for the network's sake.
     pub fn processor_hold(&self, now: Moment) -> Duration {
-        match self.hold(now) {
-            hold if hold <= self.congestion.hold() + 2 * TICK => hold.min(UNSEEN),
-            hold => hold,
+        match self.is_rationed(now) || self.silence.pauses_until(now) > Some(now) {
+            true => self.hold(now).min(self.unseen_hold),
+            false => self.hold(now),
         }
     }
 
@@ -230,3 +271,6 @@ impl Pacer {
             .map_or(Duration::ZERO, |held| now.since(held.since))
     }
 }
+
+#[cfg(test)]
+mod tests;

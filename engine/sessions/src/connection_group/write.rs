@@ -25,7 +25,7 @@ impl ConnectionGroup {
     /// Writes frames that are due. Call [`ConnectionGroup::poll`] afterwards: there may be more.
     pub fn flush(&mut self, now: Moment, sockets: &mut impl Sockets) {
         self.tend_backlog(now);
-        self.pacer.begin_turn(now);
+        self.pacer.begin_turn(now, &self.status);
         let queued = self.pacer.queued() + self.long_writes.len();
         (self.packing_time).begin_turn(queued, self.pacer.is_network_full(now));
         self.write_short_frames(now, sockets);

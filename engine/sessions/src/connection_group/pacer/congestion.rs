@@ -1,4 +1,4 @@
-//! Finds how long frames must be held for the node's own network to keep up.
+//! Notices when the node's own network is full, and cuts its [`Ration`] to what that network passes.
 //!
 //! A network that is given more packets than it can pass queues them, and every round trip through
 //! it grows. Once the queue is full, it drops them. One client's delay or loss is its own link's,
@@ -6,7 +6,7 @@
 //! is the node's to answer. A round trip that began or ended while this thread stood still says
 //! nothing of the network.
 
-use super::TICK;
+use super::ration::Ration;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_schema::Moment;
@@ -26,21 +26,24 @@ const LOSS_WITH_QUEUE: f32 = 0.02;
 const LOSS_ALONE: f32 = 0.08;
 /// By chance, a steady loss is often this many times its least.
 const LOSS_SPREAD: f32 = 1.5;
-/// About the time from a frame to a busy client's next change, which no hold shortens.
-const QUIET: Duration = Duration::from_millis(8);
-/// A step lengthens the time between a client's frames by this much.
-const STEP: f32 = 1.25;
-/// If the last was not enough.
-const FURTHER_STEP: f32 = 1.6;
-/// If the hold was enough, and has shrunk too far.
-const STEP_BACK: f32 = 1.15;
-/// The hold shrinks ever faster, in case the network has room again. It is halved after this time.
-const HALVED_AFTER: Duration = Duration::from_secs(8);
+/// A queue is watched for this long, by its packets' times. What a stall has left shrinks meanwhile.
+const WATCH: Duration = Duration::from_millis(80);
+/// By how much it must grow in that time or any longer one, or else it must be longer than the hold.
+const GROWTH_MIN: Duration = Duration::from_millis(3);
+/// A queue that shrinks by this share of the time that passes needs no help.
+const DRAINING: f32 = 0.1;
+/// A network that drains its queue at this many times the rate that it was given had only stalled.
+const STALLED: f32 = 1.2;
+/// After a twentieth of the clients have come or gone, a queue may be of their handshakes and
+/// snapshots for this long. It is answered, but says nothing of how many frames the network passes.
+const UNSETTLED_FOR: Duration = Duration::from_millis(1500);
+/// How often the ration may rise.
+const TENDING_PERIOD: Duration = Duration::from_millis(100);
 /// Long enough for every busy client to get a frame.
 const FULL_MIN: Duration = Duration::from_millis(300);
 /// Loss that the longest hold has not cured in this time is taken for the clients' own.
 const CURE_MAX: Duration = Duration::from_secs(2);
-/// Enough for every step up to the longest hold, and for that to show.
+/// Enough for every cut down to the longest hold, and for that to show.
 const CURE_WINDOWS_MIN: u32 = 6;
 /// If this share of its rise is left by then, the hold did no good, and is taken back.
 const UNCURED_SHARE: f32 = 0.5;
@@ -48,8 +51,10 @@ const UNCURED_SHARE: f32 = 0.5;
 const OWN_LOSS_MAX: f32 = 0.3;
 /// If a client gets fewer frames a second, no hold would join them.
 const CLIENT_RATE_MIN: f32 = 12.0;
-/// So few frames a second fill no network. A thread with fewer answers only a long rise.
+/// So few frames a second fill no network. A thread with fewer answers only a long rise, unless its
+/// node writes [`BUSY_NODE`] times as many.
 const FEW_FRAMES: f32 = 10_000.0;
+const BUSY_NODE: f32 = 4.0;
 /// A thread that writes more than that takes its turns closer together, unless it is stalled.
 const STALL_MIN: Duration = Duration::from_millis(6);
 /// Longer than a client keeps an answer.
@@ -57,25 +62,31 @@ const STALLS_KEPT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Congestion {
-    hold_max: Duration,
+    ration: Ration,
+    /// When it was last tended, and how many frames had been written by then.
+    tended: (Moment, u64),
+    /// How many connections there were when that last changed by much, and until when that counts.
+    unsettled: (usize, Moment),
     /// This thread's share of [`FEW_FRAMES`].
     few_frames: f32,
-    delays: Vec<Duration>,
+    /// Each with when its packet left.
+    delays: Vec<(Duration, Moment)>,
     losses: Losses,
     /// When its first delay came, and how many frames had been written by then.
     window_start: (Moment, u64),
     /// For this period and the last.
     usual: [Option<Trouble>; 2],
     usual_since: Moment,
-    last_rise: Duration,
-    /// The hold that the last step set, and when.
-    step: (Duration, Moment),
-    /// Whether the last window called for a step.
-    is_stepping: bool,
+    /// The least of the queue that has stood since the last cut, and when its packets left.
+    queue: Option<(Duration, Moment)>,
+    /// Earlier packets do not show whether it was enough.
+    cut_at: Moment,
+    jam: Option<Jam>,
+    /// Whether the last window called for a cut.
+    is_cutting: bool,
     cure: Option<Cure>,
-    before_step: BeforeStep,
-    hold: Duration,
     full_until: Moment,
+    heard_at: Moment,
     last_turn: Moment,
     /// When each began, and when what had piled up in it was surely dealt with. They do not overlap.
     stalls: VecDeque<(Moment, Moment)>,
@@ -120,7 +131,7 @@ impl Losses {
 /// An attempt to cure, by holding frames, a loss that came with no queue.
 struct Cure {
     since: Moment,
-    hold_before: Duration,
+    ration_before: Ration,
     loss_before: f32,
     /// Smoothed, and the most that it has been.
     loss: f32,
@@ -136,20 +147,13 @@ impl Cure {
     }
 }
 
-/// Of the packets that left before the last step.
-#[derive(Default)]
-struct BeforeStep {
-    delays: Vec<Duration>,
-    /// In the last three windows, oldest first.
-    rises: [Duration; 3],
-}
-
-/// Empties a window, and returns the delay that two in five reach.
-fn take_common(delays: &mut Vec<Duration>) -> Duration {
+/// Empties a window. Returns the delay that two in five reach, and when its packets left on average.
+fn take_common(delays: &mut Vec<(Duration, Moment)>) -> (Duration, Moment) {
+    let sent_at = delays.iter().map(|it| it.1.0).sum::<u64>() / delays.len() as u64;
     let rank = delays.len() * 3 / 5;
-    let delay = *delays.select_nth_unstable(rank).1;
+    let delay = delays.select_nth_unstable(rank).1.0;
     delays.clear();
-    delay
+    (delay, Moment(sent_at))
 }
 
 #[derive(Clone, Copy)]
@@ -168,6 +172,28 @@ impl Trouble {
     }
 }
 
+/// A queue or a loss, from the first cut that it caused until it is gone.
+struct Jam {
+    ration_before: Ration,
+    /// The frames a second that the network was given then, and that it last seemed to pass.
+    given: f32,
+    capacity: f32,
+    /// The longest that the queue has been, and when those packets left.
+    peak: (Duration, Moment),
+    /// When that was heard of, and how many frames had been written by then.
+    heard: (Moment, u64),
+}
+
+/// What many reports have in common.
+struct Window {
+    trouble: Trouble,
+    sent_at: Moment,
+    /// The share of the clients that lost anything.
+    lossy_share: f32,
+    /// In frames a second.
+    rate: f32,
+}
+
 /// The group's figures as of now.
 pub(super) struct Load {
     pub frames: u64,
@@ -176,18 +202,17 @@ pub(super) struct Load {
 }
 
 impl Congestion {
-    pub fn new(hold_max: Duration, connection_groups: u16) -> Self {
+    pub fn new(ration: Ration, connection_groups: u16) -> Self {
         Congestion {
-            hold_max,
+            ration,
             few_frames: FEW_FRAMES / f32::from(connection_groups),
             ..Congestion::default()
         }
     }
 
-    /// How long every frame waits for the network's sake.
     #[inline]
-    pub fn hold(&self) -> Duration {
-        self.hold
+    pub fn ration(&self) -> &Ration {
+        &self.ration
     }
 
     /// Whether the network has a long or overflowing queue.
@@ -195,9 +220,23 @@ impl Congestion {
         now < self.full_until
     }
 
-    pub fn begin_turn(&mut self, now: Moment) {
+    pub fn begin_turn(&mut self, now: Moment, load: Load) {
         self.note_running(now);
-        self.relax(now);
+        let (span, frames) = (now.since(self.tended.0), load.frames - self.tended.1);
+        if span >= TENDING_PERIOD {
+            self.tended = (now, load.frames);
+            if load.connections.abs_diff(self.unsettled.0) > self.unsettled.0 / 20 {
+                self.unsettled = (load.connections, now + UNSETTLED_FOR);
+            }
+            // Clients that have left, or have only WebSockets, tell of no queue.
+            if now.since(self.heard_at) > STALLS_KEPT {
+                self.queue = None;
+                self.end_jam(now, now, &load);
+            }
+            if self.queue.is_none() {
+                (self.ration).tend(now, span, frames as f32 / span.as_secs_f32(), load.hold);
+            }
+        }
     }
 
     fn note_running(&mut self, now: Moment) {
@@ -215,116 +254,134 @@ impl Congestion {
         self.stalls.get(next).is_some_and(|stall| stall.0 <= at)
     }
 
-    /// Lets the hold shrink with time.
-    fn relax(&mut self, now: Moment) {
-        let (hold, since) = self.step;
-        if !self.hold.is_zero() {
-            let halvings = now.since(since).div_duration_f32(HALVED_AFTER).powi(2);
-            self.hold = hold.mul_f32(0.5f32.powf(halvings));
-            if self.hold < TICK {
-                self.hold = Duration::ZERO;
-            }
-        }
-    }
-
     pub fn hear(&mut self, now: Moment, report: LinkReport, load: Load) {
         let LinkReport { sent_at, delay, .. } = report;
         self.note_running(now);
-        if self.was_stalled(sent_at) || self.was_stalled(now) {
+        self.heard_at = now;
+        if self.was_stalled(sent_at) || self.was_stalled(now) || sent_at < self.cut_at {
             return;
-        }
-        if sent_at < self.step.1 {
-            return self.hear_from_before_step(delay);
         }
         if self.delays.is_empty() {
             self.window_start = (now, load.frames);
         }
         self.losses.add(report);
-        self.delays.push(delay);
+        self.delays.push((delay, sent_at));
         let (start, frames_before) = self.window_start;
         if self.delays.len() < WINDOW || now.since(start) < WINDOW_TIME_MIN {
             return;
         }
         let frames = (load.frames - frames_before) as f32;
         let rate = frames / now.since(start).as_secs_f32();
-        let (delay, [loss, lossy_share]) = (take_common(&mut self.delays), self.losses.take());
-        self.judge(now, Trouble { delay, loss }, lossy_share, rate, &load);
+        let ((delay, sent_at), [loss, lossy_share]) =
+            (take_common(&mut self.delays), self.losses.take());
+        let window = Window {
+            trouble: Trouble { delay, loss },
+            sent_at,
+            lossy_share,
+            rate,
+        };
+        self.judge(now, window, &load);
     }
 
-    /// It does not show whether the step was enough. But a queue that has grown this long and this
-    /// steadily is no passing stall, and would grow on for as long as it delays the next step.
-    fn hear_from_before_step(&mut self, delay: Duration) {
-        let before = &mut self.before_step;
-        before.delays.push(delay);
-        if let (WINDOW, Some(usual)) = (before.delays.len(), self.usual[0]) {
-            let usual = usual.least(self.usual[1]).delay;
-            before.rises.rotate_left(1);
-            before.rises[2] = take_common(&mut before.delays).saturating_sub(usual);
-            let [first, second, third] = before.rises;
-            if RISE_LONG < first && first < second && second.max(2 * self.hold_max) < third {
-                self.step.0 = self.hold_max;
-            }
-        }
-    }
-
-    fn take_step(&mut self, now: Moment, hold: Duration) {
-        (self.hold, self.step) = (hold, (hold, now));
-        self.before_step = BeforeStep::default();
-    }
-
-    /// `rate` is in frames a second.
-    fn judge(&mut self, now: Moment, trouble: Trouble, lossy_share: f32, rate: f32, load: &Load) {
+    fn judge(&mut self, now: Moment, window: Window, load: &Load) {
+        let Window { trouble, rate, .. } = window;
         let usual = self.usual_with(now, trouble);
         let rise = trouble.delay - usual.delay;
         let loss = trouble.loss - LOSS_SPREAD * usual.loss;
-        let last_rise = std::mem::replace(&mut self.last_rise, rise);
-        let was_stepping = std::mem::take(&mut self.is_stepping);
-        let rise_min = if rate > FEW_FRAMES {
-            RISE_MIN
-        } else {
-            RISE_LONG
+        let was_cutting = std::mem::take(&mut self.is_cutting);
+        let has_queue = match rate > FEW_FRAMES.min(BUSY_NODE * self.few_frames) {
+            true => rise > RISE_MIN,
+            false => rise > RISE_LONG,
         };
-        let has_queue = rise > rise_min && rise >= last_rise.mul_f32(0.9);
         let loss_max = match has_queue {
             true => LOSS_WITH_QUEUE,
             false => LOSS_ALONE,
         };
         // A queue's loss falls at random, and so on many: 8% of ten packets each reaches over half.
-        let overflows = loss.min(lossy_share.powi(2)) > loss_max;
+        let overflows = loss.min(window.lossy_share.powi(2)) > loss_max;
+        let growth = self.watch_queue(has_queue.then_some((rise, window.sent_at)), load.hold);
         let is_over = |cure: &mut Cure| {
             cure.add_window(trouble.loss);
-            rise <= rise_min && now.since(cure.since) > CURE_MAX && cure.windows >= CURE_WINDOWS_MIN
+            !has_queue && now.since(cure.since) > CURE_MAX && cure.windows >= CURE_WINDOWS_MIN
         };
         if let Some(cure) = self.cure.take_if(is_over)
-            && self.end_cure(now, cure, overflows && was_stepping)
+            && self.end_cure(now, cure, overflows && was_cutting)
         {
             return;
         }
-        if rate <= (self.few_frames).max(CLIENT_RATE_MIN * load.connections as f32) {
+        if !has_queue && !overflows {
+            self.end_jam(now, window.sent_at, load);
+            if rise < RISE_MIN && loss < LOSS_WITH_QUEUE {
+                self.ration.note_carried(rate);
+            }
+        }
+        let (peak, heard) = ((rise, window.sent_at), (now, load.frames));
+        if let Some(jam) = self.jam.as_mut().filter(|jam| rise > jam.peak.0) {
+            (jam.peak, jam.heard) = (peak, heard);
+        }
+        let is_few = rate <= self.few_frames && !(has_queue && self.ration.is_tried());
+        if is_few || rate <= CLIENT_RATE_MIN * load.connections as f32 {
             return;
         }
-        if overflows && rise <= rise_min {
+        if overflows && !has_queue {
             self.cure.get_or_insert(Cure {
                 since: now,
-                hold_before: self.hold,
+                ration_before: self.jam.as_ref().map_or(self.ration, |it| it.ration_before),
                 loss_before: usual.loss,
                 loss: trouble.loss,
                 loss_max: trouble.loss,
                 windows: 0,
             });
         }
-        let hold = load.hold.max(self.hold);
-        let stretched = |step| ((hold + QUIET).mul_f32(step) - QUIET).min(self.hold_max);
-        // To hold frames for longer than they would queue is no gain.
-        if overflows || has_queue && rise > hold {
-            let step = if was_stepping { FURTHER_STEP } else { STEP };
-            self.take_step(now, stretched(step));
-            self.is_stepping = true;
-        } else if has_queue && last_rise <= rise_min && !self.hold.is_zero() {
-            self.take_step(now, stretched(STEP_BACK).min(self.step.0));
+        if overflows || growth.is_some() {
+            let passed = 1.0 - loss.clamp(0.0, 0.5);
+            let capacity = rate * passed / (1.0 + growth.unwrap_or(0.0));
+            let was_cut = self.jam.is_some();
+            let jam = self.jam.get_or_insert(Jam {
+                ration_before: self.ration,
+                given: rate,
+                capacity,
+                peak,
+                heard,
+            });
+            jam.capacity = capacity;
+            if was_cut && growth.is_some_and(|it| it > 0.0) {
+                self.ration.note_growth(rise, load.hold);
+            }
+            self.ration.cut(capacity, rise);
+            (self.cut_at, self.queue, self.is_cutting) = (now, None, true);
         }
-        if overflows || has_queue && rise > RISE_LONG {
+        if overflows || growth.is_some() && rise > RISE_LONG {
             self.full_until = now + rise + FULL_MIN;
+        }
+    }
+
+    /// If a queue calls for a cut, returns by what share of the time it grows. That is also the share
+    /// by which the network is given more than it passes.
+    fn watch_queue(&mut self, queue: Option<(Duration, Moment)>, hold: Duration) -> Option<f32> {
+        let before = std::mem::replace(&mut self.queue, queue);
+        let ((length, at), (least, since)) = queue.zip(before)?;
+        let span = at.since(since);
+        let growth = (length.as_secs_f32() - least.as_secs_f32()) / span.as_secs_f32();
+        if span < WATCH || growth > -DRAINING {
+            self.queue = Some((least.min(length), since));
+        }
+        // To hold frames for longer than they would queue is no gain.
+        let known = self.jam.as_ref().map_or(least, |jam| jam.peak.0.max(least));
+        let is_harmful = length > known + GROWTH_MIN || growth > -DRAINING && length > hold;
+        (span >= WATCH && is_harmful).then(|| growth.clamp(0.0, 1.0))
+    }
+
+    /// Packets that left at `sent_at` met no queue. How fast it went shows what the network can pass.
+    fn end_jam(&mut self, now: Moment, sent_at: Moment, load: &Load) {
+        let Some(jam) = self.jam.take() else { return };
+        let per_second = |amount: f32, span: Duration| amount / span.as_secs_f32().max(1e-3);
+        let rate = per_second((load.frames - jam.heard.1) as f32, now.since(jam.heard.0));
+        let shrank = per_second(jam.peak.0.as_secs_f32(), sent_at.since(jam.peak.1));
+        let capacity = jam.capacity.max(rate / (1.0 - shrank).max(0.01));
+        match capacity > STALLED * jam.given || jam.heard.0 < self.unsettled.1 {
+            true => self.ration = jam.ration_before,
+            false => self.ration.note_full(now, capacity),
         }
     }
 
@@ -334,8 +391,7 @@ impl Congestion {
         let left = (loss - cure.loss_before) / (cure.loss_max - cure.loss_before);
         let was_in_vain = left > UNCURED_SHARE && loss < OWN_LOSS_MAX;
         if was_in_vain {
-            self.take_step(now, cure.hold_before);
-            self.full_until = now;
+            (self.ration, self.jam, self.full_until) = (cure.ration_before, None, now);
         } else if !still_overflows {
             return false;
         }

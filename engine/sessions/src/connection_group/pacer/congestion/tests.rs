@@ -1,6 +1,7 @@
 use super::*;
 
 const CLIENTS: usize = 500;
+const HOLD_MAX: Duration = Duration::from_millis(35);
 
 /// A queue that passes `capacity` frames a second, and clients that get one every `period_ms` plus the hold.
 #[derive(Clone, Copy)]
@@ -13,6 +14,13 @@ struct Network {
     /// The share of the clients whose links do.
     lossy_share: f64,
     connection_groups: u16,
+    first_ration: Option<u64>,
+    /// Until this millisecond, the number of clients seems to change all the time.
+    settles_at: u64,
+    /// Whether nothing passes in this millisecond.
+    is_stalled: fn(u64) -> bool,
+    /// From the tenth second on, the capacity is this many times as much.
+    later: f64,
 }
 
 const WIDE: Network = Network {
@@ -22,6 +30,10 @@ const WIDE: Network = Network {
     own_loss: 0.0,
     lossy_share: 1.0,
     connection_groups: 1,
+    first_ration: Some(1 << 30),
+    settles_at: 0,
+    is_stalled: |_| false,
+    later: 1.0,
 };
 
 struct Millisecond {
@@ -35,20 +47,33 @@ struct Millisecond {
 impl Network {
     /// Plays a minute.
     fn play(self, own_delay_ms: impl Fn(u64) -> f64) -> Vec<Millisecond> {
-        let mut congestion = Congestion::new(Duration::from_millis(35), self.connection_groups);
+        let mut congestion = Congestion::new(
+            Ration::new(self.first_ration, HOLD_MAX),
+            self.connection_groups,
+        );
         let (mut answers, mut log) = (VecDeque::new(), Vec::<Millisecond>::new());
-        let (mut frames, mut queue_ms) = (0.0, 0.0f64);
+        let (mut frames, mut queue_ms, mut hold_ms) = (0.0, 0.0f64, 0.0);
         let [mut rng, mut loss_rng] = [16, 17].map(fastrand::Rng::with_seed);
         for ms in 1..=60_000 {
             let now = Moment(ms * 1000);
-            congestion.begin_turn(now);
-            let hold_ms = congestion.hold().as_secs_f64() * 1000.0;
+            let load = |frames: f64, hold_ms: f64| Load {
+                frames: frames as u64,
+                connections: CLIENTS - 50 * usize::from(ms < self.settles_at && ms % 1000 < 500),
+                hold: Duration::from_secs_f64(hold_ms / 1000.0),
+            };
+            congestion.begin_turn(now, load(frames, hold_ms));
             // The first second is quiet.
             let period_ms = if ms < 1000 { 250.0 } else { self.period_ms };
+            let ration = congestion.ration();
+            let gap_ms = 1000.0 * CLIENTS as f64 / f64::from(ration.frames_per_second());
+            let hold_max_ms = ration.hold_max().as_secs_f64() * 1000.0;
+            hold_ms = (gap_ms - period_ms).clamp(0.0, hold_max_ms);
             let written = CLIENTS as f64 / (period_ms + hold_ms);
             frames += written;
-            let added_ms = written / self.capacity * 1000.0;
-            let wanted_ms = (queue_ms + added_ms - 1.0).max(0.0);
+            let capacity = self.capacity * if ms < 10_000 { 1.0 } else { self.later };
+            let added_ms = written / capacity * 1000.0;
+            let passed_ms = f64::from(!(self.is_stalled)(ms));
+            let wanted_ms = (queue_ms + added_ms - passed_ms).max(0.0);
             queue_ms = wanted_ms.min(self.queue_max_ms);
             let dropped = (wanted_ms - queue_ms) / added_ms;
             // Each client times five packets a second, and answers with its next acknowledgement.
@@ -59,18 +84,13 @@ impl Network {
                 answers[wait].push((now, Duration::from_secs_f64(delay_ms / 1000.0)));
             }
             for (sent_at, delay) in answers.pop_front().expect("some were just added") {
-                let load = Load {
-                    frames: frames as u64,
-                    connections: CLIENTS,
-                    hold: congestion.hold(),
-                };
                 let is_lossy = ms >= 5000 && loss_rng.f64() < self.lossy_share;
                 let own_loss = if is_lossy { self.own_loss } else { 0.0 };
                 let packets = (log.iter().rev().take(200)).step_by((period_ms + hold_ms) as usize);
                 let sent = packets.len().max(1);
                 let lost = packets.filter(|it| loss_rng.f64() < it.dropped + own_loss);
                 let loss = lost.count() as f32 / sent as f32;
-                congestion.hear(now, report(sent_at, delay, loss), load);
+                congestion.hear(now, report(sent_at, delay, loss), load(frames, hold_ms));
             }
             log.push(Millisecond {
                 hold_ms,
@@ -135,7 +155,7 @@ fn a_delay_that_holding_does_not_cure_is_answered_only_for_a_while() {
 
 #[test]
 fn a_thread_that_loses_its_processor_now_and_then_holds_nothing() {
-    let mut congestion = Congestion::new(Duration::from_millis(35), 1);
+    let mut congestion = Congestion::new(Ration::new(Some(1 << 20), HOLD_MAX), 1);
     let mut unread = Vec::new();
     for ms in 1..10_000 {
         let now = Moment(ms * 1000);
@@ -143,16 +163,16 @@ fn a_thread_that_loses_its_processor_now_and_then_holds_nothing() {
         if ms > 1000 && ms % 200 < 60 {
             continue;
         }
+        let load = || Load {
+            frames: 40 * ms,
+            connections: CLIENTS,
+            hold: Duration::ZERO,
+        };
         for sent_at in unread.drain(..) {
-            let load = Load {
-                frames: 40 * ms,
-                connections: CLIENTS,
-                hold: Duration::ZERO,
-            };
-            congestion.hear(now, report(sent_at, now.since(sent_at), 0.0), load);
+            congestion.hear(now, report(sent_at, now.since(sent_at), 0.0), load());
         }
-        congestion.begin_turn(now);
-        assert_eq!(congestion.hold(), Duration::ZERO);
+        congestion.begin_turn(now, load());
+        assert!(congestion.ration().frames_per_second() >= 1e6);
     }
 }
 
@@ -237,21 +257,86 @@ fn a_network_with_far_too_little_room_is_answered_before_its_queue_takes_seconds
     assert!(longest < 1200.0 && late < 50.0, "{longest} {late}");
 }
 
-/// Expected to fail, as docs/known-issues.md says.
-#[test]
-#[should_panic(expected = "a long queue builds up first")]
-fn a_network_that_begins_to_fill_is_answered_at_once() {
-    let log = play(20_000.0, 13.0, |_| 2.0);
-    let longest = log.iter().map(|(_, queue)| *queue).fold(0.0, f64::max);
-    assert!(longest < 100.0, "a long queue builds up first: {longest}");
+/// One of six threads of a node that is not on loopback.
+fn fresh(capacity: f64) -> Network {
+    Network {
+        capacity,
+        first_ration: Some(12_000),
+        ..WIDE
+    }
 }
 
-/// Expected to fail, as docs/known-issues.md says.
+fn longest_queue(log: &[Millisecond]) -> f64 {
+    log.iter().map(|it| it.queue_ms).fold(0.0, f64::max)
+}
+
 #[test]
-#[should_panic(expected = "the queue takes seconds")]
+fn a_network_that_begins_to_fill_is_answered_at_once() {
+    for capacity in [11_500.0, 14_000.0, 17_000.0, 20_000.0] {
+        let longest = longest_queue(&fresh(capacity).play(|_| 2.0));
+        assert!(longest < 100.0, "{longest} ms at {capacity}");
+    }
+}
+
+#[test]
 fn a_network_that_is_too_slow_for_the_longest_hold_keeps_a_short_queue() {
-    let (_, queue_ms) = *play(8_000.0, 13.0, |_| 2.0).last().unwrap();
-    assert!(queue_ms < 1000.0, "the queue takes seconds: {queue_ms}");
+    let log = fresh(8_000.0).play(|_| 2.0);
+    let (longest, late) = (longest_queue(&log), longest_queue(&log[10_000..]));
+    assert!(longest < 1000.0 && late < 60.0, "{longest} {late}");
+}
+
+#[test]
+fn what_a_network_carried_is_remembered() {
+    for capacity in [12_000.0, 13_000.0, 14_000.0, 15_000.0, 16_000.0, 17_000.0] {
+        let log = fresh(capacity).play(|_| 2.0);
+        let queued_ms = log[10_000..].iter().filter(|it| it.queue_ms > 5.0).count();
+        let needed_ms = 1000.0 * CLIENTS as f64 / capacity - WIDE.period_ms;
+        let hold_ms = log.last().unwrap().hold_ms;
+        assert!(queued_ms < 4000, "{queued_ms} ms at {capacity}");
+        assert!(hold_ms < 1.2 * needed_ms + 2.0, "{hold_ms} at {capacity}");
+    }
+}
+
+#[test]
+fn a_wide_network_earns_a_shorter_hold_and_its_stalls_do_not_lengthen_it() {
+    let rules: [fn(u64) -> bool; 2] = [|_| false, |ms| ms % 7000 > 6700];
+    for is_stalled in rules {
+        let network = Network {
+            is_stalled,
+            ..fresh(30_000.0)
+        };
+        let log = network.play(|_| 2.0);
+        assert!(log[2000].hold_ms <= 22.0 && log[59_000].hold_ms < 15.0);
+    }
+}
+
+#[test]
+fn a_queue_is_not_remembered_on_loopback_or_while_many_clients_come() {
+    for (first_ration, settles_at, hold_max_ms) in [(None, 0, 0.0), (Some(14_000), 9_000, 22.0)] {
+        let network = Network {
+            first_ration,
+            settles_at,
+            capacity: 12_500.0,
+            later: 100.0,
+            ..WIDE
+        };
+        let log = network.play(|_| 2.0);
+        assert!(log[..10_000].iter().any(|it| it.hold_ms > 27.0));
+        assert!(log[25_000].hold_ms <= hold_max_ms, "{first_ration:?}");
+    }
+}
+
+#[test]
+fn the_ration_follows_a_network_that_narrows_or_widens() {
+    let [narrowed, widened] = [(20_000.0, 0.65), (11_500.0, 3.0)].map(|(capacity, later)| {
+        let network = Network {
+            later,
+            ..fresh(capacity)
+        };
+        network.play(|_| 2.0)
+    });
+    assert!(longest_queue(&narrowed) < 100.0 && longest_queue(&narrowed[15_000..]) < 25.0);
+    assert!(widened[59_000].hold_ms < widened[10_000].hold_ms - 6.0);
 }
 
 /// Expected to fail, as docs/known-issues.md says.

@@ -1,0 +1,70 @@
+# A ration of frames
+
+## The problem
+
+On separate machines the peak's steady phase had a p99 of 68, 124 and 211 ms, while no thread was over 35% busy. Those networks pass about 100,000 to 150,000 packets a second for a machine.
+A node began with a hold of 5 ms, which is about 200,000 frames a second for 3,300 players. It [learnt from the queue](full-networks.md) that this was too many, and halved its hold again within 8 s.
+A call crosses an edge's queue four times: in, up to the primary, down with the feed, and out. No sender can put it first there, so the queue must stay empty.
+
+The last tenth of a network's packets is worth little. At the peak, a hold of 20 ms takes 104,000 frames a second for such an edge, 10 ms take 154,000, and 5 ms take 207,000.
+
+## Options
+
+The model is that of the pacer's tests: 500 clients of one thread, who get 38,500 frames a second unheld, for a minute.
+
+| Option | Result |
+| --- | --- |
+| Steps of the hold that halve in 8 s (5655e407) | Replaced. With room for 20,000, the first queue passed 100 ms |
+| A rate, cut to what the queue's growth shows, with no gentle start | The first queue was 404 ms with room for 20,000, and 1,040 with room for 14,000. So the start matters more than the rule |
+| The same, starting at a hold of 22 ms and rising with the square of the hold (kept) | No queue with room for 20,000, and 12 ms with room for 14,000 |
+| Remember every cut | A stall of 300 ms in every 7 s held frames at the longest for good, even with room for 30,000 |
+| Judge the cut by how fast the queue then drains (kept) | Those stalls changed nothing |
+| Cut again whenever the delay passes its least by 3 ms | A route that grew 12 ms longer drove the hold to 35 ms by noise alone. A further cut now needs a new peak |
+| Stop at the longest hold | With room for 8,000, the queue took seconds for good. Frames now wait up to three times as long while a queue that long still grows, and the queue stays under 60 ms after the start |
+| Remember a queue that logins caused | In a run of the real programs, their handshakes set a limit of 21,000 frames a second for a thread that then needed 60,000. A queue is no longer remembered while the number of clients changes fast, nor on loopback |
+| One ration for the node, shared by its threads | Not built. They all see the same queue, and each has enough reports |
+
+## Stalls
+
+The local link has 6,000 players on two edges, 100,000 packets a second for each node, and stalls of 20 ms in 1% of the time. Runs last 20 s.
+
+The ration alone was no better there than the old rule: 88 and 92 ms against 74 and 90. We had expected the smooth rate to help. A trace showed that it kept filling the queue during a stall, and that
+the queue then took 100 ms to drain. The old fixed hold left a gap after each stall by accident, since a silent feed begins no frames.
+
+A thread hears from a client every few tenths of a millisecond. So 3 ms of silence tell of a stall long before any round trip can, and held frames now pause until a client is heard.
+The pause does not count toward the longest hold, or all would leave in one burst.
+
+| p99 on the local link, in ms | 5655e407 | The ration alone | With the pause |
+| --- | --- | --- | --- |
+| 100,000 packets a second, no stalls | 67, 168 | 49 | |
+| The same with stalls | 74, 90 | 88, 92 | 62 |
+| 130,000 with stalls | 54, 63 | 61 | 48 |
+
+## The question for separate machines
+
+Their limit is a process that carries the packets on the machine's own cores, and not a fixed rate. Its stalls come of load and of the host. Does the ration hold 50 ms there on 96 cores, in turn with 5655e407,
+and what does it do with half as many edges? One machine cannot show how such a network stalls.
+
+## What they answered
+
+Little, since their hosts were busy: in the first run they took up to a core and a half from single machines, two voters among them. The last three pairs ran on the quieter 32 of those machines.
+All had 40,000 players, TLS, an MTU of 60,000, default files but for `connections_per_address_max`, and clean audits. The peak's phases lasted 10 s, and steady play 20 s. The new build also had that evening's other changes.
+
+| Server cores; workload | | Worst phase's p99 | First second | Own results' p99 | Clocks' error | Clients dropped | Moves |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 95, with 20 edges; peak | Ration | 198 | 115 | 196 | 9 | 0 | 18,338 |
+| | 5655e407 | 1,049 | 93 | 1,049 | 5 | 1 | 0 |
+| 68, with 14 edges; steady | Ration | 89 | 89 | 64 | 4 | 0 | 2,784 |
+| | 5655e407 | 1,090 | 2,490 | 1,090 | 5 | 357 | 346 |
+| 68; peak | Ration | 532 | 426 | 510 | 11 | 0 | 12,853 |
+| | 5655e407 | 200 | 159 | 193 | 5 | 0 | 647 |
+| 68; steady | Ration | 172 | 85 | 136 | 6 | 0 | 6,339 |
+| | 5655e407 | 177 | 143 | 167 | 3 | 0 | 0 |
+
+**No run held 50 ms.** The old rule collapsed in two runs of four and the ration in none, but the ration lost one pair. In its quietest run, nine of fourteen machines of bots had 49 to 53 ms.
+
+The runs showed three faults of the new build. They were mended afterwards, and the mends have been tried only in the model and on the local link.
+
+- It moved thousands of players. That build counted a remembered limit toward a node's fullness, and on busy hosts the limits differ by chance. That is removed. We did not prove it to be the only cause.
+- Frames waited 42 ms on average in the worst run, which is past the longest hold. That now takes a queue of three such holds that still grows after a cut.
+- A limit was remembered from one estimate. It is now the higher of the last two, since a busy host makes a network seem narrower and never wider.
