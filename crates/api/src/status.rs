@@ -132,6 +132,8 @@ pub struct Status {
     pub peer_bytes_sent: u64,
 
     pub clients: u64,
+    /// `None` while the node is far from every limit.
+    pub headroom: Option<crate::Headroom>,
     pub connections_refused: u64,
     pub sign_ins_refused: u64,
     /// The time left to the certificate that `clients.certificate` names. Negative once it has expired.

@@ -20,6 +20,7 @@ mod develop;
 mod drain;
 mod files;
 mod go_on_without;
+mod headroom;
 mod init;
 mod local;
 mod log_output;

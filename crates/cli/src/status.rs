@@ -54,6 +54,13 @@ impl Status {
             for line in newest.map(memory_lines).unwrap_or_default() {
                 show!("{line}");
             }
+            let urls = fleet.nodes.iter().map(Api::url);
+            let answered = urls
+                .zip(&statuses)
+                .filter_map(|(url, it)| Some((url, it.as_ref().ok()?)));
+            for line in crate::headroom::lines(&Vec::from_iter(answered)) {
+                show!("{line}");
+            }
             if statuses.iter().flatten().any(|it| it.has_one_voter) {
                 show!("{}", worldkeep_admin::Status::ONE_VOTER);
             }

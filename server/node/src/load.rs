@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use worldkeep_parts::{ConnectionGroupPart, NodeLoad, ToReplica};
 
+use crate::headroom::Usage;
 use crate::node::Node;
 use crate::threads::{Envelope, visit};
 use crate::{clock, process};
@@ -18,6 +19,9 @@ struct Sample {
     at: Instant,
     cpu_time: Duration,
     delay: Duration,
+    frames: u64,
+    spare_hold: Duration,
+    network_max: Option<f32>,
 }
 
 impl Node {
@@ -29,9 +33,20 @@ impl Node {
             samples.drain(..samples.len().saturating_sub(SAMPLES));
             let (first, last) = (&samples[0], &samples[samples.len() - 1]);
             let busy = (last.cpu_time - first.cpu_time).div_duration_f32(last.at - first.at);
+            let usage = Usage {
+                clients: self.client_count(),
+                frames_per_second: (last.frames - first.frames) as f32
+                    / (last.at - first.at).as_secs_f32(),
+                spare_hold: samples.iter().map(|it| it.spare_hold).sum::<Duration>()
+                    / samples.len() as u32,
+                processor: busy / threads as f32,
+                connections: self.admission.fullness(),
+                network_max: last.network_max,
+            };
+            *self.headroom.lock().expect("a panic ends the process") = usage.headroom();
             let delays = || samples.iter().map(|it| it.delay);
             let load = NodeLoad {
-                fullness: ((busy / threads as f32).max(self.admission.fullness())).min(1.0),
+                fullness: usage.processor.max(usage.connections).min(1.0),
                 delay: delays().sum::<Duration>() / SAMPLES as u32,
                 lasting_delay: (delays().min())
                     .filter(|_| last.delay >= first.delay && samples.len() == SAMPLES)
@@ -49,20 +64,33 @@ impl Node {
             visit(group, |it: &mut ConnectionGroupPart| {
                 (
                     worldkeep_system::thread_cpu_time(),
-                    it.sessions.hold(clock::now()),
+                    it.sessions.status(clock::now()),
                 )
             })
         };
         let looks = Vec::from_iter(self.router.connection_groups.iter().map(look));
         let status = self.replica_status().await;
-        let (mut cpu_time, mut hold) = (Duration::ZERO, Duration::ZERO);
+        let (mut cpu_time, mut groups) = (Duration::ZERO, Vec::new());
         for look in looks {
-            let (own_time, own_hold) = look.await;
-            (cpu_time, hold) = (cpu_time + own_time, hold.max(own_hold));
+            let (own_time, group) = look.await;
+            cpu_time += own_time;
+            groups.push(group);
         }
+        let hold = groups.iter().map(|it| it.hold).max().unwrap_or_default();
+        // The threads share one network, and need not all have found it full.
+        let limits = Vec::from_iter(groups.iter().filter_map(|it| it.network_max));
+        let scale = groups.len() as f32 / limits.len() as f32;
         Sample {
             at: Instant::now(),
             cpu_time,
+            frames: groups.iter().map(|it| it.frames).sum(),
+            spare_hold: groups
+                .iter()
+                .map(|it| it.spare_hold)
+                .min()
+                .unwrap_or_default(),
+            network_max: (2 * limits.len() >= groups.len())
+                .then(|| scale * limits.iter().sum::<u32>() as f32),
             delay: due.elapsed().max(status.lag + hold) * u32::from(status.serving),
         }
     }

@@ -130,6 +130,7 @@ impl Node {
             // Asked last, so that its term is never older than the offset.
             ..of_replica(self.replica_status().await, self.started.elapsed())
         };
+        status.headroom = *self.headroom.lock().expect("a panic ends the process");
         status.traced_calls = router.traces().status();
         // The replica is ahead of committed state, which may still be loading an image.
         status.serving &= committed.serving;
