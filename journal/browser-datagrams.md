@@ -77,3 +77,19 @@ of the lossy link. These are single runs of 20 s with 1,000 players and seed 711
 
 Streams more than halve TCP's wait on the short link, since their timer has no floor of 200 ms. They still send again only after a
 round trip or more, so they miss both targets.
+
+## Thousands of tunnels
+
+Only 150 tabs had ever played, so the bots now can too, by `--transport webtransport`. QUIC is the runner's, behind a small trait of the Rust client. Like Chromium it acknowledges nearly every frame.
+
+With 7,000 players and one session thread on each voter, the nodes collapsed. A session thread handed each datagram to a tunnel thread, which did all of QUIC's work. So the session threads
+seemed idle and held frames only briefly, while the tunnel threads fell behind and dropped them. These are single runs of 8 s on a busy machine.
+
+| | p99 (ms) | µs for a frame: session threads; tunnel threads |
+| --- | --- | --- |
+| Tunnel threads send (5655e407) | 725 | 6.6; 25 |
+| Session threads send, under a lock for each tunnel. Tunnel threads rest between reads, and their timers move only forward | 67, 67, 54 | 12.6, 12.5, 9.8; 8.0, 7.7, 5.4 |
+| And QUIC's state is fetched ahead (kept) | 61, 62 | 10.2, 10.7; 5.9, 6.1 |
+
+Batches between the threads, with a limit on the queue, were not built. They would keep the hop, and need a rule for when to hold frames, which sending in place gives for nothing.
+A packet that a session thread sends sets no timer on the tunnel's thread. So QUIC sends no probe for a lost one, which the path inside does anyway.

@@ -35,6 +35,9 @@ pub use event::{Cause, Event, Finished, QueryRows, Ticket, Update};
 pub use interpolator::Interpolator;
 #[cfg(feature = "net")]
 pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Traffic, Trust, Waker};
+#[cfg(feature = "net")]
+#[doc(hidden)]
+pub use net::{OpenTunnel, Tunnel};
 pub use prediction::Predicted;
 pub use publish::Publish;
 pub use queued_outcome::QueuedOutcome;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use worldkeep_schema::Burst;
 
 /// How much of a queued buffer is encrypted at a time. A full socket keeps a copy of that much.
 const ENCRYPTED_AT_ONCE_BYTES: usize = 8 << 10;
@@ -106,6 +107,14 @@ impl Wire {
             queue: None,
             hung_up: false,
             tls_ended: false,
+        }
+    }
+
+    /// A hint that it is about to be written to.
+    #[inline]
+    pub fn prefetch(&self, burst: &mut Burst) {
+        if let Some(tls) = self.tls.as_deref() {
+            burst.add_whole(tls);
         }
     }
 

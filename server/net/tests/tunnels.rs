@@ -11,7 +11,7 @@ use quinn_proto::{ClientConfig, Connection, DatagramEvent, Dir, Endpoint};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, Error, SignatureScheme};
-use worldkeep_net::webtransport::{Certificates, Host, Server, TunnelId};
+use worldkeep_net::webtransport::{Certificates, Host, Outlet, Server, TunnelId};
 
 const PLACES: usize = 3;
 
@@ -24,6 +24,7 @@ struct Outside {
     places: Rc<()>,
     packets: Vec<(SocketAddr, Vec<u8>)>,
     delivered: Vec<(TunnelId, Vec<u8>)>,
+    outlets: Vec<(TunnelId, Outlet)>,
     /// The bytes that the server got from each address, less those that it sent there.
     balances: HashMap<SocketAddr, isize>,
 }
@@ -40,7 +41,8 @@ impl Host for Outside {
         self.packets.push((to, packet.to_vec()));
     }
 
-    fn deliver(&mut self, tunnel: TunnelId, datagram: &[u8]) {
+    fn deliver(&mut self, tunnel: TunnelId, outlet: &Outlet, datagram: &[u8]) {
+        self.outlets.push((tunnel, outlet.clone()));
         self.delivered.push((tunnel, datagram.to_vec()));
     }
 }
@@ -194,9 +196,18 @@ impl Rig {
         id
     }
 
+    fn send(&mut self, id: TunnelId, datagram: &[u8]) {
+        let mut outlets = self.outside.outlets.iter();
+        let outlet = outlets.find(|it| it.0 == id).unwrap().1.clone();
+        let send_packet = |to, packet: &[u8]| self.outside.send_packet(to, packet);
+        if !outlet.send(self.now, (id, datagram), &mut Vec::new(), send_packet) {
+            self.server.wake(self.now, id, &mut self.outside);
+        }
+    }
+
     /// Whether a datagram of full size reaches the client.
     fn reaches(&mut self, id: TunnelId, client: usize) -> bool {
-        (self.server).send(self.now, id, &[7; 1200], &mut self.outside);
+        self.send(id, &[7; 1200]);
         self.run(20);
         let mut datagrams = self.clients[client].quic.datagrams();
         std::iter::from_fn(|| datagrams.recv()).any(|datagram| datagram[1..] == [7; 1200])
@@ -281,7 +292,7 @@ fn a_new_address_gets_no_more_than_it_sent_until_it_is_proved() {
     let (moved, _) = rig.outside.delivered.pop().unwrap();
     assert!(moved != first && moved.is_same_tunnel(first));
     // A challenge is smaller than what it answers.
-    (rig.server).send(rig.now, moved, &[2; 27], &mut rig.outside);
+    rig.send(moved, &[2; 27]);
     rig.run(20);
     assert_eq!(rig.clients[0].quic.datagrams().recv().unwrap().len(), 28);
     for size in [1, 1, 500, 1200, 1, 1200] {
@@ -327,4 +338,25 @@ fn mangled_and_replayed_packets_harm_no_tunnel_and_are_not_amplified() {
     rig.run(100);
     assert_eq!(rig.server.tunnel_count(), 1);
     assert!(rig.outside.delivered.is_empty() && rig.reaches(id, 0));
+}
+
+#[test]
+fn a_burst_that_quic_paces_arrives_whole_and_a_tunnel_outlives_a_blackout() {
+    let mut rig = Rig::new();
+    let id = rig.open_confirmed();
+    let count =
+        |rig: &mut Rig| std::iter::from_fn(|| rig.clients[0].quic.datagrams().recv()).count();
+    (0..26).for_each(|_| rig.send(id, &[7; 1200]));
+    rig.run(100);
+    assert_eq!(count(&mut rig), 26);
+    // More than its window is lost.
+    rig.clients[0].is_deaf = true;
+    for _ in 0..200 {
+        rig.send(id, &[8; 1200]);
+        rig.run(10);
+    }
+    rig.clients[0].is_deaf = false;
+    rig.say(0, &[1]);
+    rig.run(3000);
+    assert!(rig.reaches(id, 0));
 }

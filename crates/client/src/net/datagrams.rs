@@ -8,15 +8,18 @@ use mio::net::UdpSocket;
 use socket2::SockRef;
 use worldkeep_schema::{Codec, Moment};
 use worldkeep_transport::datagram::{
-    Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path, read_address,
+    Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path, QUERY, TUNNEL_QUERY, read_address,
 };
 
 use super::shaped_link::ShapedLink;
 use super::socket::{SocketOptions, encode_message};
 use super::traffic::Traffic;
+use super::tunnel::{OpenTunnel, Tunnel};
 
 /// For one socket, before the others get their turn.
 const DATAGRAMS_PER_TURN: usize = 64;
+/// A tunnel's packets are longer than the datagrams in them.
+const PACKET_BYTES_MAX: usize = 1500;
 
 pub(super) struct Datagrams {
     pub udp: Udp,
@@ -31,6 +34,16 @@ pub(super) struct Udp {
     node: SocketAddr,
     pub link: Option<Box<ShapedLink>>,
     pub traffic: Traffic,
+    tunnel: Option<Box<TunnelState>>,
+}
+
+struct TunnelState {
+    open: OpenTunnel,
+    /// Once the keys have come, with which of the node's certificates it may meet.
+    certificates: Option<[[u8; 32]; 2]>,
+    /// From the first datagram on.
+    session: Option<Box<dyn Tunnel>>,
+    wake: Option<Moment>,
 }
 
 /// Both clocks of a pool, and its room for what is to be sent.
@@ -56,12 +69,25 @@ impl Datagrams {
             node,
             link: None,
             traffic: Traffic::default(),
+            tunnel: options.open_tunnel.map(|open| {
+                Box::new(TunnelState {
+                    open,
+                    certificates: None,
+                    session: None,
+                    wake: None,
+                })
+            }),
         };
         Ok(Box::new(Datagrams {
             udp,
             path: None,
             has_sent_hello: false,
         }))
+    }
+
+    /// How the WebSocket asks for them.
+    pub fn query(&self) -> &'static str {
+        self.udp.tunnel.as_ref().map_or(QUERY, |_| TUNNEL_QUERY)
     }
 
     pub fn are_in_use(&self) -> bool {
@@ -87,8 +113,14 @@ impl Datagrams {
     ) -> io::Result<()> {
         let Some(path) = &mut self.path else {
             let told = &message[KEYS_MARK.len()..];
-            let (keys, address) = told.split_at(size_of::<Keys>().min(told.len()));
+            let (keys, mut address) = told.split_at(size_of::<Keys>().min(told.len()));
             let keys = Keys::from_bytes(keys).map_err(io::Error::other)?;
+            if let Some(tunnel) = &mut self.udp.tunnel {
+                let ([first, second, ..], _) = address.as_chunks() else {
+                    return Err(ErrorKind::InvalidData.into());
+                };
+                (tunnel.certificates, address) = (Some([*first, *second]), &address[64..]);
+            }
             self.udp.node = read_address(address, self.udp.node).ok_or(ErrorKind::InvalidData)?;
             self.path = Some(Path::to_node(now, &keys, ()));
             return Ok(());
@@ -110,7 +142,9 @@ impl Datagrams {
             node,
             link,
             traffic,
+            tunnel,
         } = &mut self.udp;
+        let mut session = tunnel.as_mut().and_then(|it| it.session.as_mut());
         let mut take = |datagram: &mut [u8]| match &mut self.path {
             Some(path) => path
                 .receive_datagram(now, (), datagram, deliver)
@@ -122,15 +156,23 @@ impl Datagrams {
             if !*is_readable {
                 break;
             }
-            match socket.recv(&mut buffer[..DATAGRAM_BYTES_MAX]) {
+            match socket.recv(&mut buffer[..PACKET_BYTES_MAX]) {
                 Ok(length) => {
                     traffic.count_datagram(length, node);
-                    match link {
+                    let mut arrive = |datagram: &mut [u8]| match link {
                         Some(link) => {
-                            link.inbound
-                                .push_datagram(instant, &link.conditions, &buffer[..length])
+                            (link.inbound).push_datagram(instant, &link.conditions, datagram);
+                            Ok(())
                         }
-                        None => take(&mut buffer[..length])?,
+                        None => take(datagram),
+                    };
+                    let Some(session) = &mut session else {
+                        arrive(&mut buffer[..length.min(DATAGRAM_BYTES_MAX)])?;
+                        continue;
+                    };
+                    session.receive(instant, &buffer[..length]);
+                    while let Some(length) = session.next_datagram(buffer) {
+                        arrive(&mut buffer[..length])?;
                     }
                 }
                 // Any other error tells of one earlier datagram, which is as good as lost.
@@ -201,22 +243,52 @@ impl Datagrams {
         while let Some(datagram) =
             (self.udp.link.as_mut()).and_then(|link| link.outbound.pop(instant, &link.conditions))
         {
-            self.udp.send(&datagram);
+            self.udp.send(instant, &datagram);
+        }
+        let (tunnel, mut send_packet) = self.udp.split();
+        if let Some(TunnelState {
+            session: Some(session),
+            wake,
+            ..
+        }) = tunnel
+        {
+            *wake = session.poll(instant, &mut send_packet).map(|it| now + it);
         }
     }
 
     #[inline]
     pub fn next_wake(&self) -> Option<Moment> {
-        self.path.as_ref()?.next_wake(true)
+        let wake = self.path.as_ref()?.next_wake(true);
+        match &self.udp.tunnel {
+            Some(tunnel) => wake.into_iter().chain(tunnel.wake).min(),
+            None => wake,
+        }
     }
 }
 
 impl Udp {
-    fn send(&mut self, datagram: &[u8]) {
-        self.traffic.count_datagram(datagram.len(), &self.node);
-        self.traffic.packets_sent += 1;
-        // A datagram that the kernel refuses is one more that is lost.
-        _ = self.socket.send_to(datagram, self.node);
+    fn send(&mut self, now: Instant, datagram: &[u8]) {
+        let node = self.node;
+        match self.split() {
+            (None, mut send_packet) => send_packet(datagram),
+            (Some(tunnel), mut send_packet) => {
+                let certificates = tunnel.certificates.expect("they come with the keys");
+                let open = || (tunnel.open)(now, node, certificates);
+                (tunnel.session.get_or_insert_with(open)).send(now, datagram, &mut send_packet);
+            }
+        }
+    }
+
+    /// Its tunnel, and a way to send packets.
+    #[inline]
+    fn split(&mut self) -> (Option<&mut TunnelState>, impl FnMut(&[u8])) {
+        let send_packet = |packet: &[u8]| {
+            self.traffic.count_datagram(packet.len(), &self.node);
+            self.traffic.packets_sent += 1;
+            // A packet that the kernel refuses is one more that is lost.
+            _ = self.socket.send_to(packet, self.node);
+        };
+        (self.tunnel.as_deref_mut(), send_packet)
     }
 }
 
@@ -237,7 +309,7 @@ impl Carriers<()> for Output<'_, '_> {
                 &link.conditions,
                 self.turn.datagram,
             ),
-            None => self.udp.send(self.turn.datagram),
+            None => self.udp.send(self.turn.instant, self.turn.datagram),
         }
     }
 

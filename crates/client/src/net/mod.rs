@@ -11,6 +11,7 @@ mod slot;
 mod socket;
 mod tls;
 mod traffic;
+mod tunnel;
 mod websocket;
 
 pub use blocking::Connection;
@@ -19,3 +20,4 @@ pub use shaped_link::Conditions;
 pub use socket::SocketOptions;
 pub use tls::Trust;
 pub use traffic::Traffic;
+pub use tunnel::{OpenTunnel, Tunnel};

@@ -44,6 +44,10 @@ pub struct SocketOptions {
     /// Where datagrams to a node on this machine come from. One address has only about 28,000 UDP
     /// ports, so a larger load test spreads its clients over several in 127.0.0.0/8.
     pub loopback_source: Option<Ipv4Addr>,
+    // Off by default, since it only costs a Rust client time. Set it to measure what browsers cost a node.
+    // See journal/browser-datagrams.md.
+    #[doc(hidden)]
+    pub open_tunnel: Option<super::OpenTunnel>,
 }
 
 pub(crate) struct Socket {
@@ -51,6 +55,8 @@ pub(crate) struct Socket {
     decoder: Decoder,
     datagrams: Option<Box<Datagrams>>,
     tls: Option<Box<Tls>>,
+    /// Whether it has read anything since it last wrote. Asking it would wait for its memory.
+    may_tls_answer: bool,
     link: Option<Box<ShapedLink>>,
     /// Bytes for TCP that the kernel had no room for.
     unsent: Vec<u8>,
@@ -89,11 +95,13 @@ impl Socket {
         let datagrams = (!options.websocket_only)
             .then(|| Datagrams::open(address, options).ok())
             .flatten();
+        let query = datagrams.as_deref().map(Datagrams::query);
         let mut socket = Socket {
             tcp,
-            decoder: Decoder::start(endpoint, datagrams.is_some(), &mut request),
+            decoder: Decoder::start(endpoint, query, &mut request),
             datagrams,
             tls,
+            may_tls_answer: false,
             link: None,
             unsent: Vec::new(),
             readable: false,
@@ -148,6 +156,8 @@ impl Socket {
     pub fn prefetch(&self, burst: &mut Burst) {
         if let Some(datagrams) = self.datagrams.as_deref() {
             burst.add_whole(datagrams);
+        } else if let Some(tls) = self.tls.as_deref() {
+            burst.add_whole(tls);
         }
     }
 
@@ -368,6 +378,7 @@ impl Socket {
     }
 
     fn unwrap_layers(&mut self, bytes: &[u8], sink: &mut impl FnMut(Incoming)) -> io::Result<()> {
+        self.may_tls_answer = true;
         match &mut self.tls {
             None => self.decoder.feed(bytes, sink),
             Some(tls) => tls.decrypt(bytes, |plain| self.decoder.feed(plain, sink)),
@@ -414,7 +425,9 @@ impl Socket {
         if !bytes.is_empty() || self.link.is_some() {
             self.tcp_traffic.take();
         }
-        if let Some(tls) = &mut self.tls {
+        if let Some(tls) = &mut self.tls
+            && (std::mem::take(&mut self.may_tls_answer) || !bytes.is_empty())
+        {
             tls.encrypt(bytes)?;
         }
         if let Some(link) = &mut self.link {

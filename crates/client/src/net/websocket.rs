@@ -8,7 +8,6 @@ use tungstenite::handshake::derive_accept_key;
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::protocol::frame::coding::OpCode;
 use worldkeep_protocol::FRAME_BYTES_MAX;
-use worldkeep_transport::datagram::QUERY;
 use worldkeep_transport::websocket::{self as framing, Ending, Listener};
 
 use super::endpoint::Endpoint;
@@ -35,12 +34,9 @@ struct Upgrade {
 
 impl Decoder {
     /// Starts a connection by adding its upgrade request to `output`.
-    pub fn start(endpoint: &Endpoint, wants_path: bool, output: &mut Vec<u8>) -> Self {
+    pub fn start(endpoint: &Endpoint, query: Option<&str>, output: &mut Vec<u8>) -> Self {
         let key = generate_key();
-        let query = match wants_path {
-            true => format!("?{QUERY}"),
-            false => String::new(),
-        };
+        let query = query.map_or(String::new(), |query| format!("?{query}"));
         let request = format!(
             "GET {}{query} HTTP/1.1\r\nHost: {}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
              Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n\r\n",
@@ -151,7 +147,7 @@ mod tests {
     use super::*;
 
     fn start() -> (Decoder, Vec<u8>) {
-        let decoder = Decoder::start(&"node:1".parse().unwrap(), false, &mut Vec::new());
+        let decoder = Decoder::start(&"node:1".parse().unwrap(), None, &mut Vec::new());
         let key = &decoder.upgrade.as_ref().unwrap().accept_key;
         let response = format!(
             "HTTP/1.1 101 OK\r\nUpgrade: WebSocket\r\nConnection: keep-alive, upgrade\r\n\

@@ -28,6 +28,8 @@ pub use seal::{Keys, PathId};
 /// A client asks for a path by this in its WebSocket's query. With a subprotocol, a proxy could
 /// give the two ends different answers.
 pub const QUERY: &str = "datagrams=1";
+/// A browser asks by this. The keys are then followed by the hashes of two certificates for its tunnel.
+pub const TUNNEL_QUERY: &str = "webtransport=1";
 /// If the node agrees, its first message is this and the [`Keys`]. No frame starts so, since it is a
 /// varint that is not in its shortest form. After each end's first message, all are pieces.
 pub const KEYS_MARK: [u8; 2] = [0x80, 0];

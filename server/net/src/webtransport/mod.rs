@@ -7,12 +7,10 @@
 mod addresses;
 mod certificates;
 mod http3;
+mod outlet;
 mod server;
 mod settings;
 
 pub use certificates::Certificates;
+pub use outlet::Outlet;
 pub use server::{Host, Server, TunnelId};
-
-/// A browser asks for a path by this in its WebSocket's query. It differs from one over UDP only in
-/// that the keys are followed by [`Certificates::hashes`].
-pub const QUERY: &str = "webtransport=1";

@@ -1,16 +1,15 @@
 //! The tunnels of one socket: who may open one, and how long it lasts.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quinn_proto::{
-    Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit,
-};
+use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit};
+use worldkeep_schema::Burst;
 
-use crate::webtransport::addresses::Addresses;
-use crate::webtransport::{Certificates, http3, settings};
+use crate::webtransport::outlet::Link;
+use crate::webtransport::{Certificates, Outlet, http3, settings};
 
 /// A tunnel has this long, and this many datagrams, to bring a genuine one.
 const TRIAL: Duration = Duration::from_secs(5);
@@ -23,7 +22,7 @@ const DATAGRAMS_PER_PACKET_MAX: usize = 8;
 pub struct TunnelId {
     handle: usize,
     serial: u32,
-    address: u32,
+    pub(super) address: u32,
 }
 
 impl TunnelId {
@@ -43,23 +42,24 @@ pub trait Host {
 
     fn send_packet(&mut self, to: SocketAddr, packet: &[u8]);
 
-    fn deliver(&mut self, tunnel: TunnelId, datagram: &[u8]);
+    fn deliver(&mut self, tunnel: TunnelId, outlet: &Outlet, datagram: &[u8]);
 }
 
 /// After any other method, and at the time that it returns, call [`Server::poll`].
 pub struct Server<H: Host> {
     endpoint: Endpoint,
-    entries: HashMap<usize, Box<Entry<H::Place>>>,
+    /// By QUIC's handle.
+    entries: Vec<Option<Entry<H::Place>>>,
     timers: BTreeSet<(Instant, usize)>,
     serial: u32,
     packet: Vec<u8>,
 }
 
 struct Entry<Place> {
-    quic: Connection,
-    addresses: Addresses,
+    outlet: Outlet,
     serial: u32,
-    trial: Option<Trial<Place>>,
+    trial: Option<Box<Trial<Place>>>,
+    /// Nothing is due before it. Most packets only put off what is, which leaves it alone.
     timer: Option<Instant>,
 }
 
@@ -69,28 +69,12 @@ struct Trial<Place> {
     _place: Place,
 }
 
-impl<Place> Entry<Place> {
-    /// Hands over the datagrams of the last packet, and drops those that are too many.
-    fn deliver(&mut self, mut deliver: impl FnMut(&[u8])) {
-        let datagrams = std::iter::from_fn(|| http3::next_datagram(&mut self.quic));
-        for (count, datagram) in datagrams.enumerate() {
-            match self.trial.as_mut().map(|trial| &mut trial.datagrams_left) {
-                _ if count >= DATAGRAMS_PER_PACKET_MAX => continue,
-                Some(0) => continue,
-                Some(left) => *left -= 1,
-                None => {}
-            }
-            deliver(&datagram);
-        }
-    }
-}
-
 impl<H: Host> Server<H> {
     /// `number` is the first byte of each connection ID that it issues.
     pub fn new(number: u8, certificates: Arc<Certificates>) -> Self {
         Server {
             endpoint: settings::endpoint(number, certificates),
-            entries: HashMap::new(),
+            entries: Vec::new(),
             timers: BTreeSet::new(),
             serial: 0,
             packet: Vec::new(),
@@ -98,7 +82,7 @@ impl<H: Host> Server<H> {
     }
 
     pub fn tunnel_count(&self) -> usize {
-        self.entries.len()
+        self.entries.iter().flatten().count()
     }
 
     /// Takes whatever came to the socket.
@@ -108,23 +92,37 @@ impl<H: Host> Server<H> {
             |from| (self.endpoint).handle(now, from, None, None, packet.into(), &mut self.packet);
         let response = match route(from) {
             Some(DatagramEvent::ConnectionEvent(ConnectionHandle(handle), mut event)) => {
-                let Some(entry) = self.entries.get_mut(&handle) else {
+                let Some(Some(entry)) = self.entries.get_mut(handle) else {
                     return;
                 };
+                let mut burst = Burst::default();
+                entry.outlet.prefetch(&mut burst);
+                burst.fetch();
+                let mut link = entry.outlet.lock(now);
                 // QUIC knows only the first address, for the reason given with `Addresses`.
-                let first = entry.quic.remote_address();
+                let first = link.quic.remote_address();
                 if from != first
                     && let Some(DatagramEvent::ConnectionEvent(_, disguised)) = route(first)
                 {
                     event = disguised;
                 }
-                entry.quic.handle_event(event);
+                link.quic.handle_event(event);
                 let id = TunnelId {
                     handle,
                     serial: entry.serial,
-                    address: entry.addresses.heard(from, packet.len()),
+                    address: link.addresses.heard(from, packet.len()),
                 };
-                entry.deliver(|datagram| host.deliver(id, datagram));
+                let datagrams = std::iter::from_fn(|| http3::next_datagram(&mut link.quic));
+                for (count, datagram) in datagrams.enumerate() {
+                    match entry.trial.as_mut().map(|trial| &mut trial.datagrams_left) {
+                        _ if count >= DATAGRAMS_PER_PACKET_MAX => continue,
+                        Some(0) => continue,
+                        Some(left) => *left -= 1,
+                        None => {}
+                    }
+                    host.deliver(id, &entry.outlet, &datagram);
+                }
+                drop(link);
                 return self.drive(now, handle, None, host);
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.consider(now, incoming, host),
@@ -154,27 +152,24 @@ impl<H: Host> Server<H> {
             };
         self.serial = self.serial.wrapping_add(1);
         let entry = Entry {
-            addresses: Addresses::new(quic.remote_address()),
-            quic,
+            outlet: Outlet::new(now, quic),
             serial: self.serial,
-            trial: Some(Trial {
+            trial: Some(Box::new(Trial {
                 ends: now + TRIAL,
                 datagrams_left: TRIAL_DATAGRAMS,
                 _place: place,
-            }),
+            })),
             timer: None,
         };
-        self.entries.insert(handle, Box::new(entry));
+        (self.entries).resize_with(self.entries.len().max(handle + 1), || None);
+        self.entries[handle] = Some(entry);
         self.drive(now, handle, None, host);
         None
     }
 
-    /// The datagram leaves in a packet of its own, so that two copies are not lost as one. An
-    /// address that is not proved gets no more bytes than came from there.
-    pub fn send(&mut self, now: Instant, id: TunnelId, datagram: &[u8], host: &mut H) {
-        self.change(now, id, host, |entry| {
-            http3::send(&mut entry.quic, datagram)
-        });
+    /// Sends what [`Outlet::send`] has kept, now or when QUIC allows it.
+    pub fn wake(&mut self, now: Instant, id: TunnelId, host: &mut H) {
+        self.change(now, id, host, |_| {});
     }
 
     /// The tunnel has brought a genuine datagram, and may stay.
@@ -184,22 +179,33 @@ impl<H: Host> Server<H> {
 
     /// The browser has answered a challenge that was sent to this address.
     pub fn prove_address(&mut self, now: Instant, id: TunnelId, host: &mut H) {
-        self.change(now, id, host, |entry| entry.addresses.prove(id.address));
+        self.change(now, id, host, |entry| {
+            entry.outlet.lock(now).addresses.prove(id.address)
+        });
     }
 
     pub fn close(&mut self, now: Instant, id: TunnelId, host: &mut H) {
-        self.change(now, id, host, |entry| http3::close(&mut entry.quic, now));
+        self.change(now, id, host, |entry| {
+            http3::close(&mut entry.outlet.lock(now).quic, now)
+        });
     }
 
     /// Does what is due, and returns when more is.
     pub fn poll(&mut self, now: Instant, host: &mut H) -> Option<Instant> {
         let due: Vec<_> = self.timers.range(..=(now, usize::MAX)).copied().collect();
-        for (_, handle) in due {
-            let entry = self.entries.get_mut(&handle).expect("it has a timer");
+        for (time, handle) in due {
+            self.timers.remove(&(time, handle));
+            let entry = self.entries[handle].as_mut().expect("it has a timer");
+            entry.timer = None;
+            let mut link = entry.outlet.lock(now);
+            let Link {
+                quic, now: time, ..
+            } = &mut *link;
             match entry.trial.take_if(|trial| trial.ends <= now) {
-                Some(_) => http3::close(&mut entry.quic, now),
-                None => entry.quic.handle_timeout(now),
+                Some(_) => http3::close(quic, *time),
+                None => quic.handle_timeout(*time),
             }
+            drop(link);
             self.drive(now, handle, None, host);
         }
         self.timers.first().map(|&(due, _)| due)
@@ -212,7 +218,7 @@ impl<H: Host> Server<H> {
         host: &mut H,
         change: impl FnOnce(&mut Entry<H::Place>),
     ) {
-        let entry = self.entries.get_mut(&id.handle);
+        let entry = self.entries.get_mut(id.handle).and_then(Option::as_mut);
         if let Some(entry) = entry.filter(|entry| entry.serial == id.serial) {
             change(entry);
             self.drive(now, id.handle, Some(id.address), host);
@@ -220,8 +226,9 @@ impl<H: Host> Server<H> {
     }
 
     fn drive(&mut self, now: Instant, handle: usize, address: Option<u32>, host: &mut H) {
-        let entry = self.entries.get_mut(&handle).expect("the caller found it");
-        let quic = &mut entry.quic;
+        let entry = self.entries[handle].as_mut().expect("the caller found it");
+        let mut link = entry.outlet.lock(now);
+        let quic = &mut link.quic;
         http3::answer(quic, now);
         while let Some(event) = quic.poll_endpoint_events() {
             // The endpoint hears of the end below, since it then gives the handle to another.
@@ -231,18 +238,14 @@ impl<H: Host> Server<H> {
                 quic.handle_event(answer);
             }
         }
-        self.packet.clear();
-        while let Some(Transmit { size, .. }) = quic.poll_transmit(now, 1, &mut self.packet) {
-            host.send_packet(
-                entry.addresses.destination(address, size),
-                &self.packet[..size],
-            );
-            self.packet.clear();
+        while let Some(to) = link.next_packet(address, &mut self.packet) {
+            host.send_packet(to, &self.packet);
         }
 
         let trial_ends = entry.trial.as_ref().map(|trial| trial.ends);
-        let is_over = quic.is_closed() && trial_ends.is_none();
-        let timers = [quic.poll_timeout(), trial_ends];
+        let is_over = link.quic.is_closed() && trial_ends.is_none();
+        let timers = [link.quic.poll_timeout(), trial_ends, entry.timer];
+        drop(link);
         let timer = timers.into_iter().flatten().min().filter(|_| !is_over);
         if timer != entry.timer {
             if let Some(earlier) = std::mem::replace(&mut entry.timer, timer) {
@@ -251,7 +254,7 @@ impl<H: Host> Server<H> {
             self.timers.extend(timer.map(|due| (due, handle)));
         }
         if is_over {
-            self.entries.remove(&handle);
+            self.entries[handle] = None;
             (self.endpoint).handle_event(ConnectionHandle(handle), EndpointEvent::drained());
         }
     }

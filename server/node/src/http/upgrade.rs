@@ -33,7 +33,7 @@ pub(super) async fn connect(
     let mut query = request.uri().query().unwrap_or_default().split('&');
     let carrier = query.find_map(|part| match part {
         worldkeep_transport::datagram::QUERY => Some(Carrier::Udp),
-        worldkeep_net::webtransport::QUERY => Some(Carrier::Tunnel),
+        worldkeep_transport::datagram::TUNNEL_QUERY => Some(Carrier::Tunnel),
         _ => None,
     });
     let upgrade = hyper::upgrade::on(&mut request);

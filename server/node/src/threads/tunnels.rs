@@ -1,6 +1,6 @@
 //! A tunnel thread: one socket's QUIC connections, which carry browsers' datagrams.
 //!
-//! Handshakes and QUIC's own work stay here, so that they hold up no session thread.
+//! Handshakes and all that comes in stay here, so that they hold up no session thread.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -9,8 +9,8 @@ use std::time::{Instant, SystemTime};
 
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
-use worldkeep_net::Mailbox;
-use worldkeep_net::webtransport::{Certificates, Host, Server, TunnelId};
+use worldkeep_net::webtransport::{Certificates, Host, Outlet, Server, TunnelId};
+use worldkeep_net::{Mailbox, UdpSender};
 use worldkeep_transport::datagram::DATAGRAM_BYTES_MAX;
 
 use super::sessions::ToSessions;
@@ -22,7 +22,7 @@ use crate::process::{self, Priority};
 /// Tunnels of the whole node that have brought no genuine datagram yet.
 const ON_TRIAL_MAX: usize = 1024;
 const ON_TRIAL_PER_ADDRESS_MAX: usize = 64;
-/// Datagrams on their way from one thread to one other. Any more are lost, as in a socket.
+/// Datagrams on their way to one session thread. Any more are lost, as in a socket.
 const QUEUED_MAX: usize = 8192;
 const PACKETS_PER_TURN: usize = 256;
 const PACKET_BYTES_MAX: usize = 1500;
@@ -33,23 +33,22 @@ pub(crate) struct Tunnel {
     id: TunnelId,
 }
 
-/// A datagram between two threads.
-pub(crate) struct Queued {
-    pub datagram: Vec<u8>,
-    _place: LiveCount,
-}
-
-impl Queued {
-    fn new(datagram: &[u8], queue: &LiveCount) -> Option<Self> {
-        (queue.taken() < QUEUED_MAX).then(|| Queued {
-            datagram: datagram.to_vec(),
-            _place: queue.clone(),
-        })
+impl Tunnel {
+    /// Whether the two differ at most in the browser's address.
+    fn is_same(self, other: Tunnel) -> bool {
+        self.thread == other.thread && self.id.is_same_tunnel(other.id)
     }
 }
 
+/// A datagram for a session thread, and the way back.
+pub(crate) struct Queued {
+    pub datagram: Vec<u8>,
+    pub outlet: Outlet,
+    _place: LiveCount,
+}
+
 enum TunnelOrder {
-    Send(Queued),
+    Wake,
     Confirm,
     ProveAddress,
     Close,
@@ -59,13 +58,15 @@ type TunnelMailbox = Arc<Mailbox<(TunnelId, TunnelOrder)>>;
 
 /// How one session thread reaches the tunnel threads.
 pub(crate) struct Tunnels {
-    threads: Vec<(TunnelMailbox, LiveCount)>,
+    threads: Vec<TunnelMailbox>,
     certificates: Arc<Certificates>,
+    packet: Vec<u8>,
 }
 
 /// Keeps a tunnel open until it is dropped.
 pub(crate) struct KeptTunnel {
     tunnel: Tunnel,
+    pub outlet: Outlet,
     /// At the address that was proved last.
     proved: Option<Tunnel>,
     thread: TunnelMailbox,
@@ -91,9 +92,9 @@ impl Tunnels {
             };
             addresses.push(thread.spawn(Arc::clone(&certificates))?);
         }
-        let with_queue = |address| (Arc::clone(address), LiveCount::default());
         let for_group = |_| Tunnels {
-            threads: addresses.iter().map(with_queue).collect(),
+            threads: addresses.clone(),
+            packet: Vec::new(),
             certificates: Arc::clone(&certificates),
         };
         Ok(router.connection_groups.iter().map(for_group).collect())
@@ -103,23 +104,35 @@ impl Tunnels {
         self.certificates.hashes(SystemTime::now())
     }
 
-    pub fn send(&self, to: Tunnel, datagram: &[u8]) {
-        let (thread, queue) = &self.threads[to.thread];
-        if let Some(queued) = Queued::new(datagram, queue) {
-            thread.send((to.id, TunnelOrder::Send(queued)));
+    /// A datagram for any other tunnel than the kept one is lost.
+    pub fn send(&mut self, kept: &KeptTunnel, to: Tunnel, datagram: &[u8], by: &mut UdpSender) {
+        let send_packet = |address, packet: &[u8]| by.send(packet, address);
+        if kept.tunnel.is_same(to)
+            && !(kept.outlet).send(
+                Instant::now(),
+                (to.id, datagram),
+                &mut self.packet,
+                send_packet,
+            )
+        {
+            kept.thread.send((to.id, TunnelOrder::Wake));
         }
     }
 
     /// The tunnel has brought a genuine datagram, so it takes the place of any other in `kept`.
-    pub fn keep(&self, kept: &mut Option<KeptTunnel>, tunnel: Tunnel, is_proved: bool) {
-        let thread = &self.threads[tunnel.thread].0;
-        kept.take_if(|KeptTunnel { tunnel: other, .. }| {
-            other.thread != tunnel.thread || !other.id.is_same_tunnel(tunnel.id)
-        });
+    pub fn keep(
+        &self,
+        kept: &mut Option<KeptTunnel>,
+        (tunnel, outlet): (Tunnel, &Outlet),
+        is_proved: bool,
+    ) {
+        let thread = &self.threads[tunnel.thread];
+        kept.take_if(|other| !other.tunnel.is_same(tunnel));
         let kept = kept.get_or_insert_with(|| {
             thread.send((tunnel.id, TunnelOrder::Confirm));
             KeptTunnel {
                 tunnel,
+                outlet: outlet.clone(),
                 proved: None,
                 thread: Arc::clone(thread),
             }
@@ -159,13 +172,15 @@ impl Thread {
                 let now = Instant::now();
                 let wake = server.poll(now, &mut self);
                 let timeout = (has_unread.then_some(now).or(wake)).map(|wake| wake - now);
+                // A browser acknowledges nearly every frame, and waking for each would cost the most.
+                if !has_unread {
+                    std::thread::sleep(self.router.slack.common() / 2);
+                }
                 mailbox.wait_with_sockets(&mut poll, &mut ready, timeout, &mut orders);
                 for (id, order) in orders.drain(..) {
                     let now = Instant::now();
                     match order {
-                        TunnelOrder::Send(queued) => {
-                            server.send(now, id, &queued.datagram, &mut self)
-                        }
+                        TunnelOrder::Wake => server.wake(now, id, &mut self),
                         TunnelOrder::Confirm => server.confirm(now, id, &mut self),
                         TunnelOrder::ProveAddress => server.prove_address(now, id, &mut self),
                         TunnelOrder::Close => server.close(now, id, &mut self),
@@ -202,12 +217,17 @@ impl Host for Thread {
         _ = self.socket.send_to(packet, to);
     }
 
-    fn deliver(&mut self, id: TunnelId, datagram: &[u8]) {
+    fn deliver(&mut self, id: TunnelId, outlet: &Outlet, datagram: &[u8]) {
         let thread = self.number;
         if let Some(group) = datagram.first().map(|&first| usize::from(first))
             && datagram.len() <= DATAGRAM_BYTES_MAX
-            && let Some(queued) = (self.queues.get(group)).and_then(|to| Queued::new(datagram, to))
+            && let Some(queue) = (self.queues.get(group)).filter(|it| it.taken() < QUEUED_MAX)
         {
+            let queued = Queued {
+                datagram: datagram.to_vec(),
+                outlet: outlet.clone(),
+                _place: queue.clone(),
+            };
             let message = ToSessions::Datagram(Tunnel { thread, id }, queued);
             self.router.connection_groups[group].send(Envelope::Local(message));
         }

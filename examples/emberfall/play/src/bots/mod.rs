@@ -10,6 +10,7 @@ mod roster;
 mod scorer;
 mod squad;
 mod troubles;
+mod webtransport;
 
 use crate::clock::{FollowingClock, Skew};
 use crate::machine::{CpuUse, Cpus};
@@ -48,6 +49,10 @@ pub enum Transport {
     /// Datagrams beside the WebSocket, as the SDKs do.
     #[default]
     Datagrams,
+    // Not the default, since QUIC costs the bots as much as the nodes. Choose it to measure what browsers
+    // cost. See journal/browser-datagrams.md.
+    /// The same datagrams through QUIC, as browsers send them.
+    Webtransport,
     // Holds about 1.4 times the players of a socket on the same link. Not the default, since it needs root
     // and veth pairs. Choose it to find the most that some cores can hold. See journal/datagram-cost.md.
     /// The same datagrams, which the nodes send by AF_XDP.
@@ -59,7 +64,7 @@ impl Transport {
     pub fn files_per_player(self) -> usize {
         match self {
             Transport::Websocket => 1,
-            Transport::Datagrams | Transport::Xdp => 2,
+            Transport::Datagrams | Transport::Webtransport | Transport::Xdp => 2,
         }
     }
 }
@@ -212,7 +217,7 @@ impl<'a> Worker<'a> {
         let spare_files = (files - SPARE_FILES - u64::from(players)).min(players.into()) as u32;
         let with_datagrams = match options.transport {
             Transport::Websocket => 0,
-            Transport::Datagrams | Transport::Xdp => spare_files,
+            Transport::Datagrams | Transport::Webtransport | Transport::Xdp => spare_files,
         };
         if options.transport != Transport::Websocket && with_datagrams < players {
             eprintln!(
@@ -226,7 +231,11 @@ impl<'a> Worker<'a> {
             config: crate::with_tables(Config::new(&options.nodes)),
             first_nodes: (options.begin_on.map_or(usize::MAX, NonZero::get))
                 .min(options.nodes.len()),
-            sockets: access::socket_options(&options.keys)?,
+            sockets: SocketOptions {
+                open_tunnel: (options.transport == Transport::Webtransport)
+                    .then_some(webtransport::open),
+                ..access::socket_options(&options.keys)?
+            },
             with_datagrams: share.start..share.start + with_datagrams,
             frame_period: (options.polls_per_second)
                 .map(|rate| Duration::from_secs(1) / rate.get()),

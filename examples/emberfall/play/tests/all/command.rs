@@ -238,3 +238,17 @@ fn datagrams_that_are_sent_by_xdp_reach_the_players() {
     assert_eq!(report["phases"][0]["players_on_datagrams"], 60);
     assert_eq!(report["audit"]["clients_checked"], 60);
 }
+
+#[test]
+fn bots_play_over_webtransport() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = crate::STEADY.replace("seconds = 30", "seconds = 5");
+    let mut run = leader("run", directory.path(), &workload);
+    run.args(["--transport", "webtransport", "--report", "report.json"]);
+    assert!(run.status().unwrap().success());
+    let report = std::fs::read(directory.path().join("report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    // A starved machine may leave some on their WebSockets for a while.
+    assert!(report["phases"][0]["players_on_datagrams"].as_u64() > Some(0));
+    assert_eq!(report["audit"]["clients_checked"], 60);
+}

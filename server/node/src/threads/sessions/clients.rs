@@ -12,6 +12,7 @@ use bytes::{Buf, Bytes};
 use mio::{Events, Registry, Token};
 use slab::Slab;
 use tokio::sync::mpsc::UnboundedSender;
+use worldkeep_net::webtransport::Outlet;
 use worldkeep_net::{Scratch, Wire, websocket};
 use worldkeep_parts::{ConnectionSlot, Sent, Sockets};
 use worldkeep_protocol::CloseReason;
@@ -114,12 +115,8 @@ impl Clients {
         match message {
             ToSessions::Socket(socket) => self.adopt(clock, *socket, group),
             ToSessions::Datagram(tunnel, mut queued) => {
-                self.take_datagram(
-                    clock,
-                    DatagramPeer::Tunnel(tunnel),
-                    &mut queued.datagram,
-                    group,
-                );
+                let from = (DatagramPeer::Tunnel(tunnel), Some(&queued.outlet));
+                self.take_datagram(clock, from, &mut queued.datagram, group);
             }
             ToSessions::Survey(metrics) => {
                 self.survey
@@ -256,7 +253,7 @@ impl Clients {
             let inbound = keys.filter_map(|key| self.sockets.get(key?)?.inbound.as_ref());
             group.prefetch(inbound.map(|it| it.connection));
             for (datagram, from) in received {
-                self.take_datagram(clock, from, datagram, group);
+                self.take_datagram(clock, (from, None), datagram, group);
             }
         }
         self.received = buffers;
@@ -281,13 +278,19 @@ impl Clients {
                 let start = self.sockets_address + key * size_of::<Socket>();
                 burst.add_span(CacheLine::at(start), size_of::<Socket>());
             }
-            2 => client().into_iter().for_each(|it| burst.add_whole(it)),
+            2 => match client() {
+                Some(client) => burst.add_whole(client),
+                None => (self.sockets.get(key).iter()).for_each(|it| it.wire.prefetch(burst)),
+            },
             _ => {
                 let lines = client().map_or([0; _], |it| it.path.memory_apart());
                 lines
                     .into_iter()
                     .for_each(|it| burst.add(CacheLine::at(it)));
                 (self.datagrams.iter()).for_each(|it| it.timers.prefetch(key, burst));
+                if let Some(tunnel) = client().and_then(|it| it.tunnel.as_ref()) {
+                    tunnel.outlet.prefetch(burst);
+                }
             }
         }
     }
@@ -296,7 +299,7 @@ impl Clients {
     fn take_datagram(
         &mut self,
         clock: Clock,
-        from: DatagramPeer,
+        (from, outlet): (DatagramPeer, Option<&Outlet>),
         datagram: &mut [u8],
         group: &mut ConnectionGroup,
     ) {
@@ -305,7 +308,9 @@ impl Clients {
             && inbound.take_datagram(clock, from, datagram, group)
             && let (Some(datagrams), Some(client)) = (&self.datagrams, &mut inbound.path)
         {
-            datagrams.heard(client, from);
+            if let (DatagramPeer::Tunnel(tunnel), Some(outlet)) = (from, outlet) {
+                datagrams.heard(client, (tunnel, outlet));
+            }
             if let Some(Err(_)) = self.drive_path(clock.now, key, |_, _| {}) {
                 self.write_failed(key);
             }

@@ -9,6 +9,7 @@ use bytes::Buf;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use worldkeep_auth::random_bytes;
+use worldkeep_net::webtransport::Outlet;
 use worldkeep_net::{Offers, Scratch, UdpSender, Wire, XdpSender, websocket};
 use worldkeep_schema::{Codec, Moment};
 use worldkeep_transport::Timers;
@@ -81,7 +82,7 @@ pub(super) struct ClientPath {
     /// Set while it is counted among the clients on datagrams.
     counted_in: Option<Arc<DatagramCounts>>,
     /// The last to have brought a genuine datagram, so that a client keeps just one open.
-    tunnel: Option<KeptTunnel>,
+    pub tunnel: Option<KeptTunnel>,
 }
 
 impl Datagrams {
@@ -151,13 +152,10 @@ impl Datagrams {
         Some(u32::from_le_bytes([low, middle, high, 0]) as usize)
     }
 
-    /// A genuine datagram has come from there.
-    #[inline]
-    pub fn heard(&self, client: &mut ClientPath, from: DatagramPeer) {
-        if let DatagramPeer::Tunnel(tunnel) = from {
-            let is_proved = client.path.route() == Some(from);
-            (self.ports.tunnels).keep(&mut client.tunnel, tunnel, is_proved);
-        }
+    /// A genuine datagram has come through that tunnel.
+    pub fn heard(&self, client: &mut ClientPath, from: (Tunnel, &Outlet)) {
+        let is_proved = client.path.route() == Some(DatagramPeer::Tunnel(from.0));
+        (self.ports.tunnels).keep(&mut client.tunnel, from, is_proved);
     }
 
     /// Sends the datagrams that wait for others to join them.
@@ -184,6 +182,7 @@ impl Datagrams {
             wire,
             scratch,
             by_xdp: client.path.shortcut(),
+            tunnel: client.tunnel.as_ref(),
             result: Ok(()),
         };
         act(&mut client.path, &mut output);
@@ -229,6 +228,7 @@ pub(super) struct Output<'a> {
     wire: &'a mut Wire,
     scratch: &'a mut Scratch,
     by_xdp: Option<DatagramPeer>,
+    tunnel: Option<&'a KeptTunnel>,
     result: io::Result<()>,
 }
 
@@ -263,7 +263,11 @@ impl Carriers<DatagramPeer> for Output<'_> {
                     sender.send(outgoing, address);
                 }
             }
-            DatagramPeer::Tunnel(tunnel) => ports.tunnels.send(tunnel, outgoing),
+            DatagramPeer::Tunnel(tunnel) => {
+                if let Some(kept) = self.tunnel {
+                    ports.tunnels.send(kept, tunnel, outgoing, sender);
+                }
+            }
         }
     }
 
