@@ -37,3 +37,9 @@ The marks for the order of tuples stay in bindings, since worlds of 0.3.0 may li
   fixture an ordinary publish was refused until its publisher agreed to stop sound queries too.
 - *A query names a variant that a7d56ffb or a conversion dropped.* It gets an error. The first left no record of the name, and a conversion may have moved
   the rows to another variant, so an empty answer could be wrong.
+
+## Found by a trial on the real programs
+
+`hero.gold` was dropped, and `hero.Gold` was accepted. Queries ignore capitals, and imports ignore underscores too, so `SELECT gold` and an old file reached the new column.
+The ledger now also keeps the loose form of each name in a table, and refuses a new name whose loose form belongs to another identity.
+Keying identities by that form was the first idea, but a world may already have two columns that share one.

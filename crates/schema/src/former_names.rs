@@ -13,6 +13,11 @@ const REORDERED: &str = "reordered:";
 /// Each is a table, a column's name in lower case, and a [rival](TableDef::has_rival) for it.
 pub type Rivalries = BTreeSet<(TableId, String, TableId)>;
 
+/// What a file's heading must have in common with its column's name.
+pub fn loose_name(name: &str) -> String {
+    name.replace(['_', '-', ' '], "").to_lowercase()
+}
+
 impl Schema {
     pub fn rivalries(&self) -> Rivalries {
         let mut all = Rivalries::new();

@@ -47,7 +47,7 @@ pub use column_mask::ColumnMask;
 pub use definition::{
     Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,
 };
-pub use former_names::{Rivalries, gone_inside, outlasts_a_drop, set_reordered};
+pub use former_names::{Rivalries, gone_inside, loose_name, outlasts_a_drop, set_reordered};
 #[cfg(feature = "glam")]
 pub use glam;
 pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId, WorldId};

@@ -10,12 +10,12 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value as Json;
 use worldkeep_logic::migration::{PARTS, Stamp, TableConversions};
 use worldkeep_protocol::{Edit, TableShape};
-use worldkeep_schema::{Codec, TableDef};
+use worldkeep_schema::{Codec, TableDef, loose_name};
 
 use super::Editor;
 use super::cells::GUARD_HEADING;
 use super::dialect::Origin;
-use super::file::{letters, splitting};
+use super::file::splitting;
 use super::import::{BATCH_PATIENCE, REQUEST_PATIENCE, RETRY_PAUSE};
 use super::records::{Csv, Format, json_rows};
 use crate::request_ids::Nodes;
@@ -95,7 +95,7 @@ pub fn check(
     let signs = conversions.newer_signs.iter().flatten();
     let signs = NewerSigns(
         signs
-            .map(|(column, word)| (letters(column), &word[..]))
+            .map(|(column, word)| (loose_name(column), &word[..]))
             .collect(),
     );
     let ages = match Format::of(bytes, splitting(table, origin)) {
@@ -148,7 +148,7 @@ struct NewerSigns<'a>(BTreeSet<(String, &'a str)>);
 
 impl NewerSigns<'_> {
     fn are_in(&self, column: &str, value: &Json) -> bool {
-        let has = |word: &str| self.0.contains(&(letters(column), word));
+        let has = |word: &str| self.0.contains(&(loose_name(column), word));
         let are_inside = |part| self.are_in(column, part);
         match value {
             _ if has("") => true,

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::Value as Json;
-use worldkeep_schema::{CallId, Schema, TableDef, Type, Value, check_arrays};
+use worldkeep_schema::{CallId, Schema, TableDef, Type, Value, check_arrays, loose_name};
 use worldkeep_state::{Cause, Undo, World};
 
 use super::cells::{self, GUARD_HEADING};
@@ -149,7 +149,7 @@ fn read_csv(
     spelling.has_decimal_comma = csv.delimiter == b';';
     let first_header = stray_lines::Header {
         headings: std::mem::take(&mut cells),
-        columns: Vec::from_iter(table.columns.iter().map(|it| letters(&it.name))),
+        columns: Vec::from_iter(table.columns.iter().map(|it| loose_name(&it.name))),
         has_byte_order_mark: csv.has_byte_order_mark,
     };
     let mut is_first = true;
@@ -172,18 +172,13 @@ fn read_csv(
     Ok(())
 }
 
-/// What a heading must have in common with its column's name.
-pub fn letters(name: &str) -> String {
-    name.replace(['_', '-', ' '], "").to_lowercase()
-}
-
 /// For each cell, the table's column, unless its heading is empty.
 fn read_header(cells: &[Cell<'_>], table: &TableDef, replaces: bool) -> Result<Vec<Option<usize>>> {
     let mut header = Vec::new();
     for name in cells.iter().map(|cell| cell.text.trim()) {
         let mut names = table.columns.iter().map(|column| &column.name);
         let column = position_named(names.clone(), name)
-            .or_else(|| names.position(|it| letters(it) == letters(name)));
+            .or_else(|| names.position(|it| loose_name(it) == loose_name(name)));
         ensure!(
             column.is_some()
                 || ["", GUARD_HEADING].contains(&name)

@@ -3,8 +3,8 @@
 use anyhow::{Result, bail};
 
 use super::dialect::Origin;
-use super::file::letters;
 use super::records::Cell;
+use worldkeep_schema::loose_name;
 
 /// Joined files each bring their own.
 const BYTE_ORDER_MARK: char = '\u{feff}';
@@ -78,7 +78,7 @@ fn repeats(cells: &[Cell<'_>], header: &Header<'_>) -> bool {
     if !may_have_others && count != names(headings).count() {
         return false;
     }
-    for name in names(cells).map(|it| letters(it.0)) {
+    for name in names(cells).map(|it| loose_name(it.0)) {
         match columns.contains(&name) && !seen.contains(&name) {
             true => seen.push(name),
             false => others += 1,

@@ -53,6 +53,10 @@ purses! {
     gold_and_gems { gold: u32, gems: u32 }
     gems_and_gold { gems: u32, gold: u32 }
     gold_and_keys { gold: u32, keys: u32 }
+    gold_coins { gold_coins: u32 }
+    goldcoins { goldcoins: u32 }
+    both_spellings { gold_coins: u32, goldcoins: u32 }
+    respelled { #[was("gold_coins")] goldcoins: u32 }
     gold_as_text { gold: String }
     gold_as_bytes { gold: Vec<u8> }
     gold_as_duration { gold: Duration }
@@ -301,4 +305,22 @@ fn the_was_that_stops_the_clients_from_before_such_a_reuse_stays_until_the_name_
     for module in [&rotated_unsaid::MODULE, &rotated_for_admins::MODULE] {
         assert_mentions(&stating(rig, &[], module).unwrap_err(), CONTESTED);
     }
+}
+
+#[test]
+fn a_name_does_not_pass_to_something_else_in_another_spelling() {
+    let (first, second) = (&gold_coins::MODULE, &goldcoins::MODULE);
+    for (history, module) in [
+        (&[first][..], second),
+        (&[first, &no_gold::MODULE], second),
+        (&[first], &both_spellings::MODULE),
+    ] {
+        let refusal = stating(&mut after(history), &EVERYTHING, module);
+        assert_mentions(
+            &refusal.map(drop).unwrap_err(),
+            "`purse.goldcoins` differs only in capitals",
+        );
+    }
+    after(&[first, &respelled::MODULE, second]);
+    after(&[&both_spellings::MODULE, second]);
 }

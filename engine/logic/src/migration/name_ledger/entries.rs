@@ -55,6 +55,8 @@ pub(super) enum Entry {
     Development = 12,
     /// A publish gave this name to a column of a table that was there before.
     AddedColumn = 13,
+    /// The identity of a member of a table, or of a table, that has or had a name with this loose form.
+    LooseName = 14,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]

@@ -2,10 +2,10 @@
 
 use super::earlier_releases::EarlierScope;
 use super::entries::{Entry, Identity};
-use super::survey::{Member, Remedy, Surveyor};
+use super::survey::{Member, Owner, Remedy, Surveyor};
 use crate::migration::gone::GoneName;
 use std::collections::{BTreeMap, BTreeSet};
-use worldkeep_schema::Field;
+use worldkeep_schema::{Field, loose_name};
 
 fn former_name(field: &Field) -> Option<&str> {
     field.was.as_deref().filter(|was| *was != field.name)
@@ -22,6 +22,11 @@ impl Surveyor<'_> {
         self.note_untraced_names(parent, fields, are_variants);
         let identities = self.identify(parent, fields);
         self.check_for_undone_reuse(parent, &identities);
+        let is_in_rows =
+            parent.identity == Identity::TABLES || matches!(parent.owner, Owner::Table(_));
+        if is_in_rows && !are_variants {
+            self.check_loose_names(parent, fields, &identities);
+        }
         self.survey
             .children
             .insert(parent.identity, identities.clone());
@@ -85,6 +90,28 @@ impl Surveyor<'_> {
             identities[at] = identity;
         }
         identities
+    }
+
+    /// Queries and imported files reach a member by other spellings of its name too.
+    fn check_loose_names(&mut self, parent: &Member, fields: &[Field], identities: &[Identity]) {
+        let key = |name: &str| Entry::LooseName.of(parent.identity, loose_name(name));
+        for (field, identity) in fields.iter().zip(identities) {
+            if self.bearer(parent, &field.name).is_none()
+                && (self.known(key(&field.name))).is_some_and(|other| other != identity.0)
+            {
+                let path = parent.path_to(&field.name);
+                let problem = format!(
+                    "`{path}` differs only in capitals or underscores from a name that this world \
+                     knows as something else, so older queries and files would take one for the \
+                     other. If this is a rename, mark it with `was`. Otherwise give it a name that \
+                     has never been used there."
+                );
+                self.find(parent.owner, &path, Remedy::OtherSource, problem);
+            }
+            for name in former_name(field).into_iter().chain([&field.name[..]]) {
+                self.survey.implied.0.insert(key(name), identity.0);
+            }
+        }
     }
 
     /// An earlier release let a name pass to a new member. Only the `was` of its first bearer then
