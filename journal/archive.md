@@ -50,7 +50,10 @@ It is 2.8 GiB in 63 data files, with two images of 342 MiB and a manifest of 2 K
 | One player, in an archive of 5,000 commits | 188 | 0.04 s | 29 MB |
 
 Writing that archive ran at 80,000 commits a second, while the machine's load was 130 on 28 cores and the process got half a core. Making up the world and archiving it took
-8.2 µs of CPU for each commit together. So one core keeps up with Emberfall's peak, but the lag was not measured under that game itself. Checking a restore at offset 30 million took 18 s and 3 GB.
+8.2 µs of CPU for each commit together. Checking a restore at offset 30 million took 18 s and 3 GB.
+
+Beside Emberfall with 8,000 players and 12,500 commits a second, the debug build lagged 2.1 s at most. A commit took 6.7 µs of CPU and 55 bytes, with every table indexed.
+At the peak of 60,000 that would be 0.4 cores and 12 GB an hour. The peak itself was not run.
 
 `--unindexed position` halved an archive in which four of five commits are moves, from 88 MB to 42 MB for two million commits, and took 18% less CPU. It is not a default, since only the game knows its tables.
 
