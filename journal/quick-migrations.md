@@ -35,3 +35,10 @@ A whole publish was not timed. By these figures it takes about 135 s, which **mi
 - **Imports.** Of 20 s for a million rows, the command's own CPU time is 9 s, and the rest is some thousands of round trips, one at a time. Resuming depends on that order, so it needs a new design.
 
 `rolling-restart` gave up on a node after 300 s. It now waits until a node has reached no new entry or chunk for that long.
+
+## The ten richest players
+
+A summary stopped at 100,000 groups, so this was refused in a large world. A group takes some hundreds of bytes, so only raising the limit could have killed a node. Further passes over the table,
+each for a share of the groups, would need one open image for each pass to stay exact. Edges have no disk to spill to. So once the groups are full, the rows of new ones are set aside in memory, with only
+the columns that are read, in 1,024 parts by their group. Each part is then summed up alone, and the best groups so far are kept. That memory is limited to half of what the world may still grow by.
+These options were only reasoned about, and the time at 40 million rows was not measured.

@@ -2,13 +2,17 @@
 //!
 //! That query is the asker's own, so its rules, limits and slices hold for the summary too.
 
+mod set_aside;
+
 use crate::Scalar;
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::parse::{Clause, find_column, find_named, tokens_of};
 use crate::scalar::{Operator, integer_limits, is_float, present_type};
+use set_aside::{SetAside, read_row};
 use sqlparser::ast::Ident;
 use sqlparser::tokenizer::Token;
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::sync::Arc;
 use worldkeep_protocol::{Rows, TableShape};
 use worldkeep_schema::limits::{QUERY_BYTES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Codec, Field, Offset, Reader, RowLayout, Schema, Type};
@@ -392,7 +396,8 @@ impl Summary {
         let cells = self.outputs.iter().map(Output::start);
         Ok(Fold {
             summary: self.clone(),
-            layout,
+            layout: Arc::new(layout),
+            set_aside: None,
             groups: BTreeMap::from_iter(grouped.is_empty().then(|| (Vec::new(), cells.collect()))),
             groups_max: GROUPS_MAX.min(CELLS_MAX / (inputs.len() + grouped.len())),
             kept_bytes: 0,
@@ -411,7 +416,7 @@ impl Summary {
 /// A summary of the rows so far.
 pub(crate) struct Fold {
     summary: Summary,
-    layout: RowLayout,
+    layout: Arc<RowLayout>,
     /// The columns that are grouped by, and the one that each output reads.
     grouped: Vec<usize>,
     inputs: Vec<Option<usize>>,
@@ -420,20 +425,48 @@ pub(crate) struct Fold {
     groups: BTreeMap<Vec<Scalar>, Vec<Cell>>,
     groups_max: usize,
     kept_bytes: usize,
+    set_aside: Option<SetAside>,
     /// The result's.
     shape: TableShape,
 }
 
+/// Its values of the columns that are grouped by, and its outputs.
+type Group = (Vec<Scalar>, Vec<Cell>);
+
 impl Fold {
+    /// Lets a summary whose `LIMIT` is within the usual number of groups have any number, for which it
+    /// may take this much more memory.
+    pub(crate) fn allow_bytes(&mut self, room_bytes: usize) {
+        let columns = self
+            .grouped
+            .iter()
+            .chain(self.inputs.iter().flatten())
+            .copied();
+        let is_short = self.summary.limit <= self.groups_max;
+        self.set_aside = is_short.then(|| SetAside::new(columns, room_bytes));
+    }
+
     pub(crate) fn add(&mut self, row: &[u8]) -> Result<()> {
+        let layout = Arc::clone(&self.layout);
+        self.add_values(|column| layout.column(row, column))
+    }
+
+    fn add_values<'r>(&mut self, bytes_of: impl Fn(usize) -> &'r [u8]) -> Result<()> {
         let (layout, outputs) = (&self.layout, &self.summary.outputs);
-        let value = |column: usize| (layout.column_type(column), layout.column(row, column));
+        let value = |column: usize| (layout.column_type(column), bytes_of(column));
         let values = self.grouped.iter().map(|&column| value(column));
         let key = Vec::from_iter(values.clone().map(|(ty, bytes)| Scalar::read(ty, bytes)));
-        let cells = self.groups.entry(key).or_insert_with(|| {
-            self.kept_bytes += values.map(|(_, bytes)| bytes.len()).sum::<usize>();
-            outputs.iter().map(Output::start).collect()
-        });
+        let is_full = self.groups.len() >= self.groups_max || self.kept_bytes > KEPT_BYTES_MAX / 2;
+        let cells = match (self.groups.entry(key), &mut self.set_aside) {
+            (Entry::Occupied(cells), _) => cells.into_mut(),
+            (Entry::Vacant(place), Some(aside)) if is_full || aside.has_begun() => {
+                return aside.add(place.key(), &bytes_of);
+            }
+            (Entry::Vacant(place), _) => {
+                self.kept_bytes += values.map(|(_, bytes)| bytes.len()).sum::<usize>();
+                place.insert(outputs.iter().map(Output::start).collect())
+            }
+        };
         for ((output, cell), &input) in outputs.iter().zip(cells).zip(&self.inputs) {
             self.kept_bytes -= cell.1.len();
             output.add(cell, input.map_or(ROW_MARK, value))?;
@@ -453,18 +486,50 @@ impl Fold {
         Ok(())
     }
 
-    pub(crate) fn finish(self, offset: Offset) -> Result<Rows> {
-        let (summary, mut groups) = (self.summary, Vec::from_iter(self.groups.into_values()));
-        groups.sort_by(|left, right| {
+    /// Moves its groups into `best`, and then those of the rows that it has set aside.
+    fn choose(&mut self, best: &mut Vec<Group>) -> Result<()> {
+        best.extend(std::mem::take(&mut self.groups));
+        best.sort_by(|(left_key, left), (right_key, right)| {
             let orderings = self.order.iter().map(|&(output, descends)| match descends {
                 true => right[output].0.cmp(&left[output].0),
                 false => left[output].0.cmp(&right[output].0),
             });
-            orderings.fold(std::cmp::Ordering::Equal, std::cmp::Ordering::then)
+            (orderings.fold(std::cmp::Ordering::Equal, std::cmp::Ordering::then))
+                .then_with(|| left_key.cmp(right_key))
         });
-        groups.truncate(summary.limit);
+        best.truncate(self.summary.limit);
+        let (layout, parts) = (Arc::clone(&self.layout), self.set_aside.take());
+        for (part, aside) in parts.into_iter().flat_map(SetAside::into_parts) {
+            // The best groups so far count toward the limit too.
+            self.kept_bytes = best
+                .iter()
+                .flat_map(|(_, cells)| cells)
+                .map(|it| it.1.len())
+                .sum();
+            if self.kept_bytes > KEPT_BYTES_MAX / 2 {
+                return Err(too_large(format!(
+                    "the summary's result has over {} bytes",
+                    KEPT_BYTES_MAX / 2
+                )));
+            }
+            let (columns, mut rows) = (aside.columns.clone(), Reader::new(&part));
+            let mut values = vec![&[][..]; layout.column_count()];
+            self.set_aside = Some(aside);
+            while !rows.is_empty() {
+                read_row(&mut rows, (&layout, &columns), &mut values);
+                self.add_values(|column| values[column])?;
+            }
+            self.choose(best)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn finish(mut self, offset: Offset) -> Result<Rows> {
+        let mut groups = Vec::new();
+        self.choose(&mut groups)?;
+        let summary = self.summary;
         let mut bytes = Vec::new();
-        for cells in &groups {
+        for (_, cells) in &groups {
             for ((output, cell), column) in
                 summary.outputs.iter().zip(cells).zip(&self.shape.columns)
             {

@@ -48,6 +48,13 @@ impl TableScan {
         self.table.id()
     }
 
+    /// With a `LIMIT`, it may then have as many groups as their rows fit in this memory.
+    pub fn allow_bytes(&mut self, room_bytes: usize) {
+        self.fold
+            .iter_mut()
+            .for_each(|it| it.allow_bytes(room_bytes));
+    }
+
     /// Takes more of the table's rows, each behind its length.
     pub fn add(&mut self, rows: &[u8]) -> Result<()> {
         let mut reader = Reader::new(rows);

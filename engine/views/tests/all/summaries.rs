@@ -9,7 +9,7 @@ use rusqlite::types::Value as Sql;
 use rusqlite::{Connection, params_from_iter};
 use worldkeep_protocol::{Query, QueryError};
 use worldkeep_query::{Summary, TableScan};
-use worldkeep_schema::{Field, Reader, Type, Value};
+use worldkeep_schema::{Codec, Field, Reader, Type, Value};
 use worldkeep_state::ImageId;
 
 const COLUMNS: [&str; 6] = ["id", "gold", "debt", "luck", "name", "lit"];
@@ -250,4 +250,48 @@ fn a_name_means_the_same_in_every_clause_of_a_summary() {
         summarize(&mut stage, 1, both).unwrap(),
         [[1, 8].map(Sql::Integer)]
     );
+}
+
+#[test]
+fn the_best_of_any_number_of_groups_are_found_if_their_rows_fit_in_memory() {
+    let schema = schema([table(
+        "purse",
+        &[
+            ("id", Type::U32),
+            ("owner", Type::String),
+            ("gold", Type::U64),
+        ],
+    )]);
+    let (mut rng, mut rows, mut totals) = (
+        Rng::with_seed(1),
+        Vec::new(),
+        std::collections::BTreeMap::new(),
+    );
+    for id in 0..400_000_u32 {
+        let (owner, gold) = (rng.u32(..300_000).to_string(), rng.u64(..5));
+        worldkeep_schema::write_bytes(&mut rows, &(id, owner.clone(), gold).to_bytes());
+        *totals.entry(owner).or_insert(0) += gold;
+    }
+    let run = |end: &str, room_bytes| {
+        let text = format!("SELECT owner, SUM(gold) AS total FROM purse GROUP BY owner {end}");
+        let (summary, parameters) = (Summary::parse(&text).unwrap()?, Query::new("").parameters);
+        let mut scan = TableScan::plan(&summary, &schema, &parameters, identity(ADMIN)).unwrap();
+        scan.allow_bytes(room_bytes);
+        scan.add(&rows)?;
+        scan.finish(Default::default()).map(|it| it.rows)
+    };
+    // Groups that tie come in the order of their keys.
+    let mut expected = Vec::from_iter(
+        totals
+            .into_iter()
+            .map(|(owner, total)| (owner, Some(total))),
+    );
+    expected.sort_by_key(|(_, total)| std::cmp::Reverse(*total));
+    for limit in [10, 3000] {
+        let expected = Vec::from_iter(expected[..limit].iter().flat_map(Codec::to_bytes));
+        assert!(run(&format!("ORDER BY total DESC LIMIT {limit}"), 4 << 20).unwrap() == expected);
+    }
+    let refusal = |end, room_bytes| run(end, room_bytes).unwrap_err().reason;
+    assert!(refusal("ORDER BY total DESC LIMIT 10", 1 << 19).contains("free memory"));
+    assert!(refusal("ORDER BY total DESC", 4 << 20).contains("over 100000 groups"));
 }
