@@ -61,6 +61,8 @@ pub(crate) enum DeltaStep {
     },
     /// All that this connection gets of the transaction. It comes before the shared steps.
     Own { connection: ConnectionId, ops: Span },
+    /// What this connection gets after the shared steps.
+    Last { connection: ConnectionId, ops: Span },
     /// A row that only one topic has, before or after.
     Row { topic: TopicId, op: Span },
     /// A row that several topics have, as a span of `sides`. A connection's sides pick its operation.
@@ -183,6 +185,24 @@ impl Deltas {
         self.steps.push(DeltaStep::Own { connection, ops });
     }
 
+    /// The same for those that it gets after the shared ones of a keyed commit.
+    pub(crate) fn add_last(
+        &mut self,
+        connection: ConnectionId,
+        start: usize,
+        (copies, bytes): (&[CellCopy], usize),
+    ) {
+        let (ops, copies) = (
+            Span::since(start, &self.ops),
+            self.instructions.add_copies(copies, bytes),
+        );
+        (self.instructions.list).push(Instruction::WriteLast {
+            connection,
+            ops,
+            copies,
+        });
+    }
+
     /// The same for the operations of a request.
     pub(crate) fn add_request(
         &mut self,
@@ -203,6 +223,35 @@ impl Deltas {
             waiting,
             bytes: ops,
         }
+    }
+
+    /// Has steps without operations come first in the latest keyed commit.
+    pub(crate) fn add_to_keyed_commit(&mut self, steps: DeltaSteps) {
+        (self.instructions.list).push(Instruction::BeginWith(steps.steps));
+    }
+
+    /// For the router, straight after it has written a keyed commit. `write` appends the operations.
+    pub(crate) fn write_last(
+        &mut self,
+        connection: ConnectionId,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let ops = Span::extending(&mut self.ops, write);
+        let commit = self.keyed_steps.last_mut().expect("there is one");
+        self.steps
+            .extend((!ops.is_empty()).then_some(DeltaStep::Last { connection, ops }));
+        commit.steps = Span::since(commit.steps.start as usize, &self.steps);
+        commit.shared_ops = commit.shared_ops.joined(ops).expect("nothing came between");
+        commit.op_bytes = commit.shared_ops.range().len() as u32;
+    }
+
+    /// The same for steps that come before its own.
+    pub(crate) fn begin_with(&mut self, first: Span) {
+        let commit = self.keyed_steps.last_mut().expect("there is one");
+        commit.steps = Span::extending(&mut self.steps, |steps| {
+            steps.extend_from_within(first.range());
+            steps.extend_from_within(commit.steps.range());
+        });
     }
 
     pub(crate) fn rewatch(

@@ -117,6 +117,9 @@ impl Fanout {
                         deliver(connection.slot, ops.range());
                     }
                 }
+                DeltaStep::Last { connection, ops } if connection.group == self.group => {
+                    deliver(connection.slot, ops.range())
+                }
                 DeltaStep::Rewatch {
                     connection,
                     removed,
@@ -129,7 +132,7 @@ impl Fanout {
                         &topics[added.range()],
                     );
                 }
-                DeltaStep::Own { .. } | DeltaStep::Rewatch { .. } => {}
+                DeltaStep::Own { .. } | DeltaStep::Last { .. } | DeltaStep::Rewatch { .. } => {}
             }
         }
         while let Some(slot) = self.served.pop() {
@@ -140,7 +143,9 @@ impl Fanout {
     /// No less than what [`Fanout::run`] would deliver to all slots together.
     pub fn delivered_bytes(&self, deltas: &Deltas, steps: DeltaSteps) -> usize {
         let bytes = deltas.steps_of(steps).iter().map(|step| match *step {
-            DeltaStep::Own { connection, ops } if connection.group == self.group => {
+            DeltaStep::Own { connection, ops } | DeltaStep::Last { connection, ops }
+                if connection.group == self.group =>
+            {
                 ops.range().len()
             }
             _ => {
@@ -280,7 +285,9 @@ fn shared_row<'a>(
     let (ops, topic, topics) = match step {
         DeltaStep::Row { topic, op } => (std::slice::from_ref(op), Some(*topic), &[][..]),
         DeltaStep::Netted { topics, ops } => (&ops[..], None, &deltas.sides[topics.range()]),
-        DeltaStep::Rewatch { .. } | DeltaStep::Own { .. } => Default::default(),
+        DeltaStep::Rewatch { .. } | DeltaStep::Own { .. } | DeltaStep::Last { .. } => {
+            Default::default()
+        }
     };
     let bytes = ops.iter().map(|op| op.range().len()).max().unwrap_or(0);
     (bytes, topic.into_iter().chain(topics.iter().map(|it| it.0)))

@@ -82,6 +82,9 @@ impl CommittedState {
     fn publish_transaction(&mut self, offset: Offset) {
         let loaded = self.loaded.as_mut().expect("a record was applied");
         let delta_batch = &mut self.delta_batches.open;
+        if let Some(Receipt::Outcome { request, .. }) = &self.applied.receipt {
+            self.logins.foresee(request.stream);
+        }
         let steps = loaded
             .views
             .commit(&loaded.world, &self.applied, &mut delta_batch.deltas);

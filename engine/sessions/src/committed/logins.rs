@@ -123,6 +123,12 @@ impl Logins {
         Some(self.logins.get(&connection)?.principal)
     }
 
+    /// A hint that [`Logins::attached_to`] is about to be asked.
+    #[inline]
+    pub fn foresee(&self, stream: StreamId) {
+        self.by_stream.prefetch(stream.0);
+    }
+
     #[inline]
     pub fn attached_to(&self, stream: StreamId) -> Option<ConnectionId> {
         self.by_stream.get(stream.0)

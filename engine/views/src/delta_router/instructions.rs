@@ -1,6 +1,6 @@
 //! What [`Views`](crate::Views) leaves for the [`DeltaRouter`](super::DeltaRouter) to do.
 
-use crate::deltas::{Span, TopicId};
+use crate::deltas::{ConnectionId, Span, TopicId};
 use crate::encoder::CacheOutput;
 use crate::topics::TopicGroupId;
 use std::sync::Arc;
@@ -39,6 +39,14 @@ pub(crate) enum Instruction {
     Route {
         until: u32,
     },
+    /// End the latest keyed commit with these operations for one connection, and a span of `copies` among them.
+    WriteLast {
+        connection: ConnectionId,
+        ops: Span,
+        copies: Span,
+    },
+    /// Begin it with a span of steps.
+    BeginWith(Span),
     /// Add a span of `copies` to the operations of one connection's step, or to those of a request.
     CopyToStep {
         step: u32,

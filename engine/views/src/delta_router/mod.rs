@@ -137,6 +137,17 @@ impl DeltaRouter {
                     let commits = std::mem::replace(&mut routed, until as usize)..until as usize;
                     self.route(&instructions, commits, deltas);
                 }
+                Instruction::WriteLast {
+                    connection,
+                    ops,
+                    copies,
+                } => deltas.write_last(connection, |out| {
+                    let copies = &instructions.copies[copies.range()];
+                    self.copy(copies, ops.range(), out, |out, part| {
+                        out.extend_from_within(part)
+                    })
+                }),
+                Instruction::BeginWith(steps) => deltas.begin_with(steps),
                 Instruction::CopyToStep { step, copies } => {
                     let DeltaStep::Own { ops, .. } = &mut deltas.steps[step as usize] else {
                         unreachable!("cells go to one connection");

@@ -17,7 +17,7 @@ use crate::{Deltas, Eviction};
 use smallvec::SmallVec;
 use worldkeep_search::{Budget, WorldAt, work};
 use worldkeep_state::Change;
-use worldkeep_store::{CacheLine, SlotId};
+use worldkeep_store::SlotId;
 
 /// A commit may always move views for this much work for each row that it writes. So each avatar that
 /// it moves takes its own view along, however many they are.
@@ -313,19 +313,14 @@ impl SubscriberSet {
     ) -> Option<(SubscriberId, ViewMove, ReboundQueries)> {
         let (id, budget) = (anchors[0].0, self.move_budget());
         self.topics.prefetch_subject(anchors[0].1);
-        for subscription in &self.subscribers[SlotId(id)].subscriptions {
-            let first = CacheLine::of(subscription);
-            [first, first.next(), first.next().next()]
-                .into_iter()
-                .for_each(|it| it.prefetch());
-        }
         if let [only] = *anchors
-            && let Some((view_move, movers)) = self.slide(after.spending(&budget), only, deltas)
+            && let Some(windows) = self.find_cells(after.spending(&budget), only, None)
         {
+            let (moved, movers) = self.slide(after.spending(&budget), (id, windows), deltas);
             self.bindings += 1;
             self.work += budget.spent();
             self.count_move(id, &movers, budget.spent());
-            return (!view_move.new.is_empty()).then_some((id, view_move, movers));
+            return (!moved.is_empty()).then(|| (id, ViewMove::of_slide(&moved), movers));
         }
         let subscriber = &mut self.subscribers[SlotId(id)];
         let (old, player) = (subscriber.topics(), subscriber.player());

@@ -1,28 +1,39 @@
-//! The commonest commit: it moves no view, and its rows' keys say which topics have them.
+//! The commonest commit: its rows' keys say which topics have them, and it slides one view at most.
 //!
 //! The [router](crate::DeltaRouter) finds those and writes the operations. Only a row that changes a topic's
-//! size is looked up here, since the limits depend on that.
+//! size is looked up here, since the limits depend on that. A view that slides to cells in which the commit wrote
+//! nothing gets the shared operations like any other, and then those cells.
 
-use super::SubscriberSet;
+use super::cells::MovedCell;
+use super::op_order::{OpOrder, OwnOps};
 use super::routing::Hit;
+use super::sliding::Windows;
+use super::view_move::{may_end, prefetch};
+use super::{SubscriberId, SubscriberSet};
 use crate::deltas::Sides;
 use crate::topics::{TopicGroup, TopicGroupId, for_each_short_code};
-use crate::{DeltaSteps, Deltas};
+use crate::{DeltaSteps, Deltas, Eviction};
 use worldkeep_query::{Catalog, Table};
 use worldkeep_schema::ColumnMask;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
-use worldkeep_search::WorldAt;
+use worldkeep_search::{Lapses, WorldAt};
 use worldkeep_state::{Applied, Change, World};
+use worldkeep_store::SlotId;
 
 /// Kept from one commit to the next for its capacity.
 #[derive(Default)]
 pub(super) struct KeyedCommit {
     /// All are asked for first, so that their waits for memory overlap.
     look_ups: Vec<LookUp>,
+    anchors: Vec<LookUp>,
     /// The positions of the changes that the router needs.
     passed: Vec<u32>,
 }
 
+/// One that a keyed commit has found, and that is yet to be made.
+pub(crate) struct Slide(SubscriberId, Windows);
+
+#[derive(Clone, Copy)]
 struct LookUp {
     code: u64,
     row: u32,
@@ -48,9 +59,17 @@ impl SubscriberSet {
         catalog: &Catalog,
         changes: impl Iterator<Item = Change<'a>>,
     ) -> bool {
-        let (KeyedCommit { look_ups, passed }, mut bytes) = (&mut self.keyed, 0);
+        let (
+            KeyedCommit {
+                look_ups,
+                anchors,
+                passed,
+            },
+            mut bytes,
+        ) = (&mut self.keyed, 0);
         look_ups.clear();
         passed.clear();
+        anchors.clear();
         for (row, change) in (0..).zip(changes) {
             let (interest, table) = (
                 self.topics.interest(change.table),
@@ -86,41 +105,68 @@ impl SubscriberSet {
                 }
             }
             passed.extend(is_passed.then_some(row));
-            let mut anchors = interest.anchors.iter().map(|&id| &self.topics[id]);
-            if anchors.any(|it| it.is_followed_in(&change) && it.may_have(world, table, &change)) {
-                return false;
+            for &id in &interest.anchors {
+                let group = &self.topics[id];
+                if !group.is_followed_in(&change) {
+                    continue;
+                }
+                // It keeps its row, which changes in what is followed.
+                let is_kept = |columns: &ColumnMask| !may_resize((group, *columns), table, &change);
+                let is_keyed = group.anchor_columns.filter(is_kept).is_some_and(|columns| {
+                    for_each_short_code((table, columns), &change, |code, sides| {
+                        group.prefetch(code);
+                        anchors.push(LookUp {
+                            code,
+                            row,
+                            group: id,
+                            sides,
+                        });
+                    })
+                });
+                if !is_keyed && group.may_have(world, table, &change) {
+                    return false;
+                }
             }
         }
         bytes <= SNAPSHOT_BYTES_MAX.min(self.limits.deltas_bytes_max) / 2
     }
 
     /// Leaves the same changes to the router. `None` if the commit needs [`SubscriberSet::commit`] after
-    /// all, and then nothing has changed.
+    /// all, and then nothing has changed. A slide must be [made](SubscriberSet::write_slide) next.
     #[inline]
     pub fn end_keyed(
         &mut self,
         after: WorldAt,
         applied: &Applied,
         deltas: &mut Deltas,
-    ) -> Option<DeltaSteps> {
-        if !self.keyed.look_ups.is_empty() {
-            self.count_keyed(after, applied).then_some(())?;
+    ) -> Option<(DeltaSteps, Option<Slide>)> {
+        let mut slide = None;
+        if !(self.keyed.look_ups.is_empty() && self.keyed.anchors.is_empty()) {
+            let mut hits = std::mem::take(&mut self.hits);
+            let found = self.look_up(after, applied, &mut hits);
+            for hit in hits.drain(..).filter(|_| found.is_some()) {
+                self.count(after, &applied.change(hit.row as usize), &hit);
+            }
+            self.hits = hits;
+            slide = found?;
         }
-        if self.keyed.passed.is_empty() {
-            return Some(DeltaSteps::default());
+        if self.keyed.passed.is_empty() && slide.is_none() {
+            return Some((DeltaSteps::default(), None));
         }
         self.topics.pass_instructions(deltas);
         for &row in &self.keyed.passed {
-            deltas
-                .instructions
-                .add_change(&applied.change(row as usize));
+            (deltas.instructions).add_change(&applied.change(row as usize));
         }
-        Some(deltas.end_keyed_commit())
+        Some((deltas.end_keyed_commit(), slide))
     }
 
-    /// Returns false instead if a topic may get too many rows.
-    fn count_keyed(&mut self, after: WorldAt, applied: &Applied) -> bool {
-        let mut hits = std::mem::take(&mut self.hits);
+    /// `None` if a topic may get too many rows, or the commit moves views in any other way.
+    fn look_up(
+        &mut self,
+        after: WorldAt,
+        applied: &Applied,
+        hits: &mut Vec<Hit>,
+    ) -> Option<Option<Slide>> {
         for it in &self.keyed.look_ups {
             if let Some(topic) = self.topics[it.group].topic_with(it.code) {
                 self.topics.prefetch(topic);
@@ -139,11 +185,65 @@ impl SubscriberSet {
                 usize::from(self.topics[hit.topic].growth) <= limits.uncounted_growth_max()
             }
         };
+        let found = |it: &LookUp| Some((self.topics[it.group].topic_with(it.code)?, it.row));
+        let mut anchors = self.keyed.anchors.iter().filter_map(found);
+        let anchor = anchors.next();
+        anchor.inspect(|it| self.topics.prefetch(it.0));
+        anchor.inspect(|it| self.topics.prefetch_subject(it.0));
         let fits = (hits.iter().filter(|it| it.sides == Sides::AFTER)).all(has_room);
-        for hit in hits.drain(..).filter(|_| fits) {
-            self.count(after, &applied.change(hit.row as usize), &hit);
+        (fits && anchors.next().is_none()).then_some(())?;
+        let Some((anchor, row)) = anchor else {
+            return Some(None);
+        };
+        let [id] = self.topics[anchor].dependents[..] else {
+            return None;
+        };
+        let windows = self.find_cells(after, (id, anchor), applied.change(row as usize).new)?;
+        let is_plain = self.loads.verdicts == self.heeded_verdicts
+            && !applied
+                .changes_and_events()
+                .any(|it| self.touches_cells(&it));
+        is_plain.then_some(Some(Slide(id, windows)))
+    }
+
+    /// Its steps must be [added](Deltas::add_to_keyed_commit) to those of its commit.
+    pub fn write_slide(&mut self, after: WorldAt, Slide(id, windows): Slide, deltas: &mut Deltas) {
+        if deltas.op_bytes() > self.limits.deltas_bytes_max {
+            self.evict(id, Eviction::TooLong, deltas);
         }
-        self.hits = hits;
-        fits
+        if self.has_time_for(id, usize::MAX, deltas) {
+            let subscriber = &self.subscribers[SlotId(id)];
+            let (connection, lapses) = (
+                subscriber.connection,
+                Lapses::new(subscriber.principal.identity),
+            );
+            let (budget, start) = (self.move_budget(), deltas.ops.len());
+            let own = after.spending(&budget).minding(&lapses);
+            let (moved, movers) = self.slide(own, (id, windows), deltas);
+            let mut ops = OwnOps::new(&mut deltas.ops, OpOrder::AsWritten);
+            let found = prefetch(own, &self.topics, &moved);
+            let is_begun = may_end(own, &self.topics, &moved, &found);
+            let mut found = found.into_iter();
+            for (is_added, (_, topic)) in moved {
+                if is_begun && !budget.is_exhausted() && ops.len() <= SNAPSHOT_BYTES_MAX {
+                    let cell = MovedCell {
+                        topic,
+                        is_added,
+                        found: found.next().flatten(),
+                        is_touched: false,
+                        written: &[],
+                    };
+                    cell.write(own, &mut self.topics, (&mut ops, SNAPSHOT_BYTES_MAX));
+                }
+            }
+            let (bytes, (copies, copied_bytes)) = (ops.len(), ops.finish());
+            if self.end_move(own, (id, &movers), (is_begun, bytes), deltas) {
+                self.topics.pass_instructions(deltas);
+                deltas.add_last(connection, start, (&copies, copied_bytes));
+            } else {
+                deltas.ops.truncate(start);
+            }
+        }
+        self.topics.sweep();
     }
 }

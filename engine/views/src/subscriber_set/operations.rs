@@ -1,6 +1,6 @@
 //! Writes one transaction's operations: shared ones, and its own for each connection whose view moved.
 
-use super::commit::ViewMoves;
+use super::commit::{ReboundQueries, ViewMoves};
 use super::counts::write_counts;
 use super::matching::Matched;
 use super::op_order::{OpOrder, OwnOps, sort_rows};
@@ -8,7 +8,7 @@ use super::permission_changes::Apart;
 use super::routing::{Hit, merge};
 use super::subscription::distinct;
 use super::view_move::{Touched, ViewMove};
-use super::{Subscriber, SubscriberSet, row_counts};
+use super::{Subscriber, SubscriberId, SubscriberSet, row_counts};
 use crate::deltas::{DeltaStep, Sides, Span, TopicId};
 use crate::encoder::Encoder;
 use crate::{Deltas, Eviction};
@@ -139,30 +139,36 @@ impl SubscriberSet {
                 (&mut ops, SNAPSHOT_BYTES_MAX),
             );
             let (bytes, (copies, copied_bytes)) = (ops.len(), ops.finish());
-            row_counts::complete(
-                own,
-                &mut self.topics,
-                &mut self.subscribers[SlotId(id)],
-                &self.limits,
-            );
-            self.work += budget.spent();
-            self.tried += bytes / work::BYTES_PER_ROW;
-            self.count_move(id, movers, budget.spent() + bytes / work::BYTES_PER_ROW);
-            if !is_begun {
-                deltas.ops.truncate(start);
-                self.evict(id, Eviction::TooLong, deltas);
-            } else if budget.is_exhausted()
-                || self
-                    .check_size(&self.subscribers[SlotId(id)], bytes)
-                    .is_err()
-            {
-                deltas.ops.truncate(start);
-                self.evict(id, Eviction::after(&budget), deltas);
-            } else {
+            if self.end_move(own, (id, movers), (is_begun, bytes), deltas) {
                 self.topics.pass_instructions(deltas);
                 deltas.add_own(connection, start, (&copies, copied_bytes));
+            } else {
+                deltas.ops.truncate(start);
             }
         }
+    }
+
+    /// Counts the work of a move that has come to so many bytes. Returns false if it evicts the subscriber.
+    #[inline]
+    pub(super) fn end_move(
+        &mut self,
+        own: WorldAt,
+        (id, movers): (SubscriberId, &ReboundQueries),
+        (is_begun, bytes): (bool, usize),
+        deltas: &mut Deltas,
+    ) -> bool {
+        let (subscriber, budget) = (&mut self.subscribers[SlotId(id)], own.budget);
+        row_counts::complete(own, &mut self.topics, subscriber, &self.limits);
+        self.work += budget.spent();
+        self.tried += bytes / work::BYTES_PER_ROW;
+        self.count_move(id, movers, budget.spent() + bytes / work::BYTES_PER_ROW);
+        let subscriber = &self.subscribers[SlotId(id)];
+        if !is_begun {
+            self.evict(id, Eviction::TooLong, deltas);
+        } else if budget.is_exhausted() || self.check_size(subscriber, bytes).is_err() {
+            self.evict(id, Eviction::after(budget), deltas);
+        }
+        !self.subscribers[SlotId(id)].evicted
     }
 
     fn write_touched(

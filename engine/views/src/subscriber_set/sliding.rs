@@ -4,15 +4,16 @@
 //! come and go. They are as many and of the same groups, so the connection's limits and loads stay as they are.
 
 use super::commit::ReboundQueries;
-use super::view_move::{ViewMove, turn_for_cell};
-use super::{SubscriberId, SubscriberSet, Subscription, TopicIds};
+use super::view_move::{Moved, turn_for_cell};
+use super::{SubscriberId, SubscriberSet, Subscription};
 use crate::Deltas;
 use crate::deltas::TopicId;
-use crate::topics::{Form, TopicGroupId, short_code};
+use crate::topics::{Form, TopicGroupId, for_each_short_code, short_code};
 use smallvec::SmallVec;
 use worldkeep_query::Window;
 use worldkeep_search::{WorldAt, work};
-use worldkeep_store::SlotId;
+use worldkeep_state::Change;
+use worldkeep_store::{CacheLine, SlotId};
 
 /// One that comes or goes.
 pub(super) struct Cell {
@@ -34,25 +35,43 @@ fn is_alone_in_shape(query: &Subscription, all: &[Subscription]) -> bool {
     alike.count() == 1
 }
 
+/// The new window of each query that moves, with that query's position.
+pub(super) type Windows = SmallVec<[(usize, Window); 4]>;
+
 impl SubscriberSet {
-    /// For a subscriber of which only this `anchor` has changed. `None` if it must be bound again, and then
-    /// nothing has changed.
+    /// Whether a change has a side in any of the cells that have been [found](SubscriberSet::find_cells).
+    #[inline]
+    pub(super) fn touches_cells(&self, change: &Change) -> bool {
+        let mut touches = false;
+        for cells in self.cells.chunk_by(|left, right| left.group == right.group) {
+            let group = &self.topics[cells[0].group];
+            if let Some(columns) = group
+                .key_columns
+                .filter(|_| group.form.table == change.table)
+            {
+                for_each_short_code((group.table(), columns), change, |code, _| {
+                    touches |= cells.iter().any(|it| it.code == code)
+                });
+            }
+        }
+        touches
+    }
+
+    /// Has a subscriber hold the cells that have been [found](SubscriberSet::find_cells), and no longer those that go.
     #[inline]
     pub(super) fn slide(
         &mut self,
         after: WorldAt,
-        (id, anchor): (SubscriberId, TopicId),
+        (id, windows): (SubscriberId, Windows),
         deltas: &mut Deltas,
-    ) -> Option<(ViewMove, ReboundQueries)> {
-        let windows = self.find_cells(after, (id, anchor))?;
+    ) -> (SmallVec<[Moved; 20]>, ReboundQueries) {
         // The cells' waits for memory overlap only if all are asked for before any is needed.
         for cell in &mut self.cells {
             cell.topic = self.topics[cell.group].topic_with(cell.code);
             cell.topic.inspect(|&it| self.topics.prefetch(it));
         }
         let subscriber = &mut self.subscribers[SlotId(id)];
-        let (mut old, mut new) = (TopicIds::new(), TopicIds::new());
-        let mut turns = SmallVec::new();
+        let mut moved = SmallVec::<[Moved; 20]>::new();
         for cell in self.cells.drain(..) {
             let query = &mut subscriber.subscriptions[cell.query as usize];
             let Form { table, role, .. } = self.topics[cell.group].form;
@@ -62,7 +81,7 @@ impl SubscriberSet {
                 (self.topics).selection(after, role, window.cell(table, key).into())
             });
             let turn = turn_for_cell(role.shape().expect("it is watched"), cell.code);
-            turns.push((topic, turn));
+            moved.push((cell.is_added, (turn, topic)));
             (self.topics).count_hold(
                 topic,
                 query.follows_hidden && query.prepared.is_personal,
@@ -72,49 +91,43 @@ impl SubscriberSet {
             match (held.binary_search(&topic), cell.is_added) {
                 (Err(place), true) => {
                     held.insert(place, topic);
-                    new.push(topic);
+                    self.topics.hold(topic, id);
                 }
-                (Ok(place), false) => old.push(held.remove(place)),
+                (Ok(place), false) => self.topics.release(held.remove(place), id),
                 _ => unreachable!("it holds the cells of its window"),
             }
         }
-        old.sort_unstable();
-        new.sort_unstable();
-        turns.sort_unstable();
-        new.iter().for_each(|&topic| self.topics.hold(topic, id));
-        old.iter().for_each(|&topic| self.topics.release(topic, id));
-        after
-            .budget
-            .spend((old.len() + new.len()) * work::HELD_TOPIC);
-        deltas.rewatch(
-            subscriber.connection,
-            old.iter().copied(),
-            new.iter().copied(),
-        );
+        moved.sort_unstable();
+        after.budget.spend(moved.len() * work::HELD_TOPIC);
+        let topics = |is_added| {
+            moved
+                .iter()
+                .filter(move |it| it.0 == is_added)
+                .map(|it| it.1.1)
+        };
+        deltas.rewatch(subscriber.connection, topics(false), topics(true));
         let movers = windows.iter().map(|it| it.0).collect();
         for (query, window) in windows {
             subscriber.subscriptions[query].window = Some(window);
         }
-        Some((
-            ViewMove {
-                old,
-                new,
-                turns,
-                has_all: false,
-                cell_shapes: SmallVec::new(),
-            },
-            movers,
-        ))
+        (moved, movers)
     }
 
-    /// Fills `cells`, and returns each query's new window.
+    /// For a subscriber of which only this `anchor` has changed, whose one `row` may be known. Fills `cells`.
+    /// `None` if the subscriber must be bound again.
     #[inline]
-    fn find_cells(
+    pub(super) fn find_cells(
         &mut self,
         after: WorldAt,
         (id, anchor): (SubscriberId, TopicId),
-    ) -> Option<SmallVec<[(usize, Window); 4]>> {
+        row: Option<&[u8]>,
+    ) -> Option<Windows> {
         let queries = &self.subscribers[SlotId(id)].subscriptions;
+        for first in queries.iter().map(CacheLine::of) {
+            [first, first.next(), first.next().next()]
+                .into_iter()
+                .for_each(|it| it.prefetch());
+        }
         let (mut windows, mut followed, mut are_short) = (SmallVec::new(), None, true);
         self.cells.clear();
         for (query, it) in queries
@@ -125,11 +138,9 @@ impl SubscriberSet {
             let (old, plan) = (it.window.as_ref()?, &it.prepared.plan);
             is_alone_in_shape(it, queries).then_some(())?;
             if followed.is_none() {
-                let filter = &self.topics[anchor].selection().filter;
-                followed = Some((
-                    after.catalog.table(filter.table),
-                    after.scan(filter).next()?,
-                ));
+                let row =
+                    row.or_else(|| after.scan(&self.topics[anchor].selection().filter).next());
+                followed = Some((self.topics.group_of(anchor).table(), row?));
             }
             let (table, role) = (after.catalog.table(plan.table()), it.role());
             let (new, mut group) = (old.around(table, followed?)?, None);

@@ -44,7 +44,7 @@ pub(super) struct Touched<'t> {
 }
 
 /// Whether a topic is added, and its turn.
-type Moved = (bool, (u64, TopicId));
+pub(super) type Moved = (bool, (u64, TopicId));
 
 /// What else may have the rows of a topic that moves.
 struct Besides<'a, 'b> {
@@ -63,6 +63,25 @@ impl ViewMove {
             turns,
             has_all: true,
             cell_shapes,
+        }
+    }
+
+    pub fn of_slide(moved: &[Moved]) -> ViewMove {
+        let topics = |is_added| {
+            distinct(
+                moved
+                    .iter()
+                    .filter(|it| it.0 == is_added)
+                    .map(|it| it.1.1)
+                    .collect(),
+            )
+        };
+        ViewMove {
+            old: topics(false),
+            new: topics(true),
+            turns: distinct(moved.iter().map(|&(_, (turn, id))| (id, turn)).collect()),
+            has_all: false,
+            cell_shapes: CellShapes::new(),
         }
     }
 
@@ -95,14 +114,7 @@ impl ViewMove {
         }
         moved.sort_unstable();
         let found = prefetch(world_at, topics, if apart.is_none() { &moved } else { &[] });
-        let least_rows = |(position, &(added, (_, id))): (usize, &Moved)| match found.get(position)
-        {
-            _ if topics.group_of(id).is_guarded || topics.cell_table(id, added).is_some() => 0,
-            Some(Some(rows)) if topics.group_of(id).search().exact => rows.size_hint().0,
-            _ if topics[id].ranking().is_some() => 0,
-            _ => world_at.least_rows_to_pass(topics[id].selection()),
-        };
-        if moved.iter().enumerate().map(least_rows).sum::<usize>() > world_at.budget.left() {
+        if !may_end(world_at, topics, &moved, &found) {
             return false;
         }
         let mut found = found.into_iter();
@@ -265,12 +277,32 @@ pub(super) fn turn_for_cell(shape: TableId, code: u64) -> u64 {
     u64::from(shape.0) << 48 | FixedState::default().hash_one(code) >> 16
 }
 
+/// False if the budget is sure to run out. `found` is what [`prefetch`] has returned.
+#[inline]
+pub(super) fn may_end(
+    world_at: WorldAt,
+    topics: &Topics,
+    moved: &[Moved],
+    found: &[Option<Rows>],
+) -> bool {
+    let least_rows = |(position, &(added, (_, id))): (usize, &Moved)| match found.get(position) {
+        _ if topics.group_of(id).is_guarded || topics.cell_table(id, added).is_some() => 0,
+        Some(Some(rows)) if topics.group_of(id).search().exact => rows.size_hint().0,
+        _ if topics[id].ranking().is_some() => 0,
+        _ => world_at.least_rows_to_pass(topics[id].selection()),
+    };
+    moved.iter().enumerate().map(least_rows).sum::<usize>() <= world_at.budget.left()
+}
+
 /// Asks for memory in rounds, so that the waits of all the topics overlap. Returns what [`WorldAt::prefetch`] does.
-fn prefetch<'a>(
+pub(super) fn prefetch<'a>(
     world_at: WorldAt<'a, '_>,
     topics: &Topics,
     moved: &[Moved],
 ) -> SmallVec<[Option<Rows<'a>>; 20]> {
+    if (moved.iter()).all(|&(added, (_, topic))| topics.cell_table(topic, added).is_some()) {
+        return SmallVec::new();
+    }
     let stored = moved
         .iter()
         .take(PREFETCHED_TOPICS_MAX)

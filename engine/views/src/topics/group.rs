@@ -35,7 +35,9 @@ pub(crate) struct TopicGroup {
     pub can_close: bool,
     /// Set if connections get its topics' rows, and those ask nothing of a row but its values in these columns.
     pub key_columns: Option<ColumnMask>,
-    /// How many of those topics have keys that are too long for the router, and how many have cell tables there.
+    /// The same if they are anchors on a public table.
+    pub anchor_columns: Option<ColumnMask>,
+    /// How many topics with `key_columns` have keys that are too long for the router, and how many have cell tables there.
     pub long_keys: usize,
     pub table_count: usize,
     /// A cell that has one row at most is read from the store as quickly.
@@ -138,6 +140,11 @@ impl TopicGroup {
         let table = catalog.table(form.table);
         TopicGroup {
             key_columns,
+            anchor_columns: search
+                .filter(|it| {
+                    it.exact && table.is_public() && matches!(form.role, Role::Anchor { .. })
+                })
+                .map(|it| it.filing.equal),
             long_keys: 0,
             table_count: 0,
             may_keep_tables: key_columns

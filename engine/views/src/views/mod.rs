@@ -157,8 +157,15 @@ impl Views {
         if !has_connections {
             DeltaSteps::default()
         } else if is_keyed
-            && let Some(steps) = self.subscriber_set.end_keyed(latest, applied, deltas)
+            && let Some((steps, slide)) = self.subscriber_set.end_keyed(latest, applied, deltas)
         {
+            if let Some(slide) = slide {
+                let more = self.record(world, deltas, |views, deltas| {
+                    let latest = views.past.latest(world, &unlimited);
+                    views.subscriber_set.write_slide(latest, slide, deltas)
+                });
+                deltas.add_to_keyed_commit(more);
+            }
             steps
         } else {
             self.record(world, deltas, |views, deltas| {
