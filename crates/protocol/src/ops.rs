@@ -173,6 +173,12 @@ pub fn write_delete(out: &mut Vec<u8>, table: TableId, layout: &RowLayout, row: 
 }
 
 #[inline]
+pub fn write_delete_of_key(out: &mut Vec<u8>, table: TableId, key: &[u8]) {
+    write_header(out, DELETE, table.0.into());
+    worldkeep_schema::short::append(out, key);
+}
+
+#[inline]
 pub fn write_event(out: &mut Vec<u8>, table: TableId, row: &[u8]) {
     write_header(out, EVENT, table.0.into());
     out.extend_from_slice(row);

@@ -168,13 +168,18 @@ impl Encoder {
         key.map(Key::from_slice)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn narrow<'r>(&self, table: &Table, row: &'r [u8]) -> Cow<'r, [u8]> {
-        if self.narrowed.is_none() {
-            return Cow::Borrowed(row);
+        match self.narrowed {
+            None => Cow::Borrowed(row),
+            Some(_) => Cow::Owned(self.chosen_values(table, row)),
         }
+    }
+
+    #[inline(never)]
+    fn chosen_values(&self, table: &Table, row: &[u8]) -> Vec<u8> {
         let mut narrow = Vec::with_capacity(row.len());
         (table.values(row, self.columns)).for_each(|value| narrow.extend_from_slice(value));
-        Cow::Owned(narrow)
+        narrow
     }
 }

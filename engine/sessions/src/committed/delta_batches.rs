@@ -9,7 +9,7 @@ use worldkeep_state::World;
 /// A finished delta batch's buffers are used again unless they are larger than this.
 const REUSED_BYTES_MAX: usize = 1 << 20;
 /// Connection groups that rest hand several delta batches back at once.
-const SPARES_MAX: usize = 8;
+const SPARES_MAX: usize = 32;
 
 #[derive(Default)]
 pub(super) struct DeltaBatches {

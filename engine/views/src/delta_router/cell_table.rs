@@ -25,8 +25,23 @@ pub(crate) struct CellTable {
 struct Entry {
     /// See [`rank_of`].
     rank: u32,
-    /// Where its insert ends.
-    end: u32,
+    /// Where its insert ends, and in the lowest byte the length of its key, up to 255.
+    end_and_key: u32,
+}
+
+impl Entry {
+    fn new(key: &[u8], end: usize) -> Entry {
+        assert!(end < 1 << 24, "a table is far smaller");
+        Entry {
+            rank: rank_of(key),
+            end_and_key: (end << 8 | key.len().min(255)) as u32,
+        }
+    }
+
+    #[inline]
+    fn end(self) -> usize {
+        (self.end_and_key >> 8) as usize
+    }
 }
 
 /// How the rows of a group's cells are written.
@@ -67,10 +82,8 @@ impl CellTable {
         while !reader.is_empty() {
             reader.take(format.encoder.header_bytes()).expect(OWN);
             let row = format.layout.read_row(&mut reader).expect(OWN);
-            entries.push(Entry {
-                rank: rank_of(format.layout.key(row, &mut key)),
-                end: (inserts.len() - reader.rest().len()) as u32,
-            });
+            let end = inserts.len() - reader.rest().len();
+            entries.push(Entry::new(format.layout.key(row, &mut key), end));
         }
         CellTable { entries, inserts }
     }
@@ -91,8 +104,7 @@ impl CellTable {
     pub(super) fn put(&mut self, format: &RowFormat, row: &[u8], key: &mut Vec<u8>) {
         let (key, header_bytes) = (format.layout.key(row, key), format.encoder.header_bytes());
         let position = self.find(format, key).unwrap_or_else(|position| {
-            let (rank, end) = (rank_of(key), self.start_of(position) as u32);
-            self.entries.insert(position, Entry { rank, end });
+            (self.entries).insert(position, Entry::new(key, self.start_of(position)));
             position
         });
         let Range { start, end } = self.range_of(position);
@@ -123,28 +135,39 @@ impl CellTable {
             return append(out, &self.inserts);
         }
         let (shape, mut start) = (format.encoder.output().shape, 0);
+        let header_bytes = format.encoder.header_bytes();
         for entry in &self.entries {
-            let row = &self.inserts[start + format.encoder.header_bytes()..entry.end as usize];
-            ops::write_delete(out, shape, format.layout, row);
-            start = entry.end as usize;
+            // A short key is all in its rank, so its row need not be fetched.
+            match entry
+                .rank
+                .to_be_bytes()
+                .get(..usize::from(entry.end_and_key as u8))
+            {
+                Some(key) => ops::write_delete_of_key(out, shape, key),
+                None => {
+                    let row = &self.inserts[start + header_bytes..entry.end()];
+                    ops::write_delete(out, shape, format.layout, row)
+                }
+            }
+            start = entry.end();
         }
     }
 
     fn move_ends(&mut self, first: usize, growth: i32) {
         (self.entries[first..].iter_mut())
-            .for_each(|it| it.end = it.end.wrapping_add_signed(growth));
+            .for_each(|it| it.end_and_key = it.end_and_key.wrapping_add_signed(growth << 8));
         give_back_room(&mut self.entries);
         give_back_room(&mut self.inserts);
     }
 
     #[inline]
     fn start_of(&self, position: usize) -> usize {
-        (position.checked_sub(1)).map_or(0, |before| self.entries[before].end as usize)
+        (position.checked_sub(1)).map_or(0, |before| self.entries[before].end())
     }
 
     #[inline]
     fn range_of(&self, position: usize) -> Range<usize> {
-        self.start_of(position)..self.entries[position].end as usize
+        self.start_of(position)..self.entries[position].end()
     }
 
     /// The key's position, or else the one that it would take.

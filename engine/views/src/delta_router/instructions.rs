@@ -8,6 +8,10 @@ use worldkeep_query::Table;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_state::Change;
+use worldkeep_store::Burst;
+
+/// Of each buffer.
+const PREFETCHED_BYTES_MAX: usize = 32 << 10;
 
 /// The name of a cell table. It is used again once that table is closed.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -104,6 +108,25 @@ impl Instructions {
         self.rows.clear();
         self.copies.clear();
         self.copied_bytes = 0;
+    }
+
+    /// They lie in the cache of the core that wrote them.
+    pub fn prefetch(&self) {
+        let mut burst = Burst::default();
+        burst.add_whole(
+            &self.changes[..self
+                .changes
+                .len()
+                .min(PREFETCHED_BYTES_MAX / size_of::<PassedChange>())],
+        );
+        burst.add_whole(&self.rows[..self.rows.len().min(PREFETCHED_BYTES_MAX)]);
+        burst.add_whole(
+            &self.list[..self
+                .list
+                .len()
+                .min(PREFETCHED_BYTES_MAX / size_of::<Instruction>())],
+        );
+        burst.fetch();
     }
 
     /// With what they will add.

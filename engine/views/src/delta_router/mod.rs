@@ -113,6 +113,7 @@ impl DeltaRouter {
     /// they have grown.
     pub fn finish(&mut self, deltas: &mut Deltas) {
         let mut instructions = std::mem::take(&mut deltas.instructions);
+        instructions.prefetch();
         let (mut list, mut routed) = (std::mem::take(&mut instructions.list), 0);
         for instruction in list.drain(..) {
             match instruction {

@@ -28,10 +28,11 @@ pub(super) struct KeyedCommit {
     anchors: Vec<LookUp>,
     /// The positions of the changes that the router needs.
     passed: Vec<u32>,
+    slide: Option<Slide>,
 }
 
 /// One that a keyed commit has found, and that is yet to be made.
-pub(crate) struct Slide(SubscriberId, Windows);
+struct Slide(SubscriberId, Windows);
 
 #[derive(Clone, Copy)]
 struct LookUp {
@@ -64,6 +65,7 @@ impl SubscriberSet {
                 look_ups,
                 anchors,
                 passed,
+                ..
             },
             mut bytes,
         ) = (&mut self.keyed, 0);
@@ -139,8 +141,7 @@ impl SubscriberSet {
         after: WorldAt,
         applied: &Applied,
         deltas: &mut Deltas,
-    ) -> Option<(DeltaSteps, Option<Slide>)> {
-        let mut slide = None;
+    ) -> Option<DeltaSteps> {
         if !(self.keyed.look_ups.is_empty() && self.keyed.anchors.is_empty()) {
             let mut hits = std::mem::take(&mut self.hits);
             let found = self.look_up(after, applied, &mut hits);
@@ -148,25 +149,25 @@ impl SubscriberSet {
                 self.count(after, &applied.change(hit.row as usize), &hit);
             }
             self.hits = hits;
-            slide = found?;
+            found?;
         }
-        if self.keyed.passed.is_empty() && slide.is_none() {
-            return Some((DeltaSteps::default(), None));
+        if self.keyed.passed.is_empty() && !self.has_slide() {
+            return Some(DeltaSteps::default());
         }
         self.topics.pass_instructions(deltas);
         for &row in &self.keyed.passed {
             (deltas.instructions).add_change(&applied.change(row as usize));
         }
-        Some((deltas.end_keyed_commit(), slide))
+        Some(deltas.end_keyed_commit())
+    }
+
+    #[inline]
+    pub fn has_slide(&self) -> bool {
+        self.keyed.slide.is_some()
     }
 
     /// `None` if a topic may get too many rows, or the commit moves views in any other way.
-    fn look_up(
-        &mut self,
-        after: WorldAt,
-        applied: &Applied,
-        hits: &mut Vec<Hit>,
-    ) -> Option<Option<Slide>> {
+    fn look_up(&mut self, after: WorldAt, applied: &Applied, hits: &mut Vec<Hit>) -> Option<()> {
         for it in &self.keyed.look_ups {
             if let Some(topic) = self.topics[it.group].topic_with(it.code) {
                 self.topics.prefetch(topic);
@@ -193,7 +194,7 @@ impl SubscriberSet {
         let fits = (hits.iter().filter(|it| it.sides == Sides::AFTER)).all(has_room);
         (fits && anchors.next().is_none()).then_some(())?;
         let Some((anchor, row)) = anchor else {
-            return Some(None);
+            return Some(());
         };
         let [id] = self.topics[anchor].dependents[..] else {
             return None;
@@ -203,11 +204,12 @@ impl SubscriberSet {
             && !applied
                 .changes_and_events()
                 .any(|it| self.touches_cells(&it));
-        is_plain.then_some(Some(Slide(id, windows)))
+        is_plain.then(|| self.keyed.slide = Some(Slide(id, windows)))
     }
 
     /// Its steps must be [added](Deltas::add_to_keyed_commit) to those of its commit.
-    pub fn write_slide(&mut self, after: WorldAt, Slide(id, windows): Slide, deltas: &mut Deltas) {
+    pub fn write_slide(&mut self, after: WorldAt, deltas: &mut Deltas) {
+        let Slide(id, windows) = self.keyed.slide.take().expect("it has one");
         if deltas.op_bytes() > self.limits.deltas_bytes_max {
             self.evict(id, Eviction::TooLong, deltas);
         }

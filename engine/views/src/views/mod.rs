@@ -157,12 +157,12 @@ impl Views {
         if !has_connections {
             DeltaSteps::default()
         } else if is_keyed
-            && let Some((steps, slide)) = self.subscriber_set.end_keyed(latest, applied, deltas)
+            && let Some(steps) = self.subscriber_set.end_keyed(latest, applied, deltas)
         {
-            if let Some(slide) = slide {
+            if self.subscriber_set.has_slide() {
                 let more = self.record(world, deltas, |views, deltas| {
                     let latest = views.past.latest(world, &unlimited);
-                    views.subscriber_set.write_slide(latest, slide, deltas)
+                    views.subscriber_set.write_slide(latest, deltas)
                 });
                 deltas.add_to_keyed_commit(more);
             }
