@@ -15,4 +15,6 @@ Letting one query slide while another is bound again, as first planned, would ha
 
 **What it does not hide.** A client that is served after later commits have changed those cells may get another order. That tells it only that it was late.
 
+**Since then** a cell's rows come in the order of their keys, so that reading and that gap are gone. See [cell tables](../cell-tables.md).
+
 **Tests.** `a_slide_has_one_order_whether_or_not_its_commit_writes_any_hidden_row`, and the random `hidden_writes_change_no_byte_of_a_moving_view`, in `engine/views`.
