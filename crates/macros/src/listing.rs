@@ -111,7 +111,7 @@ pub fn expand(input: Tokens) -> syn::Result<Tokens> {
             calls: &[#(::worldkeep_module::declare::CallDeclaration::of::<#calls>()),*],
             hooks: &[#(#hooks),*],
             conversions: &[#(#conversions),*],
-            derived: &[#(|cx| drop(cx.derived::<#derived>())),*],
+            derived: &[#(<#derived as ::worldkeep_module::declare::Buildable<_>>::bring_up_to_date),*],
             memory_mib: #memory_mib,
         };
 

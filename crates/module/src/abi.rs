@@ -35,7 +35,7 @@ pub enum Entry {
     Hook(Hook),
     /// Takes an old row, and replies with the new one.
     Convert(u32),
-    /// No input. Brings one kind of derived data up to date.
+    /// Takes a key, if the kind has them. Brings one value of derived data up to date.
     Derive(u32),
 }
 
@@ -183,8 +183,9 @@ ops! {
     NextRow,
     /// Nothing. Eight bytes that differ whenever the table's rows do.
     Checksum,
-    /// The name of some derived data, whose position stands for the table. If this returns, the module
-    /// is to build it. Otherwise the call starts again after an [`Entry::Derive`].
+    /// The name of some derived data, whose position stands for the table, and then any key after a zero.
+    /// If this returns, the module is to build it, and gets the cap on its memory as a `u64`. Otherwise the
+    /// call starts again after an [`Entry::Derive`].
     Build,
     /// Nothing. An optional [`SessionId`].
     Session,
@@ -205,6 +206,9 @@ ops! {
     Response,
     /// A name. The text of that claim of the calling session and 1, or 0.
     Claim,
+    /// The code of a read, then its input. Two `u64`s and 1: a digest of its answer, and the work that it
+    /// took, in bytes. Or 0, if that read would fail.
+    Digest,
 }
 
 /// The table and index that a request is about, where it has one.

@@ -1,7 +1,7 @@
 //! A call's handle on its transaction: who, when, chance, and the link to the host.
 
 use crate::abi::{Firing, Header, Level, Op, REPLY_OK, REPLY_TAGGED, Subject};
-use crate::derived::Built;
+use crate::derived::Cache;
 use std::cell::{Cell, RefCell};
 use std::fmt;
 use std::io::Write;
@@ -16,6 +16,8 @@ pub struct Context<'a> {
     link: RefCell<Link<'a>>,
     /// Ends a job's step at once.
     pub(crate) has_cancelled_itself: Cell<bool>,
+    /// How much of the reads behind derived data this entry has made again.
+    pub(crate) checked_work: Cell<u64>,
     /// Those of a [`Login`](crate::abi::Login), encoded. Empty unless a session is signing in.
     pub(crate) claims: &'a [u8],
 }
@@ -45,8 +47,7 @@ pub(crate) struct Buffers {
     input: Vec<u8>,
     output: Vec<u8>,
     tag: Vec<u8>,
-    /// By position.
-    derived: Vec<Option<Built>>,
+    derived: Cache,
 }
 
 impl Buffers {
@@ -70,6 +71,7 @@ impl<'a> Context<'a> {
             random: RefCell::new(fastrand::Rng::with_seed(u64::from_le_bytes(header.seed))),
             link: RefCell::new(Link { host, buffers }),
             has_cancelled_itself: Cell::new(false),
+            checked_work: Cell::new(0),
             claims: &[],
         }
     }
@@ -95,17 +97,8 @@ impl<'a> Context<'a> {
         self.request(op, subject, |out| input.encode(out), |count, _| count > 0)
     }
 
-    pub(crate) fn with_built<R>(
-        &self,
-        position: u32,
-        work: impl FnOnce(&mut Option<Built>) -> R,
-    ) -> R {
-        let (derived, position) = (
-            &mut self.link.borrow_mut().buffers.derived,
-            position as usize,
-        );
-        derived.resize(derived.len().max(position + 1), None);
-        work(&mut derived[position])
+    pub(crate) fn with_derived<R>(&self, work: impl FnOnce(&mut Cache) -> R) -> R {
+        work(&mut self.link.borrow_mut().buffers.derived)
     }
 
     /// Who made the call, or who is connecting, disconnecting or publishing.

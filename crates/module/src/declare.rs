@@ -2,6 +2,7 @@
 //! with hundreds of tables quick to compile.
 
 use crate::abi::{self, CallHints, CallLimits, Description, Hint, Hook, REPLY_ERROR, REPLY_OK};
+pub use crate::derived::Buildable;
 use crate::{Context, Result};
 use worldkeep_schema::{
     Access, Call, CallDef, CallId, Codec, Field, IndexDef, IndexKind, Row, TableDef, TableId,
@@ -16,8 +17,8 @@ pub struct Module {
     pub calls: &'static [CallDeclaration],
     pub hooks: &'static [(Hook, HookFunction)],
     pub conversions: &'static [ConversionDeclaration],
-    /// Each brings one kind of derived data up to date.
-    pub derived: &'static [fn(&Context)],
+    /// Each brings the value for a key up to date, of one kind of derived data.
+    pub derived: &'static [fn(&Context, &[u8])],
     pub memory_mib: Option<u32>,
 }
 

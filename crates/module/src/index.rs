@@ -3,6 +3,7 @@
 
 use crate::abi::{Edge, Op, Range, Subject};
 use crate::declare::{decode, mistyped};
+use crate::derived::Recorder;
 use crate::{Context, Table};
 use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
@@ -90,6 +91,7 @@ impl<'a> Context<'a> {
                 limit: u32::MAX,
             },
             skipped: 0,
+            reads: None,
             types: PhantomData,
         }
     }
@@ -102,6 +104,8 @@ pub struct Scan<'c, 'a, T, Columns> {
     subject: Subject,
     range: Range,
     skipped: u64,
+    /// Set in a build of derived data.
+    reads: Option<&'c Recorder>,
     types: PhantomData<(T, Columns)>,
 }
 
@@ -126,6 +130,7 @@ impl<'c, 'a, T: Table, Next: Codec, Rest> Scan<'c, 'a, T, (Next, Rest)> {
             subject: self.subject,
             range: self.range,
             skipped: self.skipped,
+            reads: self.reads,
             types: PhantomData,
         }
     }
@@ -138,7 +143,22 @@ fn narrow(edge: &mut Edge, bound: Bound<&impl Codec>) {
     }
 }
 
-impl<T: Table, Columns> Scan<'_, '_, T, Columns> {
+impl<'c, T: Table, Columns> Scan<'c, '_, T, Columns> {
+    pub(crate) fn noted_in(mut self, reads: &'c Recorder) -> Self {
+        self.reads = Some(reads);
+        self
+    }
+
+    #[inline]
+    fn note(&self, op: Op, rest: &impl Codec) {
+        if let Some(reads) = self.reads {
+            reads.note(self.cx, op, self.subject, |out| {
+                self.range.encode(out);
+                rest.encode(out);
+            });
+        }
+    }
+
     /// Goes from the highest value to the lowest.
     pub fn descending(mut self) -> Self {
         self.range.descending = true;
@@ -158,6 +178,7 @@ impl<T: Table, Columns> Scan<'_, '_, T, Columns> {
     }
 
     pub fn rows(self) -> Rows<T> {
+        self.note(Op::ScanFrom, &self.skipped);
         Rows::of(match self.skipped {
             0 => self.cx.request_rows(Op::Scan, self.subject, &self.range),
             rows => (self.cx).request_rows(Op::ScanFrom, self.subject, &(self.range, rows)),
@@ -188,6 +209,7 @@ impl<T: Table, Columns> Scan<'_, '_, T, Columns> {
     }
 
     fn ask<R: Codec>(&self, op: Op, rest: &impl Codec) -> R {
+        self.note(op, rest);
         let write = |out: &mut Vec<u8>| {
             self.range.encode(out);
             rest.encode(out);

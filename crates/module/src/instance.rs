@@ -65,7 +65,7 @@ impl Instance {
             }
             Entry::Derive(position) => {
                 let cx = Context::new(Header::default(), host, &mut self.buffers);
-                module.derived[position as usize](&cx);
+                module.derived[position as usize](&cx, input.rest());
             }
             Entry::Describe => write_reply(Result::<_>::Ok(module.describe()), reply),
         }

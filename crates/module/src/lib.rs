@@ -47,7 +47,7 @@ mod timers;
 pub use abi::{Conflict, Firing, Level, SessionId, TimerId};
 pub use context::Context;
 pub use declare::{Event, Handler, Module, Table};
-pub use derived::{Derived, Tables};
+pub use derived::{Derived, DerivedFor, Tables};
 pub use index::{Hashed, Index, Ordered, Repeating, Rows, Scan, Unique};
 pub use instance::Instance;
 pub use messages::panic_text;
@@ -64,7 +64,7 @@ pub type Result<T, E = String> = std::result::Result<T, E>;
 pub mod prelude {
     pub use crate::schema::{Identity, Timestamp};
     pub use crate::{
-        Conflict, Context, Derived, Missed, Repeat, Result, SessionId, Tables, TimerId,
+        Conflict, Context, Derived, DerivedFor, Missed, Repeat, Result, SessionId, Tables, TimerId,
     };
     pub use crate::{call, data, event, job, module, table};
     pub use crate::{debug, ensure, error, info, reject, warn};

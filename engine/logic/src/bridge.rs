@@ -1,9 +1,10 @@
 //! Serves a module's requests from a transaction. Every part of a request is checked.
 
+mod digests;
 mod scans;
 
 use crate::chained_step::{ShortenedStep, with_whole_place};
-use crate::derivations::{Derivations, DerivedKind};
+use crate::derivations::{Derivations, Wanted};
 use crate::fault::Fault;
 use crate::former_calls::FormerCall;
 use crate::job_walk::{Doubts, JobWalk, ScanAnswer};
@@ -409,13 +410,11 @@ impl<'a, 'w> Bridge<'a, 'w> {
                 output,
             ),
             Op::Build => {
-                let (position, name) = (subject.table, line_text(input));
-                answer(
-                    self.derivations
-                        .ask_to_build(DerivedKind { position, name }, tx.world())?,
-                    output,
-                )
+                let wanted = Wanted::asked_for(subject.table, input);
+                self.derivations.ask_to_build(wanted, tx.world())?;
+                answer(self.limits.memory_bytes as u64, output)
             }
+            Op::Digest => self.digest(subject, input, output),
             Op::Get | Op::Update | Op::Upsert | Op::Panic => unreachable!("it was answered above"),
         }
     }

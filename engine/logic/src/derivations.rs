@@ -9,35 +9,70 @@
 
 use crate::fault::Fault;
 use crate::limits::{PAST_DEADLINE, PAST_MEMORY};
+use crate::module_log::line_text;
 use std::time::Duration;
 use worldkeep_schema::{TableId, Timestamp};
 use worldkeep_state::{Table, Transaction, World};
+use xxhash_rust::xxh3::xxh3_128;
 
-/// Bounds how often one call starts again.
 pub(crate) const KINDS_MAX: u32 = 256;
+/// Bounds how often one call starts again. It builds any further values on its own time.
+const BUILDS_FOR_CALL_MAX: usize = KINDS_MAX as usize;
+/// Players may choose the keys.
+const FAILURES_MAX: usize = 1024;
 
 /// A build may lack memory for what else the module holds, or time on a slow machine. Each new try
 /// can hold all calls for seconds.
 const RETRY_PAUSE: Duration = Duration::from_secs(60);
 
-/// One kind of derived data.
+/// One value of derived data.
 #[derive(Clone)]
-pub(crate) struct DerivedKind {
+pub(crate) struct Wanted {
+    /// That of its kind.
     pub position: u32,
     pub name: String,
+    /// Empty for a kind that has one value.
+    pub key: Vec<u8>,
+}
+
+/// A position, and the hash of a key.
+type ValueId = (u32, u128);
+
+impl Wanted {
+    /// Reads an [`Op::Build`](worldkeep_module::abi::Op::Build).
+    pub fn asked_for(position: u32, input: &[u8]) -> Wanted {
+        let mut parts = input.splitn(2, |&byte| byte == 0);
+        Wanted {
+            position,
+            name: line_text(parts.next().unwrap_or_default()),
+            key: parts.next().unwrap_or_default().into(),
+        }
+    }
+
+    fn id(&self) -> ValueId {
+        (self.position, xxh3_128(&self.key))
+    }
+}
+
+/// What the builds of one kind of derived data have cost, but for those on a call's own time.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct DerivedCost {
+    pub name: String,
+    pub builds: u64,
+    pub time: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct Derivations {
     /// What the last entry was stopped for.
-    pub wanted: Option<DerivedKind>,
+    pub wanted: Option<Wanted>,
     /// Whether the entry builds all that it needs by itself.
     pub builds_freely: bool,
     /// What has been built since the call first started.
-    built_for_call: Vec<u32>,
+    built_for_call: Vec<ValueId>,
     /// How many of those went with an instance that was given up.
     lost_for_call: usize,
-    /// What the instance has built, or is building.
+    /// The kinds that the instance has built, or is building.
     held: Vec<u32>,
     /// How many of those it had before the build under way.
     held_before_build: usize,
@@ -52,7 +87,7 @@ pub(crate) struct Derivations {
 }
 
 struct Failed {
-    position: u32,
+    id: ValueId,
     sources: Vec<(TableId, u64)>,
     fault: Fault,
     /// Set if the tables alone are not to blame.
@@ -82,13 +117,13 @@ impl Derivations {
     }
 
     /// Returns if the entry is to build the data by itself.
-    pub fn ask_to_build(&mut self, kind: DerivedKind, world: &World) -> Result<(), Fault> {
-        if kind.position >= KINDS_MAX {
+    pub fn ask_to_build(&mut self, wanted: Wanted, world: &World) -> Result<(), Fault> {
+        if wanted.position >= KINDS_MAX {
             let problem = format!("a module has at most {KINDS_MAX} kinds of derived data");
             return Err(Fault::Other(problem));
         }
         let holds = |&(id, sum): &_| world.table(id).map(Table::checksum) == Some(sum);
-        let failed = self.failed.iter().find(|it| it.position == kind.position);
+        let failed = self.failed.iter().find(|it| it.id == wanted.id());
         let failed = failed.filter(|it| it.until.is_none_or(|until| world.time() < until));
         if let Some(failed) = failed.filter(|failed| failed.sources.iter().all(holds)) {
             // The build that needs this data now fails for the same tables.
@@ -98,21 +133,22 @@ impl Derivations {
             }
             return Err(failed.fault.clone());
         }
-        if self.builds_freely || self.built_for_call[self.lost_for_call..].contains(&kind.position)
+        let built = &self.built_for_call[self.lost_for_call..];
+        if self.builds_freely || built.contains(&wanted.id()) || built.len() >= BUILDS_FOR_CALL_MAX
         {
-            match self.held.iter().position(|&it| it == kind.position) {
+            match self.held.iter().position(|&it| it == wanted.position) {
                 Some(place) => self.is_rebuild |= place < self.held_before_build,
-                None => self.held.push(kind.position),
+                None => self.held.push(wanted.position),
             }
             return Ok(());
         }
-        self.wanted = Some(kind);
+        self.wanted = Some(wanted);
         Err(Fault::Restart)
     }
 
-    pub fn begin_build(&mut self, kind: &DerivedKind) {
-        self.built_for_call.push(kind.position);
-        self.failed.retain(|it| it.position != kind.position);
+    pub fn begin_build(&mut self, wanted: &Wanted) {
+        self.built_for_call.push(wanted.id());
+        self.failed.retain(|it| it.id != wanted.id());
         (self.builds_freely, self.sources) = (true, Some(Vec::new()));
         (self.held_before_build, self.is_rebuild) = (self.held.len(), false);
     }
@@ -137,7 +173,7 @@ impl Derivations {
     /// it asks again.
     pub fn end_build(
         &mut self,
-        kind: &DerivedKind,
+        wanted: &Wanted,
         built: Result<(), Fault>,
         transaction: &Transaction<'_>,
     ) -> Result<(), Fault> {
@@ -153,12 +189,15 @@ impl Derivations {
                 if problem.starts_with(PAST_MEMORY) || problem.starts_with(PAST_DEADLINE) {
                     until = Some(transaction.world().time() + RETRY_PAUSE);
                 }
-                Fault::Other(format!("`{}` could not be built: {problem}", kind.name))
+                Fault::Other(format!("`{}` could not be built: {problem}", wanted.name))
             }
             Err(fault) => fault,
         };
+        if self.failed.len() == FAILURES_MAX {
+            self.failed.remove(0);
+        }
         self.failed.push(Failed {
-            position: kind.position,
+            id: wanted.id(),
             sources,
             fault,
             until,

@@ -2,13 +2,14 @@
 
 use crate::bridge::{Binding, Bridge};
 use crate::chained_step::is_chained;
-use crate::derivations::{Derivations, DerivedKind};
+use crate::derivations::{Derivations, DerivedCost, Wanted};
 use crate::fault::Fault;
 use crate::job_walk::Doubts;
 use crate::limits::{self, Limits, ModuleLimits};
 use crate::module_log::ModuleLog;
 use crate::{CompileError, Context, Description, Entry, Failure, Hook, LogLine, Logic};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 use worldkeep_module::abi::{self, REPLY_ERROR, REPLY_OK, REPLY_TAGGED, Subject};
 use worldkeep_schema::limits::RESULT_BYTES_MAX;
 use worldkeep_schema::short::append;
@@ -59,6 +60,8 @@ pub(crate) struct Hosted<R> {
     last_deadline: Duration,
     is_apart: bool,
     derivations: Derivations,
+    /// By position. They are only for operators, so reading the clock for them changes no outcome.
+    derived_costs: BTreeMap<u32, DerivedCost>,
     has_derived_data: bool,
     /// Whether the call under way has had a new instance for want of memory.
     has_started_anew: bool,
@@ -101,6 +104,7 @@ pub(crate) fn load<R: Runtime>(mut runtime: R) -> Result<Box<dyn Logic>, Compile
         migration_limits: limits::MIGRATION,
         is_apart: false,
         derivations,
+        derived_costs: BTreeMap::new(),
         doubts: None,
         log,
         input: Vec::new(),
@@ -133,11 +137,7 @@ fn read_description(reply: &[u8]) -> Result<Description, String> {
 
 impl<R: Runtime> Hosted<R> {
     #[cold]
-    fn derive(
-        &mut self,
-        kind: &DerivedKind,
-        transaction: &mut Transaction<'_>,
-    ) -> Result<(), Fault> {
+    fn derive(&mut self, kind: &Wanted, transaction: &mut Transaction<'_>) -> Result<(), Fault> {
         self.derivations.begin_build(kind);
         let mut bridge = Bridge::new(
             Some(transaction),
@@ -147,9 +147,13 @@ impl<R: Runtime> Hosted<R> {
             &self.limits.deriving,
         );
         (bridge.has_own_find, bridge.is_build) = (true, true);
-        let input = abi::Entry::Derive(kind.position).to_bytes();
+        let input = [&abi::Entry::Derive(kind.position).to_bytes()[..], &kind.key].concat();
+        let began = Instant::now();
         let built = self.runtime.enter(&input, &mut bridge).map(drop);
         self.runtime.keep();
+        let cost = self.derived_costs.entry(kind.position).or_default();
+        cost.name.clone_from(&kind.name);
+        (cost.builds, cost.time) = (cost.builds + 1, cost.time + began.elapsed());
         // What the old data has left free may be in pieces that are too small for the new.
         let lacked_memory = matches!(&built, Err(Fault::Other(it))
             if it == limits::NO_ROOM || it.starts_with(limits::PAST_MEMORY));
@@ -250,6 +254,10 @@ impl<R: Runtime> Logic for Hosted<R> {
 
     fn time_allowed(&self) -> Duration {
         self.last_deadline + self.limits.deriving.time * self.derivations.builds_for_call()
+    }
+
+    fn derived_costs(&self) -> Vec<DerivedCost> {
+        self.derived_costs.values().cloned().collect()
     }
 
     fn memory_bytes(&self) -> usize {

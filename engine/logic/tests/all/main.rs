@@ -1,6 +1,7 @@
 mod backtraces;
 mod conversions;
 mod derived;
+mod derived_by_key;
 mod file_ages;
 mod hostile;
 mod images;
