@@ -167,6 +167,7 @@ pub struct Status {
     pub writer_held_for_nodes_seconds: f64,
     pub writer_queued_bytes: u64,
     pub calls: Vec<CallCost>,
+    pub derived: Vec<DerivedCost>,
 
     /// User and system time of the whole process.
     pub cpu_seconds: f64,
@@ -325,6 +326,19 @@ impl ModuleLine {
 pub struct CallCost {
     pub name: String,
     pub count: u64,
+    pub seconds: f64,
+    /// Numbers of seconds, each with how many runs took at least that long.
+    #[serde(default)]
+    pub slow: Vec<(f64, u64)>,
+    /// Its slowest run of the last minute or two, if that took a millisecond or more.
+    pub slowest_seconds: Option<f64>,
+}
+
+/// What building one kind of derived data has cost the writer since the last publish.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct DerivedCost {
+    pub name: String,
+    pub builds: u64,
     pub seconds: f64,
 }
 

@@ -9,7 +9,7 @@ use worldkeep_schema::{Clock, Moment, Timestamp};
 use worldkeep_state::World;
 use worldkeep_views::Views;
 use worldkeep_writer::{
-    CallCost, Effect as WriterEffect, Stats, TimerErrors, Writer, WriterConfig,
+    CallCost, DerivedCost, Effect as WriterEffect, Stats, TimerErrors, Writer, WriterConfig,
 };
 
 pub struct WriterPart {
@@ -75,8 +75,8 @@ impl WriterPart {
         self.writer.nodes_migrate_until()
     }
 
-    pub fn call_costs(&self) -> Vec<CallCost> {
-        self.writer.call_costs()
+    pub fn costs(&self) -> (Vec<CallCost>, Vec<DerivedCost>) {
+        (self.writer.call_costs(), self.writer.derived_costs())
     }
 
     fn take(&mut self, clock: Clock, message: ToWriter, mail_out: &mut MailOut) {

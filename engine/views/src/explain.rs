@@ -105,11 +105,14 @@ pub(crate) fn answer(
     let work = budget.spent();
     let cost = match answered {
         Ok(Some(rows)) => format!(
-            "returns {} rows for the work of {work}, about {:?}",
+            "returns {} rows for the work of reading {work}, about {:?}",
             rows.count,
             TIME_PER_ROW * work as u32
         ),
-        Ok(None) => format!("takes the work of over {RUN_WORK_MAX}, in slices"),
+        Ok(None) => format!(
+            "takes more work than reading {RUN_WORK_MAX} rows, which is over {:?}, so it is answered in slices between commits; add any index that it lacks, or narrow it",
+            TIME_PER_ROW * RUN_WORK_MAX as u32
+        ),
         Err(error) => format!("refused: {}", error.reason),
     };
     world_at.budget.spend(work);

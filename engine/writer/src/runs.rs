@@ -86,7 +86,7 @@ impl Writer {
             self.take_step(run);
             // Steps go on whatever the shares say, so a kind that paid for them could be starved.
             let work = self.measure_work();
-            self.costs.add(call, work.took);
+            self.costs.add(call, work.took, self.ledger.now);
             self.allow_for_long_call(work.took);
             allowed = allowed.max(self.time_allowed());
             steps += 1;

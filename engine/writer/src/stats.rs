@@ -4,7 +4,8 @@ use crate::modules::Compiled;
 use crate::stopwatch::nanos;
 use crate::{CallErrors, Writer};
 use std::time::Duration;
-use worldkeep_schema::{CallId, Refusal};
+use worldkeep_logic::DerivedCost;
+use worldkeep_schema::{CallId, Moment, Refusal};
 
 /// Counts since the start, and two current sizes.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -41,26 +42,73 @@ pub struct CallCost {
     pub name: String,
     pub count: u64,
     pub time: Duration,
+    /// How many of them took each of [`SLOW_RUNS`] or longer.
+    pub slow: [u64; SLOW_RUNS.len()],
+    /// That of the last minute or two, if any was slow.
+    pub slowest: Option<Duration>,
 }
 
-/// Counts and nanoseconds, by call id. Those are given out one after another, so this stays about as long as the schema.
+/// An average hides the few runs that hold every other call up.
+pub const SLOW_RUNS: [Duration; 4] = [
+    Duration::from_millis(1),
+    Duration::from_millis(5),
+    Duration::from_millis(20),
+    Duration::from_millis(100),
+];
+/// Longer than the usual time between two scrapes.
+const SLOWEST_PERIOD: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Default)]
+struct Cost {
+    count: u64,
+    nanos: u64,
+    slow: [u64; SLOW_RUNS.len()],
+    /// The slowest runs of two periods in a row, each with its period's number.
+    slowest: [(u64, Duration); 2],
+}
+
+impl Cost {
+    #[cold]
+    fn add_slow(&mut self, time: Duration, now: Moment) {
+        (self.slow.iter_mut().zip(SLOW_RUNS))
+            .for_each(|(count, least)| *count += u64::from(time >= least));
+        let period = period_of(now);
+        let slowest = &mut self.slowest[period as usize % 2];
+        *slowest = (period, time).max(*slowest);
+    }
+
+    fn slowest(&self, now: Moment) -> Option<Duration> {
+        let is_recent = |it: &&(u64, Duration)| it.0 + 1 >= period_of(now) && !it.1.is_zero();
+        self.slowest.iter().filter(is_recent).map(|it| it.1).max()
+    }
+}
+
+fn period_of(now: Moment) -> u64 {
+    now.0 / SLOWEST_PERIOD.as_micros() as u64
+}
+
+/// By call id. Those are given out one after another, so this stays about as long as the schema.
 #[derive(Default)]
-pub(crate) struct Costs(Vec<(u64, u64)>);
+pub(crate) struct Costs(Vec<Cost>);
 
 impl Costs {
     #[inline]
-    pub(crate) fn add(&mut self, call: CallId, time: Duration) {
-        self.add_nanos(call, nanos(time));
+    pub(crate) fn add(&mut self, call: CallId, time: Duration, now: Moment) {
+        self.add_nanos(call, nanos(time), now);
     }
 
     #[inline]
-    pub(crate) fn add_nanos(&mut self, call: CallId, time: u64) {
+    pub(crate) fn add_nanos(&mut self, call: CallId, time: u64, now: Moment) {
         let position = call.0 as usize;
         if self.0.len() <= position {
             self.0.resize(position + 1, Default::default());
         }
-        self.0[position].0 += 1;
-        self.0[position].1 += time;
+        let cost = &mut self.0[position];
+        cost.count += 1;
+        cost.nanos += time;
+        if time >= nanos(SLOW_RUNS[0]) {
+            cost.add_slow(Duration::from_nanos(time), now);
+        }
     }
 }
 
@@ -92,15 +140,46 @@ impl Writer {
     /// The calls of the current module that have run here, the costliest first.
     pub fn call_costs(&self) -> Vec<CallCost> {
         let costs = self.world().schema().calls.iter().filter_map(|call| {
-            let &(count, time) = self.costs.0.get(call.id.0 as usize)?;
-            (count > 0).then(|| CallCost {
+            let cost = self.costs.0.get(call.id.0 as usize)?;
+            (cost.count > 0).then(|| CallCost {
                 name: call.name.clone(),
-                count,
-                time: Duration::from_nanos(time),
+                count: cost.count,
+                time: Duration::from_nanos(cost.nanos),
+                slow: cost.slow,
+                slowest: cost.slowest(self.ledger.now),
             })
         });
         let mut costs: Vec<_> = costs.collect();
         costs.sort_by_key(|cost| std::cmp::Reverse(cost.time));
         costs
+    }
+
+    /// Of the current module. The calls that waited for those builds count that time too.
+    pub fn derived_costs(&self) -> Vec<DerivedCost> {
+        match self.modules.active() {
+            Some(Compiled::Ready(logic)) => logic.derived_costs(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_run_shows_for_a_period_at_least_and_then_goes() {
+        let (mut costs, millis) = (Costs::default(), Duration::from_millis);
+        let at = |seconds| Moment(0) + Duration::from_secs(seconds);
+        costs.add(CallId(0), millis(1) / 2, at(0));
+        assert_eq!(costs.0[0].slowest(at(0)), None);
+        for (took, second) in [(30, 59), (2, 59), (5, 61)] {
+            costs.add(CallId(0), millis(took), at(second));
+        }
+        let slowest = [119, 120, 180].map(|second| costs.0[0].slowest(at(second)));
+        assert_eq!(slowest, [Some(millis(30)), Some(millis(5)), None]);
+        costs.add(CallId(0), millis(1), at(245));
+        assert_eq!(costs.0[0].slowest(at(245)), Some(millis(1)));
+        assert_eq!((costs.0[0].count, costs.0[0].slow), (5, [4, 2, 1, 0]));
     }
 }

@@ -118,7 +118,7 @@ impl Writer {
             self.fire(timer);
             // Not on the load clock, so that this wait gets no call refused.
             let took = self.stopwatch.lap();
-            self.costs.add(call, took);
+            self.costs.add(call, took, self.ledger.now);
             self.end_tick(id, took);
             if self.stopwatch.elapsed() >= SLICE {
                 break;

@@ -92,7 +92,7 @@ impl Writer {
             let Timer { call, id, .. } = timer;
             self.fire(timer);
             let work = self.count_work(WorkKind::Timers);
-            self.costs.add(call, work.took);
+            self.costs.add(call, work.took, self.ledger.now);
             self.end_tick(id, work.took);
             // Without a stopwatch the two simply go in turn.
             let took = work.took.max(Duration::from_micros(1));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use worldkeep_api::{CallErrors, LinkStatus, QueryCost, Status, VoterStatus};
 use worldkeep_cluster as cluster;
 use worldkeep_parts::GroupStatus;
-use worldkeep_writer::{CallCost, Stats, TimerErrors};
+use worldkeep_writer::{CallCost, DerivedCost, SLOW_RUNS, Stats, TimerErrors};
 
 use crate::memory::largest_tables;
 use crate::node::Node;
@@ -71,7 +71,7 @@ impl Node {
         });
         let writer = self.config.id.map(|_| {
             visit(&router.voter.writer, |writer| {
-                (writer.status(), writer.call_costs(), writer.timer_errors())
+                (writer.status(), writer.costs(), writer.timer_errors())
             })
         });
         let connection_groups = router
@@ -247,15 +247,29 @@ fn of_replica(replica: cluster::Status, uptime: Duration) -> Status {
     }
 }
 
+type Costs = (Vec<CallCost>, Vec<DerivedCost>);
+
 fn add_writer(
     status: &mut Status,
-    (writer, calls, errors): (Stats, Vec<CallCost>, Vec<TimerErrors>),
+    (writer, (calls, derived), errors): (Stats, Costs, Vec<TimerErrors>),
 ) {
     let cost = |call: CallCost| worldkeep_api::CallCost {
         name: call.name,
         count: call.count,
         seconds: call.time.as_secs_f64(),
+        slow: (SLOW_RUNS
+            .map(|it| it.as_secs_f64())
+            .into_iter()
+            .zip(call.slow))
+        .collect(),
+        slowest_seconds: call.slowest.map(|it| it.as_secs_f64()),
     };
+    let derived = derived.into_iter().map(|each| worldkeep_api::DerivedCost {
+        name: each.name,
+        builds: each.builds,
+        seconds: each.time.as_secs_f64(),
+    });
+    status.derived = derived.collect();
     status.calls = calls.into_iter().map(cost).collect();
     let errors = errors.into_iter().map(|each| worldkeep_api::TimerErrors {
         name: each.name,

@@ -121,3 +121,29 @@ fn the_players_delay_includes_the_time_for_which_frames_are_held() {
         (last["delivery_seconds"]["p50"].as_f64()? >= 0.075).then_some(())
     });
 }
+
+#[test]
+fn slow_runs_and_builds_of_derived_data_are_shown() {
+    let mut world = World::without_module(options());
+    let tiles = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../engine/logic/tests/tiles"
+    );
+    let admin = world.cluster.admin(0);
+    (admin.publish(&worldkeep_devtools::test_game(tiles), Default::default())).unwrap();
+    let steps = Vec::from_iter((0..50).map(|key| json!({ "Touch": { "Slow": key } })));
+    admin.call("play", json!([steps])).unwrap();
+
+    let primary = world.cluster.primary().unwrap();
+    let read = |series, least| metric(&world, primary, series, least);
+    assert_eq!(
+        read(r#"derived_builds_total{data="tiles::Tile"}"#, 1.0),
+        50.0
+    );
+    assert_eq!(
+        read(r#"slow_calls_total{call="play",seconds="0.001"}"#, 1.0),
+        1.0
+    );
+    let building = read(r#"derived_seconds_total{data="tiles::Tile"}"#, 0.001);
+    read(r#"call_slowest_seconds{call="play"}"#, building);
+}

@@ -232,7 +232,7 @@ pub(super) fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
             (Some(last), Token::LParen) if is_first_item && is_count(last) => {}
             (Some(Token::Word(name)), Token::LParen) if name.keyword == Keyword::NoKeyword => {
                 return Err(unsupported(format!(
-                    "functions such as `{name}` are not supported, but for the results of a summary over HTTP"
+                    "`{name}` is not supported here. The only functions are `COUNT(*)` and, in a summary over HTTP, `SUM`, `MIN` and `MAX`; keep any other computed value in a column"
                 )));
             }
             (_, sign) => screen_sign(sign)?,
@@ -249,8 +249,14 @@ fn is_count(token: &Token) -> bool {
 fn screen_word(word: &mut Word) -> Result<()> {
     let is_in = |list: &[&str]| list.iter().any(|k| k.eq_ignore_ascii_case(&word.value));
     if word.quote_style.is_none() && is_in(REFUSED) {
+        let instead = match word.value.eq_ignore_ascii_case("offset") {
+            true => {
+                "; ask for the rows after the last one that you got, as in `WHERE (price, id) > (:price, :id) ORDER BY price LIMIT 20`"
+            }
+            false => "",
+        };
         return Err(unsupported(format!(
-            "{} is not supported (to use it as a name, write \"{word}\")",
+            "{} is not supported{instead} (to use it as a name, write \"{word}\")",
             word.value.to_uppercase()
         )));
     }

@@ -65,7 +65,7 @@ fn each_refusal_names_its_cause() {
         ("SELECT points FROM score GROUP BY points", Unsupported, "GROUP"),
         ("SELECT score.* FROM score LEFT JOIN item ON owner = points", Unsupported, "LEFT"),
         ("SELECT * FROM score UNION SELECT * FROM score", Unsupported, "UNION"),
-        ("SELECT * FROM score LIMIT 1 OFFSET 1", Unsupported, "OFFSET"),
+        ("SELECT * FROM score LIMIT 1 OFFSET 1", Unsupported, "OFFSET is not supported; ask for the rows after"),
         ("SELECT * FROM score WHERE id = ?", Unsupported, "`:name`"),
         ("SELECT * FROM score, item", Unsupported, "one table"),
         ("SELECT points + 1 FROM score", Unsupported, "only columns"),

@@ -495,7 +495,7 @@ impl Stage {
         query.text.insert_str(0, "EXPLAIN ");
         let lines = self.ask(ADMIN, query.bind("viewer", identity(client)));
         let cost = lines.ok()?.pop()?;
-        let (_, work) = cost.split_once("for the work of ")?;
+        let (_, work) = cost.split_once("for the work of reading ")?;
         work.split(',').next()?.parse().ok()
     }
 

@@ -97,7 +97,7 @@ impl Writer {
     #[inline]
     pub(crate) fn charge_for_call(&mut self, payer: Payer, call: &CallInput<'_>) {
         let (took, bytes) = self.lap();
-        self.costs.add_nanos(call.call, took);
+        self.costs.add_nanos(call.call, took, self.ledger.now);
         if let Payer::Player(player) = payer {
             self.lead.reserves.note_caller(self.ledger.now, player);
         }

@@ -115,6 +115,33 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
         (status.calls.iter()).map(|call| ([&call.name], call.seconds)),
     );
     scrape.add_each(
+        "slow_calls_total",
+        "Runs of each call that took the writer at least so many seconds.",
+        ["call", "seconds"],
+        status.calls.iter().flat_map(|call| {
+            (call.slow.iter())
+                .map(|&(least, count)| ([call.name.clone(), least.to_string()], count as f64))
+        }),
+    );
+    scrape.add_each(
+        "call_slowest_seconds",
+        "Each call's slowest run of the last minute or two, if that took a millisecond or more.",
+        ["call"],
+        (status.calls.iter()).filter_map(|call| Some(([&call.name], call.slowest_seconds?))),
+    );
+    scrape.add_each(
+        "derived_builds_total",
+        "How often a call has waited for each kind of derived data to be built.",
+        ["data"],
+        (status.derived.iter()).map(|it| ([&it.name], it.builds as f64)),
+    );
+    scrape.add_each(
+        "derived_seconds_total",
+        "The writer's time in those builds, which is also part of the calls' time.",
+        ["data"],
+        (status.derived.iter()).map(|it| ([&it.name], it.seconds)),
+    );
+    scrape.add_each(
         "timer_errors_total",
         "Timers, jobs' steps and disconnect hooks that went wrong on this node's writer.",
         ["call", "outcome"],
