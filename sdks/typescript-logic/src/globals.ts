@@ -1,6 +1,6 @@
 // Adds to the engine's globals those that most JavaScript expects. The build runs this first.
 
-import { native } from "./native.js";
+import { native, type Untyped } from "./native.js";
 import { show } from "./rejections.js";
 
 const logAt =
@@ -31,6 +31,40 @@ class TextDecoder {
   }
 }
 
+/** Its copy of a constant can be changed. */
+function structuredClone(whole: unknown): unknown {
+  const copies = new Map<unknown, unknown>();
+  const copy = (value: Untyped): unknown => {
+    if (typeof value === "function") throw new TypeError("a function cannot be cloned");
+    if (typeof value !== "object" || value === null) return value;
+    if (copies.has(value)) return copies.get(value);
+    const made = (it: Untyped) => {
+      copies.set(value, it);
+      return it;
+    };
+    if (value instanceof Date) return made(new Date(value));
+    if (value instanceof RegExp) return made(new RegExp(value));
+    if (value instanceof ArrayBuffer || ArrayBuffer.isView(value))
+      return made((value as Untyped).slice());
+    if (value instanceof Map) {
+      const map = made(new Map());
+      for (const [key, each] of value) map.set(copy(key), copy(each));
+      return map;
+    }
+    if (value instanceof Set) {
+      const set = made(new Set());
+      for (const each of value) set.add(copy(each));
+      return set;
+    }
+    const object = made(Array.isArray(value) ? new Array(value.length) : {});
+    const plain = { writable: true, enumerable: true, configurable: true };
+    for (const [name, each] of Object.entries(value))
+      Object.defineProperty(object, name, { value: copy(each), ...plain });
+    return object;
+  };
+  return copy(whole);
+}
+
 const lacking = (name: string, instead: string) => () => {
   throw new TypeError(`logic has no \`${name}\`; use \`${instead}\``);
 };
@@ -39,6 +73,7 @@ Object.assign(globalThis, {
   console: { debug: logAt(0), log: logAt(1), info: logAt(1), warn: logAt(2), error: logAt(3) },
   TextEncoder,
   TextDecoder,
+  structuredClone,
   setTimeout: lacking("setTimeout", "cx.after"),
   setInterval: lacking("setInterval", "cx.every"),
   fetch: lacking("fetch", "cx.fetch"),

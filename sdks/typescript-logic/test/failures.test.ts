@@ -223,3 +223,30 @@ test("the clock, the log and text work as in other JavaScript", async () => {
     { level: "info", source: "run", text: 'gold 5 {"a":["1"]} [2]', backtrace: "" },
   ]);
 });
+
+test("an error that a promise swallows still fails the call", async () => {
+  const deeds = ['reject("poor")', 'throw new Error("wrong")'].map(
+    (end) => `[1].forEach(async (id) => { Row.insert({ id }); ${end} })`,
+  );
+  const { world, ada } = await gameOf("", deeds);
+  for (const deed of deeds.keys())
+    await assert.rejects(ada.call(run, { deed }), /cannot be asynchronous/);
+  assert.deepEqual(await (await world.admin()).query("SELECT * FROM row"), []);
+});
+
+test("a library may read the clock and draw numbers as it loads", async () => {
+  const library = {
+    "node_modules/library/index.js": "exports.seen = [Date.now(), Math.random() < 1];",
+  };
+  const { ada } = await gameOf('import { seen } from "library";', ["return seen.join()"], library);
+  assert.equal(await ada.call(run, { deed: 0 }), "0,true");
+});
+
+test("a clone of a constant can be changed", async () => {
+  const topLevel =
+    "const KIT = { list: [{ n: 1n }], map: new Map([[1, new Set([2])]]), bytes: Uint8Array.of(3) }; KIT.self = KIT;";
+  const deed = `const it = structuredClone(KIT); it.list[0].n++; it.map.get(1).add(4); it.self.bytes[0]++;
+    return [it, KIT].flatMap(({ list, map, bytes }) => [list[0].n, map.get(1).size, bytes[0]]).join()`;
+  const { ada } = await gameOf(topLevel, [deed]);
+  assert.equal(await ada.call(run, { deed: 0 }), "2,2,4,1,1,3");
+});

@@ -67,7 +67,9 @@ pub fn header() -> Result<Header, Thrown> {
 
 /// Draws as a Rust module does, so that both give the same values for one seed.
 pub fn draw<T>(draw: impl FnOnce(&mut fastrand::Rng) -> T) -> Result<T, Thrown> {
-    require("random numbers")?;
+    if phase() != Phase::Call && !failures::is_in_library() {
+        require("random numbers")?;
+    }
     let mut random = fastrand::Rng::with_seed(SEED.get());
     let value = draw(&mut random);
     SEED.set(random.get_seed());
@@ -96,7 +98,8 @@ pub fn add_tag(reply: &mut Vec<u8>) {
 extern "C" fn __rquickjs_host_now_us() -> f64 {
     match HEADER.get() {
         Some(header) => header.now.0 as f64,
-        None if phase() == Phase::Starting => 0.0,
+        // Many libraries read the clock, or draw a number, as they load.
+        None if phase() == Phase::Starting || failures::is_in_library() => 0.0,
         None => failures::fail_here("Error", &outside("the clock")),
     }
 }

@@ -69,12 +69,23 @@ pub fn write_backtrace(room: &mut [u8]) -> &[u8] {
     &room[..length]
 }
 
+fn is_of_library(file: &str) -> bool {
+    file.contains("node_modules/")
+}
+
+/// Whether the innermost function is a library's.
+pub fn is_in_library() -> bool {
+    let mut answer = None;
+    visit_lines(|_, file, _| _ = answer.get_or_insert(is_of_library(file)));
+    answer == Some(true)
+}
+
 /// Ends the entry, and names the innermost line that is not a library's.
 #[cold]
 pub fn fail_here(kind: &str, message: &str) -> ! {
     let mut place = String::new();
     visit_lines(|_, file, line| {
-        if place.is_empty() && !file.contains("node_modules/") {
+        if place.is_empty() && !is_of_library(file) {
             place = format!(" at {file}:{line}");
         }
     });

@@ -122,7 +122,7 @@ const NOT_ASYNCHRONOUS: &str =
     "logic cannot be asynchronous, since a call is one transaction; use a timer or `cx.fetch`";
 
 pub fn refuse_promises() {
-    if quickjs::has_pending_promise() {
+    if quickjs::has_unkept_promise() {
         host::fail(NOT_ASYNCHRONOUS);
     }
 }
@@ -164,7 +164,7 @@ impl Function {
                 }
             }
         };
-        if result.is_promise() || quickjs::has_pending_promise() {
+        if result.is_promise() || quickjs::has_unkept_promise() {
             fail_at(&self.place, NOT_ASYNCHRONOUS);
         }
         let mut reply = requests::take_buffer();

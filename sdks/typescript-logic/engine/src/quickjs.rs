@@ -2,7 +2,7 @@
 
 use rquickjs_sys::*;
 use std::cell::Cell;
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, c_void};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::{ptr, slice};
 
@@ -31,6 +31,7 @@ unsafe extern "C" {
 
 thread_local! {
     static CONTEXT: Cell<*mut JSContext> = const { Cell::new(ptr::null_mut()) };
+    static HAS_BROKEN_PROMISE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Calls a function of QuickJS that takes the context first.
@@ -64,10 +65,20 @@ pub struct Layout {
 pub type Native = fn(tag: usize, arguments: &[Value]) -> Result<Value, Thrown>;
 
 pub fn start() {
-    // SAFETY: neither needs anything set up.
+    unsafe extern "C" fn note_rejection(
+        _: *mut JSContext,
+        _: JSValue,
+        _: JSValue,
+        _: bool,
+        _: *mut c_void,
+    ) {
+        HAS_BROKEN_PROMISE.set(true);
+    }
+    // SAFETY: none needs anything set up.
     unsafe {
         let runtime = worldkeep_new_runtime();
         JS_SetMaxStackSize(runtime, STACK_BYTES_MAX as _);
+        JS_SetHostPromiseRejectionTracker(runtime, Some(note_rejection), ptr::null_mut());
         CONTEXT.set(JS_NewContext(runtime));
     }
 }
@@ -82,10 +93,11 @@ pub fn settle(uncollected_bytes: usize) {
     js!(worldkeep_settle(uncollected_bytes));
 }
 
-pub fn has_pending_promise() -> bool {
+/// Whether a promise has work left, or has swallowed an exception, as an `async` callback's does.
+pub fn has_unkept_promise() -> bool {
     let runtime = js!(JS_GetRuntime());
     // SAFETY: it is the context's.
-    unsafe { JS_IsJobPending(runtime) }
+    HAS_BROKEN_PROMISE.get() || unsafe { JS_IsJobPending(runtime) }
 }
 
 pub fn take_thrown() -> Value {
