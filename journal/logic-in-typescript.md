@@ -1,0 +1,71 @@
+# Game logic in TypeScript
+
+**Problem.** SpacetimeDB, Nakama, Colyseus and Convex all take logic in TypeScript, and Worldkeep took only Rust. Whatever ran it had to keep the
+sandbox, the deadline, and the promise that a failed call leaves no trace.
+
+## Which engine
+
+A prototype timed these on one path search, which took 11 µs in Rust.
+
+| Engine | µs | Verdict |
+| --- | --- | --- |
+| QuickJS inside the module | 430 to 750 | Chosen. The host's limits and undo apply, and a stored module keeps its engine. |
+| QuickJS in the node | 280 | It puts C outside the sandbox, and nothing undoes its heap. |
+| V8, timed in Node | 16 | By far the fastest, but its crate downloads a built library, and nothing undoes its heap either. |
+| AssemblyScript, timed in Node | 47 | It refused closures and exceptions, so it is not TypeScript. |
+
+## Garbage, and state in globals
+
+The prototype kept the JavaScript heap from call to call, as Rust's statics are kept. With 300,000 live objects a collection of cycles passed the deadline.
+The journal undid it with the call, the next call started it again, and all 50 later calls failed.
+
+| Option | Result |
+| --- | --- |
+| Return to the first memory every 256 calls, and after every call in `dev` and tests | The prototype's cure. It made 66,000 to 81,000 calls a second, against 50,000 when it returned after every call. A global would then hold state for a while in production only. |
+| Return to it after every call, everywhere | Chosen. There is one behaviour and no mode. Cards stay marked from call to call, and each size of block has one fresh arena, so Emberfall's calls restore 113 cards of 512 bytes. That is 2.2% of the writer's time in a profile. |
+
+A change to a global that merely vanishes is still a trap, so it should fail. To compare the heap after each call was only reasoned about: reference counts change it
+all the time, and libraries keep scratch vectors and caches that are harmless. So the build guards assignments to the game's own top-level variables, and freezes what those hold. Libraries are left alone.
+
+- QuickJS drops a write to an immutable typed array in silence, which would be a wrong answer within the call. The engine's build changes that one line to throw.
+- Freezing gives each object a layout of its own. 300,000 small frozen objects took 71 MiB and were refused, while the same in `scratch` fit.
+- On this target QuickJS counted large blocks as empty, so a hook that made cycles around large buffers ran to 3 GiB without a collection. The engine now tells it their size.
+- A promise swallows an exception without queueing a job, so `ids.forEach(async (id) => { write; reject })` committed half its work. A model that tested the first release found that. Any rejected promise now fails the call.
+- That tester also found that lodash reads the clock as it loads, which the top level refused. Libraries now get a fixed one.
+
+## A save must be live in 2 s
+
+Compiling the engine takes about four CPU-seconds. The prototype stored the game as the module's data segment, so every save was a new compilation.
+The image is now a custom section after an unchanged engine, and a node keeps the last engine's machine code. No cache on disk was built, since a node would have to trust machine code that it had not made.
+
+## Errors
+
+The host stops a call at its deadline wherever it is, so there is no exception to take a stack from. QuickJS's frames are still in memory then. The host calls one more export before
+it undoes the entry, which walks them without allocating. Keeping functions' names through the bundler would cost a property definition for each closure, so a name that clashes shows as `name2`.
+
+## Tests
+
+The test kit could have been the real client over a pipe. That client has timers of its own, and a test could not know when all had settled. Instead a hidden command drives the Rust kit.
+It takes a game in either language, which is what lets one suite of scenarios, and one random test, play both.
+
+## Speed
+
+**The goal of 20,000 players was missed.** These ran on 32 cores at ced63fff, in turn with Rust.
+
+| Run | Rust | TypeScript |
+| --- | --- | --- |
+| The writer alone on Emberfall's mix, thousand calls a second, with equal checksums | 600, 533, 524, 620, 595, 575 | 90, 93, 98, 97, 94, 97 |
+| 20,000 players over TLS, with the primary killed: p99 in ms | 42, 41, 41 | 28%, 36% and 34% of calls refused |
+| Commits resumed after, in ms | 127, 110, 95 | 123, 94, 125 |
+| 20,000 players without a fault | not run | 32% refused, with the writer 91% busy |
+| 40,000 players without a fault | not run | 25% refused, with the writer always busy |
+
+Every audit was clean, the whole peak's too. The writer alone makes 0.16 of Rust's calls by the medians, which is just at the sixth that was asked for. On another machine it made 0.20 to 0.24.
+
+The wrong guess was that a call of 10.5 µs alone would cost about that in a node. It cost 21 µs with 40,000 players, and 41 µs with 20,000. The cause of that gap has not been found.
+A profile of a node at 4,500 calls a second showed nothing new in the host, and 18 µs a call in the engine's own code. The likeliest cause is an interpreter with cold caches on a shared core, since
+Rust's calls also cost two to three times as much in a node. The runner keeps bots off the servers' CPUs only on a machine that it fills, which may explain the difference between the two sizes.
+
+Alone, 41% of the time is in the interpreter's loop, 10% in converting values, and about 20% in making and freeing objects. Rows are made from a ready layout, which in the prototype raised 40,000 calls a second to about 50,000.
+
+A save of a new game was live after 826, 773, 832 and 766 ms on four cores, its type check included. The first build took 2.0 s.
