@@ -61,11 +61,15 @@ It takes a game in either language, which is what lets one suite of scenarios, a
 | 40,000 players without a fault | not run | 25% refused, with the writer always busy |
 
 Every audit was clean, the whole peak's too. The writer alone makes 0.16 of Rust's calls by the medians, which is just at the sixth that was asked for. On another machine it made 0.20 to 0.24.
+Rust's writer has become faster since, and on a busy machine at 2c60ad95 the ratio was 0.10 to 0.18.
 
 The wrong guess was that a call of 10.5 µs alone would cost about that in a node. It cost 21 µs with 40,000 players, and 41 µs with 20,000. The cause of that gap has not been found.
 A profile of a node at 4,500 calls a second showed nothing new in the host, and 18 µs a call in the engine's own code. The likeliest cause is an interpreter with cold caches on a shared core, since
 Rust's calls also cost two to three times as much in a node. The runner keeps bots off the servers' CPUs only on a machine that it fills, which may explain the difference between the two sizes.
 
 Alone, 41% of the time is in the interpreter's loop, 10% in converting values, and about 20% in making and freeing objects. Rows are made from a ready layout, which in the prototype raised 40,000 calls a second to about 50,000.
+
+Branch hints that move the journal's saving out of the interpreter's way gained nothing that showed: 117,000 and 112,000 calls a second with them, and 107,000, 122,000 and 101,000 without, on a busy machine.
+Wasmtime has not yet fuzzed that feature either, so they were not kept.
 
 A save of a new game was live after 826, 773, 832 and 766 ms on four cores, its type check included. The first build took 2.0 s.

@@ -217,7 +217,7 @@ fn read_call_hints(declared: &Value, call: &CallDef) -> Result<Option<Hint>, Thr
             .transpose()?,
     };
     let call = call.name.clone();
-    Ok((hints != CallHints::default()).then(|| Hint::Call(CallHints { call, ..hints })))
+    Ok((hints != CallHints::default()).then_some(Hint::Call(CallHints { call, ..hints })))
 }
 
 fn read_limits(declared: &Value, call: &CallDef) -> Result<Option<Hint>, Thrown> {
