@@ -43,6 +43,9 @@ The floors are about 320 ns for committed state and 110 for the router. Both thr
 The steps were not timed apart on that machine. In one profile each of an edge alone, a move's general matching was a ninth of both stages, and a topic that was fetched just before its use a twentieth.
 The plain slide removes the first: a view that moves to cells which the commit did not write takes the shared operations, and then its cells.
 
+A last trim stopped copying a slide's state through every keyed commit, wrote short keys' deletes from their entries, and fetched the instructions together. It was timed only with `./bench edge`,
+on a busy machine and in turn. Committed state went from 1,269, 1,597 and 1,433 ns to 1,175, 1,370 and 1,241, and the router from 507, 608 and 589 to 554, 564 and 487.
+
 **A wrong guess.** Alone, on one core with warm caches, the router took 730 to 810 ns beside 1,710 to 2,060 for committed state, so it seemed to have room. In a node it takes 2,100.
 About 500 of that is waking the session threads. The rest was not traced on the quiet machine. On a busy one, its profile had waits for memory in the map of cells and in their tables,
 and page faults from batches that were allocated anew.
@@ -56,6 +59,14 @@ and page faults from batches that were allocated anew.
 | Leaving | 20 to 26 µs | 1 µs |
 
 A snapshot's profile is now flat: it binds nine queries and reads the rows that rules guard. A resume asks each of 50 topics in each of 40 blocks of history.
+
+## Tests
+
+`oracle::cell_tables` plays one game on nodes with much room for tables, little or none, and on one that reads in slices. All must send the same bytes. Its first run found the gap above, so its publishes
+change rules and no index. A planted bug, which copied a cell that its commit had written, failed it at once.
+
+The five uneven workloads were played with 1,500 or 4,000 players, and their audits were clean. The machine was full, so their latencies say nothing. On an edge alone with 3,300 viewers, a commit of
+`uneven.toml` took committed state 1.8 µs, one of `wide-views.toml` 1.9 and one of `mixed-ticks.toml` 1.2, in one run each. No one function stood out.
 
 ## Not done
 
