@@ -92,6 +92,11 @@ impl History {
         self.start
     }
 
+    /// The offset of the latest commit.
+    pub fn latest(&self) -> Offset {
+        (self.blocks.back()).map_or(self.start, |it| Offset(it.end().0 - 1))
+    }
+
     /// The oldest offset at which all of `tables` can be read.
     pub fn start_of<'t>(&self, tables: impl IntoIterator<Item = &'t TableId>) -> Offset {
         let starts = tables

@@ -3,14 +3,24 @@
 //! A resume costs by the time that its client has been away, which includes its wait for all who came
 //! before. So in a crowd each costs more than the last, and the wait grows exponentially. A snapshot
 //! costs the same at any time. Filing the history counts for neither, since the next client need not repeat it.
+//!
+//! A snapshot is *preferred* before any replay. That goes by offsets and by the bytes that clients were
+//! sent, so no hidden row has a part in it, and the snapshot seeks its events as any other does.
+//! One is *forced* when resumes pile up all the same. It has little time for events, and says if it lacks some.
 
 use super::behind::{Behind, Cache};
+use super::requests::Update;
 use worldkeep_schema::{Offset, Principal};
 
 /// So many resumes may be unfinished. Each holds its transactions.
 const RESUMING_MAX: usize = 256;
-/// The resumes of all who wait may take a tenth of a second.
-const WAITING_WORK_MAX: usize = 2_000_000;
+/// So many who wait are a crowd, if their replays have so many bytes. Those take about 25 ms.
+const CROWD_MIN: usize = 16;
+const CROWD_BYTES_MIN: usize = 100_000;
+/// A replay costs as much as a snapshot of so many times its bytes: see journal/returning-players.md.
+const SNAPSHOT_BYTES_PER_REPLAYED: usize = 8;
+/// Besides its operations and its tag.
+const BYTES_PER_TRANSACTION: usize = 4;
 /// Those that have begun may take a quarter of a second, if each is like the one at hand.
 const RESUMING_WORK_MAX: usize = 5_000_000;
 /// A resume keeps every transaction, so it is worth this many snapshots.
@@ -18,11 +28,13 @@ const SNAPSHOTS_PER_RESUME: usize = 2;
 /// A mean follows about so many of the latest.
 const REMEMBERED: usize = 16;
 
-/// The mean work of the latest of each kind.
+/// Means of the latest of each kind, each times [`REMEMBERED`].
 #[derive(Default)]
 pub(super) struct Arrivals {
-    resume: usize,
-    snapshot: usize,
+    replayed_commits: usize,
+    replayed_bytes: usize,
+    snapshot_bytes: usize,
+    snapshot_work: usize,
     /// The latest offset from which one of a crowd could not resume. Those who left no later, and come after the
     /// crowd has thinned, would have the longest resumes of all.
     crowd_left_at: Option<Offset>,
@@ -45,17 +57,18 @@ impl Awaited {
 }
 
 impl Arrivals {
-    pub fn are_too_many_to_resume(
-        &mut self,
-        from: Offset,
-        waiting: usize,
-        resuming: usize,
-    ) -> bool {
-        let is_dear = self.resume > SNAPSHOTS_PER_RESUME * self.snapshot;
-        if is_dear && waiting >= RESUMING_MAX && waiting * self.resume > WAITING_WORK_MAX {
+    pub fn prefers_snapshot(&mut self, from: Offset, latest: Offset, waiting: usize) -> bool {
+        let commits = latest.0.saturating_sub(from.0) as usize;
+        let bytes = self.replayed_bytes.saturating_mul(commits) / self.replayed_commits.max(1);
+        let is_dear = bytes > self.snapshot_bytes / REMEMBERED / SNAPSHOT_BYTES_PER_REPLAYED;
+        if is_dear && waiting >= CROWD_MIN && waiting.saturating_mul(bytes) > CROWD_BYTES_MIN {
             self.crowd_left_at = self.crowd_left_at.max(Some(from));
         }
-        resuming >= RESUMING_MAX || is_dear && Some(from) <= self.crowd_left_at
+        is_dear && Some(from) <= self.crowd_left_at
+    }
+
+    pub fn forces_snapshot(resuming: usize) -> bool {
+        resuming >= RESUMING_MAX
     }
 
     /// Whether it resumes, and had better get a snapshot, since so many others are `resuming` too.
@@ -68,7 +81,7 @@ impl Arrivals {
     ) -> bool {
         let others = resuming.filter(|&&it| it.admin || it != behind.catch_up.principal);
         matches!(behind.cache, Cache::Resuming(_))
-            && behind.awaited_work > SNAPSHOTS_PER_RESUME * self.snapshot
+            && behind.awaited_work > SNAPSHOTS_PER_RESUME * self.snapshot_work / REMEMBERED
             && behind.awaited_work * others.count() > RESUMING_WORK_MAX
     }
 
@@ -82,13 +95,30 @@ impl Arrivals {
         if let Some(behind) = behind {
             behind.awaited_work = if goes_on { work + slice } else { 0 };
         }
-        if !goes_on {
-            let mean = if is_resume {
-                &mut self.resume
-            } else {
-                &mut self.snapshot
-            };
-            *mean = (*mean * (REMEMBERED - 1) + work + slice) / REMEMBERED;
+        if !goes_on && !is_resume {
+            remember(&mut self.snapshot_work, work + slice);
         }
     }
+
+    /// Takes what a slice has made for a connection that was `resuming` from an offset, or any other.
+    pub fn count_sent(&mut self, resuming: Option<Offset>, latest: Offset, updates: &[Update]) {
+        let bytes = |update: &Update| match update {
+            Update::Transaction(it) => BYTES_PER_TRANSACTION + it.tag.len() + it.ops.len(),
+            _ => 0,
+        };
+        match (updates, resuming) {
+            ([Update::Resumed(_), missed @ ..], Some(from)) => {
+                remember(&mut self.replayed_commits, (latest.0 - from.0) as usize);
+                remember(&mut self.replayed_bytes, missed.iter().map(bytes).sum());
+            }
+            ([Update::Snapshot { rows, .. }, ..], _) => {
+                remember(&mut self.snapshot_bytes, rows.ops.len())
+            }
+            _ => {}
+        }
+    }
+}
+
+fn remember(sum: &mut usize, latest: usize) {
+    *sum = *sum - *sum / REMEMBERED + latest;
 }

@@ -79,6 +79,13 @@ impl Behind {
         }
     }
 
+    pub fn resumes_from(&self) -> Option<Offset> {
+        match &self.cache {
+            Cache::Resuming(resume) => Some(resume.from),
+            _ => None,
+        }
+    }
+
     /// The oldest offset that it may yet have to read.
     pub fn oldest_offset(&self) -> Option<Offset> {
         match &self.cache {

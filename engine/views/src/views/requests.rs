@@ -4,7 +4,7 @@
 //! connection needs next.
 
 use super::Views;
-use super::arrivals::Awaited;
+use super::arrivals::{Arrivals, Awaited};
 use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX, Resume};
 use super::read_room::Reader;
 use super::turn::Turn;
@@ -125,12 +125,15 @@ impl Views {
             }
             Has::UnfitCache(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
             _ if from < self.past.schema_since => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
-            _ if self.arrivals.are_too_many_to_resume(
+            _ if (self.arrivals).prefers_snapshot(
                 from,
+                self.past.history.latest(),
                 arrival.waiting,
-                self.resuming.len(),
             ) =>
             {
+                _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX)
+            }
+            _ if Arrivals::forces_snapshot(self.resuming.len()) => {
                 behind.lose_cache_in_crowd(self.limits.brief_work)
             }
             _ => {
@@ -198,6 +201,10 @@ impl Views {
         let filed_before = self.past.history.filing_work();
         let behind = self.take_behind(connection);
         let awaited = behind.as_deref().and_then(Awaited::by).filter(|_| !waits);
+        let (resuming, updates_before) = (
+            behind.as_deref().and_then(Behind::resumes_from),
+            updates.len(),
+        );
         let (steps, (need, mut behind, changes)) = deltas.record(|deltas| {
             let mut turn = Turn {
                 slice: Slice {
@@ -236,6 +243,7 @@ impl Views {
         let own_work = budget.spent().saturating_sub(filed);
         self.arrivals
             .count(awaited, own_work, behind.as_deref_mut());
+        (self.arrivals).count_sent(resuming, world.offset(), &updates[updates_before..]);
         self.changes
             .extend((!changes.is_empty()).then_some((connection, changes)));
         match behind {

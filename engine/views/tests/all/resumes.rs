@@ -159,6 +159,51 @@ fn a_crowd_gets_snapshots_only_if_its_resumes_take_longer() {
     }
 }
 
+/// Who of a crowd gets a snapshot, if each commit also has so many events that nobody may see.
+fn preferred_snapshots(hidden: u32) -> Vec<bool> {
+    let whisper = numbers("whisper", "pin n").events().rule("pin < 1");
+    let mut stage = Stage::new(schema([numbers("orc", "id step"), whisper]));
+    stage.fill("orc", 500, |n| row![n, 0]);
+    let texts = ["SELECT * FROM orc", "SELECT * FROM whisper"];
+    let set = Vec::from_iter((0..).map(QueryId).zip(texts.map(Query::new)));
+    for client in 10..50 {
+        stage.connect(client, &set);
+        stage.disconnect(client);
+    }
+    for step in 1..=100 {
+        stage.commit(|writes| {
+            writes.put("orc", row![0, step]);
+            writes.put("whisper", row![0, step]);
+            (0..hidden).for_each(|n| writes.put("whisper", row![1, n]));
+        });
+    }
+    stage.waiting = 1000;
+    let gets_snapshot = |missed: u32| {
+        let (client, from) = (100 + missed, stage.world.offset().0 - u64::from(missed));
+        (stage.arrive(client, &set, (Has::Cache(Offset(from)), false))).unwrap();
+        let updates = std::iter::repeat_with(|| stage.slice(client).0).find(|it| !it.is_empty());
+        let (first, mut cache) = (updates.unwrap().remove(0), stage.disconnect(client));
+        let Update::Snapshot { has_all_events, .. } = first else {
+            assert!(matches!(first, Update::Resumed(_)));
+            return false;
+        };
+        cache.update(&first);
+        assert!(has_all_events && cache.events.len() == missed as usize);
+        true
+    };
+    (1..=100).map(gets_snapshot).collect()
+}
+
+#[test]
+fn a_preferred_snapshot_has_every_event_and_no_hidden_row_decides_who_gets_one() {
+    let choices = preferred_snapshots(0);
+    assert!(
+        choices.is_sorted() && !choices[5] && choices[60],
+        "{choices:?}"
+    );
+    assert_eq!(choices, preferred_snapshots(500));
+}
+
 #[test]
 fn a_replay_pays_little_for_the_other_rows_of_a_large_commit() {
     for (written, most) in [("brain", 1), ("orc", 6)] {
