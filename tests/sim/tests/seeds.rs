@@ -34,6 +34,7 @@ const MUST_HAPPEN: &[&str] = &[
     "migrations in mid-pass",
     "moves",
     "moves given up",
+    "moves off a lost node",
     "processes stopped in mid-write",
     "replaced voters turned away",
     "replacements finished",

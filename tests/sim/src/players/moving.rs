@@ -1,6 +1,6 @@
 //! Drives a client's second connection.
 
-use worldkeep_client::Effect;
+use worldkeep_client::{Effect, Status};
 
 use crate::machines::{Connection, Downward, Upward};
 use crate::simulation::Simulation;
@@ -58,7 +58,12 @@ impl Simulation {
         self.hang_up(number);
         let player = &mut self.players[number];
         player.connection = player.next_connection.take();
-        self.agenda.tally.add("moves");
+        let is_move = (player.client.as_ref()).is_some_and(|it| it.status() == Status::Live);
+        (self.agenda.tally).add(if is_move {
+            "moves"
+        } else {
+            "moves off a lost node"
+        });
         self.agenda.trace(format_args!("p{number} moves"));
     }
 
