@@ -27,7 +27,7 @@ A node that comes back now gets a quarter of its share a second, up to 1,500. A 
 Lateness just after a quick refill now halves the pace instead.
 
 [Relief of late nodes had made large runs collapse](large-runs.md). Only one node is now relieved at a time, at most two or one in sixteen have limits, and all moves but a drain's share 3,000 a second. None is made while most nodes refuse calls.
-A test plays that run's shape against the directory's model. **Neither collapse was reproduced in the simulator**, that test was not run against the old rules, and the feed tree is unchanged.
+A test plays that run's shape against the directory's model. With those three limits taken out, 16 sound nodes were late by its fourth second, and with them none is. **Neither collapse was reproduced in the simulator**, and the feed tree is unchanged.
 
 ## The client's own cost
 
