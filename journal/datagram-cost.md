@@ -97,3 +97,23 @@ These switches took turns seven times in one overloaded run of 13,000 players on
 | As built; fetching 12 ahead, not 32; without placed threads | 12.5; 11.8; 11.6 |
 | Without fetching callers ahead | 13.3 |
 | Reading the sockets at every turn, which makes own results 2 ms quicker | 13.5 |
+
+## Each transport beside its floor
+
+These are µs of the nodes' CPU for each frame, with TLS, in single runs. The floor is the kernel's share of a profile and an estimate of the work that cannot go. On loopback it includes the receiver's half.
+
+| Transport; players | Session threads | Other threads | The bots | Floor for the nodes (estimate) |
+| --- | --- | --- | --- | --- |
+| Datagrams; 40,000 | 10.3 | | 10.0 | 9 |
+| AF_XDP on veth pairs; 40,000 | 5.9 | | 11.0 | Not profiled |
+| WebSockets; 40,000, on a host that took 3.7 cores | 17.2 | | 18.5 | 14 |
+| WebSockets; 7,000 | 10.4, 11.1 | | 10.9, 12.0 | 9 |
+| WebTransport; 7,000 | 10.2, 10.7 | 5.9, 6.1 | 21.6, 21.9 | 11 |
+
+**TLS is not what makes WebSockets slow.** In a profile with 10,000 players, rustls, its cipher and its allocations had about an eighth of a session thread, mostly as cache misses. The kernel had about two thirds.
+Fetching TLS's state ahead turned 11.2 and 11.3 µs into 11.1 and 10.4, and no change in p99 could be seen. So 0.65 times the p99 is out of reach by this way.
+
+The packets that a player sends back are TCP's acknowledgements, one for nearly every frame. They take about a quarter of the bots' time, and a node has no say in them. Frames come about as far apart as the longest
+delay of an acknowledgement, so delaying them was not tried. Nor was sharing WebSockets' sends between threads, which gave datagrams about an eighth: a partial write would have to come back in order.
+
+With 7,000 players WebTransport had a p99 of 61 and 62 ms, and WebSockets 37 and 43. QUIC's acknowledgements are as many, and both ends handle them outside the kernel.

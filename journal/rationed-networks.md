@@ -36,9 +36,18 @@ The pause does not count toward the longest hold, or all would leave in one burs
 
 | p99 on the local link, in ms | 5655e407 | The ration alone | With the pause |
 | --- | --- | --- | --- |
-| 100,000 packets a second, no stalls | 67, 168 | 49 | |
-| The same with stalls | 74, 90 | 88, 92 | 62 |
+| 100,000 packets a second, no stalls | 67, 168, 115 | 49 | 50 |
+| The same with stalls | 74, 90, 90 | 88, 92 | 62, 67 |
 | 130,000 with stalls | 54, 63 | 61 | 48 |
+
+## What it costs
+
+The ration landed as da5c7857. On a wide network, a node whose players all come at once holds frames for 22 ms at first, and in the model for 12 after a minute, where it would have held them for 5 to 11.
+
+On loopback, 9,000 players had a p99 of 32, 28 and 31 ms against 5655e407's 30, 31 and 30, in turn on a busy machine. The full peak on one machine was not compared.
+With 1,000 players at 20 ms and 2% loss it was 39, 37, 37 and 37 against 36, 34, 37 and 35. One of the first two seconds often took 50 to 60 ms, but it did so with the ration lifted too, and the build had other changes.
+
+Copies that leave alone get only the room that frames leave. The feed's second copies and direct calls do not follow the ration: all links between nodes took only 3,000 of an edge's 80,000 packets a second on the local link.
 
 ## The question for separate machines
 
