@@ -10,6 +10,8 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 
 - [Running modules](module-host.md)
 - [Undoing statics, and derived data](statics.md)
+- [Derived data by key](derived-data-by-key.md)
+- [Game logic in TypeScript](logic-in-typescript.md)
 - [Timers and jobs as rows](timers-and-jobs.md)
 - [Large ticks, and ticks that fail](large-ticks.md)
 - [Ticks that change more rows](wider-ticks.md)
@@ -25,6 +27,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Outgoing HTTP](outgoing-http.md)
 - [Counts and ranks](counts-and-ranks.md)
 - [Where the writer's microsecond goes](writer-speed.md)
+- [Short paths on the writer](short-paths.md)
 - [The writer waits for memory](writer-cache-misses.md)
 - [A wider writer, and cheaper replay](wider-writer.md)
 - [Fetching rows for a stream's first call](first-calls.md)
@@ -36,6 +39,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Migrations](migrations.md)
 - [Exact images, and migrations that replay without logic](images-and-migrations.md)
 - [Migrations in steps](migrations-in-steps.md)
+- [Quicker migrations](quick-migrations.md)
 - [Adding a column without a pass over the rows](added-columns.md)
 - [Consent, renames and conversions](consent-and-conversions.md)
 - [How a schema gains fields, and enums keep their numbers](schema-attributes.md)
@@ -54,6 +58,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Making a commit cost by the rows that it moves](shared-subqueries.md)
 - [What a crowd pays for a topic](crowds.md)
 - [A quicker committed thread](committed-thread.md)
+- [Cell tables and the router](cell-tables.md)
 - [Binding rules apart from queries](rules-apart.md)
 - [Keeping hidden rows out of refusals and charges](hidden-rows.md)
 - [Billing that does not show who else is watching](meters.md)
@@ -110,6 +115,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Sick machines, with real processes](sick-links.md)
 - [Letting the nodes' protocol grow](node-protocol.md)
 - [Moving players between nodes](moving-players.md)
+- [Getting a failed node's players back](returning-players.md)
 - [Relieving a node that keeps its players waiting](late-nodes.md)
 
 ## Frames and the network
@@ -125,6 +131,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Datagrams in a browser](browser-datagrams.md)
 - [How AF_XDP finds its way](xdp.md)
 - [Holding frames for a network that is nearly full](full-networks.md)
+- [A ration of frames](rationed-networks.md)
 - [Which thread holds which socket](node-threads.md)
 - [A busy thread wakes no others](wake-ups.md)
 - [Session threads send for each other](shared-sending.md)
@@ -149,6 +156,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Metrics and the console](metrics-and-console.md)
 - [Containers, certificates and proxies](deploying.md)
 - [When a backup starts, and when it is whole](backup-ends.md)
+- [The archive](archive.md)
 - [An operator's commands for data](operators-data.md)
 - [Summing a table of any size](summaries-of-any-size.md)
 - [The commit in the program](commit-in-the-program.md)
