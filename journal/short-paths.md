@@ -1,7 +1,18 @@
 # Short paths on the writer
 
 **Problem.** An action game needs more than one core of the writer at 40,000 players. Its thread was to take at most 0.65 of 39af10a5's time for each call of
-`action.toml`, ticks included, and `./bench width` was to make 1.5 times the commits. The writer alone now takes about 0.68.
+`action.toml`, ticks included, and `./bench width` was to make 1.5 times the commits. **Neither was reached:** in a node it takes 0.76, and makes 1.22 times the commits.
+
+5655e407, which has the speed of 39af10a5, and 722ee9ae ran in turn on an otherwise idle VM of 32 cores. The action mix had 900,000 calls and the usual one 1,800,000.
+Other work lies between the two commits, such as the views' router.
+
+| Three runs | 5655e407 | 722ee9ae | Medians | Aim |
+| --- | --- | --- | --- | --- |
+| `width/action`: the writer, ns a call | 3,233, 3,022, 3,044 | 2,311, 2,333, 2,133 | 0.76 | 0.65 |
+| `width`: thousand commits a second | 393, 372, 370 | 455, 497, 409 | 1.22 | 1.5 |
+| The writer there, µs a commit | 2.54, 2.66, 2.70 | 2.20, 2.00, 2.44 | 0.83 | |
+
+The writer is still what limits `width`. Alone it takes about 0.70 for the action mix. The kernel's share and cold caches probably explain the smaller gain in a node, but that was not traced.
 
 ## How it was measured
 
@@ -71,7 +82,7 @@ until somebody reads that index. From the first read by logic on, the table is k
 | A module that says which indexes it reads | Only reasoned about. Stored modules could not, and an administrator's statement reads indexes too. |
 
 **Threads before and after the writer were not built.** The plan was that one decodes and admits, and another keeps outcomes and encodes. After the steps above, all that the first could take
-is about 500 instructions, and the second about 800 and two cache misses. Without any cost for handing over, the two would leave about 0.83 of today's time. Against that stand two more
+is about 500 instructions, and the second about 800 and two cache misses. Without any cost for handing over, the two would by estimate leave about 0.83 of what it takes now. Against that stand two more
 wake-ups for each call, and streams that would no longer roll back with the world. The local steps gained more, and they save the work where threads would only move it. The threads remain the next step, and even they would not reach 0.39:
 the module, its requests and entering it are by themselves 0.45 of 39af10a5's instructions.
 
