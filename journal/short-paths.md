@@ -90,3 +90,5 @@ the module, its requests and entering it are by themselves 0.45 of 39af10a5's in
 
 `Memory`, `EdgeLimits`, `ErrorCounts`, `StoppedPasses` and the sessions' claims were methods of the whole `Writer`. They now own their state, and take the ledger or the world as an argument.
 Turns, timers, sessions and publishing still share `Writer`, since each calls into the others.
+
+An earlier `./bench width`, which checked no rows, gave f6765733 402,000 to 420,000 commits a second and afed090d 328,000 to 345,000.
