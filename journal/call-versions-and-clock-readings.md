@@ -34,11 +34,13 @@ A client's bounds on world time outlast its connection, so the reading behind an
 as the milliseconds before its expiry, which usually takes two bytes.
 
 If that is one of the last two readings of this connection, the node corrects the expiry exactly as before. Otherwise it works out what the world has lost since from where its last eight slowdowns ended.
-It then assumes the worst of what it could not see: 70 ms before it noticed a slowdown, and all the time before it welcomed its first client. So such a call may be refused early, but only on a node that has seen clocks set back.
+It then assumes the worst of what it could not see: 70 ms before it noticed a slowdown, and all the time before it welcomed its first client. So such a call may be refused early, but only in a world whose clocks were set back.
 
-**What is left.** Clients of 39af10a5 and earlier name no reading, so the node still guesses for them. A node that started after a slowdown had ended knows nothing of it. A client that brings it an older reading
-through a slow login can be late by at most that login's duration, until its first `Pong`. A call that is restored there from a save can be late by what the world lost since the save.
-A test in `time.rs` is expected to fail for this. Assuming the worst on every new node would refuse calls early after each rolling restart, so a mend must keep the total loss in the world's own state.
+**What is left.** Clients of 39af10a5 and earlier name no reading, so the node still guesses for them.
+
+**A node that starts later.** Such a node used to know nothing of a slowdown that had ended, so a call with an older reading ran late there: by 400 ms in the test.
+Assuming the worst on every new node would have refused calls early after each rolling restart. So the writer now notes in a counter, once a second while its time runs slow, until when it does.
+A new node assumes the worst only between the call's reading and that time. Keeping each slowdown's exact loss would refuse fewer calls early, but needs a list in the world for a case that takes two wrong clocks and a restart.
 
 ## Cost
 

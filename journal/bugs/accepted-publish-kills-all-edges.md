@@ -24,9 +24,12 @@ edge died again, since it replayed the same log.
 An index's size shows only once it is built, and one can double a world of small rows. A node that might not have room for its indexes therefore builds them in measured steps,
 which is slower.
 
-**What is left.** A plan counts bytes for a voter, and takes an edge to need half. For large rows an edge needs a third, so some publishes that would just fit are refused. A node
-checks its size between batches, so one that was unknown to the writer can still run out within a single record, such as a migration that rewrites a large table at once.
-`a_node_that_missed_a_publish_sees_its_size_coming` is expected to fail until that is mended: replay would have to measure while it applies a migration.
+**What is left.** A plan counts bytes for a voter, and takes an edge to need half. For large rows an edge needs a third, so some publishes that would just fit are refused.
+
+**A publish is measured while it is applied.** A node used to check its size only between batches, so one that was unknown to the writer could run out within a single record.
+A hook that inserted 50,000 small rows more than doubled a small world in one step. A loaded world now knows its node's capacity, and replay measures as it rewrites tables, adds columns,
+builds indexes and applies the hook's changes. The other option was to log the size that the writer found. It lost, since old logs lack it, and an edge's copy need not be as large as the writer's.
+`a_node_that_missed_a_publish_sees_its_size_coming` replays two publishes on edges of sixteen sizes.
 
 **Mended later.** A reader of the fix and a test found four gaps.
 

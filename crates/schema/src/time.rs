@@ -23,6 +23,8 @@ impl Clock {
     /// While it is ahead of two clocks, world time loses one part in this many. That must outweigh the
     /// tenth by which Linux lets a time daemon speed up the monotonic clock.
     pub const WORLD_SLEW: u32 = 8;
+    /// The world's time may seem so far ahead of the voters' clocks only because messages take time.
+    pub const WORLD_LEAD_MIN: Duration = Duration::from_millis(50);
 
     /// What they show at a later moment, unless the wall clock jumps.
     #[must_use]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use worldkeep_cluster::{DurableBatch, Effect, Event, ImageId, Restore, Watermark};
 use worldkeep_schema::{Clock, Codec, Moment, Offset};
 use worldkeep_sessions::{CommittedOutput, CommittedState, CommittedStatus};
-use worldkeep_state::{Change, Input, World};
+use worldkeep_state::{Change, Input, RecordError, World};
 
 /// How soon to look again whether the connection groups have read what a watermark follows.
 const WATERMARK_RECHECK: Duration = Duration::from_millis(2);
@@ -109,10 +109,14 @@ impl CommittedPart {
         if let Some(room) = self.memory.as_ref().map(NodeMemory::capacity)
             && self.world().map(room.size_of) > Some(room.bytes_max)
         {
-            (self.image, self.is_serving) = (None, false);
-            self.committed.unload();
-            mail_out.push(no_room(room.bytes_max));
+            self.give_up(room.bytes_max, mail_out);
         }
+    }
+
+    fn give_up(&mut self, bytes_max: usize, mail_out: &mut MailOut) {
+        (self.image, self.is_serving) = (None, false);
+        self.committed.unload();
+        mail_out.push(no_room(bytes_max));
     }
 
     /// Returns when to do so again.
@@ -140,7 +144,7 @@ impl CommittedPart {
         }
     }
 
-    /// Returns whether the whole batch is applied.
+    /// Returns whether the batch is done with.
     fn apply(&mut self, now: Moment, batch: &DurableBatch, mail_out: &mut MailOut) -> bool {
         let staged_bytes = self
             .world()
@@ -149,6 +153,10 @@ impl CommittedPart {
         self.unstaged_bytes = staged_bytes.map(|now| self.unstaged_bytes.unwrap_or(now));
         let records = &batch.records()[self.applied_bytes..];
         let taken = self.committed.apply_while_room(records);
+        if let Err(RecordError::TooLarge(bytes_max)) = taken {
+            self.give_up(bytes_max, mail_out);
+            return true;
+        }
         let taken = taken
             .inspect_err(|error| self.restorer.fail_to_replay(batch, error, mail_out))
             .unwrap_or_default();

@@ -125,7 +125,10 @@ impl WriterInbox {
 
 pub(crate) fn failure_to_replay(batch: &DurableBatch, error: &RecordError) -> Mail {
     let index = batch.position().index;
-    fatal(&format!("log entry {index} cannot be applied: {error}"))
+    match error {
+        RecordError::TooLarge(bytes_max) => no_room(*bytes_max),
+        _ => fatal(&format!("log entry {index} cannot be applied: {error}")),
+    }
 }
 
 fn fatal(problem: &str) -> Mail {

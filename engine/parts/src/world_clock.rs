@@ -79,6 +79,11 @@ impl WorldClock {
         self.doubt != Doubt::None
     }
 
+    /// Whether the time that was just read is ahead of two clocks, and so runs slow.
+    pub fn is_ahead(&self, time: Timestamp) -> bool {
+        (self.bounds).is_some_and(|(_, latest)| time.since(latest) > Clock::WORLD_LEAD_MIN)
+    }
+
     /// Takes note of a time that is in the log.
     pub fn reach(&mut self, now: Moment, time: Timestamp) {
         if time > self.read(now) {
@@ -141,8 +146,12 @@ mod tests {
         let mut clock = WorldClock::default();
         vouch(&mut clock, 0, 1_000, 1_000);
         vouch(&mut clock, 0, 998, 998);
-        let read = [0, 16, 32, 48].map(|now| run(&mut clock, now));
-        assert_eq!(read, [1_000, 1_014, 1_030, 1_046].map(time));
+        let read = [0, 16, 32, 48].map(|now| {
+            let time = run(&mut clock, now);
+            (time, clock.is_ahead(time))
+        });
+        let times = [1_000, 1_014, 1_030, 1_046].map(time);
+        assert_eq!(read, times.map(|it| (it, it == times[0])));
     }
 
     #[test]
@@ -156,7 +165,8 @@ mod tests {
                 latest: time,
             };
             clock.set_bounds(at, Some(bounds));
-            assert!(clock.read(at).since(time) < Duration::from_millis(50));
+            let read = clock.read(at);
+            assert!(read.since(time) < Duration::from_millis(50) && !clock.is_ahead(read));
         }
     }
 

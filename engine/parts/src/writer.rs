@@ -165,6 +165,7 @@ impl Part for WriterPart {
         if self.world_clock.may_be_behind() && self.writer.term().is_some() {
             return None;
         }
+        (self.writer).set_time_runs_slow(self.world_clock.is_ahead(clock.wall));
         let wake = self.writer.poll(clock);
         while let Some(effect) = self.writer.next_effect() {
             mail_out.push(match effect {

@@ -103,6 +103,7 @@ pub struct DeltaBatch {
     pub(crate) offset: Offset,
     /// And its time.
     pub(crate) time: Timestamp,
+    pub(crate) slow_until: Timestamp,
     pub(crate) memory_limit: Option<MemoryLimit>,
 }
 

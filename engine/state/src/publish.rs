@@ -11,8 +11,8 @@ use crate::record::mismatch;
 use crate::transaction::{check_row, load_row};
 use crate::undo::RareUndoOp;
 use crate::{
-    Applied, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World, memory_of_fills,
-    memory_of_indexes, room_after,
+    Applied, Capacity, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World,
+    memory_of_fills, memory_of_indexes, room_after,
 };
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -28,6 +28,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// How much of a module or a migration one record or one chunk of an image carries.
 pub const PIECE_BYTES_MAX: usize = 256 << 10;
+/// A row takes up to some dozens of times its own bytes, with its indexes.
+const UNMEASURED_BYTES_MAX: usize = 4 << 10;
+/// The bytes of rewritten rows were counted when their pieces came, but not their places in a table.
+const UNMEASURED_ROWS_MAX: u64 = 1024;
 
 /// About the memory that a voter needs to write rows in one go: the rows in both copies of the
 /// world, the means to undo them, and their logged form, of which it holds up to five copies.
@@ -231,10 +235,33 @@ impl World {
         let bytes = self.staged.take_pieces();
         let mut reader = Reader::new(&bytes);
         applied.published = Some(self.install(&mut reader, None)?);
+        if let Some(capacity) = self.capacity {
+            let room = memory_of_indexes(self.room_beside(0)?);
+            (self.build_indexes_within(room))
+                .map_err(|_| RecordError::TooLarge(capacity.bytes_max))?;
+        }
         self.define_tables()
             .map_or(Ok(()), |problem| Err(mismatch(problem)))?;
         self.apply_operations(&mut reader, applied)?;
         Ok(reader.finish()?)
+    }
+
+    /// What the node has left besides the world and these bytes. One migration can make a world many
+    /// times as large, so it is measured while it is applied, and not only afterwards.
+    fn room_beside(&self, bytes: usize) -> Result<usize, RecordError> {
+        let Some(Capacity { size_of, bytes_max }) = self.capacity else {
+            return Ok(usize::MAX);
+        };
+        (bytes_max.checked_sub(size_of(self) + bytes)).ok_or(RecordError::TooLarge(bytes_max))
+    }
+
+    /// Measures now and then, as the rows that a migration's hook changed grow to `bytes`.
+    #[cold]
+    pub(crate) fn check_growth(&self, before: usize, bytes: usize) -> Result<(), RecordError> {
+        if before / UNMEASURED_BYTES_MAX != bytes / UNMEASURED_BYTES_MAX {
+            self.room_beside(bytes)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn apply_staging(
@@ -267,11 +294,16 @@ impl World {
     ) -> Result<Published, RecordError> {
         let schema = Schema::decode(reader)?;
         schema.validate().map_err(mismatch)?;
+        // The writer, which may undo it, has made sure of its room.
+        let check_room = |bytes| match undo {
+            Some(_) => Ok(()),
+            None => self.room_beside(bytes).map(drop),
+        };
         let TableChanges {
             built,
             kept_columns,
             fills,
-        } = read_table_changes(&schema, reader)?;
+        } = read_table_changes(&schema, reader, check_room)?;
         let old = self.schema().clone();
         let mut rewritten: Vec<TableId> = built.iter().map(|table| table.def().id).collect();
         let mut drafted = Vec::new();
@@ -298,6 +330,10 @@ impl World {
             }
             rewritten.push(id);
         }
+        let growth = fills.iter().filter_map(|(&id, fills)| {
+            Some(self.store.table(id)?.growth_bytes(Fill::bytes_of(fills)))
+        });
+        check_room(growth.chain(built.iter().map(Table::size_bytes)).sum())?;
         let mut dropped = Vec::new();
         for def in old.tables.iter().filter(|def| !rewritten.contains(&def.id)) {
             match schema.table(def.id) {
@@ -408,6 +444,7 @@ impl World {
 fn read_table_changes(
     schema: &Schema,
     reader: &mut Reader<'_>,
+    check_room: impl Fn(usize) -> Result<(), RecordError>,
 ) -> Result<TableChanges, RecordError> {
     let (mut changes, mut scratch) = (TableChanges::default(), Vec::new());
     let TableChanges {
@@ -433,7 +470,11 @@ fn read_table_changes(
             indexes: Vec::new(),
             ..def.clone()
         });
-        for _ in 0..reader.varint()? {
+        let built_bytes: usize = built.iter().map(Table::size_bytes).sum();
+        for number in 0..reader.varint()? {
+            if number % UNMEASURED_ROWS_MAX == 0 {
+                check_room(built_bytes + table.size_bytes())?;
+            }
             let row = reader.bytes()?;
             check_row(&table, TableKind::Rows, row).map_err(mismatch)?;
             load_row(&mut table, row, &mut scratch).map_err(mismatch)?;

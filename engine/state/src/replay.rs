@@ -137,7 +137,11 @@ impl World {
                 }
                 kind => {
                     let likely = applied.lookahead.before_change(self, operation);
+                    let bytes_before = applied.bytes.len();
                     self.apply_change(kind, (TableId(argument), likely), reader, applied)?;
+                    if applied.published.is_some() {
+                        self.check_growth(bytes_before, applied.bytes.len())?;
+                    }
                 }
             }
         }

@@ -39,6 +39,8 @@ pub struct World {
     pub(crate) claims: crate::SessionClaims,
     pub(crate) added_indexes: Option<Box<AddedIndexes>>,
     pub(crate) instance_bytes: usize,
+    /// That of the node which loaded it.
+    pub(crate) capacity: Option<crate::Capacity>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
@@ -70,6 +72,7 @@ impl Default for World {
             claims: Default::default(),
             added_indexes: None,
             instance_bytes: 0,
+            capacity: None,
         }
     }
 }
@@ -92,6 +95,7 @@ impl Clone for World {
             claims: Default::default(),
             added_indexes: None,
             instance_bytes: 0,
+            capacity: self.capacity,
         };
         if self.unfiled_memory_bytes() > 0 {
             copy.store.tables_mut().for_each(Table::file_all);

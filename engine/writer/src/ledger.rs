@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use std::collections::VecDeque;
+use std::time::Duration;
 use worldkeep_logic::migration::Records;
 use worldkeep_schema::{CallId, Moment, StreamId, Timestamp};
 use worldkeep_state::{
@@ -12,6 +13,8 @@ use worldkeep_state::{
 const BATCH_BYTES: usize = 128 << 10;
 /// The room that a larger transaction took is given back, since the world may grow into it.
 const KEPT_BYTES_MAX: usize = 1 << 20;
+/// A slowdown is noted for this far ahead, and again when that has passed.
+const SLOWDOWN_NOTED_FOR: Duration = Duration::from_secs(1);
 const SPARE_UNDOS_MAX: usize = 32;
 const SPARE_UNDO_BYTES_MAX: usize = 256 << 10;
 
@@ -52,6 +55,15 @@ impl Proposed {
 }
 
 impl Ledger {
+    #[cold]
+    pub(crate) fn note_slowdown(&mut self) {
+        if self.world.slow_until() <= self.time {
+            let until = self.time + SLOWDOWN_NOTED_FOR;
+            let (transaction, batch) = self.begin();
+            transaction.set_slow_until(until, batch);
+        }
+    }
+
     /// A transaction, and the batch that its record belongs in.
     #[inline]
     pub(crate) fn begin(&mut self) -> (Transaction<'_>, &mut Vec<u8>) {

@@ -52,6 +52,7 @@ impl DeltaBatches {
         self.last_offset = offset;
         self.open.offset = offset;
         self.open.time = world.map(World::time).unwrap_or_default();
+        self.open.slow_until = world.map(World::slow_until).unwrap_or_default();
         self.open.memory_limit = world.and_then(World::memory_limit);
         let mut next = self.spares.pop().unwrap_or_default();
         next.clear();

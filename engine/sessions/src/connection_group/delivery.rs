@@ -46,6 +46,7 @@ impl ConnectionGroup {
             self.prefetch_frames(delta_batch);
             let wall = delta_batch.time;
             self.world_time.note_logged(Clock { now, wall });
+            self.world_time.slow_until = delta_batch.slow_until;
         }
         let mut transaction = TransactionHead::default();
         for (number, entry) in (from..).zip(&delta_batch.entries[from..]) {

@@ -11,8 +11,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_schema::{Clock, Moment, Timestamp};
 
-/// The log may seem so far ahead of the voters' clocks only because messages take time.
-const LEAD_MIN: Duration = Duration::from_millis(50);
 /// The agreed time takes shorter steps back while this machine's steady clock is fast.
 const SET_BACK_MIN: Duration = Duration::from_millis(250);
 /// What the world can lose before a node has read the voters' clocks again.
@@ -32,6 +30,8 @@ pub(super) struct WorldTime {
     past_slowdowns: VecDeque<Loss>,
     /// The node may have missed a slowdown before this.
     first_welcome: Option<Timestamp>,
+    /// The world's own note of its last slowdown.
+    pub slow_until: Timestamp,
 }
 
 /// At `since` the world was `lead` ahead of the voters' clocks, which it loses from then on.
@@ -107,7 +107,7 @@ impl WorldTime {
         };
         let now = now.max(agreed.now).max(self.reached.now);
         let lead = self.slowed(now).since(agreed.at(now).wall + self.spread);
-        if lead.max(self.slowdown.lead) > LEAD_MIN {
+        if lead.max(self.slowdown.lead) > Clock::WORLD_LEAD_MIN {
             let last = &self.slowdown;
             if now.since(last.since.now) / Clock::WORLD_SLEW >= last.lead {
                 self.past_slowdowns.push_front(last.reached(now));
@@ -140,7 +140,7 @@ impl WorldTime {
 
     #[inline]
     pub fn has_run_slow(&self) -> bool {
-        self.slowdown.since.now != Moment::default()
+        self.slowdown.since.now != Moment::default() || self.slow_until != Timestamp::default()
     }
 
     /// As [`WorldTime::correct`], by the time that the call names. Any node may have told it.
@@ -163,7 +163,8 @@ impl WorldTime {
         let lost = losses
             .map(|it| it.lost.saturating_sub(most_lost(read_at, it.at)))
             .fold(Duration::ZERO, Duration::max);
-        let missed = most_lost(read_at, self.first_welcome.unwrap_or(read_at));
+        let unseen_until = self.first_welcome.unwrap_or(read_at).min(self.slow_until);
+        let missed = most_lost(read_at, unseen_until);
         self.correct(own, Reading { clock, lost }, expires - missed)
     }
 

@@ -18,7 +18,7 @@ pub struct Rig {
     pub group: ConnectionGroup,
     pub committed: CommittedState,
     pub router: worldkeep_sessions::BatchRouter,
-    writer: Writer,
+    pub writer: Writer,
     wires: Wires,
     /// While false, inputs are lost, as in a failover.
     pub has_primary: bool,
@@ -178,6 +178,14 @@ impl Rig {
             "{outcomes:?}"
         );
         self.hang_up(admin);
+    }
+
+    /// Forgets all that the connection group has seen, as a node that has just started.
+    pub fn restart_group(&mut self) {
+        let open = Vec::from_iter(self.wires.by_id.values().copied());
+        open.into_iter().for_each(|peer| self.hang_up(Peer(peer)));
+        self.turn();
+        self.group = ConnectionGroup::new(0, Config::default(), Arc::new(Numbers));
     }
 
     pub fn begin_term(&mut self, term: u64) {

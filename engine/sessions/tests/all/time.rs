@@ -129,6 +129,8 @@ impl SlowWorld {
     fn run_ms(&mut self, milliseconds: u32) {
         for _ in 0..milliseconds {
             let (rig, loss) = (&mut self.rig, self.to_lose.min(MS / 8));
+            rig.writer
+                .set_time_runs_slow(self.to_lose > Clock::WORLD_LEAD_MIN);
             let mut agreed = rig.clock;
             if agreed.now >= self.noticed_at {
                 agreed.wall = agreed.wall - self.to_lose;
@@ -334,16 +336,17 @@ fn a_call_expires_on_time_if_clocks_are_set_back_in_a_quiet_world() {
 }
 
 #[test]
-#[should_panic(expected = "the step ran 400 ms late")]
 fn a_call_expires_on_time_on_a_node_that_started_after_the_world_caught_up() {
-    let mut before = SlowWorld::new(500 * MS);
-    before.names_reading = true;
-    before.run_ms(6000);
-    let step = before.step(50);
-    before.run_ms(450);
-    let mut after = SlowWorld::new(Duration::ZERO);
-    after.rig.clock.wall = before.rig.clock.wall;
-    (after.rig.group).set_agreed_time(after.rig.clock, Duration::ZERO);
-    assert!(!before.runs(step.clone()));
-    assert!(!after.runs(step), "the step ran 400 ms late");
+    // What the world loses after the client's reading, and how early the new node may then refuse.
+    for (to_lose, earliness) in [(0, 10), (500, 250)] {
+        let mut world = SlowWorld::new(to_lose * MS);
+        world.names_reading = true;
+        world.run_ms(6000);
+        let [late, in_time] = [430, 500 + earliness].map(|life| world.step(life));
+        world.run_ms(450);
+        world.rig.restart_group();
+        (world.rig.group).set_agreed_time(world.rig.clock, Duration::ZERO);
+        [world.ticker, world.player] = [1, 2].map(|player| world.rig.join(hello(player, &[])));
+        assert!(!world.runs(late) && world.runs(in_time), "{to_lose}");
+    }
 }

@@ -204,6 +204,7 @@ impl ImageLoader {
                     return Err(ImageError::Checksum);
                 }
                 build_indexes(world, room, self.is_for_images)?;
+                world.capacity = self.capacity;
                 self.complete = true;
             }
             (other, _) => return Err(DecodeError::UnknownVariant(other.into()).into()),

@@ -3,9 +3,10 @@
 use crate::memory::{fill, is_committed, limited_to, put, set_limit};
 use crate::migrations::{MODULES, filled};
 use crate::rig::{ADMIN, Client, Rig, publish};
+use worldkeep_module::Module;
 use worldkeep_protocol::{Action, Edit, EditEffect, Publish, RowEdit, TableShape};
-use worldkeep_schema::{Codec, Outcome, Refusal};
-use worldkeep_state::{Capacity, ImageError, ImageLoader, Input, World};
+use worldkeep_schema::{Codec, Outcome, Reader, Refusal};
+use worldkeep_state::{Applied, Capacity, ImageError, ImageLoader, Input, RecordError, World};
 
 fn report(rig: &mut Rig, name: &str, bytes_max: usize) {
     let (name, bytes_max) = (name.into(), bytes_max as u64);
@@ -19,7 +20,7 @@ fn load(world: &mut World, bytes_max: usize) -> Result<World, ImageError> {
     loader.finish()
 }
 
-fn publish_fully(rig: &mut Rig, admin: &mut Client, module: &worldkeep_module::Module) -> Outcome {
+fn publish_fully(rig: &mut Rig, admin: &mut Client, module: &Module) -> Outcome {
     let request = rig.start(admin, Action::Publish(publish(module)));
     rig.run_seconds(1);
     rig.outcomes[&request].clone()
@@ -186,28 +187,59 @@ pub mod seeding {
     module! { tables: [Tile], calls: [], migrate: seed }
 }
 
-/// An open bug: see journal/bugs/accepted-publish-kills-all-edges.md. A node looks at its size between
-/// batches, and a small one has only as much again in reserve.
+pub mod indexing {
+    use worldkeep_module::prelude::*;
+
+    #[table]
+    pub struct Tile {
+        #[key]
+        pub id: u32,
+        #[index(ordered)]
+        pub height: u8,
+        #[index]
+        #[default]
+        pub owner: u64,
+    }
+
+    module! { tables: [Tile], calls: [] }
+}
+
+/// Replays a publish on edges of many sizes that the writer did not know. Each has as much again in
+/// reserve. Returns how many gave up.
+fn edges_that_give_up(rig: &mut Rig, admin: &mut Client, module: &Module) -> usize {
+    let (mut before, logged) = (rig.committed.clone(), rig.log.len());
+    let outcome = publish_fully(rig, admin, module);
+    assert!(is_committed(&outcome), "{outcome:?}");
+    let (least, most) = (before.edge_bytes(), 2 * rig.committed.edge_bytes());
+    let gives_up = |step: &usize| {
+        let bytes_max = least + (most.max(2 * least) - least) * step / 16;
+        let mut edge = load(&mut before, bytes_max).unwrap();
+        let (mut records, mut applied) = (Reader::new(&rig.log[logged..]), Applied::default());
+        while !records.is_empty() {
+            let result = edge.apply_next(&mut records, &mut applied);
+            let bytes = edge.edge_bytes();
+            // One piece may always arrive, which the least memory that an edge may have allows for.
+            assert!(
+                bytes <= 2 * bytes_max.max(1 << 20),
+                "{bytes} of {bytes_max}"
+            );
+            if result == Err(RecordError::TooLarge(bytes_max)) || bytes > bytes_max {
+                return true;
+            }
+            result.unwrap();
+        }
+        assert_eq!(edge.checksum(), rig.committed.checksum());
+        false
+    };
+    (1..=16).filter(gives_up).count()
+}
+
 #[test]
-#[should_panic(expected = "in one batch")]
 fn a_node_that_missed_a_publish_sees_its_size_coming() {
     let rig = &mut Rig::without_module(Default::default());
     let admin = &mut rig.open(ADMIN, false);
-    assert!(is_committed(&publish_fully(
-        rig,
-        admin,
-        &before_seeding::MODULE
-    )));
-    rig.log_runs = false;
-    let request = rig.start(admin, Action::Publish(publish(&seeding::MODULE)));
-    while !rig.outcomes.contains_key(&request) {
-        rig.settle();
-        let before = rig.committed.edge_bytes().max(1 << 20);
-        rig.commit(1);
-        let after = rig.committed.edge_bytes();
-        assert!(
-            after <= 2 * before,
-            "from {before} bytes to {after} in one batch"
-        );
-    }
+    let empty = publish_fully(rig, admin, &before_seeding::MODULE);
+    assert!(is_committed(&empty));
+    assert!((1..16).contains(&edges_that_give_up(rig, admin, &seeding::MODULE)));
+    assert!((1..16).contains(&edges_that_give_up(rig, admin, &indexing::MODULE)));
 }

@@ -189,6 +189,7 @@ impl Rig {
             .with(&crate::devices::game::MODULE)
             .with(&crate::edge_memory::before_seeding::MODULE)
             .with(&crate::edge_memory::seeding::MODULE)
+            .with(&crate::edge_memory::indexing::MODULE)
             .with(&crate::moves::game::MODULE)
             .with(&crate::order::game::MODULE)
             .with(&crate::ticks::game::MODULE)
