@@ -5,8 +5,8 @@ use worldkeep_cluster::{CommandError, Effect, Event, LinkOp, Watermark};
 use worldkeep_log::{Job, Position};
 use worldkeep_logic::{CompileError, LogLine, Logic};
 use worldkeep_sessions::{DeltaBatch, Directions, FromConnection, Occupancy, UnfinishedBatch};
-use worldkeep_state::{Module, World};
-use worldkeep_writer::{Attempt, AttemptId, AttemptResult};
+use worldkeep_state::{CallCatalog, Module, World};
+use worldkeep_writer::{Attempt, AttemptId, AttemptResult, Inputs};
 
 /// Mail in the order in which it was posted. The driver drains it.
 pub type MailOut = Vec<Mail>;
@@ -15,6 +15,7 @@ pub enum Mail {
     Replica(ToReplica),
     /// For the log part or the background part, as [`Job::lane`] says.
     Disk(Job),
+    Intake(ToIntake),
     Writer(ToWriter),
     Compiler(Compilation),
     Committed(ToCommitted),
@@ -61,7 +62,16 @@ pub enum ToReplica {
     NoRoom(String),
 }
 
+pub enum ToIntake {
+    /// From the replica.
+    Inputs(bytes::Bytes),
+    /// From the writer.
+    Catalog(Box<CallCatalog>),
+}
+
 pub enum ToWriter {
+    /// From the intake.
+    Inputs(Inputs),
     /// From the replica. Of an image the writer gets only the beginning and the end. Later effects
     /// go on from the world that committed state loads from it.
     Effect(Effect),

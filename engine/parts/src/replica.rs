@@ -3,7 +3,8 @@
 use crate::copies::Copies;
 use crate::spread::Spread;
 use crate::{
-    Config, Mail, MailOut, Part, ToCommitted, ToConnectionGroup, ToReplica, ToWriter, TraceNote,
+    Config, Mail, MailOut, Part, ToCommitted, ToConnectionGroup, ToIntake, ToReplica, ToWriter,
+    TraceNote,
 };
 use std::time::Duration;
 use worldkeep_cluster::{
@@ -147,17 +148,17 @@ impl ReplicaPart {
             | Effect::Serving(_) => to_committed(effect),
             Effect::Lead { .. }
             | Effect::Follow
-            | Effect::Inputs(_)
             | Effect::DiskFull(_)
             | Effect::DiskSpent(_)
             | Effect::Applied(_)
             | Effect::Time(_) => to_writer(effect),
+            Effect::Inputs(inputs) => Mail::Intake(ToIntake::Inputs(inputs)),
             Effect::Heard(leases) => {
                 let mut inputs = Vec::new();
                 for node_boot in leases {
                     Input::Alive { node_boot }.encode(&mut inputs);
                 }
-                to_writer(Effect::Inputs(inputs.into()))
+                Mail::Intake(ToIntake::Inputs(inputs.into()))
             }
             Effect::UplinkFull => return mail_out.extend(to_groups),
             Effect::RouteChanged => {

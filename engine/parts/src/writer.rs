@@ -3,7 +3,7 @@
 use crate::mail::Compilation;
 use crate::restore::{WriterInbox, failure_to_replay};
 use crate::world_clock::WorldClock;
-use crate::{Config, Mail, MailOut, Part, ToReplica, ToWriter};
+use crate::{Config, Mail, MailOut, Part, ToIntake, ToReplica, ToWriter};
 use worldkeep_cluster::{Effect, Event, Restore};
 use worldkeep_schema::{Clock, Moment, Timestamp};
 use worldkeep_state::World;
@@ -83,6 +83,7 @@ impl WriterPart {
         let clock = self.with_world_time(clock.now);
         match message {
             _ if self.has_failed => {}
+            ToWriter::Inputs(inputs) => self.writer.take_batch(clock, inputs),
             ToWriter::Effect(effect) => self.perform(clock, effect, mail_out),
             // Its module is compiled while the rows are loaded.
             ToWriter::Outline(world) if self.lacks_world => {
@@ -129,7 +130,6 @@ impl WriterPart {
                 self.writer.set_unbroken_after(unbroken_after);
             }
             Effect::Follow => self.writer.follow(),
-            Effect::Inputs(inputs) => self.writer.inputs(clock, inputs),
             Effect::DiskFull(full) => self.writer.set_refusing(full),
             Effect::DiskSpent(spent) => self.writer.set_disks_spent(spent),
             Effect::Applied(apply_progress) => {
@@ -180,6 +180,8 @@ impl Part for WriterPart {
                 WriterEffect::Log(line) => Mail::ModuleLog(line),
             });
         }
+        let catalog = self.writer.new_catalog();
+        mail_out.extend(catalog.map(|it| Mail::Intake(ToIntake::Catalog(it.into()))));
         let attempts = std::iter::from_fn(|| self.writer.next_attempt());
         mail_out.extend(attempts.map(|attempt| Mail::Attempt(attempt.into())));
         wake

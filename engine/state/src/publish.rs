@@ -20,8 +20,8 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use worldkeep_schema::{
-    CallDef, CallId, Codec, Field, Reader, RowLayout, Schema, TableDef, TableId, TableKind, Type,
-    write_bytes,
+    CallDef, CallId, Codec, DecodeError, Field, Reader, RowLayout, Schema, TableDef, TableId,
+    TableKind, Type, write_bytes,
 };
 use worldkeep_store::{AddedColumns, Fill, Table};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -69,7 +69,7 @@ impl Staged {
 
 /// The schema, with its calls found by id.
 #[derive(Clone, Debug)]
-pub(crate) struct CallCatalog {
+pub struct CallCatalog {
     pub(crate) schema: Arc<Schema>,
     pub(crate) checksum: u64,
     pub(crate) schema_bytes: usize,
@@ -96,6 +96,21 @@ impl CallCatalog {
                 .collect(),
             schema: Arc::new(schema),
         }
+    }
+
+    pub fn schema(&self) -> &Arc<Schema> {
+        &self.schema
+    }
+
+    /// Finds a call and checks that `arguments` are exactly its parameters. If there is one, the error has it.
+    #[inline]
+    pub fn check(
+        &self,
+        id: CallId,
+        arguments: &[u8],
+    ) -> Result<&CallDef, Option<(&CallDef, DecodeError)>> {
+        let (call, layout) = self.call(id).ok_or(None)?;
+        (layout.check(arguments)).map_or_else(|error| Err(Some((call, error))), |()| Ok(call))
     }
 
     #[inline(always)]

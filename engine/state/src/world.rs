@@ -192,13 +192,14 @@ impl World {
     /// Finds a call and checks that `arguments` are exactly its parameters.
     #[inline]
     pub fn check_call(&self, id: CallId, arguments: &[u8]) -> Result<&CallDef, Refusal> {
-        let Some((call, layout)) = self.catalog.call(id) else {
-            return Err(Refusal::UnknownCall);
-        };
-        match layout.check(arguments) {
-            Ok(()) => Ok(call),
-            Err(error) => Err(bad_arguments(call, arguments, error)),
-        }
+        (self.catalog.check(id, arguments)).map_err(|problem| match problem {
+            Some((call, error)) => bad_arguments(call, arguments, error),
+            None => Refusal::UnknownCall,
+        })
+    }
+
+    pub fn catalog(&self) -> &CallCatalog {
+        &self.catalog
     }
 
     #[inline]

@@ -2,16 +2,18 @@
 //! copy of a request can run after its caller was told anything about it.
 
 use crate::Writer;
+use crate::inputs::Call;
 use crate::payer::Payer;
 use crate::shares::WorkKind;
 use crate::turns::Turn;
-use std::hash::{DefaultHasher, Hasher};
 use worldkeep_logic::{Context, Entry, Failure};
 use worldkeep_protocol::{Action, Origin};
 use worldkeep_schema::limits::{
     ARGUMENT_BYTES_MAX, KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX,
 };
-use worldkeep_schema::{Access, CallId, Outcome, Principal, Refusal, RequestId, StreamId};
+use worldkeep_schema::{
+    Access, CallId, Outcome, Principal, Refusal, RequestId, StreamId, Timestamp,
+};
 use worldkeep_state::{CallInput, Cause, Input, Session, SessionStatus, Transaction, write_kept};
 
 /// What every request says about its place in its stream.
@@ -97,12 +99,12 @@ impl Writer {
     }
 
     #[inline]
-    pub(crate) fn request_call(&mut self, call: &CallInput<'_>, encoded: &[u8], turn: Turn) {
-        let ticket = RequestTicket::of_call(call);
+    pub(crate) fn request_call(&mut self, call: &Call<'_>, encoded: &[u8], turn: Turn) {
+        let ticket = call.ticket;
         let Some(sender) = self.sender_in_turn(ticket) else {
             return self.keep_if_early(ticket, encoded, turn);
         };
-        let payer = payer_of(sender.principal, call.stream);
+        let payer = payer_of(sender.principal, call.stream());
         if !self.may_run(payer, turn) {
             return self.set_aside(payer, encoded, turn);
         }
@@ -110,7 +112,7 @@ impl Writer {
             if !self.take_room_for_refusal(payer) {
                 return;
             }
-            self.refuse(ticket, Some(call.call), refusal);
+            self.refuse(ticket, Some(call.id), refusal);
             match turn {
                 Turn::Missed => self.count_work(WorkKind::Players),
                 Turn::Arrived(_) | Turn::Come => self.charge(payer),
@@ -118,8 +120,8 @@ impl Writer {
             return;
         }
         match call.floats {
-            true => self.run_in_current_version(ticket, call, sender),
-            false => self.run_call(ticket, call, sender, false),
+            true => self.run_in_current_version(call, sender),
+            false => self.run_call(call, sender, false),
         }
         self.charge_for_call(payer, call);
     }
@@ -187,33 +189,38 @@ impl Writer {
         }
     }
 
-    #[inline]
-    fn admit(&self, call: &CallInput<'_>, sender: Sender, turn: Turn) -> Result<(), Refusal> {
-        let Principal { identity, admin } = sender.principal;
+    /// For a call that the intake has not found open to all.
+    #[inline(never)]
+    fn check_call(&self, call: &Call<'_>, is_admin: bool) -> Result<(), Refusal> {
         check_size(call.arguments.len(), ARGUMENT_BYTES_MAX)?;
-        let checked = self.world().check_call(call.call, call.arguments);
+        let checked = self.world().check_call(call.id, call.arguments);
         let access = match &checked {
             Ok(call) => call.access,
-            Err(_) => (self.world().call(call.call).ok_or(Refusal::UnknownCall)?).access,
+            Err(_) => (self.world().call(call.id).ok_or(Refusal::UnknownCall)?).access,
         };
         match access {
             Access::Anyone => {}
-            Access::Admin if admin => {}
+            Access::Admin if is_admin => {}
             Access::Admin | Access::Timer => return Err(Refusal::Forbidden),
         }
-        checked?;
+        checked.map(drop)
+    }
+
+    #[inline]
+    fn admit(&self, call: &Call<'_>, sender: Sender, turn: Turn) -> Result<(), Refusal> {
+        let Principal { identity, admin } = sender.principal;
+        if !call.is_open_to_all_in(self.world()) {
+            self.check_call(call, admin)?;
+        }
         // World time stands still during a poll, however long the work before this call has taken.
-        if call
-            .expires
-            .is_some_and(|time| time < self.ledger.time + self.stopwatch.in_poll())
-        {
+        if call.expires < self.ledger.time + self.stopwatch.in_poll() {
             return Err(Refusal::expired());
         }
         if self.disk_full {
             return Err(Refusal::DiskFull);
         }
         if sender.kept_bytes > KEPT_OUTCOME_BYTES_MAX
-            || (!admin && (self.lead.reserves).refuses(self.ledger.now, identity, call.call))
+            || (!admin && (self.lead.reserves).refuses(self.ledger.now, identity, call.id))
         {
             return Err(Refusal::OverBudget);
         }
@@ -226,40 +233,32 @@ impl Writer {
     /// Its outcome is then kept with that version's id. If the arguments do not convert, it fails as any
     /// call of a former version does.
     #[cold]
-    fn run_in_current_version(
-        &mut self,
-        ticket: RequestTicket,
-        call: &CallInput<'_>,
-        sender: Sender,
-    ) {
+    fn run_in_current_version(&mut self, call: &Call<'_>, sender: Sender) {
         let converted = self.world().schema().calls.iter().find_map(|current| {
-            let named = current.former.iter().find(|it| it.id == call.call)?;
+            let named = current.former.iter().find(|it| it.id == call.id)?;
             let [takes, ..] = current.recodes_for(&named.signature()).ok()?;
             Some((current.id, takes.convert(call.arguments).ok()?))
         });
-        let mut call = *call;
-        if let Some((id, arguments)) = &converted {
-            (call.call, call.arguments) = (*id, arguments);
+        match converted {
+            Some((id, arguments)) => {
+                self.run_call(&Call::new(&call.converted(id), &arguments), sender, false)
+            }
+            None => self.run_call(call, sender, false),
         }
-        self.run_call(ticket, &call, sender, false);
     }
 
     #[inline]
-    fn run_call(
-        &mut self,
-        ticket: RequestTicket,
-        call: &CallInput<'_>,
-        sender: Sender,
-        is_restart: bool,
-    ) {
-        let context = self.context(sender.principal);
-        let entry = Entry::Call(call.call);
+    fn run_call(&mut self, call: &Call<'_>, sender: Sender, is_restart: bool) {
+        let ticket = call.ticket;
+        let seed = call.seed.unwrap_or_else(|| self.seeds.draw());
+        let context = context_of(sender.principal, self.ledger.time, seed);
+        let entry = Entry::Call(call.id);
         let Some(logic) = self.modules.logic() else {
             // This primary could not compile the module, and will hand over to one that can.
-            return self.refuse(ticket, Some(call.call), Refusal::Overloaded);
+            return self.refuse(ticket, Some(call.id), Refusal::Overloaded);
         };
         let (mut transaction, batch) = self.ledger.begin();
-        transaction.session = Some(call.stream);
+        transaction.session = Some(call.stream());
         transaction.hint(self.lead.call_prefetch.hints(call));
         self.memory.watch(&mut transaction);
         self.memory.limit(&mut transaction);
@@ -272,19 +271,19 @@ impl Writer {
         );
         // Only now is it known how long the call has waited for derived data to be built.
         let now = || self.stopwatch.in_poll_now();
-        let admitted = match is_restart && call.expires.is_some_and(|it| it < context.now + now()) {
+        let admitted = match is_restart && call.expires < context.now + now() {
             true if ran != Err(Failure::Restart) => Err(Refusal::expired()),
             _ => (self.memory).admit_run(&transaction, &ran, &self.reply, sender),
         };
         if let Err(refusal) = admitted {
             drop(transaction);
             logic.take_back();
-            return self.refuse(ticket, Some(call.call), refusal);
+            return self.refuse(ticket, Some(call.id), refusal);
         }
         let outcome = match ran {
             Ok(()) => {
                 self.lead.call_prefetch.learn(call, &transaction);
-                commit_request(transaction, (ticket, Some(call.call)), &self.reply, batch);
+                commit_request(transaction, (ticket, Some(call.id)), &self.reply, batch);
                 self.stats.committed += 1;
                 return;
             }
@@ -295,9 +294,9 @@ impl Writer {
             Err(Failure::Restart) => {
                 drop(transaction);
                 if self.ledger.world.claims().take_miss() {
-                    return self.ask_for_claims(call.stream);
+                    return self.ask_for_claims(call.stream());
                 }
-                return self.run_call(ticket, call, sender, true);
+                return self.run_call(call, sender, true);
             }
             Err(Failure::Host(_)) => unreachable!("it was not admitted"),
             Err(Failure::Failed(problem)) => {
@@ -306,7 +305,7 @@ impl Writer {
             }
         };
         drop(transaction);
-        self.end_without_offset(ticket, Some(call.call), &outcome);
+        self.end_without_offset(ticket, Some(call.id), &outcome);
     }
 
     pub(crate) fn refuse(&mut self, ticket: RequestTicket, call: Option<CallId>, refusal: Refusal) {
@@ -333,17 +332,18 @@ impl Writer {
 
     #[inline]
     pub(crate) fn context(&mut self, caller: Principal) -> Context {
-        // SipHash, so that a player who learns one call's seed cannot work out the next.
-        let mut hasher = DefaultHasher::new();
-        self.seeds_drawn += 1;
-        hasher.write_u128(u128::from(self.seeds_drawn) << 64 | u128::from(self.config.seed));
-        Context {
-            caller: caller.identity,
-            admin: caller.admin,
-            now: self.ledger.time,
-            seed: hasher.finish().to_le_bytes(),
-            timer: None,
-        }
+        context_of(caller, self.ledger.time, self.seeds.draw())
+    }
+}
+
+#[inline]
+fn context_of(caller: Principal, now: Timestamp, seed: [u8; 8]) -> Context {
+    Context {
+        caller: caller.identity,
+        admin: caller.admin,
+        now,
+        seed,
+        timer: None,
     }
 }
 

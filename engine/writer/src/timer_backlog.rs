@@ -206,7 +206,7 @@ impl Writer {
         };
         firing.has_round = has_round;
         while let Some(Waiting { inputs, .. }) = self.lead.unread_inputs.pop() {
-            let mut reader = Reader::new(&inputs);
+            let mut reader = Reader::new(inputs.bytes());
             while !reader.is_empty() {
                 let start = reader.rest();
                 let Ok(input) = Input::decode(&mut reader) else {

@@ -7,17 +7,17 @@
 mod charges;
 
 use crate::calls::RequestTicket;
+use crate::inputs::{Call, ReadCall, ReadInput};
 use crate::memory::{hear_voter_limit, reserve_for_module};
 use crate::payer::Payer;
 use crate::prefetch::UpcomingInputs;
 use crate::sender_queues::SenderQueues;
 use crate::shares::{KINDS, Shares, WorkKind};
-use crate::unread_inputs::{ReadInput, Waiting};
+use crate::unread_inputs::Waiting;
 use crate::{SLICE, Writer};
-use bytes::Buf;
 use charges::Uncounted;
 use std::time::Duration;
-use worldkeep_schema::Reader;
+use worldkeep_schema::{Codec, Reader};
 use worldkeep_state::{CallInput, Input};
 
 const TURN_INPUTS_MAX: usize = 1024;
@@ -232,39 +232,29 @@ impl Writer {
     ) -> usize {
         let uses_accounts = self.charges_each_call() || !self.lead.turns.players().is_empty();
         let (mut count, mut has_room) = (0, count_max > 0);
-        while has_room
-            && let Some(Waiting { mut inputs, since }) = self.lead.unread_inputs.pop_to_read()
-        {
-            let mut rest = &inputs[..];
-            while has_room && !rest.is_empty() {
-                let upcoming = UpcomingInputs {
-                    unread_inputs: &self.lead.unread_inputs,
-                    accounts: uses_accounts
-                        .then(|| &self.lead.turns.queues[WorkKind::Players as usize]),
-                    will_run: matches!(reading, Reading::ToRun),
-                };
-                let encoded;
-                match (self.lead.call_prefetch).next_call(rest, upcoming, &self.ledger.world) {
-                    Some((call, length)) => {
-                        (encoded, rest) = rest.split_at(length);
-                        take(self, ReadInput::Call(call), encoded, since);
-                    }
-                    None => {
-                        let mut reader = Reader::new(rest);
-                        let Ok(input) = ReadInput::read(&mut reader) else {
-                            self.stats.inputs_dropped += 1;
-                            rest = &[];
-                            break;
-                        };
-                        (encoded, rest) = (reader.read_since(rest), reader.rest());
-                        take(self, input, encoded, since);
-                    }
+        while has_room && let Some(Waiting { mut inputs, since }) = self.lead.unread_inputs.pop() {
+            while has_room && !inputs.bytes().is_empty() {
+                if inputs.decode_if_call() {
+                    let upcoming = UpcomingInputs {
+                        rest_of_batch: &inputs,
+                        unread_inputs: &self.lead.unread_inputs,
+                        accounts: uses_accounts
+                            .then(|| &self.lead.turns.queues[WorkKind::Players as usize]),
+                        will_run: matches!(reading, Reading::ToRun),
+                    };
+                    (self.lead.call_prefetch).before_call(upcoming, &self.ledger.world);
+                    let (call, encoded) = inputs.take_call();
+                    take(self, ReadInput::Call(call), encoded, since);
+                } else if let Ok((input, encoded)) = inputs.take_other() {
+                    take(self, ReadInput::Other(input), encoded, since);
+                } else {
+                    self.stats.inputs_dropped += 1;
+                    break;
                 }
                 count += 1;
                 has_room = count < count_max && !self.slice_is_spent();
             }
-            inputs.advance(inputs.len() - rest.len());
-            (self.lead.unread_inputs).put_back_rest(Waiting { inputs, since });
+            (self.lead.unread_inputs).push_front(Waiting { inputs, since });
         }
         self.count_brief_calls();
         count
@@ -303,8 +293,15 @@ impl Writer {
         let taken = taken.expect("a queue is never empty");
         let is_login = matches!(kind, WorkKind::Logins | WorkKind::Rechecks);
         if !is_login || self.lead.load.clock() - taken.since <= LOGIN_WAIT_MAX {
-            let input = ReadInput::read(&mut Reader::new(&taken.input));
-            self.run_input(input.expect("it was read before"), &taken.input, turn);
+            let call = ReadCall::read(&mut Reader::new(&taken.input), taken.input.len());
+            let input = match &call {
+                Some((read, arguments)) => ReadInput::Call(Call::new(read, arguments)),
+                None => {
+                    let input = Input::from_bytes(&taken.input).expect("it was read before");
+                    ReadInput::Other(input.into())
+                }
+            };
+            self.run_input(input, &taken.input, turn);
         }
         let took = self.lead.turns.spent - spent;
         self.lead.turns.queues(kind).end_turn(payer, took);
@@ -315,7 +312,7 @@ impl Writer {
         self.carry_out_endings();
         match input {
             ReadInput::Call(call) => self.request_call(&call, encoded, turn),
-            ReadInput::Other(input) => self.run_other(input, encoded, turn),
+            ReadInput::Other(input) => self.run_other(*input, encoded, turn),
         }
     }
 

@@ -1,28 +1,25 @@
 //! Inputs that the writer has not read yet, in the order in which they came.
 
-use bytes::Bytes;
+use crate::inputs::{Call, Inputs};
 use std::collections::VecDeque;
 use std::time::Duration;
-use worldkeep_schema::{Codec, DecodeError, Reader};
-use worldkeep_state::{CallInput, Input};
 
 #[derive(Default)]
 pub(crate) struct UnreadInputs {
-    pieces: VecDeque<Waiting>,
+    batches: VecDeque<Waiting>,
     size_bytes: usize,
     arrived_bytes: u64,
-    reorderings: u64,
 }
 
 pub(crate) struct Waiting {
-    pub(crate) inputs: Bytes,
+    pub(crate) inputs: Inputs,
     /// The writer's load clock when they came.
     pub(crate) since: Duration,
 }
 
 impl UnreadInputs {
     pub(crate) fn is_empty(&self) -> bool {
-        self.pieces.is_empty()
+        self.batches.is_empty()
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
@@ -39,68 +36,39 @@ impl UnreadInputs {
         bytes + self.size_bytes as u64 <= self.arrived_bytes
     }
 
+    pub(crate) fn batches(&self) -> impl Iterator<Item = &[u8]> {
+        self.batches.iter().map(|waiting| waiting.inputs.bytes())
+    }
+
+    /// The decoded calls of the first few batches.
     #[inline]
-    pub(crate) fn pieces(&self) -> impl Iterator<Item = &[u8]> {
-        self.pieces.iter().map(|waiting| &waiting.inputs[..])
+    pub(crate) fn calls(&self, batches: usize) -> impl Iterator<Item = Call<'_>> {
+        (self.batches.iter().take(batches)).flat_map(|waiting| waiting.inputs.calls())
     }
 
     /// The load clock when the oldest came.
     pub(crate) fn since(&self) -> Option<Duration> {
-        self.pieces.front().map(|waiting| waiting.since)
+        self.batches.front().map(|waiting| waiting.since)
     }
 
     pub(crate) fn push_back(&mut self, waiting: Waiting) {
-        self.size_bytes += waiting.inputs.len();
-        self.arrived_bytes += waiting.inputs.len() as u64;
-        self.pieces.push_back(waiting);
+        self.size_bytes += waiting.inputs.bytes().len();
+        self.arrived_bytes += waiting.inputs.bytes().len() as u64;
+        self.batches.push_back(waiting);
     }
 
-    /// It stays the same for as long as inputs are only added at the back and read in order.
     #[inline]
-    pub(crate) fn reorderings(&self) -> u64 {
-        self.reorderings
-    }
-
     pub(crate) fn push_front(&mut self, waiting: Waiting) {
-        self.reorderings += 1;
-        self.put_back_rest(waiting);
+        if !waiting.inputs.bytes().is_empty() {
+            self.size_bytes += waiting.inputs.bytes().len();
+            self.batches.push_front(waiting);
+        }
     }
 
+    #[inline]
     pub(crate) fn pop(&mut self) -> Option<Waiting> {
-        self.reorderings += 1;
-        self.pop_to_read()
-    }
-
-    /// Takes what has not been read of [`UnreadInputs::pop_to_read`]'s piece.
-    #[inline]
-    pub(crate) fn put_back_rest(&mut self, waiting: Waiting) {
-        if !waiting.inputs.is_empty() {
-            self.size_bytes += waiting.inputs.len();
-            self.pieces.push_front(waiting);
-        }
-    }
-
-    #[inline]
-    pub(crate) fn pop_to_read(&mut self) -> Option<Waiting> {
-        let waiting = self.pieces.pop_front()?;
-        self.size_bytes -= waiting.inputs.len();
+        let waiting = self.batches.pop_front()?;
+        self.size_bytes -= waiting.inputs.bytes().len();
         Some(waiting)
-    }
-}
-
-/// An input that has been read. A call borrows its arguments.
-pub(crate) enum ReadInput<'a> {
-    Call(CallInput<'a>),
-    Other(Input),
-}
-
-impl<'a> ReadInput<'a> {
-    pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let start = reader.clone();
-        if let Some(call) = CallInput::read(reader)? {
-            return Ok(ReadInput::Call(call));
-        }
-        *reader = start;
-        Input::decode(reader).map(ReadInput::Other)
     }
 }

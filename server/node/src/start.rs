@@ -372,7 +372,7 @@ fn spawn_parts(
             background,
             &router,
         )?;
-        threads::spawn_writer(voter.writer, &router)?;
+        threads::spawn_writer(voter.intake, voter.writer, &router)?;
         threads::spawn(
             "compiler",
             Priority::Normal,

@@ -1,8 +1,9 @@
 //! Learns which parts of each call's arguments it uses as keys, and in which tables. A call that
 //! uses none costs nothing here.
 
+use crate::inputs::Call;
 use worldkeep_schema::{Codec, Reader, TableId, Type};
-use worldkeep_state::{CallInput, Prefetcher, Transaction, World};
+use worldkeep_state::{Prefetcher, Transaction, World};
 
 /// A call is studied once in this many runs.
 const RUNS_PER_LESSON: u8 = 64;
@@ -33,8 +34,8 @@ impl Path {
 
 impl KeyArguments {
     #[inline]
-    pub(super) fn learn(&mut self, call: &CallInput<'_>, transaction: &Transaction<'_>) -> &KeyUse {
-        let position = call.call.0 as usize;
+    pub(super) fn learn(&mut self, call: &Call<'_>, transaction: &Transaction<'_>) -> &KeyUse {
+        let position = call.id.0 as usize;
         if position >= self.0.len() {
             self.0.resize(position + 1, KeyUse::default());
         }
@@ -50,10 +51,10 @@ impl KeyArguments {
     pub(super) fn want_rows<'w>(
         &self,
         world: &'w World,
-        call: &CallInput<'_>,
+        call: &Call<'_>,
         out: &mut Prefetcher<'w>,
     ) {
-        let key_use = self.0.get(call.call.0 as usize);
+        let key_use = self.0.get(call.id.0 as usize);
         if let Some(KeyUse { keys, .. }) = key_use.filter(|key_use| !key_use.keys.is_empty()) {
             for_each_value(world, call, |path, value| {
                 let tables = keys.iter().filter(|key| key.0 == path);
@@ -73,7 +74,7 @@ impl KeyUse {
 
     /// What it knows of a variant or an option that this run lacks, it keeps.
     #[cold]
-    fn study(&mut self, call: &CallInput<'_>, transaction: &Transaction<'_>) {
+    fn study(&mut self, call: &Call<'_>, transaction: &Transaction<'_>) {
         let world = transaction.world();
         self.runs_until_lesson = RUNS_PER_LESSON;
         for_each_value(world, call, |path, _| self.keys.retain(|key| key.0 != path));
@@ -93,13 +94,13 @@ impl KeyUse {
 /// Shows each scalar and each struct. It stops at bytes that it cannot read, since the arguments
 /// may not have been checked yet.
 #[inline]
-fn for_each_value(world: &World, call: &CallInput<'_>, visit: impl FnMut(Path, &[u8])) {
+fn for_each_value(world: &World, call: &Call<'_>, visit: impl FnMut(Path, &[u8])) {
     let mut walk = Walk {
         reader: Reader::new(call.arguments),
         values_left: VALUES_MAX,
         visit,
     };
-    let parameters = world.call(call.call).map(|call| &call.parameters[..]);
+    let parameters = world.call(call.id).map(|call| &call.parameters[..]);
     let mut parameters = parameters.unwrap_or_default().iter().zip(0..);
     parameters.try_for_each(|(field, part)| walk.value(&field.ty, Path::default().to(part)));
 }

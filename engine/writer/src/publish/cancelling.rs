@@ -19,7 +19,7 @@ impl Publishing {
 
 impl Writer {
     pub(super) fn is_still_wanted(&self, publishing: &mut Publishing) -> bool {
-        for inputs in self.lead.unread_inputs.pieces() {
+        for inputs in self.lead.unread_inputs.batches() {
             publishing.look_for_cancellation(inputs);
         }
         !publishing.is_cancelled && self.sender_in_turn(publishing.ticket).is_some()

@@ -4,13 +4,12 @@
 //! Doing it before any of them runs means that no rows are fetched for a call that is refused.
 
 use crate::Writer;
-use crate::calls::RequestTicket;
+use crate::inputs::{Call, ReadInput};
 use crate::payer::Payer;
 use crate::shares::WorkKind;
 use crate::turns::Reading;
-use crate::unread_inputs::{ReadInput, Waiting};
+use crate::unread_inputs::Waiting;
 use worldkeep_schema::Refusal;
-use worldkeep_state::CallInput;
 
 const GROUP_INPUTS: usize = 512;
 /// Refusing fewer would save less than sifting costs, and a writer that has room would not get clear.
@@ -65,8 +64,8 @@ impl Writer {
 
     /// Returns whether the call is a player's, and among this share of the heaviest.
     #[inline]
-    fn refuse_if_heavy(&mut self, call: &CallInput<'_>, share: f32) -> bool {
-        let ticket = RequestTicket::of_call(call);
+    fn refuse_if_heavy(&mut self, call: &Call<'_>, share: f32) -> bool {
+        let ticket = call.ticket;
         let Some(sender) = self.sender_in_turn(ticket).filter(|it| !it.principal.admin) else {
             return false;
         };
@@ -74,7 +73,7 @@ impl Writer {
         let rank = self.lead.turns.players().rank(player, call.weight.into());
         let is_heavy = self.lead.shedding.ranks.share_behind(rank) < share;
         if is_heavy {
-            self.refuse(ticket, Some(call.call), Refusal::Overloaded);
+            self.refuse(ticket, Some(call.id), Refusal::Overloaded);
         }
         is_heavy
     }

@@ -1,13 +1,13 @@
 //! Counts the writer's work as load, and charges it to its kind and its sender.
 
 use crate::Writer;
+use crate::inputs::ReadCall;
 use crate::load::WORK_MAX;
 use crate::long_call_reserve::BRIEF_CALL;
 use crate::payer::Payer;
 use crate::shares::WorkKind;
 use crate::stopwatch::nanos;
 use std::time::Duration;
-use worldkeep_state::CallInput;
 
 /// While the writer has room, a sender is charged no more than this at once. It is less than an
 /// account holds, so whoever happens to meet a pause of the writer keeps its place.
@@ -95,9 +95,9 @@ impl Writer {
 
     /// The same for a call that has just run.
     #[inline]
-    pub(crate) fn charge_for_call(&mut self, payer: Payer, call: &CallInput<'_>) {
+    pub(crate) fn charge_for_call(&mut self, payer: Payer, call: &ReadCall) {
         let (took, bytes) = self.lap();
-        self.costs.add_nanos(call.call, took, self.ledger.now);
+        self.costs.add_nanos(call.id, took, self.ledger.now);
         if let Payer::Player(player) = payer {
             self.lead.reserves.note_caller(self.ledger.now, player);
         }
@@ -116,13 +116,13 @@ impl Writer {
     }
 
     #[inline(never)]
-    fn charge_for_other_call(&mut self, payer: Payer, call: &CallInput<'_>, lap: (u64, u64)) {
+    fn charge_for_other_call(&mut self, payer: Payer, call: &ReadCall, lap: (u64, u64)) {
         let work = self.charge_by_weight(payer, call.weight, lap);
         if let Payer::Player(player) = payer {
             self.lead.load.note_calls(1, work.took, work.bytes);
             if work.took > BRIEF_CALL {
                 let ran = self.stopwatch.cpu_time_within(work.took);
-                (self.lead.reserves).draw(self.ledger.now, player, call.call, ran);
+                (self.lead.reserves).draw(self.ledger.now, player, call.id, ran);
             }
         }
     }

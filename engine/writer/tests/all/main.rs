@@ -5,6 +5,7 @@ mod edge_memory;
 mod failover;
 mod games;
 mod hold;
+mod intake;
 mod load;
 mod memory;
 mod migrations;

@@ -13,7 +13,7 @@ use worldkeep_schema::{
     Clock, Codec, Identity, Moment, Outcome, Reader, RequestId, StreamId, Timestamp,
 };
 use worldkeep_state::{Applied, Attachment, Input, Module, Receipt, Seen, World};
-use worldkeep_writer::{Effect, Writer, WriterConfig};
+use worldkeep_writer::{Effect, Intake, Writer, WriterConfig};
 
 pub const NODE: u64 = 1;
 pub const ADMIN: u16 = 255;
@@ -99,6 +99,7 @@ impl Client {
 
 pub struct Rig {
     pub clock: Clock,
+    intake: Intake,
     pub primary: Writer,
     pub standby: Writer,
     pub committed: World,
@@ -130,6 +131,7 @@ impl Rig {
                 now: Moment(0),
                 wall: Timestamp(0),
             },
+            intake: Intake::new(&config),
             primary: Writer::new(config.clone()),
             standby: Writer::new(config),
             committed: World::new(),
@@ -163,7 +165,12 @@ impl Rig {
     }
 
     pub fn send(&mut self, input: &Input) {
-        self.primary.inputs(self.clock, input.to_bytes().into());
+        if let Some(catalog) = self.primary.new_catalog() {
+            self.intake.set_catalog(catalog);
+        }
+        self.intake.add(input.to_bytes().into());
+        let batch = self.intake.next_batch().unwrap();
+        self.primary.take_batch(self.clock, batch);
     }
 
     pub fn send_and_settle(&mut self, input: &Input) {
@@ -190,6 +197,8 @@ impl Rig {
             .with(&crate::edge_memory::before_seeding::MODULE)
             .with(&crate::edge_memory::seeding::MODULE)
             .with(&crate::edge_memory::indexing::MODULE)
+            .with(&crate::intake::open::MODULE)
+            .with(&crate::intake::guarded::MODULE)
             .with(&crate::moves::game::MODULE)
             .with(&crate::order::game::MODULE)
             .with(&crate::ticks::game::MODULE)

@@ -2,8 +2,8 @@
 //!
 //! A rehearsal chooses each call from the world as it then is, as a bot would from its cache. The
 //! timed runs feed the same encoded inputs to a writer that starts from the same world. They cover
-//! all that its thread does: parsing, admission, logic, timers, undo, records and confirmation.
-//! Inputs come in pieces of a few calls, as they do from many nodes. Times are that thread's CPU
+//! all that its thread does: admission, logic, timers, undo, records and confirmation.
+//! Inputs come through an intake, which is not timed. Times are that thread's CPU
 //! time. Each figure is one line of JSON.
 
 mod cluster;
@@ -258,7 +258,8 @@ fn native_logic() -> Result<Box<dyn Logic>> {
 fn time_writer(stage: &mut Stage, script: &script::Script) -> Result<Laps> {
     let mut laps = Laps::default();
     for round in &script.rounds {
-        laps.time(|| stage.play(round))?;
+        let batches = stage.take_in(round);
+        laps.time(|| stage.play_batches(batches))?;
     }
     let stats = stage.stats();
     ensure!(

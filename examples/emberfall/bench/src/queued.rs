@@ -67,7 +67,8 @@ fn play(
         let start = Instant::now();
         stage.confirm()?;
         while let Some((_, round)) = rounds.next_if(|&(due, _)| due <= now) {
-            stage.deliver(round)?;
+            let batches = stage.take_in(round);
+            stage.deliver(batches)?;
         }
         let has_more = stage.poll();
         let mut passed = start.elapsed();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use worldkeep_logic::{CompileError, Logic};
 use worldkeep_schema::{Call, Clock, Codec, Moment, StreamId, Timestamp};
 use worldkeep_state::{CallInput, Input, World};
-use worldkeep_writer::{Effect, Stats, Writer, WriterConfig};
+use worldkeep_writer::{Effect, Inputs, Intake, Stats, Writer, WriterConfig};
 
 pub const NODE_BOOT: u64 = 1;
 pub const ROUND: Duration = Duration::from_millis(1);
@@ -15,6 +15,7 @@ const TERM: u64 = 1;
 const FIRST_TIME: Timestamp = Timestamp(1_700_000_000_000_000);
 
 pub struct Stage {
+    intake: Intake,
     writer: Writer,
     clock: Clock,
     logic: Option<Box<dyn Logic>>,
@@ -33,10 +34,11 @@ impl Stage {
             now: Moment(0),
             wall: world.time().max(FIRST_TIME),
         };
-        let mut writer = Writer::new(config);
+        let (intake, mut writer) = (Intake::new(&config), Writer::new(config));
         writer.restore(world);
         writer.lead(clock, TERM);
         Stage {
+            intake,
             writer,
             clock,
             logic: Some(logic),
@@ -63,8 +65,27 @@ impl Stage {
 
     /// Runs one round's inputs and timers to their end.
     pub fn play(&mut self, pieces: &[Bytes]) -> Result<()> {
+        let batches = self.take_in(pieces);
+        self.play_batches(batches)
+    }
+
+    /// The intake's share of a round, which another thread does in a node.
+    pub fn take_in(&mut self, pieces: &[Bytes]) -> Vec<Inputs> {
+        if let Some(catalog) = self.writer.new_catalog() {
+            self.intake.set_catalog(catalog);
+        }
+        let alive = Input::Alive {
+            node_boot: NODE_BOOT,
+        };
+        self.intake.add(alive.to_bytes().into());
+        (pieces.iter()).for_each(|piece| self.intake.add(piece.clone()));
+        std::iter::from_fn(|| self.intake.next_batch()).collect()
+    }
+
+    /// The writer's share.
+    pub fn play_batches(&mut self, batches: Vec<Inputs>) -> Result<()> {
         self.pass(ROUND);
-        self.deliver(pieces)?;
+        self.deliver(batches)?;
         while self.poll() {}
         // A rehearsal chooses its calls through the indexes.
         if self.log.is_some() {
@@ -75,7 +96,8 @@ impl Stage {
 
     /// As [`Stage::play`], for a round that writes more than the writer may run ahead by.
     pub fn play_and_confirm(&mut self, piece: Bytes) -> Result<()> {
-        self.deliver(&[piece])?;
+        let batches = self.take_in(&[piece]);
+        self.deliver(batches)?;
         while self.poll() {
             self.confirm()?;
         }
@@ -88,15 +110,11 @@ impl Stage {
     }
 
     /// Begins a round.
-    pub fn deliver(&mut self, pieces: &[Bytes]) -> Result<()> {
+    pub fn deliver(&mut self, batches: Vec<Inputs>) -> Result<()> {
         self.clock.wall = self.clock.wall + ROUND;
         self.confirm()?;
-        let alive = Input::Alive {
-            node_boot: NODE_BOOT,
-        };
-        self.writer.inputs(self.clock, alive.to_bytes().into());
-        for piece in pieces {
-            self.writer.inputs(self.clock, piece.clone());
+        for batch in batches {
+            self.writer.take_batch(self.clock, batch);
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use worldkeep_net::Mailbox;
-use worldkeep_parts::{MailOut, Part, WriterPart};
+use worldkeep_parts::{IntakePart, MailOut, Part, WriterPart};
 use worldkeep_schema::Clock;
 
 use crate::clock;
@@ -79,7 +79,12 @@ pub(crate) fn spawn<P: Part + 'static>(
 }
 
 /// The writer's turns decide how many batches there are, so it is the one to use the node's slack.
-pub(crate) fn spawn_writer(writer: WriterPart, router: &Arc<Router>) -> io::Result<()> {
+pub(crate) fn spawn_writer(
+    intake: IntakePart,
+    writer: WriterPart,
+    router: &Arc<Router>,
+) -> io::Result<()> {
+    router.voter.intake.get_or_init(|| intake.into());
     let (address, shared) = (&router.voter.writer, Arc::clone(router));
     let slack = move || shared.slack.for_writer();
     spawn_with_helper("writer", writer, address, router, slack)

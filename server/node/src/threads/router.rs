@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use tokio::sync::oneshot;
 use worldkeep_cluster::{Command, CommandError, Event};
@@ -10,8 +10,8 @@ use worldkeep_log::{Lane, RealDisk};
 use worldkeep_metrics::Metrics;
 use worldkeep_net::{Established, Links, Mailbox};
 use worldkeep_parts::{
-    BackgroundPart, CommittedPart, CompilerPart, ConnectionGroupPart, LogPart, Mail, MailOut, Part,
-    ReplicaPart, ToReplica, WriterPart,
+    BackgroundPart, CommittedPart, CompilerPart, ConnectionGroupPart, IntakePart, LogPart, Mail,
+    MailOut, Part, ReplicaPart, ToIntake, ToReplica, WriterPart,
 };
 use worldkeep_schema::Codec;
 use worldkeep_state::Input;
@@ -46,6 +46,9 @@ pub(crate) struct Router {
 pub(crate) struct VoterAddresses {
     pub log: Address<LogPart<RealDisk>>,
     pub background: Address<BackgroundPart<RealDisk>>,
+    /// It has no thread, and is run by whoever sends it mail. For inputs that is the replica's thread, which has
+    /// just read them. So it costs a call no further wake-up.
+    pub intake: OnceLock<Mutex<IntakePart>>,
     pub writer: Address<WriterPart>,
     pub compiler: Address<CompilerPart>,
 }
@@ -59,6 +62,7 @@ impl Router {
         let voter = VoterAddresses {
             log: Mailbox::new(),
             background: Mailbox::new(),
+            intake: OnceLock::new(),
             writer: Mailbox::new(),
             compiler: Mailbox::new(),
         };
@@ -127,6 +131,7 @@ pub(crate) struct MailSender {
     connection_groups: Vec<PendingMail<ConnectionGroupPart, ToSessions>>,
     log: PendingMail<LogPart<RealDisk>>,
     background: PendingMail<BackgroundPart<RealDisk>>,
+    intake: Vec<ToIntake>,
     writer: PendingMail<WriterPart>,
     compiler: PendingMail<CompilerPart>,
 }
@@ -165,6 +170,7 @@ impl MailSender {
                 .collect(),
             log: PendingMail::new(&router.voter.log),
             background: PendingMail::new(&router.voter.background),
+            intake: Vec::new(),
             writer: PendingMail::new(&router.voter.writer),
             compiler: PendingMail::new(&router.voter.compiler),
         }
@@ -177,6 +183,7 @@ impl MailSender {
                 Mail::Replica(message) => self.replica.messages.push(message),
                 Mail::Disk(job) if job.lane() == Lane::Log => self.log.messages.push(job),
                 Mail::Disk(job) => self.background.messages.push(job),
+                Mail::Intake(message) => self.intake.push(message),
                 Mail::Writer(message) => self.writer.messages.push(message),
                 Mail::Compiler(job) => self.compiler.messages.push(job),
                 Mail::Committed(message) => self.committed.messages.push(message),
@@ -205,12 +212,33 @@ impl MailSender {
         // Whoever a commit waits for longest goes first.
         self.log.send();
         self.replica.send();
-        self.writer.send();
         self.committed.send();
+        self.run_intake(mail_out);
+        self.writer.send();
         self.connection_groups
             .iter_mut()
             .for_each(PendingMail::send);
         self.background.send();
         self.compiler.send();
+    }
+
+    /// Its batches join the writer's mail. `mail_out` is only lent as a buffer.
+    fn run_intake(&mut self, mail_out: &mut MailOut) {
+        let Some(intake) = (self.router.voter.intake.get()).filter(|_| !self.intake.is_empty())
+        else {
+            return self.intake.clear();
+        };
+        let (mut intake, clock) = (
+            intake.lock().expect("a panic ends the process"),
+            clock::read(),
+        );
+        (self.intake.drain(..)).for_each(|message| intake.handle(clock, message, mail_out));
+        intake.poll(clock, mail_out);
+        self.writer
+            .messages
+            .extend(mail_out.drain(..).map(|mail| match mail {
+                Mail::Writer(message) => message,
+                _ => unreachable!("the intake posts only to the writer"),
+            }));
     }
 }

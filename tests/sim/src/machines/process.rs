@@ -16,6 +16,7 @@ use crate::check::{TimeCheck, Unsynced};
 pub(crate) enum Thread {
     Log,
     Background,
+    Intake,
     Writer,
     Compiler,
     Replica,
@@ -31,6 +32,7 @@ impl Thread {
             Mail::Replica(_) => Thread::Replica,
             Mail::Disk(job) if job.lane() == Lane::Log => Thread::Log,
             Mail::Disk(_) => Thread::Background,
+            Mail::Intake(_) => Thread::Intake,
             Mail::Writer(_) => Thread::Writer,
             Mail::Compiler(_) => Thread::Compiler,
             Mail::Committed(_) => Thread::Committed,
@@ -49,7 +51,8 @@ impl Thread {
             Thread::Replica => 4,
             Thread::Committed => 5,
             Thread::Router => 6,
-            Thread::ConnectionGroup(group) => 7 + usize::from(group),
+            Thread::Intake => 7,
+            Thread::ConnectionGroup(group) => 8 + usize::from(group),
         }
     }
 }
@@ -132,6 +135,7 @@ impl Process {
             threads.extend([
                 Thread::Log,
                 Thread::Background,
+                Thread::Intake,
                 Thread::Writer,
                 Thread::Compiler,
             ]);

@@ -171,9 +171,7 @@ impl Simulation {
             Mail::Replica(ToReplica::Event(ReplicaEvent::Inputs(inputs))) => {
                 self.oracle.leases.sent(inputs)
             }
-            Mail::Writer(ToWriter::Effect(Effect::Inputs(inputs))) => {
-                self.oracle.leases.arrived(inputs)?
-            }
+            Mail::Writer(ToWriter::Inputs(inputs)) => self.oracle.leases.arrived(inputs.bytes())?,
             Mail::Disk(job) => {
                 if let Job::Append(entries) = job
                     && let Some(last) = entries.last()
@@ -280,6 +278,9 @@ impl Process {
             (_, Mail::ConnectionGroup(group, message), _) => {
                 self.parts.connection_groups[usize::from(group)].handle(clock, message, mail_out)
             }
+            (_, Mail::Intake(message), Some(voter)) => {
+                voter.intake.handle(clock, message, mail_out)
+            }
             (_, Mail::Writer(message), Some(voter)) => {
                 voter.writer.handle(clock, message, mail_out)
             }
@@ -338,6 +339,7 @@ impl Process {
             }
             Thread::Log => self.voter.as_mut()?.log.poll(clock, mail_out),
             Thread::Background => self.voter.as_mut()?.background.poll(clock, mail_out),
+            Thread::Intake => self.voter.as_mut()?.intake.poll(clock, mail_out),
             Thread::Writer => self.voter.as_mut()?.writer.poll(clock, mail_out),
             Thread::Compiler => self.voter.as_mut()?.compiler.poll(clock, mail_out),
         }
