@@ -14,6 +14,10 @@ tests:
       - { series: 'worldkeep_call_errors_total{job="worldkeep", outcome="refused", reason="over_budget"}', values: 0+90x60 }
       - { series: 'worldkeep_sign_ins_refused_total{job="worldkeep", reason="expired"}', values: 0+3x60 }
       - { series: 'worldkeep_certificate_expiry_seconds{job="worldkeep", instance="a"}', values: 2600000-30x60 }
+      - { series: 'worldkeep_survives{job="worldkeep", loss="zone"}', values: 1x60 }
+      - { series: 'worldkeep_survives{job="worldkeep", loss="region"}', values: 0x60 }
+      - { series: 'worldkeep_copy_lag_seconds{job="worldkeep", copy="5"}', values: 0.2x60 }
+      - { series: 'worldkeep_copy_working{job="worldkeep", copy="5"}', values: 1x60 }
       - { series: 'worldkeep_world_bytes{job="worldkeep", instance="b"}', values: 100x60 }
       - { series: 'worldkeep_world_max_bytes{job="worldkeep", instance="b"}', values: 0x60 }
     promql_expr_test:
@@ -66,6 +70,9 @@ tests:
       - { series: 'worldkeep_primary{job="worldkeep"}', values: 1x60 }
       - { series: 'worldkeep_voter_silent_seconds{job="worldkeep"}', values: 0+30x60 }
       - { series: 'worldkeep_voters_out{job="worldkeep"}', values: 1x60 }
+      - { series: 'worldkeep_survives{job="worldkeep", loss="zone"}', values: 1x10 0x49 }
+      - { series: 'worldkeep_copy_lag_seconds{job="worldkeep", copy="5"}', values: 0+30x60 }
+      - { series: 'worldkeep_copy_working{job="worldkeep", copy="5"}', values: 0x60 }
       - { series: 'worldkeep_spare_missing{job="worldkeep"}', values: 1x60 }
       - { series: 'worldkeep_elections_total{job="worldkeep"}', values: 0+1x60 }
       - { series: 'worldkeep_world_bytes{job="worldkeep"}', values: 80x60 }
@@ -92,6 +99,9 @@ tests:
           - { labels: '{alertname="WorldkeepVoterSilent"}', value: 1 }
           - { labels: '{alertname="WorldkeepVoterOut"}', value: 1 }
           - { labels: '{alertname="WorldkeepSpareMissing"}', value: 1 }
+          - { labels: '{alertname="WorldkeepSurvivesLess"}', value: 1 }
+          - { labels: '{alertname="WorldkeepCopyLags"}', value: 1 }
+          - { labels: '{alertname="WorldkeepCopyDown"}', value: 1 }
           - { labels: '{alertname="WorldkeepElectionsRepeat"}', value: 1 }
           - { labels: '{alertname="WorldkeepMemoryFills"}', value: 1 }
           - { labels: '{alertname="WorldkeepWriterFills"}', value: 1 }

@@ -73,6 +73,24 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "No spare could take a voter's seat. `worldkeep status` names the machine to start or mend."
+      - alert: WorldkeepSurvivesLess
+        expr: max by (job, loss) (worldkeep_survives{loss!="machine"}) < max by (job, loss) (max_over_time(worldkeep_survives[7d]))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The world would no longer survive the loss of a {{ $labels.loss }}. `worldkeep status` shows where each voter runs."
+      - alert: WorldkeepCopyLags
+        expr: max by (job, copy) (worldkeep_copy_lag_seconds) > 10
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Copy {{ $labels.copy }} is over 10 s behind, so promoting it would lose that much. Check it and its link."
+      - alert: WorldkeepCopyDown
+        expr: max by (job, copy) (worldkeep_copy_working) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Copy {{ $labels.copy }} does not work. `worldkeep status` says what it waits for."
       - alert: WorldkeepElectionsRepeat
         expr: sum by (job) (increase(worldkeep_elections_total[15m])) > 4
         labels: { severity: warning }

@@ -30,7 +30,7 @@ pub use local::{LocalCluster, LocalError, LocalOptions};
 pub use process::ReservedPort;
 pub use relay::Relay;
 pub use worldkeep_api::{
-    CallCost, Headroom, Limit, LinkStatus, MachineTime, ModuleLine, Role, Status, TableSize,
-    TimerErrors, TracedCalls, VoterStatus, read_json,
+    CallCost, Headroom, Limit, LinkStatus, MachineTime, ModuleLine, Role, Status, Survives,
+    TableSize, TimerErrors, TracedCalls, VoterStatus, read_json,
 };
 pub use worldkeep_protocol::consent;

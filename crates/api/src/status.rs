@@ -6,9 +6,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 #[serde(default)]
 pub struct Status {
-    /// A voter's number.
+    /// The number of a voter or a copy.
     pub id: Option<u32>,
     pub role: Role,
+    /// As the node's file names them.
+    pub region: Option<String>,
+    pub zone: Option<String>,
     pub version: String,
     /// The start of the hash of the source's commit, or `unknown`.
     pub commit: String,
@@ -41,6 +44,12 @@ pub struct Status {
     pub spares: Vec<VoterStatus>,
     /// On the primary: a spare could take a seat now.
     pub has_ready_spare: bool,
+    /// The copies in the file of this voter or copy.
+    pub copies: Vec<VoterStatus>,
+    /// On a voter that serves.
+    pub survives: Option<crate::Survives>,
+    /// The node's file still lists the voters of the world that this one was promoted from.
+    pub is_file_outdated: bool,
     /// The world was founded with one voter. See [`Status::ONE_VOTER`].
     pub has_one_voter: bool,
     /// Edges fed through this node.
@@ -57,6 +66,8 @@ pub struct Status {
 
     /// The last commit applied here. `checksum` and `rows` are of that same instant.
     pub offset: u64,
+    /// The world's time at the last record applied here, in microseconds since 1970.
+    pub time: i64,
     /// Hexadecimal. Nodes that have applied the same records have the same.
     pub checksum: String,
     pub rows: u64,
@@ -105,6 +116,7 @@ pub struct Status {
     pub log_end: u64,
     pub log_durable: u64,
     pub log_released: u64,
+    pub log_applied: u64,
     pub disk_low: bool,
     /// Every call is refused, since no two disks have room for it.
     pub disks_full: bool,
@@ -219,12 +231,14 @@ pub enum Role {
     Primary,
     /// It keeps a copy of the log, and takes the seat of a voter that stays away.
     Spare,
+    /// It keeps the log, and has no vote unless an operator promotes it to a new world.
+    Copy,
     Edge,
 }
 
 impl Role {
     pub fn is_voter(self) -> bool {
-        !matches!(self, Self::Spare | Self::Edge)
+        !matches!(self, Self::Spare | Self::Copy | Self::Edge)
     }
 
     /// The name used in JSON.
@@ -235,6 +249,7 @@ impl Role {
             Self::Candidate => "candidate",
             Self::Primary => "primary",
             Self::Spare => "spare",
+            Self::Copy => "copy",
             Self::Edge => "edge",
         }
     }
@@ -271,7 +286,7 @@ pub struct CallErrors {
     pub count: u64,
 }
 
-/// A voter, as the answering node knows it.
+/// A voter, the spare or a copy, as the answering node knows it.
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct VoterStatus {
     pub id: u32,
@@ -284,6 +299,14 @@ pub struct VoterStatus {
     /// On another voter: how long this one has not been heard, and a number for the run that it was in.
     pub silent_seconds: Option<f64>,
     pub boot: Option<u32>,
+    /// As it last said.
+    pub region: Option<String>,
+    pub zone: Option<String>,
+    /// It serves, its disk takes entries, and it is not out. Edges do not know.
+    #[serde(default)]
+    pub is_working: bool,
+    /// On a voter, for the spare or a copy: the age of the oldest commit that it has not synced.
+    pub lag_seconds: Option<f64>,
 }
 
 impl VoterStatus {

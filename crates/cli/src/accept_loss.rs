@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Error, Result, ensure};
 use clap::Args;
 use serde_json::json;
-use worldkeep_admin::{ApiError, Role};
+use worldkeep_admin::{ApiError, Fleet, Role, Status};
+use worldkeep_backup::utc;
+use worldkeep_schema::Timestamp;
 
 use crate::outcome::{self, SEE_STATUS};
 use crate::target::Target;
@@ -26,13 +28,17 @@ pub struct AcceptLoss {
 
 impl AcceptLoss {
     pub fn run(self) -> Result<()> {
+        let fleet = self.target.fleet();
+        let kept = fleet.as_ref().ok().and_then(describe_kept);
         ensure!(
             self.accept_risk,
-            "this lets the world go on from the best log that is left; `worldkeep status` says where it ends.\n\
+            "this lets the world go on from the best log that is left; {}.\n\
              Calls that were confirmed after that are lost for good, even if a missing disk turns up later.\n\
-             To go ahead, add --accept-risk."
+             To go ahead, add --accept-risk.",
+            kept.as_deref()
+                .unwrap_or("`worldkeep status` says where it ends")
         );
-        let fleet = self.target.fleet()?;
+        let fleet = fleet?;
         fleet.voter()?;
         let (mut accepted, start) = (BTreeSet::new(), Instant::now());
         // It may take a second voter's consent, and that one may learn of the loss a little later.
@@ -46,7 +52,9 @@ impl AcceptLoss {
                 };
                 if accepted.contains(&id) {
                     if status.role != Role::Recovering {
-                        return outcome::show_done(describe(&accepted, "\n"));
+                        outcome::show_done(describe(&accepted, "\n"))?;
+                        let lost = kept.map(|kept| format!("{kept}, and later calls may be lost"));
+                        return lost.map_or(Ok(()), outcome::show_done);
                     }
                     waits = status.waiting_for;
                     continue;
@@ -72,6 +80,25 @@ impl AcceptLoss {
             std::thread::sleep(POLL_PERIOD);
         }
     }
+}
+
+/// What the voters that wait for consent have applied. They apply only what they know to be
+/// committed, so their logs may keep a little more.
+fn describe_kept(fleet: &Fleet) -> Option<String> {
+    let waits = |it: &Status| {
+        it.waiting_for
+            .as_ref()
+            .is_some_and(|it| it.contains("accept-loss"))
+    };
+    let waiting = fleet.statuses().into_iter().flatten().filter(waits);
+    let best = waiting
+        .filter(|it| it.time > 0)
+        .max_by_key(|it| (it.offset, it.time))?;
+    Some(format!(
+        "the world keeps every commit up to offset {}, as of {}",
+        best.offset,
+        utc(Timestamp(best.time))
+    ))
 }
 
 fn describe(accepted: &BTreeSet<u32>, separator: &str) -> String {

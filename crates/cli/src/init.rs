@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use worldkeep_auth::WorldKeys;
-use worldkeep_config::{NodeConfig, Peer};
+use worldkeep_config::{NodeConfig, Peer, is_place};
 
 use crate::target::remember_nodes;
 
@@ -17,13 +17,17 @@ const PEER_PORT: u16 = 7500;
 pub struct Init {
     /// Where to put them
     directory: PathBuf,
-    /// A voter's host name or IP address; give three, or one for a world that need not survive a lost disk
+    /// A voter's host name or IP address; give three, or one for a world that need not survive a lost disk.
+    /// Any host may be followed by @ZONE or @REGION/ZONE
     /// [default: three on loopback]
     #[arg(long = "voter", value_name = "HOST")]
     voters: Vec<String>,
     /// The host of a fourth machine, which takes the seat of a voter that stays away
     #[arg(long, value_name = "HOST")]
     spare: Option<String>,
+    /// The host of a machine that keeps the log without a vote, as in another region; give any number
+    #[arg(long = "copy", value_name = "HOST")]
+    copies: Vec<String>,
     /// An edge's host name or IP address; give any number
     #[arg(long = "edge", value_name = "HOST")]
     edges: Vec<String>,
@@ -33,14 +37,16 @@ pub struct Init {
 struct NodeLocation {
     host: String,
     step: u16,
+    region: Option<String>,
+    zone: Option<String>,
 }
 
 impl Init {
     pub fn run(mut self) -> Result<()> {
         if self.voters.is_empty() {
             ensure!(
-                self.spare.iter().all(|host| loopback(host).is_some()),
-                "a spare on another machine cannot reach voters on loopback, so give --voter three times"
+                (self.spare.iter().chain(&self.copies)).all(|it| loopback(host_of(it)).is_some()),
+                "a spare or a copy on another machine cannot reach voters on loopback, so give --voter three times"
             );
             self.voters = vec![Ipv4Addr::LOCALHOST.to_string(); 3];
         }
@@ -64,11 +70,15 @@ impl Init {
             });
         let (voters, mut urls): (Vec<_>, _) = (voters.collect(), Vec::new());
         for (number, place) in (1..).zip(&places) {
-            let config = match number as usize <= voters.len() {
-                true => NodeConfig::voter(number, "keys", format!("data{number}")),
-                false => NodeConfig::edge("keys"),
-            };
-            let config = place.settle(config, &voters);
+            let data = format!("data{number}");
+            let mut config = place.settle(match number as usize {
+                it if it <= self.seat_holders() => NodeConfig::voter(number, "keys", data),
+                it if it <= self.log_keepers() => NodeConfig::copy(number, "keys", data),
+                _ => NodeConfig::edge("keys"),
+            });
+            config.peers.voters = voters[..self.voters.len()].into();
+            config.peers.spare = (self.spare.as_ref()).map(|_| voters[self.voters.len()].clone());
+            config.peers.copies = voters[self.seat_holders()..].into();
             let file = self.directory.join(self.file_name(number as usize));
             config
                 .save(&file)
@@ -85,7 +95,7 @@ impl Init {
             );
         }
         remember_nodes(&keys, &urls)?;
-        if voters.len() == 1 {
+        if self.voters.len() == 1 {
             show!("{}", worldkeep_admin::Status::ONE_VOTER);
         }
         show!(
@@ -96,14 +106,19 @@ impl Init {
     }
 
     /// The voters and the spare.
-    fn log_keepers(&self) -> usize {
+    fn seat_holders(&self) -> usize {
         self.voters.len() + usize::from(self.spare.is_some())
     }
 
+    fn log_keepers(&self) -> usize {
+        self.seat_holders() + self.copies.len()
+    }
+
     fn check_directory(&self, nodes: usize) -> Result<()> {
-        let others = ["keys", "nodes", "data1", "data2", "data3", "data4"].map(String::from);
-        for name in others
+        for name in ["keys", "nodes"]
+            .map(String::from)
             .into_iter()
+            .chain((1..=self.log_keepers().max(4)).map(|node| format!("data{node}")))
             .chain((1..=nodes).map(|node| self.file_name(node)))
         {
             let path = self.directory.join(name);
@@ -118,7 +133,9 @@ impl Init {
 
     fn places(&self) -> Result<Vec<NodeLocation>> {
         let mut places: Vec<NodeLocation> = Vec::new();
-        for host in self.voters.iter().chain(&self.spare).chain(&self.edges) {
+        let log_keepers = self.voters.iter().chain(&self.spare).chain(&self.copies);
+        for given in log_keepers.chain(&self.edges) {
+            let (host, (region, zone)) = (host_of(given), region_and_zone(given)?);
             let is_name = !host.is_empty()
                 && host
                     .chars()
@@ -138,15 +155,17 @@ impl Init {
             );
             let ip = loopback(host);
             let shares_ports =
-                |it: &&NodeLocation| it.host == *host || ip.is_some() && loopback(&it.host) == ip;
+                |it: &&NodeLocation| it.host == host || ip.is_some() && loopback(&it.host) == ip;
             let step = places.iter().filter(shares_ports).count() as u16;
             ensure!(
                 step < PEER_PORT - CLIENT_PORT,
                 "there are too many nodes on {host}"
             );
             places.push(NodeLocation {
-                host: host.clone(),
+                host: host.to_owned(),
                 step,
+                region,
+                zone,
             });
         }
         Ok(places)
@@ -155,10 +174,27 @@ impl Init {
     /// Nodes are numbered from 1, voters first.
     fn file_name(&self, node: usize) -> String {
         match node.saturating_sub(self.log_keepers()) {
-            0 => format!("voter{node}.toml"),
+            0 if node <= self.seat_holders() => format!("voter{node}.toml"),
+            0 => format!("copy{node}.toml"),
             edge => format!("edge{edge}.toml"),
         }
     }
+}
+
+fn host_of(given: &str) -> &str {
+    given.split_once('@').map_or(given, |(host, _)| host)
+}
+
+fn region_and_zone(given: &str) -> Result<(Option<String>, Option<String>)> {
+    let Some((_, place)) = given.split_once('@') else {
+        return Ok((None, None));
+    };
+    let (region, zone) = (place.split_once('/')).map_or((None, place), |it| (Some(it.0), it.1));
+    ensure!(
+        region.is_none_or(is_place) && is_place(zone),
+        "`{place}` is not ZONE or REGION/ZONE, in letters, digits, dots, hyphens or underscores"
+    );
+    Ok((region.map(str::to_owned), Some(zone.to_owned())))
 }
 
 fn loopback(host: &str) -> Option<IpAddr> {
@@ -177,7 +213,7 @@ impl NodeLocation {
         )
     }
 
-    fn settle(&self, mut config: NodeConfig, voters: &[Peer]) -> NodeConfig {
+    fn settle(&self, mut config: NodeConfig) -> NodeConfig {
         let ip = loopback(&self.host).unwrap_or(match self.host.parse() {
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),
@@ -186,8 +222,7 @@ impl NodeLocation {
         config.clients.names = vec![self.host.clone()];
         config.peers.listen = Some(SocketAddr::new(ip, PEER_PORT + self.step));
         config.peers.advertise = config.id.is_none().then(|| self.address(PEER_PORT));
-        config.peers.voters = voters.iter().take(3).cloned().collect();
-        config.peers.spare = voters.get(3).cloned();
+        (config.region, config.zone) = (self.region.clone(), self.zone.clone());
         config
     }
 }

@@ -27,12 +27,14 @@ mod log_output;
 mod node;
 mod operate;
 mod outcome;
+mod promote;
 mod purge;
 mod request_ids;
 mod requests;
 mod restore;
 mod s3;
 mod status;
+mod survival;
 mod target;
 mod terminal;
 mod timers;
@@ -135,6 +137,8 @@ enum Command {
     RemoveVoter(operate::RemoveVoter),
     /// Go on from the best log that is left, after two voters have lost data
     AcceptLoss(accept_loss::AcceptLoss),
+    /// Make a new world of the copies, after the voters' region is lost
+    Promote(promote::Promote),
     /// Play test worlds for the npm package `worldkeep-logic`, over standard input and output
     #[command(hide = true)]
     TestWorlds,
@@ -198,6 +202,7 @@ fn main() -> ExitCode {
         Command::Authority(command) => command.run(),
         Command::ReplaceVoter(command) => command.run(),
         Command::AcceptLoss(command) => command.run(),
+        Command::Promote(command) => command.run(),
         Command::GoOnWithout(command) => command.run(),
         Command::RemoveVoter(command) => command.run(),
     };

@@ -26,7 +26,7 @@ pub fn purge(target: &Target) -> Result<()> {
     let (mut rounds, mut kept) = (0, None);
     loop {
         let (known, statuses) = (fleet.voter()?.status()?, fleet.statuses());
-        let voters = [known.voters, known.spares].concat();
+        let voters = [known.voters, known.spares, known.copies].concat();
         let (mut missed, mut may_have_run, purged_before) = (Vec::new(), false, purged_runs.len());
         for id in voters.iter().map(|voter| voter.id) {
             let found = (fleet.nodes.iter().zip(&statuses)).find_map(|(node, status)| {

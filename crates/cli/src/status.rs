@@ -7,6 +7,7 @@ use clap::Args;
 use serde_json::json;
 use worldkeep_admin::{Api, ApiError, Fleet, FleetError, ModuleLine};
 
+use crate::survival;
 use crate::target::Target;
 use crate::terminal::{output_is_closed, print_table, printable_line, progress};
 
@@ -41,12 +42,13 @@ impl Status {
             }
         } else {
             let rows = answers.map(|(node, status)| row(node, status));
-            print_table(
-                &[HEADER.map(str::to_owned).to_vec()]
-                    .into_iter()
-                    .chain(rows)
-                    .collect::<Vec<_>>(),
-            );
+            let header = HEADER.map(str::to_owned).to_vec();
+            let mut table = Vec::from_iter([header].into_iter().chain(rows));
+            add_places(&mut table, &statuses);
+            print_table(&table);
+            for line in survival::lines(statuses.iter().flatten()) {
+                show!("{}", printable_line(&line));
+            }
             let newest = statuses
                 .iter()
                 .flatten()
@@ -81,6 +83,20 @@ impl Status {
             "every call is refused, since the voters' disks are full; free some space"
         );
         Ok(())
+    }
+}
+
+/// Adds a column before the last, if any node names its zone or region.
+fn add_places(table: &mut [Vec<String>], statuses: &[Result<worldkeep_admin::Status, ApiError>]) {
+    let place = |it: &worldkeep_admin::Status| survival::place(&it.region, &it.zone);
+    if statuses.iter().flatten().any(|it| place(it).is_some()) {
+        let places = (statuses.iter()).map(|it| it.as_ref().ok().and_then(place));
+        for (row, place) in table
+            .iter_mut()
+            .zip([Some("PLACE".into())].into_iter().chain(places))
+        {
+            row.insert(row.len() - 1, place.unwrap_or("-".into()));
+        }
     }
 }
 
@@ -160,6 +176,9 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
     if status.lacks_ready_spare() {
         let spares = status.spares.iter();
         notes.extend(spares.map(|spare| format!("the spare, voter {}, is not ready", spare.id)));
+    }
+    if status.is_file_outdated {
+        notes.push("its file still lists the voters from before the promotion".into());
     }
     if status.is_outgrown {
         notes.push("it has too little memory for the world to grow if it takes a seat".into());

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use crate::{Clients, ConfigError, NodeConfig, NodeKind, Oidc, Peer};
 
 const LOG_LEVELS: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
+const PLACE_BYTES_MAX: usize = 63;
 const THREADS_MAX: usize = 256;
 
 fn require(holds: bool, key: &str, problem: &str) -> Result<(), ConfigError> {
@@ -38,27 +39,38 @@ impl NodeConfig {
             require(peers.voters.len() == 3, "peers.spare", "needs three voters")?;
             check_peer("peers.spare", spare, &peers.voters)?;
         }
+        let mut listed = Vec::from_iter(peers.voters.iter().chain(&peers.spare).cloned());
+        for (index, copy) in peers.copies.iter().enumerate() {
+            check_peer(&format!("peers.copies[{index}]"), copy, &listed)?;
+            listed.push(copy.clone());
+        }
+        for (key, name) in [("region", &self.region), ("zone", &self.zone)] {
+            let problem = format!(
+                "must have 1 to {PLACE_BYTES_MAX} letters, digits, dots, hyphens or underscores"
+            );
+            require(name.as_deref().is_none_or(is_place), key, &problem)?;
+        }
         require(
             self.memory_mib.is_none_or(|mib| mib >= 64),
             "memory_mib",
             "must be at least 64",
         )?;
         match self.role {
-            NodeKind::Voter => {
-                let listed = peers
-                    .voters
-                    .iter()
-                    .chain(&peers.spare)
-                    .any(|voter| Some(voter.id) == self.id);
+            NodeKind::Voter | NodeKind::Copy => {
+                let (voters, copies) = listed.split_at(listed.len() - peers.copies.len());
+                let (role, own_kind, lists) = match self.role {
+                    NodeKind::Copy => ("copy", copies, "`peers.copies`"),
+                    _ => ("voter", voters, "`peers.voters` or `peers.spare`"),
+                };
                 require(
-                    listed,
+                    own_kind.iter().any(|it| Some(it.id) == self.id),
                     "id",
-                    "a voter needs its number from `peers.voters` or `peers.spare`",
+                    &format!("a {role} needs its number from {lists}"),
                 )?;
                 require(
                     self.data.is_some(),
                     "data",
-                    "a voter needs a directory for its log",
+                    &format!("a {role} needs a directory for its log"),
                 )?;
                 require(
                     peers.advertise.is_none(),
@@ -67,7 +79,7 @@ impl NodeConfig {
                 )?;
             }
             NodeKind::Edge => {
-                require(self.id.is_none(), "id", "is only for voters")?;
+                require(self.id.is_none(), "id", "is only for voters and copies")?;
                 require(self.data.is_none(), "data", "an edge keeps nothing on disk")?;
                 let wildcard = peers
                     .listen
@@ -103,6 +115,12 @@ fn check_peer(key: &str, peer: &Peer, earlier: &[Peer]) -> Result<(), ConfigErro
     require(is_new, &id_key, "is listed twice")?;
     let is_address = is_host_and_port(&peer.address);
     require(is_address, &format!("{key}.address"), "must be host:port")
+}
+
+/// Whether `name` can be that of a zone or a region.
+pub fn is_place(name: &str) -> bool {
+    let is_plain = |it: u8| it.is_ascii_alphanumeric() || b".-_".contains(&it);
+    (1..=PLACE_BYTES_MAX).contains(&name.len()) && name.bytes().all(is_plain)
 }
 
 /// Whether `address` has the form of a peer's address.

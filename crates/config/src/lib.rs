@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-pub use check::{is_host_and_port, is_trustworthy_url};
+pub use check::{is_host_and_port, is_place, is_trustworthy_url};
 pub use sections::{Admin, Clients, Encryption, Log, LogFormat, Oidc, Peer, Peers, SignIn, Xdp};
 
 pub use outgoing::{OutgoingHost, SecretSource};
@@ -26,11 +26,14 @@ pub use variables::Variables;
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
     pub role: NodeKind,
-    /// A voter's number in `peers.voters` or `peers.spare`. Edges have none.
+    /// Its number in `peers.voters`, `peers.spare` or `peers.copies`. Edges have none.
     pub id: Option<u32>,
+    /// Where the node runs. From these, `status` tells which losses the world would survive.
+    pub region: Option<String>,
+    pub zone: Option<String>,
     /// The directory of the world's keys.
     pub keys: PathBuf,
-    /// Where a voter keeps its log and checkpoints. Edges have none.
+    /// Where a voter or a copy keeps its log and checkpoints. Edges have none.
     pub data: Option<PathBuf>,
     /// The memory that a node may use, in place of what it finds by itself.
     pub memory_mib: Option<u64>,
@@ -50,11 +53,12 @@ pub struct NodeConfig {
     pub outgoing: Vec<OutgoingHost>,
 }
 
-/// Whether a node votes and keeps the log, or only holds client sockets.
+/// Whether a node votes and keeps the log, only keeps the log, or only holds client sockets.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeKind {
     Voter,
+    Copy,
     Edge,
 }
 
@@ -80,10 +84,20 @@ impl NodeConfig {
         }
     }
 
+    /// A copy with default settings and no peers yet.
+    pub fn copy(id: u32, keys: impl Into<PathBuf>, data: impl Into<PathBuf>) -> Self {
+        Self {
+            role: NodeKind::Copy,
+            ..Self::voter(id, keys, data)
+        }
+    }
+
     /// An edge with default settings and no peers yet.
     pub fn edge(keys: impl Into<PathBuf>) -> Self {
         Self {
             id: None,
+            region: None,
+            zone: None,
             role: NodeKind::Edge,
             keys: keys.into(),
             data: None,

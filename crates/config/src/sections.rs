@@ -172,6 +172,11 @@ pub struct Peers {
     // it for any world that nobody watches at all hours. See journal/spare.md.
     /// A fourth machine with `role = "voter"`. Whichever of the four has no seat is the spare.
     pub spare: Option<Peer>,
+    // Empty by default, since each takes a machine. Add one or three in another region if the world must
+    // outlive its own. The primary sends each the whole log. See journal/copies.md.
+    /// The machines with `role = "copy"`, which keep the log without a vote.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub copies: Vec<Peer>,
     /// How many edges this node feeds before it sends newcomers down the tree.
     pub edges_max: Option<NonZero<usize>>,
     /// How many messages a second it sends to those edges together.
@@ -184,7 +189,7 @@ impl Peers {
         SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7500);
 }
 
-/// A voter, as this one reaches it.
+/// A machine that keeps the log, as this node reaches it.
 #[derive(Clone, Debug, Deserialize, Eq, PartialEq, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct Peer {

@@ -7,7 +7,7 @@ pub use worldkeep_api::Role;
 use worldkeep_log::Position;
 use worldkeep_schema::WorldId;
 
-use crate::{Member, Peer, VoterId};
+use crate::{Member, Peer, Place, VoterId};
 
 #[derive(Clone, Debug)]
 pub enum Command {
@@ -35,6 +35,14 @@ pub enum Command {
     /// Gives up the entries that this voter knows it has lost, and that no other voter has. Give it
     /// to each voter that waits for this. **They may have been confirmed.**
     AcceptLoss,
+    /// Makes this copy's log, which must end at `end`, that of a new world. Its `voters` are this copy,
+    /// alone or with two others that have no more of the log. **The later commits of the earlier world
+    /// are lost, and its voters go on committing until they hear of this.**
+    Promote {
+        world: WorldId,
+        voters: Vec<VoterId>,
+        end: Position,
+    },
     /// Replaces this voter's files with a fresh checkpoint, so that they hold nothing that was
     /// erased before what it has applied. The reply comes once the old files are gone.
     Purge,
@@ -50,12 +58,26 @@ pub enum CommandError {
     NoRoom,
     #[error("this node is the spare; ask a voter")]
     IsSpare,
+    #[error("this node is a copy; ask a voter")]
+    IsCopy,
+    #[error("this node is not a copy")]
+    NotCopy,
+    #[error("`peers.copies` lists {}, and a copy takes no seat; choose another number", .0.0)]
+    NumberOfCopy(VoterId),
+    #[error(
+        "the new world's voters must be this copy, alone or with two others of its `peers.copies`"
+    )]
+    NotPromotable,
+    #[error("this copy's log has changed, or is not yet applied; nothing was changed")]
+    OtherEnd,
     #[error("this voter holds another history, and waits for an operator; see its status")]
     IsSetAside,
     #[error("the spare, {0}, is not running or has yet to catch up")]
     SpareNotReady(VoterId),
     #[error("the spare, {0}, still holds a world; stop it, and move its data directory aside")]
     SpareHasWorld(VoterId),
+    #[error("copy {} still holds a world; stop it, and move its data directory aside", .0.0)]
+    CopyHasWorld(VoterId),
     #[error("this voter is not the primary{}", .0.map(|id| format!("; ask {id}")).unwrap_or_default())]
     NotPrimary(Option<VoterId>),
     #[error("these voters already hold a world")]
@@ -127,6 +149,8 @@ pub struct Status {
     pub durable: u64,
     /// The index up to which entries were passed to committed state.
     pub released: u64,
+    /// The index up to which committed state has applied them.
+    pub applied: u64,
     /// From hearing of a commit until it is applied here, and its frames are made.
     pub lag: Duration,
     pub checkpoint: Option<Position>,
@@ -144,6 +168,10 @@ pub struct Status {
     pub spares: Vec<VoterStatus>,
     /// On the primary: one of them could take a seat now.
     pub has_ready_spare: bool,
+    /// On a machine that keeps the log: the copies that its configuration lists.
+    pub copies: Vec<VoterStatus>,
+    /// The configuration still lists the voters of the world that this one was promoted from.
+    pub is_file_outdated: bool,
     /// The world was founded so.
     pub has_one_voter: bool,
     /// The nodes that feed this edge: the main one, and the one that may send a second copy.
@@ -171,6 +199,7 @@ pub struct ErasedEntries {
     pub last: u64,
 }
 
+/// A machine that keeps the log, as the answering node knows it.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct VoterStatus {
     pub member: Member,
@@ -182,6 +211,12 @@ pub struct VoterStatus {
     pub is_refused: bool,
     /// On another voter: when this one was last heard, and in which of its runs.
     pub heard: Option<(worldkeep_schema::Moment, u64)>,
+    /// As it last said.
+    pub place: Place,
+    /// It has just said that it serves, and that its disk takes entries.
+    pub is_working: bool,
+    /// On a voter, for the spare or a copy: the age of the oldest commit that it has not synced.
+    pub lag: Option<Duration>,
 }
 
 /// Totals since the start.

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use worldkeep_schema::Codec;
 
+use crate::roster::Roster;
+
 /// The restart rule is sound for exactly this many voters. A world may also have only one.
 pub const VOTERS: usize = 3;
 
 const MIB: usize = 1 << 20;
 
-/// Names a voter. The operator chooses it, and gives a replacement machine a higher one.
+/// Names a machine that keeps the log. The operator chooses it, and gives a replacement machine a higher one.
 #[derive(Clone, Copy, Debug, Codec, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct VoterId(pub u32);
 
@@ -32,6 +34,13 @@ pub struct Member {
     pub address: String,
 }
 
+/// Where a node runs, in the operator's words. It changes nothing but what operators are told.
+#[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
+pub struct Place {
+    pub region: Option<String>,
+    pub zone: Option<String>,
+}
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// A random number drawn anew at every start. It names an edge, tells a voter's runs apart,
@@ -42,6 +51,9 @@ pub struct Config {
     pub voters: Vec<Member>,
     /// A fourth machine, which has no seat at the founding. Whichever of the four has none is the spare.
     pub spare: Option<Member>,
+    /// Machines that keep the log, and never take a seat in this world.
+    pub copies: Vec<Member>,
+    pub place: Place,
     pub tuning: Tuning,
 }
 
@@ -135,6 +147,11 @@ pub enum ConfigError {
     DuplicateVoter(VoterId),
     #[error("this node is {0}, which is not in the list of voters")]
     NotListed(VoterId),
+    #[error(
+        "`peers.copies` lists this node, but its data directory was not a copy's; \
+         move the directory aside, and the node will copy the world again"
+    )]
+    NotDiskOfCopy,
     #[error("invalid tuning: {0}")]
     Tuning(&'static str),
     #[error("the data directory belongs to {found}, but this node is {expected}")]
@@ -144,15 +161,43 @@ pub enum ConfigError {
 }
 
 impl Config {
-    /// `founded` is `None` for an empty disk.
-    pub(crate) fn check_voter_count(&self, founded: Option<usize>) -> Result<(), ConfigError> {
-        let listed = self.voters.len();
-        match founded {
-            Some(founded) if founded != listed => {
-                Err(ConfigError::OtherVoterCount { founded, listed })
-            }
-            _ => Ok(()),
+    /// Refuses a disk with this roster, if the machine `id` could not start from it.
+    pub(crate) fn check_disk(
+        &self,
+        id: VoterId,
+        roster: &Roster,
+        is_of_copy: bool,
+    ) -> Result<(), ConfigError> {
+        let promoted = self.after_promotion(roster);
+        let config = promoted.as_ref().unwrap_or(self);
+        let (founded, listed) = (roster.seat_count(), config.voters.len());
+        if config.lists_copy(id) && !is_of_copy {
+            Err(ConfigError::NotDiskOfCopy)
+        // A copy's disk may be from before the promotion that changed the number.
+        } else if founded != listed && promoted.is_none() && !is_of_copy {
+            Err(ConfigError::OtherVoterCount { founded, listed })
+        } else {
+            Ok(())
         }
+    }
+
+    /// What this stands for, if it was written before some of its copies were promoted.
+    pub(crate) fn after_promotion(&self, roster: &Roster) -> Option<Config> {
+        let has_seat = |it: &Member| roster.seat(it.id).is_some();
+        let (voters, copies): (Vec<_>, _) = self.copies.iter().cloned().partition(has_seat);
+        let is_outdated = !roster.predecessors().is_empty()
+            && !voters.is_empty()
+            && !self.voters.iter().any(has_seat);
+        is_outdated.then(|| Config {
+            voters,
+            spare: None,
+            copies,
+            ..self.clone()
+        })
+    }
+
+    pub(crate) fn lists_copy(&self, id: VoterId) -> bool {
+        self.copies.iter().any(|copy| copy.id == id)
     }
 
     pub fn new(boot: u64, voters: Vec<Member>) -> Self {
@@ -160,12 +205,19 @@ impl Config {
             boot,
             voters,
             spare: None,
+            copies: Vec::new(),
+            place: Place::default(),
             tuning: Tuning::default(),
         }
     }
 
-    pub(crate) fn listed(&self) -> impl Iterator<Item = &Member> {
+    /// The machines that have a seat, or may get one.
+    pub(crate) fn seat_holders(&self) -> impl Iterator<Item = &Member> + Clone {
         self.voters.iter().chain(&self.spare)
+    }
+
+    pub(crate) fn listed(&self) -> impl Iterator<Item = &Member> {
+        self.seat_holders().chain(&self.copies)
     }
 
     pub(crate) fn check(&self) -> Result<(), ConfigError> {

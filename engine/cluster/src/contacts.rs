@@ -8,10 +8,11 @@ use worldkeep_schema::Moment;
 
 /// The voters to talk to, and the links to them.
 pub(crate) struct Contacts {
-    /// The voters, and then the spare if there is one.
-    configured: Vec<Member>,
-    /// On a voter: the machine that is the spare when a world is founded.
-    first_spare: Option<VoterId>,
+    config: Config,
+    /// The node's file is from before a promotion, and `config` is what it stands for now.
+    is_file_outdated: bool,
+    /// An edge has no use for the spare until that has a seat.
+    is_edge: bool,
     members: Vec<Member>,
     /// Those of the configured that an operator has removed.
     expelled: Vec<VoterId>,
@@ -23,15 +24,16 @@ pub(crate) struct Contacts {
 impl Contacts {
     pub fn of_voter(config: &Config) -> Self {
         Self {
-            first_spare: config.spare.as_ref().map(|spare| spare.id),
+            is_edge: false,
             ..Self::of_edge(config)
         }
     }
 
     pub fn of_edge(config: &Config) -> Self {
         Self {
-            configured: config.listed().cloned().collect(),
-            first_spare: None,
+            config: config.clone(),
+            is_file_outdated: false,
+            is_edge: true,
             members: config.voters.clone(),
             expelled: Vec::new(),
             dialled: BTreeMap::new(),
@@ -39,24 +41,64 @@ impl Contacts {
         }
     }
 
-    pub fn configured(&self) -> &[Member] {
-        &self.configured
+    /// The voters, and then the spare if there is one.
+    pub fn configured(&self) -> impl Iterator<Item = &Member> + Clone {
+        self.config.seat_holders()
+    }
+
+    /// Must come before any other look at a roster that may be a promoted world's.
+    pub fn follow_promotion(&mut self, roster: &Roster) {
+        if let Some(config) = self.config.after_promotion(roster) {
+            (self.config, self.is_file_outdated) = (config, true);
+        }
+    }
+
+    pub fn is_file_outdated(&self) -> bool {
+        self.is_file_outdated
     }
 
     pub fn members(&self) -> &[Member] {
         &self.members
     }
 
+    fn has_seat(&self, id: VoterId) -> bool {
+        self.members.iter().any(|member| member.id == id)
+    }
+
+    /// On a voter: the machine that is the spare when a world is founded.
     pub fn first_spare(&self) -> Option<VoterId> {
-        self.first_spare
+        let spare = self.config.spare.as_ref().filter(|_| !self.is_edge);
+        spare.map(|spare| spare.id)
     }
 
     /// The listed machines that have no seat, if the configuration has a spare.
     pub fn spares(&self) -> impl Iterator<Item = &Member> {
-        let has_seat = |id| self.members.iter().any(|member| member.id == id);
-        (self.configured.iter()).filter(move |it| {
-            self.first_spare.is_some() && !has_seat(it.id) && !self.expelled.contains(&it.id)
+        self.configured().filter(|it| {
+            self.first_spare().is_some() && !self.has_seat(it.id) && !self.expelled.contains(&it.id)
         })
+    }
+
+    pub fn lists_copy(&self, id: VoterId) -> bool {
+        self.config.lists_copy(id)
+    }
+
+    pub fn copies(&self) -> impl Iterator<Item = &Member> {
+        (self.config.copies.iter()).filter(|it| !self.has_seat(it.id))
+    }
+
+    /// The machines that keep the log without a vote.
+    pub fn followers(&self) -> impl Iterator<Item = &Member> {
+        self.spares().chain(self.copies())
+    }
+
+    pub fn is_follower(&self, id: VoterId) -> bool {
+        self.followers().any(|it| it.id == id)
+    }
+
+    /// All machines that keep the log, but for `own`.
+    pub fn others(&self, own: VoterId) -> impl Iterator<Item = VoterId> {
+        let all = self.members.iter().chain(self.followers());
+        all.map(|it| it.id).filter(move |id| *id != own)
     }
 
     pub fn dialled(&self) -> impl Iterator<Item = VoterId> {
@@ -88,13 +130,9 @@ impl Contacts {
         dials: impl Fn(VoterId) -> bool,
     ) {
         if let Some(roster) = roster {
-            let configured = |id| {
-                self.configured
-                    .iter()
-                    .find(|member| member.id == id)
-                    .cloned()
-            };
-            let listed = self.configured.iter().map(|member| member.id);
+            self.follow_promotion(roster);
+            let configured = |id| self.config.seat_holders().find(|it| it.id == id).cloned();
+            let listed = self.config.seat_holders().map(|member| member.id);
             self.expelled = listed.filter(|id| roster.has_expelled(*id)).collect();
             self.members = roster
                 .members()
@@ -102,11 +140,11 @@ impl Contacts {
                 .collect();
         }
         self.former.retain(|(_, until)| cx.now < *until);
-        cx.peers.spares = self.spares().map(|spare| spare.id.into()).collect();
+        cx.peers.followers = self.followers().map(|it| it.id.into()).collect();
         let wanted = self
             .members
             .iter()
-            .chain(self.spares())
+            .chain(self.followers())
             .filter(|member| dials(member.id));
         let wanted: BTreeMap<_, _> = wanted
             .chain(self.former.iter().map(|(member, _)| member))

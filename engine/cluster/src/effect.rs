@@ -258,6 +258,14 @@ pub enum Fatal {
          empty its data directory and start it, and it will copy the world from them"
     )]
     DivergedOnDisk,
+    #[error(
+        "a copy was promoted to world {world}, which has taken the place of this node's after log entry {after}; \
+         a data directory of the earlier world may hold the only copy of later calls, so keep it. To use \
+         this machine again, give it the new world's `peers`, and an empty directory if it has one"
+    )]
+    Succeeded { world: WorldId, after: u64 },
+    #[error("`peers.copies` lists this node, but {0} has a seat; give this copy another number")]
+    CopyHasSeat(VoterId),
     #[error("the voters now run another world; restart this edge to follow it")]
     WorldChanged,
     #[error(

@@ -21,7 +21,7 @@ pub(crate) struct Peers {
     links: BTreeMap<Peer, PeerLink>,
     crowded_voter: Option<Duration>,
     /// They go by a voter's name, and feed no edge.
-    pub spares: Vec<Peer>,
+    pub followers: Vec<Peer>,
     /// For operators: the time of each voter's last ping by the machine's own clock, and its boot.
     pub pinged_by: BTreeMap<crate::VoterId, (Moment, u64)>,
 }
@@ -68,7 +68,7 @@ impl Peers {
 
     fn find_crowded_voter(&mut self, now: Moment, fanout: usize) {
         let (voters, edges): (Vec<_>, Vec<_>) = (self.round_trips(now).into_iter())
-            .filter(|(peer, _)| !self.spares.contains(peer))
+            .filter(|(peer, _)| !self.followers.contains(peer))
             .partition(|(peer, _)| matches!(peer, Peer::Voter(_)));
         let nearest = voters.iter().map(|(_, round_trip)| *round_trip).min();
         self.crowded_voter = nearest.filter(|nearest| {

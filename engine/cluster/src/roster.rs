@@ -5,14 +5,53 @@
 //! machine out. A change commits through the log, unless an operator removes a voter while the log is
 //! stuck. Voters pass on only changes that are in force. A seat only moves forward (to vacant, or to a
 //! later tenure), so what they hear merges in any order.
+//!
+//! A world that was promoted from a copy goes on with that copy's log and checkpoints, which hold
+//! rosters of the earlier world. Its own roster names that world, and so outranks all of those.
 
-use worldkeep_schema::{Codec, DecodeError, Reader};
+use worldkeep_schema::{Codec, DecodeError, Reader, WorldId};
 
+use crate::wire_position::WirePosition;
 use crate::{Member, VOTERS, VoterId};
 
-#[derive(Clone, Debug, Codec, Eq, PartialEq)]
+#[derive(Clone, Debug, Eq, PartialEq)]
 pub(crate) struct Roster {
     seats: (SeatHolder, SeatHolder, SeatHolder),
+    /// Oldest first.
+    predecessors: Vec<Predecessor>,
+}
+
+/// A world whose place this one has taken, and the last entry that it took from that world.
+#[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
+pub(crate) struct Predecessor {
+    pub world: WorldId,
+    pub end: WirePosition,
+}
+
+/// Comes first if there are predecessors. Otherwise the first seat's voter does, which is never 0.
+const HAS_PREDECESSORS: u8 = 0;
+
+impl Codec for Roster {
+    fn encode(&self, out: &mut Vec<u8>) {
+        if !self.predecessors.is_empty() {
+            out.push(HAS_PREDECESSORS);
+            self.predecessors.encode(out);
+        }
+        self.seats.encode(out);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let mut predecessors = Vec::new();
+        if reader.rest().first() == Some(&HAS_PREDECESSORS) {
+            reader.byte()?;
+            predecessors = Vec::decode(reader)?;
+        }
+        let seats = Codec::decode(reader)?;
+        Ok(Self {
+            seats,
+            predecessors,
+        })
+    }
 }
 
 /// Ordered by age: of two holders of one seat, the greater came later.
@@ -121,7 +160,29 @@ impl Roster {
         let mut holders = members.into_iter().map(SeatHolder::from);
         Self {
             seats: std::array::from_fn(|_| holders.next().unwrap_or(NOBODY)).into(),
+            predecessors: Vec::new(),
         }
+    }
+
+    /// The first roster of the world that takes the place of this roster's, which is `predecessor`.
+    pub fn succeeded_by(&self, members: &[Member], predecessor: Predecessor) -> Self {
+        Self {
+            predecessors: [&self.predecessors[..], &[predecessor]].concat(),
+            ..Self::founding(members)
+        }
+    }
+
+    pub fn predecessors(&self) -> &[Predecessor] {
+        &self.predecessors
+    }
+
+    pub fn predecessor(&self, world: WorldId) -> Option<Predecessor> {
+        (self.predecessors.iter().copied()).find(|it| it.world == world)
+    }
+
+    /// Whether this is the roster of a later world than `other`.
+    pub fn succeeds(&self, other: &Roster) -> bool {
+        self.predecessors.len() > other.predecessors.len()
     }
 
     /// The voter of a world that was founded with one.
@@ -238,6 +299,11 @@ impl Roster {
 
     /// `theirs`, together with all that `ours` knows.
     pub fn merged(ours: Option<&Roster>, mut theirs: Roster) -> Roster {
+        match ours {
+            Some(ours) if ours.succeeds(&theirs) => return ours.clone(),
+            Some(ours) if theirs.succeeds(ours) => return theirs,
+            _ => {}
+        }
         for (merged, own) in theirs
             .holders_mut()
             .into_iter()

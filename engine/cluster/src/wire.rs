@@ -23,7 +23,7 @@ use crate::participation::{AbsenceReport, Participation};
 use crate::roster::Roster;
 use crate::voter::RememberedCommits;
 use crate::wire_position::WirePosition;
-use crate::{EdgeId, Lane, Peer, VoterId};
+use crate::{EdgeId, Lane, Peer, Place, VoterId};
 pub(crate) use encoding::{Added, decode, decode_entries, encode};
 
 #[derive(Clone, Debug, Codec)]
@@ -46,11 +46,11 @@ pub(crate) enum Message {
     Answer(RestartAnswer),
     /// Step 3 of the restart rule.
     Copy(Wanted),
-    /// From a working primary to the spare.
+    /// From a working primary to the spare and the copies.
     Leads {
         term: u64,
     },
-    /// The spare asks for the next commits. While it could take a seat, it names its roster's version.
+    /// The spare or a copy asks for the next commits. While it could take a seat, it names its roster's version.
     CopyCommits {
         wanted: Wanted,
         ready_under: Option<u64>,
@@ -164,6 +164,29 @@ pub(crate) enum Message {
         archive: u64,
         stored: u64,
     },
+
+    Profile(Profile),
+    /// The only message that passes from one world to another.
+    Succession(Succession),
+}
+
+/// What a machine that keeps the log tells the others of itself, for operators.
+#[derive(Clone, Debug, Codec)]
+pub(crate) struct Profile {
+    pub place: Place,
+    /// It serves, and its disk takes entries.
+    pub is_working: bool,
+    /// It has synced the world's commits up to this index.
+    pub synced: u64,
+}
+
+/// A world that was promoted from a copy, and has taken the place of its roster's predecessors.
+#[derive(Clone, Debug, Codec)]
+pub(crate) struct Succession {
+    pub world: WorldId,
+    pub roster: Roster,
+    /// Whether it may have had a primary. Only its own nodes can tell.
+    pub has_begun: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Codec)]

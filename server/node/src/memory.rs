@@ -233,14 +233,15 @@ impl Node {
                 .voters
                 .iter()
                 .chain(&status.spares)
+                .chain(&status.copies)
                 .map(|voter| voter.member.id.0);
             let voters = Vec::from_iter(voters.filter(|_| status.role == Role::Primary));
-            // A spare that the world has outgrown would make it full at once, and keep all players out.
-            let is_spare = status.role == Role::Spare;
+            // A spare or a copy that the world has outgrown would make it full at once, and keep all players out.
+            let has_seat = status.role.is_voter();
             let known = visit(&self.router.committed, move |it| {
                 // The replica serves once it has handed the log over, which may not be applied yet.
                 let world = it.world().filter(|_| it.status().serving)?;
-                (!is_spare || !budget.is_outgrown(world.memory_bytes()))
+                (has_seat || !budget.is_outgrown(world.memory_bytes()))
                     .then(|| world.voter_limits())
             });
             if let Some(known) = known.await

@@ -156,7 +156,7 @@ pub fn listening_addresses(
 }
 
 fn peers_address(config: &NodeConfig) -> Option<SocketAddr> {
-    (config.peers.listen).or((config.role == NodeKind::Voter).then_some(Peers::DEFAULT_LISTEN))
+    (config.peers.listen).or((config.role != NodeKind::Edge).then_some(Peers::DEFAULT_LISTEN))
 }
 
 fn load_keys(config: &NodeConfig) -> Result<WorldKeys, NodeError> {
@@ -174,6 +174,8 @@ pub(crate) fn cluster_config(config: &NodeConfig) -> worldkeep_cluster::Config {
     let boot = u64::from_le_bytes(random_bytes());
     let mut cluster = worldkeep_cluster::Config::new(boot, voters.collect());
     cluster.spare = config.peers.spare.as_ref().map(member);
+    cluster.copies = config.peers.copies.iter().map(member).collect();
+    (cluster.place.region, cluster.place.zone) = (config.region.clone(), config.zone.clone());
     cluster.tuning.redial_max = worldkeep_net::Links::redial_max();
     if let Some(edges) = config.peers.edges_max {
         cluster.tuning.voter_fanout = edges.get();
@@ -256,7 +258,7 @@ fn admission(config: &NodeConfig) -> Result<Arc<Admission>, NodeError> {
 /// Leaves CPUs for the threads that every call passes through: two on an edge, four on a voter.
 fn session_threads(config: &NodeConfig) -> usize {
     let cpus = process::cpu_count();
-    let share = if config.role == NodeKind::Voter {
+    let share = if config.role != NodeKind::Edge {
         cpus / 2
     } else {
         cpus * 3 / 4

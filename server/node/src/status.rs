@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use worldkeep_api::{CallErrors, LinkStatus, QueryCost, Status, VoterStatus};
+use worldkeep_api::{CallErrors, LinkStatus, QueryCost, Status, Survives, VoterStatus};
 use worldkeep_cluster as cluster;
 use worldkeep_parts::GroupStatus;
 use worldkeep_writer::{CallCost, DerivedCost, SLOW_RUNS, Stats, TimerErrors};
@@ -30,7 +30,7 @@ impl Node {
             });
             let term = world.map_or(0, |world| world.history_mark().term);
             (
-                committed.status(),
+                (committed.status(), world.map_or(0, |it| it.time().0)),
                 term,
                 outcome_bytes,
                 timer_delay,
@@ -80,11 +80,14 @@ impl Node {
             .map(|group| visit(group, |group| group.sessions.status(clock::now())));
         let connection_groups: Vec<_> = connection_groups.collect();
 
-        let (committed, term, outcome_bytes, timer_delay, [runs, failures, requests], held) =
+        let ((committed, time), term, outcome_bytes, timer_delay, [runs, failures, requests], held) =
             committed.await;
         let datagram_counts = router.datagram_counts.iter();
         let mut status = Status {
             id: self.config.id,
+            region: self.config.region.clone(),
+            zone: self.config.zone.clone(),
+            time,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             commit: self.commit.to_owned(),
             full_term: term.to_string(),
@@ -142,7 +145,7 @@ impl Node {
             status.module_secured_bytes = reservation.secured as u64;
             (status.world_bytes, status.world_bytes_max) = (size as u64, limit as u64);
             status.largest_tables = tables;
-            status.is_outgrown = status.role == cluster::Role::Spare
+            status.is_outgrown = !status.role.is_voter()
                 && crate::memory::BUDGET
                     .get()
                     .is_some_and(|it| it.is_outgrown(size));
@@ -200,7 +203,12 @@ fn of_replica(replica: cluster::Status, uptime: Duration) -> Status {
         address: voter.member.address,
         synced: voter.synced,
         is_out: voter.is_out,
+        region: voter.place.region,
+        zone: voter.place.zone,
+        is_working: voter.is_working && !voter.is_refused,
+        lag_seconds: voter.lag.map(|lag| lag.as_secs_f64()),
     };
+    let voters = Vec::from_iter(replica.voters.into_iter().map(voter));
     let link = |(peer, round_trip): &(cluster::Peer, Duration)| LinkStatus {
         peer: peer.to_string(),
         round_trip_seconds: round_trip.as_secs_f64(),
@@ -214,7 +222,10 @@ fn of_replica(replica: cluster::Status, uptime: Duration) -> Status {
         serving: replica.serving,
         waiting_for: replica.waiting_for,
         erased: replica.erased.map(|erased| erased.to_string()),
-        voters: replica.voters.into_iter().map(voter).collect(),
+        survives: (replica.serving && replica.role.is_voter()).then(|| Survives::of(&voters)),
+        voters,
+        copies: replica.copies.into_iter().map(voter).collect(),
+        is_file_outdated: replica.is_file_outdated,
         spares: replica.spares.into_iter().map(voter).collect(),
         has_ready_spare: replica.has_ready_spare,
         edges: replica.descendants,
@@ -225,6 +236,7 @@ fn of_replica(replica: cluster::Status, uptime: Duration) -> Status {
         log_end: replica.log_end.index,
         log_durable: replica.durable,
         log_released: replica.released,
+        log_applied: replica.applied,
         disk_low: replica.disk_low,
         disks_full: replica.disks_full,
         has_one_voter: replica.has_one_voter,

@@ -23,6 +23,11 @@ impl Simulation {
         self.note_absence();
         self.nodes_reach(Offset(0))?;
         self.replaced_voters_have_stopped()?;
+        let old_voter = self.old_voter_at_large();
+        wait_until!(
+            old_voter.is_none(),
+            "machine {old_voter:?} has outlived its world"
+        );
         self.absent_voters_are_back()?;
         self.three_copies_are_back()?;
         self.players_are_done()?;

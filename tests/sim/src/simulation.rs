@@ -10,8 +10,8 @@ use crate::agenda::{Agenda, Event, millis};
 use crate::check::{Devices, FIRST_ONE_DEVICE_SEED, Oracle, Verdict, broken, check};
 use crate::cramped::FIRST_CRAMPED_SEED;
 use crate::faults::{
-    FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE, FIRST_SPARE_SEED,
-    FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Operator,
+    Copies, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE, FIRST_SPARE_SEED,
+    FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Operator, SEEDS_WITH_COPIES,
 };
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
@@ -34,6 +34,8 @@ pub(crate) enum Phase {
     /// In a run with absences the outage comes first, and the faults restart the other two voters.
     Squall,
     Outage,
+    /// From the loss of the voters' region until the copies' new world has had a primary for a while.
+    Promotion,
 }
 
 impl Phase {
@@ -60,6 +62,7 @@ pub(crate) struct Simulation {
     pub calls_made: u64,
     pub faults: Faults,
     pub operator: Operator,
+    pub copies: Copies,
     /// Lent to each turn.
     pub mail_out: MailOut,
     /// The offset that all nodes and caches must reach, once the players are done.
@@ -113,6 +116,7 @@ impl Simulation {
             calls_made: 0,
             faults: Faults::default(),
             operator: Operator::new(has_spare),
+            copies: Copies::default(),
             mail_out: MailOut::new(),
             goal: None,
             away: None,
@@ -125,6 +129,9 @@ impl Simulation {
             || has_read_errors && seed % 2 == 1
         {
             simulation.keep_one_voter();
+        }
+        if seed < FIRST_SURGE_SEED && seed % 1_000_000_000 >= SEEDS_WITH_COPIES {
+            simulation.add_copies();
         }
         simulation
     }
@@ -190,10 +197,13 @@ impl Simulation {
                 "no module was published{}",
                 self.statuses()
             ),
-            Phase::Storm if is_late => {
-                self.enter(Phase::Calm, self.scenario.fault_length_max + PATIENCE);
-                self.calm();
-            }
+            Phase::Storm if is_late => self.begin_calm(),
+            Phase::Promotion => check!(
+                Progress,
+                !is_late,
+                "the promoted world has no primary{}",
+                self.statuses()
+            ),
             Phase::Squall if is_late => {
                 check!(
                     Progress,
@@ -222,6 +232,10 @@ impl Simulation {
                         surge.judge(&mut self.agenda)?;
                     }
                     return Ok(true);
+                }
+                Ok(()) if self.is_region_to_be_lost() => {
+                    self.enter(Phase::Promotion, PATIENCE);
+                    self.begin_loss_of_region();
                 }
                 Ok(()) if self.oracle.syncs.has_one_voter => return Ok(true),
                 Ok(()) if self.scenario.has_swap => {
@@ -267,6 +281,11 @@ impl Simulation {
             );
         }
         Ok(())
+    }
+
+    pub fn begin_calm(&mut self) {
+        self.enter(Phase::Calm, self.scenario.fault_length_max + PATIENCE);
+        self.calm();
     }
 
     pub fn end_phase(&mut self) {

@@ -5,8 +5,8 @@ use std::process::Command;
 
 use worldkeep_sim::{
     FIRST_CRAMPED_SEED, FIRST_ONE_DEVICE_SEED, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED,
-    FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_SURGE_SEED, FIRST_SWAP_SEED, Tally, run_seed,
-    run_seeds,
+    FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_SURGE_SEED, FIRST_SWAP_SEED, SEEDS_WITH_COPIES,
+    Tally, run_seed, run_seeds,
 };
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
@@ -70,6 +70,20 @@ fn the_fixed_seeds_with_a_spare_keep_every_promise() {
         "voters told to go on without one",
     ];
     assert_kept(FIRST_SPARE_SEED..FIRST_SPARE_SEED + 150, must_happen);
+}
+
+#[test]
+fn the_fixed_seeds_with_copies_keep_every_promise() {
+    let must_happen = [
+        "disks lost by copies",
+        "promotions that lost commits",
+        "promotions to one voter",
+        "promotions to three voters",
+    ];
+    for kind in [0, FIRST_ONE_VOTER_SEED, FIRST_SPARE_SEED] {
+        let first = kind + SEEDS_WITH_COPIES;
+        assert_kept(first..first + 60, must_happen);
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod no_room;
 mod past;
 mod report;
 mod source;
+mod successor;
 mod upstream;
 
 use std::time::Duration;
@@ -45,6 +46,7 @@ pub(crate) struct Edge {
     contacts: Contacts,
     /// When a voter of this edge's world last spoke.
     voter_heard_at: Moment,
+    next_look_at_copies: Moment,
     upstream: Upstream,
     direct: Direct,
     bootstrap: Option<Bootstrap>,
@@ -79,13 +81,12 @@ struct Bootstrap {
 impl Edge {
     pub fn new(cx: &mut Context, config: &Config, relay_address: Option<String>) -> Self {
         let id = EdgeId(config.boot);
-        let mut contacts = Contacts::of_edge(config);
-        contacts.update(cx, None, |_| true);
-        Self {
+        let mut edge = Self {
             id,
             roster: None,
-            contacts,
+            contacts: Contacts::of_edge(config),
             voter_heard_at: cx.now,
+            next_look_at_copies: cx.now,
             upstream: Upstream::new(id, relay_address),
             direct: Direct::default(),
             bootstrap: None,
@@ -103,7 +104,9 @@ impl Edge {
             reporter: ProgressReporter::default(),
             clocks: Clocks::default(),
             sighted_term: 0,
-        }
+        };
+        edge.keep_links(cx);
+        edge
     }
 
     pub fn clocks(&self) -> &Clocks {
@@ -194,7 +197,10 @@ impl Edge {
     /// A stray voter of another world is ignored, unless those of this one have gone.
     pub fn heard_other_world(&mut self, cx: &mut Context, from: Peer) {
         let abandoned = cx.now.since(self.voter_heard_at) > cx.tuning.contact_timeout;
-        if matches!(from, Peer::Voter(_)) && abandoned && !self.gate.is_serving() {
+        if matches!(from, Peer::Voter(id) if !self.contacts.is_follower(id))
+            && abandoned
+            && !self.gate.is_serving()
+        {
             cx.stop(Fatal::WorldChanged);
         }
     }
@@ -211,7 +217,9 @@ impl Edge {
             payload,
             ..
         } = received;
-        if let Peer::Voter(voter) = from {
+        if let Peer::Voter(voter) = from
+            && !self.contacts.is_follower(voter)
+        {
             self.voter_heard_at = cx.now;
             // An answer must not set off the next question.
             if !matches!(message, Message::Time(..)) {
@@ -296,13 +304,13 @@ impl Edge {
 
     fn learn_roster(&mut self, cx: &mut Context, theirs: Roster) {
         let roster = Roster::merged(self.roster.as_ref(), theirs);
-        self.contacts.update(cx, Some(&roster), |_| true);
         if let Some((_, extent_poll)) = &mut self.catching_up
             && self.roster.as_ref() != Some(&roster)
         {
             extent_poll.roster_changed(cx);
         }
         self.roster = Some(roster);
+        self.keep_links(cx);
     }
 
     fn hear_extent(&mut self, cx: &mut Context, voter: VoterId, extent: &LogExtent) {
@@ -472,6 +480,7 @@ impl Edge {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        self.look_for_successor(cx);
         self.load_image(cx);
         if let Some(earlier) = self.earlier.take_if(|_| self.bootstrap.is_none()) {
             self.remembered_commits = self.remembered_commits.preceded_by(&earlier);
@@ -600,6 +609,7 @@ impl Edge {
             log_end: self.log.end(),
             durable: source_status.tip.max(self.log.end().index),
             released: self.gate.released().unwrap_or(0),
+            applied: self.gate.applied(),
             lag: self.gate.lag(cx),
             checkpoint: None,
             disk_low: false,
@@ -615,10 +625,15 @@ impl Edge {
                     is_out: false,
                     is_refused: false,
                     heard: None,
+                    place: Default::default(),
+                    is_working: false,
+                    lag: None,
                 })
                 .collect(),
             spares: Vec::new(),
             has_ready_spare: false,
+            copies: Vec::new(),
+            is_file_outdated: self.contacts.is_file_outdated(),
             source: self.upstream.main(),
             second_source: self.upstream.second(),
             second_copies: 0,

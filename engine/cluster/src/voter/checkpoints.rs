@@ -156,6 +156,10 @@ impl Checkpoints {
         self.writing.as_ref().is_some_and(|writing| !writing.is_own)
     }
 
+    pub fn is_finishing(&self) -> bool {
+        (self.writing.as_ref()).is_some_and(|it| matches!(it.source, CheckpointSource::Finishing))
+    }
+
     /// Whether committed state has been sent every chunk of this checkpoint.
     pub fn has_loaded(&self, position: Position) -> bool {
         self.writing.as_ref().is_some_and(|it| {
@@ -206,7 +210,7 @@ impl Checkpoints {
         });
     }
 
-    fn abandon(&mut self, cx: &mut Context) {
+    pub fn abandon(&mut self, cx: &mut Context) {
         if let Some(writing) = self.writing.take() {
             if let CheckpointSource::Image { image, .. } = writing.source {
                 cx.emit(Effect::DropImage(image));

@@ -78,6 +78,11 @@ impl SeatClaims {
         self.next_ask = cx.now;
     }
 
+    /// For a ban that takes the place of another.
+    pub fn restart_ban(&mut self) {
+        self.banned_at = None;
+    }
+
     pub fn link_down(&mut self, voter: VoterId) {
         self.holders_heard_at.remove(&voter);
     }
@@ -310,7 +315,7 @@ impl Voter {
     /// Returns whether this disk is banned. Unless it is only [set aside](super::set_aside), the process
     /// ends once that is synced, or the disk hangs.
     pub(super) fn enforce_ban(&mut self, cx: &mut Context) -> bool {
-        let Some(ban) = self.store.ban() else {
+        let Some(ban) = self.store.ban().cloned() else {
             return false;
         };
         self.store.flush(cx);
@@ -322,6 +327,10 @@ impl Voter {
             Ban::Twin => Some(Fatal::Twin(self.store.id())),
             Ban::Diverged => Some(Fatal::DivergedOnDisk),
             Ban::OtherHistory => None,
+            Ban::Succeeded(successor) => {
+                self.make_way(cx, &successor, since);
+                return true;
+            }
             // Two processes must not keep running with one number, so it looks only after a start.
             Ban::TwinOfOtherHistory => self.has_listened(cx).then_some(Fatal::DiskOfOtherHistory),
         };

@@ -61,6 +61,8 @@ impl Voter {
                 return self.purges.begin(cx, token, self.gate.boundary().index);
             }
             Command::Purge => Err(CommandError::NoWorld),
+            Command::Promote { world, voters, end } => self.promote(cx, world, &voters, end),
+            _ if self.is_copy() => Err(CommandError::IsCopy),
             _ if matches!(self.phase, Phase::Spare(_)) => Err(CommandError::IsSpare),
             _ if self.pending.is_some() => Err(CommandError::Busy),
             Command::Found { .. } if self.store.may_hide_a_world() => Err(CommandError::Unreadable),
@@ -193,7 +195,9 @@ impl Voter {
             return Err(CommandError::IsPrimary(old));
         }
         let (seat, witness) = self.seat_and_witness(&roster, old)?;
-        if self.contacts.spares().any(|spare| spare.id == new.id) {
+        if self.contacts.lists_copy(new.id) {
+            return Err(CommandError::NumberOfCopy(new.id));
+        } else if self.contacts.spares().any(|spare| spare.id == new.id) {
             let ready = self.ready_spare(cx).filter(|spare| spare.id == new.id);
             ready.ok_or(CommandError::SpareNotReady(new.id))?;
         } else if new.id <= roster.highest_id() {
@@ -390,7 +394,7 @@ impl Voter {
         }
         let (stranger, has_listened) = (self.voter_of_live_world(cx), self.has_listened(cx));
         let newcomer = self.awaited_newcomer();
-        let spare_with_world = self.spare_with_world(cx);
+        let follower_with_world = self.follower_with_world(cx);
         let Some(pending) = &mut self.pending else {
             return;
         };
@@ -417,8 +421,11 @@ impl Voter {
             }
             Awaited::Synced(ticket) if self.store.is_synced(*ticket) => Ok(()),
             Awaited::NoWorld { .. } if cx.world.is_some() => Err(CommandError::AlreadyFounded),
-            Awaited::NoWorld { .. } if let Some(spare) = spare_with_world => {
-                Err(CommandError::SpareHasWorld(spare))
+            Awaited::NoWorld { .. } if let Some(follower) = follower_with_world => {
+                Err(match self.contacts.lists_copy(follower) {
+                    true => CommandError::CopyHasWorld(follower),
+                    false => CommandError::SpareHasWorld(follower),
+                })
             }
             Awaited::NoWorld { .. } if let Some(voter) = stranger => {
                 Err(CommandError::OtherWorldServes(voter))

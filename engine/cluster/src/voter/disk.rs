@@ -67,7 +67,9 @@ impl Voter {
             lineage,
             remembered_commits,
         } = CheckpointLabel::read(&checkpoint.metadata).expect("this voter wrote it");
-        if cx.world.is_some_and(|world| world != lineage.world) {
+        let is_of_predecessor =
+            (self.store.roster()).is_some_and(|it| it.succeeds(&lineage.roster));
+        if cx.world.is_some_and(|world| world != lineage.world) && !is_of_predecessor {
             return cx.stop(Fatal::Inconsistent(
                 "two voters were told to found a world; empty their directories".into(),
             ));

@@ -92,9 +92,10 @@ impl Voter {
     }
 
     /// It may have the only copy of that world.
-    pub(super) fn spare_with_world(&self, cx: &Context) -> Option<VoterId> {
+    pub(super) fn follower_with_world(&self, cx: &Context) -> Option<VoterId> {
         let has_world = |id: &VoterId| matches!(self.joining.worlds.get(id), Some(Some(_)));
-        (self.contacts.first_spare()).filter(|id| has_world(id) && !self.is_silent(cx, *id))
+        let mut followers = self.contacts.followers().map(|it| it.id);
+        followers.find(|id| has_world(id) && !self.is_silent(cx, *id))
     }
 
     /// Whether all voters of this roster have lost their disks, and no new world is being founded.
@@ -107,12 +108,14 @@ impl Voter {
     }
 
     fn listed_others(&self) -> impl Iterator<Item = VoterId> {
-        let listed = self.contacts.configured().iter().map(|member| member.id);
+        let listed = self.contacts.configured().map(|member| member.id);
         listed.filter(|id| *id != self.store.id())
     }
 
     fn hears_two_worlds(&self, cx: &Context) -> bool {
-        let heard = (self.joining.worlds.iter()).filter(|(id, _)| !self.is_silent(cx, **id));
+        // A copy that was left with an earlier world must not keep a voter from joining the others.
+        let heard = (self.joining.worlds.iter())
+            .filter(|(id, _)| !self.is_silent(cx, **id) && !self.contacts.lists_copy(**id));
         let mut worlds = heard.filter_map(|(_, world)| *world);
         (worlds.next()).is_some_and(|first| worlds.any(|other| other != first))
     }

@@ -172,7 +172,7 @@ impl Loss {
         };
         let spare = match self.is_spare_ahead {
             true => {
-                "restart or empty each voter with unreadable files, after which the spare's longer log is copied, "
+                "restart or empty each voter with unreadable files, after which the longer log of the spare or a copy is taken, "
             }
             false => "",
         };

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::roster::Roster;
 use crate::wire::{self, Added, Message, Raft, Received, RestartAnswer};
 use crate::wire_position::WirePosition;
-use crate::{Fatal, Peer, VOTERS, VoterId};
+use crate::{Fatal, Peer, VoterId};
 
 impl Voter {
     pub fn receive(
@@ -22,7 +22,15 @@ impl Voter {
         is_dialled: bool,
         received: Received,
     ) -> Result<(), DecodeError> {
+        if matches!(received.message, Message::Seek(_)) {
+            self.pass_on_succession(cx, from);
+        }
         match from {
+            Peer::Voter(voter) if let Message::Profile(profile) = &received.message => {
+                if self.contacts.others(self.store.id()).any(|it| it == voter) {
+                    self.profiles.hear(cx, voter, profile.clone());
+                }
+            }
             Peer::Voter(voter) if self.screen_set_aside(cx, voter, &received.message) => {}
             _ if self.store.ban().is_some() => {}
             Peer::Voter(voter) if voter != self.store.id() => {
@@ -38,8 +46,15 @@ impl Voter {
 
     /// An edge of another world is still made an offer, from which it learns of this one.
     pub fn heard_other_world(&mut self, cx: &mut Context, from: Peer, received: &Received) {
-        if let (Peer::Edge(edge), Message::Seek(_)) = (from, &received.message) {
+        let predecessor = |world| self.store.roster()?.predecessor(world);
+        if received.world.and_then(predecessor).is_some() {
+            self.tell_of_succession(cx, from);
+        } else if let (Peer::Edge(edge), Message::Seek(_)) = (from, &received.message) {
             self.offer(cx, edge);
+        } else if let (Phase::Spare(spare), Message::Leads { .. }) =
+            (&mut self.phase, &received.message)
+        {
+            spare.has_heard_other_world = true;
         }
     }
 
@@ -84,7 +99,7 @@ impl Voter {
         if let Message::Answer(answer) = &message {
             self.hear_newcomer(cx, from, answer);
         }
-        if self.contacts.spares().any(|spare| spare.id == from) {
+        if self.contacts.is_follower(from) {
             self.heard_at.insert(from, cx.now);
             return self.hear_spare(cx, from, message, payload);
         }
@@ -238,7 +253,8 @@ impl Voter {
         from: VoterId,
         checksums: Vec<(WirePosition, u64)>,
     ) {
-        let Some(index) = self.gate.checksums.compare(from, checksums, 2) else {
+        let majority = self.store.roster().map_or(2, Roster::majority);
+        let Some(index) = self.gate.checksums.compare(from, checksums, majority) else {
             return;
         };
         // A restart is a cure only if it loads a state from before the fault.
@@ -249,7 +265,7 @@ impl Voter {
         self.ban(cx, Ban::Diverged);
     }
 
-    /// A voter that was shut out cannot remove another. The spare's word counts where that is ruled out.
+    /// A voter that was shut out cannot remove another. The word of the spare or a copy counts where that is ruled out.
     fn hear_roster(
         &mut self,
         cx: &mut Context,
@@ -259,10 +275,11 @@ impl Voter {
     ) {
         if let Some((world, theirs)) = world.zip(theirs) {
             let roster = Roster::merged(self.store.roster(), theirs.clone());
-            let is_from_spare = self.contacts.first_spare().is_some()
+            let is_from_follower = (self.contacts.first_spare().is_some()
+                || self.contacts.lists_copy(from))
                 && (self.store.roster().is_some() || self.are_all_empty(theirs))
-                && theirs.members().count() == VOTERS;
-            if roster.seat(from).is_some() || is_from_spare {
+                && theirs.members().count() == theirs.seat_count();
+            if roster.seat(from).is_some() || is_from_follower {
                 self.store.hear_of_world(cx);
                 self.learn(cx, Lineage { world, roster });
             }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use worldkeep_log::Position;
 use worldkeep_schema::{Codec, DecodeError, Reader, WorldId, write_bytes};
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 /// A vote for nobody, which cannot be given again.
 pub(super) const VOTE_SPENT: u64 = u64::MAX;
 
@@ -28,11 +28,13 @@ pub(super) struct Metadata {
     pub participations: Participations,
     /// The last roster that was appended before it was in force.
     pub logged_roster: Option<(WirePosition, Roster)>,
+    /// The disk began as a copy's and has had no seat, so all entries of its log are committed.
+    pub is_of_copy: bool,
     pub founding_image: FoundingImage,
 }
 
 /// The chunks of the empty world that a sole voter founded, or none. The log is of no use without
-/// them, and no peer could supply them. Without any, the metadata is as earlier releases stored it.
+/// them, and no peer could supply them. They run to the end of the metadata.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub(super) struct FoundingImage(pub Vec<Bytes>);
 
@@ -62,6 +64,7 @@ impl Metadata {
             remembered_commits: RememberedCommits::default(),
             participations: Participations::default(),
             logged_roster: None,
+            is_of_copy: false,
             founding_image: FoundingImage::default(),
         }
     }
@@ -74,21 +77,34 @@ impl Metadata {
     }
 
     pub(super) fn read(stored: &[u8]) -> Result<Self, ConfigError> {
-        if stored.first() != Some(&1) {
-            return from_stored(stored);
-        }
-        let (id, lineage, term, vote) = from_stored(stored)?;
-        Ok(Self {
+        let since_format_1 = |(id, lineage, term, vote)| Self {
             lineage,
             term,
             vote,
             ..Self::new(id)
-        })
+        };
+        match stored.first() {
+            Some(1) => from_stored(stored).map(since_format_1),
+            Some(2) => {
+                let (first, second, founding_image) = from_stored(stored)?;
+                let (incarnations, ban, remembered_commits, participations, logged_roster) = second;
+                Ok(Self {
+                    incarnations,
+                    ban,
+                    remembered_commits,
+                    participations,
+                    logged_roster,
+                    founding_image,
+                    ..since_format_1(first)
+                })
+            }
+            _ => from_stored(stored),
+        }
     }
 }
 
 /// Why a disk takes no part.
-#[derive(Clone, Copy, Debug, Codec)]
+#[derive(Clone, Debug, Codec)]
 pub(super) enum Ban {
     /// Another process with the same number kept the seat.
     Twin,
@@ -98,6 +114,8 @@ pub(super) enum Ban {
     OtherHistory,
     /// The same, and another process has its seat.
     TwinOfOtherHistory,
+    /// A copy was promoted, and its world has taken the place of this disk's.
+    Succeeded(Box<Lineage>),
 }
 
 /// Kept in every checkpoint too, so that one is enough to start from.
@@ -105,6 +123,14 @@ pub(super) enum Ban {
 pub(super) struct Lineage {
     pub world: WorldId,
     pub roster: Roster,
+}
+
+impl Lineage {
+    /// The files of a promoted world go on from those of its predecessors, so all go by one name.
+    fn first_world(&self) -> String {
+        let first = self.roster.predecessors().first();
+        first.map_or(self.world, |it| it.world).to_string()
+    }
 }
 
 /// What a checkpoint says of itself.
@@ -147,18 +173,12 @@ fn from_stored<T: Codec>(stored: &[u8]) -> Result<T, ConfigError> {
 /// For [`Checks`](worldkeep_log::Checks).
 pub fn world_of_log(metadata: &[u8]) -> Option<String> {
     let lineage = Metadata::read(metadata).ok()?.lineage?;
-    Some(lineage.world.to_string())
+    Some(lineage.first_world())
 }
 
 /// For [`Checks`](worldkeep_log::Checks).
 pub fn world_of_checkpoint(metadata: &[u8]) -> Option<String> {
-    Some(
-        CheckpointLabel::read(metadata)
-            .ok()?
-            .lineage
-            .world
-            .to_string(),
-    )
+    Some(CheckpointLabel::read(metadata).ok()?.lineage.first_world())
 }
 
 /// For [`Checks`](worldkeep_log::Checks).
@@ -174,5 +194,7 @@ pub fn check_metadata(
 ) -> Result<(), ConfigError> {
     let metadata = Metadata::read(metadata)?;
     metadata.check_owner(id)?;
-    config.check_voter_count(metadata.lineage.map(|it| it.roster.seat_count()))
+    (metadata.lineage).map_or(Ok(()), |it| {
+        config.check_disk(id, &it.roster, metadata.is_of_copy)
+    })
 }

@@ -1,4 +1,4 @@
-//! A voter: it keeps the log on disk, and is the primary, a standby or the spare.
+//! A voter: it keeps the log on disk, and is the primary, a standby, the spare or a copy.
 
 mod absence;
 mod advice;
@@ -31,6 +31,8 @@ mod other_history;
 mod outbox;
 mod placement;
 mod primary;
+mod profiles;
+mod promotion;
 mod purge;
 mod raft_core;
 mod raft_messages;
@@ -64,7 +66,7 @@ pub(crate) use crate::participation::Participation;
 use crate::roster::{Roster, Seat};
 use crate::uplink::Uplink;
 use crate::wire::{Added, Health, Message};
-use crate::{Config, ConfigError, Event, Fatal, Peer, Role, VOTERS, VoterId};
+use crate::{Config, ConfigError, Event, Fatal, Peer, Place, Role, VOTERS, VoterId};
 use absence::Absence;
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
@@ -120,6 +122,8 @@ pub(crate) struct Voter {
     clocks: Clocks,
     commit_times: CommitTimes,
     placement: Placement,
+    place: Place,
+    profiles: profiles::Profiles,
     denials: other_history::Denials,
     set_aside: set_aside::SetAside,
     reported_commit: reported_commit::ReportedCommit,
@@ -205,8 +209,12 @@ impl Voter {
         if config.listed().all(|member| member.id != id) {
             return Err(ConfigError::NotListed(id));
         }
-        let store = VoterStore::open(cx, id, &disk)?;
-        config.check_voter_count(store.roster().map(Roster::seat_count))?;
+        let store = VoterStore::open(cx, id, config.lists_copy(id), &disk)?;
+        let mut contacts = Contacts::of_voter(config);
+        if let Some(roster) = store.roster() {
+            config.check_disk(id, roster, store.is_of_copy())?;
+            contacts.follow_promotion(roster);
+        }
         let repairs = Repairs::new(cx, &disk);
         let checkpoints = Checkpoints::new(disk.checkpoint, disk.older_checkpoint);
         let mut gate = ApplyGate::default();
@@ -214,7 +222,6 @@ impl Voter {
         let loader = checkpoints
             .manifest(cx)
             .map(|manifest| Loader::begin(cx, &mut gate, manifest));
-        let contacts = Contacts::of_voter(config);
         let mut voter = Self {
             claims: SeatClaims::new(cx, store.incarnations().of(id)),
             phase: Phase::first(cx, &store, &contacts),
@@ -243,6 +250,8 @@ impl Voter {
             clocks: Clocks::default(),
             commit_times: CommitTimes::default(),
             placement: Placement::default(),
+            place: config.place.clone(),
+            profiles: Default::default(),
             denials: BTreeMap::new(),
             set_aside: Default::default(),
             reported_commit: Default::default(),
@@ -289,6 +298,7 @@ impl Voter {
             }
             Event::LinkDown(Peer::Voter(voter)) => {
                 self.claims.link_down(voter);
+                self.profiles.link_down(voter);
                 let seat = self.store.roster().and_then(|roster| roster.seat(voter));
                 if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) {
                     consensus.link_down(cx, seat);
@@ -320,9 +330,16 @@ impl Voter {
 
     fn learn(&mut self, cx: &mut Context, lineage: Lineage) {
         let id = self.store.id();
+        if (self.store.roster()).is_some_and(|own| own.succeeds(&lineage.roster)) {
+            return;
+        }
+        self.contacts.follow_promotion(&lineage.roster);
+        if self.contacts.lists_copy(id) && lineage.roster.seat(id).is_some() {
+            return cx.stop(Fatal::CopyHasSeat(id));
+        }
         let may_be_spare = self.contacts.first_spare().is_some()
             && !Roster::merged(self.store.roster(), lineage.roster.clone()).has_expelled(id);
-        if lineage.roster.shuts_out(id) && !may_be_spare {
+        if lineage.roster.shuts_out(id) && !may_be_spare && !self.store.is_of_copy() {
             return cx.stop(Fatal::Removed(id));
         }
         let before = self.store.roster().cloned();
@@ -350,7 +367,7 @@ impl Voter {
     /// Of two voters, the higher dials. But nobody dials one that was replaced, so a voter that
     /// cannot serve also dials those that it does not hear, and may learn from them why. One that
     /// is [joining] dials both. Nobody may dial a twin either, so those links last until the claim
-    /// to the seat is decided.
+    /// to the seat is decided. All dial the copies, since one may have been promoted.
     fn keep_links(&mut self, cx: &mut Context) {
         let (id, now, patience) = (self.store.id(), cx.now, cx.tuning.patience());
         let is_missed = |other| {
@@ -359,7 +376,10 @@ impl Voter {
         };
         let is_empty = self.store.lineage().is_none();
         let kept = Vec::from_iter(self.contacts.dialled().filter(|_| self.is_claiming()));
-        let is_needed = |other| is_empty || is_missed(other) || kept.contains(&other);
+        let copies = Vec::from_iter(self.contacts.copies().map(|copy| copy.id));
+        let is_needed = |other| {
+            is_empty || is_missed(other) || kept.contains(&other) || copies.contains(&other)
+        };
         let dials = |other| other < id || (other > id && is_needed(other));
         self.contacts.update(cx, self.store.roster(), dials);
     }
@@ -415,6 +435,7 @@ impl Voter {
         self.pass_inputs(cx);
         self.feed_edges(cx);
         self.serve_voters(cx);
+        self.share_profile(cx);
         self.ask_newcomer(cx);
         self.repair(cx);
         self.keep_disk(cx);
@@ -541,18 +562,15 @@ impl Voter {
             for voter in self.contacts.former() {
                 self.queries.entry(voter).or_default();
             }
-            for member in self
-                .contacts
-                .members()
-                .iter()
-                .chain(self.contacts.spares())
-                .filter(|member| member.id != self.store.id())
-            {
+            for other in self.contacts.others(self.store.id()) {
+                if !cx.is_recent(self.heard_at.get(&other).copied(), cx.tuning.patience()) {
+                    self.tell_of_succession(cx, other);
+                }
                 cx.send(
-                    member.id,
+                    other,
                     Message::Query {
-                        nonce: (self.reported_commit.nonce_for(&self.store, member.id))
-                            .unwrap_or_else(|| self.challenge_for(member.id)),
+                        nonce: (self.reported_commit.nonce_for(&self.store, other))
+                            .unwrap_or_else(|| self.challenge_for(other)),
                         is_restart: false,
                         roster: self.store.roster().cloned(),
                         has_primary: self.primary_id(cx).is_some(),

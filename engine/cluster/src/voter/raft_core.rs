@@ -298,18 +298,13 @@ mod tests {
 
     use super::*;
     use crate::wire_position::WirePosition;
-    use crate::{Config, Tuning, VoterId};
+    use crate::{Config, VoterId};
 
     /// raft-rs 0.7.0 then sends entries again that the standby has acknowledged.
     #[test]
     fn a_late_rejection_takes_back_no_commit_and_costs_one_answer() {
-        let cx = &mut Context::new(&Config {
-            spare: None,
-            boot: 1,
-            voters: Vec::new(),
-            tuning: Tuning::default(),
-        });
-        let store = &mut VoterStore::open(cx, VoterId(1), &Recovered::default()).unwrap();
+        let cx = &mut Context::new(&Config::new(1, Vec::new()));
+        let store = &mut VoterStore::open(cx, VoterId(1), false, &Recovered::default()).unwrap();
         let mut raft_core = RaftCore::new(cx, store, Seat(0), 0);
         raft_core.call(cx, store, |raft| {
             raft.become_candidate();

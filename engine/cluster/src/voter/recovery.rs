@@ -7,7 +7,7 @@
 //! 2. Sync the highest term, its own included, with that term's vote spent.
 //! 3. If its log ends below the best answer, copy and sync a log that is at least that good.
 //! 4. Take back what damage had cut off from its log, and start over if there was any. Start over
-//!    too while two voters know that they had more than the best log. The spare's log then counts too.
+//!    too while two voters know that they had more than the best log. The log of the spare or a copy then counts too.
 //!
 //! Anything that it acknowledged before, a voter that answered still has; any term that it voted
 //! in, one of them has reached. That needs one of them to be a voter still, so the configuration
@@ -60,8 +60,8 @@ pub(super) struct Recovery {
     is_contradicted: bool,
     /// The branch that is tried before the best log, and since when.
     branch: Option<(Branch, Moment)>,
-    /// What the spare last said of its disk, and when.
-    spare: Option<(DiskSummary, Moment)>,
+    /// What the spare and each copy last said of its disk, and when.
+    followers: BTreeMap<VoterId, (DiskSummary, Moment)>,
 }
 
 enum RecoveryStage {
@@ -95,7 +95,7 @@ impl Recovery {
             fork: None,
             is_contradicted: false,
             branch: None,
-            spare: None,
+            followers: BTreeMap::new(),
         }
     }
 
@@ -105,7 +105,7 @@ impl Recovery {
             loss: self.loss.take(),
             fork: self.fork,
             branch: self.branch,
-            spare: self.spare.take(),
+            followers: std::mem::take(&mut self.followers),
             ..Self::new(cx, store)
         };
     }
@@ -179,16 +179,17 @@ impl Recovery {
         }
     }
 
-    pub fn spare_answered(&mut self, cx: &Context, disk_summary: DiskSummary) {
-        self.spare = Some((disk_summary, cx.now));
+    pub fn follower_answered(&mut self, cx: &Context, disk_summary: DiskSummary) {
+        (self.followers).insert(disk_summary.voter, (disk_summary, cx.now));
     }
 
-    /// The spare, if its log goes on from those of all these voters.
-    fn spare_ahead_of(&self, cx: &Context, voters: &[DiskSummary]) -> Option<&DiskSummary> {
-        let (spare, heard_at) = self.spare.as_ref()?;
-        let is_ahead = |it: &DiskSummary| spare.end > it.end && spare.has_commits_of(it);
-        (cx.is_recent(Some(*heard_at), 2 * cx.tuning.patience()) && voters.iter().all(is_ahead))
-            .then_some(spare)
+    /// The spare or copy with the best log, of those that go on from the logs of all these voters.
+    fn follower_ahead_of(&self, cx: &Context, voters: &[DiskSummary]) -> Option<&DiskSummary> {
+        let ahead = self.followers.values().filter(|(follower, heard_at)| {
+            let is_ahead = |it: &DiskSummary| follower.end > it.end && follower.has_commits_of(it);
+            cx.is_recent(Some(*heard_at), 2 * cx.tuning.patience()) && voters.iter().all(is_ahead)
+        });
+        ahead.map(|(follower, _)| follower).max_by_key(|it| it.end)
     }
 
     fn unanswered(&self, store: &VoterStore, contacts: &Contacts) -> Vec<VoterId> {
@@ -294,10 +295,7 @@ impl Recovery {
                 own_seat.third(roster.seat(*voter)?),
                 DiskSummary::of(*voter, answer, store),
             );
-            let is_configured = contacts
-                .configured()
-                .iter()
-                .any(|member| member.id == *voter);
+            let is_configured = contacts.configured().any(|member| member.id == *voter);
             // Each term since the third left took both votes. So a log that ends in a term which the
             // other has not reached is from an erased history, or else the other's disk is old. Only
             // the third could tell which, and only the third could make up for what both have lost.
@@ -344,7 +342,7 @@ impl Recovery {
             .map(|(voter, answer)| DiskSummary::of(*voter, answer, store));
         let own = DiskSummary::own(store);
         let disk_summaries = Vec::from_iter(theirs.chain([own.clone()]));
-        let spare = self.spare_ahead_of(cx, &disk_summaries).cloned();
+        let spare = self.follower_ahead_of(cx, &disk_summaries).cloned();
         let is_spare_ahead = spare.is_some();
         // Unread files may be all that shows the spare's history to be one that was given up.
         let spare = spare.filter(|_| disk_summaries.iter().all(|it| !it.may_hide_entries));
@@ -442,7 +440,7 @@ impl Recovery {
             let waiting = disk_summaries
                 .iter()
                 .filter(|it| it.lost_through > spare.end);
-            if waiting.count() >= 2 {
+            if waiting.count() >= store.roster().map_or(2, Roster::majority) {
                 (source, best) = (spare.voter, spare.end);
                 commits.push(spare.committed);
             } else if own.lost_through <= spare.end {
@@ -605,7 +603,7 @@ pub(super) fn successors(store: &VoterStore, contacts: &Contacts) -> Vec<VoterId
     let Some(roster) = store.roster() else {
         return Vec::new();
     };
-    let configured = contacts.configured().iter().map(|member| member.id);
+    let configured = contacts.configured().map(|member| member.id);
     let others = configured.filter(|id| *id != store.id());
     if others.clone().any(|id| roster.seat(id).is_some()) {
         return Vec::new();

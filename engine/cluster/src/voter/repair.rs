@@ -89,7 +89,7 @@ impl Voter {
         // An operator may move the directory aside, to be rid of the history that is in memory.
         let awaits_choice = match &self.phase {
             Phase::Recovering(recovery) => recovery.has_found_fork(),
-            Phase::Spare(spare) => spare.awaits_operator().is_some(),
+            Phase::Spare(spare) => spare.holds_other_history(),
             Phase::Running(_) => false,
         };
         if awaits_choice {

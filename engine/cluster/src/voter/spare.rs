@@ -1,8 +1,10 @@
-//! The spare: a machine that the configuration lists, and that has no seat.
+//! The followers: machines that the configuration lists, and that have no seat.
 //!
-//! It copies the primary's commits, and serves clients as a standby does. It has no part in Raft. The
-//! primary gives it the seat of a voter that has long been away or unfit, as an operator would,
+//! Each copies the primary's commits, and serves clients as a standby does. It has no part in Raft. A copy
+//! stays so until it is [promoted](super::promotion). The primary gives the spare the seat of a voter that has long been away or unfit, as an operator would,
 //! and it then follows the restart rule like any newcomer. The machine that it replaced is the next spare.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::Position;
@@ -21,6 +23,9 @@ use crate::context::Context;
 use crate::roster::{Roster, Seat};
 use crate::wire::{self, Copied, Message, Supply};
 use crate::{Member, VoterId};
+
+/// Enough for two links with TLS to be set up, halfway around the earth.
+const WAIT_FOR_COPIES: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Spare {
@@ -41,6 +46,7 @@ struct CopySource {
 
 pub(super) fn is_spare(store: &VoterStore, contacts: &Contacts) -> bool {
     match (contacts.first_spare(), store.roster()) {
+        _ if contacts.lists_copy(store.id()) => true,
         (Some(_), Some(_)) => store.seat().is_none(),
         (first, _) => first == Some(store.id()),
     }
@@ -72,6 +78,10 @@ impl Spare {
         // No commit rests on this disk, so in a seat it will only be one that lags.
         if is_current {
             store.miss_nothing_after(cx, Position::default());
+        }
+        // After a restart, it may remember fewer commits than it holds.
+        if store.is_of_copy() {
+            store.note_committed(cx, store.log.end().index);
         }
         let Some(CopySource { copier, nonce, .. }) = &mut self.source else {
             return;
@@ -148,24 +158,34 @@ impl Spare {
         Ok(())
     }
 
-    pub fn awaits_operator(&self) -> Option<String> {
+    pub fn holds_other_history(&self) -> bool {
+        self.has_heard_other_world || self.foreign_term.is_some()
+    }
+
+    /// `role` is what an operator calls this machine.
+    pub fn awaits_operator(&self, role: &str) -> Option<String> {
         let finding = match self.has_heard_other_world {
-            true => "the voters hold another world",
-            false => self.foreign_term.and(Some(
-                "this spare holds a history that the voters have left, and may have the only copy of its calls",
-            ))?,
+            true => "the voters hold another world".to_owned(),
+            false => self.foreign_term.and(Some(format!(
+                "this {role} holds a history that the voters have left, and may have the only copy of its calls",
+            )))?,
         };
         Some(format!(
-            "an operator: {finding}; stop this spare, move its data directory aside, and start it again"
+            "an operator: {finding}; stop this {role}, move its data directory aside, and start it again"
         ))
     }
 }
 
 impl Voter {
+    pub(super) fn is_copy(&self) -> bool {
+        self.contacts.lists_copy(self.store.id())
+    }
+
     /// For a machine that has got a seat, or lost one.
     pub(super) fn begin_afresh(&mut self, cx: &mut Context) {
         match self.store.seat() {
             Some(_) => tracing::info!("this machine has a voter's seat"),
+            None if self.is_copy() => tracing::info!("this machine is a copy"),
             None => tracing::warn!("this machine has no seat, and is the spare"),
         }
         // What it has applied is committed whatever its seat, so its players can stay.
@@ -212,13 +232,19 @@ impl Voter {
         payload: Bytes,
     ) -> Result<(), DecodeError> {
         match message {
+            // Only voters weigh what other disks hold.
+            _ if matches!(self.phase, Phase::Spare(_)) => {}
             Message::Answer(answer) => {
                 self.note_report(from, &answer, false);
+                // A voter with an empty disk cannot tell whether these commits are its world's.
+                if self.store.lineage().is_none() {
+                    return Ok(());
+                }
                 self.hear_of_commits(from, false, &answer);
                 if let Phase::Recovering(recovery) = &mut self.phase
                     && !self.reported_commit.is_waived()
                 {
-                    recovery.spare_answered(cx, DiskSummary::of(from, &answer, &self.store));
+                    recovery.follower_answered(cx, DiskSummary::of(from, &answer, &self.store));
                 }
             }
             Message::CopyCommits {
@@ -227,7 +253,7 @@ impl Voter {
             } => {
                 (self.copy_requests).insert(from, CopyRequest::for_commits(cx, wanted));
                 self.spare_ready_at.take_if(|(spare, ..)| *spare == from);
-                if let Some(version) = ready_under {
+                if let Some(version) = ready_under.filter(|_| !self.contacts.lists_copy(from)) {
                     self.spare_ready_at = Some((from, version, cx.now));
                 }
             }
@@ -246,12 +272,15 @@ impl Voter {
         Ok(())
     }
 
-    /// If all voters have restarted, their disks may all be old, and the spare's would show that.
+    /// If all voters have restarted, their disks may all be old, and a follower's would show that.
+    /// A copy may also have been promoted meanwhile, and it may be far away.
     pub(super) fn listens_for_spare(&self, cx: &Context) -> bool {
         let runs = |it: &Member| (self.reports.get(&it.id)).is_some_and(|it| it.is_checked);
+        let is_unheard = |it: &Member| !self.reports.contains_key(&it.id);
+        let has_run_under = |limit| cx.is_recent(Some(self.started_at), limit);
         matches!(self.phase, Phase::Recovering(_))
-            && cx.is_recent(Some(self.started_at), cx.tuning.patience())
-            && (self.contacts.spares()).any(|spare| !self.reports.contains_key(&spare.id))
+            && (has_run_under(cx.tuning.patience()) && self.contacts.spares().any(is_unheard)
+                || has_run_under(WAIT_FOR_COPIES) && self.contacts.copies().any(is_unheard))
             && !self.contacts.members().iter().any(runs)
     }
 
@@ -263,18 +292,18 @@ impl Voter {
         self.contacts.spares().find(|spare| holds && spare.id == id)
     }
 
-    /// The primary tells the spare whom to copy, and gives it a seat whose voter stays away.
+    /// The primary tells the followers whom to copy, and gives the spare a seat whose voter stays away.
     pub(super) fn lead_spare(&mut self, cx: &mut Context) {
         let Some(term) = self.phase.term_led() else {
             return;
         };
-        if self.contacts.spares().next().is_none()
+        if self.contacts.followers().next().is_none()
             || !cx.tick(&mut self.next_word_to_spare, cx.tuning.heartbeat)
         {
             return;
         }
-        for spare in self.contacts.spares() {
-            cx.send(spare.id, Message::Leads { term });
+        for follower in self.contacts.followers() {
+            cx.send(follower.id, Message::Leads { term });
         }
         // Calls wait during an attempt, so one that fails is not repeated at once.
         if self.pending.is_none()

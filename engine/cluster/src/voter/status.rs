@@ -1,11 +1,35 @@
 //! What a voter shows of itself to operators.
 
 use super::consensus::Consensus;
+use super::metadata::Ban;
 use super::{Phase, Voter};
 use crate::context::Context;
-use crate::{Member, Status, VoterStatus};
+use crate::wire::Profile;
+use crate::{Member, Role, Status, VoterStatus};
 
 impl Voter {
+    fn is_working(&self, cx: &Context) -> bool {
+        self.gate.is_serving()
+            && !matches!(self.phase, Phase::Recovering(_))
+            && !(self.store.disk_low || self.store.is_stalled(cx))
+    }
+
+    pub(super) fn share_profile(&mut self, cx: &mut Context) {
+        let durable = self.durable();
+        self.profiles.note_durable(cx, durable);
+        if self.profiles.is_telling_due(cx) {
+            let own = Profile {
+                place: self.place.clone(),
+                is_working: self.is_working(cx),
+                synced: match &self.phase {
+                    Phase::Spare(spare) if spare.holds_other_history() => 0,
+                    _ => durable.min(self.store.synced_index()),
+                },
+            };
+            (self.profiles).tell(cx, self.contacts.others(self.store.id()), &own);
+        }
+    }
+
     pub fn status(&self, cx: &Context) -> Status {
         let consensus = self.phase.consensus();
         let synced = |id| {
@@ -15,7 +39,23 @@ impl Voter {
                 .map(|consensus| consensus.raft_core().matched(seat))
         };
         let out = (self.voter_that_is_out()).filter(|_| self.store.is_lineage_synced());
+        let role = match self.phase.role() {
+            Role::Standby if self.is_taking_seat => Role::Recovering,
+            Role::Spare if self.is_copy() => Role::Copy,
+            role => role,
+        };
+        let is_own = |member: &Member| member.id == self.store.id();
         let describe = |member: &Member| VoterStatus {
+            place: match is_own(member) {
+                true => self.place.clone(),
+                false => self.profiles.place(member.id),
+            },
+            is_working: match is_own(member) {
+                true => self.is_working(cx),
+                false => self.profiles.is_working(cx, member.id),
+            },
+            lag: (consensus.is_some() && self.contacts.is_follower(member.id))
+                .then(|| self.profiles.lag(cx, member.id)),
             member: member.clone(),
             synced: synced(member.id),
             is_out: out == Some(member.id),
@@ -25,15 +65,16 @@ impl Voter {
         };
         Status {
             id: self.store.id().into(),
-            role: match self.phase.role() {
-                crate::Role::Standby if self.is_taking_seat => crate::Role::Recovering,
-                role => role,
-            },
+            role,
             world: cx.world,
             term: self.store.term(),
             primary: self.primary_id(cx),
             serving: self.gate.is_serving(),
             waiting_for: match (self.checkpoints.download(), &self.phase) {
+                _ if let Some(Ban::Succeeded(successor)) = self.store.ban() => Some(format!(
+                    "its end, since a copy was promoted to world {}",
+                    successor.world
+                )),
                 _ if let Some(words) = self.choice_awaits() => Some(words),
                 (Some(download), _) if !self.gate.is_serving() => Some(download.describe()),
                 _ if let Some(words) = self.stand_in_awaits(cx) => Some(words),
@@ -48,7 +89,7 @@ impl Voter {
                     Some("a voter that holds a world".into())
                 }
                 (_, Phase::Spare(spare)) => (self.gate.waiting_for(cx))
-                    .map(|reason| spare.awaits_operator().unwrap_or(reason)),
+                    .map(|reason| spare.awaits_operator(role.name()).unwrap_or(reason)),
                 _ => (self.gate.waiting_for(cx))
                     .map(|reason| self.world_awaits(cx).unwrap_or(reason)),
             },
@@ -56,6 +97,7 @@ impl Voter {
             log_end: self.store.log.end(),
             durable: self.durable(),
             released: self.gate.released().unwrap_or(0),
+            applied: self.gate.applied(),
             lag: self.gate.lag(cx),
             checkpoint: self.checkpoints.position(),
             disk_low: self.store.disk_low,
@@ -66,7 +108,9 @@ impl Voter {
             voters: self.contacts.members().iter().map(describe).collect(),
             spares: self.contacts.spares().map(describe).collect(),
             has_ready_spare: self.ready_spare(cx).is_some(),
-            has_one_voter: self.store.is_sole_voter(),
+            copies: self.contacts.copies().map(describe).collect(),
+            is_file_outdated: self.contacts.is_file_outdated(),
+            has_one_voter: self.store.roster().and_then(|it| it.sole_voter()).is_some(),
             source: None,
             second_source: None,
             second_copies: self.feed.second_copies(cx),

@@ -93,12 +93,20 @@ pub(super) struct VoterStore {
 }
 
 impl VoterStore {
-    pub fn open(cx: &mut Context, id: VoterId, disk: &Recovered) -> Result<Self, ConfigError> {
+    pub fn open(
+        cx: &mut Context,
+        id: VoterId,
+        is_listed_as_copy: bool,
+        disk: &Recovered,
+    ) -> Result<Self, ConfigError> {
         let mut metadata = match &disk.metadata {
             Some(stored) => Metadata::read(stored)?,
             None => Metadata::new(id),
         };
         metadata.check_owner(id)?;
+        if metadata.lineage.is_none() {
+            metadata.is_of_copy = is_listed_as_copy;
+        }
         let mut remembered_commits = std::mem::take(&mut metadata.remembered_commits);
         if let Some(committed) = disk.committed {
             remembered_commits.push(committed);
@@ -204,8 +212,13 @@ impl VoterStore {
         self.metadata.incarnations
     }
 
-    pub fn ban(&self) -> Option<Ban> {
-        self.metadata.ban
+    pub fn ban(&self) -> Option<&Ban> {
+        self.metadata.ban.as_ref()
+    }
+
+    /// Whether the disk began as a copy's, and has had no seat.
+    pub fn is_of_copy(&self) -> bool {
+        self.metadata.is_of_copy
     }
 
     fn change(&mut self, cx: &mut Context, job: Job) -> SyncTicket {
@@ -230,11 +243,20 @@ impl VoterStore {
 
     /// Adds what `lineage` says to what is known.
     pub fn learn(&mut self, cx: &mut Context, lineage: Lineage) {
+        if (self.roster()).is_some_and(|own| own.succeeds(&lineage.roster)) {
+            return;
+        }
         let merged = Lineage {
             roster: Roster::merged(self.roster(), lineage.roster),
             ..lineage
         };
         if self.lineage() != Some(&merged) {
+            if (self.roster()).is_some_and(|own| merged.roster.succeeds(own)) {
+                // Unlike newcomers, its first voters come with disks that hold commits.
+                self.metadata.incarnations = Incarnations::unrecorded(&merged.roster);
+                self.metadata.participations = Participations::default();
+            }
+            self.metadata.is_of_copy &= merged.roster.seat(self.id()).is_none();
             cx.world = Some(merged.world);
             (self.metadata.logged_roster).take_if(|(_, logged)| merged.roster.includes(logged));
             let tenure = self.tenure();

@@ -108,9 +108,11 @@ impl From<CommandError> for HttpError {
         let (status, code) = match error {
             CommandError::AlreadyFounded => (StatusCode::CONFLICT, "already_founded"),
             CommandError::NoLoss => (StatusCode::CONFLICT, "no_loss"),
-            CommandError::NotVoter | CommandError::IsSpare | CommandError::NotPrimary(_) => {
-                (StatusCode::MISDIRECTED_REQUEST, "wrong_node")
-            }
+            CommandError::NotVoter
+            | CommandError::IsSpare
+            | CommandError::IsCopy
+            | CommandError::NotCopy
+            | CommandError::NotPrimary(_) => (StatusCode::MISDIRECTED_REQUEST, "wrong_node"),
             CommandError::NoStandby
             | CommandError::Unanswered(_)
             | CommandError::RunsButUnanswered(_)

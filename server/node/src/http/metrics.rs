@@ -45,6 +45,26 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
         }),
     );
     scrape.add_each(
+        "survives",
+        "On a voter: whether the world would go on, with every call, after one such loss.",
+        ["loss"],
+        (status.survives.iter().flat_map(|it| it.each()))
+            .map(|(loss, is_survived)| ([loss], f64::from(is_survived))),
+    );
+    scrape.add_each(
+        "copy_lag_seconds",
+        "On a voter: the age of the oldest commit that a copy has not synced.",
+        ["copy"],
+        (status.copies.iter()).filter_map(|it| Some(([it.id.to_string()], it.lag_seconds?))),
+    );
+    scrape.add_each(
+        "copy_working",
+        "On a voter: whether a copy serves, and its disk takes entries.",
+        ["copy"],
+        (status.copies.iter().filter(|_| status.role.is_voter()))
+            .map(|it| ([it.id.to_string()], f64::from(it.is_working))),
+    );
+    scrape.add_each(
         "thread_busy_seconds_total",
         "Each thread's time on a CPU.",
         ["thread"],

@@ -20,6 +20,7 @@ mod health;
 mod large_answers;
 mod metrics;
 mod pool;
+mod promotion;
 mod proxies;
 mod purge;
 mod queries;
@@ -137,6 +138,7 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/edit", post(edits::edit))
         .route("/v1/admin/found/held", post(founding::found_held))
         .route("/v1/admin/open", post(founding::open))
+        .route("/v1/admin/promote", post(promotion::promote))
         .route("/v1/admin/purge", post(purge::purge))
         .route("/v1/admin/retry-timer", post(timers::retry))
         .route("/v1/admin/cancel-timer", post(timers::cancel))

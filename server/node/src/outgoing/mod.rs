@@ -33,7 +33,7 @@ type Hosts = BTreeMap<String, Host>;
 /// An edge may share the voters' settings without having their secrets.
 fn allowed(config: &NodeConfig) -> &[OutgoingHost] {
     match config.role {
-        NodeKind::Voter => &config.outgoing,
+        NodeKind::Voter | NodeKind::Copy => &config.outgoing,
         NodeKind::Edge => &[],
     }
 }

@@ -70,6 +70,8 @@ pub(crate) struct Oracle {
     /// Only decodes the records; the model says what they should have been.
     pub replica: World,
     world_id: Option<WorldId>,
+    /// The world that a copy was promoted to, once that has a primary. Only it may add to the history.
+    pub successor: Option<WorldId>,
     /// By log index, with the checksum of the world after it.
     batches: BTreeMap<u64, (DurableBatch, u64)>,
     /// The batches that a rollback took away, each with the checksum after it. Edges may hold them.
@@ -95,6 +97,7 @@ impl Oracle {
             model: Model::default(),
             replica: World::new(),
             world_id: None,
+            successor: None,
             batches: BTreeMap::new(),
             erased: None,
             erased_end: None,
@@ -259,11 +262,6 @@ impl Oracle {
         batch: &DurableBatch,
         tally: &mut Tally,
     ) -> Verdict {
-        check!(
-            Durable,
-            *self.world_id.get_or_insert(world_id) == world_id,
-            "a second world was founded"
-        );
         let position = batch.position();
         if self.erased_checksum(position).is_some() {
             return Ok(());
@@ -286,6 +284,13 @@ impl Oracle {
             );
             return Ok(());
         }
+        check!(
+            Durable,
+            self.successor
+                .unwrap_or(*self.world_id.get_or_insert(world_id))
+                == world_id,
+            "a second world has committed {position:?}"
+        );
         self.syncs.check_durable(position)?;
         let (mut reader, mut applied) = (Reader::new(batch.records()), Applied::default());
         while !reader.is_empty() {

@@ -175,7 +175,7 @@ impl Simulation {
     }
 }
 
-fn damage(disk: &MemoryDisk, random: &mut fastrand::Rng) {
+pub(super) fn damage(disk: &MemoryDisk, random: &mut fastrand::Rng) {
     let Some(name) = random.choice(disk.list().expect("listing memory")) else {
         return;
     };

@@ -5,6 +5,7 @@
 
 mod absence;
 mod ambush;
+mod copies;
 mod disks;
 mod erased_disk;
 mod links;
@@ -23,6 +24,8 @@ use std::time::Duration;
 use worldkeep_cluster::{Command, Role};
 use worldkeep_schema::Moment;
 
+pub(crate) use copies::Copies;
+pub use copies::SEEDS_WITH_COPIES;
 pub use one_voter::FIRST_ONE_VOTER_SEED;
 pub(crate) use operator::Operator;
 pub use read_errors::FIRST_READ_ERROR_SEED;
@@ -121,6 +124,8 @@ pub(crate) enum FaultEvent {
     RestartWithout(usize),
     StandIn(stand_in::StandIn),
     Swap,
+    Region(copies::RegionEvent),
+    RestartPromoted(usize),
     EndReadErrors(usize),
     Operate,
     CopyDisk,
@@ -216,6 +221,8 @@ impl Simulation {
             FaultEvent::ErasedDiskReturns(erased) if storms => self.return_erased_disk(erased),
             FaultEvent::EmptyErasedDisk(voter) => self.empty_erased_disk(voter),
             FaultEvent::CopyDisk if storms => self.copy_disk(),
+            FaultEvent::Region(event) => self.region_event(event),
+            FaultEvent::RestartPromoted(copy) => self.stop(copy, Death::PowerCut, millis(100)),
             FaultEvent::Swap => self.advance_swap(),
             FaultEvent::EndReadErrors(voter) => self.end_read_errors(voter),
             FaultEvent::Operate => self.operate(),
@@ -249,6 +256,9 @@ impl Simulation {
             Fault::MidWrite => self.doom(machine, length)?,
             Fault::Blackout => self.black_out(),
             Fault::ReadErrors => self.begin_read_errors(length)?,
+            Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk if self.is_copy(machine) => {
+                self.spoil_copy(machine, fault, length)
+            }
             Fault::DamagedDisk if self.oracle.syncs.has_one_voter => {
                 self.damage_sole_voters_checkpoint(length)?
             }

@@ -135,6 +135,9 @@ impl Simulation {
     pub(super) fn operate(&mut self) {
         self.agenda
             .after(LOOK_PERIOD, Event::Fault(FaultEvent::Operate));
+        if self.is_promotion_under_way() {
+            return;
+        }
         if !self.operator.has_founded {
             self.operator.has_founded = (self.operator.voters.into_iter())
                 .all(|voter| self.status(voter).is_some_and(|status| status.serving));

@@ -109,7 +109,7 @@ impl Simulation {
     }
 
     /// Loses what the erased history had yet to tell this player, so that one oracle will do.
-    fn outlive_rollback(&mut self, number: usize) {
+    pub(super) fn outlive_rollback(&mut self, number: usize) {
         let is_frame = |event: &Downward| matches!(event, Downward::Bytes(..));
         self.agenda.cancel(|event| {
             matches!(event, Event::Player(to, PlayerEvent::Socket { event, .. }) if *to == number && is_frame(event))

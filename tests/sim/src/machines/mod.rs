@@ -197,8 +197,9 @@ impl Simulation {
         config.cluster.boot = self.agenda.random.u64(..);
         config.writer.seed = config.cluster.boot;
         config.cluster.voters = machine.members.clone();
+        self.update_file(number, &mut config.cluster);
         let tokens: Arc<dyn Authenticator> = Arc::new(Tokens);
-        let parts = match machine.voter {
+        let parts = match self.machines[number].voter {
             None => {
                 Parts::edge(&config, Some(number.to_string()), &tokens).map(|parts| (parts, None))
             }

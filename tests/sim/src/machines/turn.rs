@@ -216,9 +216,12 @@ impl Simulation {
             }) => tally.add("edges sent down the tree"),
             Mail::Writer(ToWriter::Effect(Effect::Lead { term, .. })) => {
                 tally.add("primaries elected");
+                self.note_primary_of_promoted_world(machine);
                 self.oracle.led(*term)?;
                 self.note_new_primary();
-                let is_calm = self.scenario.faults.is_empty() && self.phase != Phase::Outage;
+                let is_calm = self.scenario.faults.is_empty()
+                    && self.phase != Phase::Outage
+                    && !self.has_been_promoted();
                 check!(
                     Progress,
                     !is_calm || self.oracle.terms_led() == 1,
@@ -235,13 +238,20 @@ impl Simulation {
         Ok(())
     }
 
-    /// A node may stop only because its disk failed, it was replaced, it had a twin, or its history was erased.
+    /// A node may stop only because its disk failed, it was replaced, it had a twin, or its history
+    /// was erased or succeeded.
     fn exit(&mut self, machine: usize, message: &str) -> Verdict {
         let process = self.machines[machine].process.as_ref();
         if process.is_some_and(|process| process.predates_rollback)
             && message == Fatal::HistoryChanged.to_string()
         {
             self.agenda.tally.add("edges stopped by a rollback");
+            self.stop(machine, Death::Killed, millis(100));
+        } else if self.machines[machine].voter.is_none()
+            && self.has_been_promoted()
+            && message.starts_with("a copy was promoted")
+        {
+            self.agenda.tally.add("edges stopped by a promotion");
             self.stop(machine, Death::Killed, millis(100));
         } else if self.machines[machine].disk.is_failing() {
             self.agenda.tally.add("processes stopped in mid-write");

@@ -62,7 +62,9 @@ impl Simulation {
             Phase::Calm | Phase::Outage => self.have_last_word(number),
             _ if let Some(step) = surge_step => self.call(number, step),
             _ if self.surge.is_some() => {}
-            Phase::Founding | Phase::Storm | Phase::Squall => self.act_at_random(number),
+            Phase::Founding | Phase::Storm | Phase::Squall | Phase::Promotion => {
+                self.act_at_random(number)
+            }
         }
     }
 

@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_cluster::{
-    Command, CommandError, Config, Event, Fatal, Lane, Member, Peer, Replica, Status, Tuning,
-    VoterId, Watermark,
+    Command, CommandError, Config, Event, Fatal, Lane, Member, Peer, Place, Replica, Status,
+    Tuning, VoterId, Watermark,
 };
 use worldkeep_log::{Checks, Job, MemoryDisk, Storage};
 use worldkeep_schema::{Moment, WorldId};
@@ -76,6 +76,7 @@ pub struct Cluster {
     /// What a starting node's configuration lists.
     pub voters: Vec<Name>,
     pub spare: Option<Name>,
+    pub copies: Vec<Name>,
     /// From submitting each input to seeing its record on the same node.
     pub latencies: Vec<Duration>,
     tap: Option<Vec<Sent>>,
@@ -125,6 +126,7 @@ impl Cluster {
             referee: Referee::default(),
             voters: vec![1, 2, 3],
             spare: None,
+            copies: Vec::new(),
             latencies: Vec::new(),
             tap: None,
             tuning,
@@ -236,6 +238,11 @@ impl Cluster {
             boot,
             voters: self.voters.iter().copied().map(member).collect(),
             spare: self.spare.map(member),
+            copies: self.copies.iter().copied().map(member).collect(),
+            place: Place {
+                region: None,
+                zone: Some(format!("zone-{name}")),
+            },
             tuning: self.tuning.clone(),
         };
         let mut process = if name >= FIRST_EDGE {
@@ -252,6 +259,8 @@ impl Cluster {
                 free_bytes_min: 64 << 10,
             };
             let checks = Checks {
+                world_of_log: worldkeep_cluster::world_of_log,
+                world_of_checkpoint: worldkeep_cluster::world_of_checkpoint,
                 commit_of_log: worldkeep_cluster::commit_of_log,
                 ..Checks::default()
             };

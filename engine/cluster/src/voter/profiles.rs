@@ -1,0 +1,96 @@
+//! What the machines that keep the log tell each other for operators: where each runs, whether it
+//! works, and how far it lags. No decision about the log rests on any of it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use worldkeep_schema::Moment;
+
+use crate::context::Context;
+use crate::wire::{Message, Profile};
+use crate::{Place, VoterId};
+
+const PERIOD: Duration = Duration::from_millis(500);
+/// A machine that has said nothing for this long is not taken to work.
+const LASTS: Duration = Duration::from_millis(1_600);
+/// A lag is known to within this, or else to within a few hundredths of its length.
+const MARK_GAP_MIN: Duration = Duration::from_millis(10);
+const MARK_GAPS_IN_AGE: u32 = 32;
+
+#[derive(Default)]
+pub(super) struct Profiles {
+    heard: BTreeMap<VoterId, Heard>,
+    next_telling: Moment,
+    /// When this machine first knew of a commit after each of these indexes, oldest first.
+    marks: VecDeque<(u64, Moment)>,
+    durable: u64,
+}
+
+struct Heard {
+    profile: Profile,
+    /// `None` once its link has broken.
+    at: Option<Moment>,
+    lag: Duration,
+}
+
+impl Profiles {
+    pub fn hear(&mut self, cx: &Context, from: VoterId, profile: Profile) {
+        let (at, lag) = (Some(cx.clock().now), self.age_after(cx, profile.synced));
+        self.heard.insert(from, Heard { profile, at, lag });
+    }
+
+    pub fn link_down(&mut self, voter: VoterId) {
+        self.heard.entry(voter).and_modify(|it| it.at = None);
+    }
+
+    pub fn note_durable(&mut self, cx: &Context, durable: u64) {
+        let (now, before) = (cx.clock().now, self.durable);
+        self.durable = durable.max(before);
+        let is_spaced = |(_, at): &(u64, Moment)| now.since(*at) >= MARK_GAP_MIN;
+        if durable > before && self.marks.back().is_none_or(is_spaced) {
+            self.marks.push_back((before, now));
+        }
+    }
+
+    /// Sends this machine's own, if that is due.
+    pub fn tell(&mut self, cx: &mut Context, to: impl Iterator<Item = VoterId>, own: &Profile) {
+        to.for_each(|other| cx.send(other, Message::Profile(own.clone())));
+        self.next_telling = cx.now + PERIOD;
+        let (now, mut last) = (cx.clock().now, None);
+        self.marks.retain(|(_, at)| {
+            let is_kept = last.is_none_or(|it| at.since(it) >= now.since(*at) / MARK_GAPS_IN_AGE);
+            last = if is_kept { Some(*at) } else { last };
+            is_kept
+        });
+    }
+
+    pub fn is_telling_due(&self, cx: &Context) -> bool {
+        cx.now >= self.next_telling
+    }
+
+    /// How long this machine has known of a commit after `index`.
+    fn age_after(&self, cx: &Context, index: u64) -> Duration {
+        let later = self.marks.partition_point(|(before, _)| *before <= index);
+        let mark = (self.marks.get(later.saturating_sub(1))).filter(|_| index < self.durable);
+        mark.map_or(Duration::ZERO, |(_, at)| cx.clock().now.since(*at))
+    }
+
+    fn recent(&self, cx: &Context, voter: VoterId) -> Option<&Heard> {
+        let is_recent = |it: &&Heard| it.at.is_some_and(|at| cx.clock().now.since(at) < LASTS);
+        self.heard.get(&voter).filter(is_recent)
+    }
+
+    pub fn place(&self, voter: VoterId) -> Place {
+        (self.heard.get(&voter)).map_or_else(Place::default, |it| it.profile.place.clone())
+    }
+
+    pub fn is_working(&self, cx: &Context, voter: VoterId) -> bool {
+        (self.recent(cx, voter)).is_some_and(|it| it.profile.is_working)
+    }
+
+    /// A machine that this run has never heard is taken to have nothing.
+    pub fn lag(&self, cx: &Context, voter: VoterId) -> Duration {
+        let synced = self.heard.get(&voter).map_or(0, |it| it.profile.synced);
+        (self.recent(cx, voter)).map_or_else(|| self.age_after(cx, synced), |it| it.lag)
+    }
+}

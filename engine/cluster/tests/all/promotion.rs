@@ -1,0 +1,273 @@
+//! Copies become a new world, and the earlier world stops.
+
+use worldkeep_cluster::{Command, CommandError, Fatal, Role, VoterId};
+use worldkeep_log::MemoryDisk;
+use worldkeep_schema::WorldId;
+
+use crate::absence::restart_from;
+use crate::copies::{COPIES, with_copies};
+use crate::harness::{Cluster, FIRST_EDGE, Name, member, ms, tiny};
+
+const NEW: WorldId = WorldId([2; 16]);
+
+fn order(cluster: &Cluster, world: WorldId, voters: &[Name]) -> Command {
+    Command::Promote {
+        world,
+        voters: voters.iter().copied().map(VoterId).collect(),
+        end: cluster.status(voters[0]).log_end,
+    }
+}
+
+/// The first of `voters` is given the command.
+#[track_caller]
+fn promote(cluster: &mut Cluster, world: WorldId, voters: &[Name]) {
+    cluster.run(ms(2_100));
+    let kept = cluster.process(voters[0]).app.committed.unwrap().records;
+    cluster.referee.accept_loss_after(kept);
+    cluster.referee.has_one_voter = voters.len() == 1;
+    for name in cluster.up() {
+        let process = cluster.process(name);
+        process.records_at_start = 0;
+        process.unconfirmed.clear();
+    }
+    (cluster.command(voters[0], order(cluster, world, voters))).unwrap();
+}
+
+/// Copy 5 has more of the log than the others, and less than the voters.
+fn with_lagging_copies(seed: u64) -> Cluster {
+    let mut cluster = with_copies(seed, tiny(), &[1, 2, 3]);
+    for copy in [7, 6, 5] {
+        cluster.run_loaded(ms(700));
+        cut(&mut cluster, &[copy], &[1, 2, 3]);
+    }
+    cluster.run_loaded(ms(300));
+    cluster.run(ms(100));
+    cluster
+}
+
+fn cut(cluster: &mut Cluster, these: &[Name], those: &[Name]) {
+    for (one, other) in these
+        .iter()
+        .flat_map(|one| those.iter().map(|it| (*one, *it)))
+    {
+        cluster.network.cuts.extend([(one, other), (other, one)]);
+    }
+}
+
+fn lose_region(cluster: &mut Cluster) {
+    (1..=3).for_each(|voter| cluster.cut_power(voter));
+}
+
+#[track_caller]
+fn assert_stop(cluster: &mut Cluster, names: &[Name]) {
+    names
+        .iter()
+        .for_each(|name| cluster.machine(*name).may_stop = true);
+    cluster.run(ms(5_000));
+    for name in names {
+        let fatal = cluster.machine(*name).fatal.take();
+        assert!(
+            matches!(fatal, Some(Fatal::Succeeded { .. })),
+            "{name}: {fatal:?}"
+        );
+    }
+}
+
+#[test]
+fn the_new_world_has_all_of_the_furthest_copy_and_restarts_with_old_or_new_files() {
+    for voters in [&COPIES[..], &[5]] {
+        let mut cluster = with_lagging_copies(1);
+        lose_region(&mut cluster);
+        promote(&mut cluster, NEW, voters);
+        for round in 0..4 {
+            cluster.settle();
+            for name in COPIES {
+                let status = cluster.status(name);
+                assert_eq!(status.world, Some(NEW));
+                assert_eq!(status.role.is_voter(), voters.contains(&name));
+                assert_eq!(status.is_file_outdated, round < 3);
+                assert_eq!(status.voters.len(), voters.len());
+            }
+            // The first restart finds checkpoints of the earlier world, and later ones do not.
+            cluster.run_loaded(ms(1_000 * round));
+            if round == 2 {
+                cluster.voters = voters.into();
+                cluster.copies.retain(|it| !voters.contains(it));
+            }
+            COPIES.into_iter().for_each(|name| cluster.cut_power(name));
+            COPIES.into_iter().for_each(|name| cluster.start(name));
+        }
+    }
+}
+
+#[test]
+fn a_promotion_is_refused_while_a_voter_is_heard_or_for_another_end() {
+    let mut cluster = with_copies(2, tiny(), &[1, 2, 3]);
+    let early = order(&cluster, NEW, &COPIES);
+    cluster.run_loaded(ms(1_500));
+    [1, 2]
+        .into_iter()
+        .for_each(|voter| cluster.cut_power(voter));
+    cluster.run(ms(5_000));
+    let refusal = |cluster: &mut Cluster, to, voters| {
+        (cluster.command(to, order(cluster, NEW, voters))).unwrap_err()
+    };
+    assert_eq!(
+        refusal(&mut cluster, 5, &[5]),
+        CommandError::StillAlive(VoterId(3))
+    );
+    assert_eq!(refusal(&mut cluster, 3, &[5]), CommandError::NotCopy);
+    cluster.cut_power(3);
+    cluster.run(ms(2_100));
+    for voters in [&[5, 6][..], &[6], &[5, 6, 3], &[5, 5, 6]] {
+        assert_eq!(
+            refusal(&mut cluster, 5, voters),
+            CommandError::NotPromotable
+        );
+    }
+    assert_eq!(cluster.command(5, early), Err(CommandError::OtherEnd));
+}
+
+#[test]
+fn old_voters_that_run_all_stop_once_one_of_them_hears_and_stay_stopped() {
+    let mut cluster = with_lagging_copies(3);
+    cluster.start(FIRST_EDGE);
+    cut(&mut cluster, &COPIES, &[FIRST_EDGE]);
+    cluster.run(ms(1_000));
+    promote(&mut cluster, NEW, &COPIES);
+    cluster.run(ms(3_000));
+    let standby = (1..=3)
+        .find(|it| cluster.status(*it).role == Role::Standby)
+        .unwrap();
+    (cluster.network.cuts).retain(|link| ![(standby, 7), (7, standby)].contains(link));
+    cluster.run_until(ms(700), "no old voter serves", |cluster| {
+        (1..=3).all(|voter| !cluster.is_serving(voter))
+    });
+    assert_stop(&mut cluster, &[1, 2, 3, FIRST_EDGE]);
+
+    cut(&mut cluster, &COPIES, &[1, 2, 3]);
+    (1..=3).for_each(|voter| cluster.start(voter));
+    assert_stop(&mut cluster, &[1, 2, 3]);
+    cluster.settle();
+}
+
+#[test]
+fn old_voters_that_start_again_listen_for_the_copies_before_they_elect_anyone() {
+    let mut cluster = with_lagging_copies(4);
+    lose_region(&mut cluster);
+    promote(&mut cluster, NEW, &[5]);
+    cluster.settle();
+    let terms = cluster.referee.terms_led();
+    (1..=3).for_each(|voter| cluster.start(voter));
+    cluster.run(ms(2_000));
+    cluster.network.cuts.clear();
+    assert_stop(&mut cluster, &[1, 2, 3]);
+    assert_eq!(cluster.referee.terms_led(), terms);
+}
+
+#[test]
+fn an_edge_stops_and_then_follows_the_new_world_with_its_old_file() {
+    let mut cluster = with_copies(5, tiny(), &[1, 2, 3]);
+    cluster.start(FIRST_EDGE);
+    cluster.settle();
+    cluster.run(ms(100));
+    lose_region(&mut cluster);
+    promote(&mut cluster, NEW, &COPIES);
+    assert_stop(&mut cluster, &[FIRST_EDGE]);
+    cluster.start(FIRST_EDGE);
+    cluster.settle();
+    assert_eq!(cluster.status(FIRST_EDGE).world, Some(NEW));
+}
+
+#[test]
+fn a_copy_with_more_than_the_new_world_stops_and_joins_once_it_is_emptied() {
+    let mut cluster = with_lagging_copies(6);
+    lose_region(&mut cluster);
+    promote(&mut cluster, NEW, &[6, 5, 7]);
+    assert_stop(&mut cluster, &[5]);
+    assert_eq!(cluster.leader(), None);
+    restart_from(&mut cluster, 5, MemoryDisk::default());
+    cluster.settle();
+}
+
+#[test]
+fn the_new_world_does_not_begin_with_less_than_was_agreed_to() {
+    let mut cluster = with_lagging_copies(7);
+    lose_region(&mut cluster);
+    cluster.network.bulk_cuts.extend([(5, 6), (5, 7)]);
+    promote(&mut cluster, NEW, &COPIES);
+    cluster.run(ms(500));
+    restart_from(&mut cluster, 5, MemoryDisk::default());
+    cluster.network.bulk_cuts.clear();
+    cluster.run(ms(10_000));
+    assert_eq!(cluster.leader(), None);
+    assert!((cluster.status(6).waiting_for.unwrap()).contains("accept-loss"));
+}
+
+#[test]
+fn disks_from_before_the_promotion_count_as_lost_ones() {
+    let mut cluster = with_lagging_copies(8);
+    lose_region(&mut cluster);
+    let [six, seven] = [6, 7].map(|name| cluster.machine(name).disk.copy());
+    promote(&mut cluster, NEW, &COPIES);
+    cluster.settle();
+    cluster.run_loaded(ms(500));
+    restart_from(&mut cluster, 6, six.copy());
+    cluster.settle();
+
+    cluster.run(ms(1_000));
+    COPIES.into_iter().for_each(|name| cluster.cut_power(name));
+    cluster.start(5);
+    restart_from(&mut cluster, 6, six);
+    restart_from(&mut cluster, 7, seven);
+    cluster.run(ms(10_000));
+    assert_eq!(cluster.leader(), None);
+    assert!((cluster.status(6).waiting_for.unwrap()).contains("accept-loss"));
+}
+
+#[test]
+fn a_copy_that_restarts_shows_all_that_it_holds() {
+    let mut cluster = with_copies(9, tiny(), &[1, 2, 3]);
+    cluster.run_loaded(ms(150));
+    cluster.run(ms(20));
+    lose_region(&mut cluster);
+    cluster.cut_power(5);
+    cluster.start(5);
+    cluster.run(ms(500));
+    let records = cluster.process(5).app.committed.unwrap().records;
+    assert_eq!(records, cluster.referee.records());
+}
+
+#[test]
+fn the_rosters_in_the_earlier_worlds_log_do_not_count_and_the_world_can_move_back() {
+    let mut cluster = with_copies(10, Default::default(), &[1, 2, 3]);
+    let [primary, stays, old] = cluster.roles();
+    cluster.kill(old);
+    let (gone, new) = (VoterId(old), member(9));
+    (cluster.command(primary, Command::Replace { old: gone, new })).unwrap();
+    cluster.voters = vec![primary, stays, 9];
+    cluster.start(9);
+    cluster.settle();
+    [primary, stays, 9]
+        .into_iter()
+        .for_each(|voter| cluster.cut_power(voter));
+    promote(&mut cluster, NEW, &COPIES);
+    cluster.settle();
+
+    (cluster.voters, cluster.copies) = (COPIES.into(), vec![1, 2, 3]);
+    restart_from(&mut cluster, 6, MemoryDisk::default());
+    cluster.settle();
+    for name in [5, 7] {
+        cluster.kill(name);
+        cluster.start(name);
+        cluster.settle();
+    }
+    (1..=3).for_each(|name| restart_from(&mut cluster, name, MemoryDisk::default()));
+    cluster.settle();
+    cluster.run(ms(100));
+    COPIES.into_iter().for_each(|name| cluster.cut_power(name));
+    promote(&mut cluster, WorldId([3; 16]), &[1, 2, 3]);
+    cluster.settle();
+    COPIES.into_iter().for_each(|name| cluster.start(name));
+    assert_stop(&mut cluster, &COPIES);
+}
