@@ -118,3 +118,15 @@ tests:
           - { labels: '{alertname="WorldkeepDiskDamaged"}', value: 1 }
           - { labels: '{alertname="WorldkeepScrubStands"}', value: 1 }
           - { labels: '{alertname="WorldkeepClockWrong"}', value: 1 }
+
+  - name: an upgrade may stay unfinished for a week
+    interval: 4m
+    input_series:
+      - { series: 'worldkeep_format_level{job="worldkeep", instance="a"}', values: 5x3000 }
+      - { series: 'worldkeep_format_level_max{job="worldkeep", instance="a"}', values: 6x3000 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 6d, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7d1h
+        exp_samples:
+          - { labels: '{alertname="WorldkeepUpgradeUnfinished"}', value: 1 }

@@ -91,6 +91,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Copy {{ $labels.copy }} does not work. `worldkeep status` says what it waits for."
+      - alert: WorldkeepUpgradeUnfinished
+        expr: worldkeep_format_level_max - worldkeep_format_level > 0
+        for: 7d
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has run a newer program for a week. Run `worldkeep finish-upgrade`, or go back."
       - alert: WorldkeepElectionsRepeat
         expr: sum by (job) (increase(worldkeep_elections_total[15m])) > 4
         labels: { severity: warning }

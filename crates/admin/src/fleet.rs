@@ -183,7 +183,7 @@ impl Fleet {
         Ok(())
     }
 
-    /// Restarts edges, standbys and then the primary, each only while all the others serve.
+    /// Restarts edges, copies, the spare, standbys and then the primary, each only while all the others serve.
     pub fn restart_in_turn(&self, progress: Progress<'_>) -> Result<Vec<Restarted>, FleetError> {
         self.restart_as(self.nodes.clone(), progress)
     }
@@ -240,6 +240,7 @@ impl Fleet {
             let turn = |node: &usize| {
                 (
                     statuses[*node].id.is_some(),
+                    statuses[*node].role.is_voter(),
                     statuses[*node].role == Role::Primary,
                 )
             };

@@ -15,6 +15,9 @@ pub struct Status {
     pub version: String,
     /// The start of the hash of the source's commit, or `unknown`.
     pub commit: String,
+    /// The world's, once it is loaded, and the highest that this program can run.
+    pub format_level: Option<u32>,
+    pub format_level_max: u32,
     pub pid: u32,
     /// Differs in every run of the node.
     pub boot: u32,

@@ -38,6 +38,7 @@ mod survival;
 mod target;
 mod terminal;
 mod timers;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -127,6 +128,8 @@ enum Command {
     HandOver(operate::HandOver),
     /// Restart all nodes one by one, with no call failing
     RollingRestart(operate::RollingRestart),
+    /// Let the world use what its new program brings, after which there is no way back
+    FinishUpgrade(Target),
     /// Replace the world's certificate authority, in three steps
     Authority(authority::Authority),
     /// Give the seat of a voter that is gone for good to a new one
@@ -199,6 +202,7 @@ fn main() -> ExitCode {
         Command::Drain(command) => command.run(),
         Command::HandOver(command) => command.run(),
         Command::RollingRestart(command) => command.run(),
+        Command::FinishUpgrade(target) => upgrade::finish(&target),
         Command::Authority(command) => command.run(),
         Command::ReplaceVoter(command) => command.run(),
         Command::AcceptLoss(command) => command.run(),

@@ -11,6 +11,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use worldkeep_config::{Log, LogFormat, NodeConfig, Variables};
 use worldkeep_node::{Exit, Program};
+use worldkeep_schema::{NewerFormat, format_level_max};
 
 use crate::log_output::LOG_OUTPUT;
 use crate::terminal::error_line;
@@ -19,6 +20,8 @@ const OUT_OF_MEMORY: &str = "stopping: this node has run out of memory; give it 
 /// A running node tells the check of its successor which ports it will give up. Without that, a port
 /// in use may be the node's own.
 const HELD_PORTS: &str = "WORLDKEEP_HELD_PORTS";
+/// It also tells that check the world's format level, which an edge has on no disk.
+const FORMAT_LEVEL: &str = "WORLDKEEP_FORMAT_LEVEL";
 /// Set for a node that has restarted itself.
 const HAS_RESTARTED: &str = "WORLDKEEP_HAS_RESTARTED";
 
@@ -53,6 +56,12 @@ impl Node {
         let config = NodeConfig::load_with(self.file.as_deref(), &variables);
         let config = config.with_context(|| self.source())?;
         if self.check {
+            if let Some(level) = std::env::var(FORMAT_LEVEL)
+                .ok()
+                .and_then(|it| it.parse().ok())
+            {
+                NewerFormat::check(level, format_level_max())?;
+            }
             let held = std::env::var(HELD_PORTS).ok();
             let may_be_held = |port: u16| {
                 (held.as_ref()).is_none_or(|held| held.split(',').any(|it| it.parse() == Ok(port)))
@@ -112,7 +121,7 @@ impl Node {
         let exit = worldkeep_node::run(
             config,
             crate::COMMIT,
-            Box::new(move || check_successor(&successor, &ports)),
+            Box::new(move |level| check_successor(&successor, &ports, level)),
         );
         match exit.with_context(|| self.source())? {
             Exit::Stop => Ok(()),
@@ -134,13 +143,14 @@ fn this_command(program: &Program) -> Command {
 }
 
 /// Asks the program that is now on disk, since only it knows which keys it accepts.
-fn check_successor(program: &Program, held_ports: &str) -> Result<(), String> {
+fn check_successor(program: &Program, held_ports: &str, level: Option<u32>) -> Result<(), String> {
     if cfg!(windows) {
         return Err("a node cannot restart itself on Windows; stop it, and start it again".into());
     }
     let output = (this_command(program)
         .arg("--check")
         .env(HELD_PORTS, held_ports)
+        .envs(level.map(|level| (FORMAT_LEVEL, level.to_string())))
         .output())
     .map_err(|error| format!("cannot run {}: {error}", program.path.display()))?;
     let complaint = String::from_utf8_lossy(&output.stderr);

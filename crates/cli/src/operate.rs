@@ -56,7 +56,8 @@ impl RollingRestart {
         }
         let version = |status: &Status| format!("{} ({})", status.version, status.commit);
         let mut stale = Vec::new();
-        for (node, restarted) in fleet.nodes.iter().zip(outcome::of_fleet(result)?) {
+        let all = outcome::of_fleet(result)?;
+        for (node, restarted) in fleet.nodes.iter().zip(&all) {
             let (before, after) = (version(&restarted.before), version(&restarted.after));
             let when = if before == after { "still" } else { "now" };
             let line = format!("{} {when} runs {after}", node.url());
@@ -76,7 +77,8 @@ impl RollingRestart {
         let count = fleet.nodes.len();
         show_done(format_args!(
             "all {count} nodes were restarted and are serving"
-        ))
+        ))?;
+        crate::upgrade::describe(all.iter().map(|it| &it.after)).map_or(Ok(()), show_done)
     }
 }
 

@@ -16,6 +16,8 @@ use crate::terminal::progress;
 /// The nodes of a lost region do not even refuse a connection.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// A copy takes a voter to be gone a little sooner than this after its last word.
+const SILENCE: Duration = Duration::from_secs(3);
 /// The command gives up once nothing has changed for this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -113,6 +115,12 @@ fn find_copies(fleet: &Fleet) -> Result<Vec<Copy>> {
                 status.role == Role::Copy,
                 "nothing was changed: voter {id} is running; if its world is lost, stop it first"
             );
+            // Its log may be the longest, though the world had given that history up.
+            if let Some(awaited) =
+                (status.waiting_for.as_ref()).filter(|it| it.starts_with("an operator"))
+            {
+                bail!("nothing was changed: copy {id} is waiting for {awaited}");
+            }
             copies.push(Copy { id, node, status });
         }
     }
@@ -150,14 +158,17 @@ impl Copy {
 
     /// Returns the new world.
     fn promote(&self, consent: &serde_json::Value) -> Result<String> {
-        let mut world = String::new();
+        let (mut world, start) = (String::new(), Instant::now());
         keep_trying(
             || match self.node.change("/v1/admin/promote", consent, "world") {
                 Err(error @ ApiError::Refused { status: 503, .. }) if !error.may_have_run() => {
                     Ok(Some(format!(
-                        "copy {} is starting, or saving a checkpoint",
+                        "copy {} is still listening for the voters, or is saving a checkpoint",
                         self.id
                     )))
+                }
+                Err(error @ ApiError::Refused { status: 409, .. }) if start.elapsed() < SILENCE => {
+                    Ok(Some(error.to_string()))
                 }
                 answer => {
                     let answer = outcome::of(answer, SEE_STATUS)?;
@@ -217,7 +228,7 @@ fn plan(best: &Copy, copies: &[Copy], voters: &[u32], is_misnamed: bool) -> Stri
         },
         best.id
     )];
-    let heard = best.status.voters.iter().filter(|it| it.boot.is_some());
+    let heard = (best.status.voters.iter()).filter(|it| it.boot.is_some());
     lines.extend(
         (heard.filter_map(|it| it.silent_seconds).reduce(f64::min))
             .map(|seconds| format!("It last heard a voter {seconds:.0} s ago.")),

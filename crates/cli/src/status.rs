@@ -49,6 +49,9 @@ impl Status {
             for line in survival::lines(statuses.iter().flatten()) {
                 show!("{}", printable_line(&line));
             }
+            if let Some(line) = crate::upgrade::describe(statuses.iter().flatten()) {
+                show!("{line}");
+            }
             let newest = statuses
                 .iter()
                 .flatten()

@@ -13,6 +13,7 @@ mod cache_line;
 mod codec;
 mod column_mask;
 mod definition;
+mod format_level;
 mod former_names;
 mod ids;
 #[cfg(feature = "json")]
@@ -47,6 +48,7 @@ pub use column_mask::ColumnMask;
 pub use definition::{
     Access, CallDef, IndexDef, IndexKind, Schema, TableDef, TableKind, Visibility,
 };
+pub use format_level::{FIRST_FORMAT_LEVEL, NewerFormat, format_level_max};
 pub use former_names::{Rivalries, gone_inside, loose_name, outlasts_a_drop, set_reordered};
 #[cfg(feature = "glam")]
 pub use glam;

@@ -217,6 +217,8 @@ pub struct VoterStatus {
     pub is_working: bool,
     /// On a voter, for the spare or a copy: the age of the oldest commit that it has not synced.
     pub lag: Option<Duration>,
+    /// If it has just said so.
+    pub levels: Option<crate::ProgramLevels>,
 }
 
 /// Totals since the start.

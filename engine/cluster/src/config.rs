@@ -54,6 +54,8 @@ pub struct Config {
     /// Machines that keep the log, and never take a seat in this world.
     pub copies: Vec<Member>,
     pub place: Place,
+    /// The highest format level that this node can run. Only a test wants another than the program's.
+    pub format_level_max: u32,
     pub tuning: Tuning,
 }
 
@@ -152,6 +154,8 @@ pub enum ConfigError {
          move the directory aside, and the node will copy the world again"
     )]
     NotDiskOfCopy,
+    #[error(transparent)]
+    NewerFormat(#[from] worldkeep_schema::NewerFormat),
     #[error("invalid tuning: {0}")]
     Tuning(&'static str),
     #[error("the data directory belongs to {found}, but this node is {expected}")]
@@ -207,6 +211,7 @@ impl Config {
             spare: None,
             copies: Vec::new(),
             place: Place::default(),
+            format_level_max: worldkeep_schema::format_level_max(),
             tuning: Tuning::default(),
         }
     }

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::Job;
-use worldkeep_schema::{Clock, Moment, WorldId};
+use worldkeep_schema::{Clock, FIRST_FORMAT_LEVEL, Moment, WorldId};
 
 use crate::awaited_jobs::AwaitedJobs;
-use crate::incarnation::Incarnations;
+use crate::incarnation::{Incarnations, Stamp};
 use crate::peers::Peers;
 use crate::source_failures::SourceFailures;
-use crate::wire::{self, Message, Payload};
+use crate::wire::{self, Header, Message, Payload};
 use crate::{Config, Counters, Effect, Fatal, Lane, LinkOp, Peer, Tuning};
 
 pub(crate) struct Context {
@@ -21,6 +21,9 @@ pub(crate) struct Context {
     pub tuning: Tuning,
     pub boot: u64,
     pub world: Option<WorldId>,
+    /// The highest that this node has applied. No message or file may use what a later one has brought.
+    pub format_level: u32,
+    pub format_level_max: u32,
     /// On a voter: the processes that hold the seats.
     pub incarnations: Option<Incarnations>,
     /// For the stamps on messages to voters.
@@ -46,6 +49,8 @@ impl Context {
             tuning: config.tuning.clone(),
             boot: config.boot,
             world: None,
+            format_level: FIRST_FORMAT_LEVEL,
+            format_level_max: config.format_level_max,
             incarnations: None,
             unchecked_term: 0,
             counters: Counters::default(),
@@ -146,8 +151,16 @@ impl Context {
         let to = to.into();
         let known = self.incarnations.filter(|_| matches!(to, Peer::Voter(_)));
         let stamp = known.map(|known| known.stamp(self.boot, self.unchecked_term));
-        let encoded = wire::encode(self.world, stamp, &message, payload);
+        let encoded = wire::encode(self.header(stamp), &message, payload);
         self.send_encoded(to, message.lane(), encoded);
+    }
+
+    pub fn header(&self, stamp: Option<Stamp>) -> Header {
+        Header {
+            world: self.world,
+            format_level: self.format_level,
+            stamp,
+        }
     }
 
     pub fn send_encoded(&mut self, to: Peer, lane: Lane, message: Bytes) {

@@ -79,6 +79,8 @@ pub enum Event {
     Lease(Option<(u64, Moment)>),
     /// A migration has freed or prepared this much memory, which a replay of the log would fill again.
     Freed(u64),
+    /// Committed state has reached this format level.
+    FormatLevel(u32),
     /// An operator's command, answered by [`Effect::Reply`] with the same token.
     Command {
         token: u64,
@@ -284,6 +286,8 @@ pub enum Fatal {
         "{0} can no longer be read; restart this voter, and it will repair itself from its peers"
     )]
     Unreadable(String),
+    #[error(transparent)]
+    NewerFormat(worldkeep_schema::NewerFormat),
     #[error("the log is inconsistent: {0}")]
     Inconsistent(String),
 }

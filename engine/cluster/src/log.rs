@@ -226,7 +226,8 @@ impl ReplicaLog {
                     token,
                     first,
                     last,
-                    bytes_max: 2 * cx.tuning.entry_bytes_max,
+                    // A reader waits for each read, so small ones would bound its speed by the disk's delay.
+                    bytes_max: (2 * cx.tuning.entry_bytes_max).max(cx.tuning.window_bytes / 8),
                 });
             }
         }

@@ -1,11 +1,11 @@
 //! The messages between nodes.
 //!
 //! A message is a header, a [`Message`], and then a payload that runs to its end and is never copied
-//! on receipt. The header has the sender's world, and a [`Stamp`] if it is between voters.
+//! on receipt. The header has the sender's world and its format level, and a [`Stamp`] if it is between voters.
 //!
 //! The header and the message each begin with their length, and a reader skips what follows the
 //! fields that it knows. So a later version may add fields at the end of either. It may also add
-//! variants at the end of an enum, but sends those only to nodes whose handshake has a feature for them.
+//! variants at the end of an enum, but sends those only once the world's format level has them.
 //!
 //! Raft's messages have forms of their own here, so no byte from a peer reaches a protobuf parser,
 //! and no peer can name one of Raft's internal messages.
@@ -23,8 +23,8 @@ use crate::participation::{AbsenceReport, Participation};
 use crate::roster::Roster;
 use crate::voter::RememberedCommits;
 use crate::wire_position::WirePosition;
-use crate::{EdgeId, Lane, Peer, Place, VoterId};
-pub(crate) use encoding::{Added, decode, decode_entries, encode};
+use crate::{EdgeId, Lane, Peer, Place, ProgramLevels, VoterId};
+pub(crate) use encoding::{Added, decode, decode_entries, decode_level, encode};
 
 #[derive(Clone, Debug, Codec)]
 #[expect(
@@ -42,6 +42,8 @@ pub(crate) enum Message {
         commits: Vec<WirePosition>,
         /// The sender's disk is kept out for its history, and it only looks whether that was chosen.
         is_set_aside: Added<bool>,
+        /// In those that are asked now and then.
+        profile: Option<Profile>,
     },
     Answer(RestartAnswer),
     /// Step 3 of the restart rule.
@@ -165,7 +167,6 @@ pub(crate) enum Message {
         stored: u64,
     },
 
-    Profile(Profile),
     /// The only message that passes from one world to another.
     Succession(Succession),
 }
@@ -178,6 +179,7 @@ pub(crate) struct Profile {
     pub is_working: bool,
     /// It has synced the world's commits up to this index.
     pub synced: u64,
+    pub levels: ProgramLevels,
 }
 
 /// A world that was promoted from a copy, and has taken the place of its roster's predecessors.
@@ -525,6 +527,8 @@ pub(crate) struct EdgeReport {
     pub released: u64,
     pub serving: bool,
     pub descendants: u32,
+    /// The highest format level that it and all edges below it can run.
+    pub format_level_max: Option<u32>,
     /// The edge keeps up with its feed, so it could be moved, or feed others.
     pub current: bool,
 }
@@ -544,6 +548,13 @@ pub(crate) enum Payload<'a> {
     None,
     Entries(&'a [Entry]),
     Joined(&'a [Bytes]),
+}
+
+#[derive(Clone, Copy, Codec)]
+pub(crate) struct Header {
+    pub world: Option<WorldId>,
+    pub format_level: u32,
+    pub stamp: Option<Stamp>,
 }
 
 pub(crate) struct Received {

@@ -16,6 +16,10 @@ pub struct Checks {
     pub world_of_checkpoint: fn(&[u8]) -> Option<String>,
     /// The last commit that a [`Job::Metadata`](crate::Job::Metadata) names.
     pub commit_of_log: fn(&[u8]) -> Option<Position>,
+    /// The world's format level, as a [`Job::Metadata`](crate::Job::Metadata) names it.
+    pub level_of_log: fn(&[u8]) -> u32,
+    /// A directory of a higher level is left as it is, since its newer parts would look like damage.
+    pub level_max: u32,
     pub image: fn() -> ImageCheck,
 }
 
@@ -25,6 +29,8 @@ impl Default for Checks {
             world_of_log: |_| None,
             world_of_checkpoint: |_| None,
             commit_of_log: |_| None,
+            level_of_log: |_| 0,
+            level_max: 0,
             image: || Box::new(|_| Ok(())),
         }
     }

@@ -23,6 +23,16 @@ pub enum Error {
         supported: u32,
     },
 
+    #[error(
+        "the world in {path} is at format level {found}, and this program runs levels up to {supported}; \
+         install the release that the world was upgraded to"
+    )]
+    Level {
+        path: String,
+        found: u32,
+        supported: u32,
+    },
+
     #[error("{path} is damaged at byte {offset}")]
     Damaged { path: String, offset: u64 },
 

@@ -38,6 +38,15 @@ pub(crate) fn recover<D: Disk>(
         scan.read_segment(&directory, number, &mut worlds)?;
     }
     scan.finish(&directory, config, &mut worlds);
+    let found = scan.metadata.as_deref().map_or(0, checks.level_of_log);
+    if found > checks.level_max {
+        let (path, supported) = (directory.0.path(""), checks.level_max);
+        return Err(Error::Level {
+            path,
+            found,
+            supported,
+        });
+    }
     let mut damage = std::mem::take(&mut scan.damage);
     let is_log_damaged = !damage.is_empty();
     let saved = newest_checkpoint(&directory, checks, &scan, &mut worlds, &mut damage)?;

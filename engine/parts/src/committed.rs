@@ -46,7 +46,11 @@ impl CommittedPart {
         let (sessions, views) = (config.sessions.clone(), config.views);
         CommittedPart {
             committed: CommittedState::new(sessions, views, config.cluster.boot),
-            restorer: Restorer::new(has_writer, config.memory.as_ref().map(NodeMemory::capacity)),
+            restorer: Restorer::new(
+                has_writer,
+                config.memory.as_ref().map(NodeMemory::capacity),
+                config.cluster.format_level_max,
+            ),
             image: None,
             image_chunk_bytes: config.image_chunk_bytes,
             waiting: VecDeque::new(),
@@ -227,6 +231,7 @@ impl CommittedPart {
             }
             _ => unreachable!("{effect:?} is not for committed state"),
         }
+        (self.restorer).report_format_level(self.committed.world(), mail_out);
         Some(effect)
     }
 

@@ -2,20 +2,22 @@
 //! what makes group commit need no timer.
 
 use crate::{Mail, MailOut, Part};
-use worldkeep_cluster::{Event, commit_of_log, world_of_checkpoint, world_of_log};
+use worldkeep_cluster::{Event, commit_of_log, level_of_log, world_of_checkpoint, world_of_log};
 use worldkeep_log::{
     Background, Checks, Config, Disk, Error, ImageCheck, Job, Log, Output, Storage,
 };
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_state::ImageChecker;
 
-/// Opens a voter's directory. Its files must be of one world, and an image counts as a checkpoint
-/// only if it matches its own checksum.
-pub fn open_storage<D: Disk>(disk: D, config: Config) -> Result<Storage<D>, Error> {
+/// Opens a voter's directory. Its files must be of one world, at a format level up to `level_max`. An
+/// image counts as a checkpoint only if it matches its own checksum.
+pub fn open_storage<D: Disk>(disk: D, config: Config, level_max: u32) -> Result<Storage<D>, Error> {
     let checks = Checks {
         world_of_log,
         world_of_checkpoint,
         commit_of_log,
+        level_of_log,
+        level_max,
         image: check_image,
     };
     Storage::open_checked(disk, config, checks)
@@ -100,7 +102,7 @@ mod tests {
                 .into_iter()
                 .chain(chunks)
                 .chain([Job::FinishCheckpoint]);
-            let mut storage = open_storage(MemoryDisk::default(), Config::default()).unwrap();
+            let mut storage = open_storage(MemoryDisk::default(), Config::default(), 0).unwrap();
             storage.background.perform(jobs, &mut Output::default())
         };
         save(0).unwrap();

@@ -4,8 +4,8 @@ use crate::node_memory::no_room;
 use crate::{Mail, MailOut, ToWriter};
 use bytes::Bytes;
 use std::collections::VecDeque;
-use worldkeep_cluster::{DurableBatch, Effect, Restore};
-use worldkeep_schema::WorldId;
+use worldkeep_cluster::{DurableBatch, Effect, Event, Restore};
+use worldkeep_schema::{FIRST_FORMAT_LEVEL, WorldId};
 use worldkeep_state::{Capacity, ImageError, ImageLoader, RecordError, World};
 
 /// The image that a new world is founded from.
@@ -18,15 +18,20 @@ pub(crate) struct Restorer {
     loading: Option<(WorldId, ImageLoader)>,
     failed: bool,
     capacity: Option<Capacity>,
+    format_level_max: u32,
+    /// As the replica was last told it.
+    format_level: u32,
 }
 
 impl Restorer {
-    pub fn new(has_writer: bool, capacity: Option<Capacity>) -> Self {
+    pub fn new(has_writer: bool, capacity: Option<Capacity>, format_level_max: u32) -> Self {
         Restorer {
             has_writer,
             loading: None,
             failed: false,
             capacity,
+            format_level_max,
+            format_level: FIRST_FORMAT_LEVEL,
         }
     }
 
@@ -67,7 +72,12 @@ impl Restorer {
             }
             Restore::End => {
                 let (id, loader) = self.loading.take().expect("End follows Begin");
-                let world = loader.finish()?;
+                let mut world = loader.finish()?;
+                if let Err(refusal) = world.limit_format_level(self.format_level_max) {
+                    self.failed = true;
+                    mail_out.push(Mail::Fatal(refusal.to_string()));
+                    return Ok(None);
+                }
                 if self.has_writer {
                     mail_out.push(Mail::Writer(ToWriter::LoadedWorld(Box::new(world.clone()))));
                 }
@@ -75,6 +85,17 @@ impl Restorer {
             }
         }
         Ok(None)
+    }
+
+    /// Comes ahead of any image of that level, so that the replica's disk names the level first.
+    pub fn report_format_level(&mut self, world: Option<&World>, mail_out: &mut MailOut) {
+        if let Some(level) = world
+            .map(World::format_level)
+            .filter(|it| *it > self.format_level)
+        {
+            self.format_level = level;
+            mail_out.push(Event::FormatLevel(level).into());
+        }
     }
 
     pub fn fail_to_replay(
@@ -127,6 +148,7 @@ pub(crate) fn failure_to_replay(batch: &DurableBatch, error: &RecordError) -> Ma
     let index = batch.position().index;
     match error {
         RecordError::TooLarge(bytes_max) => no_room(*bytes_max),
+        RecordError::NewerFormat(refusal) => Mail::Fatal(refusal.to_string()),
         _ => fatal(&format!("log entry {index} cannot be applied: {error}")),
     }
 }

@@ -148,6 +148,8 @@ pub enum Input {
     /// The most [`World::edge_bytes`](crate::World::edge_bytes) that an edge can hold. One with less
     /// memory than the voters repeats this every second, and its limit lapses when it stops.
     EdgeLimit { name: String, bytes_max: u64 },
+    /// An operator has finished an upgrade. A node sends it until its committed state shows that.
+    RaiseFormatLevel(u32),
 }
 
 impl Input {

@@ -19,6 +19,8 @@ pub enum RecordError {
     /// Unlike the others, this is no fault of the record. It has the [capacity](crate::Capacity).
     #[error("the world would take over {0} bytes")]
     TooLarge(usize),
+    #[error(transparent)]
+    NewerFormat(#[from] worldkeep_schema::NewerFormat),
 }
 
 #[cold]
@@ -51,6 +53,8 @@ pub enum Cause<'a> {
     Discard(StreamId, Discard),
     /// No client may resume from before this point, where the rows that were deleted still show.
     Purge,
+    /// Later records may use what this level has brought.
+    FormatLevel(u32),
     /// Drops an expired stream.
     Forget(StreamId),
     /// A part of a module or of a migration, which may be too large for one batch.
@@ -100,6 +104,7 @@ const INDEX: u8 = 21;
 const DISCARD: u8 = 22;
 const SESSION_ID: u8 = 23;
 const PURGE: u8 = 30;
+const FORMAT_LEVEL: u8 = 31;
 /// Plus the number of terms since the request's stream was issued.
 const SHORT_REQUEST: u8 = 0x40;
 const TAKES_OFFSET: u8 = 0x80;
@@ -159,6 +164,7 @@ impl<'a> Cause<'a> {
             Cause::Stage => out.push(STAGE),
             Cause::Unstage => out.push(UNSTAGE),
             Cause::Purge => out.push(PURGE),
+            Cause::FormatLevel(level) => (FORMAT_LEVEL, *level).encode(out),
             &Cause::Publish {
                 request,
                 acknowledged,
@@ -258,6 +264,7 @@ impl<'a> Cause<'a> {
             STAGE => Cause::Stage,
             UNSTAGE => Cause::Unstage,
             PURGE => Cause::Purge,
+            FORMAT_LEVEL => Cause::FormatLevel(Codec::decode(reader)?),
             PUBLISH => {
                 let (request, acknowledged, outcome) = read_ending(reader)?;
                 Cause::Publish {

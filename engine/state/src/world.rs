@@ -41,6 +41,7 @@ pub struct World {
     pub(crate) instance_bytes: usize,
     /// That of the node which loaded it.
     pub(crate) capacity: Option<crate::Capacity>,
+    pub(crate) format_level_max: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, Codec, Eq, PartialEq)]
@@ -73,6 +74,7 @@ impl Default for World {
             added_indexes: None,
             instance_bytes: 0,
             capacity: None,
+            format_level_max: worldkeep_schema::format_level_max(),
         }
     }
 }
@@ -96,6 +98,7 @@ impl Clone for World {
             added_indexes: None,
             instance_bytes: 0,
             capacity: self.capacity,
+            format_level_max: self.format_level_max,
         };
         if self.unfiled_memory_bytes() > 0 {
             copy.store.tables_mut().for_each(Table::file_all);
@@ -299,6 +302,12 @@ impl World {
                 return Ok(());
             }
             Cause::Timer(_) | Cause::OpenRefused(..) | Cause::Purge => return Ok(()),
+            Cause::FormatLevel(level) => {
+                return Ok(worldkeep_schema::NewerFormat::check(
+                    level,
+                    self.format_level_max,
+                )?);
+            }
             Cause::SessionId => {
                 self.position.last_stream = self.next_stream();
                 return Ok(());

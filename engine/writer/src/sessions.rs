@@ -247,6 +247,10 @@ impl Writer {
                 (self.ledger).record(&Cause::OpenRefused(attachment, CloseReason::StreamGone));
             }
             Input::OpenWorld => self.lead.opens_world = true,
+            Input::RaiseFormatLevel(level) => {
+                let (transaction, batch) = self.ledger.begin();
+                transaction.raise_format_level(level, batch);
+            }
             Input::SkipStreams => {
                 if is_early_stream(self.world().next_stream()) {
                     let term = self.world().history_mark().term;

@@ -314,7 +314,11 @@ fn start_engine(
     engine.memory = Some(memory::of_node(config, budget, session_threads(config)));
     let (parts, voter) = match (config.id, &config.data) {
         (Some(id), Some(data)) => {
-            let storage = worldkeep_parts::open_storage(RealDisk::open(data)?, Default::default())?;
+            let storage = worldkeep_parts::open_storage(
+                RealDisk::open(data)?,
+                Default::default(),
+                engine.cluster.format_level_max,
+            )?;
             let compiler = Arc::new(ConfinedCompiler::new(budget.compiler_bytes_max())?);
             let (parts, voter) =
                 Parts::voter(VoterId(id), &engine, storage, compiler, &doorkeeper)?;

@@ -30,7 +30,10 @@ impl Node {
             });
             let term = world.map_or(0, |world| world.history_mark().term);
             (
-                (committed.status(), world.map_or(0, |it| it.time().0)),
+                (
+                    committed.status(),
+                    world.map(|it| (it.time().0, it.format_level())),
+                ),
                 term,
                 outcome_bytes,
                 timer_delay,
@@ -80,14 +83,22 @@ impl Node {
             .map(|group| visit(group, |group| group.sessions.status(clock::now())));
         let connection_groups: Vec<_> = connection_groups.collect();
 
-        let ((committed, time), term, outcome_bytes, timer_delay, [runs, failures, requests], held) =
-            committed.await;
+        let (
+            (committed, time_and_level),
+            term,
+            outcome_bytes,
+            timer_delay,
+            [runs, failures, requests],
+            held,
+        ) = committed.await;
         let datagram_counts = router.datagram_counts.iter();
         let mut status = Status {
             id: self.config.id,
             region: self.config.region.clone(),
             zone: self.config.zone.clone(),
-            time,
+            time: time_and_level.map_or(0, |(time, _)| time),
+            format_level: time_and_level.map(|(_, level)| level),
+            format_level_max: worldkeep_schema::format_level_max(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             commit: self.commit.to_owned(),
             full_term: term.to_string(),

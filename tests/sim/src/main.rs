@@ -9,6 +9,10 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use worldkeep_sim::{Report, Tally, run_seed, run_seeds};
 
+/// With the allocator of the C library, a sixth of a run goes to allocating.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROGRESS_PERIOD: Duration = Duration::from_secs(15);
 
 /// Unlike `println!`, does not panic when a reader such as `head` has left.

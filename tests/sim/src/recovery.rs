@@ -30,6 +30,7 @@ impl Simulation {
         );
         self.absent_voters_are_back()?;
         self.three_copies_are_back()?;
+        wait_until!(self.is_upgrade_finished(), "the upgrade is not finished");
         self.players_are_done()?;
         self.timers_and_hooks_have_run()?;
         // One more commit shows that a repeating timer is alive too.

@@ -12,6 +12,7 @@ use crate::cramped::FIRST_CRAMPED_SEED;
 use crate::faults::{
     Copies, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE, FIRST_SPARE_SEED,
     FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Operator, SEEDS_WITH_COPIES,
+    SEEDS_WITH_UPGRADE, Upgrade,
 };
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
@@ -63,6 +64,7 @@ pub(crate) struct Simulation {
     pub faults: Faults,
     pub operator: Operator,
     pub copies: Copies,
+    pub upgrade: Option<Upgrade>,
     /// Lent to each turn.
     pub mail_out: MailOut,
     /// The offset that all nodes and caches must reach, once the players are done.
@@ -117,6 +119,7 @@ impl Simulation {
             faults: Faults::default(),
             operator: Operator::new(has_spare),
             copies: Copies::default(),
+            upgrade: None,
             mail_out: MailOut::new(),
             goal: None,
             away: None,
@@ -130,8 +133,17 @@ impl Simulation {
         {
             simulation.keep_one_voter();
         }
-        if seed < FIRST_SURGE_SEED && seed % 1_000_000_000 >= SEEDS_WITH_COPIES {
+        let within_kind = if seed < FIRST_SURGE_SEED {
+            seed % 1_000_000_000
+        } else {
+            0
+        };
+        let has_copies = within_kind >= SEEDS_WITH_COPIES;
+        if has_copies {
             simulation.add_copies();
+        }
+        if within_kind >= SEEDS_WITH_UPGRADE && (!has_copies || seed % 2 == 1) {
+            simulation.add_upgrade();
         }
         simulation
     }
@@ -175,6 +187,7 @@ impl Simulation {
         let is_late = self.agenda.now >= self.phase_end;
         self.check_outboxes()?;
         self.move_memory_limit();
+        self.advance_upgrade()?;
         if self.phase == Phase::Outage && self.players_are_done().is_ok() {
             self.note_players_back();
         }

@@ -6,7 +6,7 @@ use std::process::Command;
 use worldkeep_sim::{
     FIRST_CRAMPED_SEED, FIRST_ONE_DEVICE_SEED, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED,
     FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_SURGE_SEED, FIRST_SWAP_SEED, SEEDS_WITH_COPIES,
-    Tally, run_seed, run_seeds,
+    SEEDS_WITH_UPGRADE, Tally, run_seed, run_seeds,
 };
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
@@ -84,6 +84,16 @@ fn the_fixed_seeds_with_copies_keep_every_promise() {
         let first = kind + SEEDS_WITH_COPIES;
         assert_kept(first..first + 60, must_happen);
     }
+}
+
+#[test]
+fn the_fixed_seeds_with_an_upgrade_keep_every_promise() {
+    let must_happen = [
+        "older programs refused by their disk",
+        "older programs stopped",
+        "upgrades finished in a storm",
+    ];
+    assert_kept(SEEDS_WITH_UPGRADE..SEEDS_WITH_UPGRADE + 150, must_happen);
 }
 
 #[test]

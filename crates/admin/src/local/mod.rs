@@ -66,6 +66,7 @@ pub struct LocalCluster {
     options: LocalOptions,
     directory: PathBuf,
     voters: Vec<Peer>,
+    copies: Vec<Peer>,
     ports: Vec<ReservedPort>,
     _lock: directory::Lock,
     _temporary: Option<tempfile::TempDir>,
@@ -79,19 +80,20 @@ impl LocalCluster {
             None => tempfile::tempdir()
                 .map(|temporary| (temporary.path().to_owned(), Some(temporary)))?,
         };
-        let (nodes, voters, ports) = Default::default();
+        let (nodes, voters, copies, ports) = Default::default();
         let mut cluster = Self {
             _lock: directory::lock(&directory)?,
             nodes,
             options,
             directory,
             voters,
+            copies,
             ports,
             _temporary: temporary,
         };
         directory::provide_keys(&cluster.keys())?;
         let voter_count = cluster.options.voters;
-        let addresses = (0..voter_count).map(|_| cluster.reserve_port());
+        let addresses = (0..voter_count + cluster.options.copies).map(|_| cluster.reserve_port());
         let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
         cluster.voters = (1..)
             .zip(&addresses)
@@ -100,6 +102,7 @@ impl LocalCluster {
                 address: at.to_string(),
             })
             .collect();
+        cluster.copies = cluster.voters.split_off(voter_count);
         for (id, address) in (1..).zip(addresses) {
             cluster.add_node(Some(id), address)?;
         }
@@ -155,6 +158,9 @@ impl LocalCluster {
         let directory = self.directory.join(name);
         std::fs::create_dir_all(&directory)?;
         let mut config = match voter {
+            Some(id) if self.copies.iter().any(|copy| copy.id == id) => {
+                NodeConfig::copy(id, self.keys(), directory.join("data"))
+            }
             Some(id) => NodeConfig::voter(id, self.keys(), directory.join("data")),
             None => NodeConfig::edge(self.keys()),
         };
@@ -165,6 +171,7 @@ impl LocalCluster {
         config.clients.threads = self.options.threads;
         config.peers.listen = Some(peer_address);
         config.peers.voters = self.voters.clone();
+        config.peers.copies = self.copies.clone();
         (self.options.configure)(node, &mut config);
         let scheme = if config.clients.encrypted() {
             "https"

@@ -14,6 +14,7 @@ pub struct LocalOptions {
     pub(super) directory: Option<PathBuf>,
     pub(super) first_port: Option<u16>,
     pub(super) voters: usize,
+    pub(super) copies: usize,
     pub(super) edges: usize,
     pub(super) threads: Option<usize>,
     pub(super) found: bool,
@@ -30,6 +31,7 @@ impl LocalOptions {
             directory: None,
             first_port: None,
             voters: 3,
+            copies: 0,
             edges: 0,
             threads: None,
             found: true,
@@ -62,6 +64,11 @@ impl LocalOptions {
     /// Three, which is the default, or one.
     pub fn voters(self, voters: usize) -> Self {
         Self { voters, ..self }
+    }
+
+    /// Adds this many copies, whose numbers and places follow the voters'.
+    pub fn copies(self, copies: usize) -> Self {
+        Self { copies, ..self }
     }
 
     /// Adds this many edges.

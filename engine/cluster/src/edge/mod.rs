@@ -175,6 +175,7 @@ impl Edge {
             Event::Inputs(inputs) => self.inputs.push(inputs),
             Event::Checksum { position, checksum } => self.gate.checksums.taken(position, checksum),
             Event::Reached(watermark) => self.gate.reached(watermark),
+            Event::FormatLevel(level) => cx.format_level = level,
             Event::Lease(lease) => self.reporter.set_lease(lease),
             Event::Command { token, .. } => {
                 cx.emit(Effect::Reply {
@@ -628,6 +629,7 @@ impl Edge {
                     place: Default::default(),
                     is_working: false,
                     lag: None,
+                    levels: None,
                 })
                 .collect(),
             spares: Vec::new(),

@@ -61,6 +61,10 @@ impl Edge {
             released,
             serving: self.gate.is_serving(),
             descendants: self.feed.descendants(),
+            format_level_max: Some(
+                cx.format_level_max
+                    .min(self.feed.format_level_max().unwrap_or(u32::MAX)),
+            ),
             current,
             wants_copy: self.reporter.has_clients() || self.feed.children() > 0,
             ..EdgeReport::default()

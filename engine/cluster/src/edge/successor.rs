@@ -17,6 +17,9 @@ impl Edge {
     }
 
     pub(super) fn keep_links(&mut self, cx: &mut Context) {
+        if let Some(roster) = &self.roster {
+            self.contacts.follow_promotion(roster);
+        }
         let unneeded = self.contacts.copies().filter(|_| !self.misses_voters(cx));
         let unneeded = Vec::from_iter(unneeded.map(|copy| copy.id));
         (self.contacts).update(cx, self.roster.as_ref(), |id| !unneeded.contains(&id));

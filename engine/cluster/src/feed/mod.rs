@@ -115,6 +115,12 @@ impl Feed {
         below.fold(0, u32::saturating_add)
     }
 
+    /// The highest format level that all edges below this node can run, if there are any.
+    pub fn format_level_max(&self) -> Option<u32> {
+        let reports = self.children.values().map(|child| child.report);
+        reports.filter_map(|it| it.format_level_max).min()
+    }
+
     /// What is on its way to a known edge still counts, or each request would queue another window.
     pub fn follow(
         &mut self,
@@ -332,8 +338,7 @@ impl Child {
                         last: after + entries.len() as u64,
                         weight: entries.iter().map(weight).sum(),
                         message: wire::encode(
-                            cx.world,
-                            None,
+                            cx.header(None),
                             &Message::Feed {
                                 after: WirePosition(
                                     log.position(after).expect("it precedes an entry"),

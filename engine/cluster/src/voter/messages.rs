@@ -25,12 +25,18 @@ impl Voter {
         if matches!(received.message, Message::Seek(_)) {
             self.pass_on_succession(cx, from);
         }
+        if let (
+            Peer::Voter(voter),
+            Message::Query {
+                profile: Some(profile),
+                ..
+            },
+        ) = (from, &received.message)
+            && self.contacts.others(self.store.id()).any(|it| it == voter)
+        {
+            self.profiles.hear(cx, voter, profile.clone());
+        }
         match from {
-            Peer::Voter(voter) if let Message::Profile(profile) = &received.message => {
-                if self.contacts.others(self.store.id()).any(|it| it == voter) {
-                    self.profiles.hear(cx, voter, profile.clone());
-                }
-            }
             Peer::Voter(voter) if self.screen_set_aside(cx, voter, &received.message) => {}
             _ if self.store.ban().is_some() => {}
             Peer::Voter(voter) if voter != self.store.id() => {
@@ -51,9 +57,12 @@ impl Voter {
             self.tell_of_succession(cx, from);
         } else if let (Peer::Edge(edge), Message::Seek(_)) = (from, &received.message) {
             self.offer(cx, edge);
-        } else if let (Phase::Spare(spare), Message::Leads { .. }) =
-            (&mut self.phase, &received.message)
+        } else if let (Phase::Spare(spare), Peer::Voter(voter), Message::Leads { .. }) =
+            (&mut self.phase, from, &received.message)
+            && !self.contacts.is_follower(voter)
         {
+            // No promotion would stop that world, so none may happen beside it.
+            self.heard_at.insert(voter, cx.now);
             spare.has_heard_other_world = true;
         }
     }

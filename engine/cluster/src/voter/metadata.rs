@@ -8,14 +8,19 @@ use crate::wire_position::WirePosition;
 use crate::{ConfigError, VoterId};
 use bytes::Bytes;
 use worldkeep_log::Position;
-use worldkeep_schema::{Codec, DecodeError, Reader, WorldId, write_bytes};
+use worldkeep_schema::{
+    Codec, DecodeError, FIRST_FORMAT_LEVEL, NewerFormat, Reader, WorldId, write_bytes,
+};
 
 const FORMAT: u8 = 3;
+const FORMAT_WITH_LEVEL: u8 = 3;
 /// A vote for nobody, which cannot be given again.
 pub(super) const VOTE_SPENT: u64 = u64::MAX;
 
 #[derive(Clone, Debug, Codec)]
 pub(super) struct Metadata {
+    /// The highest that the disk has applied. It comes first in this format, and in every later one.
+    pub format_level: u32,
     pub id: VoterId,
     pub lineage: Option<Lineage>,
     pub term: u64,
@@ -55,6 +60,7 @@ impl Codec for FoundingImage {
 impl Metadata {
     pub(super) fn new(id: VoterId) -> Self {
         Self {
+            format_level: FIRST_FORMAT_LEVEL,
             id,
             lineage: None,
             term: 0,
@@ -186,12 +192,21 @@ pub fn commit_of_log(metadata: &[u8]) -> Option<Position> {
     Some(Metadata::read(metadata).ok()?.remembered_commits.last())
 }
 
+/// For [`Checks`](worldkeep_log::Checks).
+pub fn level_of_log(metadata: &[u8]) -> u32 {
+    match Codec::decode(&mut Reader::new(metadata)) {
+        Ok((FORMAT_WITH_LEVEL.., level)) => level,
+        _ => FIRST_FORMAT_LEVEL,
+    }
+}
+
 /// Refuses a log's metadata that the voter `id` could not start from.
 pub fn check_metadata(
     metadata: &[u8],
     id: VoterId,
     config: &crate::Config,
 ) -> Result<(), ConfigError> {
+    NewerFormat::check(level_of_log(metadata), config.format_level_max)?;
     let metadata = Metadata::read(metadata)?;
     metadata.check_owner(id)?;
     (metadata.lineage).map_or(Ok(()), |it| {

@@ -79,7 +79,9 @@ use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
 use copy_requests::CopyRequest;
 use metadata::Lineage;
-pub use metadata::{check_metadata, commit_of_log, world_of_checkpoint, world_of_log};
+pub use metadata::{
+    check_metadata, commit_of_log, level_of_log, world_of_checkpoint, world_of_log,
+};
 use placement::Placement;
 use primary::Primary;
 use purge::Purges;
@@ -318,6 +320,7 @@ impl Voter {
             Event::Checksum { position, checksum } => self.gate.checksums.taken(position, checksum),
             Event::Reached(watermark) => self.gate.reached(watermark),
             Event::Freed(bytes) => self.checkpoints.freed(bytes),
+            Event::FormatLevel(level) => self.store.raise_format_level(cx, level),
             Event::Lease(lease) => self.reporter.set_lease(lease),
             Event::Command { token, command } => self.command(cx, token, command),
             Event::LinkUp(Peer::Edge(_))
@@ -370,9 +373,11 @@ impl Voter {
     /// to the seat is decided. All dial the copies, since one may have been promoted.
     fn keep_links(&mut self, cx: &mut Context) {
         let (id, now, patience) = (self.store.id(), cx.now, cx.tuning.patience());
+        // A voter with its disk from before the promotion dials only the earlier world's voters.
+        let is_promoted = (self.store.roster()).is_some_and(|it| !it.predecessors().is_empty());
         let is_missed = |other| {
             let heard_at = self.heard_at.get(&other).unwrap_or(&self.started_at);
-            !self.gate.is_serving() && now.since(*heard_at) >= patience
+            (!self.gate.is_serving() || is_promoted) && now.since(*heard_at) >= patience
         };
         let is_empty = self.store.lineage().is_none();
         let kept = Vec::from_iter(self.contacts.dialled().filter(|_| self.is_claiming()));
@@ -435,7 +440,7 @@ impl Voter {
         self.pass_inputs(cx);
         self.feed_edges(cx);
         self.serve_voters(cx);
-        self.share_profile(cx);
+        self.profiles.note_durable(cx, self.durable());
         self.ask_newcomer(cx);
         self.repair(cx);
         self.keep_disk(cx);
@@ -559,6 +564,7 @@ impl Voter {
         };
         if cx.tick(&mut self.next_query, period) {
             self.keep_links(cx);
+            self.profiles.thin_out(cx);
             for voter in self.contacts.former() {
                 self.queries.entry(voter).or_default();
             }
@@ -576,6 +582,7 @@ impl Voter {
                         has_primary: self.primary_id(cx).is_some(),
                         commits: commits_to_compare(&self.store, &self.contacts, &self.reports),
                         is_set_aside: Added(None),
+                        profile: Some(self.profile(cx)),
                     },
                 );
             }

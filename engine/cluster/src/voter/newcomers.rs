@@ -86,6 +86,7 @@ impl Voter {
                 has_primary: false,
                 commits: Vec::new(),
                 is_set_aside: Added(None),
+                profile: None,
             };
             cx.send(newcomer, query);
         }

@@ -1,5 +1,5 @@
 //! What the machines that keep the log tell each other for operators: where each runs, whether it
-//! works, and how far it lags. No decision about the log rests on any of it.
+//! works, how far it lags, and what its program can run. No decision about the log rests on any of it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -7,12 +7,14 @@ use std::time::Duration;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
-use crate::wire::{Message, Profile};
-use crate::{Place, VoterId};
+use crate::wire::Profile;
+use crate::{Place, ProgramLevels, VoterId};
 
-const PERIOD: Duration = Duration::from_millis(500);
-/// A machine that has said nothing for this long is not taken to work.
-const LASTS: Duration = Duration::from_millis(1_600);
+/// A machine that has missed three of its routine queries is not taken to work.
+fn lasts(cx: &Context) -> Duration {
+    cx.tuning.patience() * 8 / 5
+}
+
 /// A lag is known to within this, or else to within a few hundredths of its length.
 const MARK_GAP_MIN: Duration = Duration::from_millis(10);
 const MARK_GAPS_IN_AGE: u32 = 32;
@@ -20,7 +22,6 @@ const MARK_GAPS_IN_AGE: u32 = 32;
 #[derive(Default)]
 pub(super) struct Profiles {
     heard: BTreeMap<VoterId, Heard>,
-    next_telling: Moment,
     /// When this machine first knew of a commit after each of these indexes, oldest first.
     marks: VecDeque<(u64, Moment)>,
     durable: u64,
@@ -52,20 +53,14 @@ impl Profiles {
         }
     }
 
-    /// Sends this machine's own, if that is due.
-    pub fn tell(&mut self, cx: &mut Context, to: impl Iterator<Item = VoterId>, own: &Profile) {
-        to.for_each(|other| cx.send(other, Message::Profile(own.clone())));
-        self.next_telling = cx.now + PERIOD;
+    /// Older marks are kept further apart.
+    pub fn thin_out(&mut self, cx: &Context) {
         let (now, mut last) = (cx.clock().now, None);
         self.marks.retain(|(_, at)| {
             let is_kept = last.is_none_or(|it| at.since(it) >= now.since(*at) / MARK_GAPS_IN_AGE);
             last = if is_kept { Some(*at) } else { last };
             is_kept
         });
-    }
-
-    pub fn is_telling_due(&self, cx: &Context) -> bool {
-        cx.now >= self.next_telling
     }
 
     /// How long this machine has known of a commit after `index`.
@@ -76,7 +71,7 @@ impl Profiles {
     }
 
     fn recent(&self, cx: &Context, voter: VoterId) -> Option<&Heard> {
-        let is_recent = |it: &&Heard| it.at.is_some_and(|at| cx.clock().now.since(at) < LASTS);
+        let is_recent = |it: &&Heard| it.at.is_some_and(|at| cx.clock().now.since(at) < lasts(cx));
         self.heard.get(&voter).filter(is_recent)
     }
 
@@ -86,6 +81,10 @@ impl Profiles {
 
     pub fn is_working(&self, cx: &Context, voter: VoterId) -> bool {
         (self.recent(cx, voter)).is_some_and(|it| it.profile.is_working)
+    }
+
+    pub fn levels(&self, cx: &Context, voter: VoterId) -> Option<ProgramLevels> {
+        Some(self.recent(cx, voter)?.profile.levels)
     }
 
     /// A machine that this run has never heard is taken to have nothing.

@@ -58,7 +58,8 @@ impl Voter {
             return Err(CommandError::NotPromotable);
         }
         // A run that has just begun has not listened for long enough.
-        if !self.has_listened(cx) || !self.can_change_worlds(cx) {
+        let is_young = !self.has_listened(cx) || !self.has_run_for_a_silence(cx);
+        if is_young || !self.can_change_worlds(cx) {
             return Err(CommandError::Busy);
         }
         let may_vote = self.contacts.members().iter().chain(self.contacts.spares());

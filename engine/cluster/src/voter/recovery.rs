@@ -272,6 +272,7 @@ impl Recovery {
                     has_primary: false,
                     commits: commits_to_compare(store, contacts, reports),
                     is_set_aside: Added(None),
+                    profile: None,
                 };
                 cx.send(voter, query);
             }
@@ -579,8 +580,17 @@ impl Voter {
     /// Whether `remove-voter` would take this voter to be gone.
     pub(super) fn is_silent(&self, cx: &Context, voter: VoterId) -> bool {
         let heard_at = self.heard_at.get(&voter).unwrap_or(&self.started_at);
-        cx.now.since(*heard_at) >= 2 * cx.tuning.patience()
+        cx.now.since(*heard_at) >= silence(cx)
     }
+
+    /// Until then, no voter counts as silent.
+    pub(super) fn has_run_for_a_silence(&self, cx: &Context) -> bool {
+        cx.now.since(self.started_at) >= silence(cx)
+    }
+}
+
+fn silence(cx: &Context) -> std::time::Duration {
+    2 * cx.tuning.patience()
 }
 
 /// This voter's last commit, and the last that each other has reported.

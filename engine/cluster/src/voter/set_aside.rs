@@ -87,6 +87,7 @@ impl Voter {
                     has_primary: false,
                     commits: commits.map(WirePosition).into(),
                     is_set_aside: Added(Some(true)),
+                    profile: None,
                 };
                 cx.send(voter, query);
             }

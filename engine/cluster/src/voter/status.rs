@@ -5,7 +5,7 @@ use super::metadata::Ban;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::wire::Profile;
-use crate::{Member, Role, Status, VoterStatus};
+use crate::{Member, ProgramLevels, Role, Status, VoterStatus};
 
 impl Voter {
     fn is_working(&self, cx: &Context) -> bool {
@@ -14,19 +14,22 @@ impl Voter {
             && !(self.store.disk_low || self.store.is_stalled(cx))
     }
 
-    pub(super) fn share_profile(&mut self, cx: &mut Context) {
-        let durable = self.durable();
-        self.profiles.note_durable(cx, durable);
-        if self.profiles.is_telling_due(cx) {
-            let own = Profile {
-                place: self.place.clone(),
-                is_working: self.is_working(cx),
-                synced: match &self.phase {
-                    Phase::Spare(spare) if spare.holds_other_history() => 0,
-                    _ => durable.min(self.store.synced_index()),
-                },
-            };
-            (self.profiles).tell(cx, self.contacts.others(self.store.id()), &own);
+    fn levels(&self, cx: &Context) -> ProgramLevels {
+        ProgramLevels {
+            own: cx.format_level_max,
+            of_edges: self.feed.format_level_max(),
+        }
+    }
+
+    pub(super) fn profile(&self, cx: &Context) -> Profile {
+        Profile {
+            place: self.place.clone(),
+            is_working: self.is_working(cx),
+            levels: self.levels(cx),
+            synced: match &self.phase {
+                Phase::Spare(spare) if spare.holds_other_history() => 0,
+                _ => self.durable().min(self.store.synced_index()),
+            },
         }
     }
 
@@ -53,6 +56,10 @@ impl Voter {
             is_working: match is_own(member) {
                 true => self.is_working(cx),
                 false => self.profiles.is_working(cx, member.id),
+            },
+            levels: match is_own(member) {
+                true => Some(self.levels(cx)),
+                false => self.profiles.levels(cx, member.id),
             },
             lag: (consensus.is_some() && self.contacts.is_follower(member.id))
                 .then(|| self.profiles.lag(cx, member.id)),

@@ -113,6 +113,7 @@ impl VoterStore {
         }
         cx.world = metadata.lineage.as_ref().map(|lineage| lineage.world);
         cx.incarnations = Some(metadata.incarnations);
+        cx.format_level = metadata.format_level;
         let mut store = Self {
             log: ReplicaLog::of(disk.base, &disk.entries),
             remembered_commits,
@@ -383,6 +384,14 @@ impl VoterStore {
         if self.participations().of(seat) != participation {
             self.metadata.participations = self.participations().with(seat, participation);
             self.lineage_ticket = self.write_metadata(cx);
+        }
+    }
+
+    /// From now on, a program that is too old leaves this disk alone.
+    pub fn raise_format_level(&mut self, cx: &mut Context, level: u32) {
+        if level > self.metadata.format_level {
+            (self.metadata.format_level, cx.format_level) = (level, level);
+            self.write_metadata(cx);
         }
     }
 

@@ -1,7 +1,6 @@
 //! Turns a message and its payload into bytes, and back.
 
-use super::{Message, Payload, Received};
-use crate::incarnation::Stamp;
+use super::{Header, Message, Payload, Received};
 use crate::wire_position::bounded;
 use bytes::Bytes;
 use worldkeep_log::{Entry, Position};
@@ -24,12 +23,7 @@ impl<T: Codec> Codec for Added<T> {
     }
 }
 
-pub(crate) fn encode(
-    world: Option<WorldId>,
-    stamp: Option<Stamp>,
-    message: &Message,
-    payload: Payload<'_>,
-) -> Bytes {
+pub(crate) fn encode(header: Header, message: &Message, payload: Payload<'_>) -> Bytes {
     const HEADER_BYTES: usize = 144;
     const ENTRY_HEADER_BYTES: usize = 16;
     let payload_bytes = match payload {
@@ -38,7 +32,7 @@ pub(crate) fn encode(
         Payload::Joined(parts) => parts.iter().map(Bytes::len).sum(),
     };
     let mut out = Vec::with_capacity(HEADER_BYTES + payload_bytes);
-    write_with_length(&mut out, &(world, stamp));
+    write_with_length(&mut out, &header);
     write_with_length(&mut out, message);
     match payload {
         Payload::None => {}
@@ -65,9 +59,14 @@ fn read_known_fields<T: Codec>(reader: &mut Reader<'_>) -> Result<T, DecodeError
     T::decode(&mut Reader::new(reader.bytes()?))
 }
 
+/// Every later version begins its messages so, whatever follows.
+pub(crate) fn decode_level(bytes: &[u8]) -> Result<(Option<WorldId>, u32), DecodeError> {
+    read_known_fields(&mut Reader::new(bytes))
+}
+
 pub(crate) fn decode(bytes: &Bytes) -> Result<Received, DecodeError> {
     let mut reader = Reader::new(bytes);
-    let (world, stamp) = read_known_fields(&mut reader)?;
+    let Header { world, stamp, .. } = read_known_fields(&mut reader)?;
     let message: Message = read_known_fields(&mut reader)?;
     bounded(message.largest_number())?;
     Ok(Received {
@@ -120,7 +119,10 @@ mod tests {
     fn fields_that_a_later_version_adds_are_skipped() {
         let world = Some(WorldId([7; 16]));
         let mut bytes = Vec::new();
-        write_with_length(&mut bytes, &(world, None::<Stamp>, 5_u64));
+        write_with_length(
+            &mut bytes,
+            &(world, 5_u32, None::<crate::incarnation::Stamp>, 5_u64),
+        );
         write_with_length(&mut bytes, &(Message::Receipt(9), vec![1_u8; 300]));
         bytes.extend(b"payload");
         let received = decode(&bytes.into()).unwrap();

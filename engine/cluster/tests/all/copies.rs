@@ -81,6 +81,7 @@ fn a_copy_outlasts_a_replacement_with_a_higher_number() {
     cluster.start(9);
     restart_from(&mut cluster, 6, MemoryDisk::default());
     cluster.settle();
+    cluster.run(ms(1_000));
     (cluster.command(
         primary,
         Command::HandOver {
@@ -199,4 +200,15 @@ fn a_copy_of_another_world_says_so_and_misleads_no_empty_voter() {
     cluster.kill(primary);
     cluster.round_trip(emptied);
     assert!((cluster.status(5).waiting_for.unwrap()).contains("another world"));
+    let (world, end) = (
+        worldkeep_schema::WorldId([8; 16]),
+        cluster.status(5).log_end,
+    );
+    let voters = vec![VoterId(5)];
+    cluster.run(ms(2_000));
+    let refusal = cluster.command(5, Command::Promote { world, voters, end });
+    assert!(
+        matches!(refusal, Err(CommandError::StillAlive(_))),
+        "{refusal:?}"
+    );
 }

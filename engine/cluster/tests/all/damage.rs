@@ -343,11 +343,11 @@ fn no_voter_advises_removing_one_that_may_hold_what_another_has_lost() {
     }
 }
 
-/// Format 1 of a voter's metadata is the beginning of today's, up to where the runs are recorded.
+/// Format 1 of a voter's metadata is the part of today's from after the format level to where the runs are recorded.
 fn put_in_format_1(disk: &MemoryDisk) {
     let open = || Storage::open(disk.clone(), Default::default()).unwrap();
     let stored = open().recovered.metadata.unwrap();
-    let mut beginnings = (1..stored.len()).map(|end| Bytes::from([&[1], &stored[1..end]].concat()));
+    let mut beginnings = (2..stored.len()).map(|end| Bytes::from([&[1], &stored[2..end]].concat()));
     let old = beginnings.find(|old| world_of_log(old).is_some()).unwrap();
     let jobs = [Job::Metadata(old), Job::Sync { token: 1 }];
     open().log.perform(jobs, &mut Default::default()).unwrap();

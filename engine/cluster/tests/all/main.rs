@@ -34,4 +34,5 @@ mod terms;
 mod twins;
 mod two_histories;
 mod two_voters;
+mod upgrades;
 mod voters;

@@ -153,7 +153,8 @@ fn old_voters_that_run_all_stop_once_one_of_them_hears_and_stay_stopped() {
 
 #[test]
 fn old_voters_that_start_again_listen_for_the_copies_before_they_elect_anyone() {
-    let mut cluster = with_lagging_copies(4);
+    let mut cluster = with_copies(4, tiny(), &[1, 2, 3]);
+    cut(&mut cluster, &COPIES, &[1, 2, 3]);
     lose_region(&mut cluster);
     promote(&mut cluster, NEW, &[5]);
     cluster.settle();
@@ -212,8 +213,13 @@ fn disks_from_before_the_promotion_count_as_lost_ones() {
     promote(&mut cluster, NEW, &COPIES);
     cluster.settle();
     cluster.run_loaded(ms(500));
-    restart_from(&mut cluster, 6, six.copy());
-    cluster.settle();
+    for (voters, copies) in [(vec![1, 2, 3], COPIES.into()), (COPIES.into(), Vec::new())] {
+        (cluster.voters, cluster.copies) = (voters, copies);
+        for (name, disk) in [(6, &six), (7, &seven)] {
+            restart_from(&mut cluster, name, disk.copy());
+            cluster.settle();
+        }
+    }
 
     cluster.run(ms(1_000));
     COPIES.into_iter().for_each(|name| cluster.cut_power(name));

@@ -36,9 +36,9 @@ pub struct Log<D: Disk> {
     waiting_syncs: Vec<u64>,
     /// The disk is too full to take `group`.
     stalled: bool,
-    /// Until it is set, not even a segment without a readable entry is deleted.
     /// Where the log ends without the group that is being staged.
     last_synced: Position,
+    /// Until it is set, not even a segment without a readable entry is deleted.
     prune_allowed: Option<u64>,
     pruned: Option<u64>,
     /// Segments up to this number are to be deleted as soon as a checkpoint allows.

@@ -5,8 +5,8 @@
 //! the world's keys, over both ends' fresh challenges. With its proof, the end that dialled sends
 //! keys for datagrams.
 //!
-//! Each end also names its features. A node passes over those that it does not know, and uses one of
-//! its own only with a peer that names it too. So nodes of two versions can serve side by side.
+//! Each end also names its features, for a later change to the links themselves. A node passes over those
+//! that it does not know. What is sent over a link goes by the world's format level instead.
 //!
 //! A node hangs up on another than the one that it has dialled. A voter with a working primary first
 //! gives a different proof, so that no second world is founded on a machine that its own still calls.
@@ -27,10 +27,10 @@ use worldkeep_transport::datagram::{Keys, PathId};
 
 use crate::{SetupStream, Wire};
 
-/// Changes only if nodes of two versions can no longer work together.
-const MAGIC: &[u8; 8] = b"WKLINK04";
+/// It must never change again, since every later upgrade rolls.
+const MAGIC: &[u8; 8] = b"WKLINK05";
 /// Those of earlier releases, which cannot read all of this one's records and inputs.
-const OLD_MAGICS: [&[u8]; 3] = [b"WKLINK01", b"WKLINK02", b"WKLINK03"];
+const OLD_MAGICS: [&[u8]; 4] = [b"WKLINK01", b"WKLINK02", b"WKLINK03", b"WKLINK04"];
 /// One bit for each addition since [`MAGIC`] that a peer must know of.
 const FEATURES: u64 = 0;
 const HELLO_BYTES: usize = MAGIC.len() + 2 + 8 + 8 + 8 + 16;

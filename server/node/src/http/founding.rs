@@ -143,6 +143,13 @@ fn checked_image(parts: impl Iterator<Item = Bytes>, held: bool) -> Result<Vec<B
         (false, true) => loader.finish()?,
         (false, false) => return Err(ImageError::Incomplete.into()),
     };
+    // A new world has no upgrade to finish, and a restored one has the level of its backup.
+    let level_max = worldkeep_schema::format_level_max();
+    (world.limit_format_level(level_max))
+        .map_err(|refusal| HttpError::new(StatusCode::BAD_REQUEST, "bad_image", refusal))?;
+    if is_empty {
+        world.start_at_format_level(level_max);
+    }
     if held {
         world.hold();
     }

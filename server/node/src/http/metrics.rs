@@ -208,6 +208,8 @@ fn plain_metrics(status: &Status) -> Vec<(&'static str, &'static str, f64)> {
         ("slow_syncs_total", "Syncs of the log that took 10 ms or more.", status.slow_syncs as f64),
         ("sync_gap_seconds", "How far apart syncs are kept, because the disk is rationed.", status.sync_gap_seconds),
         ("commit_seconds", "How long a commit takes if this voter is the primary.", status.commit_seconds.unwrap_or(f64::NAN)),
+        ("format_level", "The world's format level.", status.format_level.map_or(f64::NAN, f64::from)),
+        ("format_level_max", "The highest format level that this node's program can run.", status.format_level_max.into()),
         ("spare", "1 on the spare.", f64::from(status.role == Role::Spare)),
         ("spare_missing", "1 on the primary of a world with a spare, while that could not take a seat.", f64::from(status.lacks_ready_spare())),
         ("voters_out", "Voters that have long been silent or were removed, so that no further one may be lost.", (status.voters.iter().filter(|voter| voter.is_out).count() + usize::from(status.has_empty_seat())) as f64),

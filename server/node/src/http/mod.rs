@@ -14,6 +14,7 @@ mod directory;
 mod edits;
 mod error;
 mod extract;
+mod format_level;
 mod founding;
 mod freshness;
 mod health;
@@ -138,6 +139,7 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/edit", post(edits::edit))
         .route("/v1/admin/found/held", post(founding::found_held))
         .route("/v1/admin/open", post(founding::open))
+        .route("/v1/admin/finish-upgrade", post(format_level::raise))
         .route("/v1/admin/promote", post(promotion::promote))
         .route("/v1/admin/purge", post(purge::purge))
         .route("/v1/admin/retry-timer", post(timers::retry))

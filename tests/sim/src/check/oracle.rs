@@ -89,13 +89,15 @@ pub(crate) struct Oracle {
 
 impl Oracle {
     pub fn new() -> Self {
+        let mut replica = World::new();
+        (replica.limit_format_level(crate::faults::NEXT_LEVEL)).expect("it is at the first");
         Oracle {
             syncs: Syncs::default(),
             leases: Leases::default(),
             shop: Shop::default(),
             unkept_responses: UnkeptResponses::default(),
             model: Model::default(),
-            replica: World::new(),
+            replica,
             world_id: None,
             successor: None,
             batches: BTreeMap::new(),

@@ -101,13 +101,17 @@ impl Simulation {
 
     /// Some copies are cut off first, so that they hold different parts of the log.
     pub fn begin_loss_of_region(&mut self) {
-        let lost_in = self.agenda.span(millis(1_500));
+        let lost_in = self.agenda.span(millis(2_000));
         for copy in self.copies.machines.clone() {
-            if self.agenda.one_in(2) {
-                let until = self.agenda.soon(2 * lost_in);
+            let until = self.agenda.soon(3 * lost_in);
+            if !self.agenda.one_in(4) {
                 self.isolate(copy, until);
             }
         }
+        self.copies
+            .machines
+            .clone()
+            .for_each(|copy| self.keep_copy(copy));
         let old_voters = (0..VOTER_MACHINES).filter(|it| self.operator.keeps_log_on(*it));
         self.copies.promotion = Some(Promotion {
             old_world: self
@@ -137,12 +141,14 @@ impl Simulation {
                     self.machines[machine].in_service = false;
                     self.stop(machine, Death::PowerCut, Duration::ZERO);
                 }
-                self.plan(millis(1_500), RegionEvent::Look);
+                self.plan(millis(2_100), RegionEvent::Look);
             }
             RegionEvent::Look if self.promotion().has_begun => {}
             RegionEvent::Look => {
-                self.plan(millis(150), RegionEvent::Look);
-                self.promote_if_ready();
+                let is_interrupted = self.promote_if_ready();
+                // A copy that has restarted listens for 2 s before it takes the command.
+                let pause = millis(if is_interrupted { 3_000 } else { 150 });
+                self.plan(pause, RegionEvent::Look);
             }
             RegionEvent::OldVotersReturn => {
                 for machine in self.promotion().old_voters.clone() {
@@ -150,12 +156,27 @@ impl Simulation {
                     (self.agenda).within(millis(300), Event::Machine(machine, MachineEvent::Start));
                 }
                 self.begin_calm();
+                // One new voter goes back to its disk from before the promotion.
+                let voter = self.agenda.pick(&self.operator.voters);
+                let serves = |it| self.status(it).is_some_and(|it| it.serving);
+                if !self.oracle.syncs.has_one_voter
+                    && self.operator.voters.into_iter().all(serves)
+                    && self.agenda.one_in(2)
+                {
+                    self.agenda
+                        .tally
+                        .add("disks put back to before a promotion");
+                    self.stop(voter, Death::PowerCut, millis(100));
+                    let machine = &mut self.machines[voter];
+                    machine.disk = machine.old_disks.pop().expect("one was kept");
+                    self.faults.untrusted = Some(voter);
+                }
             }
         }
     }
 
-    /// Does as `worldkeep promote` does, and often cuts a copy's power in the middle of that.
-    fn promote_if_ready(&mut self) {
+    /// Does as `worldkeep promote` does. Returns whether a copy is to fail in the middle of that.
+    fn promote_if_ready(&mut self) -> bool {
         let old_world = self.promotion().old_world;
         let is_ready = |it: &Status| {
             it.role == Role::Copy && it.world == old_world && it.applied == it.log_end.index
@@ -163,7 +184,7 @@ impl Simulation {
         let end_of = |copy| Some((self.status(copy).filter(is_ready)?.log_end, copy));
         let Some(mut ends) = Option::<Vec<_>>::from_iter(self.copies.machines.clone().map(end_of))
         else {
-            return;
+            return false;
         };
         ends.sort_by(|one, other| other.cmp(one));
         let ((end, best), has_three) = (ends[0], ends.len() >= 3 && !self.agenda.one_in(4));
@@ -174,9 +195,12 @@ impl Simulation {
         self.promotion().ordered = Some((world, machines, end));
         self.command(best, Command::Promote { world, voters, end });
         let ((_, victim), down_for) = (self.agenda.pick(&ends), self.agenda.span(millis(300)));
-        if self.agenda.one_in(3) {
+        let is_interrupted =
+            self.agenda.one_in(2) && self.agenda.now < self.phase_start + millis(10_000);
+        if is_interrupted {
             self.doom(victim, down_for);
         }
+        is_interrupted
     }
 
     /// For each primary. The first after a promotion shows that the last order has held.

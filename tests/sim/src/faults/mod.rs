@@ -18,6 +18,7 @@ mod spare;
 mod stand_in;
 mod swap;
 mod twins;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ pub(crate) use spare::FIRST_SPARE;
 pub use spare::FIRST_SPARE_SEED;
 pub use stand_in::FIRST_STAND_IN_SEED;
 pub use swap::FIRST_SWAP_SEED;
+pub use upgrade::SEEDS_WITH_UPGRADE;
+pub(crate) use upgrade::{NEXT_LEVEL, Upgrade};
 
 use crate::agenda::{Event, millis};
 use crate::machines::{Death, MachineEvent, Ration, Thread};

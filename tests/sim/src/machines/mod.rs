@@ -27,7 +27,7 @@ pub(crate) use ration::Ration;
 pub(crate) use sockets::{Connection, Downward, Upward};
 
 use crate::agenda::{Agenda, Event, millis};
-use crate::check::{Verdict, broken};
+use crate::check::{Verdict, broken, check};
 use crate::faults::Fault;
 use crate::game::{self, Edition};
 use crate::simulation::{Phase, Simulation};
@@ -197,6 +197,8 @@ impl Simulation {
         config.cluster.boot = self.agenda.random.u64(..);
         config.writer.seed = config.cluster.boot;
         config.cluster.voters = machine.members.clone();
+        let level_max = self.choose_program(number);
+        config.cluster.format_level_max = level_max;
         self.update_file(number, &mut config.cluster);
         let tokens: Arc<dyn Authenticator> = Arc::new(Tokens);
         let parts = match self.machines[number].voter {
@@ -204,7 +206,7 @@ impl Simulation {
                 Parts::edge(&config, Some(number.to_string()), &tokens).map(|parts| (parts, None))
             }
             Some(id) => {
-                let Some(storage) = self.open_disk(number)? else {
+                let Some(storage) = self.open_disk(number, level_max)? else {
                     return Ok(());
                 };
                 let compiler = Edition::ALL
@@ -223,7 +225,7 @@ impl Simulation {
         };
         self.agenda
             .trace(format_args!("m{number} starts as {}", parts.replica.id()));
-        let process = Process::new(
+        let mut process = Process::new(
             number,
             config.cluster.boot,
             parts,
@@ -231,6 +233,7 @@ impl Simulation {
             self.oracle.offset(),
             &mut self.agenda,
         );
+        process.format_level_max = level_max;
         let machine = &mut self.machines[number];
         machine.process = Some(process);
         let is_doomed = machine.doom.is_some();
@@ -248,10 +251,11 @@ impl Simulation {
     }
 
     /// `None` if the disk failed as it was told to, and another start is planned.
-    fn open_disk(&mut self, number: usize) -> Verdict<Option<Storage<MemoryDisk>>> {
+    fn open_disk(&mut self, number: usize, level_max: u32) -> Verdict<Option<Storage<MemoryDisk>>> {
         let machine = &mut self.machines[number];
         (self.faults.read_errors).strike(number, &machine.disk, &mut self.agenda.random);
-        let opened = worldkeep_parts::open_storage(machine.disk.clone(), self.scenario.log);
+        let opened =
+            worldkeep_parts::open_storage(machine.disk.clone(), self.scenario.log, level_max);
         machine.disk.heal_reads();
         match opened {
             Ok(storage) => {
@@ -286,7 +290,11 @@ impl Simulation {
             Err(_) if machine.disk_is_limited => self
                 .agenda
                 .after(millis(200), Event::Machine(number, MachineEvent::Start)),
-            Err(error) => broken!(NoCrash, "machine {number} cannot open its disk: {error}"),
+            Err(error) => check!(
+                NoCrash,
+                self.is_turned_away(number, level_max, &error.to_string()),
+                "machine {number} cannot open its disk: {error}"
+            ),
         }
         Ok(None)
     }

@@ -88,6 +88,7 @@ pub(crate) struct Process {
     /// What was durable when it started. A voter must have all that before it serves.
     pub offset_at_start: Offset,
     pub predates_rollback: bool,
+    pub format_level_max: u32,
     pub time_check: TimeCheck,
 }
 
@@ -120,6 +121,7 @@ impl Process {
             world_id: None,
             offset_at_start,
             predates_rollback: false,
+            format_level_max: worldkeep_schema::FIRST_FORMAT_LEVEL,
             time_check: TimeCheck::default(),
         };
         for thread in process.threads() {

@@ -239,12 +239,14 @@ impl Simulation {
     }
 
     /// A node may stop only because its disk failed, it was replaced, it had a twin, or its history
-    /// was erased or succeeded.
+    /// was erased or succeeded, or its program is too old.
     fn exit(&mut self, machine: usize, message: &str) -> Verdict {
         let process = self.machines[machine].process.as_ref();
-        if process.is_some_and(|process| process.predates_rollback)
-            && message == Fatal::HistoryChanged.to_string()
-        {
+        let predates_rollback = process.is_some_and(|process| process.predates_rollback);
+        let level_max = process.map_or(0, |process| process.format_level_max);
+        if self.is_turned_away(machine, level_max, message) {
+            self.stop(machine, Death::Killed, millis(100));
+        } else if predates_rollback && message == Fatal::HistoryChanged.to_string() {
             self.agenda.tally.add("edges stopped by a rollback");
             self.stop(machine, Death::Killed, millis(100));
         } else if self.machines[machine].voter.is_none()
@@ -327,6 +329,11 @@ impl Process {
         };
         if changes_world {
             oracle.check_copy(position, world)?;
+            check!(
+                Ordered,
+                world.format_level() <= self.format_level_max,
+                "it goes on past its program's format level"
+            );
         }
         if starts_serving && self.parts.replica.status().role.is_voter() {
             let (offset, needed) = (world.offset(), self.offset_at_start);

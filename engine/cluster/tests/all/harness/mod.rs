@@ -18,7 +18,7 @@ use worldkeep_cluster::{
     Tuning, VoterId, Watermark,
 };
 use worldkeep_log::{Checks, Job, MemoryDisk, Storage};
-use worldkeep_schema::{Moment, WorldId};
+use worldkeep_schema::{FIRST_FORMAT_LEVEL, Moment, WorldId};
 
 pub use self::errors::errors_logged_during;
 pub use app::State;
@@ -94,6 +94,8 @@ pub struct Machine {
     pub disk_latency: Duration,
     pub disk_ration: Option<Ration>,
     pub wall_skew_micros: i64,
+    /// How many format levels its program knows beyond the first.
+    pub releases_ahead: u32,
     pub disk_stalled_until: Moment,
     /// The same for reads of a checkpoint alone.
     pub chunks_stalled_until: Moment,
@@ -243,6 +245,7 @@ impl Cluster {
                 region: None,
                 zone: Some(format!("zone-{name}")),
             },
+            format_level_max: FIRST_FORMAT_LEVEL + self.machine(name).releases_ahead,
             tuning: self.tuning.clone(),
         };
         let mut process = if name >= FIRST_EDGE {
