@@ -44,21 +44,26 @@ fn replaced_machines_that_no_successor_reaches_do_not_serve() {
 #[test]
 #[should_panic(expected = "it caught up too late")]
 fn an_edge_catches_up_quickly_over_a_link_whose_delay_varies() {
-    let mut cluster = Cluster::new(1, Tuning::default(), 1);
+    let took = Vec::from_iter((1..=6).map(catch_up_over_a_varying_link));
+    let is_quick = took.iter().all(|it| *it <= ms(4_000));
+    assert!(is_quick, "it caught up too late: {took:?}");
+}
+
+fn catch_up_over_a_varying_link(seed: u64) -> Duration {
+    let mut cluster = Cluster::new(seed, Tuning::default(), 1);
     cluster.isolate(FIRST_EDGE);
     import(&mut cluster, 40);
     // Only an edge that has stopped serving yields to others.
     cluster.run(ms(4_000));
     cluster.network.cuts.clear();
     cluster.network.packet_loss = 0.005;
-    let took = cluster.run_until(ms(60_000), "the edge catches up", |cluster| {
+    cluster.run_until(ms(60_000), "the edge catches up", |cluster| {
         if cluster.rng.u8(..30) == 0 {
             let round_trip = ms(cluster.rng.u64(12..=132));
             (cluster.network).separate(&[1, 2, 3], &[FIRST_EDGE], round_trip);
         }
         cluster.status(FIRST_EDGE).released == cluster.status(1).durable
-    });
-    assert!(took <= ms(4_000), "it caught up too late: {took:?}");
+    })
 }
 
 /// Its threads answer `status` only once they have applied all that they were given. That is bounded
