@@ -48,8 +48,16 @@ A zone is only a label. The commit groups of raft-rs already force the primary's
 A copy's lag is given in seconds, since entries mean nothing to an operator. The copy could have reported the time of its last commit, but that grows in an idle world, and a cut-off copy reports nothing.
 So every voter keeps the times at which it learned of commits, thinned to about 32 for each factor of e in age, and looks up the copy's last synced index. A new primary therefore knows at once how far behind a dead copy is.
 
+## Time
+
+The goal was to serve within 30 s at 3 million rows. With Emberfall at 7.5 million rows and 4,000 players, three voters were killed and three copies promoted. The command returned after 2.8 s, with all three serving.
+That is one run, with the disks in memory, on a machine whose load was 120. Most of it is the load of a 66 MB checkpoint and the replay after it. Renaming the world in memory would save that, but would need a second way to drop all clients.
+
 ## What the tests found
 
 - An edge with an old file learned the promoted roster, and hung up on the one copy that it needed. The simulator showed it in about one run of fifteen.
+- A model that tried to lose a call on real processes failed to, in 35 random runs and a dozen staged disasters. It found that a promoted voter with its old disk and a corrected file never rejoined, since only the
+  higher number dials and it dialled the earlier world. A promoted world's voters now dial any member that they do not hear. It also promoted a copy beside voters that held a restored world, which is now refused.
+- Zones and lags first had a message of their own. That shifted the random draws of two older tests, which then failed for no fault of the product. The routine query already goes to the same machines as often, so they ride in that.
 - A spare that held another world was meant to say so, but the flag was never set.
 - Reading the code showed that an empty voter would have believed the commits of a copy of another world, and then voted for nobody. It now ignores followers until it has a world.

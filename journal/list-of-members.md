@@ -2,7 +2,7 @@
 
 **Problem.** A world has one voter or three for life, and five mechanisms change who takes part: seats, putting out, standing in, the spare and the sole voter.
 One list of members in the log, changed by joint consensus, could replace them and allow five voters. But Raft assumes that no disk goes back, and [random faults miss such rules](consensus.md).
-So the design was first modelled, in `tests/members`. **None of it is built.**
+So the design was first modelled, in `tests/members`. **Only the first step is built:** [copies, zones and promotion](copies.md).
 
 ## The design
 
@@ -74,7 +74,7 @@ The first forced change forgot whom it had dropped, and lost a commit in nine st
 
 ## The order of building
 
-1. Copies that never vote, zones in the status, and promotion. They need no change to consensus.
+1. Built: copies that never vote, zones in the status, and promotion. Copies are listed in the nodes' files until step 4.
 2. Lists in place of triples, with readers for old disks. The rigs and the simulator take a number of voters, and the limits in `changes/faults.rs`.
 3. Clauses 4 to 8, still with fixed voters. Replay each search's printed steps as a test of the real voters.
 4. Clauses 1, 3 and 9: swaps, and between one voter and three. Delete seats and newcomers.

@@ -26,20 +26,21 @@ pub fn purge(target: &Target) -> Result<()> {
     let (mut rounds, mut kept) = (0, None);
     loop {
         let (known, statuses) = (fleet.voter()?.status()?, fleet.statuses());
-        let voters = [known.voters, known.spares, known.copies].concat();
+        let (voters, copies) = ([known.voters, known.spares].concat(), known.copies);
         let (mut missed, mut may_have_run, purged_before) = (Vec::new(), false, purged_runs.len());
-        for id in voters.iter().map(|voter| voter.id) {
+        let of_voters = voters.iter().map(|it| ("voter", it.id));
+        for (role, id) in of_voters.chain(copies.iter().map(|it| ("copy", it.id))) {
             let found = (fleet.nodes.iter().zip(&statuses)).find_map(|(node, status)| {
                 Some((node, status.as_ref().ok().filter(|it| it.id == Some(id))?))
             });
             match found {
-                None => missed.push(format!("voter {id} is not among the nodes that answer")),
+                None => missed.push(format!("{role} {id} is not among the nodes that answer")),
                 Some((_, status)) if purged_runs.contains(&(id, status.boot)) => {}
                 Some(_) if rounds == ROUNDS_MAX => {
-                    missed.push(format!("voter {id} has restarted since its turn"));
+                    missed.push(format!("{role} {id} has restarted since its turn"));
                 }
                 Some((node, _)) => {
-                    progress(&format!("voter {id} is writing a checkpoint"));
+                    progress(&format!("{role} {id} is writing a checkpoint"));
                     match purge_voter(&node.with_timeout(PURGE_TIMEOUT)) {
                         Ok((boot, its_kept)) => {
                             purged_runs.insert((id, boot));
@@ -48,7 +49,7 @@ pub fn purge(target: &Target) -> Result<()> {
                         }
                         Err(error) => {
                             may_have_run |= error.may_have_run;
-                            missed.push(format!("voter {id}: {}", error.cause));
+                            missed.push(format!("{role} {id}: {}", error.cause));
                         }
                     }
                 }
@@ -62,20 +63,22 @@ pub fn purge(target: &Target) -> Result<()> {
             bail!(problem);
         }
         if purged_runs.len() == purged_before {
-            return outcome::show_done(summary(voters.len(), &kept.unwrap_or_default()));
+            let holders = match copies.len() {
+                0 => format!("all {} voters", voters.len()),
+                _ => format!("all {} voters and every copy", voters.len()),
+            };
+            return outcome::show_done(summary(&holders, &kept.unwrap_or_default()));
         }
         rounds += 1;
     }
 }
 
-fn summary(voters: usize, kept: &[String]) -> String {
+fn summary(holders: &str, kept: &[String]) -> String {
     if kept.is_empty() {
-        return format!(
-            "the files of all {voters} voters hold nothing that was erased before this command"
-        );
+        return format!("the files of {holders} hold nothing that was erased before this command");
     }
     format!(
-        "the rows that were erased before this command are gone from the files of all {voters} voters, \
+        "the rows that were erased before this command are gone from the files of {holders}, \
          but copies of their values may remain in:\n  {}\n\
          An outcome goes when it is acknowledged, or an hour after its session, and a timer when it has run or is cancelled. \
          If any of these matters, purge again then.",

@@ -67,7 +67,7 @@ fn the_status_says_which_losses_the_world_would_survive_and_how_far_a_copy_lags(
     wait_for_status(&world, "any one machine or zone, but not of every region.");
     wait_for_status(&world, "Copy 4 in us/a is 0.");
     assert_eq!(buy(&world, 3), 1);
-    assert!(world.run(&["purge"]).contains('4'));
+    assert!(world.run(&["purge"]).contains("every copy"));
 
     world.cluster.config_mut(1).zone = Some("a".into());
     world.cluster.restart(1).unwrap();
