@@ -26,4 +26,11 @@ One voter was cut off for good, and a second came back with a disk that ended at
 | 47.9 s | has served for 0.16 s when the time is up, one commit short of what the check asks |
 
 Applying entries while they are copied would halve the time. I did not build that: it would release entries from a log that has not passed the restart rule, to gain speed that matters only at sizes which no
-setting can give a real node. `a_voter_whose_reads_are_short_and_slow_applies_a_long_log_within_20_s` has these sizes and about this pace, and is expected to fail.
+setting can give a real node. `a_voter_whose_reads_are_slow_applies_a_long_log_within_20_s` has these sizes and about this pace.
+
+## Mended
+
+One more of 28,389 new seeds failed so. Reads of an eighth of a window were tried first, and were not enough: two of the next 100,000 seeds had a window of 256 bytes, and failed in the same way.
+One was a promoted copy that replayed 2,074 entries twice, and the other a voter that copied 1,668 entries from a source with such reads.
+
+A read now takes at least an eighth of a window and at least 4 KiB, since a disk reads no less than a page. With the default sizes that is 1 MiB, where it was half of that. The test above passes.

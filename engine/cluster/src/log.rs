@@ -13,6 +13,8 @@ use crate::context::Context;
 
 /// Bounds both the reads under way and the runs kept, so a run is used before it is displaced.
 const RUNS_MAX: usize = 8;
+/// A disk reads no less than a page, so a smaller read is no quicker.
+const READ_BYTES_MIN: usize = 4096;
 
 /// What an entry counts for in every bound, so that empty ones are not free.
 pub(crate) fn weight(entry: &Entry) -> usize {
@@ -227,7 +229,9 @@ impl ReplicaLog {
                     first,
                     last,
                     // A reader waits for each read, so small ones would bound its speed by the disk's delay.
-                    bytes_max: (2 * cx.tuning.entry_bytes_max).max(cx.tuning.window_bytes / 8),
+                    bytes_max: (2 * cx.tuning.entry_bytes_max)
+                        .max(cx.tuning.window_bytes / 8)
+                        .max(READ_BYTES_MIN),
                 });
             }
         }

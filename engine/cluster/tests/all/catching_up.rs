@@ -355,11 +355,9 @@ fn an_edge_that_is_slower_than_the_log_does_not_stop_its_pruning() {
     }
 }
 
-/// Expected to fail, as docs/known-issues.md says. The sizes and the limit are the simulator's.
-/// The voter copies all of the log, and only then reads it back, one short read after another.
+/// The sizes and the limit are the simulator's. The voter copies all of the log, and only then reads it back.
 #[test]
-#[should_panic(expected = "it served too late")]
-fn a_voter_whose_reads_are_short_and_slow_applies_a_long_log_within_20_s() {
+fn a_voter_whose_reads_are_slow_applies_a_long_log_within_20_s() {
     let tuning = Tuning {
         entry_bytes_max: 64,
         tail_bytes: 1 << 10,

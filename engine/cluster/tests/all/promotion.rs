@@ -140,6 +140,8 @@ fn old_voters_that_run_all_stop_once_one_of_them_hears_and_stay_stopped() {
         .find(|it| cluster.status(*it).role == Role::Standby)
         .unwrap();
     (cluster.network.cuts).retain(|link| ![(standby, 7), (7, standby)].contains(link));
+    // The edge may hear of it from its voter at once.
+    cluster.machine(FIRST_EDGE).may_stop = true;
     cluster.run_until(ms(700), "no old voter serves", |cluster| {
         (1..=3).all(|voter| !cluster.is_serving(voter))
     });
