@@ -101,11 +101,11 @@ impl Simulation {
 
     /// Some copies are cut off first, so that they hold different parts of the log.
     pub fn begin_loss_of_region(&mut self) {
-        let lost_in = self.agenda.span(millis(2_000));
+        let lost_in = millis(500) + self.agenda.span(millis(1_500));
+        let cuts_all = self.agenda.one_in(2);
         for copy in self.copies.machines.clone() {
-            let until = self.agenda.soon(3 * lost_in);
-            if !self.agenda.one_in(4) {
-                self.isolate(copy, until);
+            if cuts_all || self.agenda.one_in(2) {
+                self.isolate(copy, self.agenda.now + lost_in);
             }
         }
         self.copies
