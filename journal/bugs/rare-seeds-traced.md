@@ -8,7 +8,7 @@ A model that ran new seeds of every range read these traces. A change to the cod
 | 7020001557 and eight more | The check of HTTP answers took a later primary to have a higher term. After a rollback it need not. | The check forgets terms at a rollback. |
 | 8020005601, 8020008545 | The check wanted a removed voter to find out, though it was cut off for good. | That voter is excused. |
 | 5020004916 | The operator ordered a second swap while the first was under way, and then cut off the wrong machines. | A repeated order names the same voter. |
-| 6020002979, 6020010550, 6020010816, 6020011406, 6020012405, 6030000101 | A sole voter's clock can be a year ahead. The world then commits without a pause in the calm, as a timer that catches up would make it. An edge or player that is slower never catches up. | Open. The writer waits only for nodes that serve, or one slow newcomer would hold up every player. `a_slow_edge_comes_back_while_the_writer_always_has_work` is expected to fail. |
+| 6020002979, 6020010550, 6020010816, 6020011406, 6020012405, 6030000101 | A sole voter's clock can be a year ahead. The world then commits without a pause in the calm, as a timer that catches up would make it. An edge or player that is slower never catches up. | The timer is now [paced](a-timer-that-catches-up-starves-slow-nodes.md). Calls can still do the same. The writer waits only for nodes that serve, or one slow newcomer would hold up every player. `a_slow_edge_comes_back_while_the_writer_always_has_work` is expected to fail. |
 | 5020000994, 7020005827, 7020010265, 8020013652 | [Reads of 128 bytes](standby-still-applies-its-log.md) or a window of 256, and no checkpoints. | Open, with a test that is expected to fail. |
 | 4020008182, 4020009890 | After read errors on all voters, the simulator repeated old messages, and running voters went back to the restart rule. They had lost their count of runs, so an old claim to a seat passed for a later one. One then died, and the others waited for it. | Open, since no real message outlives its connection. `voters_that_could_not_read_their_logs_ignore_the_messages_of_earlier_runs` is expected to fail. |
 | 9020003003, 9020014005 | The p99 in the second after a surge was 1.26 and 1.31 times that before it, and the limit is 1.25. In 58 other surges it was 0.68 to 1.06 times. | The check fails by chance, and is unchanged. Of 265 runs, the median ratio was 0.97 and the highest 1.22. With their surges left out those were 0.98 and 1.30. |

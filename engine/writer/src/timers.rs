@@ -24,6 +24,13 @@ pub(crate) const SLEEP_MAX: Duration = Duration::from_millis(500);
 /// A timer that is catching up from further behind than this takes turns with the others. In the
 /// order of due times it would keep them all as late as it is.
 const CATCH_UP_IN_ORDER_MAX: Duration = Duration::from_secs(1);
+/// A timer that is further behind than both of these is paced. At the writer's full speed, its commits
+/// would leave every slower player and edge behind for as long as it owes any, which can be days.
+const UNPACED_TICKS_MAX: u32 = 100;
+const UNPACED_TIME_MAX: Duration = Duration::from_secs(120);
+/// It rests once for each such stretch of missed time, or before each tick if those are further apart.
+const MISSED_STRETCH: Duration = Duration::from_millis(160);
+const CATCH_UP_REST: Duration = Duration::from_millis(20);
 /// A timer stands back if its next tick is due this soon after a failure's pause.
 const STANDING_BACK: Duration = Duration::from_secs(1);
 const NOBODY: Principal = Principal {
@@ -63,6 +70,16 @@ impl Round {
     }
 }
 
+fn rests_before_missed_tick(timer: &Timer, now: Timestamp) -> bool {
+    let Some(repeat) = timer.repeat.filter(|_| timer.catches_up()) else {
+        return false;
+    };
+    let unpaced = repeat.period.saturating_mul(UNPACED_TICKS_MAX);
+    let into_stretch = timer.due.0.rem_euclid(MISSED_STRETCH.as_micros() as i64);
+    now.since(timer.due) > unpaced.max(UNPACED_TIME_MAX)
+        && Duration::from_micros(into_stretch as u64) < repeat.period
+}
+
 impl Writer {
     pub(crate) fn can_fire_timers(&mut self) -> bool {
         !self.disk_full && self.modules.logic().is_some() && !self.world().is_held()
@@ -89,7 +106,12 @@ impl Writer {
             let Some((timer, has_rested)) = self.next_timer() else {
                 return;
             };
-            let Timer { call, id, .. } = timer;
+            let Timer { call, due, id, .. } = timer;
+            let now = self.ledger.time;
+            if !has_rested && rests_before_missed_tick(&timer, now) {
+                self.lead.rests.begin(Tick { due, id }, now + CATCH_UP_REST);
+                continue;
+            }
             self.fire(timer);
             let work = self.count_work(WorkKind::Timers);
             self.costs.add(call, work.took, self.ledger.now);

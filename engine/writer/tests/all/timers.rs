@@ -47,6 +47,27 @@ fn missed_ticks_are_skipped_or_caught_up_and_never_shift_later_ones() {
 }
 
 #[test]
+fn a_timer_that_owes_many_ticks_catches_up_at_a_steady_pace() {
+    for (period, owed, per_second) in [
+        (10, 15_000, 700..=820),
+        (150, 1_500, 45..=55),
+        (60_000, 1_000, 45..=55),
+    ] {
+        let mut rig = with_timer("t", Some(period), true);
+        rig.pass(millis(period * owed));
+        rig.run_for(millis(1_000), millis(1));
+        let fired = rig.notes().len();
+        assert!(per_second.contains(&fired), "{fired} ticks of {period} ms");
+        rig.run_for(millis(20_000), millis(5));
+        let ticks = (100..=period * owed + 21_000).step_by(period as usize);
+        assert_eq!(
+            rig.notes(),
+            Vec::from_iter(ticks.map(|due| format!("t {due}")))
+        );
+    }
+}
+
+#[test]
 fn a_repeating_timer_can_cancel_itself() {
     let mut rig = with_timer("cancel", Some(100), false);
     rig.run_seconds(1);
