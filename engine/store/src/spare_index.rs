@@ -5,11 +5,13 @@ mod waiting;
 
 use crate::SlotId;
 use crate::index::{Index, Indexed};
-use waiting::Waiting;
+use waiting::{Keyed, Waiting};
 use worldkeep_schema::{IndexDef, IndexKind};
 
 /// Equal keys make a unique index slow, and this many are no passing state of a transaction.
 const CLASHES_MAX: usize = 1024;
+/// A run of this many keys stays in the cache while it is merged into the tree.
+const RUN_KEYS_MAX: u64 = 512;
 
 #[derive(Clone, Debug)]
 pub(crate) struct SpareIndex {
@@ -64,7 +66,8 @@ impl SpareIndex {
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
-        self.index.size_bytes(self.rows)
+        let long_keys = self.waiting.as_ref().map_or(0, |it| it.long_key_bytes);
+        self.index.size_bytes(self.rows) + long_keys
     }
 
     pub(crate) fn build(&mut self, table: Indexed<'_>, slots: u32, key: &mut Vec<u8>) {
@@ -77,7 +80,7 @@ impl SpareIndex {
             (self.end, steps) = (self.end + 1, steps - 1);
             match (&mut self.waiting, table.rows.get(slot)) {
                 (Some(waiting), Some(_)) => {
-                    waiting.add(&self.index, table, slot, key);
+                    waiting.add(self.index.entry(table, slot, key).0, slot);
                     self.rows += 1;
                 }
                 (None, Some(_)) => self.insert(table, slot, key),
@@ -94,13 +97,23 @@ impl SpareIndex {
             && self.clashes <= CLASHES_MAX
             && let Some(waiting) = self.waiting.as_mut().filter(|it| it.listed() > 0)
         {
-            steps -= 1;
-            if let Some(slot) = waiting.take(table) {
-                self.rows -= 1;
-                self.insert(table, slot, key);
-            }
+            let listed = waiting.listed();
+            let run = waiting.take(steps.min(RUN_KEYS_MAX) as usize);
+            steps -= u64::from(listed - waiting.listed());
+            self.insert_run(table, run, key);
         }
         self.waiting.take_if(|it| it.listed() == 0);
+    }
+
+    /// Takes keys that have waited.
+    fn insert_run(&mut self, table: Indexed<'_>, run: Vec<Keyed>, key: &mut Vec<u8>) {
+        if !self.index.def.unique {
+            return self.index.merge(run);
+        }
+        // Only its row tells whether a key may clash.
+        (run.iter()).for_each(|&(_, slot)| table.rows.line(slot).prefetch());
+        self.rows -= run.len();
+        (run.iter()).for_each(|&(_, slot)| self.insert(table, slot, key));
     }
 
     pub(crate) fn insert(&mut self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) {

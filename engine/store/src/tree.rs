@@ -6,7 +6,7 @@
 use crate::SlotId;
 use crate::small_bytes::{INLINE_BYTES_MAX, SmallBytes, compare};
 use std::cmp::Ordering;
-use std::{mem, ops, slice};
+use std::{mem, ops, slice, vec};
 
 const ENTRIES_MAX: usize = 32;
 /// A node that falls below this joins a neighbour.
@@ -61,7 +61,11 @@ fn into_nodes<T>(
 impl Tree {
     /// The parts must be in order.
     pub(crate) fn of(parts: Vec<Leaves>) -> Self {
-        let mut level = Vec::from_iter(parts.into_iter().flat_map(|part| part.0));
+        Tree::over(parts.into_iter().flat_map(|part| part.0).collect())
+    }
+
+    /// The nodes must be in order, and equally deep.
+    fn over(mut level: Vec<Entry<Node>>) -> Self {
         while level.len() > 1 {
             level = into_nodes(level.into_iter(), Node::Branch);
         }
@@ -69,6 +73,13 @@ impl Tree {
             root: top.value,
             len: top.rows,
         })
+    }
+
+    /// Adds ascending keys that it lacks. Where they lie close together, that takes a fraction of
+    /// the time of inserting each, and leaves the nodes nearly full.
+    pub(crate) fn merge(&mut self, run: Vec<(SmallBytes, SlotId)>) {
+        let count = run.len();
+        *self = Tree::over(mem::take(&mut self.root).merged(&mut run.into_iter(), count));
     }
 
     pub(crate) fn insert(&mut self, key: &[u8], slot: SlotId) {
@@ -165,6 +176,41 @@ impl Node {
         match self {
             Node::Leaf(entries) => entries.len(),
             Node::Branch(children) => children.len(),
+        }
+    }
+
+    /// The nodes of its own depth that hold its rows and the next `count` of the run.
+    fn merged(
+        self,
+        run: &mut vec::IntoIter<(SmallBytes, SlotId)>,
+        mut count: usize,
+    ) -> Vec<Entry<Node>> {
+        match self {
+            Node::Leaf(entries) => {
+                let mut all = Vec::with_capacity(entries.len() + count);
+                let mut entries = entries.into_iter().peekable();
+                for (key, slot) in run.take(count) {
+                    all.extend(std::iter::from_fn(|| entries.next_if(|it| it.key < key)));
+                    all.push(Entry::of_row(key, slot));
+                }
+                all.extend(entries);
+                into_nodes(all.into_iter(), Node::Leaf)
+            }
+            Node::Branch(children) => {
+                let mut all = Vec::with_capacity(2 * ENTRIES_MAX);
+                let mut children = children.into_iter().peekable();
+                while let Some(child) = children.next() {
+                    let share = children.peek().map_or(count, |next| {
+                        run.as_slice()[..count].partition_point(|(key, _)| *key < next.key)
+                    });
+                    count -= share;
+                    match share {
+                        0 => all.push(child),
+                        _ => all.extend(child.value.merged(run, share)),
+                    }
+                }
+                into_nodes(all.into_iter(), Node::Branch)
+            }
         }
     }
 

@@ -88,8 +88,18 @@ impl Index {
         Some((Tree::of(leaves), long_key_bytes))
     }
 
+    /// Adds ascending keys that an ordered index lacks.
+    pub(crate) fn merge(&mut self, run: Vec<(SmallBytes, SlotId)>) {
+        let Entries::Ordered(tree) = &mut self.entries else {
+            panic!("index `{}` is not ordered", self.def.name);
+        };
+        let long_keys = run.iter().map(|(key, _)| SmallBytes::heap_bytes(key.len()));
+        self.long_key_bytes += long_keys.sum::<usize>();
+        tree.merge(run);
+    }
+
     #[inline]
-    fn entry(&self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) -> Entry {
+    pub(crate) fn entry(&self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) -> Entry {
         let row = &table.rows[slot];
         self.write_key(table.layout, row, key);
         let indexed_bytes = key.len() as u32;

@@ -1,27 +1,39 @@
-//! The rows that a new ordered index has yet to take, dealt into ranges of its keys.
+//! The keys that a new ordered index has yet to take, dealt into ranges.
 //!
 //! Inserting rows in the order of their slots waits for memory at each level of a large tree. One
-//! range's part of the tree stays in the cache. A row that changes meanwhile is inserted at once.
+//! range is sorted in the cache, and fills whole leaves. A row that changes meanwhile is inserted at once.
 
 use crate::SlotId;
 use crate::index::{Index, Indexed};
-use crate::small_bytes::{SmallBytes, compare};
+use crate::small_bytes::SmallBytes;
+use std::cmp::Ordering;
 
 const RANGES_MAX: usize = 2048;
 /// Few, since the sample is taken in one step.
 const SAMPLES_PER_RANGE: usize = 4;
-const PREFETCHED_ROWS: usize = 8;
+/// A longer range is halved first, so that no step takes much over a millisecond.
+const SORTED_KEYS_MAX: usize = 1 << 14;
+
+pub(super) type Keyed = (SmallBytes, SlotId);
 
 #[derive(Clone, Debug)]
 pub(super) struct Waiting {
     bounds: Vec<SmallBytes>,
-    /// A slot stays listed if its row goes.
-    ranges: Vec<Vec<SlotId>>,
-    /// How many of the last range's slots have been taken, and how many of all have not.
-    taken: usize,
+    /// The first word of each bound. They fit the first-level cache, and mostly decide.
+    heads: Vec<u64>,
+    /// In ascending order. A key stays listed if its row goes.
+    ranges: Vec<Vec<Keyed>>,
+    is_last_sorted: bool,
     listed: u32,
+    /// What the listed keys take that are too long to lie in their entries.
+    pub(super) long_key_bytes: usize,
     /// A bit for each slot whose row waits.
     bits: Vec<u64>,
+}
+
+#[inline(always)]
+fn by_key((one, _): &Keyed, (other, _): &Keyed) -> Ordering {
+    one.head().cmp(&other.head()).then_with(|| one.cmp(other))
 }
 
 impl Waiting {
@@ -29,9 +41,11 @@ impl Waiting {
         let bounds = index.bounds_of_parts(table, &|_| true, (RANGES_MAX, SAMPLES_PER_RANGE));
         Waiting {
             ranges: vec![Vec::new(); bounds.len() + 1],
+            heads: bounds.iter().map(SmallBytes::head).collect(),
             bounds,
-            taken: 0,
+            is_last_sorted: false,
             listed: 0,
+            long_key_bytes: 0,
             bits: Vec::with_capacity(table.rows.slot_count() as usize / 64 + 1),
         }
     }
@@ -41,18 +55,19 @@ impl Waiting {
     }
 
     /// All slots are added, in rising order, before any is taken.
-    pub(super) fn add(
-        &mut self,
-        index: &Index,
-        table: Indexed<'_>,
-        slot: SlotId,
-        key: &mut Vec<u8>,
-    ) {
-        let row = &table.rows[slot];
-        index.write_key(table.layout, row, key);
-        (table.layout).write_ordered(row, table.layout.key_columns(), key);
-        let range = self.bounds.partition_point(|it| compare(it, key).is_lt());
-        self.ranges[range].push(slot);
+    pub(super) fn add(&mut self, key: SmallBytes, slot: SlotId) {
+        let head = key.head();
+        let mut position = self.heads.partition_point(|&it| it < head);
+        if self.heads.get(position) == Some(&head) {
+            position += self.bounds[position..].partition_point(|it| *it < key);
+        }
+        self.long_key_bytes += SmallBytes::heap_bytes(key.len());
+        let range = &mut self.ranges[position];
+        // Doubling could take more than the finished index is counted as.
+        if range.len() == range.capacity() {
+            range.reserve_exact(range.len() / 2 + 16);
+        }
+        range.push((key, slot));
         self.listed += 1;
         self.bits.resize(slot.0 as usize / 64 + 1, 0);
         self.bits[slot.0 as usize / 64] |= 1 << (slot.0 % 64);
@@ -65,20 +80,34 @@ impl Waiting {
         word.is_some_and(|word| std::mem::replace(word, *word & !bit) & bit != 0)
     }
 
-    /// Takes one of the listed slots, and returns it unless its row has gone.
-    pub(super) fn take(&mut self, table: Indexed<'_>) -> Option<SlotId> {
-        while self.ranges.pop_if(|it| it.len() == self.taken).is_some() {
-            self.taken = 0;
+    /// Takes from one to `count` of the listed keys. Returns those whose rows are still there, ascending.
+    pub(super) fn take(&mut self, count: usize) -> Vec<Keyed> {
+        let range = self.sorted_range();
+        let mut taken = range.split_off(range.len().saturating_sub(count));
+        self.listed -= taken.len() as u32;
+        taken.retain(|(key, slot)| {
+            self.long_key_bytes -= SmallBytes::heap_bytes(key.len());
+            self.remove(*slot)
+        });
+        taken
+    }
+
+    fn sorted_range(&mut self) -> &mut Vec<Keyed> {
+        while self.ranges.pop_if(|it| it.is_empty()).is_some() {
+            self.is_last_sorted = false;
         }
-        let rest = &self.ranges.last().expect("a slot is listed")[self.taken..];
-        if let Some(&later) = rest
-            .get(PREFETCHED_ROWS)
-            .filter(|it| it.0 < table.rows.slot_count())
-        {
-            table.rows.line(later).prefetch();
+        while !self.is_last_sorted {
+            let last = self.ranges.last_mut().expect("a key is listed");
+            if last.len() <= SORTED_KEYS_MAX {
+                last.sort_unstable_by(by_key);
+                self.is_last_sorted = true;
+            } else {
+                let half = last.len() / 2;
+                last.select_nth_unstable_by(half, by_key);
+                let upper = last.split_off(half);
+                self.ranges.push(upper);
+            }
         }
-        let slot = rest[0];
-        (self.taken, self.listed) = (self.taken + 1, self.listed - 1);
-        self.remove(slot).then_some(slot)
+        self.ranges.last_mut().expect("a key is listed")
     }
 }

@@ -69,7 +69,14 @@ fn ranges_ranks_and_counts_match_a_plain_map_as_the_tree_grows_and_drains() {
             }
             for number in numbers {
                 let (key, slot) = (key(number), SlotId(rng.u32(..)));
-                if round % 2 == 0 {
+                if round % 2 == 0 && rng.u8(..50) == 0 {
+                    let (length, stride) = (rng.u32(..600), 1 << rng.usize(..8));
+                    let near = (number..keys).step_by(stride).take(length as usize);
+                    let mut run = Vec::from_iter(near.map(self::key));
+                    run.retain(|key| !model.contains_key(key));
+                    model.extend(run.iter().map(|key| (key.clone(), slot)));
+                    tree.merge(run.iter().map(|it| (SmallBytes::new(it), slot)).collect());
+                } else if round % 2 == 0 {
                     tree.insert(&key, slot);
                     model.insert(key, slot);
                 } else if model.remove(&key).is_some() {
