@@ -4,7 +4,8 @@
 //! the primary fills and keeps current through ordinary records. The publish then swaps the two.
 //!
 //! A new index is no part of the replicated state. Records only say when to build some more of it,
-//! and a node that has missed some builds the rest at the publish.
+//! and a node that has missed some builds the rest at the publish. The same goes for the survey of a
+//! table whose columns are to be widened in place.
 
 use crate::record::mismatch;
 use crate::rule_indexes::carry_over;
@@ -13,7 +14,7 @@ use crate::undo::RareUndoOp;
 use crate::{Cause, RecordError, Transaction, TransactionError, World};
 use worldkeep_schema::limits::TABLE_IDS_MAX;
 use worldkeep_schema::{IndexDef, Schema, TableDef, TableId, TableKind};
-use worldkeep_store::Table;
+use worldkeep_store::{Table, WiderColumn};
 
 /// A draft's id is this much above its table's, and so above those of the engine's tables.
 const DRAFTS: u16 = 2 * TABLE_IDS_MAX as u16;
@@ -106,6 +107,14 @@ impl World {
                 self.build_index(*table, index, *steps_left)?;
                 Ok(RareUndoOp::Indexed(*table))
             }
+            Cause::Survey {
+                table,
+                wider,
+                steps_left,
+            } => {
+                self.survey(*table, wider, *steps_left)?;
+                Ok(RareUndoOp::Indexed(*table))
+            }
             _ => unreachable!("it prepares nothing"),
         }
     }
@@ -126,6 +135,21 @@ impl World {
             .table_mut(id)
             .expect("it was found")
             .build_index(index, steps_left);
+        Ok(())
+    }
+
+    pub(crate) fn survey(
+        &mut self,
+        id: TableId,
+        wider: &[WiderColumn],
+        steps_left: u32,
+    ) -> Result<(), RecordError> {
+        let refusal = || mismatch(format!("table {id} cannot get these wider columns"));
+        let table = self.table(id).ok_or_else(refusal)?;
+        if table.slots_to_survey(wider).is_none() {
+            validate(WiderColumn::apply_all(wider, table.def()).ok_or_else(refusal)?)?;
+        }
+        (self.store.table_mut(id).expect("it was found")).survey(wider, steps_left);
         Ok(())
     }
 

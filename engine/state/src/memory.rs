@@ -11,7 +11,7 @@ use crate::timers::stored;
 use crate::{Cause, Stream, Timer, Transaction, World};
 use std::collections::BTreeMap;
 use worldkeep_schema::{CallDef, CallId, Codec, Field, Identity, Schema, TableId, Type};
-use worldkeep_store::{Fill, Table};
+use worldkeep_store::{Fill, Table, WiderColumn};
 
 /// The world is nearly full when less than one part in this many of its limit is left.
 const RESERVE_SHARE: usize = 8;
@@ -43,10 +43,10 @@ pub fn memory_of(table: &Table) -> usize {
     on_a_voter(table.size_bytes(), table.row_bytes()) + table.added_bytes()
 }
 
-/// What these added columns take besides.
-pub fn memory_of_fills(table: &Table, fills: &[Fill]) -> usize {
-    let extra = Fill::bytes_of(fills);
-    on_a_voter(table.growth_bytes(extra), table.len() * extra)
+/// What it takes besides once it has these wider columns, and these added ones.
+pub fn memory_of_growth(table: &Table, wider: &[WiderColumn], fills: &[Fill]) -> usize {
+    let (size_bytes, row_bytes) = table.growth_bytes(wider, Fill::bytes_of(fills));
+    on_a_voter(size_bytes, row_bytes)
 }
 
 /// What indexes of this size in one copy of the world take of a voter's memory.

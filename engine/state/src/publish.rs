@@ -12,7 +12,7 @@ use crate::transaction::{check_row, load_row};
 use crate::undo::RareUndoOp;
 use crate::{
     Applied, Capacity, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World,
-    memory_of_fills, memory_of_indexes, room_after,
+    memory_of_growth, memory_of_indexes, room_after,
 };
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -23,7 +23,7 @@ use worldkeep_schema::{
     CallDef, CallId, Codec, DecodeError, Field, Reader, RowLayout, Schema, TableDef, TableId,
     TableKind, Type, write_bytes,
 };
-use worldkeep_store::{AddedColumns, Fill, Table};
+use worldkeep_store::{AddedColumns, Fill, Table, WidenedColumns, WiderColumn};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// How much of a module or a migration one record or one chunk of an image carries.
@@ -138,16 +138,17 @@ fn flattened(fields: &[Field]) -> Vec<Field> {
 
 /// Stands where a rewritten table's id would, ahead of what [`Migration::keep_columns`] says.
 const KEPT_COLUMNS: TableId = TableId(u16::MAX);
-/// Likewise for [`Migration::add_columns`].
+/// Likewise for the two parts of [`Migration::change_in_place`].
 const ADDED_COLUMNS: TableId = TableId(u16::MAX - 1);
+const WIDER_COLUMNS: TableId = TableId(u16::MAX - 2);
 
 /// A change of schema, in its logged form.
 #[derive(Debug)]
 pub struct Migration {
     bytes: Vec<u8>,
     rows: usize,
-    /// What the added columns take of a voter's memory.
-    fill_bytes: usize,
+    /// What the added and the wider columns take of a voter's memory.
+    growth_bytes: usize,
 }
 
 impl Migration {
@@ -156,7 +157,7 @@ impl Migration {
         Migration {
             bytes: schema.to_bytes(),
             rows: 0,
-            fill_bytes: 0,
+            growth_bytes: 0,
         }
     }
 
@@ -165,10 +166,13 @@ impl Migration {
         (Some(table), count as u64).encode(&mut self.bytes);
     }
 
-    /// Gives all rows of a table these values for its new columns. The others must keep their order
-    /// and their bytes. To readers of the log, the table is rewritten.
-    pub fn add_columns(&mut self, table: &Table, fills: Vec<Fill>) {
-        self.fill_bytes += memory_of_fills(table, &fills);
+    /// Widens some of a table's columns, and then gives all its rows these values for its new ones. The
+    /// others must keep their order and their bytes. To readers of the log, the table is rewritten.
+    pub fn change_in_place(&mut self, table: &Table, wider: Vec<WiderColumn>, fills: Vec<Fill>) {
+        self.growth_bytes += memory_of_growth(table, &wider, &fills);
+        if !wider.is_empty() {
+            (Some(WIDER_COLUMNS), (table.def().id, wider)).encode(&mut self.bytes);
+        }
         (Some(ADDED_COLUMNS), (table.def().id, fills)).encode(&mut self.bytes);
     }
 
@@ -190,6 +194,7 @@ pub(crate) struct Replaced {
     tables: Vec<Table>,
     /// The tables whose drafts took their place.
     drafted: Vec<TableId>,
+    widened_columns: Vec<WidenedColumns>,
     added_columns: Vec<AddedColumns>,
 }
 
@@ -198,6 +203,8 @@ pub(crate) struct Replaced {
 struct TableChanges {
     built: Vec<Table>,
     kept_columns: Vec<(TableId, Vec<String>)>,
+    /// Each of these tables is among those of `fills`.
+    wider: BTreeMap<TableId, Vec<WiderColumn>>,
     fills: BTreeMap<TableId, Vec<Fill>>,
 }
 
@@ -218,7 +225,7 @@ impl World {
         let module = self.staged.module.as_ref();
         let room = self.room_for_publish(module.map_or(0, |it| it.bytes().len()))?;
         let room = room
-            .saturating_sub(memory_to_write(migration.rows, bytes.len()) + migration.fill_bytes);
+            .saturating_sub(memory_to_write(migration.rows, bytes.len()) + migration.growth_bytes);
         let (added_before, size_max) =
             (self.added_bytes(), self.memory_bytes().saturating_add(room));
         let mut transaction = self.begin(undo);
@@ -317,6 +324,7 @@ impl World {
         let TableChanges {
             built,
             kept_columns,
+            wider,
             fills,
         } = read_table_changes(&schema, reader, check_room)?;
         let old = self.schema().clone();
@@ -338,15 +346,29 @@ impl World {
         drafted.sort_unstable();
         rewritten.extend(&drafted);
         for (&id, fills) in &fills {
-            let defs = schema.table(id).zip(old.table(id));
-            if rewritten.contains(&id) || !defs.is_some_and(|(new, old)| adds_only(new, old, fills))
+            let wider = wider_in(&wider, id);
+            let widened = old
+                .table(id)
+                .and_then(|it| WiderColumn::apply_all(wider, it));
+            let defs = schema.table(id).zip(widened);
+            if rewritten.contains(&id)
+                || !defs.is_some_and(|(new, old)| adds_only(new, &old, fills))
             {
                 return Err(mismatch(format!("table {id} cannot gain these columns")));
             }
             rewritten.push(id);
         }
-        let growth = fills.iter().filter_map(|(&id, fills)| {
-            Some(self.store.table(id)?.growth_bytes(Fill::bytes_of(fills)))
+        for (&id, wider) in &wider {
+            self.survey(id, wider, 1)?;
+            if !fills.contains_key(&id) || self.known_table(id).has_oversized_rows() {
+                return Err(mismatch(format!(
+                    "the rows of table {id} cannot be widened"
+                )));
+            }
+        }
+        let growth = fills.iter().map(|(&id, fills)| {
+            let (table, extra) = (self.known_table(id), Fill::bytes_of(fills));
+            table.growth_bytes(wider_in(&wider, id), extra).0
         });
         check_room(growth.chain(built.iter().map(Table::size_bytes)).sum())?;
         let mut dropped = Vec::new();
@@ -364,6 +386,8 @@ impl World {
             .chain(&dropped)
             .filter_map(|&id| self.take_table(id, undo.is_some()))
             .collect();
+        let widened_columns = Vec::from_iter(wider.keys().map(|&id| self.store.widen_columns(id)));
+        // With no fill, this still takes the names and the types that keep their bytes.
         let added_columns = (fills.into_iter())
             .map(|(id, fills)| {
                 self.store
@@ -379,6 +403,7 @@ impl World {
                 catalog,
                 tables,
                 drafted,
+                widened_columns,
                 added_columns,
             })));
         }
@@ -425,6 +450,10 @@ impl World {
             let table = self.store.table_mut(added.table());
             table.expect("a table to undo").undo_added_columns(added);
         }
+        for widened in replaced.widened_columns {
+            let table = self.store.table_mut(widened.table());
+            (table.expect("a table to undo")).undo_widened_columns(widened);
+        }
         assert_eq!(self.define_tables(), None, "the old schema held before");
     }
 
@@ -465,11 +494,16 @@ fn read_table_changes(
     let TableChanges {
         built,
         kept_columns,
+        wider,
         fills,
     } = &mut changes;
     while let Some(id) = Option::<TableId>::decode(reader)? {
         if id == KEPT_COLUMNS {
             kept_columns.push(Codec::decode(reader)?);
+            continue;
+        }
+        if id == WIDER_COLUMNS {
+            wider.extend([<(TableId, Vec<WiderColumn>)>::decode(reader)?]);
             continue;
         }
         if id == ADDED_COLUMNS {
@@ -497,6 +531,10 @@ fn read_table_changes(
         built.push(table);
     }
     Ok(changes)
+}
+
+fn wider_in(all: &BTreeMap<TableId, Vec<WiderColumn>>, table: TableId) -> &[WiderColumn] {
+    all.get(&table).map_or(&[], Vec::as_slice)
 }
 
 /// Whether rows stored under `old` are valid under `new` once they have these fills.

@@ -1,7 +1,7 @@
 //! The encoding of a record: a cause, then operations on rows, then a zero.
 
 use crate::terms::Terms;
-use crate::{Attachment, Session};
+use crate::{Attachment, Session, WiderColumn};
 use worldkeep_protocol::{CloseReason, Discard};
 use worldkeep_schema::{
     CallId, Codec, DecodeError, IndexDef, Reader, RequestId, StreamId, TableDef, TableId,
@@ -81,6 +81,12 @@ pub enum Cause<'a> {
         index: Box<IndexDef>,
         steps_left: u32,
     },
+    /// One of the steps in which each node measures the rows that the staged module widens.
+    Survey {
+        table: TableId,
+        wider: Vec<WiderColumn>,
+        steps_left: u32,
+    },
 }
 
 /// With the last sequence number that it acknowledges, and its outcome.
@@ -103,6 +109,7 @@ const DRAFT: u8 = 20;
 const INDEX: u8 = 21;
 const DISCARD: u8 = 22;
 const SESSION_ID: u8 = 23;
+const SURVEY: u8 = 24;
 const PURGE: u8 = 30;
 const FORMAT_LEVEL: u8 = 31;
 /// Plus the number of terms since the request's stream was issued.
@@ -159,6 +166,14 @@ impl<'a> Cause<'a> {
             } => {
                 (INDEX, *table, *steps_left).encode(out);
                 index.encode(out);
+            }
+            Cause::Survey {
+                table,
+                wider,
+                steps_left,
+            } => {
+                (SURVEY, *table, *steps_left).encode(out);
+                wider.encode(out);
             }
             Cause::SessionId => out.push(SESSION_ID),
             Cause::Stage => out.push(STAGE),
@@ -260,6 +275,11 @@ impl<'a> Cause<'a> {
                 table: Codec::decode(reader)?,
                 steps_left: Codec::decode(reader)?,
                 index: Box::new(Codec::decode(reader)?),
+            },
+            SURVEY => Cause::Survey {
+                table: Codec::decode(reader)?,
+                steps_left: Codec::decode(reader)?,
+                wider: Codec::decode(reader)?,
             },
             STAGE => Cause::Stage,
             UNSTAGE => Cause::Unstage,

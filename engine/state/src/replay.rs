@@ -61,7 +61,7 @@ impl World {
     pub fn is_next_part_of_a_commit(&self, batch: &[u8]) -> Result<bool, DecodeError> {
         let mut reader = Reader::new(batch);
         Ok(match Cause::read(&self.terms, &mut reader)? {
-            (_, true) | (Cause::Draft(_) | Cause::Index { .. }, _) => true,
+            (_, true) | (Cause::Draft(_) | Cause::Index { .. } | Cause::Survey { .. }, _) => true,
             (Cause::Piece(_), _) => self.staged_module().is_some(),
             _ => {
                 let (kind, table) = op::read(&mut reader)?;

@@ -139,6 +139,10 @@ impl World {
                 let drafts;
                 (self.module, self.staged, drafts) = *before;
                 drafts.into_iter().for_each(|draft| self.store.add(draft));
+                // An undone migration may leave an index or a survey that no record has begun.
+                if self.staged.module.is_none() {
+                    self.store.tables_mut().for_each(Table::end_preparations);
+                }
             }
             RareUndoOp::Drafted(table) => self.undo_preparation(table, true),
             RareUndoOp::Indexed(table) => self.undo_preparation(table, false),

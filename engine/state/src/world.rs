@@ -339,7 +339,7 @@ impl World {
             Cause::Piece(_) | Cause::Stage | Cause::Unstage => {
                 self.apply_staging(cause, undo.is_some())?
             }
-            Cause::Draft(_) | Cause::Index { .. } => {
+            Cause::Draft(_) | Cause::Index { .. } | Cause::Survey { .. } => {
                 self.apply_preparation(cause, undo.is_some())?
             }
             Cause::Publish {

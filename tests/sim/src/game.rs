@@ -15,6 +15,8 @@ pub(crate) const ITEMS_MAX: usize = 8;
 pub(crate) const TICK: Duration = Duration::from_millis(150);
 /// What a migration puts in the second edition's extra column.
 pub(crate) const RANK: u32 = 7;
+/// The value of the columns that the second edition widens. Its bytes differ between the two.
+pub(crate) const SEAL: u8 = 100;
 
 /// Few enough that all their retries fit in the writer's allowance.
 pub(crate) const SWEEPS_MAX: u64 = 20;
@@ -45,6 +47,7 @@ pub(crate) fn identity(player: u8) -> Identity {
 pub(crate) enum Edition {
     Plain,
     /// Accounts have one more column, items another index, and a sweep one more parameter.
+    /// Owners and fuses have wider seals.
     Ranked,
 }
 
@@ -157,7 +160,7 @@ fn end_other_sessions(cx: &Context) -> Result<()> {
 }
 
 macro_rules! edition {
-    ($name:ident $(with $start_session:ident)?, #[$holder_index:meta] $(, $extra:ident)?) => {
+    ($name:ident $(with $start_session:ident)?, #[$holder_index:meta], $seal:ty $(, $extra:ident)?) => {
         pub(crate) mod $name {
             use super::*;
 
@@ -177,6 +180,7 @@ macro_rules! edition {
                 #[key]
                 pub identity: Identity,
                 pub account: u32,
+                pub seal: $seal,
                 pub online: bool,
             }
 
@@ -193,6 +197,7 @@ macro_rules! edition {
                 #[key]
                 pub id: u64,
                 pub account: u32,
+                pub seal: $seal,
                 pub timer: TimerId,
             }
 
@@ -237,7 +242,7 @@ macro_rules! edition {
                     Step::Light { delay_millis } => {
                         let id = cx.next_id::<Fuse>();
                         let timer = cx.after(Duration::from_millis(delay_millis), &Burn { fuse: id });
-                        cx.insert(&Fuse { id, account: me.id, timer });
+                        cx.insert(&Fuse { id, account: me.id, seal: SEAL.into(), timer });
                         return Ok(id);
                     }
                     Step::Douse => {
@@ -366,7 +371,7 @@ macro_rules! edition {
                     cx.insert(&Account { id, gold: STARTING_GOLD, zone: id as i32, $($extra: RANK)? });
                 }
                 for player in 0..IDENTITIES {
-                    cx.insert(&Owner { identity: identity(player), account: player.into(), online: false });
+                    cx.insert(&Owner { identity: identity(player), account: player.into(), seal: SEAL.into(), online: false });
                 }
                 Ok(())
             }
@@ -400,7 +405,7 @@ macro_rules! edition {
     };
 }
 
-edition!(plain, #[index]);
-edition!(ranked, #[index(ordered)], rank);
-edition!(plain_for_one_device with end_other_sessions, #[index]);
-edition!(ranked_for_one_device with end_other_sessions, #[index(ordered)], rank);
+edition!(plain, #[index], u8);
+edition!(ranked, #[index(ordered)], i64, rank);
+edition!(plain_for_one_device with end_other_sessions, #[index], u8);
+edition!(ranked_for_one_device with end_other_sessions, #[index(ordered)], i64, rank);

@@ -3,7 +3,7 @@
 use super::Plan;
 use worldkeep_schema::limits::SCHEMA_BYTES_MAX;
 use worldkeep_schema::{Codec, IndexDef, Schema, TableDef};
-use worldkeep_state::{SlotId, Table, World, memory_of, memory_of_fills, room_after};
+use worldkeep_state::{SlotId, Table, World, memory_of, memory_of_growth, room_after};
 
 /// A sample is this many runs of as many neighbours, since neighbours often share an index's keys.
 const SAMPLE_RUNS: u32 = 32;
@@ -16,7 +16,8 @@ pub(super) fn check(world: &World, plan: &Plan) -> Result<(), String> {
             && world.draft(new.id).is_none()
         {
             needed += memory_for(table, &plan.as_prepared(new), plan);
-            needed += memory_of_fills(table, plan.fills_of(new));
+            let in_place = plan.in_place.get(&new.id);
+            needed += in_place.map_or(0, |it| memory_of_growth(table, &it.wider, &it.fills));
             for_rules += plan.rule_indexes.added_growth(table, new);
             let what = || format!("changing `{}`", new.name);
             plan.check_room(needed + for_rules, what)?;

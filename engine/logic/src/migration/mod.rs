@@ -6,7 +6,6 @@
 //! Tables, columns, fields and variants are matched by name, never by position. No automatic
 //! conversion rounds or truncates: a value that does not fit fails the migration.
 
-mod added_columns;
 mod calls;
 mod chained_jobs;
 mod clients;
@@ -16,6 +15,7 @@ mod correspondence;
 mod earlier_publishes;
 mod file_ages;
 mod gone;
+mod in_place;
 mod memory;
 mod name_ledger;
 mod names;
@@ -44,7 +44,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
 use worldkeep_state::{
-    Fill, Migration, RuleIndexes, Run, Table, Transaction, Undo, World, memory_of_indexes,
+    Migration, RuleIndexes, Run, Table, Transaction, Undo, World, memory_of_indexes,
     memory_to_write,
 };
 
@@ -66,9 +66,8 @@ pub struct Plan {
     pub schema: Schema,
     pub steps: Vec<MigrationStep>,
     rewrites: BTreeMap<TableId, Rewrite>,
-    /// With the columns that keep their names. The tables that are in neither map keep their rows
-    /// byte for byte, whatever else about them changes.
-    added_columns: BTreeMap<TableId, (Vec<Fill>, Vec<String>)>,
+    /// The tables that are in neither map keep their rows byte for byte, whatever else about them changes.
+    in_place: BTreeMap<TableId, in_place::InPlace>,
     calls_numbered: u64,
     tables_numbered: u64,
     /// What the ledger of names gains.
@@ -111,7 +110,7 @@ pub fn plan(
         schema,
         steps: Vec::new(),
         rewrites: BTreeMap::new(),
-        added_columns: BTreeMap::new(),
+        in_place: BTreeMap::new(),
         calls_numbered: world.counter(CALLS_NUMBERED),
         tables_numbered,
         names: Default::default(),
@@ -142,7 +141,7 @@ pub fn plan(
     plan.schema.list_orders_of(&module.schema);
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
     visibility::note_searches(world.schema(), &mut plan);
-    added_columns::plan(world, &mut plan);
+    in_place::plan(world, &mut plan);
     memory::check_schema(world, &plan.schema)?;
     memory::check(world, &plan)?;
     Ok(plan)
@@ -239,10 +238,10 @@ impl Plan {
             }
             migration.rewrite(id, 0);
         }
-        for (&id, (fills, kept)) in &self.added_columns {
+        for (&id, change) in &self.in_place {
             let table = world.table(id).expect("the plan was made for this world");
-            migration.keep_columns(id, kept.clone());
-            migration.add_columns(table, fills.clone());
+            let new = self.schema.table(id).expect("a table that stays");
+            change.add_to(&mut migration, (table, new), logic)?;
         }
         for (&id, rewrite) in &self.rewrites {
             let new = self.schema.table(id).expect("a table that stays");

@@ -1,4 +1,5 @@
-//! Builds a plan's large indexes and rewrites its large tables, in steps between which calls go on.
+//! Builds a plan's large indexes, and surveys or rewrites its large tables, in steps between which
+//! calls go on.
 
 use super::Plan;
 use super::tables::Rewrite;
@@ -8,6 +9,9 @@ use worldkeep_state::{Cause, SlotId, Table, Transaction, TransactionError, World
 
 /// A record of a draft's rows ends once it has this size.
 const RECORD_BYTES: usize = 64 << 10;
+
+/// A survey takes this many rows in the time in which an index takes one.
+const SURVEY_ROWS_FACTOR: u32 = 4;
 
 /// A schema depends on no row, so no call can cause this. It is a refusal and no assertion, because a
 /// publish that ends one primary is sent to the next.
@@ -28,6 +32,8 @@ pub struct Preparation {
     plan: Plan,
     step_rows: u32,
     indexes: Vec<(TableId, IndexDef)>,
+    /// The tables whose columns are to be widened in place.
+    surveys: Vec<TableId>,
     /// Each with the slot from which on its rows are in the draft. A table moves rows only to
     /// lower slots, so a walk downward misses none.
     drafts: Vec<(TableId, u32)>,
@@ -54,6 +60,8 @@ impl Preparation {
     ) -> Result<Self, Box<Plan>> {
         let world = records.world();
         let (mut indexes, mut drafts, mut at_once) = (Vec::new(), Vec::new(), step_rows as usize);
+        let size_of =
+            |it: &Table| (it.len()).max(it.row_bytes() * step_rows as usize / RECORD_BYTES);
         for new in &plan.schema.tables {
             let Some(table) = world.table(new.id) else {
                 continue;
@@ -67,9 +75,7 @@ impl Preparation {
             if !is_rewritten && added.clone().next().is_none() {
                 continue;
             }
-            let size = table
-                .len()
-                .max(table.row_bytes() * step_rows as usize / RECORD_BYTES);
+            let size = size_of(table);
             // The module's code may take any time for a row.
             let is_slow = size > 0 && plan.rewrites.get(&new.id).is_some_and(Rewrite::runs_code);
             match at_once.checked_sub(size) {
@@ -84,7 +90,14 @@ impl Preparation {
                 None => indexes.extend(added.map(|index| (new.id, index.clone()))),
             }
         }
-        if indexes.is_empty() && drafts.is_empty() {
+        let mut surveys = Vec::new();
+        for (&id, _) in plan.in_place.iter().filter(|(_, it)| !it.wider.is_empty()) {
+            match at_once.checked_sub(size_of(table(world, id))) {
+                Some(left) => at_once = left,
+                None => surveys.push(id),
+            }
+        }
+        if indexes.is_empty() && drafts.is_empty() && surveys.is_empty() {
             return Err(Box::new(plan));
         }
         let memory_bytes_max = world.memory_bytes().saturating_add(plan.room_bytes);
@@ -99,6 +112,7 @@ impl Preparation {
             plan,
             step_rows,
             indexes,
+            surveys,
             drafts,
             slots_in_all: 0,
             memory_bytes_max,
@@ -108,7 +122,9 @@ impl Preparation {
     }
 
     pub fn is_done(&self) -> bool {
-        self.indexes.is_empty() && self.drafts.iter().all(|&(_, slots)| slots == 0)
+        self.indexes.is_empty()
+            && self.surveys.is_empty()
+            && self.drafts.iter().all(|&(_, slots)| slots == 0)
     }
 
     /// Readies the plan that was made afresh, which timers and emptied tables may have changed.
@@ -130,7 +146,16 @@ impl Preparation {
         let indexes =
             (self.indexes.iter()).map(|(id, index)| slots_to_index(table(world, *id), index));
         let drafts = self.drafts.iter().map(|&(_, slots)| slots);
-        indexes.chain(drafts).map(u64::from).sum()
+        let surveys = self
+            .surveys
+            .iter()
+            .map(|&id| self.slots_to_survey(world, id));
+        indexes.chain(drafts).chain(surveys).map(u64::from).sum()
+    }
+
+    fn slots_to_survey(&self, world: &World, id: TableId) -> u32 {
+        let table = table(world, id);
+        (table.slots_to_survey(&self.plan.in_place[&id].wider)).unwrap_or(table.slot_count())
     }
 
     /// Brings what the drafts have in line with their tables. It must follow any call's writes,
@@ -189,7 +214,26 @@ impl Preparation {
             }
             return Ok(());
         }
-        self.build_index(records)
+        match self.surveys.last() {
+            Some(&id) => self.survey(id, records),
+            None => self.build_index(records)?,
+        }
+        Ok(())
+    }
+
+    fn survey(&mut self, id: TableId, records: &mut impl Records) {
+        let table = table(records.world(), id);
+        let row_bytes = (table.row_bytes() / table.len().max(1)).max(1);
+        let rows = (self.step_rows * SURVEY_ROWS_FACTOR).min((RECORD_BYTES / row_bytes) as u32 + 1);
+        let steps_left = self.slots_to_survey(records.world(), id).div_ceil(rows);
+        let cause = Cause::Survey {
+            table: id,
+            wider: self.plan.in_place[&id].wider.clone(),
+            steps_left,
+        };
+        let (transaction, batch) = records.begin();
+        transaction.record(&cause, batch);
+        self.surveys.pop_if(|_| steps_left <= 1);
     }
 
     fn build_index(&mut self, records: &mut impl Records) -> Result<(), String> {

@@ -20,3 +20,4 @@ mod sdk;
 mod statics;
 mod stored_finds;
 mod unnamed_fields;
+mod wider_types;

@@ -1,15 +1,15 @@
-//! A world whose added columns are filled in as it goes, against one whose rows are rewritten.
+//! A world whose added and widened columns are filled in as it goes, against one whose rows are rewritten.
 
 use crate::history::{ACCOUNTS, CALL, schema};
 use fastrand::Rng;
 use std::mem;
 use worldkeep_schema::{
-    Codec, Field, Identity, IndexDef, IndexKind, Outcome, RequestId, Schema, StreamId, Timestamp,
-    Type,
+    Codec, Crossing, Field, Identity, IndexDef, IndexKind, Outcome, RequestId, Schema, StreamId,
+    Timestamp, Type,
 };
 use worldkeep_state::{
     Applied, Attachment, Cause, Fill, ImageChecker, ImageId, ImageLoader, Migration, Session,
-    SessionStatus, Transaction, Undo, World,
+    SessionStatus, Transaction, Undo, WiderColumn, World,
 };
 
 const KEYS: u32 = 900;
@@ -20,15 +20,19 @@ struct Primary {
     undo: Undo,
     batch: Vec<u8>,
     rewrites: bool,
+    /// A widening ends all fills, so some worlds have none.
+    widens: bool,
 }
 
 /// Values are few, so that rows often have a column's fill, or come back to it.
 fn value(rng: &mut Rng, ty: &Type) -> Vec<u8> {
     match ty {
-        Type::U8 => vec![rng.u8(..2)],
+        Type::U8 => vec![rng.u8(..2) * 200],
         Type::U32 => (rng.u32(..3) * 100).to_bytes(),
         Type::String => "x".repeat(rng.usize(..4) * 7).to_bytes(),
-        Type::Option(_) => rng.bool().then_some(5u8).to_bytes(),
+        Type::I64 => rng.i64(-1..2).wrapping_mul(1 << 40).to_bytes(),
+        Type::Option(inner) if rng.bool() => [vec![1], value(rng, inner)].concat(),
+        Type::Option(_) => vec![0],
         _ => Vec::new(),
     }
 }
@@ -63,10 +67,32 @@ fn work_at_random(rng: &mut Rng, transaction: &mut Transaction<'_>, count: u32) 
     seen
 }
 
-/// Adds up to two columns anywhere, and now and then changes an index.
-fn next_schema(rng: &mut Rng, old: &Schema) -> (Schema, Vec<Fill>) {
+/// A third of the time, up to two columns get wider, be they indexed or not.
+fn wider_columns(rng: &mut Rng, old: &Schema) -> Vec<WiderColumn> {
+    let def = &old.tables[0];
+    let widen = |ty: &Type| match ty {
+        Type::U8 => Some(Type::U32),
+        Type::U32 => Some(Type::I64),
+        Type::I64 | Type::String => Some(Type::Option(Box::new(ty.clone()))),
+        Type::Option(inner) if **inner == Type::U8 => Some(Type::Option(Box::new(Type::I64))),
+        _ => None,
+    };
+    let count = 2 * usize::from(rng.u8(..3) == 0);
+    let mut columns = rng.choose_multiple(0..def.columns.len() as u16, count);
+    columns.sort_unstable();
+    let wider = columns.into_iter().filter_map(|column| {
+        let ty = widen(&def.columns[usize::from(column)].ty)?;
+        (def.key != [column]).then_some(WiderColumn { column, ty })
+    });
+    wider.collect()
+}
+
+/// Also adds up to two columns anywhere, and now and then changes an index.
+fn next_schema(rng: &mut Rng, old: &Schema, widens: bool) -> (Schema, Vec<WiderColumn>, Vec<Fill>) {
     let (mut schema, mut fills) = (old.clone(), Vec::<Fill>::new());
-    let def = &mut schema.tables[0];
+    let (def, wider) = (&mut schema.tables[0], wider_columns(rng, old));
+    let wider = if widens { wider } else { Vec::new() };
+    *def = WiderColumn::apply_all(&wider, def).unwrap();
     for _ in 0..rng.u8(..3) {
         let types = [
             Type::U8,
@@ -103,7 +129,7 @@ fn next_schema(rng: &mut Rng, old: &Schema) -> (Schema, Vec<Fill>) {
         );
     }
     fills.sort_by_key(|fill| fill.column);
-    (schema, fills)
+    (schema, wider, fills)
 }
 
 impl Primary {
@@ -116,6 +142,7 @@ impl Primary {
             undo,
             batch,
             rewrites,
+            widens: !seed.is_multiple_of(4),
         };
         primary.record(&Cause::Session(Session {
             stream: STREAM,
@@ -156,26 +183,46 @@ impl Primary {
         Vec::new()
     }
 
+    /// Takes some of the steps, with calls between them. Returns all that those have read.
+    fn survey(&mut self, rng: &mut Rng, wider: &[WiderColumn]) -> Vec<Vec<u8>> {
+        let mut seen = Vec::new();
+        for steps_left in (rng.u32(1..6)..5).rev().filter(|_| !wider.is_empty()) {
+            let (table, wider) = (ACCOUNTS, wider.to_vec());
+            self.record(&Cause::Survey {
+                table,
+                wider,
+                steps_left,
+            });
+            seen.extend(self.call(rng, 40));
+        }
+        seen
+    }
+
     fn publish(&mut self, rng: &mut Rng, spoil: impl FnOnce(&mut Vec<u8>)) -> Vec<Vec<u8>> {
+        let (schema, wider, fills) = next_schema(rng, self.world.schema(), self.widens);
         self.record(&Cause::Piece(b"module"));
         self.record(&Cause::Stage);
-        let (schema, fills) = next_schema(rng, self.world.schema());
+        let mut seen = self.survey(rng, &wider);
         let (mut migration, table) = (Migration::new(&schema), self.world.table(ACCOUNTS).unwrap());
         if self.rewrites {
             migration.rewrite(ACCOUNTS, table.len());
             for row in table.rows() {
-                let mut values = Vec::from_iter(table.layout().split(row));
-                (fills.iter()).for_each(|fill| values.insert(fill.column.into(), &fill.value));
+                let mut values = Vec::from_iter(table.layout().split(row).map(<[u8]>::to_vec));
+                for WiderColumn { column, ty } in &wider {
+                    let (at, crossing) = (usize::from(*column), Crossing::Reading(&[]));
+                    let recode = crossing.recode(table.layout().column_type(at), ty);
+                    values[at] = recode.unwrap().convert(&values[at]).unwrap();
+                }
+                (fills.iter()).for_each(|it| values.insert(it.column.into(), it.value.clone()));
                 migration.push_row(&values.concat());
             }
         } else {
-            migration.add_columns(table, fills);
+            migration.change_in_place(table, wider, fills);
         }
-        let mut seen = Vec::new();
         let migrated = self
             .world
             .migrate(migration, &mut self.undo, |transaction| {
-                seen = work_at_random(rng, transaction, 20);
+                seen.extend(work_at_random(rng, transaction, 20));
                 (rng.u8(..4) > 0).then_some(()).ok_or("no".into())
             });
         let Ok(mut bytes) = migrated.inspect_err(|problem| assert_eq!(problem, "no")) else {
@@ -312,7 +359,7 @@ fn spoiled_fills_are_refused_or_give_a_sound_world() {
     let (mut rng, mut primary, mut refused) = (Rng::with_seed(1), Primary::new(1, false), 0);
     let start = primary.world.clone();
     for seed in 0..1500 {
-        let (schema, _) = next_schema(&mut Rng::with_seed(seed), start.schema());
+        let (schema, ..) = next_schema(&mut Rng::with_seed(seed), start.schema(), true);
         primary.batch.clear();
         primary.publish(&mut Rng::with_seed(seed), |bytes| {
             bytes[schema.to_bytes().len() + rng.usize(..14)] = rng.u8(..) >> rng.u8(..8);

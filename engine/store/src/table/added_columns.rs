@@ -200,7 +200,9 @@ impl Table {
             fills: earlier,
             lengths: mem::replace(&mut self.lengths, grown),
         };
-        self.rows.revise(added.insertion.clone());
+        if !added.insertion.fills.is_empty() {
+            self.rows.revise(added.insertion.clone());
+        }
         self.take_columns(def, |columns| {
             (columns.iter_mut()).for_each(|it| *it = kept[usize::from(*it)]);
             true
@@ -213,12 +215,15 @@ impl Table {
         let kept = kept_positions(&added.insertion.fills, &self.def);
         self.set_fills(added.fills);
         self.lengths = added.lengths;
-        self.rows.revert(added.insertion);
+        if !added.insertion.fills.is_empty() {
+            self.rows.revert(added.insertion);
+        }
         self.take_columns(&added.def, |columns| move_back(columns, &kept));
     }
 
     /// No index holds a column's position in its entries, so those that `follow` can move are kept.
-    fn take_columns(&mut self, def: &TableDef, follow: impl Fn(&mut [u16]) -> bool) {
+    pub(super) fn take_columns(&mut self, def: &TableDef, follow: impl Fn(&mut [u16]) -> bool) {
+        self.survey = None;
         self.def.columns.clone_from(&def.columns);
         self.def.key.clone_from(&def.key);
         (self.layout, self.key_mask) = (def.layout(), ColumnMask::of(&def.key));
@@ -274,10 +279,5 @@ impl Table {
     /// No row is longer. Copies of a table may differ in it.
     pub fn row_bytes_bound(&self) -> usize {
         self.lengths.longest
-    }
-
-    /// What [`Table::size_bytes`] gains if each row gets this much longer.
-    pub fn growth_bytes(&self, extra: usize) -> usize {
-        self.lengths.grown_by(extra).heap_bytes - self.lengths.heap_bytes
     }
 }

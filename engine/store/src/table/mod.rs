@@ -7,10 +7,12 @@ mod lengths;
 mod loading;
 mod redefinition;
 mod unfiled;
+mod wider_columns;
 
 pub use added_columns::{AddedColumns, Fill};
 pub use loading::LoadError;
 pub use redefinition::IndexProgress;
+pub use wider_columns::{WidenedColumns, WiderColumn};
 
 use crate::groups::{Passage, Refilings};
 use crate::index::{Index, Indexed};
@@ -24,6 +26,7 @@ use added_sizes::AddedSizes;
 use lengths::Lengths;
 use std::ops::Bound;
 use unfiled::Unfiled;
+use wider_columns::Survey;
 use worldkeep_schema::short::Padded;
 use worldkeep_schema::{
     ColumnMask, DecodeError, IndexDef, IndexKind, Reader, RowLayout, ShortUpdate, TableDef,
@@ -49,6 +52,7 @@ pub struct Table {
     added_sizes: AddedSizes,
     /// Each preceded by its length.
     written_keys: Option<Vec<u8>>,
+    survey: Option<Box<Survey>>,
     /// The sum of the hashes of the rows and the fills.
     row_sum: u64,
     fills: Fills,
@@ -75,6 +79,7 @@ impl Table {
             added: Vec::new(),
             added_sizes: AddedSizes::default(),
             written_keys: None,
+            survey: None,
             row_sum: 0,
             fills: Fills::default(),
             lengths: Lengths::default(),
@@ -382,6 +387,7 @@ impl Table {
         !changed.intersects(self.added_sizes.mask)
             && self.spares.is_empty()
             && self.written_keys.is_none()
+            && self.survey.is_none()
             && !(self.added.iter()).any(|it| it.index.mask.intersects(changed))
     }
 
@@ -433,6 +439,7 @@ impl Table {
         if let Some(from) = last {
             self.update_indexes(from, ColumnMask::ALL, Index::begin_move, SpareIndex::remove);
             self.begin_added_move(from);
+            self.update_survey(from, Survey::remove);
         }
         if let Some((from, to)) = last.zip(self.rows.shorten()) {
             let key = self.layout.key(&self.rows[to], &mut self.scratch);
@@ -443,6 +450,7 @@ impl Table {
             };
             self.update_indexes(to, ColumnMask::ALL, end_move, SpareIndex::insert);
             self.end_added_move(from, to);
+            self.update_survey(to, Survey::add);
         }
         let slot_count = self.rows.slot_count();
         if (slot_count as usize).is_multiple_of(PAGE_LENGTH) {
@@ -485,12 +493,21 @@ impl Table {
     fn file(&mut self, slot: SlotId, changed: ColumnMask) {
         self.update_indexes(slot, changed, Index::insert, SpareIndex::insert);
         self.count_keys(slot, changed, usize::wrapping_add);
+        self.update_survey(slot, Survey::add);
     }
 
     #[inline]
     fn unfile(&mut self, slot: SlotId, changed: ColumnMask) {
         self.update_indexes(slot, changed, Index::remove, SpareIndex::remove);
         self.count_keys(slot, changed, usize::wrapping_sub);
+        self.update_survey(slot, Survey::remove);
+    }
+
+    #[inline]
+    fn update_survey(&mut self, slot: SlotId, update: fn(&mut Survey, SlotId, &[u8])) {
+        if let Some(survey) = &mut self.survey {
+            update(survey, slot, &self.rows[slot]);
+        }
     }
 
     #[inline]

@@ -86,6 +86,7 @@ impl Table {
         );
         if def.columns != self.def.columns {
             self.set_added_indexes([]);
+            self.survey.take_if(|it| !it.is_of(&def));
         }
         self.layout = def.layout();
         self.indexed_mask = columns_of(def.indexes.iter());
@@ -142,9 +143,9 @@ impl Table {
         std::iter::from_fn(|| reader.bytes().ok().map(<[u8]>::to_vec)).collect()
     }
 
-    /// Drops the spare indexes, and stops noting keys.
+    /// Drops the spare indexes and the survey, and stops noting keys.
     pub fn end_preparations(&mut self) {
-        self.written_keys = None;
+        (self.written_keys, self.survey) = (None, None);
         let size_bytes = self.spares.iter().map(SpareIndex::size_bytes).sum();
         free(mem::take(&mut self.spares), size_bytes);
     }

@@ -363,7 +363,7 @@ fn a_rule_and_its_indexes_go_on_when_columns_are_added() {
         let table = stage.world.table(TableId(0)).unwrap();
         let names = table.def().columns.iter().map(|it| it.name.clone());
         migration.keep_columns(TableId(0), names.collect());
-        migration.add_columns(table, vec![Fill { column, value }]);
+        migration.change_in_place(table, Vec::new(), vec![Fill { column, value }]);
         stage.publish(migration, |_| {});
         assert_eq!(stage.world.file_rows(0), is_rebuilt, "{columns}");
         let found = stage.ask(1, "SELECT * FROM shout WHERE zone = 7 AND loud = 1");

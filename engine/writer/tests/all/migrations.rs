@@ -2,7 +2,7 @@
 
 use crate::memory::set_limit;
 use crate::rig::{ADMIN, Client, HOOK_TIME, NODE, Rig, publish};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use worldkeep_module::Module;
 use worldkeep_protocol::{Action, Publish};
@@ -168,7 +168,7 @@ macro_rules! slow_game {
 slow_game!(remeshed, 0);
 slow_game!(moved, 1000);
 
-pub static MODULES: [&Module; 14] = [
+pub static MODULES: [&Module; 15] = [
     &spread::MODULE,
     &remeshed::MODULE,
     &moved::MODULE,
@@ -183,6 +183,7 @@ pub static MODULES: [&Module; 14] = [
     &indexed::MODULE,
     &wider::MODULE,
     &hooked::MODULE,
+    &signed::MODULE,
 ];
 
 pub fn filled() -> (Rig, Client) {
@@ -586,6 +587,79 @@ fn columns_are_added_with_no_pass_over_the_rows_and_no_room_for_a_copy() {
     let back = rig.ask(&mut admin, Action::Publish(back));
     assert!(matches!(back, Outcome::Committed { .. }), "{back:?}");
     assert!(kinds(&rig.committed) == before);
+}
+
+mod signed {
+    use worldkeep_module::prelude::*;
+
+    #[table(public)]
+    pub struct Item {
+        #[key]
+        pub id: u32,
+        #[index]
+        pub owner: u32,
+        pub kind: i64,
+        #[default(7)]
+        pub stars: u8,
+    }
+
+    module! { tables: [Item], calls: [] }
+}
+
+#[test]
+fn a_column_is_widened_beside_calls_and_failovers_with_no_room_for_a_copy() {
+    for seed in 0..12 {
+        let ((mut rig, mut admin), mut rng) = (filled(), fastrand::Rng::with_seed(seed));
+        let (size, mut model) = (rig.committed.memory_bytes(), kinds(&rig.committed));
+        set_limit(&mut rig, 1, size * 3 / 2, &[]);
+        if seed % 3 > 0 {
+            prepare_half(&mut rig, &mut admin, &signed::MODULE);
+            rig.log_runs = false;
+            (0..3).for_each(|_| _ = rig.poll());
+            rig.log_runs = true;
+            rig.fail_over(seed as usize % 2);
+            rig.settle();
+            admin = rig.open(ADMIN, false);
+        }
+        let (mut player, mut joiner) = (rig.open(ADMIN, false), None);
+        let request = rig.start(&mut admin, Action::Publish(publish(&signed::MODULE)));
+        while !rig.outcomes.contains_key(&request) {
+            // Removals are many, so that rows move to other slots, and some of them are undone.
+            let (first, count, choice) = (rng.u32(..ROWS), rng.u32(..9000), rng.u8(..4));
+            let (kind, count) = (rng.u32(..1 << 30), count.min(ROWS - first));
+            let action = match choice {
+                0 => rig.call("put", (first, count, kind)),
+                _ => rig.call("remove", (first, count, choice == 1)),
+            };
+            let call = rig.start(&mut player, action);
+            while !rig.outcomes.contains_key(&call) {
+                rig.poll();
+            }
+            if matches!(rig.outcomes[&call], Outcome::Committed { .. }) {
+                model.retain(|id, _| !(first..first + count).contains(id));
+                let put = (first..first + count).filter(|_| choice == 0);
+                model.extend(put.map(|id| (id, kind + id)));
+            }
+            if joiner.is_none() && rig.primary.publish_progress() > Some(0.2) {
+                let world = ImageLoader::load(rig.committed.image()).unwrap();
+                joiner = Some((world, rig.log.len()));
+            }
+        }
+        assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }));
+        rig.settle();
+        let (mut joiner, position) = joiner.unwrap();
+        (joiner.apply_batch(&rig.log[position..], &mut Default::default())).unwrap();
+        let loaded = ImageLoader::load(rig.committed.image()).unwrap();
+        let expected = |(&id, &kind): (&u32, &u32)| (id, id / 30, i64::from(kind), 7u8).to_bytes();
+        let expected = BTreeSet::from_iter(model.iter().map(expected));
+        let (primary, standby) = (rig.primary.world(), rig.standby.world());
+        for world in [primary, standby, &rig.committed, &joiner] {
+            let table = world.table(world.schema().tables[0].id).unwrap();
+            assert!(BTreeSet::from_iter(table.rows().map(<[u8]>::to_vec)) == expected);
+            assert_eq!(world.checksum(), loaded.checksum(), "seed {seed}");
+            assert_eq!(world.memory_bytes(), loaded.memory_bytes());
+        }
+    }
 }
 
 #[test]

@@ -8,8 +8,8 @@ use worldkeep_schema::{Codec, Identity, Reader, Timestamp};
 use super::{Verdict, broken, check};
 use crate::agenda::millis;
 use crate::game::{
-    ACCOUNTS, Edition, IDENTITIES, ITEMS_MAX, RANK, STARTING_GOLD, SWEEP_ROWS, SWEEPS_MAX, Step,
-    TICK, Tag, catches_up, tick_fails,
+    ACCOUNTS, Edition, IDENTITIES, ITEMS_MAX, RANK, SEAL, STARTING_GOLD, SWEEP_ROWS, SWEEPS_MAX,
+    Step, TICK, Tag, catches_up, tick_fails,
 };
 
 /// A timer takes turns with calls unless it has waited for over a second, which is an outage.
@@ -27,6 +27,7 @@ pub(crate) enum Row {
     Owner {
         player: u8,
         account: u32,
+        is_wide: bool,
         online: bool,
     },
     Item {
@@ -36,6 +37,7 @@ pub(crate) enum Row {
     Fuse {
         id: u64,
         account: u32,
+        is_wide: bool,
     },
     Shout {
         zone: i32,
@@ -55,6 +57,10 @@ impl Row {
         fn column<T: Codec>(reader: &mut Reader<'_>) -> Option<T> {
             T::decode(reader).ok()
         }
+        let is_wide = |reader: &mut Reader<'_>| match reader.rest().first()? {
+            &SEAL => column::<u8>(reader).map(|_| false),
+            _ => (column::<i64>(reader)? == i64::from(SEAL)).then_some(true),
+        };
         Some(match table {
             "account" => Row::Account {
                 id: column(reader)?,
@@ -65,6 +71,7 @@ impl Row {
             "owner" => Row::Owner {
                 player: column::<Identity>(reader)?.0[0],
                 account: column(reader)?,
+                is_wide: is_wide(reader)?,
                 online: column(reader)?,
             },
             "item" => Row::Item {
@@ -74,6 +81,7 @@ impl Row {
             "fuse" => Row::Fuse {
                 id: column(reader)?,
                 account: column(reader)?,
+                is_wide: is_wide(reader)?,
             },
             "shout" => Row::Shout {
                 zone: column(reader)?,
@@ -304,7 +312,8 @@ impl Model {
 
     /// Every row of every table, sorted.
     pub fn rows(&self) -> Vec<Row> {
-        let rank = (self.edition == Some(Edition::Ranked)).then_some(RANK);
+        let is_wide = self.edition == Some(Edition::Ranked);
+        let rank = is_wide.then_some(RANK);
         let accounts = (0..).zip(self.gold.iter().zip(&self.zones));
         let owners = (0..).zip(self.accounts.iter().zip(&self.online));
         (accounts.map(|(id, (&gold, &zone))| Row::Account {
@@ -316,6 +325,7 @@ impl Model {
         .chain(owners.map(|(player, (&account, &online))| Row::Owner {
             player,
             account,
+            is_wide,
             online,
         }))
         .chain(
@@ -323,11 +333,11 @@ impl Model {
                 .iter()
                 .map(|(&id, &holder)| Row::Item { id, holder }),
         )
-        .chain(
-            self.fuses
-                .iter()
-                .map(|(&id, &(account, _))| Row::Fuse { id, account }),
-        )
+        .chain(self.fuses.iter().map(|(&id, &(account, _))| Row::Fuse {
+            id,
+            account,
+            is_wide,
+        }))
         .collect()
     }
 }
