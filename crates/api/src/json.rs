@@ -31,6 +31,9 @@ fn numbers(text: &[u8]) -> impl Iterator<Item = &str> {
 
 /// Whether the digits that `serde_json` keeps of a number lead to another `f32` than its own do.
 fn rounds_twice(number: &str) -> bool {
+    if number.parse::<i64>().is_ok() {
+        return false;
+    }
     let kept = number.parse::<serde_json::Number>();
     kept.is_ok_and(|kept| kept.to_string().parse::<f32>() != number.parse())
 }

@@ -14,8 +14,12 @@ use crate::outcome;
 use crate::request_ids::{Fate, Nodes, parse_id};
 
 /// Players wait while a batch is applied, on the writer and on each node.
-const BATCH_ROWS_MAX: usize = 500;
+const BATCH_ROWS: usize = 500;
 const BATCH_TEXT_BYTES: usize = 32 << 10;
+/// Each batch waits for two commits. A file that needs more batches than this gets larger ones, up
+/// to what takes a node about as long as a call may.
+const BATCHES_WANTED: usize = 256;
+const GROWTH_MAX: usize = 8;
 /// Changes with how rows are measured, since that moves the ends of batches.
 const MEASURE_VERSION: usize = 2;
 
@@ -27,19 +31,20 @@ pub struct Cut {
 }
 
 impl Cut {
-    pub fn of(text: &[u8], splitting: Splitting) -> Self {
+    pub fn of(text: &[u8], splitting: Splitting, rows: usize) -> Self {
+        let batches = (rows / BATCH_ROWS).max(text.len() / BATCH_TEXT_BYTES);
         Cut {
             file_hash: xxh3_64_with_seed(text, splitting as u64),
-            rows_max: BATCH_ROWS_MAX,
+            rows_max: BATCH_ROWS * (batches / BATCHES_WANTED).clamp(1, GROWTH_MAX),
         }
     }
 
     /// How many of these rows it holds.
     pub fn first_batch(self, rows: &[RowSize]) -> usize {
-        let mut bytes = 0;
+        let (mut bytes, growth) = (0, (self.rows_max / BATCH_ROWS).clamp(1, GROWTH_MAX));
         let fitting = rows.iter().take(self.rows_max).take_while(|(_, size)| {
             bytes += size;
-            bytes <= BATCH_TEXT_BYTES
+            bytes <= growth * BATCH_TEXT_BYTES
         });
         fitting.count().max(1)
     }
@@ -84,7 +89,7 @@ impl Resumption {
         let (mut id, rows_max) = (self.id, self.rows_max);
         let cut = |splitting| Cut {
             rows_max,
-            ..Cut::of(text, splitting)
+            ..Cut::of(text, splitting, 0)
         };
         // A publish or another `--origin` may have changed it since.
         let is_named = |&splitting: &_| cut(splitting).resumption(from_row, id).check == self.check;
@@ -117,5 +122,23 @@ impl Resumption {
 impl fmt::Display for Resumption {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}-{:08x}", self.id, self.rows_max, self.check)
+    }
+}
+
+#[test]
+fn only_a_long_file_gets_larger_batches_and_its_resumption_names_them() {
+    for (rows, row_bytes, wanted) in [
+        (100_000, 10, 500),
+        (300_000, 10, 1000),
+        (9_000_000, 1, 4000),
+        (4000, 1 << 10, 32),
+        (80_000, 1 << 10, 256),
+    ] {
+        let cut = Cut::of(&vec![0; rows * row_bytes], Splitting::CopyText, rows);
+        let named = cut.resumption(1, RequestId::parse("1-1").expect("an ID"));
+        let rows_max = Resumption::parse(&named.to_string()).unwrap().rows_max;
+        for cut in [cut, Cut { rows_max, ..cut }] {
+            assert_eq!(cut.first_batch(&[(0, row_bytes); 5000]), wanted);
+        }
     }
 }

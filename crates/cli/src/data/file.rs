@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::Value as Json;
 use worldkeep_schema::{CallId, Schema, TableDef, Type, Value, check_arrays, loose_name};
-use worldkeep_state::{Cause, Undo, World};
+use worldkeep_state::{Cause, Undo, World, parallel};
 
 use super::cells::{self, GUARD_HEADING};
 use super::conversions::stamp_in_heading;
@@ -15,6 +15,12 @@ use crate::terminal::printable_line;
 
 /// Ends an exported line whose times might not pass for microseconds. Other readers of JSON skip the tab.
 const MICROSECONDS_MARK: &str = "\t}";
+
+/// So many rows are parsed at once, on all cores, in parts of the second size.
+const BLOCK_ROWS: usize = 1 << 15;
+const PART_ROWS: usize = 256;
+/// Parsing a row takes about as long as going through this much memory.
+const ROW_WORK_BYTES: usize = 1 << 10;
 
 /// A row, with its number as a spreadsheet or an editor shows it.
 pub type Numbered = (usize, Vec<u8>);
@@ -79,23 +85,58 @@ fn read_from(
     origin: Option<Origin>,
 ) -> Result<Vec<Numbered>> {
     spelling.counts_microseconds = origin == Some(Origin::Export);
-    let (mut rows, ty) = (Vec::new(), table.row_type());
-    let mut scratch = scratch_world(table);
-    let mut take = |number: usize, value: Value| {
-        let (mut row, mut undo) = (Vec::new(), Undo::default());
-        value.write(&ty, &mut row)?;
-        let mut transaction = scratch.begin(&mut undo);
-        (transaction.insert(table.id, &row))
-            .with_context(|| format!("row {number}, within the file"))?;
-        transaction.commit(&Cause::Timer(CallId(0)), &mut Vec::new());
-        rows.push((number, row));
-        Ok(())
+    let mut rows = Rows {
+        read: Vec::new(),
+        table,
+        scratch: scratch_world(table),
     };
     match Format::of(bytes, splitting(table, origin)) {
-        Format::Json(text) => read_json(text, table, spelling, &mut take)?,
-        Format::Csv(csv) => read_csv(csv, table, (spelling, origin), &mut take)?,
+        Format::Json(text) => read_json(text, spelling, &mut rows)?,
+        Format::Csv(csv) => read_csv(csv, (spelling, origin), &mut rows)?,
     }
-    Ok(rows)
+    Ok(rows.read)
+}
+
+struct Rows<'a> {
+    read: Vec<Numbered>,
+    table: &'a TableDef,
+    scratch: World,
+}
+
+impl Rows<'_> {
+    /// Fails with the first problem in the order of the file, whichever thread has met it.
+    fn take<T: Sync>(
+        &mut self,
+        block: &[(usize, T)],
+        parse: impl Fn(usize, &T) -> Result<Value> + Sync,
+    ) -> Result<()> {
+        let ty = self.table.row_type();
+        let encode = |(number, text): &(usize, T)| {
+            let mut row = Vec::new();
+            parse(*number, text)?.write(&ty, &mut row)?;
+            anyhow::Ok((*number, row))
+        };
+        let work_bytes = block.len() * ROW_WORK_BYTES;
+        let parts = parallel::map(block.chunks(PART_ROWS), work_bytes, |part| {
+            let mut rows = Vec::with_capacity(part.len());
+            let ending = (part.iter()).try_for_each(|it| encode(it).map(|row| rows.push(row)));
+            (rows, ending)
+        });
+        let (mut undo, mut record) = (Undo::default(), Vec::new());
+        for (rows, ending) in parts {
+            for (number, row) in &rows {
+                let mut transaction = self.scratch.begin(&mut undo);
+                (transaction.insert(self.table.id, row))
+                    .with_context(|| format!("row {number}, within the file"))?;
+                transaction.commit(&Cause::Timer(CallId(0)), &mut record);
+                undo.clear();
+                record.clear();
+            }
+            ending?;
+            self.read.extend(rows);
+        }
+        Ok(())
+    }
 }
 
 /// Holds the file's rows to the same rules as the real table does.
@@ -108,36 +149,32 @@ fn scratch_world(table: &TableDef) -> World {
     })
 }
 
-fn read_json(
-    text: &[u8],
-    table: &TableDef,
-    spelling: Spelling<'_>,
-    take: &mut impl FnMut(usize, Value) -> Result<()>,
-) -> Result<()> {
-    let ty = &table.row_type();
-    for (number, row) in json_rows(text)? {
-        let parse = || {
-            let mut json = worldkeep_admin::read_json(row.as_bytes())?;
-            let is_marked = row.ends_with(MICROSECONDS_MARK) && !row.contains(['\n', '\r']);
-            let spelling = Spelling {
-                counts_microseconds: spelling.counts_microseconds || is_marked,
-                ..spelling
-            };
-            check_arrays(&json, ty, "", &table.gone)?;
-            spelling.rewrite(&mut json, ty)?;
-            anyhow::Ok(Value::from_json(&json, ty)?)
+fn read_json(text: &[u8], spelling: Spelling<'_>, rows: &mut Rows<'_>) -> Result<()> {
+    let (table, ty) = (rows.table, &rows.table.row_type());
+    let parse = |row: &str| {
+        let mut json = worldkeep_admin::read_json(row.as_bytes())?;
+        let is_marked = row.ends_with(MICROSECONDS_MARK) && !row.contains(['\n', '\r']);
+        let spelling = Spelling {
+            counts_microseconds: spelling.counts_microseconds || is_marked,
+            ..spelling
         };
-        take(number, parse().with_context(|| format!("row {number}"))?)?;
-    }
-    Ok(())
+        check_arrays(&json, ty, "", &table.gone)?;
+        spelling.rewrite(&mut json, ty)?;
+        anyhow::Ok(Value::from_json(&json, ty)?)
+    };
+    json_rows(text)?.chunks(BLOCK_ROWS).try_for_each(|block| {
+        rows.take(block, |number, row| {
+            parse(row).with_context(|| format!("row {number}"))
+        })
+    })
 }
 
 fn read_csv(
     mut csv: Csv<'_>,
-    table: &TableDef,
     (mut spelling, origin): (Spelling<'_>, Option<Origin>),
-    take: &mut impl FnMut(usize, Value) -> Result<()>,
+    rows: &mut Rows<'_>,
 ) -> Result<()> {
+    let table = rows.table;
     let mut cells = Vec::new();
     let number = csv.header(&mut cells)?.context(
         "the file is empty; if it is the export of an empty table, give --origin export",
@@ -152,24 +189,31 @@ fn read_csv(
         columns: Vec::from_iter(table.columns.iter().map(|it| loose_name(&it.name))),
         has_byte_order_mark: csv.has_byte_order_mark,
     };
-    let mut is_first = true;
-    while let Some(number) = csv.next_row(&mut cells)? {
-        stray_lines::check(&cells, &first_header, std::mem::take(&mut is_first), origin)
-            .with_context(|| format!("row {number}"))?;
-        let is_meant = |cell: &Cell<'_>| {
-            cell.has_text() || cell.is_quoted && dialect.quoted_none == Habit::Absent
-        };
-        ensure!(
-            origin.is_some_and(|it| it != Origin::Export) || cells.iter().any(is_meant),
-            "row {number} may be a blank line, or a row of blank texts; \
-             delete it, or say how to read it with --origin elsewhere, --origin typed or --origin database"
-        );
-        take(
-            number,
-            read_row(&cells, &header, table, (number, dialect), spelling)?,
-        )?;
+    let mut next_row = || {
+        let mut cells = Vec::with_capacity(header.len());
+        anyhow::Ok(csv.next_row(&mut cells)?.map(|number| (number, cells)))
+    };
+    let is_meant =
+        |cell: &Cell<'_>| cell.has_text() || cell.is_quoted && dialect.quoted_none == Habit::Absent;
+    loop {
+        let mut block = Vec::new();
+        let next_rows = std::iter::from_fn(|| next_row().transpose());
+        let ending = (next_rows.take(BLOCK_ROWS)).try_for_each(|row| row.map(|it| block.push(it)));
+        let first = (block.first().map(|it| it.0)).filter(|_| rows.read.is_empty());
+        rows.take(&block, |number, cells| {
+            stray_lines::check(cells, &first_header, first == Some(number), origin)
+                .with_context(|| format!("row {number}"))?;
+            ensure!(
+                origin.is_some_and(|it| it != Origin::Export) || cells.iter().any(is_meant),
+                "row {number} may be a blank line, or a row of blank texts; \
+                 delete it, or say how to read it with --origin elsewhere, --origin typed or --origin database"
+            );
+            read_row(cells, &header, table, (number, dialect), spelling)
+        })?;
+        if ending.is_err() || block.len() < BLOCK_ROWS {
+            return ending;
+        }
     }
-    Ok(())
 }
 
 /// For each cell, the table's column, unless its heading is empty.

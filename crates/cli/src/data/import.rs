@@ -103,7 +103,10 @@ impl Import {
             .check_age(&text, table, (&self.editor, &mut nodes)))
         .with_context(refusal)?;
         let splitting = super::file::splitting(table, self.options.origin);
-        let (sizes, cut) = (row_sizes(&text, splitting)?, Cut::of(&text, splitting));
+        let (sizes, cut) = (
+            row_sizes(&text, splitting)?,
+            Cut::of(&text, splitting, rows.len()),
+        );
         drop(text);
 
         let mut edit = Edit::of(TableShape::whole(table));

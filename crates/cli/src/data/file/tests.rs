@@ -474,3 +474,30 @@ fn a_line_of_which_only_half_names_columns_is_a_row() {
     );
     assert_eq!(rows, Ok(3));
 }
+
+#[test]
+fn a_file_of_several_blocks_is_read_whole_and_its_first_problem_is_the_one_named() {
+    parallel::allow_helpers(3, || {});
+    let (mut rng, count) = (fastrand::Rng::with_seed(1), 2 * BLOCK_ROWS);
+    for is_json in [false, true] {
+        let line = |id: usize, value: &str| match is_json {
+            true => format!("{{\"id\":{id},\"the_value\":{value}}}\n"),
+            false => format!("{id},{value}\n"),
+        };
+        let mut lines = Vec::from_iter((1..=count).map(|id| line(id, &id.to_string())));
+        lines.insert(0, if is_json { "\n" } else { "id,the_value\n" }.into());
+        assert!(values(&lines.concat(), &Type::U32) == Ok((1..=count).collect()));
+        // Each is earlier than the last, and mostly in its block or the one before.
+        let mut at = count + 1;
+        for kind in (0..3).cycle().take(9) {
+            at -= rng.usize(1..BLOCK_ROWS / 5);
+            lines[at] = match kind {
+                0 if !is_json => line(at, "\"open"),
+                1 => line(1, "1"),
+                _ => line(at, "-1"),
+            };
+            let problem = values(&lines.concat(), &Type::U32).unwrap_err();
+            assert!(problem.starts_with(&format!("row {}", at + 1)), "{problem}");
+        }
+    }
+}
