@@ -16,6 +16,7 @@ tests:
       - { series: 'up{job="worldkeep-archive", instance="a"}', values: 0x60 }
       - { series: 'worldkeep_archive_lag_seconds{job="worldkeep-archive", instance="b"}', values: 0+30x60 }
       - { series: 'worldkeep_archive_gap_timestamp_seconds{job="worldkeep-archive", instance="b"}', values: 60x60 }
+      - { series: 'worldkeep_archive_damage_timestamp_seconds{job="worldkeep-archive", instance="b"}', values: 60x60 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -23,3 +24,4 @@ tests:
           - { labels: '{alertname="WorldkeepArchiveLags"}', value: 1 }
           - { labels: '{alertname="WorldkeepArchiveDown"}', value: 1 }
           - { labels: '{alertname="WorldkeepArchiveHasGap"}', value: 1 }
+          - { labels: '{alertname="WorldkeepArchiveIsDamaged"}', value: 1 }

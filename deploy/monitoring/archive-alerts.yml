@@ -20,3 +20,8 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The archive on {{ $labels.instance }} has lost some commits in the last day. `worldkeep archive --list` names them."
+      - alert: WorldkeepArchiveIsDamaged
+        expr: worldkeep_archive_damage_timestamp_seconds > 0 and time() - worldkeep_archive_damage_timestamp_seconds < 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive on {{ $labels.instance }} has met a damaged file in the last day, and gone on from a new image. Check its disk. `worldkeep restore --check` names the file."

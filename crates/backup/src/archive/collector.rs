@@ -3,11 +3,12 @@
 //! that all that is stored will restore.
 
 use bytes::Bytes;
+use worldkeep_protocol::HistoryMark;
 use worldkeep_schema::{Offset, Schema, TableId, Timestamp, WorldId};
 use worldkeep_state::{Applied, ImageId, ImageLoader, PIECE_BYTES_MAX, World};
 
 use super::history::{HistoryBlock, Tables, columns_to_index};
-use super::{Archive, Epoch, LogPosition, Mark, Result, Stream};
+use super::{Archive, ArchiveError, Epoch, LogPosition, Mark, Result, Stream};
 use crate::{BackupError, Commit, Gap, Point, Reader, RowChange};
 
 const DAY_MICROS: i64 = 24 * 3600 * 1_000_000;
@@ -89,6 +90,16 @@ pub struct Collector<S> {
     image_bytes: u64,
     imaged_at: Timestamp,
     log_bytes_since_image: u64,
+    is_image_wanted: bool,
+    /// Set while a damaged archive waits for the voters' log to lead to its end again.
+    lost_end: Option<LostEnd>,
+}
+
+#[derive(Clone, Copy)]
+struct LostEnd {
+    world: WorldId,
+    offset: Offset,
+    position: LogPosition,
 }
 
 impl<S: FnMut(Job) -> Result<()>> Collector<S> {
@@ -111,24 +122,36 @@ impl<S: FnMut(Job) -> Result<()>> Collector<S> {
             image_bytes: 0,
             imaged_at: Timestamp::default(),
             log_bytes_since_image: 0,
+            is_image_wanted: false,
+            lost_end: None,
         }
     }
 
     /// Loads the world as it is at the archive's end. The log must go on from its position.
-    pub fn resume(&mut self, archive: &Archive) -> Result<()> {
-        let stream = Stream::new(archive.clone(), Point::End, false);
-        let mut reader = Reader::with_loader(stream, || ImageLoader::new().for_images_only())?;
-        while reader.advance()? {}
+    ///
+    /// If a file that this needs is damaged, it returns what is wrong. It must then be given the
+    /// voters' oldest image instead, and their log from there.
+    pub fn resume(&mut self, archive: &Archive) -> Result<Option<ArchiveError>> {
         let manifest = archive.manifest();
+        self.world = match world_at_end(archive) {
+            Err(error) if error.is_damage() => {
+                self.lost_end = Some(LostEnd {
+                    world: manifest.world,
+                    offset: manifest.end.offset,
+                    position: manifest.position,
+                });
+                return Ok(Some(error));
+            }
+            world => world?,
+        };
         let image = manifest.images.last().expect("an archive has one");
         let since = (manifest.logs.iter()).filter(|it| it.first_block >= image.next_block);
         self.log_bytes_since_image = since.map(|it| it.plain_bytes).fold(0, u64::saturating_add);
         (self.image_bytes, self.imaged_at) = (image.plain_bytes, image.at.time);
         (self.world_id, self.position) = (manifest.world, manifest.position);
-        self.world = reader.into_world();
         self.epoch = manifest.epochs.last().cloned();
         self.follow_schema(self.world.offset().next(), Vec::new());
-        Ok(())
+        Ok(None)
     }
 
     /// Sends no more jobs. It does not wait for the world to be freed, which can take seconds.
@@ -159,7 +182,18 @@ impl<S: FnMut(Job) -> Result<()>> Collector<S> {
         let world = loader.finish().map_err(BackupError::from)?;
         if self.epoch.is_none() {
             (self.world, self.position) = (world, position);
-            return Ok(None);
+            if self.lost_end.is_some_and(|it| it.world != self.world_id) {
+                return Err(ArchiveError::OtherWorld);
+            }
+            let passed = self
+                .lost_end
+                .filter(|it| it.position.index < position.index);
+            let gap = passed.map(|it| Gap {
+                after: it.offset,
+                resumes: self.world.offset(),
+            });
+            passed.map_or(Ok(()), |_| self.start())?;
+            return Ok(gap.filter(|it| it.after < it.resumes));
         }
         self.flush(None)?;
         let gap = Gap::between(&self.world, &world)?;
@@ -175,6 +209,17 @@ impl<S: FnMut(Job) -> Result<()>> Collector<S> {
     /// Keeps the world as it is now, and from then on all that comes. Since no log can be of use
     /// before this image is whole, it is made at once.
     pub fn start(&mut self) -> Result<()> {
+        if let Some(LostEnd {
+            offset, position, ..
+        }) = self.lost_end.take()
+        {
+            let term = position.term;
+            if self.world.offset() < offset
+                || self.world.has_passed(HistoryMark { term, offset }) == Some(false)
+            {
+                return Err(BackupError::OtherHistory { after: offset }.into());
+            }
+        }
         self.epoch = None;
         self.follow_schema(self.world.offset().next(), Vec::new());
         let epoch = self.piece.epochs.pop().expect("it was just begun");
@@ -190,6 +235,9 @@ impl<S: FnMut(Job) -> Result<()>> Collector<S> {
 
     /// The next durable batch.
     pub fn records(&mut self, records: &[u8], position: LogPosition) -> Result<()> {
+        if (self.lost_end).is_some_and(|it| it.position.index < position.index) {
+            self.start()?;
+        }
         let mut reader = worldkeep_schema::Reader::new(records);
         while !reader.is_empty() {
             (self.world.apply_next(&mut reader, &mut self.applied)).map_err(BackupError::from)?;
@@ -273,11 +321,17 @@ impl<S: FnMut(Job) -> Result<()>> Collector<S> {
         })))
     }
 
+    /// Makes another image due, which is begun once any that is under way has ended.
+    pub fn want_image(&mut self) {
+        self.is_image_wanted = true;
+    }
+
     /// Makes one more file of an image if one is due or under way, and returns whether it did.
     /// Images bound the log that a restore replays, and let old log be deleted.
     pub fn advance_image(&mut self) -> Result<bool> {
-        let is_due = self.log_bytes_since_image
-            >= (self.image_bytes.saturating_mul(2)).max(self.sizes.log_bytes_per_image)
+        let is_due = self.is_image_wanted
+            || self.log_bytes_since_image
+                >= (self.image_bytes.saturating_mul(2)).max(self.sizes.log_bytes_per_image)
             || self.world.time().0.saturating_sub(self.imaged_at.0) >= DAY_MICROS;
         if self.open_image.is_none() && is_due && self.has_started() {
             self.open_an_image()?;
@@ -312,7 +366,7 @@ impl<S: FnMut(Job) -> Result<()>> Collector<S> {
 
     fn begin_image(&mut self) -> Result<ImageId> {
         (self.image_bytes, self.log_bytes_since_image) = (0, 0);
-        self.imaged_at = self.world.time();
+        (self.imaged_at, self.is_image_wanted) = (self.world.time(), false);
         (self.send)(Job(Work::BeginImage))?;
         Ok(self.world.begin_image())
     }
@@ -330,4 +384,11 @@ impl<S: FnMut(Job) -> Result<()>> Collector<S> {
         (self.send)(Job(Work::ImageFile(chunks)))?;
         Ok(self.world.is_image_open(id))
     }
+}
+
+fn world_at_end(archive: &Archive) -> Result<World> {
+    let stream = Stream::new(archive.clone(), Point::End, false);
+    let mut reader = Reader::with_loader(stream, || ImageLoader::new().for_images_only())?;
+    while reader.advance()? {}
+    Ok(reader.into_world())
 }

@@ -26,6 +26,7 @@ pub struct Keeper {
     image: Option<Image>,
     /// Files to delete once the stored manifest no longer names them.
     dropped: Vec<String>,
+    damage: Option<ArchiveError>,
 }
 
 impl Keeper {
@@ -58,6 +59,7 @@ impl Keeper {
             files_named: 0,
             image: None,
             dropped: names,
+            damage: None,
         };
         keeper.commit()?;
         Ok(keeper)
@@ -79,6 +81,12 @@ impl Keeper {
     /// Goes on in the same place, reached another way.
     pub fn set_store(&mut self, store: Arc<dyn Store>) {
         self.store = store;
+    }
+
+    /// A file that it has found damaged since this was last asked. No later point can be restored
+    /// until there is [another image](super::Collector::want_image).
+    pub fn take_damage(&mut self) -> Option<ArchiveError> {
+        self.damage.take()
     }
 
     pub fn perform(&mut self, job: Job) -> Result<()> {
@@ -180,6 +188,11 @@ impl Keeper {
                     after: pieces[pieces.len() - 1].after,
                     ..pieces[0].clone()
                 }]
+            }
+            // The others can still be searched, and the file may be put back from a copy.
+            Some(Err(error)) if error.is_damage() => {
+                self.damage = Some(error);
+                pieces
             }
             Some(Err(error)) => return Err(error),
             None => pieces,

@@ -83,8 +83,24 @@ pub enum ArchiveError {
     Expired(Offset),
     #[error("another `worldkeep archive` has taken this archive over")]
     TakenOver,
+    #[error("the voters hold another world than this archive")]
+    OtherWorld,
     #[error(transparent)]
     Backup(#[from] BackupError),
+}
+
+impl ArchiveError {
+    /// Whether the bytes of one file are lost, and not only out of reach.
+    fn is_damage(&self) -> bool {
+        match self {
+            ArchiveError::Missing(_) | ArchiveError::Damaged(_) => true,
+            // A stream passes its errors through a backup's reader.
+            ArchiveError::Backup(BackupError::Io(error)) => {
+                (error.get_ref().and_then(|it| it.downcast_ref())).is_some_and(Self::is_damage)
+            }
+            _ => false,
+        }
+    }
 }
 
 pub type Result<T, E = ArchiveError> = std::result::Result<T, E>;

@@ -9,6 +9,7 @@ mod source;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use worldkeep_schema::{Offset, Timestamp};
@@ -42,6 +43,8 @@ struct Writer {
     collector: Collector<Sender>,
     /// How many of the source's batches it has been given.
     given: usize,
+    /// Set when the keeper meets a damaged file.
+    wants_image: Arc<AtomicBool>,
 }
 
 impl Writer {
@@ -53,17 +56,24 @@ impl Writer {
     ) -> Result<Writer> {
         let mut keeper = Keeper::open(Arc::new(store), TINY, keep, source.rng.u64(..))?;
         let archive = keeper.archive();
-        let send: Sender = Box::new(move |job| keeper.perform(job));
+        let wants_image = Arc::new(AtomicBool::new(false));
+        let wanted = Arc::clone(&wants_image);
+        let send: Sender = Box::new(move |job| {
+            keeper.perform(job)?;
+            wanted.fetch_or(keeper.take_damage().is_some(), Relaxed);
+            Ok(())
+        });
         let left_out = left_out.iter().map(|&it| it.into()).collect();
         let mut writer = Writer {
             collector: Collector::new(send, TINY, left_out),
             given: 0,
+            wants_image,
         };
         match archive {
-            Some(archive) => {
-                writer.collector.resume(&archive)?;
-                writer.given = archive.manifest().position.index as usize;
-            }
+            Some(archive) => match writer.collector.resume(&archive)? {
+                None => writer.given = archive.manifest().position.index as usize,
+                Some(_) => writer.replay_voters_log(source)?,
+            },
             None => {
                 writer.take_image(source)?;
                 writer.collector.start()?;
@@ -83,7 +93,24 @@ impl Writer {
         self.collector.end_loading(self.position()).map(drop)
     }
 
+    /// From the oldest image that the voters have, until it has caught up.
+    fn replay_voters_log(&mut self, source: &Source) -> Result<()> {
+        self.collector.begin_loading(WORLD);
+        let (given, image) = &source.oldest_image;
+        (image.iter()).try_for_each(|chunk| self.collector.load(chunk))?;
+        self.given = *given;
+        self.collector.end_loading(self.position())?;
+        self.follow(source)?;
+        match self.collector.has_started() {
+            true => Ok(()),
+            false => self.collector.start(),
+        }
+    }
+
     fn follow(&mut self, source: &Source) -> Result<()> {
+        if self.wants_image.swap(false, Relaxed) {
+            self.collector.want_image();
+        }
         while let Some(batch) = source.batches.get(self.given) {
             self.given += 1;
             self.collector.records(batch, self.position())?;
@@ -93,7 +120,7 @@ impl Writer {
 
     fn position(&self) -> LogPosition {
         LogPosition {
-            term: 1,
+            term: 0,
             index: self.given as u64,
         }
     }

@@ -14,7 +14,7 @@ use clap::Args;
 use worldkeep_backup::archive::{
     self, ArchiveError, Collector, Job, Keeper, LogPosition, Manifest, Sizes,
 };
-use worldkeep_backup::{Gap, utc};
+use worldkeep_backup::{BackupError, Gap, utc};
 use worldkeep_cluster::{Fatal, Position, Restore as ImageStep};
 use worldkeep_node::{LogTail, NodeError, TailItem};
 use worldkeep_schema::{Offset, Timestamp};
@@ -115,13 +115,16 @@ impl Archive {
         };
         let resumed = archive.map_or(Ok(()), |it| archiving.resume(&it));
         let result = resumed.and_then(|()| self.follow(&mut archiving, stop));
-        let gap = archiving.gap;
+        let (gap, stored) = (archiving.gap, archiving.stored);
         archiving.collector.end();
         let manifest = keeping.join().expect("the keeper does not panic")?;
-        result?;
+        result.map_err(explain)?;
         let (first, last) = (manifest.images[0].at.offset, manifest.end.offset);
         match gap.filter(|it| it.resumes > first) {
             Some(gap) => bail!("it reaches offset {last}, but {}", lacks(gap)),
+            None if stored.lock().damage_found_at != Timestamp(0) => bail!(
+                "it reaches offset {last}, but has met a damaged file; `restore --check` names any that are left"
+            ),
             None => progress(&format!("the archive holds offsets {first} to {last}")),
         }
         Ok(())
@@ -189,6 +192,10 @@ fn store_all(mut keeper: Keeper, jobs: mpsc::Receiver<Job>, stored: &Progress) -
         keeper
             .perform(job)
             .inspect_err(|_| stored.lock().has_failed = true)?;
+        if let Some(damage) = keeper.take_damage() {
+            stored.note_damage(&damage);
+            stored.lock().wants_image = true;
+        }
         stored.note(keeper.manifest());
         stored.lock().jobs_left -= 1;
     }
@@ -213,9 +220,11 @@ impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
             "loading the world as it was at offset {}",
             manifest.end.offset
         ));
-        self.collector.resume(archive)?;
         let LogPosition { term, index } = manifest.position;
-        self.tail.resume(manifest.world, Position { term, index });
+        match self.collector.resume(archive)? {
+            Some(damage) => self.stored.note_damage(&damage),
+            None => self.tail.resume(manifest.world, Position { term, index }),
+        }
         self.tail.want_past();
         Ok(())
     }
@@ -271,6 +280,9 @@ impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
         if needed_after > 0 {
             self.tail.hold_log(self.id, needed_after);
         }
+        if std::mem::take(&mut self.stored.lock().wants_image) {
+            self.collector.want_image();
+        }
         if stored.jobs_left == 0 {
             self.collector.advance_image()?;
         }
@@ -285,7 +297,7 @@ impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
                 Ok(Some(item)) => self.take(item)?,
                 Ok(None) => break,
                 // What it has may be all that is left of those commits.
-                Err(error) => return self.store(None).and(Err(explain(error))),
+                Err(error) => return self.store(None).and(Err(error)),
             }
         }
         Ok(false)
@@ -315,13 +327,14 @@ impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
 
 /// A node would be told to start again, which does not help here.
 fn explain(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast_ref() {
-        Some(NodeError::Fatal(Fatal::WorldChanged)) => {
+    match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(NodeError::Fatal(Fatal::WorldChanged)), _) | (_, Some(ArchiveError::OtherWorld)) => {
             anyhow!(
                 "the voters hold another world than this archive, as after a restore; {NEW_PLACE}"
             )
         }
-        Some(NodeError::Fatal(Fatal::HistoryChanged)) => {
+        (Some(NodeError::Fatal(Fatal::HistoryChanged)), _)
+        | (_, Some(ArchiveError::Backup(BackupError::OtherHistory { .. }))) => {
             anyhow!(
                 "the voters have lost commits that this archive has, as when their disks go back to a snapshot; {NEW_PLACE}"
             )

@@ -5,10 +5,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use axum::routing::get;
-use worldkeep_backup::archive::Manifest;
+use worldkeep_backup::archive::{ArchiveError, Manifest};
 use worldkeep_schema::{Offset, Timestamp};
 
 use super::now;
+use crate::terminal::progress;
 
 #[derive(Clone, Copy, Default)]
 pub struct Stored {
@@ -17,6 +18,10 @@ pub struct Stored {
     /// The keeper has yet to finish so many jobs.
     pub jobs_left: usize,
     pub has_failed: bool,
+    /// Set when the keeper meets a damaged file, until the collector is told.
+    pub wants_image: bool,
+    /// When this run last met one, or 0.
+    pub damage_found_at: Timestamp,
     covered_until: Timestamp,
     bytes: u64,
     last_gap_end: Timestamp,
@@ -53,6 +58,14 @@ impl Progress {
                 .map_or(Timestamp(0), |(_, [_, end])| end),
             ..*stored
         };
+    }
+
+    pub fn note_damage(&self, damage: &ArchiveError) {
+        progress(&format!(
+            "warning: {damage}, so the archive goes on from a new image; \
+             the points between that file and the image cannot be restored"
+        ));
+        self.lock().damage_found_at = now();
     }
 
     pub fn serve(&self, address: SocketAddr) -> Result<()> {
@@ -95,6 +108,11 @@ impl Stored {
                 "gap_timestamp_seconds",
                 "When the archive's latest gap ended, or 0 if it has none.",
                 seconds(self.last_gap_end),
+            ),
+            (
+                "damage_timestamp_seconds",
+                "When this process last met a damaged file, or 0 if it has met none.",
+                seconds(self.damage_found_at),
             ),
         ];
         let lines = gauges.map(|(name, help, value)| {

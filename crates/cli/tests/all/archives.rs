@@ -247,3 +247,34 @@ fn an_archive_is_kept_from_other_worlds_and_other_files_are_kept_from_it() {
         ".image` is damaged or cut short",
     );
 }
+
+#[test]
+fn an_archive_with_a_damaged_log_goes_on_with_its_own_world_and_no_gap() {
+    let (world, (_directory, place)) = (guild::start(), archive_place());
+    let once = |world: &World| following(world, &["archive", &place, "--once"]);
+    succeeds(&mut once(&world));
+    call(&world, "ann", "forge", json!([1]));
+    succeeds(&mut once(&world));
+    for file in std::fs::read_dir(&place)
+        .unwrap()
+        .map(|it| it.unwrap().path())
+    {
+        if file.extension().is_some_and(|it| it == "log") {
+            std::fs::write(file, "rot").unwrap();
+        }
+    }
+    call(&world, "ann", "forge", json!([2]));
+    call(&world, "ann", "forge", json!([3]));
+    let other = World::without_module(options().voters(1));
+    fails(&mut once(&other), "hold another world");
+    fails(&mut once(&world), "has met a damaged file");
+    call(&world, "ann", "forge", json!([4]));
+    succeeds(&mut once(&world));
+    fails(&mut program(&["restore", "--check", &place]), "is damaged");
+    for (offset, rows) in [("2", 1), ("3", 2), ("5", 4)] {
+        let export = [
+            "export", "item", "--format", "jsonl", "--offset", offset, "--backup", &place,
+        ];
+        assert_eq!(json_lines(&mut program(&export)).len(), rows);
+    }
+}

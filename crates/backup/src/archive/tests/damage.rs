@@ -87,6 +87,98 @@ fn a_damaged_missing_or_foreign_file_is_named_and_gives_no_wrong_answer() {
     }
 }
 
+/// Damages a file that the manifest names, mostly a late one.
+fn damage(store: &MemoryStore, rng: &mut fastrand::Rng, originals: &mut Files) {
+    let manifest = Manifest::unseal(&store.copy()[MANIFEST]).unwrap();
+    let names = Vec::from_iter(manifest.files().map(|it| &it.name));
+    let name = names[names.len() - 1 - (rng.usize(..names.len()) >> rng.u8(..6))];
+    if !originals.contains_key(name) {
+        let mut files = store.files.lock().unwrap();
+        let bytes = files.remove(name).unwrap();
+        files.extend((rng.bool()).then(|| (name.clone(), garbled(rng, &bytes).into())));
+        originals.insert(name.clone(), bytes);
+    }
+}
+
+#[test]
+fn a_writer_goes_on_past_damage_and_kills_with_a_gap_only_if_the_voters_lack_the_log() {
+    let (mut new_starts, mut gaps) = (0, 0);
+    for seed in seeds(0..60) {
+        let (mut source, files) = sample(seed);
+        let (store, mut originals) = (MemoryStore::of(files), Files::new());
+        let prunes = seed % 2 == 1;
+        for round in (0..8).rev() {
+            damage(&store, &mut source.rng, &mut originals);
+            (0..source.rng.u8(..3)).for_each(|_| source.add_batch());
+            if prunes && source.rng.bool() {
+                source.prune_log();
+            }
+            let steps = (round > 0).then(|| source.rng.usize(..150));
+            let mut run = || {
+                let mut writer = Writer::start(store.for_process(steps), &mut source, None, &[])?;
+                for turn in 0..12 {
+                    source.add_batch();
+                    writer.follow(&source)?;
+                    while writer.collector.advance_image()? {}
+                    writer.collector.flush(None)?;
+                    // A running writer notices only what it merges.
+                    if turn == 3 && steps.is_some() {
+                        damage(&store, &mut source.rng, &mut originals);
+                    }
+                }
+                Result::<()>::Ok(())
+            };
+            if let Err(error) = run() {
+                assert!(error.to_string().contains("killed"), "seed {seed}: {error}");
+            }
+        }
+        let (archive, last) = (open(store.copy()).unwrap(), source.world.offset());
+        let at = |offset: Offset| (offset, source.checksums[offset.0 as usize]);
+        assert_eq!(checksum_at(&archive, Point::End).unwrap(), at(last));
+        for offset in (0..=last.0).step_by(7).map(Offset) {
+            let found = checksum_at(&archive, Point::Offset(offset));
+            assert!(
+                found.is_err() || found.unwrap() == at(offset),
+                "seed {seed}"
+            );
+        }
+        let manifest = archive.manifest();
+        new_starts += (manifest.images.iter())
+            .filter(|it| it.broken_at.is_some())
+            .count()
+            - 1;
+        gaps += manifest.gaps().count();
+
+        // With the files put back, nothing was lost.
+        let mut files = store.copy();
+        files.extend(originals);
+        let mended = open(files).unwrap();
+        assert!(mended.check_files().unwrap().is_empty());
+        if !prunes {
+            assert_eq!(manifest.gaps().count(), 0, "seed {seed}");
+            assert_eq!(whole_history(&mended).unwrap(), source.commits);
+        }
+    }
+    assert!(new_starts > 60 && gaps > 10, "{new_starts}, {gaps}");
+}
+
+#[test]
+fn a_writer_that_cannot_merge_a_damaged_piece_takes_an_image() {
+    let (mut source, store) = (Source::new(1), MemoryStore::default());
+    let mut writer = Writer::start(store.for_process(None), &mut source, None, &[]).unwrap();
+    for turn in 0..=TINY.pieces_max {
+        source.add_batch();
+        writer.follow(&source).unwrap();
+        while writer.collector.advance_image().unwrap() {}
+        writer.collector.flush(None).unwrap();
+        if turn == 0 {
+            (store.files.lock().unwrap()).retain(|name, _| !name.ends_with(".log"));
+        }
+    }
+    let found = checksum_at(&open(store.copy()).unwrap(), Point::End).unwrap();
+    assert_eq!(found, (source.world.offset(), source.world.checksum()));
+}
+
 #[test]
 fn a_place_with_files_but_no_manifest_is_left_alone() {
     let (mut source, mut files) = sample(1);

@@ -43,6 +43,8 @@ pub struct Source {
     pub commits: Vec<Recorded>,
     /// By offset.
     pub checksums: Vec<u64>,
+    /// The oldest that the voters have, behind the number of batches that lead to it.
+    pub oldest_image: (usize, Vec<bytes::Bytes>),
     rows: BTreeMap<(TableId, u64), Vec<u8>>,
 }
 
@@ -65,18 +67,23 @@ impl Source {
             visibility: Visibility::Private,
             gone: Vec::new(),
         };
-        let world = World::with_schema(Schema {
+        let mut world = World::with_schema(Schema {
             tables: vec![table(ITEM, "item"), table(POSITION, "position")],
             ..Schema::default()
         });
         Source {
             rng: fastrand::Rng::with_seed(seed),
             checksums: vec![world.checksum()],
+            oldest_image: (0, world.image().collect()),
             world,
             batches: Vec::new(),
             commits: Vec::new(),
             rows: BTreeMap::new(),
         }
+    }
+
+    pub fn prune_log(&mut self) {
+        self.oldest_image = (self.batches.len(), self.world.image().collect());
     }
 
     /// Each commit runs at the second that its offset names.
