@@ -317,16 +317,16 @@ impl World {
         let schema = Schema::decode(reader)?;
         schema.validate().map_err(mismatch)?;
         // The writer, which may undo it, has made sure of its room.
-        let check_room = |bytes| match undo {
+        let check_room = |world: &World, bytes| match undo {
             Some(_) => Ok(()),
-            None => self.room_beside(bytes).map(drop),
+            None => world.room_beside(bytes).map(drop),
         };
         let TableChanges {
             built,
             kept_columns,
             wider,
             fills,
-        } = read_table_changes(&schema, reader, check_room)?;
+        } = read_table_changes(&schema, reader, |bytes| check_room(self, bytes))?;
         let old = self.schema().clone();
         let mut rewritten: Vec<TableId> = built.iter().map(|table| table.def().id).collect();
         let mut drafted = Vec::new();
@@ -370,7 +370,10 @@ impl World {
             let (table, extra) = (self.known_table(id), Fill::bytes_of(fills));
             table.growth_bytes(wider_in(&wider, id), extra).0
         });
-        check_room(growth.chain(built.iter().map(Table::size_bytes)).sum())?;
+        check_room(
+            self,
+            growth.chain(built.iter().map(Table::size_bytes)).sum(),
+        )?;
         let mut dropped = Vec::new();
         for def in old.tables.iter().filter(|def| !rewritten.contains(&def.id)) {
             match schema.table(def.id) {
