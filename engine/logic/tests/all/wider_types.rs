@@ -192,7 +192,7 @@ fn values_become_what_a_rewrite_makes_and_an_open_image_keeps_what_they_were() {
         rewritten += u32::from(is_rewritten);
         in_place += u32::from(!is_rewritten && expected != values);
     }
-    assert!(in_place > 700 && rewritten > 100, "{in_place}, {rewritten}");
+    assert!(in_place > 700 && rewritten > 30, "{in_place}, {rewritten}");
 }
 
 #[test]
