@@ -11,6 +11,7 @@
 //! Visibility rules are planned apart, and binding narrows each step by its table's rule. So a step
 //! yields only rows that the viewer may see, and nothing that the player wrote follows from any other.
 
+mod across_indexes;
 mod bytes;
 mod planner;
 

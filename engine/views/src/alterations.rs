@@ -67,7 +67,11 @@ impl<'c> Alterations<'c> {
         let read = plan.tables_read().iter();
         let altered = Vec::from_iter(read.clone().filter_map(|table| self.tables.get(table)));
         if altered.is_empty() {
-            return match read.clone().any(|it| self.planned_anew.contains(it)) {
+            // Cells decide the order of rows, and one who is left behind is bound with the new indexes.
+            let has_other_order = !plan.has_rules()
+                && self.old.table(plan.table()).is_public()
+                && plan.may_change_cells(text, [self.old, self.new]);
+            return match has_other_order || read.clone().any(|it| self.planned_anew.contains(it)) {
                 true => Effect::SameRows,
                 false => Effect::None,
             };

@@ -53,6 +53,24 @@ fn new_code_and_additions_disturb_nobody() {
 }
 
 #[test]
+fn an_index_has_only_the_queries_planned_again_whose_cells_it_may_change() {
+    let tables = |unit| schema([unit, numbers("camera", "id x y")]);
+    let unit = || numbers("unit", "id x y owner").hashed("owner");
+    let mut stage = Stage::new(tables(unit()));
+    let texts = [
+        "SELECT * FROM unit WHERE x BETWEEN 1 AND 2 AND y BETWEEN 1 AND 2",
+        "SELECT * FROM unit WHERE x = 1 AND y IN (1, 2)",
+        "SELECT * FROM unit WHERE owner > 3",
+        "SELECT * FROM camera WHERE x > 3",
+    ];
+    for (client, text) in (10..).zip(texts) {
+        stage.set(client, 0, text).unwrap();
+    }
+    stage.publish(Migration::new(&tables(unit().hashed("x y"))), |_| {});
+    assert_eq!(stage.evicted, [(10, Eviction::TooLong)]);
+}
+
+#[test]
 fn a_new_rule_takes_effect_before_anything_more_is_sent() {
     let mut stage = guildmates();
     stage.set(1, 0, "SELECT * FROM score").unwrap();

@@ -16,7 +16,7 @@ const CELLS: u32 = 6;
 const IDS: u32 = 200;
 const AROUND: &str = "JOIN camera c ON t.x BETWEEN c.x - 1 AND c.x + 1 \
                       AND t.y BETWEEN c.y - 1 AND c.y + 1 WHERE c.id = :me";
-const QUERIES: [&str; 11] = [
+const QUERIES: [&str; 14] = [
     "SELECT t.* FROM unit t AROUND",
     "SELECT t.id, t.hp FROM unit t AROUND",
     "SELECT t.* FROM sign t AROUND",
@@ -24,14 +24,17 @@ const QUERIES: [&str; 11] = [
     "SELECT t.* FROM chest t AROUND",
     "SELECT t.* FROM unit t JOIN camera c ON t.x = c.x WHERE c.id = :me",
     "SELECT * FROM unit WHERE x IN (:x, :x + 1) AND y = :x",
+    "SELECT t.* FROM unit t JOIN camera c ON t.x = c.x WHERE c.id >= :me",
+    "SELECT * FROM unit WHERE x IN (SELECT x FROM camera WHERE id >= :me)",
+    "SELECT * FROM unit WHERE x BETWEEN :x AND :x + 1 AND y BETWEEN :x AND :x + 2",
     "SELECT * FROM unit WHERE hp = 1",
     "SELECT * FROM sign",
     "SELECT COUNT(*) FROM unit WHERE hp < 200",
     "SELECT * FROM unit ORDER BY hp LIMIT 3",
 ];
 
-/// A sign's key is long, and not its first column. A publish changes no index: see journal/cell-tables.md.
-fn game(seed: u64, rng: &mut Rng) -> Schema {
+/// A sign's key is long, and not its first column.
+fn game(rng: &mut Rng) -> Schema {
     let columns = [
         ("x", Type::U32),
         ("y", Type::U32),
@@ -42,9 +45,10 @@ fn game(seed: u64, rng: &mut Rng) -> Schema {
     sign.0.key = vec![2];
     let chest = numbers("chest", "id x y owner").hashed("x y");
     schema([
-        match seed % 4 {
+        match rng.u8(..6) {
             0 => unit,
             1 => unit.ordered("x y"),
+            2 => unit.hashed("x"),
             _ => unit.hashed("x y"),
         },
         sign.hashed("x y"),
@@ -52,7 +56,10 @@ fn game(seed: u64, rng: &mut Rng) -> Schema {
             0 => chest,
             _ => chest.rule("owner IN (SELECT owner FROM permit WHERE who = :viewer)"),
         },
-        numbers("camera", "id x y"),
+        match rng.bool() {
+            true => numbers("camera", "id x y"),
+            false => numbers("camera", "id x y").hashed("x"),
+        },
         table("permit", &[("who", Type::Identity), ("owner", Type::U32)]).private(),
     ])
 }
@@ -103,7 +110,7 @@ fn play(seed: u64, limits: Limits, tally: &mut Tally) -> Vec<Vec<u8>> {
     let (rng, mut sent) = (&mut Rng::with_seed(seed), Vec::new());
     // The codes of cells take one byte, grow on the way, or are too long for the router.
     let corner = rng.choice([1, 1, 125, (1 << 21) - 3]).unwrap();
-    let mut stage = Stage::limited(game(seed, rng), limits);
+    let mut stage = Stage::limited(game(rng), limits);
     (0..10).for_each(|_| stage.commit(|writes| (0..40).for_each(|_| write(writes, rng, corner))));
     let mut queries = Vec::from_iter(CLIENTS.map(|client| {
         let own = (0..rng.u32(1..4)).map(|id| (QueryId(id), query(rng, corner, (client, id))));
@@ -139,7 +146,7 @@ fn play(seed: u64, limits: Limits, tally: &mut Tally) -> Vec<Vec<u8>> {
                 stage.caches.insert(client, away);
             }
             4 => {
-                stage.publish(Migration::new(&game(seed, rng)), |writes| {
+                stage.publish(Migration::new(&game(rng)), |writes| {
                     write(writes, rng, corner)
                 });
                 for (client, _) in std::mem::take(&mut stage.evicted) {

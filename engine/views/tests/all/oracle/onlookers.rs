@@ -167,6 +167,8 @@ fn play((seed, hidden, ending): Play, hidden_seed: u64, first_other: u32) -> [Ve
                 stage.publish(Migration::new(&game(shared, hidden)), |it| {
                     write(it, [shared, own], (others, hidden))
                 });
+                // Another index on `worth` has the queries with a range on it planned again.
+                stage.catch_up();
                 "a publish".to_owned()
             }
             4 if limits.brief_work > 300 => {
