@@ -5,7 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use worldkeep_parts::{CommittedPart, Mail, MailOut, Part, RouterPart};
@@ -20,6 +20,8 @@ use crate::process::{self, Priority};
 /// until they take half of that.
 const OWN_THREAD_SHARE: u32 = 8;
 const SHARE_PERIOD: Duration = Duration::from_millis(100);
+/// It is far longer than a delivery takes.
+const HELPER_PATIENCE: Duration = Duration::from_millis(500);
 /// With fewer, the thread would only take its time from another.
 const OWN_THREAD_CORES_MIN: usize = 8;
 
@@ -29,11 +31,6 @@ pub(crate) fn spawn_committed(
     router: &Arc<Router>,
 ) -> io::Result<()> {
     let (mut mail_sender, mut routed) = (MailSender::new(router), MailOut::new());
-    let (mut share, is_large) = (Share::default(), Arc::new(AtomicBool::new(false)));
-    let (has_cores, was_large) = (
-        process::cpu_count() >= OWN_THREAD_CORES_MIN,
-        is_large.clone(),
-    );
     let deliver = move |mail_out: &mut MailOut| {
         let start = clock::read();
         for mail in mail_out.drain(..) {
@@ -43,12 +40,8 @@ pub(crate) fn spawn_committed(
             }
         }
         mail_sender.deliver(&mut routed, None);
-        is_large.store(share.is_large_with(start.now, clock::now()), Relaxed);
     };
-    let helper = MailHelper::new("router".into(), Priority::High, deliver)?;
-    let send = move |mail_out: &mut MailOut, is_busy: bool| {
-        helper.send(mail_out, is_busy || has_cores && was_large.load(Relaxed))
-    };
+    let send = helped_while_costly(process::cpu_count() >= OWN_THREAD_CORES_MIN, deliver)?;
     let address = &router.committed;
     spawn_resting(
         "committed",
@@ -58,6 +51,29 @@ pub(crate) fn spawn_committed(
         send,
         Duration::default,
     )
+}
+
+/// Returns what sends the mail of a thread that is busy or not.
+///
+/// Only deliveries keep the helper in use. If it stands still, the sender delivers again. That either
+/// works, or stops the sender too, which the health check and the watchdog notice.
+fn helped_while_costly<M: Send + 'static>(
+    has_cores: bool,
+    mut deliver: impl FnMut(&mut Vec<M>) + Send + 'static,
+) -> io::Result<impl FnMut(&mut Vec<M>, bool)> {
+    let (mut share, helped_until) = (Share::default(), Arc::new(AtomicU64::new(0)));
+    let renewed = Arc::clone(&helped_until);
+    let deliver = move |mail: &mut Vec<M>| {
+        let start = clock::now();
+        deliver(mail);
+        let end = clock::now();
+        let is_costly = share.is_large_with(start, end) && has_cores;
+        renewed.store(u64::from(is_costly) * (end + HELPER_PATIENCE).0, Relaxed);
+    };
+    let helper = MailHelper::new("router".into(), Priority::High, deliver)?;
+    Ok(move |mail: &mut Vec<M>, is_busy: bool| {
+        helper.send(mail, is_busy || clock::now().0 < helped_until.load(Relaxed))
+    })
 }
 
 /// The part of the time that some work has lately taken.
@@ -83,7 +99,34 @@ impl Share {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc::{self, RecvTimeoutError};
+
     use super::*;
+
+    #[test]
+    fn a_sender_whose_helper_stands_still_stops_taking_turns() {
+        let (thaw, frozen) = mpsc::channel::<()>();
+        let deliver = move |mail: &mut Vec<()>| {
+            mail.clear();
+            match std::thread::current().name() {
+                Some("router") => _ = frozen.recv(),
+                _ => std::thread::sleep(SHARE_PERIOD),
+            }
+        };
+        let mut send = helped_while_costly(true, deliver).unwrap();
+        let (sign_of_life, signs) = mpsc::sync_channel(0);
+        std::thread::spawn(move || {
+            while sign_of_life.send(()).is_ok() {
+                send(&mut vec![()], false);
+                std::thread::sleep(SHARE_PERIOD);
+            }
+        });
+        let has_stopped =
+            |_| signs.recv_timeout(4 * HELPER_PATIENCE) == Err(RecvTimeoutError::Timeout);
+        assert!((0..100).any(has_stopped), "it would pass for healthy");
+        drop(thaw);
+        signs.recv().unwrap();
+    }
 
     #[test]
     fn a_share_that_has_become_large_must_fall_well_to_be_small_again() {
