@@ -207,6 +207,12 @@ impl DeltaBatch {
         entries + self.deltas.bytes() + self.bytes.len() + self.owned_bytes
     }
 
+    /// The memory that it keeps once it is cleared.
+    pub(crate) fn capacity(&self) -> usize {
+        let entries = self.entries.capacity() * size_of::<BatchEntry>();
+        size_of::<Self>() + entries + self.deltas.capacity() + self.bytes.capacity()
+    }
+
     pub(crate) fn clear(&mut self) {
         self.entries.clear();
         self.deltas.clear();

@@ -2,7 +2,11 @@
 
 use crate::delta_router::{CellCopy, Instruction, Instructions};
 use std::ops::{BitOr, Range};
-use worldkeep_store::SlotId;
+use worldkeep_store::{CacheLine, SlotId};
+
+/// A batch's buffers were last read on other cores, so each is claimed this far ahead of what is written.
+pub const CLAIMED_BYTES: usize = 256;
+const CLAIMED_AT_ONCE_MAX: usize = 32 << 10;
 
 /// One connection. A slot may be used again once its connection is removed; keep slots dense.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -105,6 +109,16 @@ impl Deltas {
             + size_of_val(&self.sides[..])
     }
 
+    /// The memory that it keeps once it is cleared.
+    pub fn capacity(&self) -> usize {
+        capacity_of(&self.steps)
+            + capacity_of(&self.ops)
+            + capacity_of(&self.topics)
+            + capacity_of(&self.sides)
+            + capacity_of(&self.keyed_steps)
+            + self.instructions.capacity()
+    }
+
     /// All encoded operations, which [`Fanout::route`](crate::Fanout::route) names by their places.
     #[inline]
     pub fn ops(&self) -> &[u8] {
@@ -134,6 +148,24 @@ impl Deltas {
     #[inline]
     pub(crate) fn op_bytes(&self) -> usize {
         self.ops.len() + self.instructions.copied_bytes
+    }
+
+    /// For the router, before it follows `instructions`. What it writes first is claimed at once.
+    pub(crate) fn claim_room_for(&mut self, instructions: &Instructions) {
+        let commits = instructions.commit_ends.len() * size_of::<DeltaSteps>();
+        let steps = instructions.changes.len() * size_of::<DeltaStep>();
+        let ops = instructions.rows.len() / 2 + instructions.copied_bytes;
+        CacheLine::claim_room(&mut self.keyed_steps, commits.min(CLAIMED_AT_ONCE_MAX));
+        CacheLine::claim_room(&mut self.steps, steps.min(CLAIMED_AT_ONCE_MAX));
+        CacheLine::claim_room(&mut self.ops, ops.min(CLAIMED_AT_ONCE_MAX));
+    }
+
+    /// For the router, before each row that it writes.
+    #[inline]
+    pub(crate) fn claim_ahead(&mut self) {
+        CacheLine::claim_ahead(&mut self.steps, 4 * CLAIMED_BYTES);
+        CacheLine::claim_ahead(&mut self.ops, CLAIMED_BYTES);
+        CacheLine::claim_ahead(&mut self.sides, CLAIMED_BYTES / 2);
     }
 
     /// The steps that `write` appends.
@@ -260,6 +292,8 @@ impl Deltas {
         removed: impl Iterator<Item = TopicId>,
         added: impl Iterator<Item = TopicId>,
     ) {
+        CacheLine::claim_room(&mut self.topics, CLAIMED_BYTES);
+        CacheLine::claim_room(&mut self.steps, CLAIMED_BYTES / 2);
         let removed = Span::extending(&mut self.topics, |topics| topics.extend(removed));
         let added = Span::extending(&mut self.topics, |topics| topics.extend(added));
         if !removed.is_empty() || !added.is_empty() {
@@ -270,6 +304,10 @@ impl Deltas {
             });
         }
     }
+}
+
+pub(crate) fn capacity_of<T>(items: &Vec<T>) -> usize {
+    items.capacity() * size_of::<T>()
 }
 
 impl DeltaSteps {

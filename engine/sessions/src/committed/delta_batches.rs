@@ -8,8 +8,8 @@ use worldkeep_state::World;
 
 /// A finished delta batch's buffers are used again unless they are larger than this.
 const REUSED_BYTES_MAX: usize = 1 << 20;
-/// Connection groups that rest hand several delta batches back at once.
-const SPARES_MAX: usize = 32;
+/// Connection groups that rest, or work off a backlog, hand many delta batches back at once.
+const SPARE_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Default)]
 pub(super) struct DeltaBatches {
@@ -17,6 +17,7 @@ pub(super) struct DeltaBatches {
     unread: VecDeque<(BatchReceipt, usize)>,
     unread_bytes: usize,
     spares: Vec<DeltaBatch>,
+    spare_bytes: usize,
     last_offset: Offset,
     closed: u64,
 }
@@ -35,8 +36,12 @@ impl DeltaBatches {
     pub fn reclaim(&mut self) {
         while let Some((receipt, size)) = self.unread.pop_front_if(|it| it.0.is_read()) {
             self.unread_bytes -= size;
-            if size <= REUSED_BYTES_MAX && self.spares.len() < SPARES_MAX {
-                self.spares.extend(receipt.into_batch());
+            if size <= REUSED_BYTES_MAX
+                && let Some(batch) = receipt.into_batch()
+                && self.spare_bytes + batch.capacity() <= SPARE_BYTES_MAX
+            {
+                self.spare_bytes += batch.capacity();
+                self.spares.push(batch);
             }
         }
     }
@@ -54,7 +59,9 @@ impl DeltaBatches {
         self.open.time = world.map(World::time).unwrap_or_default();
         self.open.slow_until = world.map(World::slow_until).unwrap_or_default();
         self.open.memory_limit = world.and_then(World::memory_limit);
-        let mut next = self.spares.pop().unwrap_or_default();
+        let spare = self.spares.pop();
+        self.spare_bytes -= spare.as_ref().map_or(0, DeltaBatch::capacity);
+        let mut next = spare.unwrap_or_default();
         next.clear();
         let size = self.open.size();
         let (delta_batch, receipt) = UnfinishedBatch::new(std::mem::replace(&mut self.open, next));

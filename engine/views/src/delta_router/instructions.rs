@@ -1,6 +1,6 @@
 //! What [`Views`](crate::Views) leaves for the [`DeltaRouter`](super::DeltaRouter) to do.
 
-use crate::deltas::{ConnectionId, Span, TopicId};
+use crate::deltas::{CLAIMED_BYTES, ConnectionId, Span, TopicId, capacity_of};
 use crate::encoder::CacheOutput;
 use crate::topics::TopicGroupId;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use worldkeep_query::Table;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_state::Change;
-use worldkeep_store::Burst;
+use worldkeep_store::{Burst, CacheLine};
 
 /// Of each buffer.
 const PREFETCHED_BYTES_MAX: usize = 32 << 10;
@@ -110,6 +110,14 @@ impl Instructions {
         self.copied_bytes = 0;
     }
 
+    pub fn capacity(&self) -> usize {
+        capacity_of(&self.list)
+            + capacity_of(&self.changes)
+            + capacity_of(&self.commit_ends)
+            + capacity_of(&self.rows)
+            + capacity_of(&self.copies)
+    }
+
     /// They lie in the cache of the core that wrote them.
     pub fn prefetch(&self) {
         let mut burst = Burst::default();
@@ -141,6 +149,8 @@ impl Instructions {
     #[inline]
     pub fn add_change(&mut self, change: &Change) {
         let length_of = |row: Option<&[u8]>| row.map_or(0, |row| row.len() as u32 + 1);
+        CacheLine::claim_ahead(&mut self.changes, CLAIMED_BYTES);
+        CacheLine::claim_ahead(&mut self.rows, CLAIMED_BYTES);
         self.changes.push(PassedChange {
             columns: change.columns,
             start: self.rows.len() as u32,
@@ -154,6 +164,7 @@ impl Instructions {
     /// Makes a keyed commit of the changes since the last.
     #[inline]
     pub fn end_commit(&mut self) {
+        CacheLine::claim_ahead(&mut self.commit_ends, CLAIMED_BYTES / 4);
         self.commit_ends.push(self.changes.len() as u32);
         let until = self.commit_ends.len() as u32;
         match self.list.last_mut() {
@@ -182,6 +193,8 @@ impl Instructions {
     /// `bytes` is what they stand for.
     pub fn add_copies(&mut self, copies: &[CellCopy], bytes: usize) -> Span {
         self.copied_bytes += bytes;
+        CacheLine::claim_room(&mut self.copies, 2 * CLAIMED_BYTES);
+        CacheLine::claim_room(&mut self.list, 2 * CLAIMED_BYTES);
         Span::extending(&mut self.copies, |all| all.extend_from_slice(copies))
     }
 }

@@ -3,6 +3,7 @@
 mod cells;
 mod commit;
 mod counts;
+mod foresight;
 mod joining;
 mod keyed;
 mod loads;
@@ -74,6 +75,7 @@ pub(crate) struct SubscriberSet {
     /// Kept for their capacity.
     hits: Vec<Hit>,
     keyed: keyed::KeyedCommit,
+    foresight: foresight::Foresight,
     cells: Vec<sliding::Cell>,
     key: Vec<u8>,
 }
@@ -99,6 +101,7 @@ impl SubscriberSet {
             unions: Unions::default(),
             hits: Vec::new(),
             keyed: Default::default(),
+            foresight: Default::default(),
             cells: Vec::new(),
             key: Vec::new(),
         }

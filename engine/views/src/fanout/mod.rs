@@ -1,22 +1,25 @@
 //! Copies each encoded operation to the connections of one group.
 
+mod subscribers;
+
 use crate::deltas::{DeltaStep, Sides, Span, TopicId};
 use crate::{DeltaSteps, Deltas};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use smallvec::SmallVec;
 use std::ops::Range;
-use worldkeep_store::CacheLine;
+use subscribers::Subscribers;
 
 /// How many topics' subscribers are fetched side by side.
-const FORESEEN_TOPICS: usize = 32;
+const FORESEEN_TOPICS: usize = 64;
+/// More would no longer be in the cache when they are needed.
+const FORESEEN_ROUNDS_MAX: usize = 64;
 /// A row that goes to this many connections of one group has a crowd.
 const CROWD_MIN: usize = 64;
 
 #[derive(Debug)]
 pub struct Fanout {
     group: u16,
-    subscribers: HashMap<TopicId, SmallVec<[u32; 4]>, FixedState>,
+    subscribers: Subscribers,
     /// By slot. Between runs none is served or has sides.
     marks: Vec<Mark>,
     served: Vec<u32>,
@@ -35,7 +38,7 @@ impl Fanout {
     pub fn new(group: u16) -> Fanout {
         Fanout {
             group,
-            subscribers: HashMap::default(),
+            subscribers: Subscribers::default(),
             marks: Vec::new(),
             served: Vec::new(),
         }
@@ -49,13 +52,10 @@ impl Fanout {
     /// Takes connections that will never be sent anything again off their topics. The steps that
     /// remove them must still be run before their slots get new connections.
     pub fn drop_connections(&mut self, is_gone: impl Fn(u32) -> bool) {
-        self.subscribers.retain(|_, slots| {
-            slots.retain(|&mut slot| {
-                let is_gone = is_gone(slot);
-                self.marks[slot as usize].is_dropped |= is_gone;
-                !is_gone
-            });
-            !slots.is_empty()
+        self.subscribers.retain(|slot| {
+            let is_gone = is_gone(slot);
+            self.marks[slot as usize].is_dropped |= is_gone;
+            !is_gone
         });
     }
 
@@ -185,31 +185,40 @@ impl Fanout {
     /// Fills `slots` with the first connections, `count` at most, that `deltas` will reach. It is
     /// only a hint by which to fetch their memory ahead: it repeats some, and misses others.
     pub fn foresee(&self, deltas: &Deltas, count: usize, slots: &mut Vec<u32>) {
-        let rows = deltas.steps.iter().filter_map(|step| match step {
-            DeltaStep::Row { topic, .. } => Some(topic),
-            _ => None,
-        });
-        let mut topics = rows.chain(deltas.sides.iter().map(|(topic, _)| topic));
         slots.clear();
-        while slots.len() < count {
-            let mut lists = SmallVec::<[&[u32]; FORESEEN_TOPICS]>::new();
-            for topic in topics.by_ref().take(FORESEEN_TOPICS) {
-                let list = self.subscribers_of(*topic);
-                list.first().inspect(|slot| CacheLine::of(*slot).prefetch());
-                lists.push(list);
+        let (mut topics, mut found) = ([TopicId(0); FORESEEN_TOPICS], 0);
+        let mut note = |topics: &[TopicId]| {
+            self.subscribers.prefetch(topics.iter().copied());
+            if slots.len() < count {
+                self.subscribers.list(topics, count, slots);
             }
-            if lists.is_empty() {
-                return;
+        };
+        for steps in deltas
+            .steps
+            .chunks(FORESEEN_TOPICS)
+            .take(FORESEEN_ROUNDS_MAX)
+        {
+            for step in steps {
+                if let DeltaStep::Row { topic, .. } = *step {
+                    topics[found] = topic;
+                    found += 1;
+                }
             }
-            for list in lists {
-                slots.extend_from_slice(&list[..list.len().min(count - slots.len())]);
-            }
+            note(&topics[..std::mem::take(&mut found)]);
+        }
+        for sides in deltas
+            .sides
+            .chunks(FORESEEN_TOPICS)
+            .take(FORESEEN_ROUNDS_MAX)
+        {
+            (topics.iter_mut().zip(sides)).for_each(|(topic, it)| *topic = it.0);
+            note(&topics[..sides.len()]);
         }
     }
 
     #[inline]
     fn subscribers_of(&self, topic: TopicId) -> &[u32] {
-        self.subscribers.get(&topic).map_or(&[], |slots| slots)
+        self.subscribers.of(topic)
     }
 
     #[inline]
@@ -227,7 +236,7 @@ impl Fanout {
         ops: [Span; 3],
         deliver: &mut impl FnMut(u32, Range<usize>),
     ) {
-        let subscribers = |topic| self.subscribers.get(topic).map_or(&[][..], |slots| slots);
+        let subscribers = |topic: &TopicId| self.subscribers.of(*topic);
         for (topic, sides) in topics {
             for &slot in subscribers(topic) {
                 let mark = &mut self.marks[slot as usize];
@@ -248,24 +257,16 @@ impl Fanout {
 
     fn rewatch(&mut self, slot: u32, removed: &[TopicId], added: &[TopicId]) {
         let is_dropped = self.mark(slot).is_dropped;
-        for topic in removed {
-            let Some(position) = self
-                .subscribers_of(*topic)
-                .iter()
-                .position(|&it| it == slot)
-            else {
-                assert!(is_dropped, "slot {slot} left a topic that it did not watch");
-                continue;
-            };
-            let slots = self.subscribers.get_mut(topic).expect("a watched topic");
-            slots.swap_remove(position);
-            if slots.is_empty() {
-                self.subscribers.remove(topic);
-            }
+        self.subscribers
+            .prefetch(removed.iter().chain(added).copied());
+        for &topic in removed {
+            let has_watched = self.subscribers.remove(topic, slot);
+            assert!(
+                has_watched || is_dropped,
+                "slot {slot} left a topic that it did not watch"
+            );
         }
-        for &topic in added {
-            self.subscribers.entry(topic).or_default().push(slot);
-        }
+        (added.iter()).for_each(|&topic| self.subscribers.add(topic, slot));
     }
 
     fn mark(&mut self, slot: u32) -> &mut Mark {
