@@ -48,39 +48,6 @@ impl CacheLine {
             std::arch::asm!("prfm pldl1keep, [{}]", in(reg) self.0, options(nostack, readonly, preserves_flags));
         }
     }
-
-    /// The same for a line that is about to be written. It also takes the line from the other cores that
-    /// have read it, which a store would have to wait for.
-    #[inline]
-    pub fn claim(self) {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: as for `prefetch`. Processors without the instruction take it for one that does nothing.
-        unsafe {
-            std::arch::asm!("prefetchw [{}]", in(reg) self.0, options(nostack, readonly, preserves_flags));
-        }
-        #[cfg(target_arch = "aarch64")]
-        // SAFETY: as for `prefetch`.
-        unsafe {
-            std::arch::asm!("prfm pstl1keep, [{}]", in(reg) self.0, options(nostack, readonly, preserves_flags));
-        }
-    }
-
-    /// Claims the line that lies so many bytes past the end of a vector that is being filled, if it has that room.
-    #[inline]
-    pub fn claim_ahead<T>(items: &mut Vec<T>, bytes: usize) {
-        let room = items.spare_capacity_mut();
-        if bytes < size_of_val(room) {
-            CacheLine(CacheLine::of(room).0 + bytes).claim();
-        }
-    }
-
-    /// Claims all lines up to there.
-    #[inline]
-    pub fn claim_room<T>(items: &mut Vec<T>, bytes: usize) {
-        (0..bytes)
-            .step_by(LINE_BYTES)
-            .for_each(|it| CacheLine::claim_ahead(items, it));
-    }
 }
 
 const BURST_LINES: usize = 64;

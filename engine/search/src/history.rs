@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_query::Catalog;
 use worldkeep_schema::short::append;
-use worldkeep_schema::{CacheLine, ColumnMask, Offset, TableId, Timestamp};
+use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
 use worldkeep_state::Change;
 
 /// A block is full at these. They lie just under powers of two, to which its buffers grow.
@@ -30,8 +30,6 @@ const KEPT_TIME: Duration = Duration::from_secs(4);
 const CHAINS_MAX: usize = 64;
 /// Passing over this many changes to other tables is as much work as reading a row.
 const SKIPS_PER_ROW: usize = 32;
-/// A block's buffers were last written seconds ago, so each is fetched this far ahead.
-const CLAIMED_BYTES: usize = 256;
 
 pub struct History {
     /// The oldest offset whose state can be read.
@@ -161,7 +159,6 @@ impl History {
         let block = self.blocks.back_mut().expect("an open block");
         assert_eq!(offset, block.end(), "a gap in the commits");
         let commit = block.commits.len() as u16;
-        CacheLine::claim_ahead(&mut block.commits, CLAIMED_BYTES);
         block.commits.push(Commit {
             time,
             first_entry: block.entries.len() as u32,
@@ -171,8 +168,6 @@ impl History {
         append(&mut block.bytes, tag);
         let length_of = |row: Option<&[u8]>| row.map_or(0, |row| row.len() as u32 + 1);
         for change in changes {
-            CacheLine::claim_ahead(&mut block.entries, CLAIMED_BYTES);
-            CacheLine::claim_ahead(&mut block.bytes, CLAIMED_BYTES);
             block.entries.push(Entry {
                 start: block.bytes.len() as u32,
                 lengths: [length_of(change.old), length_of(change.new)],

@@ -2,11 +2,7 @@
 
 use crate::messages::{BatchEntry, DeltaBatch, ToConnection};
 use std::sync::{Arc, OnceLock};
-use worldkeep_store::CacheLine;
 use worldkeep_views::DeltaRouter;
-
-/// They lie in the cache of the core that wrote them, and each is written again.
-const CLAIMED_ENTRIES_MAX: usize = 1024;
 
 /// A node has one. It must be given every batch, in order.
 #[derive(Default)]
@@ -29,7 +25,6 @@ impl BatchRouter {
         let DeltaBatch {
             entries, deltas, ..
         } = &mut *batch;
-        (entries.iter().take(CLAIMED_ENTRIES_MAX)).for_each(|it| CacheLine::of(it).claim());
         self.0.finish(deltas);
         let mut kept = 0;
         for position in 0..entries.len() {

@@ -61,20 +61,6 @@ pub(crate) struct StoredChange {
     pub(crate) columns: ColumnMask,
 }
 
-impl StoredChange {
-    #[inline(always)]
-    fn of<'a>(&self, bytes: &'a [u8], is_event: bool) -> Change<'a> {
-        let old = &bytes[self.old_start..self.new_start];
-        let new = &bytes[self.new_start..self.end];
-        Change {
-            table: self.table,
-            old: (!old.is_empty()).then_some(old),
-            new: (is_event || !new.is_empty()).then_some(new),
-            columns: self.columns,
-        }
-    }
-}
-
 impl Applied {
     #[inline]
     pub fn tag(&self) -> &[u8] {
@@ -103,15 +89,14 @@ impl Applied {
             Some(change) => (change, false),
             None => (&self.events[position - self.changes.len()], true),
         };
-        change.of(&self.bytes, is_event)
-    }
-
-    /// Changes to indexed columns that this record or one of the next probably makes, each named once at most.
-    /// They are hints by which to fetch memory ahead. Their rows are well formed, but may be wrong.
-    #[inline]
-    pub fn foreseen(&self) -> impl ExactSizeIterator<Item = Change<'_>> {
-        let Lookahead { foreseen, rows, .. } = &self.lookahead;
-        foreseen.iter().map(|it| it.of(rows, false))
+        let old = &self.bytes[change.old_start..change.new_start];
+        let new = &self.bytes[change.new_start..change.end];
+        Change {
+            table: change.table,
+            old: (!old.is_empty()).then_some(old),
+            new: (is_event || !new.is_empty()).then_some(new),
+            columns: change.columns,
+        }
     }
 
     /// In the order in which they were emitted.
@@ -136,7 +121,6 @@ impl Applied {
         self.changes.clear();
         self.events.clear();
         self.bytes.clear();
-        self.lookahead.foreseen.clear();
     }
 
     #[inline]

@@ -4,16 +4,11 @@
 //! Nothing here changes the world or decides anything: replay checks each slot against its key. So
 //! it gives up quietly on bytes that it cannot read, and leaves them for replay to refuse.
 
-use crate::applied::StoredChange;
 use crate::prefetch::Group;
 use crate::record::op;
 use crate::{Cause, Prefetcher, World};
-use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, Reader, TableId};
 use worldkeep_store::{Refilings, SlotId, Table};
-
-/// Copying a longer row would cost more than its hints save.
-const FORESEEN_ROW_BYTES_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Lookahead {
@@ -21,9 +16,7 @@ pub(crate) struct Lookahead {
     records_ahead: usize,
     /// For each insert, update and delete that has been scanned and not applied. The next is last.
     slots: Vec<SlotId>,
-    /// The changes to indexed columns that the latest record has made it look at, with their rows.
-    pub(crate) foreseen: Vec<StoredChange>,
-    pub(crate) rows: Vec<u8>,
+    row: Vec<u8>,
     key: Vec<u8>,
 }
 
@@ -69,48 +62,28 @@ impl Lookahead {
         prefetcher.fetch_contents(|_| {});
 
         let mut refilings = Refilings::default();
-        self.foreseen.clear();
-        self.rows.clear();
         for &(table, position, change) in refiled.iter() {
-            let (slot, old_start) = (self.slots[position], self.rows.len());
-            let old = match (change, table.row_if_any(slot)) {
-                (Refiled::Insert(_), _) => &[][..],
-                (_, Some(old)) => old,
-                (_, None) => continue,
-            };
-            let is_short = old.len() <= FORESEEN_ROW_BYTES_MAX;
-            append(&mut self.rows, if is_short { old } else { &[] });
-            let new_start = self.rows.len();
-            let (slot, row, columns) = match change {
-                Refiled::Insert(row) => {
-                    (self.rows)
-                        .extend_from_slice(&row[..row.len().min(FORESEEN_ROW_BYTES_MAX + 1)]);
-                    (None, Some(row), ColumnMask::ALL)
-                }
+            let slot = self.slots[position];
+            let (slot, row, changed) = match change {
+                Refiled::Insert(row) => (None, Some(row), ColumnMask::ALL),
                 Refiled::Delete => (Some(slot), None, ColumnMask::ALL),
                 Refiled::Update(patch) => {
-                    let mut patch = Reader::new(patch);
-                    let changed = table.layout().apply_patch(old, &mut patch, &mut self.rows);
-                    let row = &self.rows[new_start..];
+                    let Some(old) = table.row_if_any(slot) else {
+                        continue;
+                    };
+                    self.row.clear();
+                    let changed =
+                        table
+                            .layout()
+                            .apply_patch(old, &mut Reader::new(patch), &mut self.row);
                     (
                         Some(slot),
-                        Some(row),
+                        Some(&self.row[..]),
                         changed.expect("the scan has read it"),
                     )
                 }
             };
-            table.foresee(slot, row, columns, key, &mut refilings);
-            let end = self.rows.len();
-            match is_short && end - new_start <= FORESEEN_ROW_BYTES_MAX {
-                true => self.foreseen.push(StoredChange {
-                    table: table.def().id,
-                    old_start,
-                    new_start,
-                    end,
-                    columns,
-                }),
-                false => self.rows.truncate(old_start),
-            }
+            table.foresee(slot, row, changed, key, &mut refilings);
         }
         refilings.fetch();
         self.slots.reverse();

@@ -2,11 +2,7 @@
 
 use crate::delta_router::{CellCopy, Instruction, Instructions};
 use std::ops::{BitOr, Range};
-use worldkeep_store::{CacheLine, SlotId};
-
-/// A batch's buffers were last read on other cores, so each is claimed this far ahead of what is written.
-pub const CLAIMED_BYTES: usize = 256;
-const CLAIMED_AT_ONCE_MAX: usize = 32 << 10;
+use worldkeep_store::SlotId;
 
 /// One connection. A slot may be used again once its connection is removed; keep slots dense.
 #[derive(Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -150,24 +146,6 @@ impl Deltas {
         self.ops.len() + self.instructions.copied_bytes
     }
 
-    /// For the router, before it follows `instructions`. What it writes first is claimed at once.
-    pub(crate) fn claim_room_for(&mut self, instructions: &Instructions) {
-        let commits = instructions.commit_ends.len() * size_of::<DeltaSteps>();
-        let steps = instructions.changes.len() * size_of::<DeltaStep>();
-        let ops = instructions.rows.len() / 2 + instructions.copied_bytes;
-        CacheLine::claim_room(&mut self.keyed_steps, commits.min(CLAIMED_AT_ONCE_MAX));
-        CacheLine::claim_room(&mut self.steps, steps.min(CLAIMED_AT_ONCE_MAX));
-        CacheLine::claim_room(&mut self.ops, ops.min(CLAIMED_AT_ONCE_MAX));
-    }
-
-    /// For the router, before each row that it writes.
-    #[inline]
-    pub(crate) fn claim_ahead(&mut self) {
-        CacheLine::claim_ahead(&mut self.steps, 4 * CLAIMED_BYTES);
-        CacheLine::claim_ahead(&mut self.ops, CLAIMED_BYTES);
-        CacheLine::claim_ahead(&mut self.sides, CLAIMED_BYTES / 2);
-    }
-
     /// The steps that `write` appends.
     #[inline]
     pub(crate) fn record<T>(&mut self, write: impl FnOnce(&mut Deltas) -> T) -> (DeltaSteps, T) {
@@ -292,8 +270,6 @@ impl Deltas {
         removed: impl Iterator<Item = TopicId>,
         added: impl Iterator<Item = TopicId>,
     ) {
-        CacheLine::claim_room(&mut self.topics, CLAIMED_BYTES);
-        CacheLine::claim_room(&mut self.steps, CLAIMED_BYTES / 2);
         let removed = Span::extending(&mut self.topics, |topics| topics.extend(removed));
         let added = Span::extending(&mut self.topics, |topics| topics.extend(added));
         if !removed.is_empty() || !added.is_empty() {

@@ -8,8 +8,7 @@ use crate::messages::{BatchEntry, Greeting, RequestOutcome, ToConnection};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Offset, Outcome, Reader, RequestId, StreamId};
 use worldkeep_state::{Receipt, RecordError, SessionStatus, World};
-use worldkeep_store::CacheLine;
-use worldkeep_views::{CLAIMED_BYTES, ConnectionId};
+use worldkeep_views::ConnectionId;
 
 /// A delta batch takes no more records past this, which is a few hundred small commits. So the
 /// connection groups send the first of a backlog while the rest are applied.
@@ -107,7 +106,6 @@ impl CommittedState {
             _ => None,
         };
         if !steps.is_empty() || caller.is_some() {
-            CacheLine::claim_ahead(&mut delta_batch.entries, CLAIMED_BYTES);
             let tag = delta_batch.keep(self.applied.tag());
             delta_batch.entries.push(BatchEntry::Transaction {
                 offset,

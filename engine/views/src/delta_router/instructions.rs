@@ -1,6 +1,6 @@
 //! What [`Views`](crate::Views) leaves for the [`DeltaRouter`](super::DeltaRouter) to do.
 
-use crate::deltas::{CLAIMED_BYTES, ConnectionId, Span, TopicId, capacity_of};
+use crate::deltas::{ConnectionId, Span, TopicId, capacity_of};
 use crate::encoder::CacheOutput;
 use crate::topics::TopicGroupId;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use worldkeep_query::Table;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_state::Change;
-use worldkeep_store::{Burst, CacheLine};
+use worldkeep_store::Burst;
 
 /// Of each buffer.
 const PREFETCHED_BYTES_MAX: usize = 32 << 10;
@@ -149,8 +149,6 @@ impl Instructions {
     #[inline]
     pub fn add_change(&mut self, change: &Change) {
         let length_of = |row: Option<&[u8]>| row.map_or(0, |row| row.len() as u32 + 1);
-        CacheLine::claim_ahead(&mut self.changes, CLAIMED_BYTES);
-        CacheLine::claim_ahead(&mut self.rows, CLAIMED_BYTES);
         self.changes.push(PassedChange {
             columns: change.columns,
             start: self.rows.len() as u32,
@@ -164,7 +162,6 @@ impl Instructions {
     /// Makes a keyed commit of the changes since the last.
     #[inline]
     pub fn end_commit(&mut self) {
-        CacheLine::claim_ahead(&mut self.commit_ends, CLAIMED_BYTES / 4);
         self.commit_ends.push(self.changes.len() as u32);
         let until = self.commit_ends.len() as u32;
         match self.list.last_mut() {
@@ -193,8 +190,6 @@ impl Instructions {
     /// `bytes` is what they stand for.
     pub fn add_copies(&mut self, copies: &[CellCopy], bytes: usize) -> Span {
         self.copied_bytes += bytes;
-        CacheLine::claim_room(&mut self.copies, 2 * CLAIMED_BYTES);
-        CacheLine::claim_room(&mut self.list, 2 * CLAIMED_BYTES);
         Span::extending(&mut self.copies, |all| all.extend_from_slice(copies))
     }
 }

@@ -114,7 +114,6 @@ impl DeltaRouter {
     pub fn finish(&mut self, deltas: &mut Deltas) {
         let mut instructions = std::mem::take(&mut deltas.instructions);
         instructions.prefetch();
-        deltas.claim_room_for(&instructions);
         let (mut list, mut routed) = (std::mem::take(&mut instructions.list), 0);
         for instruction in list.drain(..) {
             match instruction {
@@ -240,7 +239,6 @@ impl DeltaRouter {
             let (steps, ()) = deltas.record(|deltas| {
                 sort_rows(row_of, hits);
                 for hits in hits.chunk_by_mut(|left, right| left.row == right.row) {
-                    deltas.claim_ahead();
                     write_shared(row_of(&hits[0]), hits, |it| &group_of(it).encoder, deltas);
                 }
             });

@@ -3,7 +3,6 @@
 mod cells;
 mod commit;
 mod counts;
-mod foresight;
 mod joining;
 mod keyed;
 mod loads;
@@ -75,7 +74,6 @@ pub(crate) struct SubscriberSet {
     /// Kept for their capacity.
     hits: Vec<Hit>,
     keyed: keyed::KeyedCommit,
-    foresight: foresight::Foresight,
     cells: Vec<sliding::Cell>,
     key: Vec<u8>,
 }
@@ -101,7 +99,6 @@ impl SubscriberSet {
             unions: Unions::default(),
             hits: Vec::new(),
             keyed: Default::default(),
-            foresight: Default::default(),
             cells: Vec::new(),
             key: Vec::new(),
         }

@@ -288,17 +288,6 @@ impl Topics {
             .unwrap_or(&NO_INTEREST)
     }
 
-    /// For a hint, whose topic may be gone.
-    #[inline]
-    pub fn get(&self, topic: TopicId) -> Option<&Topic> {
-        self.topics.get(topic.slot())
-    }
-
-    #[inline]
-    pub fn get_group(&self, group: TopicGroupId) -> Option<&TopicGroup> {
-        self.groups.get(group.slot())
-    }
-
     #[inline]
     pub fn group_of(&self, topic: TopicId) -> &TopicGroup {
         &self[self[topic].group]

@@ -147,9 +147,6 @@ impl Views {
     ) -> DeltaSteps {
         let changes = applied.changes_and_events();
         let has_connections = self.subscriber_set.len() > 0;
-        if has_connections {
-            self.subscriber_set.foresee(applied);
-        }
         let is_keyed = has_connections
             && (self.subscriber_set).begin_keyed(world, &self.past.catalog, changes.clone());
         // Meanwhile the memory for its look-ups arrives.
