@@ -72,6 +72,17 @@ impl Window {
         complete((&self.axes, Some(&other.axes)), table, key, &mut give);
     }
 
+    /// Whether both have the same keys in the same order, each on its own table.
+    #[inline]
+    pub fn has_keys_of(&self, table: &Table, (other, others_table): (&Window, &Table)) -> bool {
+        let is_same = |(own, other): (&Axis, &Axis)| {
+            (own.centre, own.distances) == (other.centre, other.distances)
+                && table.column_type(own.column.into())
+                    == others_table.column_type(other.column.into())
+        };
+        self.axes.len() == other.axes.len() && self.axes.iter().zip(&other.axes).all(is_same)
+    }
+
     /// The filter of the cell with that key.
     pub fn cell(&self, table: TableId, key: &[u8]) -> Filter {
         Filter {
@@ -92,13 +103,17 @@ fn complete(
     let ([axis, rest @ ..], length) = (axes, key.len()) else {
         return give(key);
     };
-    for cell in axis.cells() {
-        let others = others
-            .filter(|it| it[0].cells().contains(&cell))
-            .map(|it| &it[1..]);
+    let (ty, cells) = (table.column_type(axis.column.into()), axis.cells());
+    let shared = others.map(|it| (it[0].cells(), &it[1..]));
+    for cell in *cells.start()..*cells.end() + 1 {
+        let others =
+            (shared.as_ref()).and_then(|(cells, rest)| cells.contains(&cell).then_some(*rest));
         if others.is_none_or(|it| !it.is_empty()) {
-            Scalar::Integer(cell).write(table.column_type(axis.column.into()), key);
-            complete((rest, others), table, key, give);
+            Scalar::Integer(cell).write(ty, key);
+            match rest.is_empty() {
+                true => give(key),
+                false => complete((rest, others), table, key, give),
+            }
             key.truncate(length);
         }
     }

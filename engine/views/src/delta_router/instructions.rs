@@ -159,6 +159,24 @@ impl Instructions {
         append(&mut self.rows, change.new.unwrap_or_default());
     }
 
+    /// Whether any change has been added since the last keyed commit.
+    #[inline]
+    pub fn has_open_commit(&self) -> bool {
+        self.changes.len() > self.committed_changes()
+    }
+
+    /// No other row may have been added since the first of those.
+    pub fn drop_open_commit(&mut self) {
+        let kept = self.committed_changes();
+        (self.changes.get(kept)).inspect(|first| self.rows.truncate(first.start as usize));
+        self.changes.truncate(kept);
+    }
+
+    #[inline]
+    fn committed_changes(&self) -> usize {
+        self.commit_ends.last().map_or(0, |&it| it as usize)
+    }
+
     /// Makes a keyed commit of the changes since the last.
     #[inline]
     pub fn end_commit(&mut self) {

@@ -26,8 +26,6 @@ pub(super) struct KeyedCommit {
     /// All are asked for first, so that their waits for memory overlap.
     look_ups: Vec<LookUp>,
     anchors: Vec<LookUp>,
-    /// The positions of the changes that the router needs.
-    passed: Vec<u32>,
     slide: Option<Slide>,
 }
 
@@ -53,26 +51,37 @@ fn may_resize((group, columns): (&TopicGroup, ColumnMask), table: &Table, change
 
 impl SubscriberSet {
     /// Returns whether `changes` are such a commit, as far as that shows before [`SubscriberSet::end_keyed`].
+    /// Unless that makes it one, those that it has passed to the router must be dropped again.
     #[inline]
     pub fn begin_keyed<'a>(
         &mut self,
         world: &World,
         catalog: &Catalog,
         changes: impl Iterator<Item = Change<'a>>,
+        deltas: &mut Deltas,
     ) -> bool {
         let (
             KeyedCommit {
-                look_ups,
-                anchors,
-                passed,
-                ..
+                look_ups, anchors, ..
             },
             mut bytes,
         ) = (&mut self.keyed, 0);
+        let bytes_max = SNAPSHOT_BYTES_MAX.min(self.limits.deltas_bytes_max) / 2;
         look_ups.clear();
-        passed.clear();
         anchors.clear();
         for (row, change) in (0..).zip(changes) {
+            if let Some(updates) = self.topics.plain_updates(change.table)
+                && updates.has(&change)
+            {
+                if updates.groups > 0 {
+                    bytes += updates.groups * change.new.map_or(0, <[u8]>::len);
+                    deltas.instructions.add_change(&change);
+                }
+                if bytes > bytes_max {
+                    return false;
+                }
+                continue;
+            }
             let (interest, table) = (
                 self.topics.interest(change.table),
                 catalog.table(change.table),
@@ -106,7 +115,12 @@ impl SubscriberSet {
                     return false;
                 }
             }
-            passed.extend(is_passed.then_some(row));
+            if bytes > bytes_max {
+                return false;
+            }
+            if is_passed {
+                deltas.instructions.add_change(&change);
+            }
             for &id in &interest.anchors {
                 let group = &self.topics[id];
                 if !group.is_followed_in(&change) {
@@ -130,10 +144,10 @@ impl SubscriberSet {
                 }
             }
         }
-        bytes <= SNAPSHOT_BYTES_MAX.min(self.limits.deltas_bytes_max) / 2
+        true
     }
 
-    /// Leaves the same changes to the router. `None` if the commit needs [`SubscriberSet::commit`] after
+    /// Leaves the commit to the router. `None` if the commit needs [`SubscriberSet::commit`] after
     /// all, and then nothing has changed. A slide must be [made](SubscriberSet::write_slide) next.
     #[inline]
     pub fn end_keyed(
@@ -151,13 +165,10 @@ impl SubscriberSet {
             self.hits = hits;
             found?;
         }
-        if self.keyed.passed.is_empty() && !self.has_slide() {
+        if !deltas.instructions.has_open_commit() && !self.has_slide() {
             return Some(DeltaSteps::default());
         }
         self.topics.pass_instructions(deltas);
-        for &row in &self.keyed.passed {
-            (deltas.instructions).add_change(&applied.change(row as usize));
-        }
         Some(deltas.end_keyed_commit())
     }
 
@@ -224,7 +235,8 @@ impl SubscriberSet {
             let (moved, movers) = self.slide(own, (id, windows), deltas);
             let mut ops = OwnOps::new(&mut deltas.ops, OpOrder::AsWritten);
             let found = prefetch(own, &self.topics, &moved);
-            let is_begun = may_end(own, &self.topics, &moved, &found);
+            // It has found nothing if all cells have tables.
+            let is_begun = found.is_empty() || may_end(own, &self.topics, &moved, &found);
             let mut found = found.into_iter();
             for (is_added, (_, topic)) in moved {
                 if is_begun && !budget.is_exhausted() && ops.len() <= SNAPSHOT_BYTES_MAX {

@@ -10,12 +10,14 @@ use crate::Deltas;
 use crate::deltas::TopicId;
 use crate::topics::{Form, TopicGroupId, for_each_short_code, short_code};
 use smallvec::SmallVec;
-use worldkeep_query::Window;
+use std::ops::Range;
+use worldkeep_query::{Table, Window};
 use worldkeep_search::{WorldAt, work};
 use worldkeep_state::Change;
 use worldkeep_store::{CacheLine, SlotId};
 
 /// One that comes or goes.
+#[derive(Clone, Copy)]
 pub(super) struct Cell {
     /// The position of its query.
     query: u32,
@@ -26,6 +28,35 @@ pub(super) struct Cell {
     key_bytes: u8,
     /// Once it has been looked up, unless it is new.
     topic: Option<TopicId>,
+}
+
+impl Cell {
+    /// Appends those that go and those that come, which have no query or group yet. `None` if a key is long.
+    #[inline]
+    fn list(
+        [old, new]: [&Window; 2],
+        table: &Table,
+        key: &mut Vec<u8>,
+        cells: &mut Vec<Cell>,
+    ) -> Option<()> {
+        let mut are_short = true;
+        for (window, other, is_added) in [(old, new, false), (new, old, true)] {
+            window.cells_outside(other, table, key, |key| {
+                match short_code([key].into_iter()) {
+                    Some(code) => cells.push(Cell {
+                        query: 0,
+                        is_added,
+                        group: TopicGroupId(0),
+                        code,
+                        key_bytes: key.len() as u8,
+                        topic: None,
+                    }),
+                    None => are_short = false,
+                }
+            });
+        }
+        are_short.then_some(())
+    }
 }
 
 /// Another query in its shape may have some of the same rows.
@@ -99,13 +130,9 @@ impl SubscriberSet {
         }
         moved.sort_unstable();
         after.budget.spend(moved.len() * work::HELD_TOPIC);
-        let topics = |is_added| {
-            moved
-                .iter()
-                .filter(move |it| it.0 == is_added)
-                .map(|it| it.1.1)
-        };
-        deltas.rewatch(subscriber.connection, topics(false), topics(true));
+        let (removed, added) = moved.split_at(moved.partition_point(|it| !it.0));
+        let [removed, added] = [removed, added].map(|it| it.iter().map(|it| it.1.1));
+        deltas.rewatch(subscriber.connection, removed, added);
         let movers = windows.iter().map(|it| it.0).collect();
         for (query, window) in windows {
             subscriber.subscriptions[query].window = Some(window);
@@ -128,7 +155,9 @@ impl SubscriberSet {
                 .into_iter()
                 .for_each(|it| it.prefetch());
         }
-        let (mut windows, mut followed, mut are_short) = (SmallVec::new(), None, true);
+        let (mut windows, mut followed) = (Windows::new(), None);
+        // A game's windows around one row mostly have the same cells, on several tables.
+        let mut last: Option<(&Window, &Table, Range<usize>)> = None;
         self.cells.clear();
         for (query, it) in queries
             .iter()
@@ -143,32 +172,30 @@ impl SubscriberSet {
                 followed = Some((self.topics.group_of(anchor).table(), row?));
             }
             let (table, role) = (after.catalog.table(plan.table()), it.role());
-            let (new, mut group) = (old.around(table, followed?)?, None);
-            for (window, other, is_added) in [(old, &new, false), (&new, old, true)] {
-                window.cells_outside(other, table, &mut self.key, |key| {
-                    group = group.or_else(|| {
-                        Some(
-                            self.topics
-                                .by_key(role, &old.cell(table.id(), key).into())?
-                                .0,
-                        )
-                    });
-                    let Some((group, code)) = group.zip(short_code([key].into_iter())) else {
-                        return are_short = false;
-                    };
-                    self.topics[group].prefetch(code);
-                    self.cells.push(Cell {
-                        query: query as u32,
-                        is_added,
-                        group,
-                        code,
-                        key_bytes: key.len() as u8,
-                        topic: None,
-                    })
-                });
+            let (new, start) = (old.around(table, followed?)?, self.cells.len());
+            let is_as_last = |it: &(&Window, &Table, _)| {
+                old.has_keys_of(table, (it.0, it.1))
+                    && (windows.last()).is_some_and(|last| new.has_keys_of(table, (&last.1, it.1)))
+            };
+            match last.filter(is_as_last) {
+                Some((.., cells)) => self.cells.extend_from_within(cells),
+                None => Cell::list([old, &new], table, &mut self.key, &mut self.cells)?,
             }
+            if let Some(first) = self.cells.get(start) {
+                let cell = old.cell(
+                    table.id(),
+                    &first.code.to_le_bytes()[..first.key_bytes.into()],
+                );
+                let (id, _) = self.topics.by_key(role, &cell.into())?;
+                let group = &self.topics[id];
+                for cell in &mut self.cells[start..] {
+                    (cell.query, cell.group) = (query as u32, id);
+                    group.prefetch(cell.code);
+                }
+            }
+            last = Some((old, table, start..self.cells.len()));
             windows.push((query, new));
         }
-        are_short.then_some(windows)
+        Some(windows)
     }
 }

@@ -85,6 +85,9 @@ impl Topics {
         let long_keys = &mut self.groups[topic.group.slot()].long_keys;
         let step = isize::from(topic.code.is_none()) * if is_listed { 1 } else { -1 };
         *long_keys = long_keys.strict_add_signed(step);
+        if step != 0 && *long_keys <= 1 {
+            self.review_plain_updates(self[topic.group].form.table);
+        }
         self.link().instructions.push(match is_listed {
             true => Instruction::List(topic),
             false => Instruction::Unlist(topic),

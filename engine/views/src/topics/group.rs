@@ -502,12 +502,19 @@ impl TopicGroup {
     /// Whether a change to one of its rows can matter to a group of anchors.
     #[inline]
     pub fn is_followed_in(&self, change: &Change) -> bool {
-        // Which columns a hidden write has changed must not decide whether it is looked up.
-        self.is_guarded
-            || self.uses(change.columns)
-            || change.columns.intersects(self.tested[0])
+        (self.followed_columns()).is_none_or(|it| change.columns.intersects(it))
             || change.old.is_none()
             || change.new.is_none()
+    }
+
+    /// Those in which an update can matter to a group of anchors. `None` if any update does.
+    #[inline]
+    pub fn followed_columns(&self) -> Option<ColumnMask> {
+        // Which columns a hidden write has changed must not decide whether it is looked up.
+        match self.form.role {
+            Role::Anchor { used } if !self.is_guarded => Some(used | self.tested[0]),
+            _ => None,
+        }
     }
 
     /// Whether its dependents are bound to any of these columns.

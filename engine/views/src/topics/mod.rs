@@ -10,6 +10,7 @@ mod group;
 mod index;
 mod kept_order;
 mod permits;
+mod plain_updates;
 mod r_tree;
 mod ranking;
 mod ranking_topics;
@@ -26,6 +27,7 @@ use crate::work_cause::WorkCause;
 use cell_tables::{KeptTable, RouterLink};
 use form::Sameness;
 use hashbrown::{DefaultHashBuilder, HashMap};
+use plain_updates::PlainUpdates;
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, Hash};
 use std::ops::{Index, IndexMut};
@@ -111,6 +113,7 @@ pub(crate) struct Interest {
     pub joining: Vec<TopicGroupId>,
     /// Those that may list its joined values.
     pub listing: Vec<TopicGroupId>,
+    plain_updates: Option<PlainUpdates>,
 }
 
 static NO_INTEREST: Interest = Interest {
@@ -118,6 +121,7 @@ static NO_INTEREST: Interest = Interest {
     selecting: Vec::new(),
     joining: Vec::new(),
     listing: Vec::new(),
+    plain_updates: None,
 };
 
 impl Interest {
@@ -505,11 +509,15 @@ impl Topics {
         let topic = &self.topics[id.slot()];
         if let Subject::Selection(selection) = &topic.subject {
             let group = &mut self.groups[topic.group.slot()];
+            let followed = group.followed_columns();
             group.insert(
                 (topic.group, id),
                 selection,
                 (world_at, &mut self.joined_room),
             );
+            if group.followed_columns() != followed {
+                self.review_plain_updates(selection.filter.table);
+            }
         }
     }
 
@@ -550,8 +558,9 @@ impl Topics {
         group.topic_count -= 1;
         if group.topic_count == 0 {
             self.tell_router_of_group(topic.group, false);
-            let form = self.groups.remove(topic.group.slot()).form;
+            let form = self[topic.group].form.clone();
             self.for_each_list(&form, |groups| groups.retain(|&group| group != topic.group));
+            self.groups.remove(topic.group.slot());
             self.forms.remove(&form);
             self.count_groups -= usize::from(form.role.is_count());
         }
@@ -573,24 +582,27 @@ impl Topics {
         group
     }
 
-    /// Visits the lists of interest in which a group of this form belongs.
-    fn for_each_list(&mut self, form: &Form, mut visit: impl FnMut(&mut Vec<TopicGroupId>)) {
+    /// Changes the lists of interest in which a group of this form belongs.
+    fn for_each_list(&mut self, form: &Form, mut change: impl FnMut(&mut Vec<TopicGroupId>)) {
         let Some(search) = &form.search else { return };
+        let mut visit = |table, list: fn(&mut Interest) -> &mut Vec<TopicGroupId>| {
+            change(list(self.interest_mut(table)));
+            self.review_plain_updates(table);
+        };
         let own = search.listed_joins().next().map(|_| form.table);
         for table in own
             .into_iter()
             .chain(search.listed_semi_joins().map(|it| it.1.table))
         {
-            visit(&mut self.interest_mut(table).listing);
+            visit(table, |it| &mut it.listing);
         }
-        let own = self.interest_mut(form.table);
         match form.role {
             // Its partners are anchors of their own.
-            Role::Anchor { .. } => return visit(&mut own.anchors),
-            _ => visit(&mut own.selecting),
+            Role::Anchor { .. } => return visit(form.table, |it| &mut it.anchors),
+            _ => visit(form.table, |it| &mut it.selecting),
         }
         for semi_join in search.semi_joins.iter() {
-            visit(&mut self.interest_mut(semi_join.table).joining);
+            visit(semi_join.table, |it| &mut it.joining);
         }
     }
 

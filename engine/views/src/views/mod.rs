@@ -148,7 +148,12 @@ impl Views {
         let changes = applied.changes_and_events();
         let has_connections = self.subscriber_set.len() > 0;
         let is_keyed = has_connections
-            && (self.subscriber_set).begin_keyed(world, &self.past.catalog, changes.clone());
+            && (self.subscriber_set).begin_keyed(
+                world,
+                &self.past.catalog,
+                changes.clone(),
+                deltas,
+            );
         // Meanwhile the memory for its look-ups arrives.
         self.remember(world, applied, changes);
         self.pace(world, applied);
@@ -168,6 +173,7 @@ impl Views {
             }
             steps
         } else {
+            deltas.instructions.drop_open_commit();
             self.record(world, deltas, |views, deltas| {
                 views.route(world, applied, deltas)
             })
