@@ -5,6 +5,7 @@
 //! clients hear of commits in one order. So if rows with a crowd of subscribers come faster than they
 //! can be copied and written, enough of those subscribers are closed for the others to stay current.
 
+use super::unsent_batches::UnsentBatches;
 use super::{ConnectionGroup, ConnectionSlot};
 use crate::messages::{BatchEntry, DeltaBatch};
 use std::collections::VecDeque;
@@ -38,6 +39,7 @@ pub(super) struct Backlog {
     pub turn_cost: usize,
     /// While there is a backlog.
     period: Option<Period>,
+    unsent: UnsentBatches,
 }
 
 #[derive(Default)]
@@ -114,6 +116,11 @@ impl ConnectionGroup {
         }
     }
 
+    /// Once for each flush, after its writes.
+    pub(super) fn review_unsent_batches(&mut self, now: Moment) {
+        self.backlog.unsent.review(now, self.pacer.lateness(now));
+    }
+
     /// Once for each flush.
     pub(super) fn close_some_thinned(&mut self) {
         let count = THINNED_PER_FLUSH.min(self.thinned.len());
@@ -139,6 +146,7 @@ impl ConnectionGroup {
                 self.backlog.entries_read = end;
                 return self.backlog.delta_batches.push_front(delta_batch);
             }
+            self.backlog.unsent.add(now, delta_batch);
         }
     }
 

@@ -21,6 +21,7 @@ mod sealed;
 mod shared_bytes;
 mod sweep;
 mod trace;
+mod unsent_batches;
 mod uplink;
 mod usual_rate;
 mod world_time;

@@ -32,11 +32,17 @@ const RATIONED_FOR: Duration = Duration::from_millis(50);
 
 /// One frame in this many is a held one if any is due, so that snapshots cannot starve live traffic.
 const HELD_TURN: u8 = 8;
+/// Once the oldest frame is this late, held frames get all turns but one in so many. Otherwise a
+/// few players who call often would leave the others waiting for seconds.
+const LATE: Duration = Duration::from_millis(60);
+const URGENT_TURN: u8 = 4;
 
 pub(super) struct Pacer {
     held: VecDeque<Held>,
     urgent: VecDeque<Entry>,
     urgent_in_a_row: u8,
+    /// How many held frames may still leave before the next urgent one.
+    late_turns: u8,
     hold_max: Duration,
     unseen: Unseen,
     /// For a frame that begins now.
@@ -101,6 +107,7 @@ impl Pacer {
             held: VecDeque::new(),
             urgent: VecDeque::new(),
             urgent_in_a_row: 0,
+            late_turns: 0,
             hold_max: config.hold_max,
             unseen: Unseen::default(),
             unseen_hold: HOLD_MIN,
@@ -150,12 +157,16 @@ impl Pacer {
     /// The slot of a frame that should leave now. The frame is no longer scheduled.
     pub fn next(&mut self, now: Moment, frames: &mut [OpenFrame]) -> Option<u32> {
         loop {
-            let is_held_turn = self.urgent.is_empty() || self.urgent_in_a_row + 1 >= HELD_TURN;
+            let is_held_turn = self.urgent.is_empty()
+                || self.urgent_in_a_row + 1 >= HELD_TURN
+                || self.late_turns > 0;
             let entry = if is_held_turn && self.held_due(now).is_some_and(|due| due <= now) {
                 self.urgent_in_a_row = 0;
+                self.late_turns = self.late_turns.saturating_sub(1);
                 self.held.pop_front()?.entry
             } else if let Some(entry) = self.urgent.pop_front() {
                 self.urgent_in_a_row = HELD_TURN.min(self.urgent_in_a_row + 1);
+                self.late_turns = u8::from(self.lateness(now) > LATE) * (URGENT_TURN - 1);
                 entry
             } else {
                 self.urgent_in_a_row = 0;
@@ -261,6 +272,15 @@ impl Pacer {
         match self.is_rationed(now) || self.silence.pauses_until(now) > Some(now) {
             true => self.hold(now).min(self.unseen_hold),
             false => self.hold(now),
+        }
+    }
+
+    /// For how long the oldest frame has been kept past its time, for want of the processor.
+    #[inline]
+    pub fn lateness(&self, now: Moment) -> Duration {
+        match self.hold(now) > self.hold_max {
+            true => self.processor_hold(now).saturating_sub(self.hold_max),
+            false => Duration::ZERO,
         }
     }
 

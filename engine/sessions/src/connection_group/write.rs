@@ -30,6 +30,7 @@ impl ConnectionGroup {
         (self.packing_time).begin_turn(queued, self.pacer.is_network_full(now));
         self.write_short_frames(now, sockets);
         self.write_long_frames(now, sockets);
+        self.review_unsent_batches(now);
         self.close_some_thinned();
         for slot in std::mem::take(&mut self.closing) {
             self.write_last_frames(slot, sockets);
@@ -41,6 +42,11 @@ impl ConnectionGroup {
     /// Whether there is room for packets that are not needed, such as copies.
     pub fn has_room(&self, now: Moment) -> bool {
         self.pacer.has_room(now)
+    }
+
+    /// Whether the next delta batch may bring a result that a caller waits for.
+    pub fn awaits_results(&self) -> bool {
+        self.uplink.pending_bytes > 0
     }
 
     /// How long frames are held to save the processor's time. A narrow network is no reason to work

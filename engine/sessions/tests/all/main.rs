@@ -12,6 +12,7 @@ mod floating;
 mod game;
 mod history;
 mod known_issues;
+mod late_frames;
 mod logins;
 mod long_reads;
 mod marks;
