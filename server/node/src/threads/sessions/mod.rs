@@ -108,7 +108,10 @@ pub(crate) fn spawn(
             let next_read = read_at + slack::between_reads(hold);
             let timeout = wake.map(clock::until);
             let rests = !slack.is_zero() && timeout != Some(Duration::ZERO);
-            if rests {
+            if rests && !part.sessions.awaits_results() {
+                // Its frames wait anyway, so the router is spared waking it.
+                std::thread::sleep(slack.max(clock::until(next_read)));
+            } else if rests {
                 // A delta batch ends the rest, so that results leave at once.
                 mailbox.wait(Some(slack), &mut first_envelopes);
                 std::thread::sleep(clock::until(next_read));
