@@ -6,7 +6,9 @@ use super::{Instance, WasmCompiler};
 use crate::backtrace::{self, SourceLine};
 use crate::fault::Fault;
 use crate::{CompileError, Logic, limits};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError};
+use wasm_encoder::{CustomSection, Section};
 use wasmparser::{Parser, Payload};
 use wasmtime::{Memory, Store};
 use worldkeep_module::image::SECTION;
@@ -25,8 +27,11 @@ struct Engine {
 
 pub(super) struct Image {
     pages: u32,
-    /// Each with its address.
-    pieces: Vec<(u32, Vec<u8>)>,
+    /// Each one's address, and its place in `bytes`.
+    pieces: Vec<(u32, Range<usize>)>,
+    /// The section, until an instance has been made. From then on, all of that one's first memory.
+    bytes: Arc<[u8]>,
+    is_whole: bool,
 }
 
 impl WasmCompiler {
@@ -52,7 +57,7 @@ impl WasmCompiler {
         let engine = match known {
             Some(engine) => engine,
             None => Arc::new(Engine {
-                machine_code: machine_code(module)?,
+                machine_code: machine_code(&with_empty_image(module))?,
                 module: module.into(),
             }),
         };
@@ -62,8 +67,19 @@ impl WasmCompiler {
     }
 }
 
+/// An engine is [rewritten](super::rewrite) in its own way, so it must still be known for one.
+fn with_empty_image(engine: &[u8]) -> Vec<u8> {
+    let section = CustomSection {
+        name: SECTION.into(),
+        data: Default::default(),
+    };
+    let mut module = engine.to_vec();
+    section.append_to(&mut module);
+    module
+}
+
 /// The engine and the image, if the last section is one.
-fn split(module: &[u8]) -> Option<(&[u8], &[u8])> {
+pub(super) fn split(module: &[u8]) -> Option<(&[u8], &[u8])> {
     let mut engine_bytes = 0;
     for payload in Parser::new(0).parse_all(module).map_while(Result::ok) {
         if let Payload::CustomSection(it) = &payload
@@ -84,22 +100,39 @@ impl Image {
         let (pages, mut pieces) = (number(reader)?, Vec::new());
         while !reader.rest().is_empty() {
             let (address, length) = (number(reader)?, number(reader)?);
-            let bytes = reader.take(length as usize)?;
-            pieces.extend((length > 0).then(|| (address, bytes.into())));
+            let start = section.len() - reader.rest().len();
+            let end = start + reader.take(length as usize)?.len();
+            pieces.extend((length > 0).then_some((address, start..end)));
         }
-        Ok(Image { pages, pieces })
+        Ok(Image {
+            pages,
+            pieces,
+            bytes: section.into(),
+            is_whole: false,
+        })
     }
 
-    /// For a new instance's memory.
-    pub fn write_to(&self, memory: Memory, store: &mut Store<Guest>) -> wasmtime::Result<()> {
+    /// For a new instance's memory. Returns all that it then holds.
+    pub fn write_to(
+        &mut self,
+        memory: Memory,
+        store: &mut Store<Guest>,
+    ) -> wasmtime::Result<Arc<[u8]>> {
         (store.data().meter).check_memory(self.pages as usize * PAGE_BYTES)?;
         let missing = u64::from(self.pages).saturating_sub(memory.size(&*store));
         memory.grow(&mut *store, missing)?;
-        for (address, bytes) in &self.pieces {
+        for (address, place) in &self.pieces {
+            let bytes = &self.bytes[place.clone()];
             imports::copy_in(memory.data_mut(&mut *store), *address, bytes)
                 .map_err(|_| Fault::Other("the module's image lies outside its memory".into()))?;
         }
-        Ok(())
+        if !std::mem::replace(&mut self.is_whole, true) {
+            self.bytes = memory.data(&*store).into();
+            for (address, place) in &mut self.pieces {
+                *place = *address as usize..*address as usize + place.len();
+            }
+        }
+        Ok(self.bytes.clone())
     }
 }
 

@@ -3,9 +3,14 @@
 //! Memory is divided into cards, and a second memory has a mark for each. The module's code has been
 //! [rewritten](super::rewrite) to have a card saved here before it writes to one that has no mark.
 //! So keeping or undoing an entry costs in proportion to what it wrote, however large its statics are.
+//!
+//! A module with an [image](super::image) keeps no entry, so its cards need no saving. Its code only
+//! marks them, and the marked ones are copied back from the image.
 
 use super::imports::Guest;
-use wasmtime::{Global, Instance, Memory, Store, StoreContextMut, Val};
+use std::ops::Range;
+use std::sync::Arc;
+use wasmtime::{AsContextMut, Global, Instance, Memory, Store, StoreContextMut, Val};
 
 pub(super) const CARD_BITS: u32 = 9;
 pub(super) const CARD_BYTES: usize = 1 << CARD_BITS;
@@ -13,14 +18,11 @@ pub(super) const PAGE_BYTES: usize = 1 << 16;
 /// A store looks only at the mark of its first byte, and the widest has 16 bytes.
 const SAVED_BYTES: usize = CARD_BYTES + 16;
 
+/// So many marks are searched at once. A page has whole groups.
+const GROUP_CARDS: usize = 64;
+
 /// It may always have this much. What a larger entry took is given back, since the world may grow into it.
 pub(super) const KEPT_BYTES_MAX: usize = 8 << 20;
-
-/// Entries that start from an image write to much the same cards. Up to this many stay marked, since
-/// to restore a card after each entry costs less than to save it anew.
-const LASTING_CARDS_MAX: usize = 256;
-/// After this many entries the marks are cleared, so that cards which few entries write drop out.
-const LASTING_ENTRIES_MAX: u32 = 512;
 
 /// Every name that the rewriting exports begins so.
 pub(super) const PREFIX: &str = "worldkeep journal";
@@ -37,6 +39,8 @@ pub(super) const GROW: u32 = u32::MAX - 1;
 pub(super) struct Journal {
     memory: Memory,
     marks: Memory,
+    /// Those that hold only the stack of locals, which needs no undoing.
+    stack_cards: usize,
     /// With its value between entries.
     stack_pointer: Option<(Global, Val)>,
     /// How much memory the module believes that it has. What an undone entry took stays mapped, as
@@ -48,12 +52,10 @@ pub(super) struct Journal {
     bytes: Vec<u8>,
     /// The marked cards beyond `kept_size_bytes`, which held zeros.
     fresh: Vec<usize>,
-    /// Whether the module has an [image](super::image), so that no entry is ever kept.
-    has_image: bool,
+    /// The memory that every entry starts from, if the module has an [image](super::image).
+    image: Option<Arc<[u8]>>,
     /// Whether the memory is that image now.
     is_at_image: bool,
-    /// Those that have started from it since the marks were cleared.
-    entries: u32,
 }
 
 type Context<'a> = StoreContextMut<'a, Guest>;
@@ -63,26 +65,26 @@ impl Journal {
     pub fn of(
         instance: &Instance,
         memory: Memory,
-        has_image: bool,
+        image: Option<Arc<[u8]>>,
         store: &mut Store<Guest>,
     ) -> Option<Box<Self>> {
         let marks = instance.get_memory(&mut *store, MARKS)?;
         let statics_start = instance.get_global(&mut *store, STATICS_START)?;
-        let stack_cards = statics_start.get(&mut *store).i32()? as u32 >> CARD_BITS;
-        marks.data_mut(&mut *store)[..stack_cards as usize].fill(1);
+        let stack_cards = (statics_start.get(&mut *store).i32()? as u32 >> CARD_BITS) as usize;
+        marks.data_mut(&mut *store)[..stack_cards].fill(1);
         let stack_pointer = instance.get_global(&mut *store, STACK_POINTER);
         Some(Box::new(Journal {
             memory,
             marks,
+            stack_cards,
             stack_pointer: stack_pointer.map(|global| (global, global.get(&mut *store))),
             size_bytes: memory.data_size(&*store),
             kept_size_bytes: memory.data_size(&*store),
             saved: Vec::new(),
             bytes: Vec::new(),
             fresh: Vec::new(),
-            has_image,
+            image,
             is_at_image: false,
-            entries: 0,
         }))
     }
 
@@ -91,7 +93,9 @@ impl Journal {
     pub fn save(&mut self, mut store: Context<'_>, address: usize, length: usize) {
         let end = (address + length).min(self.size_bytes);
         for card in address >> CARD_BITS..end.div_ceil(CARD_BYTES) {
-            if std::mem::replace(&mut self.marks.data_mut(&mut store)[card], 1) == 1 {
+            if std::mem::replace(&mut self.marks.data_mut(&mut store)[card], 1) == 1
+                || self.image.is_some()
+            {
                 continue;
             }
             if card << CARD_BITS >= self.kept_size_bytes {
@@ -122,6 +126,9 @@ impl Journal {
     /// What it must [hold](Journal::reserve) before it saves these bytes, if that is more than now.
     #[inline]
     pub fn room_to_save(&self, address: usize, length: usize) -> Option<usize> {
+        if self.image.is_some() {
+            return None;
+        }
         let length = length.min(self.kept_size_bytes.saturating_sub(address));
         let cards =
             (self.saved.len() + length / CARD_BYTES + 2).min(self.kept_size_bytes / CARD_BYTES);
@@ -156,7 +163,7 @@ impl Journal {
     /// Makes the memory as it is now that to which [`Journal::undo`] goes back.
     #[inline]
     pub fn keep(&mut self, store: Context<'_>) {
-        if !self.has_image {
+        if self.image.is_none() {
             self.clear(store);
         }
     }
@@ -165,7 +172,6 @@ impl Journal {
     pub fn start_from_image(&mut self, store: Context<'_>) {
         self.undo(store);
         self.is_at_image = false;
-        self.entries += 1;
     }
 
     #[inline]
@@ -179,32 +185,72 @@ impl Journal {
     }
 
     pub fn undo(&mut self, mut store: Context<'_>) {
-        if std::mem::replace(&mut self.is_at_image, self.has_image) {
-            return;
+        match &self.image {
+            None => self.restore_saved(store.as_context_mut()),
+            Some(_) if std::mem::replace(&mut self.is_at_image, true) => return,
+            Some(image) => self.restore_marked(image, store.as_context_mut()),
         }
-        let memory = self.memory.data_mut(&mut store);
+        if let Some((global, value)) = self.stack_pointer {
+            (global.set(&mut store, value)).expect("a mutable global takes its own value");
+        }
+        self.size_bytes = self.kept_size_bytes;
+        self.clear(store);
+    }
+
+    fn restore_saved(&self, store: Context<'_>) {
+        let memory = self.memory.data_mut(store);
         // Neighbours overlap, and the first copy of a byte is the right one.
         for (&card, saved) in self.saved.iter().zip(self.bytes.chunks(SAVED_BYTES)).rev() {
             let target = bytes_of(memory, card);
             target.copy_from_slice(&saved[..target.len()]);
         }
         (self.fresh.iter()).for_each(|&card| bytes_of(memory, card).fill(0));
-        if let Some((global, value)) = self.stack_pointer {
-            (global.set(&mut store, value)).expect("a mutable global takes its own value");
-        }
-        self.size_bytes = self.kept_size_bytes;
-        let are_few = self.saved.len() <= LASTING_CARDS_MAX && self.fresh.is_empty();
-        if !(self.has_image && are_few && self.entries < LASTING_ENTRIES_MAX) {
-            self.entries = 0;
-            self.clear(store);
+    }
+
+    fn restore_marked(&self, image: &[u8], mut store: Context<'_>) {
+        let (mut group, end) = (
+            self.stack_cards / GROUP_CARDS,
+            self.size_bytes / CARD_BYTES / GROUP_CARDS,
+        );
+        while let Some((found, mut marked)) =
+            take_next_marks(self.marks.data_mut(&mut store), group..end)
+        {
+            let memory = self.memory.data_mut(&mut store);
+            while marked != 0 {
+                let card = found * GROUP_CARDS + marked.trailing_zeros() as usize;
+                let (target, rest) = (bytes_of(memory, card), image.get(card << CARD_BITS..));
+                let rest = rest.unwrap_or_default();
+                let (of_image, fresh) = target.split_at_mut(target.len().min(rest.len()));
+                of_image.copy_from_slice(&rest[..of_image.len()]);
+                if !fresh.is_empty() {
+                    fresh.fill(0);
+                }
+                marked &= marked - 1;
+            }
+            group = found + 1;
         }
     }
+}
+
+/// Clears the first of these groups that has any mark. Returns it, with a bit for each mark.
+#[inline]
+fn take_next_marks(marks: &mut [u8], groups: Range<usize>) -> Option<(usize, u64)> {
+    /// Gathers the lowest bits of a word's bytes in its highest byte.
+    const GATHER: u64 = 0x0102_0408_1020_4080;
+    let some = (marks.as_chunks_mut::<GROUP_CARDS>().0).get_mut(groups.clone())?;
+    let words = |group: &[u8; GROUP_CARDS]| -> [u64; 8] {
+        std::array::from_fn(|at| u64::from_le_bytes(group.as_chunks().0[at]))
+    };
+    let at = (some.iter()).position(|it| words(it).iter().fold(0, |all, it| all | it) != 0)?;
+    let words = words(&std::mem::replace(&mut some[at], [0; GROUP_CARDS]));
+    let marked = (words.iter().rev()).fold(0, |all, it| all << 8 | it.wrapping_mul(GATHER) >> 56);
+    Some((groups.start + at, marked))
 }
 
 /// Returns `None`, and does nothing, for a module that has no journal.
 #[inline]
 pub(super) fn with<T>(
-    mut store: impl wasmtime::AsContextMut<Data = Guest>,
+    mut store: impl AsContextMut<Data = Guest>,
     work: impl FnOnce(&mut Journal, Context<'_>) -> T,
 ) -> Option<T> {
     let mut journal = store.as_context_mut().data_mut().journal.take()?;

@@ -252,7 +252,7 @@ impl Wasm {
                 *unusable = None;
                 unusable.insert(Instance::new(
                     &self.linked,
-                    self.image.as_ref(),
+                    self.image.as_mut(),
                     &self.ticker,
                 )?)
             }
@@ -279,7 +279,7 @@ impl Instance {
     #[cold]
     fn new(
         linked: &InstancePre<Guest>,
-        image: Option<&Image>,
+        image: Option<&mut Image>,
         ticker: &Ticker,
     ) -> wasmtime::Result<Self> {
         const STARTING: &Limits = &limits::DESCRIPTION;
@@ -292,15 +292,14 @@ impl Instance {
         let memory = (instance.get_memory(&mut store, names::MEMORY))
             .ok_or_else(|| Fault::Other("the module exports no memory".into()))?;
         store.data_mut().memory = Some(memory);
-        if let Some(image) = image {
-            image.write_to(memory, &mut store)?;
-        }
-        store.data_mut().journal = Journal::of(&instance, memory, image.is_some(), &mut store);
+        let image = (image.map(|it| it.write_to(memory, &mut store))).transpose()?;
+        let has_image = image.is_some();
+        store.data_mut().journal = Journal::of(&instance, memory, image, &mut store);
         Ok(Instance {
             reserve: instance.get_typed_func(&mut store, names::RESERVE)?,
             enter: instance.get_typed_func(&mut store, names::ENTER)?,
-            trace: image.and(instance.get_typed_func(&mut store, TRACE).ok()),
-            has_image: image.is_some(),
+            trace: (instance.get_typed_func(&mut store, TRACE).ok()).filter(|_| has_image),
+            has_image,
             store,
             memory,
             input_address: 0,

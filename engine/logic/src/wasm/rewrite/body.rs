@@ -1,7 +1,7 @@
 //! Rewrites one function. Most stores go to the function's own frame on the stack, which no later
 //! entry reads, and those are left as they are.
 
-use super::{I32, Survey, load_mark};
+use super::{I32, Survey, load_mark, set_mark};
 use wasm_encoder::{BlockType, Function, InstructionSink, ValType};
 use wasmparser::{FuncValidator, FunctionBody, MemArg, Operator, ValidatorResources};
 use wasmtime::{Result, bail};
@@ -96,10 +96,15 @@ impl Added {
     fn save_card(self, code: &mut InstructionSink<'_>, offset: i32, ty: ValType, survey: &Survey) {
         let (address, value) = (self.0, self.value(ty));
         code.local_set(value).local_tee(address);
-        load_mark(code.i32_const(offset).i32_add());
-        code.i32_eqz().if_(BlockType::Empty);
-        code.local_get(address).i32_const(offset).i32_add();
-        code.i32_const(1).call(survey.save_function()).end();
+        code.i32_const(offset).i32_add();
+        if survey.has_image {
+            set_mark(code);
+        } else {
+            load_mark(code);
+            code.i32_eqz().if_(BlockType::Empty);
+            code.local_get(address).i32_const(offset).i32_add();
+            code.i32_const(1).call(survey.save_function()).end();
+        }
         code.local_get(address).local_get(value);
     }
 

@@ -21,10 +21,18 @@ const I32: ValType = ValType::I32;
 /// A mark for each card that a 32-bit address can name.
 const MARK_PAGES: u64 = (1 << (32 - CARD_BITS)) / PAGE_BYTES as u64;
 
+const MARK: MemArg = MemArg {
+    offset: 0,
+    align: 0,
+    memory_index: 1,
+};
+
 /// What the rewriting must know of the whole module.
 #[derive(Default)]
 struct Survey {
     has_no_statics: bool,
+    /// Whether cards are only marked, and not saved.
+    has_image: bool,
     /// The imported function through which the journal is reached.
     request: Option<u32>,
     types: u32,
@@ -72,7 +80,7 @@ pub(super) fn with_journal<'a>(module: &'a [u8], lines: &mut LineMap) -> Result<
             allocations = function.into_allocations();
         }
     }
-    code.function(&save_function(request));
+    code.function(&save_function(request, &survey));
     code.function(&grow_function(request));
 
     let mut out = Module::new();
@@ -90,7 +98,10 @@ pub(super) fn with_journal<'a>(module: &'a [u8], lines: &mut LineMap) -> Result<
 }
 
 fn survey(module: &[u8]) -> Result<Survey> {
-    let mut survey = Survey::default();
+    let mut survey = Survey {
+        has_image: super::image::split(module).is_some(),
+        ..Survey::default()
+    };
     let constant = |value: wasmparser::ConstExpr<'_>| match value.get_operators_reader().read() {
         Ok(Operator::I32Const { value }) => Some(value as u32),
         _ => None,
@@ -217,21 +228,28 @@ fn add_entries(section: u8, survey: &Survey, out: &mut Vec<u8>) -> Result<u32> {
 /// Replaces the address on the stack with its card's mark.
 fn load_mark(code: &mut InstructionSink<'_>) {
     code.i32_const(CARD_BITS as i32).i32_shr_u();
-    code.i32_load8_u(MemArg {
-        offset: 0,
-        align: 0,
-        memory_index: 1,
-    });
+    code.i32_load8_u(MARK);
 }
 
-/// `(address, length)`. A short copy to marked cards is spared the way to the host.
-fn save_function(request: u32) -> Function {
+/// Takes an address from the stack, and marks its card.
+fn set_mark(code: &mut InstructionSink<'_>) {
+    code.i32_const(CARD_BITS as i32).i32_shr_u();
+    code.i32_const(1).i32_store8(MARK);
+}
+
+/// `(address, length)`. A short copy that saves no card is spared the way to the host.
+fn save_function(request: u32, survey: &Survey) -> Function {
     let mut function = Function::new([]);
     let code = &mut function.instructions();
-    load_mark(code.local_get(0));
-    load_mark(code.local_get(0).local_get(1).i32_add());
     code.local_get(1).i32_const(CARD_BYTES as i32).i32_le_u();
-    code.i32_and().i32_and();
+    if survey.has_image {
+        set_mark(code.local_get(0));
+        set_mark(code.local_get(0).local_get(1).i32_add());
+    } else {
+        load_mark(code.local_get(0));
+        load_mark(code.local_get(0).local_get(1).i32_add());
+        code.i32_and().i32_and();
+    }
     code.if_(BlockType::Empty).return_().end();
     call_host(code, request, journal::SAVE, 2);
     code.drop().end();
