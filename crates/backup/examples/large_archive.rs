@@ -39,6 +39,7 @@ fn schema() -> Schema {
         columns: vec![1],
         kind: IndexKind::Hash,
         unique: false,
+        grid: None,
     };
     let call = |id, name: &str| CallDef {
         id: CallId(id),

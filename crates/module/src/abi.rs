@@ -209,6 +209,8 @@ ops! {
     /// The code of a read, then its input. Two `u64`s and 1: a digest of its answer, and the work that it
     /// took, in bytes. Or 0, if that read would fail.
     Digest,
+    /// An [`Area`], then the values of a grid's columns that are not axes. Rows, as for `All`.
+    Within,
 }
 
 /// The table and index that a request is about, where it has one.
@@ -216,6 +218,14 @@ ops! {
 pub struct Subject {
     pub table: u32,
     pub index: u32,
+}
+
+/// The points that are no further than `radius` from a box. A grid with two axes passes over the third.
+#[derive(Clone, Copy, Debug, Codec, PartialEq)]
+pub struct Area {
+    pub low: [f64; 3],
+    pub high: [f64; 3],
+    pub radius: f64,
 }
 
 /// Part of an ordered index.

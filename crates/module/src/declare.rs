@@ -5,7 +5,7 @@ use crate::abi::{self, CallHints, CallLimits, Description, Hint, Hook, REPLY_ERR
 pub use crate::derived::Buildable;
 use crate::{Context, Result};
 use worldkeep_schema::{
-    Access, Call, CallDef, CallId, Codec, Field, IndexDef, IndexKind, Row, TableDef, TableId,
+    Access, Call, CallDef, CallId, Codec, Field, Grid, IndexDef, IndexKind, Row, TableDef, TableId,
     TableKind, Type, Typed, Visibility,
 };
 
@@ -155,6 +155,7 @@ pub struct IndexDeclaration {
     pub columns: &'static [&'static str],
     pub kind: IndexKind,
     pub unique: bool,
+    pub grid: Option<Grid>,
 }
 
 pub struct CallDeclaration {
@@ -207,6 +208,7 @@ impl TableDeclaration {
             columns: index.columns.iter().map(position).collect(),
             kind: index.kind,
             unique: index.unique,
+            grid: index.grid,
         });
         TableDef {
             id,

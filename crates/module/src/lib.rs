@@ -26,6 +26,7 @@ mod context;
 #[doc(hidden)]
 pub mod declare;
 mod derived;
+mod grid;
 #[cfg(target_arch = "wasm32")]
 #[doc(hidden)]
 pub mod guest;
@@ -48,6 +49,7 @@ pub use abi::{Conflict, Firing, Level, SessionId, TimerId};
 pub use context::Context;
 pub use declare::{Event, Handler, Module, Table};
 pub use derived::{Derived, DerivedFor, Tables};
+pub use grid::Grid;
 pub use index::{Hashed, Index, Ordered, Repeating, Rows, Scan, Unique};
 pub use instance::Instance;
 pub use messages::panic_text;

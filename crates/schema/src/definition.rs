@@ -1,6 +1,6 @@
 //! What a module declares: its tables and its calls.
 
-use crate::{CallId, Codec, Crossing, Field, Recode, RowLayout, TableId, Type};
+use crate::{CallId, Codec, Crossing, Field, Grid, Recode, RowLayout, TableId, Type};
 
 #[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
 pub struct Schema {
@@ -41,6 +41,9 @@ pub struct IndexDef {
     pub columns: Vec<u16>,
     pub kind: IndexKind,
     pub unique: bool,
+    /// If set, its last columns count only by their cells.
+    #[codec(attribute = 1)]
+    pub grid: Option<Grid>,
 }
 
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
@@ -152,7 +155,12 @@ impl TableDef {
     }
 
     pub fn layout(&self) -> RowLayout {
-        RowLayout::new(&self.columns, &self.key)
+        RowLayout::new(&self.columns, &self.key).with_cells_of(&self.indexes)
+    }
+
+    /// The index that is its grid. It has one at most.
+    pub fn grid_index(&self) -> Option<&IndexDef> {
+        self.indexes.iter().find(|index| index.grid.is_some())
     }
 
     pub fn row_type(&self) -> Type {

@@ -2,6 +2,7 @@
 //!
 //! Methods that take a `row` expect one that [`RowLayout::check`] accepts, and may panic otherwise.
 
+mod cells;
 mod patches;
 mod shapes;
 mod stepping;
@@ -9,6 +10,7 @@ mod stepping;
 use crate::column_mask::ColumnMask;
 use crate::short::{append, same};
 use crate::{DecodeError, Field, Reader, Type};
+use cells::Cells;
 use shapes::Shapes;
 pub use shapes::ShortUpdate;
 use stepping::step_over;
@@ -22,6 +24,7 @@ pub struct RowLayout {
     /// That of the first column if it is the whole key, as it mostly is.
     key_width: Width,
     shapes: Shapes,
+    cells: Option<Box<Cells>>,
 }
 
 impl PartialEq for RowLayout {
@@ -174,6 +177,7 @@ impl RowLayout {
             key: key.to_vec(),
             key_leads: key.iter().copied().eq(0..key.len() as u16),
             shapes: Shapes::default(),
+            cells: None,
         }
     }
 
@@ -184,7 +188,11 @@ impl RowLayout {
 
     #[inline]
     pub fn column_type(&self, column: usize) -> &Type {
-        &self.columns[column].ty
+        match self.columns.get(column) {
+            Some(column) => &column.ty,
+            None if self.cells.is_some() => &Type::I16,
+            None => panic!("there is no column {column}"),
+        }
     }
 
     #[inline]
@@ -238,6 +246,9 @@ impl RowLayout {
 
     #[inline]
     pub fn column<'a>(&self, row: &'a [u8], column: usize) -> &'a [u8] {
+        if column >= self.columns.len() {
+            return self.cell(row, column);
+        }
         let start = self.leading_length(row, column);
         &row[start..self.columns[column].end(row, start)]
     }
@@ -318,7 +329,10 @@ impl RowLayout {
             }
             (start, left) = (end, left >> 1);
         }
-        Some(number)
+        match left {
+            0 => Some(number),
+            _ => self.add_cells_to_number(row, columns, (number, length), bytes_max),
+        }
     }
 
     /// Appends the sort key of `columns`, in that order.

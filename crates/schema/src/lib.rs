@@ -15,6 +15,7 @@ mod column_mask;
 mod definition;
 mod format_level;
 mod former_names;
+mod grid;
 mod ids;
 #[cfg(feature = "json")]
 mod json;
@@ -52,6 +53,7 @@ pub use format_level::{FIRST_FORMAT_LEVEL, NewerFormat, format_level_max};
 pub use former_names::{Rivalries, gone_inside, loose_name, outlasts_a_drop, set_reordered};
 #[cfg(feature = "glam")]
 pub use glam;
+pub use grid::Grid;
 pub use ids::{CallId, Identity, Offset, Principal, RequestId, StreamId, TableId, WorldId};
 #[cfg(feature = "json")]
 pub use json::{JsonError, check_arrays};

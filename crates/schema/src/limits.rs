@@ -5,6 +5,8 @@ pub const TYPE_DEPTH_MAX: usize = 16;
 /// An encoded schema lists each element.
 pub const ARRAY_LENGTH_MAX: usize = 1024;
 pub const COLUMNS_MAX: usize = 128;
+/// A table that has a grid must have no more columns than this, since its cells have the positions from here on.
+pub const FIRST_CELL_COLUMN: usize = COLUMNS_MAX - crate::Grid::AXES_MAX;
 pub const INDEXES_MAX: usize = 16;
 /// A module's table ids stay below this; the engine's own tables start here.
 pub const TABLE_IDS_MAX: usize = 4096;

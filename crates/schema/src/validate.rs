@@ -1,9 +1,10 @@
 //! Checks a schema that a module described, and names what is wrong with it.
 
 use crate::limits::{
-    ARRAY_LENGTH_MAX, COLUMNS_MAX, INDEXES_MAX, NAME_BYTES_MAX, TABLE_IDS_MAX, TYPE_DEPTH_MAX,
+    ARRAY_LENGTH_MAX, COLUMNS_MAX, FIRST_CELL_COLUMN, INDEXES_MAX, NAME_BYTES_MAX, TABLE_IDS_MAX,
+    TYPE_DEPTH_MAX,
 };
-use crate::{CallDef, Field, IndexKind, Schema, TableDef, TableKind, Type};
+use crate::{CallDef, Field, Grid, IndexDef, IndexKind, Schema, TableDef, TableKind, Type};
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
@@ -53,13 +54,42 @@ fn check_table(table: &TableDef) -> Checked {
         check_key(table, &table.key, IndexKind::Hash),
     )?;
     for index in &table.indexes {
+        let checked = match index.grid {
+            Some(grid) => check_grid(table, index, grid),
+            None => check_key(table, &index.columns, index.kind),
+        };
+        within("index", &index.name, checked)?;
+    }
+    let grids = table.indexes.iter().filter(|it| it.grid.is_some());
+    at_most("grids", grids.count(), 1)
+}
+
+fn check_grid(table: &TableDef, index: &IndexDef, grid: Grid) -> Checked {
+    let (equal, axes) = grid.split(&index.columns);
+    let has_axes = (2..=Grid::AXES_MAX).contains(&axes.len()) && axes.len() == grid.axes();
+    require(has_axes, "a grid needs two or three coordinates")?;
+    let has_size = grid.size().is_finite() && grid.size() > 0.0;
+    require(has_size, "a grid's size must be a finite number above 0")?;
+    let is_plain = index.kind == IndexKind::Hash && !index.unique;
+    require(is_plain, "a grid cannot be ordered or unique")?;
+    at_most(
+        "columns beside a grid",
+        table.columns.len(),
+        FIRST_CELL_COLUMN,
+    )?;
+    check_key(table, &index.columns, IndexKind::Ordered)?;
+    for column in axes.iter().map(|&it| &table.columns[usize::from(it)]) {
+        let problem = format!("a coordinate must be a number, and not a {}", column.ty);
         within(
-            "index",
-            &index.name,
-            check_key(table, &index.columns, index.kind),
+            "column",
+            &column.name,
+            require(Grid::takes(&column.ty), &problem),
         )?;
     }
-    Ok(())
+    match equal {
+        [] => Ok(()),
+        _ => check_key(table, equal, IndexKind::Hash),
+    }
 }
 
 fn check_key(table: &TableDef, positions: &[u16], kind: IndexKind) -> Checked {

@@ -1,5 +1,6 @@
 //! Serves a module's requests from a transaction. Every part of a request is checked.
 
+mod areas;
 mod digests;
 mod scans;
 
@@ -252,6 +253,10 @@ impl<'a, 'w> Bridge<'a, 'w> {
                     scan_bytes,
                     output,
                 )
+            }
+            Op::Within => {
+                let table = tx.table_to_look_up(id()?, index)?;
+                areas::within(table, index, input, scan_bytes, output)
             }
             Op::NextRow => {
                 let scans = self.scans.get_or_insert_default();

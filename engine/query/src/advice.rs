@@ -30,6 +30,17 @@ impl Plan {
         columns
     }
 
+    /// The floats of its own table that it bounds by a followed row's exact values, if they are a position.
+    pub fn followed_position(&self, catalog: &Catalog) -> Option<ColumnMask> {
+        let steps = self.branches.iter().flat_map(|it| &it.target);
+        let is_exact = |term: &Term| term.sources() != 0 && !matches!(term, Term::InGrid(_));
+        let bounded = (steps.flat_map(|it| &it.conditions))
+            .filter(|(_, condition)| condition.operand().is_some_and(is_exact))
+            .map(|it| ColumnMask(1 << it.0));
+        let floats = catalog.table(self.table()).float_columns();
+        Some(floats & bounded.collect()).filter(|it| it.count() > 1)
+    }
+
     fn add_joined_columns(&self, branch: &Branch, columns: &mut BTreeSet<(TableId, usize)>) {
         let steps = branch.anchors.iter().map(|anchor| &anchor.step);
         for step in steps.chain(&branch.target) {

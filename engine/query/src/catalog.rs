@@ -8,9 +8,9 @@ use crate::{Flag, Guard, Hint, Key, Plan, Scalar, contain_panic, parse, plan};
 use smallvec::SmallVec;
 use std::sync::{Arc, OnceLock};
 use worldkeep_protocol::TableShape;
-use worldkeep_schema::limits::FIRST_ADDED_INDEX;
+use worldkeep_schema::limits::{FIRST_ADDED_INDEX, FIRST_CELL_COLUMN};
 use worldkeep_schema::{
-    Codec, ColumnMask, Field, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError,
+    Codec, ColumnMask, Field, Grid, IndexDef, IndexKind, Reader, RowLayout, Schema, SchemaError,
     TableDef, TableId, TableKind, Type, Visibility,
 };
 
@@ -52,6 +52,8 @@ pub struct IndexPath {
     pub unique: bool,
     /// If set, it has only the rows that pass this.
     pub flag: Option<Arc<Flag>>,
+    /// Set if its last columns are cells: their grid, and the columns that they are computed from.
+    pub cells: Option<(Grid, Vec<u16>)>,
 }
 
 /// Checks that every visibility rule can be enforced. A publish must pass this.
@@ -167,12 +169,28 @@ impl Catalog {
     }
 }
 
+/// Those of a grid end with cells in place of coordinates.
+fn filed_columns(index: &IndexDef) -> Vec<u16> {
+    let Some(grid) = index.grid else {
+        return index.columns.clone();
+    };
+    let cells = (FIRST_CELL_COLUMN as u16..).take(grid.axes());
+    (grid.split(&index.columns).0.iter().copied().chain(cells)).collect()
+}
+
+fn cells_among(layout: &RowLayout, columns: &[u16]) -> Option<(Grid, Vec<u16>)> {
+    layout.cell_columns(ColumnMask::of(columns)).next()?;
+    layout.grid().map(|(grid, axes)| (grid, axes.to_vec()))
+}
+
 impl Table {
     fn new(definition: &TableDef) -> Table {
+        let layout = definition.layout();
         let path = |index, columns: &[u16], kind, unique| IndexPath {
             index,
             columns: columns.to_vec(),
             mask: ColumnMask::of(columns),
+            cells: cells_among(&layout, columns),
             ordered: kind == IndexKind::Ordered,
             unique,
             flag: None,
@@ -180,11 +198,11 @@ impl Table {
         let key = (definition.kind == TableKind::Rows)
             .then(|| path(None, &definition.key, IndexKind::Hash, true));
         let indexes = (definition.indexes.iter().enumerate())
-            .map(|(n, index)| path(Some(n), &index.columns, index.kind, index.unique));
+            .map(|(n, index)| path(Some(n), &filed_columns(index), index.kind, index.unique));
         let paths = Vec::from_iter(key.into_iter().chain(indexes));
         Table {
             definition: definition.clone(),
-            layout: definition.layout(),
+            layout,
             shared_types: vec![OnceLock::new(); definition.columns.len()].into(),
             encoded_columns: OnceLock::new(),
             declared_paths: paths.len(),
@@ -207,6 +225,7 @@ impl Table {
             ordered: false,
             unique: false,
             flag: None,
+            cells: None,
         });
         self.first_added_path = self.paths.len();
     }
@@ -221,6 +240,7 @@ impl Table {
         self.paths.push(IndexPath {
             index: Some(FIRST_ADDED_INDEX + added),
             mask: ColumnMask::of(&columns),
+            cells: cells_among(&self.layout, &columns),
             columns,
             ordered: !wanted.sorted.is_empty(),
             unique: false,
@@ -340,14 +360,30 @@ impl Table {
         added.chain(rule.flat_map(|it| it.notes(self))).collect()
     }
 
-    /// The names of `columns`, with commas between them.
+    /// The names of `columns`, with commas between them. A cell has that of its coordinate.
     pub fn names(&self, columns: impl IntoIterator<Item = usize>) -> String {
-        let name = |column: usize| &self.definition.columns[column].name[..];
+        let stored =
+            |column: usize| match (self.layout.grid(), column.checked_sub(FIRST_CELL_COLUMN)) {
+                (Some((_, axes)), Some(axis)) => axes[axis].into(),
+                _ => column,
+            };
+        let name = |column: usize| &self.definition.columns[stored(column)].name[..];
         Vec::from_iter(columns.into_iter().map(name)).join(", ")
     }
 
     pub(crate) fn names_of(&self, columns: ColumnMask) -> String {
         self.names(self.positions(columns))
+    }
+
+    /// These columns, and the cells if they follow from those.
+    pub(crate) fn with_cells(&self, columns: ColumnMask) -> ColumnMask {
+        let has_axes =
+            (self.layout.grid()).is_some_and(|it| columns.includes(ColumnMask::of(it.1)));
+        let cells = self
+            .layout
+            .cell_columns(ColumnMask::ALL)
+            .filter(|_| has_axes);
+        columns | cells.map(|it| ColumnMask(1 << it)).collect()
     }
 
     /// Whether queries read `column` as a whole number.
@@ -391,7 +427,9 @@ impl Table {
     pub fn values<'r>(&self, row: &'r [u8], columns: ColumnMask) -> impl Iterator<Item = &'r [u8]> {
         let reach = 128 - columns.0.leading_zeros() as usize;
         let values = self.layout.split(row).take(reach).enumerate();
-        values.filter_map(move |(column, value)| columns.contains(column).then_some(value))
+        let cells = (self.layout.cell_columns(columns)).map(move |it| self.layout.column(row, it));
+        (values.filter_map(move |(column, value)| columns.contains(column).then_some(value)))
+            .chain(cells)
     }
 
     #[inline]
@@ -455,8 +493,10 @@ impl Table {
         }
     }
 
-    pub(crate) fn positions(&self, columns: ColumnMask) -> impl Iterator<Item = usize> + use<> {
-        (0..self.layout.column_count()).filter(move |&column| columns.contains(column))
+    pub fn positions(&self, columns: ColumnMask) -> impl Iterator<Item = usize> + use<> {
+        let stored =
+            (0..self.layout.column_count()).filter(move |&column| columns.contains(column));
+        stored.chain(self.layout.cell_columns(columns))
     }
 
     /// Whether knowing `columns` narrows a search through some index.
@@ -500,9 +540,14 @@ impl IndexPath {
 
     /// For one that the game did not declare.
     pub fn definition(&self) -> IndexDef {
+        let mut columns = self.columns.clone();
+        if let Some((_, axes)) = &self.cells {
+            columns.splice(columns.len() - axes.len().., axes.iter().copied());
+        }
         IndexDef {
             name: "rule".into(),
-            columns: self.columns.clone(),
+            columns,
+            grid: self.cells.as_ref().map(|it| it.0),
             kind: if self.ordered {
                 IndexKind::Ordered
             } else {
@@ -515,6 +560,7 @@ impl IndexPath {
     /// Whether it files the same rows in the same way.
     pub fn is_like(&self, other: &IndexPath) -> bool {
         (&self.columns, self.ordered, &self.flag) == (&other.columns, other.ordered, &other.flag)
+            && self.cells == other.cells
     }
 
     #[inline]

@@ -337,6 +337,7 @@ impl Assignment {
                 return side(&it.left)?.apply(it.operator, side(&it.right)?);
             }
             Term::Viewer => unreachable!("it was refused, and is no number"),
+            Term::InGrid(_) => unreachable!("only a condition has one"),
         };
         Number::new(value, is_exact)
     }

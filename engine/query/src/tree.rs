@@ -1,13 +1,14 @@
 //! A query after its names and types are resolved and its `NOT`s pushed down.
 
 use crate::field_path::{FieldPath, TypeAt};
+use crate::grid::GridFunction;
 use crate::plan::PlanBytes;
 use crate::scalar::{Operator, is_float, present_type};
 use crate::{Comparison, Scalar, SortColumn};
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
-use worldkeep_schema::{ColumnMask, TableId, Type};
+use worldkeep_schema::{ColumnMask, Grid, TableId, Type};
 
 pub(crate) struct Statement {
     pub body: Body,
@@ -115,6 +116,7 @@ pub(crate) enum Term {
     Column(Column),
     Field(Column, Arc<FieldPath>),
     Arithmetic(Arc<Arithmetic>),
+    InGrid(Arc<InGrid>),
 }
 
 #[derive(Debug, PartialEq)]
@@ -125,6 +127,13 @@ pub(crate) struct Arithmetic {
     pub overflow: Overflow,
     /// See [`Term::sources`], which the planner asks for again and again.
     pub sources: u32,
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) struct InGrid {
+    pub function: GridFunction,
+    pub grid: Grid,
+    pub of: Term,
 }
 
 /// What arithmetic does with a result that no number can hold.
@@ -197,6 +206,7 @@ impl Term {
                 it.left.for_each_column(each);
                 it.right.for_each_column(each);
             }
+            Term::InGrid(it) => it.of.for_each_column(each),
             _ => {}
         }
     }
@@ -214,6 +224,7 @@ impl Term {
         match self {
             Term::Constant(_) => true,
             Term::Arithmetic(it) => it.left.is_constant() && it.right.is_constant(),
+            Term::InGrid(it) => it.of.is_constant(),
             _ => false,
         }
     }
@@ -223,6 +234,7 @@ impl Term {
         match self {
             Term::Column(column) | Term::Field(column, _) => 1 << column.source,
             Term::Arithmetic(it) => it.sources,
+            Term::InGrid(it) => it.of.sources(),
             _ => 0,
         }
     }

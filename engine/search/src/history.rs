@@ -381,7 +381,9 @@ impl Block {
     fn change(&self, entry: &Entry, catalog: &Catalog) -> Change<'_> {
         let [old, new] = self.images(entry);
         let layout = catalog.table(entry.table).layout();
-        let changed = old.zip(new).map(|(old, new)| layout.changed(old, new));
+        let changed = old
+            .zip(new)
+            .map(|(old, new)| layout.with_changed_cells(layout.changed(old, new), old, new));
         Change {
             table: entry.table,
             old,

@@ -46,7 +46,7 @@ pub struct Change<'a> {
     pub table: TableId,
     pub old: Option<&'a [u8]>,
     pub new: Option<&'a [u8]>,
-    /// The columns that an update changed. Every bit is set for an insert or a delete.
+    /// The columns that an update changed, with those of cells. Every bit is set for an insert or a delete.
     pub columns: ColumnMask,
 }
 

@@ -176,7 +176,9 @@ impl World {
                 if columns.intersects(table.key_mask()) {
                     return Err(mismatch(format!("it changes a key of table {id}")));
                 }
-                table.replace(slot, &applied.bytes[new_start..], columns);
+                let (old, new) = applied.bytes[old_start..].split_at(new_start - old_start);
+                table.replace(slot, new, columns);
+                columns = table.layout().with_changed_cells(columns, old, new);
             }
             op::DELETE => {
                 let (slot, _) = keep_old_row(table, likely, reader, applied)?;

@@ -94,5 +94,6 @@ fn index_on(columns: Vec<u16>) -> IndexDef {
         columns,
         kind: IndexKind::Hash,
         unique: false,
+        grid: None,
     }
 }

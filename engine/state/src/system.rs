@@ -64,6 +64,7 @@ pub(crate) fn ordered_table(id: TableId, name: &str, columns: Vec<Field>, by: &[
         columns,
         kind: IndexKind::Ordered,
         unique: false,
+        grid: None,
     });
     def
 }

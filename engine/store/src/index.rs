@@ -11,7 +11,7 @@ use crate::{Slab, SlotId, SlotIndex};
 use smallvec::SmallVec;
 use std::ops::Bound;
 use std::{option, slice};
-use worldkeep_schema::{ColumnMask, IndexDef, IndexKind, RowLayout};
+use worldkeep_schema::{Codec, ColumnMask, Grid, IndexDef, IndexKind, Reader, RowLayout, Type};
 
 /// A row's place in its group, and its entry among the members, which may be half full.
 const MEMBER_BYTES: usize = 16;
@@ -64,6 +64,7 @@ impl Index {
     /// Whether it differs from `def` in nothing but its name.
     pub(crate) fn serves_as(&self, def: &IndexDef) -> bool {
         (&self.def.columns, self.def.kind, self.def.unique) == (&def.columns, def.kind, def.unique)
+            && self.def.grid == def.grid
     }
 
     /// The rows that hold the unique values which `row` needs, itself included.
@@ -85,10 +86,44 @@ impl Index {
     #[inline]
     pub(crate) fn write_key(&self, layout: &RowLayout, row: &[u8], key: &mut Vec<u8>) {
         key.clear();
-        match self.def.kind {
-            IndexKind::Hash => layout.write_columns(row, &self.def.columns, key),
-            IndexKind::Ordered => layout.write_ordered(row, &self.def.columns, key),
+        match (self.def.grid, self.def.kind) {
+            (Some(grid), _) => self.write_key_in(grid, layout, row, key),
+            (_, IndexKind::Hash) => layout.write_columns(row, &self.def.columns, key),
+            (_, IndexKind::Ordered) => layout.write_ordered(row, &self.def.columns, key),
         }
+    }
+
+    /// Only an index that a rule adds is ordered by cells.
+    #[inline(never)]
+    fn write_key_in(&self, grid: Grid, layout: &RowLayout, row: &[u8], key: &mut Vec<u8>) {
+        let (equal, axes) = grid.split(&self.def.columns);
+        let cells = (axes.iter()).map(|&axis| grid.cell_at(layout.coordinate(row, axis)));
+        if self.def.kind == IndexKind::Hash {
+            layout.write_columns(row, equal, key);
+            return cells.for_each(|cell| cell.encode(key));
+        }
+        layout.write_ordered(row, equal, key);
+        for cell in cells.map(|it| it.to_bytes()) {
+            (Type::I16.write_ordered(&mut Reader::new(&cell), key)).expect("a valid value");
+        }
+    }
+
+    /// Whether an update of the `changed` columns gives its row another key here.
+    #[inline]
+    pub(crate) fn refiles(
+        &self,
+        layout: &RowLayout,
+        rows: [&[u8]; 2],
+        changed: ColumnMask,
+    ) -> bool {
+        let Some(grid) = self.def.grid else {
+            return self.mask.intersects(changed);
+        };
+        let ((equal, axes), has_changed) = (grid.split(&self.def.columns), |it: &&u16| {
+            changed.contains((**it).into())
+        });
+        equal.iter().any(|it| has_changed(&it))
+            || !(axes.iter().filter(has_changed)).all(|&it| layout.is_in_one_cell(grid, it, rows))
     }
 
     pub(crate) fn insert(&mut self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) {

@@ -23,6 +23,7 @@ fn table_with(index: Option<(IndexKind, bool)>) -> Table {
         columns: vec![1],
         kind,
         unique,
+        grid: None,
     });
     Table::new(TableDef {
         id: TableId(0),

@@ -23,6 +23,7 @@ fn index(name: &str, columns: &[u16], kind: IndexKind, unique: bool) -> IndexDef
         columns: columns.into(),
         kind,
         unique,
+        grid: None,
     }
 }
 

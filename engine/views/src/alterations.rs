@@ -3,15 +3,15 @@
 use crate::plans::Prepared;
 use hashbrown::HashMap;
 use std::collections::BTreeSet;
-use worldkeep_query::{Catalog, Table};
-use worldkeep_schema::{ColumnMask, Field, TableDef, TableId, Visibility, former_orders};
+use worldkeep_query::{Catalog, NEAR, Table};
+use worldkeep_schema::{ColumnMask, Field, Grid, TableDef, TableId, Visibility, former_orders};
 use worldkeep_state::Published;
 
 /// The tables that queries cannot go on reading as they were planned.
 pub(crate) struct Alterations<'c> {
     old: &'c Catalog,
     new: &'c Catalog,
-    /// With the names of the columns that have come, gone or changed. `None` if more than that has.
+    /// With the names of the columns that have come, gone or changed, and `NEAR` if its grid has. `None` if more than that has.
     tables: HashMap<TableId, Option<Vec<&'c str>>>,
     /// Those whose rules are planned in another way. The world keeps indexes and logs only for the new one.
     planned_anew: Vec<TableId>,
@@ -114,7 +114,18 @@ impl<'c> Alterations<'c> {
 fn reads_alike(old: &TableDef, new: &TableDef) -> bool {
     is_same_but_for_columns(old, new)
         && old.columns == new.columns
+        && grid_of(old) == grid_of(new)
         && unique_keys_of(old) == unique_keys_of(new)
+}
+
+/// It decides which rows `NEAR` finds, and what the columns of cells mean.
+fn grid_of(table: &TableDef) -> Option<(Grid, Vec<&Field>)> {
+    let index = table.grid_index()?;
+    let columns = index.columns.iter();
+    Some((
+        index.grid?,
+        columns.map(|&at| &table.columns[usize::from(at)]).collect(),
+    ))
 }
 
 fn unique_keys_of(table: &TableDef) -> BTreeSet<&[u16]> {
@@ -146,6 +157,7 @@ fn changed_columns<'c>(
         false => (old.columns.iter().zip(&new.columns)).any(|both| both == (column, column)),
     };
     let changed = (old.columns.iter().chain(&new.columns)).filter(|column| !is_kept(column));
+    let near = (grid_of(old) != grid_of(new)).then_some(NEAR);
     (is_same_but_for_columns(old, new) && key_of(old).all(is_kept))
-        .then(|| changed.map(|column| &column.name[..]).collect())
+        .then(|| changed.map(|column| &column.name[..]).chain(near).collect())
 }

@@ -151,6 +151,7 @@ fn names(table: &Table, columns: impl IntoIterator<Item = usize>) -> String {
 fn path_name(table: &Table, path: &IndexPath) -> String {
     let kind = match (path.index, path.ordered) {
         (None, _) => "the primary key",
+        (_, false) if path.cells.is_some() => "the grid",
         (_, false) => "the hash index",
         (_, true) => "the ordered index",
     };
@@ -161,7 +162,7 @@ fn path_name(table: &Table, path: &IndexPath) -> String {
 }
 
 fn equal_columns(table: &Table, filter: &Filter) -> impl Iterator<Item = usize> {
-    (0..table.layout().column_count()).filter(|&column| filter.equal.contains(column))
+    table.positions(filter.equal)
 }
 
 impl<'a, 'b> Notes<'a, 'b> {
@@ -194,6 +195,16 @@ impl<'a, 'b> Notes<'a, 'b> {
             let how = "a change to the other side of this join costs by all its rows".to_owned();
             let lacks = format!("an index on {}", names(catalog.table(table), [column]));
             notes.note("joins", table, how, lacks, None);
+        }
+        if let Some(position) = plan.followed_position(catalog) {
+            let table = catalog.table(plan.table());
+            let how =
+                "as a subscription, it is searched again at each step of the row that it follows";
+            let lacks = format!(
+                "`NEAR`, with a grid on {}",
+                names(table, table.positions(position))
+            );
+            notes.note("moves", plan.table(), how.to_owned(), lacks, None);
         }
         let line = |step: ExplainedStep| {
             let how = match (step.rows, step.searches) {

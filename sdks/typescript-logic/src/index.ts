@@ -4,6 +4,7 @@ export { type Access, type Call, type CallOptions, call } from "./calls.js";
 export { scratch } from "./constants.js";
 export { type Context, cx, type Repeat } from "./context.js";
 export { type Conversion, conversion, type Game, type GameOptions, game } from "./game.js";
+export type { Grid, GridOptions } from "./grids.js";
 export {
   type HttpRequest,
   type HttpResponse,

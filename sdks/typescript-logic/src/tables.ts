@@ -1,5 +1,6 @@
 // Tables, their indexes, and events.
 
+import { type Grid, type GridOptions, gridOf, type PointOn } from "./grids.js";
 import { checkOptions, native, type Request, type Subject, type Untyped } from "./native.js";
 import { reject, show } from "./rejections.js";
 import { type Scan, scanner } from "./scans.js";
@@ -49,6 +50,17 @@ type IndexesOf<Row, Key extends unknown[], All> = {
     ValuesOf<Row, All[Name] extends { on: infer On } ? On : Name>
   >;
 };
+
+type GridOf<Row, Options> = Options extends { on: infer On }
+  ? {
+      /** Finds its rows by position. */
+      readonly grid: Grid<
+        Row,
+        PointOn<On>,
+        Options extends { per: infer Per } ? Extract<ValuesOf<Row, Per>, unknown[]> : []
+      >;
+    }
+  : unknown;
 
 /** Why a row was not written. `NotUnique` has the index's name. */
 export type Conflict =
@@ -104,10 +116,12 @@ export interface EventOptions<F extends Fields> {
   readonly was?: string;
 }
 
-export interface TableOptions<F extends Fields, K, I> extends EventOptions<F> {
+export interface TableOptions<F extends Fields, K, I, G = undefined> extends EventOptions<F> {
   /** The primary key. */
   readonly key: K;
   readonly indexes?: I;
+  /** An index by position. */
+  readonly grid?: G;
 }
 
 /** All that have been declared, so that none is forgotten in the game's list. */
@@ -140,11 +154,13 @@ export function table<
   F extends Fields,
   const K extends Columns<Struct<F>>,
   const I extends Record<string, IndexOptions<Struct<F>>> = Record<never, never>,
+  const G extends GridOptions<Struct<F>> | undefined = undefined,
 >(
   name: string,
-  options: TableOptions<F, K, I>,
-): Table<Struct<F>, ValuesOf<Struct<F>, K>, IndexesOf<Struct<F>, ValuesOf<Struct<F>, K>, I>> {
-  checkOptions(`the table \`${name}\``, options, [...SHARED_OPTIONS, "key", "indexes"]);
+  options: TableOptions<F, K, I, G>,
+): Table<Struct<F>, ValuesOf<Struct<F>, K>, IndexesOf<Struct<F>, ValuesOf<Struct<F>, K>, I>> &
+  GridOf<Struct<F>, G> {
+  checkOptions(`the table \`${name}\``, options, [...SHARED_OPTIONS, "key", "indexes", "grid"]);
   if (options.key === undefined) throw new TypeError(`the table \`${name}\` needs a \`key\``);
   const self = declare(name, options);
   const key = columnsOf(self, options.key);
@@ -158,6 +174,7 @@ export function table<
       addIndex(self, it, index, key),
     ]),
   );
+  if (options.grid) self.grid = addGrid(self, options.grid);
   return Object.assign(self, methodsOf(self, key));
 }
 
@@ -221,6 +238,15 @@ function explain(conflict: Conflict): string {
   if (conflict.tag === "KeyTaken") return "a row with this key exists already";
   if (conflict.tag === "Missing") return "there is no row with this key";
   return `another row has the same value in the unique index \`${conflict.value}\``;
+}
+
+function addGrid(self: Untyped, options: GridOptions<Untyped>) {
+  checkOptions(`the grid of \`${self.name}\``, options, ["on", "size", "per"]);
+  const [per, axes] = [columnsOf(self, options.per ?? []), columnsOf(self, options.on).positions];
+  const subject: Subject = { table: self, index: self.indexes.length };
+  const grid = { axes: axes.length, size: options.size };
+  self.indexes.push({ name: "grid", columns: [...per.positions, ...axes], grid });
+  return gridOf(subject, self.row, axes.length, per.inputs);
 }
 
 function addIndex(self: Untyped, name: string, options: IndexOptions<Untyped>, key: SomeColumns) {

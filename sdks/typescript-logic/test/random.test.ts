@@ -115,6 +115,10 @@ function randomStep(random: Random): Step {
     { tag: random.of("All", "Circumstances") },
     { tag: "Filter", value: shelf },
     { tag: "Find", value: label },
+    {
+      tag: random.of("Within", "InBox"),
+      value: { shelf, x: id - 0.5, y: Number(price), reach: random.of(0.5, 3, 7, Infinity) },
+    },
     { tag: "Scan", value: part },
     { tag: "Scan", value: part },
     { tag: random.of("Write", "Shout", "Log", "Fetch"), value: random.text() },

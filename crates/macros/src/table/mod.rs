@@ -116,18 +116,34 @@ fn index_declaration(table: &Table, index: &Index) -> Tokens {
     } else {
         quote!(Hash)
     };
+    let grid = match &index.grid {
+        Some((axes, size)) => quote!(::core::option::Option::Some(
+            ::worldkeep_module::schema::Grid::new(#axes, (#size) as f64)
+        )),
+        None => quote!(::core::option::Option::None),
+    };
     quote! {
         ::worldkeep_module::declare::IndexDeclaration {
             name: #name,
             columns: &[#(#columns),*],
             kind: ::worldkeep_module::schema::IndexKind::#kind,
             unique: #unique,
+            grid: #grid,
         }
     }
 }
 
 fn index_constant(table: &Table, position: u32, index: &Index) -> Tokens {
     let types = Vec::from_iter(table.columns_of(index).map(|column| &column.ty));
+    if let Some((axes, _)) = index.grid {
+        let (axes, per) = (usize::from(axes), &types[..types.len() - usize::from(axes)]);
+        let constant = format_ident!("GRID", span = index.name.span());
+        return quote! {
+            /// The grid, which finds rows by position.
+            pub const #constant: ::worldkeep_module::Grid<Self, (#(#per),*), #axes> =
+                ::worldkeep_module::Grid::new(#position);
+        };
+    }
     let nested = types
         .iter()
         .rfold(quote!(()), |rest, ty| quote!((#ty, #rest)));

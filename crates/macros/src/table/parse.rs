@@ -37,6 +37,8 @@ pub struct Index {
     pub columns: Vec<u16>,
     pub ordered: bool,
     pub unique: bool,
+    /// For a grid, how many of its last columns are axes, and the size of a cell.
+    pub grid: Option<(u8, Expr)>,
 }
 
 impl Table {
@@ -58,6 +60,9 @@ impl Table {
         }
         for attribute in take(&mut item.attrs, &["index", "unique"]) {
             table.add_index(&attribute, None)?;
+        }
+        if let Some(attribute) = take_one(&mut item.attrs, "grid")? {
+            table.add_grid(&attribute)?;
         }
         table.check_key(kind, &item.ident)?;
         Ok(table)
@@ -152,6 +157,46 @@ impl Table {
             columns: positions.collect::<syn::Result<_>>()?,
             ordered,
             unique: attribute.path().is_ident("unique"),
+            grid: None,
+        });
+        Ok(())
+    }
+
+    /// Reads `#[grid(x, y, size = 64)]`, which may also have `per = zone` or `per = (zone, floor)`.
+    fn add_grid(&mut self, attribute: &Attribute) -> syn::Result<()> {
+        let (mut equal, mut axes, mut size) = (Vec::new(), Vec::new(), None);
+        attribute.parse_nested_meta(|meta| {
+            let ident = meta.path.require_ident()?;
+            if !meta.input.peek(Token![=]) {
+                axes.push(self.indexed_column(ident, true)?);
+            } else if ident == "size" {
+                size = Some(meta.value()?.parse()?);
+            } else if ident != "per" {
+                return Err(meta.error("expected a column, `size` or `per`"));
+            } else if meta.value()?.peek(syn::token::Paren) {
+                let list;
+                syn::parenthesized!(list in meta.input);
+                equal.extend(Punctuated::<Ident, Token![,]>::parse_terminated(&list)?);
+            } else {
+                equal.push(meta.input.parse()?);
+            }
+            Ok(())
+        })?;
+        let (Some(size), 2 | 3) = (size, axes.len()) else {
+            let message = "a grid takes two or three columns and the size of a cell: `#[grid(x, y, size = 64)]`";
+            return Err(Error::new_spanned(attribute, message));
+        };
+        let name = attribute.path().require_ident()?.clone();
+        if self.indexes.iter().any(|index| index.name == name) {
+            return Err(Error::new_spanned(name, "rename this table's index `grid`"));
+        }
+        let equal = equal.iter().map(|it| self.indexed_column(it, false));
+        self.indexes.push(Index {
+            name,
+            columns: (equal.chain(axes.iter().copied().map(Ok))).collect::<syn::Result<_>>()?,
+            ordered: false,
+            unique: false,
+            grid: Some((axes.len() as u8, size)),
         });
         Ok(())
     }

@@ -8,7 +8,8 @@ pub(crate) use sources::Recorder;
 
 use crate::abi::{Op, Subject};
 use crate::declare::{Listed, decode};
-use crate::{Context, Index, Ordered, Rows, Scan, Table, Unique};
+use crate::grid::Search;
+use crate::{Context, Grid, Index, Ordered, Rows, Scan, Table, Unique};
 use cache::Built;
 use std::any::type_name;
 use std::sync::Arc;
@@ -253,6 +254,31 @@ impl<'c, 'a> Tables<'c, 'a> {
     pub fn filter<T: Table, V: Codec, O, U>(&self, index: Index<T, V, O, U>, value: &V) -> Rows<T> {
         self.reading(Op::Filter, index.subject(), value)
             .filter(index, value)
+    }
+
+    pub fn within<T: Table, const AXES: usize>(
+        &self,
+        grid: Grid<T, (), AXES>,
+        centre: [impl Into<f64> + Copy; AXES],
+        radius: impl Into<f64>,
+    ) -> Rows<T> {
+        self.search(&grid.search([centre; 2], radius.into()))
+    }
+
+    pub fn in_box<T: Table, C: Into<f64> + Copy, const AXES: usize>(
+        &self,
+        grid: Grid<T, (), AXES>,
+        low: [C; AXES],
+        high: [C; AXES],
+    ) -> Rows<T> {
+        self.search(&grid.search([low, high], 0.0))
+    }
+
+    fn search<T: Table>(&self, search: &Search) -> Rows<T> {
+        (self.reads).note(self.cx, Op::Within, search.subject, |out| {
+            search.encode(out)
+        });
+        Rows::of(self.cx.search(search))
     }
 
     pub fn scan<T: Table, V, Columns, U>(

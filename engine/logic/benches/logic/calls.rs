@@ -19,10 +19,15 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(name: &'static str, mut logic: Box<dyn Logic>) -> Host {
+    pub fn empty(name: &'static str, mut logic: Box<dyn Logic>) -> Host {
         let mut world = World::new();
         install(&mut world, &mut *logic);
-        let mut host = Host { name, world, logic };
+        Host { name, world, logic }
+    }
+
+    /// Of the probe, with its accounts.
+    pub fn new(name: &'static str, logic: Box<dyn Logic>) -> Host {
+        let mut host = Host::empty(name, logic);
         let accounts = (0..ACCOUNTS).map(|number| probe::Open {
             name: format!("p{number}"),
             guild: None,

@@ -1,6 +1,7 @@
-//! `cargo bench -p worldkeep-logic [-- calls|ranks|publish|migrate]` prints one JSON line for each figure.
+//! `cargo bench -p worldkeep-logic [-- calls|grid|ranks|publish|migrate]` prints one JSON line for each figure.
 
 mod calls;
+mod grid;
 mod migrate;
 mod publish;
 mod ranks;
@@ -14,8 +15,9 @@ fn main() {
             .skip(1)
             .filter(|name| !name.starts_with('-')),
     );
-    let all: [(&str, fn()); 4] = [
+    let all: [(&str, fn()); 5] = [
         ("calls", calls::run),
+        ("grid", grid::run),
         ("ranks", ranks::run),
         ("publish", publish::run),
         ("migrate", migrate::run),

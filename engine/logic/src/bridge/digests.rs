@@ -18,10 +18,11 @@ impl Bridge<'_, '_> {
         input: &[u8],
         output: &mut Vec<u8>,
     ) -> Result<u32, Fault> {
-        use Op::{Count, CountRange, Filter, Find, Get, Rank, ScanFrom};
+        use Op::{Count, CountRange, Filter, Find, Get, Rank, ScanFrom, Within};
         let mut input = Reader::new(input);
         let op = Op::from_code(u32::decode(&mut input)?);
-        let Some(op @ (Get | Count | Filter | Find | ScanFrom | CountRange | Rank)) = op else {
+        let Some(op @ (Get | Count | Filter | Find | ScanFrom | CountRange | Rank | Within)) = op
+        else {
             return Err(Fault::Other("only a read has a digest".into()));
         };
         let had_own_find = std::mem::replace(&mut self.has_own_find, true);

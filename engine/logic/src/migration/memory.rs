@@ -2,7 +2,7 @@
 
 use super::Plan;
 use worldkeep_schema::limits::SCHEMA_BYTES_MAX;
-use worldkeep_schema::{Codec, IndexDef, Schema, TableDef};
+use worldkeep_schema::{Codec, Grid, IndexDef, Schema, TableDef};
 use worldkeep_state::{SlotId, Table, World, memory_of, memory_of_growth, room_after};
 
 /// A sample is this many runs of as many neighbours, since neighbours often share an index's keys.
@@ -79,8 +79,13 @@ fn with_indexes_like(old: &TableDef, new: &TableDef) -> TableDef {
         let name = &new.columns[usize::from(column)].name;
         (old.columns.iter().zip(0..)).find_map(|(it, place)| (it.name == *name).then_some(place))
     };
+    let is_old_axis =
+        |it| in_old(it).is_some_and(|at: u16| Grid::takes(&old.columns[usize::from(at)].ty));
     let indexes = new.indexes.iter().map(|index| IndexDef {
         columns: index.columns.iter().filter_map(in_old).collect(),
+        grid: index
+            .grid
+            .filter(|it| it.split(&index.columns).1.iter().all(is_old_axis)),
         ..index.clone()
     });
     TableDef {

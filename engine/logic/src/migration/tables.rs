@@ -192,7 +192,7 @@ impl<'a> TableChange<'a> {
             plan.note(format!("change the primary key of `{name}`"));
         }
         self.plan_indexes(plan, |old, new| {
-            (old.kind, old.unique) == (new.kind, new.unique)
+            (old.kind, old.unique, old.grid) == (new.kind, new.unique, new.grid)
                 && same_columns(&old.columns, &new.columns)
         });
         let rows_stay = same_key && method.keeps_bytes(&new.columns);

@@ -3,6 +3,7 @@ mod conversions;
 mod derived;
 mod derived_by_key;
 mod file_ages;
+mod grids;
 mod hostile;
 mod images;
 mod known_issues;

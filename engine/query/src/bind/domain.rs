@@ -9,12 +9,16 @@ use std::collections::BTreeSet;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use worldkeep_schema::limits::FIRST_CELL_COLUMN;
 use worldkeep_schema::{ColumnMask, Type};
 
 /// The most cells of a window that only a hash index can find.
 const HASHED_CELLS_MAX: i128 = 1024;
 /// An ordered index can find any box, but neighbours share cells and a move keeps most of them.
 const ORDERED_CELLS_MAX: i128 = 121;
+
+/// A box that a grid finds. Each of its cells is a topic of its own, which no other box shares.
+const BOX_CELLS_MAX: i128 = 256;
 
 type Values = SmallVec<[Scalar; 3]>;
 
@@ -320,6 +324,45 @@ impl Domains<'_> {
             let lists = others.flat_map(|other| &other.columns[0].1.listed);
             values.extend(lists.flatten().cloned());
             domain.keep_only(values);
+        }
+    }
+
+    /// Adds the cells that a box on the axes of the table's grid touches, so that the grid can find its rows.
+    pub fn add_cells_of_box(&mut self) {
+        let Some((grid, axes)) = self.table.layout().grid() else {
+            return;
+        };
+        let cells_along = |&axis: &u16| {
+            let (_, domain) = self.columns.iter().find(|it| it.0 == usize::from(axis))?;
+            let cell =
+                |end| Some(grid.cell_at(bound_value(end).filter(|it| !it.is_null())?.as_float()));
+            Some([cell(&domain.low)?, cell(&domain.high)?].map(i128::from))
+        };
+        let Some(ends) = Option::<SmallVec<[_; 3]>>::from_iter(axes.iter().map(cells_along)) else {
+            return;
+        };
+        let is_grid = |path: &&IndexPath| path.cells.is_some();
+        let equal = self
+            .table
+            .paths()
+            .iter()
+            .find(is_grid)
+            .expect("it has one")
+            .mask
+            & self.table.all_columns();
+        let lists = self.columns.iter().filter_map(|it| it.1.listed.as_ref());
+        let widths = ends.iter().map(|[low, high]| (high - low + 1).max(1));
+        let cells = (widths.chain(lists.map(|it| it.len() as i128))).fold(1, i128::saturating_mul);
+        // Another index that the query has a key for is taken to be better.
+        if cells > BOX_CELLS_MAX
+            || !self.listed().includes(equal)
+            || self.table.is_indexed_by(self.listed() & !equal)
+        {
+            return;
+        }
+        for (column, [low, high]) in (FIRST_CELL_COLUMN..).zip(ends) {
+            self.of(column)
+                .keep_only((low..=high).map(Scalar::Integer).collect());
         }
     }
 

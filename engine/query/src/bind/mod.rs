@@ -446,6 +446,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
                 table.value(row, column.position)
             }
             Term::Field(column, path) => path.of(&self.value(&Term::Column(*column))?),
+            Term::InGrid(it) => it.function.apply(it.grid, &self.value(&it.of)?),
             Term::Arithmetic(it) => {
                 let (left, right) = (self.value(&it.left)?, self.value(&it.right)?);
                 (left.apply(it.operator, &right))

@@ -1,6 +1,7 @@
 //! A query for the cells around one row. When that row moves, they follow from it without another binding.
 
 use super::Binder;
+use crate::grid::GridFunction;
 use crate::scalar::{Operator, integer_limits};
 use crate::tree::{Condition, Term};
 use crate::{Comparison, Filter, Key, Scalar, Table};
@@ -20,6 +21,8 @@ struct Axis {
     column: u8,
     /// A column of the followed row, and its value.
     followed: u8,
+    /// Whether that column is a coordinate, whose cell in the selected table's grid is meant.
+    is_coordinate: bool,
     centre: i64,
     /// Of the first cell and of the last, from the centre.
     distances: [i16; 2],
@@ -48,11 +51,11 @@ impl Window {
     pub fn around(&self, table: &Table, (followed, row): (&Table, &[u8])) -> Option<Window> {
         let mut axes = SmallVec::<[Axis; 2]>::from_slice(&self.axes);
         for axis in &mut axes {
-            axis.centre = followed
-                .value(row, axis.followed.into())
-                .as_integer()?
-                .try_into()
-                .ok()?;
+            let mut centre = followed.value(row, axis.followed.into());
+            if axis.is_coordinate {
+                centre = GridFunction::Cell.apply(table.layout().grid()?.0, &centre);
+            }
+            axis.centre = centre.as_integer()?.try_into().ok()?;
             let (least, greatest) = integer_limits(table.column_type(axis.column.into()))?;
             (least <= *axis.cells().start() && *axis.cells().end() <= greatest).then_some(())?;
         }
@@ -148,10 +151,13 @@ impl Binder<'_, '_, '_> {
                     Comparison::NotEqual => return None,
                 }
             }
-            integer_limits(followed.column_type(source?))?;
+            let (source, is_coordinate) = source?;
+            (is_coordinate || integer_limits(followed.column_type(source)).is_some())
+                .then_some(())?;
             axes.push(Axis {
                 column: conditions[0].0.try_into().ok()?,
-                followed: source?.try_into().ok()?,
+                followed: source.try_into().ok()?,
+                is_coordinate,
                 centre: 0,
                 distances: [low.try_into().ok()?, high.try_into().ok()?],
             });
@@ -160,25 +166,29 @@ impl Binder<'_, '_, '_> {
         window.around(self.catalog.table(step.table), (followed, row))
     }
 
-    /// A term that is a followed column and a whole number.
-    fn as_distance(&mut self, term: &Term) -> Option<(usize, i128)> {
-        let parts = match term {
-            Term::Column(column) => return Some((column.position, 0)),
-            Term::Arithmetic(it) => (&it.left, it.operator, &it.right),
+    /// A term that is a followed column and a whole number. The column comes with [`Axis::is_coordinate`].
+    fn as_distance(&mut self, term: &Term) -> Option<((usize, bool), i128)> {
+        let (centre, operator, amount) = match term {
+            Term::Column(column) => return Some(((column.position, false), 0)),
+            Term::Arithmetic(it) if it.right.sources() == 0 => (&it.left, it.operator, &it.right),
             _ => return None,
         };
-        let (Term::Column(column), operator, amount @ (Term::Constant(_) | Term::Parameter(_))) =
-            parts
-        else {
-            return None;
+        let column = match centre {
+            Term::Column(column) => (column.position, false),
+            Term::InGrid(it)
+                if let (GridFunction::Cell, Term::Column(column)) = (it.function, &it.of) =>
+            {
+                (column.position, true)
+            }
+            _ => return None,
         };
         let Ok(Scalar::Integer(amount)) = self.value(amount) else {
             return None;
         };
         let amount = i128::from(i16::try_from(amount).ok()?);
         match operator {
-            Operator::Add => Some((column.position, amount)),
-            Operator::Subtract => Some((column.position, -amount)),
+            Operator::Add => Some((column, amount)),
+            Operator::Subtract => Some((column, -amount)),
             _ => None,
         }
     }

@@ -56,6 +56,7 @@ impl Unit {
             Term::Column(it) => return Unit::of_type(table.column_type(it.position)),
             Term::Field(_, path) => return Unit::of_type(path.ty()),
             Term::Arithmetic(it) => it,
+            Term::InGrid(_) => unreachable!("only a condition has one"),
         };
         let side = |term| Unit::of(term, table, parameter);
         match (

@@ -1,12 +1,14 @@
 //! Resolves a parsed `SELECT` or a visibility rule against the schema.
 
 mod clauses;
+mod near;
 mod outline;
 mod predicate;
 mod scope;
 mod term;
 mod tokens;
 
+pub use near::NEAR;
 pub use tokens::{has_engine_name, named_tables, possible_event_sources};
 
 pub(crate) use clauses::{Clause, tokens_of};

@@ -14,14 +14,14 @@ const ROW_VALUES_MAX: usize = 16;
 /// One row is tried against all of them without a pause.
 const PATTERNS_MAX: usize = 16;
 
-fn values_of(row: &Expr) -> Option<&[Expr]> {
+pub(super) fn values_of(row: &Expr) -> Option<&[Expr]> {
     match unnested(row) {
         Expr::Tuple(values) => Some(values),
         _ => None,
     }
 }
 
-fn atom(subject: Term, condition: Condition) -> Predicate {
+pub(super) fn atom(subject: Term, condition: Condition) -> Predicate {
     Predicate::Atom(Atom { subject, condition })
 }
 
@@ -29,7 +29,7 @@ fn one() -> Term {
     Term::constant(Scalar::Integer(1))
 }
 
-fn combine(all: bool, parts: Vec<Predicate>) -> Predicate {
+pub(super) fn combine(all: bool, parts: Vec<Predicate>) -> Predicate {
     match all {
         true => Predicate::All(parts),
         false => Predicate::Any(parts),
@@ -136,6 +136,7 @@ impl<'c> Resolver<'c> {
                 let set = Set::Subquery(self.subquery(subquery, scope, |_, _, _| Ok(one()))?);
                 Ok(atom(one(), Condition::In { set, negated: true }))
             }
+            Expr::Function(call) => self.near(call, negate, scope),
             flag => {
                 let flag = self.term(flag, &ValueKind::of(&Type::Bool), scope)?;
                 let wanted = Term::constant(Scalar::Integer((!negate).into()));

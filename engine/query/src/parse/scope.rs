@@ -248,6 +248,10 @@ impl<'c> Scope<'c> {
         }))
     }
 
+    pub fn table_of(&self, column: Column) -> &'c Table {
+        self.source_of(column).1.table
+    }
+
     fn source_of(&self, column: Column) -> (usize, &Source<'c>) {
         let mut sources = self.sources_by_distance();
         (sources.find(|(_, it)| it.position == column.source)).expect("a column in scope")

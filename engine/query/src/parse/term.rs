@@ -102,6 +102,20 @@ fn is_date(expression: &Expr) -> bool {
 }
 
 impl Scope<'_> {
+    pub(super) fn computed(&self, left: Term, operator: Operator, right: Term) -> Term {
+        let overflow = match self.author {
+            Author::Rule => Overflow::Null,
+            Author::Player | Author::Admin => Overflow::Refuse,
+        };
+        Term::Arithmetic(Arc::new(Arithmetic {
+            sources: left.sources() | right.sources(),
+            left,
+            operator,
+            right,
+            overflow,
+        }))
+    }
+
     /// The kind in which to compare `expressions`. A column decides it; else a literal does.
     pub(super) fn kind<'e>(
         &self,
@@ -204,6 +218,7 @@ impl<'c> Resolver<'c> {
                 op: UnaryOperator::Minus,
                 expr,
             } => self.arithmetic((None, Operator::Subtract, expr), kind, scope),
+            Expr::Function(_) => Err(unsupported("NEAR is a condition, and has no value")),
             Expr::Subquery(_) => Err(unsupported("a subquery must follow IN or EXISTS")),
             _ => Err(unsupported(
                 "expected a column, a literal, a parameter or arithmetic on them",
@@ -248,17 +263,7 @@ impl<'c> Resolver<'c> {
         };
         let right = self.term(right, &ValueKind::Number, scope)?;
         self.depth -= 1;
-        let overflow = match scope.author {
-            Author::Rule => Overflow::Null,
-            Author::Player | Author::Admin => Overflow::Refuse,
-        };
-        Ok(Term::Arithmetic(Arc::new(Arithmetic {
-            sources: left.sources() | right.sources(),
-            left,
-            operator,
-            right,
-            overflow,
-        })))
+        Ok(scope.computed(left, operator, right))
     }
 
     fn parameter(

@@ -4,6 +4,7 @@
 //! a plain name, so no clause can be parsed and then overlooked, columns may be called `position`
 //! or `value`, and the parser never starts on constructs that make it backtrack.
 
+use super::NEAR;
 use crate::error::{Result, invalid, too_large, unsupported};
 use sqlparser::ast::Query;
 use sqlparser::dialect::Dialect;
@@ -230,9 +231,10 @@ pub(super) fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
             ) if word.keyword == Keyword::ESCAPE => {}
             (_, Token::Word(word)) => screen_word(word)?,
             (Some(last), Token::LParen) if is_first_item && is_count(last) => {}
+            (Some(last), Token::LParen) if is_word(last, NEAR) => {}
             (Some(Token::Word(name)), Token::LParen) if name.keyword == Keyword::NoKeyword => {
                 return Err(unsupported(format!(
-                    "`{name}` is not supported here. The only functions are `COUNT(*)` and, in a summary over HTTP, `SUM`, `MIN` and `MAX`; keep any other computed value in a column"
+                    "`{name}` is not supported here. The only functions are `COUNT(*)`, `NEAR` and, in a summary over HTTP, `SUM`, `MIN` and `MAX`; keep any other computed value in a column"
                 )));
             }
             (_, sign) => screen_sign(sign)?,
@@ -243,7 +245,11 @@ pub(super) fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
 }
 
 fn is_count(token: &Token) -> bool {
-    matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case("count"))
+    is_word(token, "count")
+}
+
+fn is_word(token: &Token, word: &str) -> bool {
+    matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case(word))
 }
 
 fn screen_word(word: &mut Word) -> Result<()> {

@@ -201,6 +201,8 @@ impl<'a> Planner<'a> {
         let Condition::Compare(comparison, right) = &atom.condition else {
             return None;
         };
+        // A cell has no fields, and is never compared with a column of its own row.
+        right.column_in(source)?;
         let side = |term: &Term| {
             let column = term.column_in(source)?;
             Some(match term {
@@ -219,7 +221,7 @@ impl<'a> Planner<'a> {
             (step, checks) if checks.is_empty() => Ok(step),
             _ => Err(unsupported(format!(
                 "a column of `{}` must stand alone on its side of a comparison: \
-                 write `x < :a - 1`, not `x + 1 < :a`",
+                 write `x < :a - 1`, not `x + 1 < :a`, and name its columns first in NEAR",
                 self.tables[source].name()
             ))),
         }

@@ -88,7 +88,7 @@ impl Parts {
             && guard.joined.is_empty()
             && compared
                 .all(|it| is_not_viewer(&it.1) || it.1.is_constant() || is_block_list(plan, &it.1));
-        guard.revealed = revealed;
+        guard.revealed = table.with_cells(revealed);
         let indexes = table.definition().indexes.iter();
         let indexed = ColumnMask::from_iter(indexes.map(|it| ColumnMask::of(&it.columns)));
         let is_present = Condition::Null { negated: true };
@@ -99,7 +99,7 @@ impl Parts {
             guard.exclusion = Some(Exclusion {
                 column,
                 viewer: Identity::default(),
-                steered: table.key_columns() | indexed,
+                steered: table.key_columns() | table.with_cells(indexed),
             });
             // It hides a NULL from everybody.
             let is_optional = matches!(table.column_type(column), Type::Option(_));

@@ -125,6 +125,7 @@ fn next_schema(rng: &mut Rng, old: &Schema, widens: bool) -> (Schema, Vec<WiderC
                 columns: vec![rng.u16(..def.columns.len() as u16)],
                 kind: rng.choice([IndexKind::Hash, IndexKind::Ordered]).unwrap(),
                 unique: false,
+                grid: None,
             },
         );
     }

@@ -32,6 +32,7 @@ pub fn table(id: TableId, index_kind: IndexKind) -> TableDef {
         columns: vec![1],
         kind: index_kind,
         unique: true,
+        grid: None,
     };
     TableDef {
         id,

@@ -392,12 +392,29 @@ impl Table {
     }
 
     fn replace_and_refile(&mut self, slot: SlotId, row: &[u8], changed: ColumnMask) {
+        let changed = match self.layout.grid() {
+            Some(_) => self.without_moves_inside_cells(slot, row, changed),
+            None => changed,
+        };
         self.note_write(row);
         self.unfile(slot, changed);
         self.update_added(slot, changed, Index::remove);
         self.overwrite(slot, row);
         self.update_added(slot, changed, Index::insert);
         self.file(slot, changed);
+    }
+
+    /// Leaves out of `changed` the coordinates that no index needs to follow, as in most moves.
+    fn without_moves_inside_cells(
+        &self,
+        slot: SlotId,
+        row: &[u8],
+        changed: ColumnMask,
+    ) -> ColumnMask {
+        let spares = self.spares.iter().map(|it| &it.index);
+        let all = (self.indexes.iter().chain(spares)).chain(self.added.iter().map(|it| &it.index));
+        let refiled = all.filter(|it| it.refiles(&self.layout, [&self.rows[slot], row], changed));
+        changed & (self.added_sizes.mask | refiled.map(|it| it.mask).collect())
     }
 
     #[inline(always)]

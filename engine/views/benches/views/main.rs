@@ -1,8 +1,9 @@
 //! Times the views alone, on one thread and without sockets.
 //!
-//! `cargo bench -p worldkeep-views [-- edge|game|ranges|leaderboard|distance|large|market|weights]`
+//! `cargo bench -p worldkeep-views [-- edge|game|grid|ranges|leaderboard|distance|large|market|weights]`
 
 mod game;
+mod grid;
 mod market;
 mod shapes;
 #[allow(dead_code)]
@@ -42,10 +43,11 @@ struct Times(Vec<Duration>);
 
 fn main() {
     let chosen = std::env::args().skip(1).find(|word| !word.starts_with('-'));
-    let scenes: [(&str, fn()); 9] = [
+    let scenes: [(&str, fn()); 10] = [
         ("action", game::action),
         ("edge", game::edge),
         ("game", game::run),
+        ("grid", grid::run),
         ("ranges", shapes::ranges),
         ("leaderboard", shapes::leaderboard),
         ("distance", shapes::distance),

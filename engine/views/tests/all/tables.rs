@@ -1,7 +1,7 @@
 //! A short way to write tables and rows.
 
 use worldkeep_schema::{
-    Field, IndexDef, IndexKind, Schema, TableDef, TableId, TableKind, Type, Value, Visibility,
+    Field, Grid, IndexDef, IndexKind, Schema, TableDef, TableId, TableKind, Type, Value, Visibility,
 };
 
 /// A row's values, each converted from its Rust type.
@@ -42,6 +42,13 @@ impl Table {
         self.indexed(columns, IndexKind::Ordered)
     }
 
+    /// The last of the columns are the axes.
+    pub fn grid(self, columns: &str, axes: u8, size: f64) -> Table {
+        let mut table = self.hashed(columns);
+        table.0.indexes.last_mut().unwrap().grid = Some(Grid::new(axes, size));
+        table
+    }
+
     pub fn rule(mut self, predicate: &str) -> Table {
         self.0.visibility = Visibility::Rule(predicate.to_owned());
         self
@@ -64,6 +71,7 @@ impl Table {
             columns: columns.split(' ').map(position).collect(),
             kind,
             unique: false,
+            grid: None,
         });
         self
     }

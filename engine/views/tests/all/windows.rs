@@ -1,10 +1,11 @@
 //! Views of the cells around a row, which move without being bound again.
 
 use crate::row;
-use crate::stage::Stage;
-use crate::tables::{numbers, schema};
+use crate::stage::{ADMIN, Stage};
+use crate::tables::{numbers, schema, table};
 use fastrand::Rng;
 use worldkeep_protocol::{Query, QueryId};
+use worldkeep_schema::{Schema, Type};
 use worldkeep_state::Migration;
 use worldkeep_views::Limits;
 
@@ -114,5 +115,92 @@ fn a_window_follows_every_row_when_a_publish_changes_what_is_unique() {
         stage.publish(Migration::new(&tables(true)), |_| {});
         stage.put("hero", row![2, 7, 8]);
         assert_fresh(&mut stage, 1);
+    }
+}
+
+fn positioned(sizes: [Option<f64>; 2]) -> Schema {
+    let columns = [("id", Type::U32), ("x", Type::F32), ("y", Type::F32)];
+    let tables = ["hero", "orc"].into_iter().zip(sizes);
+    schema(tables.map(|(name, size)| match size {
+        Some(size) => table(name, &columns).grid("x y", 2, size),
+        None => table(name, &columns),
+    }))
+}
+
+fn following(condition: &str) -> String {
+    format!("SELECT o.* FROM orc o JOIN hero me ON {condition} WHERE me.id = 1")
+}
+
+const NEAR: &str = "NEAR((o.x, o.y), (me.x, me.y), 10)";
+const BOX: &str = "o.x BETWEEN me.x - 10 AND me.x + 10 AND o.y BETWEEN me.y - 10 AND me.y + 10";
+
+#[test]
+fn a_view_by_position_reads_only_the_cells_that_it_gains() {
+    for heroes_size in [Some(10.0), Some(7.0), None] {
+        let mut stage = Stage::new(positioned([heroes_size, Some(10.0)]));
+        // Each cell has four.
+        stage.fill("orc", 10_000, |n| {
+            row![n, f64::from(n % 100 * 5), f64::from(n / 100 * 5)]
+        });
+        stage.put("hero", row![1, 101.0, 101.0]);
+        assert!(stage.work(|it| it.set(1, 0, &*following(NEAR)).unwrap()) < 1000);
+        assert_eq!(stage.caches[&1].rows().len(), 36);
+        let work = stage.work(|it| it.put("hero", row![1, 109.5, 100.0]));
+        assert!(work < 20 && stage.told(1).is_empty(), "{work}");
+        let work = stage.work(|it| it.put("hero", row![1, 110.0, 100.0]));
+        assert!(work < 200 && stage.caches[&1].told.len() == 24, "{work}");
+        let ask = |it: &mut Stage| assert_eq!(it.ask(2, &*following(BOX)).unwrap().len(), 25);
+        assert!(stage.work(ask) < 1500);
+    }
+}
+
+#[test]
+fn explain_advises_a_grid_for_a_box_that_follows_a_position() {
+    for (size, condition, is_advised) in [
+        (None, NEAR, true),
+        (Some(9.0), BOX, true),
+        (Some(9.0), NEAR, false),
+    ] {
+        let mut stage = Stage::new(positioned([size; 2]));
+        stage.put("hero", row![1, 0.0, 0.0]);
+        let text = format!("EXPLAIN {}", following(condition));
+        let lines = stage.ask(ADMIN, &*text).unwrap().join("\n");
+        assert_eq!(
+            lines.contains("`NEAR`, with a grid on (x, y)"),
+            is_advised,
+            "{lines}"
+        );
+        assert_eq!(
+            lines.contains("by the grid (x, y)"),
+            size.is_some(),
+            "{lines}"
+        );
+    }
+}
+
+#[test]
+fn a_malformed_near_is_refused_with_the_cause() {
+    let mut stage = Stage::new(positioned([Some(9.0); 2]));
+    for (condition, expected) in [
+        ("NEAR(o.x, me.x, 1)", "as in `NEAR((m.x, m.y)"),
+        ("NEAR(o, me, 1)", "as in `NEAR((m.x, m.y)"),
+        ("NEAR((o.x, o.y), (me.x, me.y))", "and a radius"),
+        (
+            "NEAR((o.x, o.y), (me.x, me.y, 0), 1)",
+            "as many of a centre",
+        ),
+        ("NEAR(DISTINCT (o.x, o.y), (1, 1), 1)", "NEAR takes"),
+        ("NEAR()", "NEAR takes"),
+        ("NEAR(*)", "NEAR takes"),
+        ("NEAR((o.x, o.y), (1, 'a'), 1)", "is not of type number"),
+        (
+            "NEAR((me.x, me.y), (o.x, o.y), 1)",
+            "name its columns first in NEAR",
+        ),
+        ("NEAR((o.x, o.y), (o.y, o.x), 1)", "must stand alone"),
+        ("NEAR((o.x, o.y), (1, 1), 1) = TRUE", "NEAR is a condition"),
+    ] {
+        let reason = stage.ask(1, &*following(condition)).unwrap_err().reason;
+        assert!(reason.contains(expected), "{condition}: {reason}");
     }
 }

@@ -99,6 +99,7 @@ impl RandomGame {
                     .choice([IndexKind::Hash, IndexKind::Ordered])
                     .unwrap(),
                 unique: false,
+                grid: None,
             };
             TableDef {
                 id: TableId(id as u16),

@@ -4,7 +4,7 @@ use crate::quickjs::{Thrown, Value, throw_type_error};
 use crate::values::Shape;
 use worldkeep_module::abi::{CallHints, CallLimits, Conversion, Description, Hint, Subject};
 use worldkeep_schema::{
-    Access, CallDef, CallId, Field, IndexDef, IndexKind, TableDef, TableId, TableKind, Type,
+    Access, CallDef, CallId, Field, Grid, IndexDef, IndexKind, TableDef, TableId, TableKind, Type,
     Visibility,
 };
 
@@ -145,6 +145,13 @@ fn read_table(declared: &Value, id: TableId, hints: &mut Vec<Hint>) -> Result<Ta
             value: column.default.clone()?,
         })
     }));
+    let read_grid = |grid: Value| {
+        let size = grid.field("size")?.as_float().unwrap_or(f64::NAN);
+        Ok(Grid::new(
+            grid.number("axes")?.try_into().unwrap_or(0),
+            size,
+        ))
+    };
     let read_index = |index: &Value| {
         Ok(IndexDef {
             name: index.text("name")?,
@@ -155,6 +162,7 @@ fn read_table(declared: &Value, id: TableId, hints: &mut Vec<Hint>) -> Result<Ta
                 IndexKind::Hash
             },
             unique: index.flag("unique")?,
+            grid: index.optional("grid")?.map(read_grid).transpose()?,
         })
     };
     Ok(TableDef {

@@ -28,6 +28,7 @@ export const Item = table("item", {
     label: { unique: true },
     ranking: { on: ["shelf", "price"], ordered: true },
   },
+  grid: { on: ["id", "price"], size: 4, per: "shelf" },
   public: true,
 });
 export type Item = Infer<typeof Item>;
@@ -77,6 +78,8 @@ const Part = t.struct("Part", {
   id: t.u32,
 });
 
+const Area = t.struct("Area", { shelf: t.u8, x: t.f64, y: t.f64, reach: t.f64 });
+
 const Step = t.enum("Step", {
   Get: t.u32,
   Require: t.u32,
@@ -108,6 +111,8 @@ const Step = t.enum("Step", {
   Reject: t.string,
   Throw: t.unit,
   Loop: t.unit,
+  Within: Area,
+  InBox: Area,
 });
 export type Step = Infer<typeof Step>;
 
@@ -160,6 +165,14 @@ function take(step: Step, answer: Answer): unknown {
       return [items(...Item.all().sort(byId)), numbers(Item.count())];
     case "Filter":
       return items(...Item.by.shelf.filter(step.value).sort(byId));
+    case "Within": {
+      const { shelf, x, y, reach } = step.value;
+      return items(...Item.grid.within([x, y], reach, shelf).sort(byId));
+    }
+    case "InBox": {
+      const { shelf, x, y, reach } = step.value;
+      return items(...Item.grid.inBox([x, y], [x + reach, y + 3], shelf).sort(byId));
+    }
     case "Find":
       return [
         items(Item.by.label.find(step.value)),

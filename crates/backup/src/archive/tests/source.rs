@@ -63,6 +63,7 @@ impl Source {
                 columns: vec![1],
                 kind: IndexKind::Hash,
                 unique: false,
+                grid: None,
             }],
             visibility: Visibility::Private,
             gone: Vec::new(),

@@ -272,6 +272,7 @@ pub fn redefine(rng: &mut Rng, schema: &mut Schema, position: usize, is_empty: b
             },
             unique: is_empty && rng.u8(..12) == 0,
             columns,
+            grid: None,
         }
     };
     let indexes = (0..count).map(index).collect();

@@ -5,6 +5,7 @@
 mod cell_tables;
 mod equal_work;
 mod generate;
+mod grids;
 mod hidden_writes;
 mod index_changes;
 mod odd_schemas;

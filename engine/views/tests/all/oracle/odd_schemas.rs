@@ -187,6 +187,7 @@ fn odd_table(rng: &mut Rng, id: u16) -> TableDef {
         columns: some_columns(rng),
         kind: rng.choice([IndexKind::Hash, IndexKind::Ordered]).unwrap(),
         unique: rng.u8(..8) == 0,
+        grid: None,
     };
     let mut indexes = Vec::from_iter((0..3).map(index));
     indexes.retain(|index| !index.columns.is_empty());

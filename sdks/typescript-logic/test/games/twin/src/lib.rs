@@ -6,6 +6,7 @@ use worldkeep_module::prelude::*;
 
 #[table(public)]
 #[index(ranking = (shelf, price), ordered)]
+#[grid(id, price, size = 4, per = shelf)]
 pub struct Item {
     #[key]
     #[unique(ordered)]
@@ -86,6 +87,14 @@ pub struct Part {
 }
 
 #[data]
+pub struct Area {
+    shelf: u8,
+    x: f64,
+    y: f64,
+    reach: f64,
+}
+
+#[data]
 pub enum Step {
     Get(u32),
     Require(u32),
@@ -117,6 +126,8 @@ pub enum Step {
     Reject(String),
     Throw,
     Loop,
+    Within(Area),
+    InBox(Area),
 }
 
 #[data]
@@ -170,6 +181,14 @@ fn take(
         }
         Step::Filter(shelf) => {
             items.extend(cx.filter(Item::SHELF, &shelf));
+            items.sort_by_key(|it| it.id);
+        }
+        Step::Within(Area { shelf, x, y, reach }) => {
+            items.extend(cx.within(Item::GRID.per(&shelf), [x, y], reach));
+            items.sort_by_key(|it| it.id);
+        }
+        Step::InBox(Area { shelf, x, y, reach }) => {
+            items.extend(cx.in_box(Item::GRID.per(&shelf), [x, y], [x + reach, y + 3.0]));
             items.sort_by_key(|it| it.id);
         }
         Step::Find(label) => {
