@@ -1,5 +1,6 @@
 //! One thread for each part of the engine, and the mail between them.
 
+mod calm_cpu;
 mod committed;
 mod mail_helper;
 pub(crate) mod replica;
@@ -21,6 +22,7 @@ use worldkeep_schema::Clock;
 
 use crate::clock;
 use crate::process::{self, Priority};
+use calm_cpu::CalmCpu;
 pub(crate) use committed::spawn_committed;
 use mail_helper::{MailHelper, Usage};
 pub(crate) use router::{MailSender, Router, VoterAddresses};
@@ -101,7 +103,11 @@ fn spawn_with_helper<P: Part + 'static>(
     let mut mail_sender = MailSender::new(router);
     let deliver = move |mail_out: &mut MailOut| mail_sender.deliver(mail_out, None);
     let helper = MailHelper::new(format!("{name}-mail"), Priority::High, deliver)?;
-    let send = move |mail_out: &mut MailOut, is_busy| helper.send(mail_out, is_busy);
+    let mut calm_cpu = CalmCpu::default();
+    let send = move |mail_out: &mut MailOut, is_busy| {
+        helper.send(mail_out, is_busy);
+        calm_cpu.keep(clock::now(), is_busy);
+    };
     spawn_resting(name, Priority::High, part, address, send, turn_min)
 }
 
