@@ -3,15 +3,21 @@
 //! Each `read` and each `send` is one system call. An idle wire holds no buffer of its own: a
 //! thread's wires share one [`Scratch`].
 
+mod outflow;
+
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use worldkeep_schema::Burst;
+
+use outflow::Outflow;
+pub use outflow::PendingWrite;
 
 /// How much of a queued buffer is encrypted at a time. A full socket keeps a copy of that much.
 const ENCRYPTED_AT_ONCE_BYTES: usize = 8 << 10;
@@ -35,6 +41,21 @@ impl Scratch {
     fn reset(&mut self) {
         self.converted.clear();
         self.converted.shrink_to(4 * self.raw.len());
+    }
+
+    #[inline]
+    fn encrypt<'a>(
+        &'a mut self,
+        tls: Option<&mut rustls::Connection>,
+        plain: &'a [u8],
+    ) -> io::Result<&'a [u8]> {
+        let Some(tls) = tls else { return Ok(plain) };
+        self.reset();
+        tls.writer().write_all(plain)?;
+        while tls.wants_write() {
+            tls.write_tls(&mut self.converted)?;
+        }
+        Ok(&self.converted)
     }
 }
 
@@ -63,12 +84,12 @@ pub struct Received<'a> {
 
 /// One connection.
 pub struct Wire {
-    socket: TcpStream,
+    outflow: Arc<Outflow>,
     tls: Option<Box<rustls::Connection>>,
-    /// What the kernel had no room for, already encrypted.
-    unsent: BytesMut,
-    /// What follows that. `None` if it would be empty.
+    /// What follows the outflow's bytes. `None` if it would be empty.
     queue: Option<Box<Queue>>,
+    /// Unset if the outflow is surely empty, so that asking need not wait for its memory.
+    may_be_full: bool,
     /// The end of the stream raises no further event, so a short read no longer means "drained".
     hung_up: bool,
     /// The peer has ended TLS, and may wait for this side before it closes the socket.
@@ -101,18 +122,23 @@ impl Wire {
             tls.set_buffer_limit(None);
         }
         Self {
-            socket: TcpStream::from_std(socket),
+            outflow: Outflow::new(TcpStream::from_std(socket)),
             tls,
-            unsent: BytesMut::new(),
             queue: None,
+            may_be_full: false,
             hung_up: false,
             tls_ended: false,
         }
     }
 
+    fn socket(&self) -> &TcpStream {
+        &self.outflow.socket
+    }
+
     /// A hint that it is about to be written to.
     #[inline]
     pub fn prefetch(&self, burst: &mut Burst) {
+        burst.add_whole(&*self.outflow);
         if let Some(tls) = self.tls.as_deref() {
             burst.add_whole(tls);
         }
@@ -120,8 +146,9 @@ impl Wire {
 
     /// Read once after this, since TLS may hold data that will raise no event.
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        let outflow = Arc::get_mut(&mut self.outflow).expect("no write is pending before this");
         registry.register(
-            &mut self.socket,
+            &mut outflow.socket,
             token,
             Interest::READABLE | Interest::WRITABLE,
         )
@@ -130,7 +157,7 @@ impl Wire {
     /// Bounds what the kernel holds for a peer that does not read. On Linux, bytes that are on their
     /// way do not count, so a long link can still be filled.
     pub fn limit_send_buffer(&self, bytes: usize) -> io::Result<()> {
-        let socket = socket2::SockRef::from(&self.socket);
+        let socket = socket2::SockRef::from(self.socket());
         #[cfg(target_os = "linux")]
         return socket.set_tcp_notsent_lowat(bytes as u32);
         #[cfg(not(target_os = "linux"))]
@@ -140,7 +167,7 @@ impl Wire {
     /// Chooses TCP's congestion control by name. A change also starts it afresh.
     #[cfg(target_os = "linux")]
     pub fn control_congestion(&self, name: &str) -> io::Result<()> {
-        socket2::SockRef::from(&self.socket).set_tcp_congestion(name.as_bytes())
+        socket2::SockRef::from(self.socket()).set_tcp_congestion(name.as_bytes())
     }
 
     #[cfg(not(target_os = "linux"))]
@@ -152,7 +179,7 @@ impl Wire {
     /// stall of 0.7 s into 1.4 s of silence.
     pub fn repeat_evenly(&self) -> io::Result<()> {
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&self.socket).set_tcp_thin_linear_timeouts(true)?;
+        socket2::SockRef::from(self.socket()).set_tcp_thin_linear_timeouts(true)?;
         // Linux does that only after slow start, which BBR never leaves on a quiet connection.
         self.control_congestion("reno")
     }
@@ -167,7 +194,7 @@ impl Wire {
     #[cfg(target_os = "linux")]
     pub(crate) fn tcp_figures(&self) -> Option<TcpFigures> {
         use std::os::fd::AsRawFd;
-        let (socket, mut length) = (self.socket.as_raw_fd(), size_of::<libc::tcp_info>() as _);
+        let (socket, mut length) = (self.socket().as_raw_fd(), size_of::<libc::tcp_info>() as _);
         // SAFETY: the struct has only integers, and the kernel writes no more than `length` of it.
         let (result, info) = unsafe {
             let mut info: libc::tcp_info = std::mem::zeroed();
@@ -192,13 +219,13 @@ impl Wire {
 
     /// This end's address, and the other's.
     pub fn addresses(&self) -> io::Result<(SocketAddr, SocketAddr)> {
-        Ok((self.socket.local_addr()?, self.socket.peer_addr()?))
+        Ok((self.socket().local_addr()?, self.socket().peer_addr()?))
     }
 
     /// The most that TCP puts in one packet, by what it has learnt of the route.
     pub fn segment_bytes(&self) -> io::Result<usize> {
         #[cfg(unix)]
-        return Ok(socket2::SockRef::from(&self.socket).tcp_mss()? as usize);
+        return Ok(socket2::SockRef::from(self.socket()).tcp_mss()? as usize);
         #[cfg(not(unix))]
         Err(ErrorKind::Unsupported.into())
     }
@@ -215,7 +242,7 @@ impl Wire {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         scratch.reset();
-        let length = match self.socket.read(&mut scratch.raw) {
+        let length = match self.socket().read(&mut scratch.raw) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             result => unless_blocked(result)?,
         };
@@ -243,20 +270,27 @@ impl Wire {
             queue.push(Bytes::copy_from_slice(plain));
             return Ok(());
         }
-        let mut bytes = plain;
-        if let Some(tls) = &mut self.tls {
-            scratch.reset();
-            tls.writer().write_all(bytes)?;
-            while tls.wants_write() {
-                tls.write_tls(&mut scratch.converted)?;
-            }
-            bytes = &scratch.converted;
+        let bytes = scratch.encrypt(self.tls.as_deref_mut(), plain)?;
+        let mut unsent = self.outflow.unsent();
+        let sent = unsent.write_with(bytes, &self.outflow.socket);
+        self.may_be_full = !unsent.bytes.is_empty();
+        sent
+    }
+
+    /// Like [`Wire::send`], but may leave the system call for later, and to any thread.
+    #[inline]
+    pub fn send_later(
+        &mut self,
+        plain: &[u8],
+        scratch: &mut Scratch,
+    ) -> io::Result<Option<PendingWrite>> {
+        self.may_be_full = true;
+        if self.queue.is_some() || !self.outflow.unsent().bytes.is_empty() {
+            return self.send(plain, scratch).map(|()| None);
         }
-        if self.unsent.is_empty() {
-            bytes = &bytes[unless_blocked(self.socket.write(bytes))?..];
-        }
-        self.unsent.extend_from_slice(bytes);
-        Ok(())
+        let bytes = scratch.encrypt(self.tls.as_deref_mut(), plain)?;
+        self.outflow.unsent().bytes.extend_from_slice(bytes);
+        Ok(Some(PendingWrite(Arc::clone(&self.outflow))))
     }
 
     /// Like [`Wire::send`], but copies from `plain` only as the kernel takes it. So many wires can
@@ -268,21 +302,17 @@ impl Wire {
 
     /// Call it when the socket is writable.
     pub fn flush(&mut self) -> io::Result<()> {
-        loop {
-            while !self.unsent.is_empty() {
-                match unless_blocked(self.socket.write(&self.unsent))? {
-                    0 => return Ok(()),
-                    written => self.unsent.advance(written),
-                }
-            }
+        self.may_be_full = true;
+        while self.outflow.unsent().write_to(&self.outflow.socket)? {
             if self.queue.is_none() || !self.advance_queue()? {
-                self.unsent = BytesMut::new();
-                return Ok(());
+                self.may_be_full = false;
+                break;
             }
         }
+        Ok(())
     }
 
-    /// Writes some of the queue, or encrypts it into `unsent`. Returns false if the socket is full.
+    /// Writes some of the queue, or encrypts it into the outflow. Returns false if the socket is full.
     fn advance_queue(&mut self) -> io::Result<bool> {
         let queue = self.queue.as_mut().expect("the caller looked");
         if let Some(buffer) = queue.buffers.front_mut() {
@@ -293,7 +323,7 @@ impl Wire {
             } else {
                 let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
                 let count = buffer.chunks_vectored(&mut slices);
-                match unless_blocked(self.socket.write_vectored(&slices[..count]))? {
+                match unless_blocked((&self.outflow.socket).write_vectored(&slices[..count]))? {
                     0 => return Ok(false),
                     written => buffer.advance(written),
                 }
@@ -307,15 +337,20 @@ impl Wire {
                 tls.send_close_notify();
             }
             while tls.wants_write() {
-                tls.write_tls(&mut (&mut self.unsent).writer())?;
+                tls.write_tls(&mut (&mut self.outflow.unsent().bytes).writer())?;
             }
         }
         Ok(true)
     }
 
     /// How much waits for [`Wire::flush`].
+    #[inline]
     pub fn unsent_bytes(&self) -> usize {
-        self.unsent.len() + self.queue.as_ref().map_or(0, |queue| queue.bytes)
+        let queued = self.queue.as_ref().map_or(0, |queue| queue.bytes);
+        match self.may_be_full {
+            true => queued + self.outflow.unsent().refused_bytes(),
+            false => queued,
+        }
     }
 
     /// Sends the record that ends a TLS stream, if this is one.
@@ -332,7 +367,7 @@ impl Wire {
 
     /// Tells the peer that nothing follows what the kernel already has.
     pub fn finish_writing(&self) -> io::Result<()> {
-        self.socket.shutdown(Shutdown::Write)
+        self.socket().shutdown(Shutdown::Write)
     }
 }
 

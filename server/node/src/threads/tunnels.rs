@@ -10,7 +10,7 @@ use std::time::{Instant, SystemTime};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
 use worldkeep_net::webtransport::{Certificates, Host, Outlet, Server, TunnelId};
-use worldkeep_net::{Mailbox, UdpSender};
+use worldkeep_net::{FrameSender, Mailbox};
 use worldkeep_transport::datagram::DATAGRAM_BYTES_MAX;
 
 use super::sessions::ToSessions;
@@ -105,7 +105,7 @@ impl Tunnels {
     }
 
     /// A datagram for any other tunnel than the kept one is lost.
-    pub fn send(&mut self, kept: &KeptTunnel, to: Tunnel, datagram: &[u8], by: &mut UdpSender) {
+    pub fn send(&mut self, kept: &KeptTunnel, to: Tunnel, datagram: &[u8], by: &mut FrameSender) {
         let send_packet = |address, packet: &[u8]| by.send(packet, address);
         if kept.tunnel.is_same(to)
             && !(kept.outlet).send(

@@ -31,6 +31,8 @@ use crate::live_count::LiveCount;
 
 const READ_BYTES: usize = 16 << 10;
 const DATAGRAMS_PER_TURN: usize = 512;
+/// A full socket may hold one such frame before its connection is known to be blocked.
+const BATCHED_FRAME_BYTES_MAX: usize = 2 << 10;
 /// How many paths' memory is fetched side by side.
 const PATHS_AT_ONCE: usize = 32;
 /// For a client whose socket was full when it was closed.
@@ -338,7 +340,7 @@ impl Clients {
         self.datagrams.as_ref()?.timers.next()
     }
 
-    /// See [`UdpSender::share`](worldkeep_net::UdpSender::share). Returns when to call it again.
+    /// See [`FrameSender::share`](worldkeep_net::FrameSender::share). Returns when to call it again.
     pub fn share_sending(&mut self, now: Moment, hold: Duration, has_work: bool) -> Option<Moment> {
         self.datagrams.as_mut()?.sender.share(now, hold, has_work)
     }
@@ -523,7 +525,13 @@ impl Sockets for Clients {
             self.frame.clear();
             self.frame.shrink_to(FRAME_BYTES_KEPT);
             websocket::write_message(&mut self.frame, frame);
-            wire.send(&self.frame, &mut self.scratch)
+            match &mut self.datagrams {
+                Some(Datagrams { sender, .. }) if frame.len() <= BATCHED_FRAME_BYTES_MAX => {
+                    let write = wire.send_later(&self.frame, &mut self.scratch);
+                    write.map(|write| write.into_iter().for_each(|it| sender.write(it)))
+                }
+                _ => wire.send(&self.frame, &mut self.scratch),
+            }
         });
         self.after_sending(key, sent)
     }

@@ -10,7 +10,7 @@ use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use worldkeep_auth::random_bytes;
 use worldkeep_net::webtransport::Outlet;
-use worldkeep_net::{Offers, Scratch, UdpSender, Wire, XdpSender, websocket};
+use worldkeep_net::{FrameSender, Offers, Scratch, Wire, XdpSender, websocket};
 use worldkeep_schema::{Codec, Moment};
 use worldkeep_transport::Timers;
 use worldkeep_transport::datagram::{Carriers, DATAGRAM_BYTES_MAX, KEYS_MARK, Keys, Path, PathId};
@@ -60,7 +60,7 @@ pub(crate) struct Ports {
 pub(super) struct Datagrams {
     counts: Arc<DatagramCounts>,
     ports: Ports,
-    pub sender: UdpSender,
+    pub sender: FrameSender,
     thread: u8,
     pub is_readable: bool,
     /// Whether the packet budget has room for copies that leave alone.
@@ -95,7 +95,7 @@ impl Datagrams {
         registry.register(&mut ports.socket, TOKEN, Interest::READABLE)?;
         Ok(Self {
             counts,
-            sender: UdpSender::open(ports.socket.local_addr()?, ports.offers.clone(), thread)?,
+            sender: FrameSender::open(ports.socket.local_addr()?, ports.offers.clone(), thread)?,
             ports,
             thread: thread as u8,
             is_readable: false,

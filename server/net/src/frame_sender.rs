@@ -1,6 +1,6 @@
-//! Sends a thread's datagrams, many in one system call.
+//! Hands a thread's finished frames to the kernel in batches: datagrams, and writes to WebSockets.
 //!
-//! That call is two thirds of a frame's cost, and any thread can make it. So a thread that is further
+//! The kernel's work is two thirds of a frame's cost, and any thread can do it. So a thread that is further
 //! behind than another offers it batches, and the slowest no longer decides how long frames wait.
 //! See journal/shared-sending.md.
 
@@ -15,6 +15,8 @@ use std::time::Duration;
 use socket2::Socket;
 use worldkeep_schema::Moment;
 
+use crate::PendingWrite;
+
 const BATCH: usize = 48;
 /// A smaller batch is not worth another thread's wait for its memory.
 const OFFERED_MIN: usize = 16;
@@ -25,7 +27,7 @@ const RECHECK: Duration = Duration::from_micros(500);
 
 /// A socket of its own, which no poll watches: the kernel would otherwise tell the poll of the
 /// room that each datagram frees as it leaves.
-pub struct UdpSender {
+pub struct FrameSender {
     socket: Socket,
     batch: Batch,
     offers: Offers,
@@ -43,6 +45,7 @@ struct Batch {
     datagrams: Vec<(Range<usize>, SocketAddr)>,
     /// Of each datagram's address.
     hashes: Vec<u16>,
+    writes: Vec<PendingWrite>,
 }
 
 /// What the threads that send from one address have in common.
@@ -77,7 +80,7 @@ impl Offer {
     }
 }
 
-impl UdpSender {
+impl FrameSender {
     /// Call it after [`listen_for_datagrams`](crate::listen_for_datagrams) on the same address.
     pub fn open(address: SocketAddr, offers: Offers, thread: usize) -> io::Result<Self> {
         // Only datagrams that name no thread can arrive here, and they are never read.
@@ -88,7 +91,7 @@ impl UdpSender {
             use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
             set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::PROBE)?;
         }
-        Ok(UdpSender {
+        Ok(FrameSender {
             socket,
             batch: Batch::default(),
             offers,
@@ -99,7 +102,7 @@ impl UdpSender {
         })
     }
 
-    /// Datagrams to one address leave in order, or are lost. Call [`UdpSender::flush`] after the last.
+    /// Datagrams to one address leave in order, or are lost. Call [`FrameSender::flush`] after the last.
     #[inline]
     pub fn send(&mut self, datagram: &[u8], to: SocketAddr) {
         let hash = hash_of(to);
@@ -107,14 +110,23 @@ impl UdpSender {
             return self.put_off.push(datagram, to);
         }
         self.batch.push(datagram, to);
-        if self.batch.datagrams.len() == BATCH {
+        if self.batch.len() == BATCH {
             self.flush();
         }
     }
 
-    /// Call [`UdpSender::share`] after this and before the thread sleeps.
+    /// Call [`FrameSender::flush`] after the last.
+    #[inline]
+    pub fn write(&mut self, write: PendingWrite) {
+        self.batch.writes.push(write);
+        if self.batch.len() == BATCH {
+            self.flush();
+        }
+    }
+
+    /// Call [`FrameSender::share`] after this and before the thread sleeps.
     pub fn flush(&mut self) {
-        if self.is_offering && self.batch.datagrams.len() >= OFFERED_MIN {
+        if self.is_offering && self.batch.len() >= OFFERED_MIN {
             let next = Batch::with_room(self.batch.bytes.capacity());
             let batch = Arc::new(std::mem::replace(&mut self.batch, next));
             self.offered.push(Arc::clone(&batch));
@@ -168,7 +180,13 @@ impl Batch {
             bytes: Vec::with_capacity(bytes),
             datagrams: Vec::with_capacity(BATCH),
             hashes: Vec::with_capacity(BATCH),
+            writes: Vec::new(),
         }
+    }
+
+    #[inline]
+    fn len(&self) -> usize {
+        self.datagrams.len() + self.writes.len()
     }
 
     #[inline]
@@ -183,10 +201,16 @@ impl Batch {
         self.bytes.clear();
         self.datagrams.clear();
         self.hashes.clear();
+        self.writes.clear();
+    }
+
+    fn send(&self, socket: &Socket) {
+        self.send_datagrams(socket);
+        self.writes.iter().for_each(PendingWrite::perform);
     }
 
     #[cfg(target_os = "linux")]
-    fn send(&self, socket: &Socket) {
+    fn send_datagrams(&self, socket: &Socket) {
         use rustix::net::addr::SocketAddrArg;
         use rustix::net::{MMsgHdr, SendAncillaryBuffer, SendFlags, sendmmsg};
 
@@ -206,7 +230,7 @@ impl Batch {
     }
 
     #[cfg(not(target_os = "linux"))]
-    fn send(&self, socket: &Socket) {
+    fn send_datagrams(&self, socket: &Socket) {
         for (range, to) in &self.datagrams {
             _ = socket.send_to(&self.bytes[range.clone()], &(*to).into());
         }

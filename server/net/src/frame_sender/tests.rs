@@ -4,7 +4,7 @@ use super::*;
 fn a_datagram_that_the_kernel_refuses_takes_no_other_with_it() {
     let player = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let (to, no_port) = (player.local_addr().unwrap(), ([127, 0, 0, 1], 0).into());
-    let mut sender = UdpSender::open(no_port, Offers::new(1), 0).unwrap();
+    let mut sender = FrameSender::open(no_port, Offers::new(1), 0).unwrap();
     let is_refused = |number: &u8| number % 7 < 2;
     for number in 0..100 {
         sender.send(&[number], if is_refused(&number) { no_port } else { to });
@@ -21,9 +21,10 @@ const SHORT: Duration = Duration::from_millis(10);
 const LONG: Duration = Duration::from_millis(30);
 
 /// Two threads' senders, of which the first is further behind. Their ports differ, to tell them apart.
-fn slow_and_quick() -> [UdpSender; 2] {
+fn slow_and_quick() -> [FrameSender; 2] {
     let (offers, any_port) = (Offers::new(2), ([127, 0, 0, 1], 0).into());
-    let mut both = [0, 1].map(|thread| UdpSender::open(any_port, offers.clone(), thread).unwrap());
+    let mut both =
+        [0, 1].map(|thread| FrameSender::open(any_port, offers.clone(), thread).unwrap());
     both[1].share(NOW, SHORT, true);
     both[0].share(NOW, LONG, true);
     both
@@ -36,13 +37,13 @@ impl Player {
         Player(std::net::UdpSocket::bind("127.0.0.1:0").unwrap())
     }
 
-    fn is_sent(&self, numbers: Range<u8>, sender: &mut UdpSender) {
+    fn is_sent(&self, numbers: Range<u8>, sender: &mut FrameSender) {
         numbers.for_each(|number| sender.send(&[number], self.0.local_addr().unwrap()));
         sender.flush();
     }
 
     /// A datagram that never left would hang the test.
-    fn gets(&self, numbers: Range<u8>, sender: &UdpSender) {
+    fn gets(&self, numbers: Range<u8>, sender: &FrameSender) {
         let source = sender.socket.local_addr().unwrap().as_socket().unwrap();
         for number in numbers {
             let mut text = [0];
