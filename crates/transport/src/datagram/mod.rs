@@ -35,5 +35,7 @@ pub const TUNNEL_QUERY: &str = "webtransport=1";
 pub const KEYS_MARK: [u8; 2] = [0x80, 0];
 /// Fits the smallest IPv6 link, and a WebTransport datagram.
 pub const DATAGRAM_BYTES_MAX: usize = 1200;
+/// No genuine datagram to a node is shorter. It has a header, a byte of flags and a seal.
+pub const TO_NODE_BYTES_MIN: usize = size_of::<PathId>() + seal::NUMBER_BYTES + 1 + seal::TAG_BYTES;
 /// What a WebSocket's piece adds to the message in it, at most.
 pub const PIECE_OVERHEAD_BYTES: usize = 20;

@@ -4,6 +4,7 @@
 //! connection with one WebTransport session. A tunnel knows nothing of players or keys. Whoever
 //! opens the datagrams says which tunnels have brought a genuine one, and the others are soon closed.
 
+mod acks;
 mod addresses;
 mod certificates;
 mod http3;

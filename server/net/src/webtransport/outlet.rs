@@ -62,7 +62,7 @@ impl Outlet {
         let mut link = self.lock(now);
         http3::send(&mut link.quic, datagram);
         let to = link.next_packet(Some(id.address), packet);
-        let has_left = link.quic.datagrams().send_buffer_space() == link.room_when_empty;
+        let has_left = !link.keeps_datagrams();
         drop(link);
         if let Some(to) = to {
             send_packet(to, packet);
@@ -72,6 +72,10 @@ impl Outlet {
 }
 
 impl Link {
+    pub fn keeps_datagrams(&mut self) -> bool {
+        self.quic.datagrams().send_buffer_space() != self.room_when_empty
+    }
+
     /// Fills `packet`, and returns where it goes.
     pub fn next_packet(
         &mut self,

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit};
-use worldkeep_schema::Burst;
 
+use crate::webtransport::acks::UnreadAcks;
 use crate::webtransport::outlet::Link;
 use crate::webtransport::{Certificates, Outlet, http3, settings};
 
@@ -16,6 +16,11 @@ const TRIAL: Duration = Duration::from_secs(5);
 const TRIAL_DATAGRAMS: u8 = 16;
 /// A packet has room for hundreds, each of which would cost a session thread as much as a packet.
 const DATAGRAMS_PER_PACKET_MAX: usize = 8;
+/// QUIC acknowledges a packet within this.
+const ACK_DELAY_MAX: Duration = Duration::from_millis(30);
+/// Once it has, all that QUIC does on time is to probe for lost packets, which the path inside the
+/// tunnel does too. So a confirmed tunnel's timers may be this late.
+const TIMER_DELAY_MAX: Duration = Duration::from_secs(1);
 
 /// Names a tunnel of one [`Server`], and no later one, at one address of its browser's.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -58,9 +63,11 @@ pub struct Server<H: Host> {
 struct Entry<Place> {
     outlet: Outlet,
     serial: u32,
+    first_address: SocketAddr,
     trial: Option<Box<Trial<Place>>>,
     /// Nothing is due before it. Most packets only put off what is, which leaves it alone.
     timer: Option<Instant>,
+    unread: UnreadAcks,
 }
 
 struct Trial<Place> {
@@ -95,18 +102,20 @@ impl<H: Host> Server<H> {
                 let Some(Some(entry)) = self.entries.get_mut(handle) else {
                     return;
                 };
-                let mut burst = Burst::default();
-                entry.outlet.prefetch(&mut burst);
-                burst.fetch();
-                let mut link = entry.outlet.lock(now);
                 // QUIC knows only the first address, for the reason given with `Addresses`.
-                let first = link.quic.remote_address();
-                if from != first
-                    && let Some(DatagramEvent::ConnectionEvent(_, disguised)) = route(first)
+                if from != entry.first_address
+                    && let Some(DatagramEvent::ConnectionEvent(_, disguised)) =
+                        route(entry.first_address)
                 {
                     event = disguised;
                 }
+                if entry.trial.is_none() && entry.unread.may_wait(from, packet.len()) {
+                    entry.unread.keep(event);
+                    return self.set_timer(handle, now + TIMER_DELAY_MAX);
+                }
+                let mut link = entry.unread.lock_and_read(now, &entry.outlet);
                 link.quic.handle_event(event);
+                entry.unread.note_read(now, from);
                 let id = TunnelId {
                     handle,
                     serial: entry.serial,
@@ -152,6 +161,8 @@ impl<H: Host> Server<H> {
             };
         self.serial = self.serial.wrapping_add(1);
         let entry = Entry {
+            first_address: quic.remote_address(),
+            unread: UnreadAcks::new(now, quic.remote_address()),
             outlet: Outlet::new(now, quic),
             serial: self.serial,
             trial: Some(Box::new(Trial {
@@ -197,7 +208,7 @@ impl<H: Host> Server<H> {
             self.timers.remove(&(time, handle));
             let entry = self.entries[handle].as_mut().expect("it has a timer");
             entry.timer = None;
-            let mut link = entry.outlet.lock(now);
+            let mut link = entry.unread.lock_and_read(now, &entry.outlet);
             let Link {
                 quic, now: time, ..
             } = &mut *link;
@@ -220,6 +231,7 @@ impl<H: Host> Server<H> {
     ) {
         let entry = self.entries.get_mut(id.handle).and_then(Option::as_mut);
         if let Some(entry) = entry.filter(|entry| entry.serial == id.serial) {
+            drop(entry.unread.lock_and_read(now, &entry.outlet));
             change(entry);
             self.drive(now, id.handle, Some(id.address), host);
         }
@@ -244,18 +256,35 @@ impl<H: Host> Server<H> {
 
         let trial_ends = entry.trial.as_ref().map(|trial| trial.ends);
         let is_over = link.quic.is_closed() && trial_ends.is_none();
-        let timers = [link.quic.poll_timeout(), trial_ends, entry.timer];
+        let is_punctual = trial_ends.is_some()
+            || link.keeps_datagrams()
+            || now < entry.unread.last_read_at() + ACK_DELAY_MAX;
+        let earliest = if is_punctual {
+            now
+        } else {
+            now + TIMER_DELAY_MAX
+        };
+        let timeout = link.quic.poll_timeout().map(|it| it.max(earliest));
         drop(link);
-        let timer = timers.into_iter().flatten().min().filter(|_| !is_over);
-        if timer != entry.timer {
-            if let Some(earlier) = std::mem::replace(&mut entry.timer, timer) {
-                self.timers.remove(&(earlier, handle));
-            }
-            self.timers.extend(timer.map(|due| (due, handle)));
-        }
         if is_over {
+            if let Some(timer) = entry.timer {
+                self.timers.remove(&(timer, handle));
+            }
             self.entries[handle] = None;
             (self.endpoint).handle_event(ConnectionHandle(handle), EndpointEvent::drained());
+        } else if let Some(due) = timeout.into_iter().chain(trial_ends).min() {
+            self.set_timer(handle, due);
+        }
+    }
+
+    /// An earlier one stays.
+    fn set_timer(&mut self, handle: usize, due: Instant) {
+        let entry = self.entries[handle].as_mut().expect("the caller found it");
+        if entry.timer.is_none_or(|timer| due < timer) {
+            if let Some(later) = entry.timer.replace(due) {
+                self.timers.remove(&(later, handle));
+            }
+            self.timers.insert((due, handle));
         }
     }
 }

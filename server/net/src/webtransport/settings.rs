@@ -21,7 +21,7 @@ const WINDOW_BYTES: usize = 128 << 10;
 const STREAM_BYTES_MAX: u32 = 4 << 10;
 /// Datagrams are taken out after each packet.
 const RECEIVED_BYTES_MAX: usize = 16 << 10;
-const ID_BYTES: usize = 8;
+pub(super) const ID_BYTES: usize = 8;
 
 pub(crate) fn endpoint(number: u8, certificates: Arc<Certificates>) -> Endpoint {
     let mut tls = rustls::ServerConfig::builder_with_provider(worldkeep_auth::tls::provider())
