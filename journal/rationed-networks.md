@@ -77,3 +77,9 @@ The runs showed three faults of the new build. They were mended afterwards, and 
 - It moved thousands of players. That build counted a remembered limit toward a node's fullness, and on busy hosts the limits differ by chance. That is removed. We did not prove it to be the only cause.
 - Frames waited 42 ms on average in the worst run, which is past the longest hold. That now takes a queue of three such holds that still grows after a cut.
 - A limit was remembered from one estimate. It is now the higher of the last two, since a busy host makes a network seem narrower and never wider.
+
+## The second question for separate machines
+
+The ration holds frames for about 20 ms on an edge with 2,000 players, and an own result there takes over 15. That leaves nothing of 50 ms. Which hold gives the least p99 on such a network, and do the threads' rests,
+the size of a burst and the pause for silence help or harm there? One machine cannot show how the delay of these networks grows with their load. So one cluster of 94 server cores plays steadily while those settings take turns every four seconds.
+The rule that comes of it then plays the peak in turn with 0.3.0, on few large edges and on many small ones, and once with an MTU of 1,500.
