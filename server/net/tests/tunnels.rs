@@ -12,6 +12,7 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, Error, SignatureScheme};
 use worldkeep_net::webtransport::{Certificates, Host, Outlet, Server, TunnelId};
+use worldkeep_transport::datagram::TO_NODE_BYTES_MIN;
 
 const PLACES: usize = 3;
 
@@ -245,8 +246,40 @@ fn one_packet_cannot_pass_for_a_flood() {
         datagrams.send(vec![0, 1].into(), true).unwrap();
     }
     rig.run(20);
-    rig.say(0, &[2]);
+    rig.say(0, &[2; TO_NODE_BYTES_MIN]);
     assert_eq!(rig.outside.delivered.len(), 8 + 1);
+}
+
+#[test]
+fn most_acknowledgements_go_unread_and_that_costs_no_packet_and_no_datagram() {
+    // The second would fill QUIC's window five times over.
+    for (bytes, frames_at_once) in [(60, 1), (1200, 5)] {
+        let mut rig = Rig::new();
+        let id = rig.open_confirmed();
+        rig.run(200);
+        let stats = |rig: &Rig| rig.outside.outlets[0].1.stats();
+        let (before, acks_before) = (stats(&rig), rig.sent.len());
+        for round in 0..100 {
+            (0..frames_at_once).for_each(|_| rig.send(id, &vec![round; bytes]));
+            rig.run(10);
+            let arrived = std::iter::from_fn(|| rig.clients[0].quic.datagrams().recv());
+            assert_eq!(arrived.count(), frames_at_once);
+            rig.run(30);
+        }
+        rig.run(3000);
+        let (after, acks) = (stats(&rig), (rig.sent.len() - acks_before) as u64);
+        let read = after.udp_rx.datagrams - before.udp_rx.datagrams;
+        assert!(acks >= 100 && read < acks / 8, "{read} of {acks}");
+        let sent = after.udp_tx.datagrams - before.udp_tx.datagrams;
+        assert_eq!(sent, 100 * frames_at_once as u64);
+        assert_eq!(after.path.lost_packets, 0);
+
+        rig.say(0, &[1; TO_NODE_BYTES_MIN]);
+        assert_eq!(rig.outside.delivered.len(), 1);
+        (rig.clients[0].quic).close(rig.now, 0u8.into(), Default::default());
+        rig.run(1100);
+        assert_eq!(rig.server.tunnel_count(), 0);
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 use rustls::{ClientConnection, ServerConnection, StreamOwned};
 use worldkeep_auth::WorldKeys;
 use worldkeep_auth::tls::PeerTls;
-use worldkeep_net::{Scratch, Wire};
+use worldkeep_net::{PendingWrite, Scratch, Wire};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -157,4 +157,52 @@ fn text_that_came_with_the_handshake_is_a_sign_of_life_though_the_socket_is_empt
     let mut scratch = Scratch::new(64 << 10);
     let received = wire.read(&mut scratch).unwrap();
     assert!(received.bytes == b"early" && received.is_sign_of_life);
+}
+
+/// As a session thread does, it sends only until the wire is known to be full.
+#[test]
+fn writes_that_another_thread_performs_keep_their_places_however_full_the_socket_is() {
+    let (far, far_session, socket, session) = shake_hands();
+    far.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let mut wire = Wire::new(socket, Some(session.into()));
+    wire.limit_send_buffer(4 << 10).unwrap();
+    let (may_read, is_told) = std::sync::mpsc::channel();
+    let peer = std::thread::spawn(move || {
+        let (mut far, mut all) = (StreamOwned::new(far_session, far), Vec::new());
+        while is_told.recv().is_ok() && (&mut far).take(9000).read_to_end(&mut all).is_ok() {}
+        far.read_to_end(&mut all).unwrap();
+        all
+    });
+    let (pending, to_perform) = std::sync::mpsc::channel::<PendingWrite>();
+    let helper = std::thread::spawn(move || to_perform.iter().for_each(|it| it.perform()));
+
+    let (mut random, mut scratch) = (fastrand::Rng::with_seed(1), Scratch::new(1024));
+    let (mut all, mut times_full, start) = (Vec::new(), 0, Instant::now());
+    while times_full < 200 && all.len() < 20 << 20 {
+        let bytes = Vec::from_iter((0..random.usize(1..2000)).map(|_| random.u8(..)));
+        all.extend_from_slice(&bytes);
+        match random.u8(..10) {
+            0 => wire.send(&bytes, &mut scratch).unwrap(),
+            1 => wire.send_shared(Bytes::from(bytes)).unwrap(),
+            _ => (wire.send_later(&bytes, &mut scratch).unwrap().into_iter())
+                .for_each(|write| pending.send(write).unwrap()),
+        }
+        assert!(wire.unsent_bytes() < 5000, "it took too long to notice");
+        times_full += u32::from(wire.unsent_bytes() > 0);
+        while wire.unsent_bytes() > 0 {
+            may_read.send(()).unwrap();
+            wire.flush().unwrap();
+            assert!(start.elapsed() < PATIENCE);
+            std::thread::sleep(Duration::from_micros(100));
+        }
+    }
+    assert!(times_full > 0);
+    drop((may_read, pending));
+    wire.end_tls(&mut scratch).unwrap();
+    while wire.unsent_bytes() > 0 {
+        wire.flush().unwrap();
+    }
+    helper.join().unwrap();
+    assert!(peer.join().unwrap() == all);
 }

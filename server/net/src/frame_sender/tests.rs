@@ -71,6 +71,26 @@ fn a_thread_sends_for_one_that_is_further_behind_and_nothing_overtakes_that() {
 }
 
 #[test]
+fn writes_to_websockets_are_shared_too() {
+    use std::io::Read;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let ([mut slow, mut quick], mut scratch) = (slow_and_quick(), crate::Scratch::new(64));
+    let players = Vec::from_iter((0..OFFERED_MIN as u8).map(|number| {
+        let player = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut wire = crate::Wire::new(listener.accept().unwrap().0, None);
+        slow.write(wire.send_later(&[number], &mut scratch).unwrap().unwrap());
+        (number, player, wire)
+    }));
+    slow.flush();
+    assert_eq!(quick.share(NOW, SHORT, true), Some(NOW));
+    for (number, mut player, wire) in players {
+        let mut text = [0];
+        player.read_exact(&mut text).unwrap();
+        assert_eq!((text[0], wire.unsent_bytes()), (number, 0));
+    }
+}
+
+#[test]
 fn an_untaken_batch_leaves_when_the_next_is_offered_or_its_thread_is_to_sleep() {
     let ([mut slow, _], first, second) = (slow_and_quick(), Player::new(), Player::new());
     first.is_sent(0..20, &mut slow);

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
-use quinn_proto::Connection;
+use quinn_proto::{Connection, ConnectionStats};
 use worldkeep_schema::Burst;
 
 use crate::webtransport::addresses::Addresses;
@@ -38,6 +38,14 @@ impl Outlet {
     #[inline]
     pub fn prefetch(&self, burst: &mut Burst) {
         burst.add_whole(&*self.0);
+    }
+
+    pub fn stats(&self) -> ConnectionStats {
+        self.0
+            .lock()
+            .expect("a panic ends the process")
+            .quic
+            .stats()
     }
 
     pub(super) fn lock(&self, now: Instant) -> MutexGuard<'_, Link> {
