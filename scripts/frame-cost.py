@@ -19,7 +19,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-KINDS = ("sessions", "squad", "writer", "committed", "replica", "log")
+KINDS = ("sessions", "squad", "tunnels", "writer", "committed", "router", "replica", "log")
 START_NOTICE_SECONDS = 1
 Seconds = dict[str, float]
 

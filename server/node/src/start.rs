@@ -37,7 +37,7 @@ const SESSION_THREADS_MAX: usize = 16;
 /// So many frames a second take under half a core, and are not worth any wait to save.
 const FRAMES_AT_ONCE: u64 = 40_000;
 /// With the players' own packets, about what the narrowest virtual machines' networks pass.
-const FIRST_RATION: u64 = 70_000;
+const FIRST_RATION: u64 = 90_000;
 const HTTP_THREADS_MAX: usize = 4;
 
 /// Runs a node until it is told to stop or to restart. Its threads end only with the process.

@@ -15,11 +15,18 @@ const UNTRIED_HOLD_MAX: Duration = Duration::from_millis(22);
 /// A network that the longest hold does not relieve would queue for seconds. Frames then wait up to
 /// this many times as long.
 const OVERRUN_HOLDS: u32 = 3;
-/// The ration rises by this share in a second while frames wait that long, and with the square of
-/// their wait. So it follows players who come over minutes, and hardly moves for a short wait.
-const RISE: f32 = 0.012;
-/// The same, within [`NEAR`] of where the network was last full.
+/// The ration rises by this share in a second while frames wait that long, and with the cube of
+/// their wait. So it hardly moves for a short wait, and a long one is soon over once its cause is.
+const RISE: f32 = 0.04;
+/// The same until it has passed the rate at which the network was last full. That may have come of a
+/// busy host, so it starts high, and halves each time that the ration meets the same limit again.
 const RISE_NEAR_FULL: f32 = RISE / 6.0;
+const HALVINGS_MAX: u8 = 3;
+/// Two rates within this ratio are the same limit.
+const SAME: f32 = 1.08;
+/// A quicker rise would fill a long queue before the first of it is heard of.
+const RISE_MAX: f32 = 0.1;
+/// A limit that the ration has passed by so much is forgotten.
 const NEAR: f32 = 1.25;
 /// The share of a full network's rate at which the ration rests.
 const RESTING: f32 = 0.88;
@@ -41,11 +48,14 @@ pub(super) struct Ration {
     lasting: f32,
     /// What the network passed when it was last full for the second time.
     full_at: Option<f32>,
+    /// Of [`RISE_NEAR_FULL`].
+    halvings: u8,
     longest_hold: Duration,
     /// Set while the network needs more than that.
     is_overrun: bool,
     /// Set while a queue drains.
     is_cut: bool,
+    present_before_cut: f32,
     /// What the network passed when it was last full.
     last_capacity: f32,
     /// Set for a while after the network has been full.
@@ -94,6 +104,9 @@ impl Ration {
     /// The network seems to pass `capacity` frames a second, and has this queue.
     pub fn cut(&mut self, capacity: f32, queue: Duration) {
         let share = (1.0 - queue.div_duration_f32(DRAIN_TIME)).clamp(DRAINING.0, DRAINING.1);
+        if !self.is_cut {
+            self.present_before_cut = self.present;
+        }
         (self.present, self.is_cut) = (self.present.min(share * capacity), true);
     }
 
@@ -105,6 +118,10 @@ impl Ration {
 
     /// The queue is gone, and came of more frames than the network passes.
     pub fn note_full(&mut self, now: Moment, capacity: f32) {
+        if let Some(full) = self.full_at {
+            let has_met = (full / SAME..full * SAME).contains(&self.present_before_cut);
+            self.halvings = HALVINGS_MAX.min(u8::from(has_met) * (self.halvings + 1));
+        }
         if self.doubt_until.replace(now + DOUBT).is_some() && self.first.is_some() {
             // A busy host makes a network seem narrower than it is, and never wider.
             let full = capacity.max(self.last_capacity);
@@ -130,11 +147,15 @@ impl Ration {
         self.doubt_until.take_if(|until| *until <= now);
         if (self.full_at.take_if(|full| self.lasting > NEAR * *full)).is_some() {
             (self.lasting, self.doubt_until) = (self.lasting.max(self.first.unwrap_or(0.0)), None);
+            self.halvings = 0;
         }
         if is_used {
+            let rise = match (self.full_at).is_some_and(|full| self.lasting < SAME * full) {
+                true => RISE_NEAR_FULL / f32::from(1u8 << self.halvings),
+                false => RISE,
+            };
             let wait = hold.div_duration_f32(UNTRIED_HOLD_MAX).min(2.0);
-            let rise = self.full_at.map_or(RISE, |_| RISE_NEAR_FULL);
-            self.lasting *= 1.0 + rise * wait * wait * seconds;
+            self.lasting *= 1.0 + (rise * wait.powi(3)).min(RISE_MAX) * seconds;
         }
         self.present = self.lasting;
     }

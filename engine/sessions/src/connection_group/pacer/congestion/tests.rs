@@ -306,7 +306,7 @@ fn a_wide_network_earns_a_shorter_hold_and_its_stalls_do_not_lengthen_it() {
             ..fresh(30_000.0)
         };
         let log = network.play(|_| 2.0);
-        assert!(log[2000].hold_ms <= 22.0 && log[59_000].hold_ms < 15.0);
+        assert!(log[2000].hold_ms <= 22.0 && log[20_000].hold_ms < 15.0);
     }
 }
 
@@ -337,6 +337,20 @@ fn the_ration_follows_a_network_that_narrows_or_widens() {
     });
     assert!(longest_queue(&narrowed) < 100.0 && longest_queue(&narrowed[15_000..]) < 25.0);
     assert!(widened[59_000].hold_ms < widened[10_000].hold_ms - 6.0);
+}
+
+#[test]
+fn a_bad_spell_is_soon_over_for_the_players_too() {
+    for capacity in [8_000.0, 10_000.0] {
+        let network = Network {
+            later: 100.0,
+            ..fresh(capacity)
+        };
+        let log = network.play(|_| 2.0);
+        assert!(log[9_000].hold_ms > 35.0);
+        let hold_ms = log[25_000].hold_ms;
+        assert!(hold_ms <= 22.0, "{hold_ms} ms after {capacity}");
+    }
 }
 
 /// Expected to fail, as docs/known-issues.md says.
