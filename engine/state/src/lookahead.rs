@@ -59,7 +59,7 @@ impl Lookahead {
         prefetcher.fetch_places();
         self.slots.clear();
         prefetcher.fetch_slots(|slot| self.slots.push(slot));
-        prefetcher.fetch_contents(|_| {});
+        prefetcher.fetch_long_rows();
 
         let mut refilings = Refilings::default();
         for &(table, position, change) in refiled.iter() {

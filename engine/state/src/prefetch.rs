@@ -1,7 +1,7 @@
 //! Fetches a group of streams and rows before they are used, so that their cache misses overlap.
 //!
-//! One line tells where the next is: an index names a slot, and a stream points to its outcomes.
-//! So there are three passes, each of which goes one line deeper for the whole group. Nothing here
+//! One line tells where the next is: an index names a slot, and a stream names the rows of its last calls.
+//! So there are several passes, each of which goes one line deeper for the whole group. Nothing here
 //! changes the world, and no wish is wrong.
 
 use crate::{Stream, World};
@@ -71,6 +71,7 @@ impl<'w> Prefetcher<'w> {
             let line = streams.slab.line(streams.likely_slot(id));
             self.burst.add(line);
             self.burst.add(line.next());
+            self.burst.add(line.next().next());
         }
         for position in 0..self.keys.len() {
             let (table, hash) = self.keys[position];
@@ -81,26 +82,49 @@ impl<'w> Prefetcher<'w> {
         self.burst.fetch();
     }
 
-    /// Adds a row whose slot is known to the second pass, which must follow.
     #[inline(always)]
-    pub fn fetch_row(&mut self, table: &'w Table, slot: SlotId) {
+    fn fetch_row(&mut self, table: &'w Table, slot: SlotId) {
         self.burst.add(table.row_line(slot));
         if table.has_long_rows() {
             _ = self.long_rows.try_push((table, slot));
         }
     }
 
-    /// The third pass: what the slots point to.
+    /// A third pass for the writer: the [rows of the streams' last calls](Stream::places).
     #[inline]
-    pub fn fetch_contents(&mut self, mut visit: impl FnMut(&Stream)) {
-        let streams = &self.world.streams;
-        for &id in &self.streams {
-            if let Some(stream) = streams.slab.get(streams.likely_slot(id)) {
-                self.burst.add(stream.outcomes_line());
-                visit(stream);
+    pub fn fetch_streams_rows(&mut self, mut visit: impl FnMut(&Stream)) {
+        let World { streams, store, .. } = self.world;
+        for position in 0..self.streams.len() {
+            let Some(stream) = streams
+                .slab
+                .get(streams.likely_slot(self.streams[position]))
+            else {
+                continue;
+            };
+            visit(stream);
+            for place in &stream.places {
+                let Some(table) = store.table(place.table) else {
+                    break;
+                };
+                self.fetch_row(table, place.slot);
             }
         }
         self.burst.fetch();
+    }
+
+    /// Shows the streams, after the second pass.
+    #[inline]
+    pub fn visit_streams(&self, visit: impl FnMut(&Stream)) {
+        let streams = &self.world.streams;
+        let likely = self.streams.iter().map(|&id| streams.likely_slot(id));
+        likely
+            .filter_map(|slot| streams.slab.get(slot))
+            .for_each(visit);
+    }
+
+    /// The last pass: the rows that lie outside their slots.
+    #[inline]
+    pub fn fetch_long_rows(&mut self) {
         for &(table, slot) in &self.long_rows {
             table.prefetch_long_row(slot);
         }

@@ -1,20 +1,18 @@
 //! A stream of requests, its session, and the outcomes that its owner has not acknowledged.
 
-use crate::Attachment;
+mod kept_bytes;
+
 use crate::kept_outcome::read_kept;
+use crate::{Attachment, PlaceHints};
+use kept_bytes::KeptBytes;
+pub(crate) use kept_bytes::{IDLE_BYTES, KEPT_ROOM_FACTOR};
 use worldkeep_protocol::{Discard, Gap, Origin};
 use worldkeep_schema::{
     Codec, DecodeError, Identity, Outcome, Reader, StreamId, Timestamp, write_bytes,
 };
-use worldkeep_store::{CacheLine, Captured};
+use worldkeep_store::Captured;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The buffer of a stream's outcomes has at most this much room, and [`KEPT_ROOM_FACTOR`] times
-/// what it keeps. The world's size counts on that.
-pub(crate) const IDLE_BYTES: usize = 192;
-pub(crate) const KEPT_ROOM_FACTOR: usize = 2;
-/// The most that an outcome's length takes.
-const LENGTH_BYTES_MAX: usize = 4;
 /// Stands where an outcome has its length, which is never 0.
 const GAP: u8 = 0;
 
@@ -52,17 +50,18 @@ pub struct Stream {
     pub(crate) session: Session,
     next_sequence: u64,
     acknowledged: u64,
-    /// From `start` on, the encoded outcomes after `acknowledged`, each preceded by its length.
+    /// The encoded outcomes after `acknowledged`, each preceded by its length.
     /// A gap is the length 0 and a count. It always follows an outcome.
-    kept: Vec<u8>,
-    start: usize,
+    kept: KeptBytes,
     /// The sum of the kept outcomes' hashes, and of the gaps' counts.
     kept_sum: u64,
+    /// Where its latest calls found their rows, in a writer's world. It is no part of the replicated state.
+    pub(crate) places: PlaceHints,
 }
 
 const _: () = assert!(
-    size_of::<Option<Stream>>() <= 128,
-    "two lines are prefetched"
+    size_of::<Option<Stream>>() <= 192,
+    "three lines are prefetched"
 );
 
 impl Stream {
@@ -75,8 +74,8 @@ impl Stream {
             session,
             next_sequence: 1,
             acknowledged: 0,
-            kept: Vec::new(),
-            start: 0,
+            kept: KeptBytes::new(&[]),
+            places: PlaceHints::default(),
             kept_sum: 0,
         }
     }
@@ -109,7 +108,7 @@ impl Stream {
 
     #[inline]
     pub fn kept_bytes(&self) -> usize {
-        self.kept.len() - self.start
+        self.kept.len()
     }
 
     /// The bytes that it would keep if its owner acknowledged this far.
@@ -195,13 +194,13 @@ impl Stream {
     }
 
     #[inline]
-    pub(crate) fn outcomes_line(&self) -> CacheLine {
-        CacheLine::of(&self.kept[self.start..])
+    pub fn places(&self) -> &PlaceHints {
+        &self.places
     }
 
     #[inline]
     fn entries(&self) -> Entries<'_> {
-        Entries::new(&self.kept[self.start..], self.acknowledged)
+        Entries::new(self.kept.bytes(), self.acknowledged)
     }
 
     /// Covers what requests change. The session is hashed apart, since it changes far less often.
@@ -213,13 +212,9 @@ impl Stream {
             .wrapping_mul(2 * self.session.stream.0 + 1)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn push_outcome(&mut self, outcome: &[u8]) {
-        let added = LENGTH_BYTES_MAX + outcome.len();
-        if self.kept.len() + added > self.kept.capacity() {
-            self.refit(added);
-        }
-        write_bytes(&mut self.kept, outcome);
+        self.kept.push(outcome);
         self.kept_sum = self
             .kept_sum
             .wrapping_add(outcome_hash(self.next_sequence, outcome));
@@ -231,25 +226,8 @@ impl Stream {
         let mut framed = Vec::new();
         write_bytes(&mut framed, outcome);
         self.kept_sum = self.kept_sum.wrapping_sub(outcome_hash(sequence, outcome));
-        self.kept.truncate(self.kept.len() - framed.len());
+        self.kept.drop_last(framed.len());
         self.next_sequence = sequence;
-        self.give_back_room();
-    }
-
-    #[inline]
-    fn give_back_room(&mut self) {
-        if self.kept.capacity() > IDLE_BYTES + KEPT_ROOM_FACTOR * self.kept_bytes() {
-            self.refit(0);
-        }
-    }
-
-    /// Leaves room for half as much again, so that it is seldom needed.
-    #[cold]
-    fn refit(&mut self, added: usize) {
-        self.kept.drain(..std::mem::take(&mut self.start));
-        let room = IDLE_BYTES.max((self.kept.len() + added) * 3 / 2);
-        self.kept.shrink_to(room);
-        self.kept.reserve_exact(room - self.kept.len());
     }
 
     /// Drops the outcomes up to `sequence` and any gap after them, first showing them to `keep` for undo.
@@ -262,22 +240,13 @@ impl Stream {
         } else {
             left = self.pass_outcomes(sequence);
         }
-        let end = self.kept.len() - left;
-        keep(&self.kept[self.start..end]);
-        self.start = end;
-        if left <= end {
-            if left > 0 {
-                self.kept.copy_within(end.., 0);
-            }
-            self.kept.truncate(left);
-            self.start = 0;
-        }
-        self.give_back_room();
+        keep(&self.kept.bytes()[..self.kept.len() - left]);
+        self.kept.keep_last(left);
     }
 
     /// Returns the bytes of those after `sequence`.
     fn pass_outcomes(&mut self, sequence: u64) -> usize {
-        let mut entries = Entries::new(&self.kept[self.start..], self.acknowledged);
+        let mut entries = Entries::new(self.kept.bytes(), self.acknowledged);
         while entries.passed < sequence {
             let (sequence, outcome) = entries.next().expect("a kept outcome");
             self.kept_sum = self.kept_sum.wrapping_sub(outcome_hash(sequence, outcome));
@@ -295,9 +264,7 @@ impl Stream {
         for (sequence, outcome) in Entries::new(dropped, self.acknowledged) {
             self.kept_sum = self.kept_sum.wrapping_add(outcome_hash(sequence, outcome));
         }
-        self.kept.splice(..self.start, dropped.iter().copied());
-        self.start = 0;
-        self.give_back_room();
+        self.kept = KeptBytes::new(&[dropped, self.kept.bytes()].concat());
     }
 
     pub fn would_discard_any(&self, discard: &Discard) -> bool {
@@ -306,7 +273,7 @@ impl Stream {
 
     /// Returns what [`Stream::undiscard`] takes.
     pub(crate) fn discard(&mut self, discard: &Discard) -> Vec<u8> {
-        let (kept, mut dropped) = (std::mem::take(&mut self.kept), Vec::new());
+        let (kept, mut dropped) = (self.kept.bytes().to_vec(), Vec::new());
         let mut left = self.remove_gaps(&kept);
         for (sequence, outcome) in left.extract_if(.., |it| discard.covers(it.0)) {
             self.kept_sum = self.kept_sum.wrapping_sub(outcome_hash(sequence, outcome));
@@ -318,7 +285,7 @@ impl Stream {
     }
 
     pub(crate) fn undiscard(&mut self, dropped: &[u8]) {
-        let (kept, mut dropped) = (std::mem::take(&mut self.kept), Reader::new(dropped));
+        let (kept, mut dropped) = (self.kept.bytes().to_vec(), Reader::new(dropped));
         let mut all = self.remove_gaps(&kept);
         while let (Ok(sequence), Ok(outcome)) = (dropped.varint(), dropped.bytes()) {
             self.kept_sum = self.kept_sum.wrapping_add(outcome_hash(sequence, outcome));
@@ -328,26 +295,27 @@ impl Stream {
         self.write_entries(&all);
     }
 
-    /// Returns the outcomes of a buffer that has been taken out, for [`Stream::write_entries`].
+    /// Returns the outcomes of a copy of its bytes, for [`Stream::write_entries`].
     fn remove_gaps<'a>(&mut self, kept: &'a [u8]) -> Vec<(u64, &'a [u8])> {
-        let mut entries = Entries::new(&kept[self.start..], self.acknowledged);
+        let mut entries = Entries::new(kept, self.acknowledged);
         let outcomes = entries.by_ref().collect();
         self.kept_sum = self.kept_sum.wrapping_sub(entries.in_gaps);
         outcomes
     }
 
-    /// Fills an empty buffer with these outcomes, and with gaps for the numbers that they lack.
+    /// Keeps just these outcomes, with gaps for the numbers that they lack.
     fn write_entries(&mut self, outcomes: &[(u64, &[u8])]) {
         let mut starts = outcomes.iter().map(|it| it.0).chain([self.next_sequence]);
-        (self.acknowledged, self.start) = (starts.next().expect("it has the last") - 1, 0);
+        self.acknowledged = starts.next().expect("it has the last") - 1;
+        let mut kept = Vec::new();
         for (&(sequence, outcome), next) in outcomes.iter().zip(starts) {
-            write_bytes(&mut self.kept, outcome);
+            write_bytes(&mut kept, outcome);
             if next > sequence + 1 {
-                (GAP, next - sequence - 1).encode(&mut self.kept);
+                (GAP, next - sequence - 1).encode(&mut kept);
                 self.kept_sum = self.kept_sum.wrapping_add(next - sequence - 1);
             }
         }
-        self.give_back_room();
+        self.kept = KeptBytes::new(&kept);
     }
 
     pub(crate) fn read_captured(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -367,7 +335,8 @@ impl Stream {
                 return Err(DecodeError::BadInteger);
             }
             if gap > 0 {
-                (GAP, gap).encode(&mut stream.kept);
+                let gap_bytes = (GAP, gap).to_bytes();
+                stream.kept.buffer(gap_bytes.len()).extend(gap_bytes);
                 stream.next_sequence += gap;
                 stream.kept_sum = stream.kept_sum.wrapping_add(gap);
             }
@@ -379,7 +348,7 @@ impl Stream {
 impl Captured for Stream {
     fn write_captured(&self, out: &mut Vec<u8>) {
         (self.session, self.acknowledged).encode(out);
-        write_bytes(out, &self.kept[self.start..]);
+        write_bytes(out, self.kept.bytes());
     }
 }
 

@@ -1,14 +1,14 @@
 //! All streams, found by id or by attachment, and how many each identity has.
 
 use crate::stream::{IDLE_BYTES, KEPT_ROOM_FACTOR};
-use crate::{Attachment, Session, Stream, World};
+use crate::{Attachment, PlaceHints, Session, Stream, Transaction, World};
 use std::collections::BTreeSet;
 use worldkeep_schema::{Codec, Identity, StreamId};
 use worldkeep_store::{CacheLine, Slab, SlotId, SlotIndex};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A stream and its holder, their entries in the four indexes, and the least room for outcomes.
-pub(crate) const STREAM_BYTES: usize = 224 + IDLE_BYTES;
+/// A stream and its holder, their entries in the four indexes, and the least room of a buffer for outcomes.
+pub(crate) const STREAM_BYTES: usize = 288 + IDLE_BYTES;
 const LIKELY_SLOTS_MAX: usize = 1 << 20;
 /// A holder counts each stream's outcomes in whole units, so that few calls have to look it up.
 const KEPT_UNIT_BYTES: usize = 256;
@@ -248,6 +248,16 @@ impl World {
     pub fn streams_of(&self, owner: Identity, first: StreamId) -> impl Iterator<Item = &Stream> {
         let ids = (self.streams.by_owner).range((owner, first)..=(owner, StreamId(u64::MAX)));
         ids.map(|&(_, id)| self.stream(id).expect("an indexed stream"))
+    }
+}
+
+impl Transaction<'_> {
+    /// Sets a stream's [places](Stream::places), which nothing undoes.
+    pub fn set_places(&mut self, id: StreamId, places: PlaceHints) {
+        let streams = &mut self.world.streams;
+        if let Some((slot, _)) = streams.find(id) {
+            streams.slab[slot].places = places;
+        }
     }
 }
 

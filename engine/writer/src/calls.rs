@@ -14,7 +14,9 @@ use worldkeep_schema::limits::{
 use worldkeep_schema::{
     Access, CallId, Outcome, Principal, Refusal, RequestId, StreamId, Timestamp,
 };
-use worldkeep_state::{CallInput, Cause, Input, Session, SessionStatus, Transaction, write_kept};
+use worldkeep_state::{
+    CallInput, Cause, Input, PlaceHints, Session, SessionStatus, Transaction, write_kept,
+};
 
 /// What every request says about its place in its stream.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -75,6 +77,7 @@ impl RequestTicket {
 pub(crate) struct Sender {
     pub(crate) principal: Principal,
     pub(crate) kept_bytes: usize,
+    places: PlaceHints,
 }
 
 impl Writer {
@@ -95,6 +98,7 @@ impl Writer {
         in_turn.then(|| Sender {
             principal: owner_of(session),
             kept_bytes: stream.kept_bytes_after(ticket.acknowledged),
+            places: *stream.places(),
         })
     }
 
@@ -259,7 +263,7 @@ impl Writer {
         };
         let (mut transaction, batch) = self.ledger.begin();
         transaction.session = Some(call.stream());
-        transaction.hint(self.lead.call_prefetch.hints(call));
+        transaction.hint(sender.places);
         self.memory.watch(&mut transaction);
         self.memory.limit(&mut transaction);
         let ran = logic.invoke(
@@ -282,7 +286,7 @@ impl Writer {
         }
         let outcome = match ran {
             Ok(()) => {
-                self.lead.call_prefetch.learn(call, &transaction);
+                self.lead.call_prefetch.learn(call, &mut transaction);
                 commit_request(transaction, (ticket, Some(call.id)), &self.reply, batch);
                 self.stats.committed += 1;
                 return;

@@ -1,7 +1,7 @@
 //! Learns how calls get from their caller to its rows: a table whose key is the caller's identity, and
 //! the columns of that row which are keys of other tables.
 //!
-//! This serves streams that have no list of recent places yet. After a failover that is all of them, just when the
+//! This serves streams that have no [places](worldkeep_state::Stream::places) yet. After a failover that is all of them, just when the
 //! writer has a backlog.
 
 use arrayvec::ArrayVec;
@@ -75,7 +75,7 @@ impl CallersRows {
             let mut slots = ArrayVec::<_, { Prefetcher::GROUP }>::new();
             prefetcher.fetch_places();
             prefetcher.fetch_slots(|slot| slots.push(slot));
-            prefetcher.fetch_contents(|_| {});
+            prefetcher.fetch_long_rows();
 
             let (layout, mut prefetcher) = (table.layout(), Prefetcher::new(world));
             let further = self.followed().filter(|it| it.own == own);
@@ -90,7 +90,7 @@ impl CallersRows {
             }
             prefetcher.fetch_places();
             prefetcher.fetch_slots(|_| {});
-            prefetcher.fetch_contents(|_| {});
+            prefetcher.fetch_long_rows();
         }
     }
 }

@@ -6,7 +6,6 @@
 
 mod arguments;
 mod callers;
-mod recent_places;
 
 use crate::inputs::{Call, Inputs};
 use crate::payer::Payer;
@@ -15,12 +14,10 @@ use crate::unread_inputs::UnreadInputs;
 use arguments::KeyArguments;
 use arrayvec::ArrayVec;
 use callers::CallersRows;
-use recent_places::PlacesByStream;
-use worldkeep_state::{CacheLine, PlaceHints, Prefetcher, RowPlace, Transaction, World};
+use worldkeep_state::{PlaceHints, Prefetcher, RowFinder, RowPlace, Stream, Transaction, World};
 
 #[derive(Default)]
 pub(crate) struct CallPrefetch {
-    places_by_stream: PlacesByStream,
     key_arguments: KeyArguments,
     callers_rows: CallersRows,
     /// So many of the next calls have been fetched for.
@@ -49,63 +46,70 @@ impl CallPrefetch {
         self.fetched -= 1;
     }
 
+    /// Takes a call that has just succeeded. Its stream remembers the rows that it read, unless its
+    /// arguments name rows of their table.
     #[inline]
-    pub(crate) fn hints(&self, call: &Call<'_>) -> PlaceHints {
-        self.places_by_stream
-            .get(call.stream())
-            .copied()
-            .unwrap_or_default()
-    }
-
-    /// Takes a call that has just succeeded.
-    #[inline]
-    pub(crate) fn learn(&mut self, call: &Call<'_>, transaction: &Transaction<'_>) {
+    pub(crate) fn learn(&mut self, call: &Call<'_>, transaction: &mut Transaction<'_>) {
         self.callers_rows.learn(call.stream(), transaction);
-        let key_use = self.key_arguments.learn(call, transaction);
-        (self.places_by_stream).note(call.stream(), transaction.found(), |table| {
-            key_use.names_rows_of(table)
-        });
+        let (key_use, found) = (
+            self.key_arguments.learn(call, transaction),
+            transaction.found(),
+        );
+        let reads = found.unhinted_reads().iter().map(|&(place, _)| place);
+        let new = reads.filter(|place| !key_use.names_rows_of(place.table));
+        if new.clone().next().is_some() {
+            let places = places_with(found, new);
+            transaction.set_places(call.stream(), places);
+        }
     }
 
     #[inline(never)]
     fn look(&mut self, upcoming: UpcomingInputs<'_>, world: &World) {
         (self.fetched, self.has_fetched_rows) = (0, upcoming.will_run);
         let mut prefetcher = Prefetcher::new(world);
-        let mut places_by_stream = ArrayVec::<_, { Prefetcher::GROUP }>::new();
         let later = upcoming.unread_inputs.calls(Prefetcher::GROUP);
         _ = (upcoming.rest_of_batch.calls().chain(later)).try_for_each(|call| {
             self.fetched += 1;
             prefetcher.want_stream(call.stream());
             if upcoming.will_run {
-                let recent = self.places_by_stream.get(call.stream());
-                recent.inspect(|&recent| CacheLine::of(recent).prefetch());
-                places_by_stream.push((call.stream(), recent));
                 (self.key_arguments).want_rows(world, &call, &mut prefetcher);
             }
             (!prefetcher.is_full()).then_some(())
         });
         prefetcher.fetch_places();
-        let mut without_trail = ArrayVec::<_, { Prefetcher::GROUP }>::new();
-        for (stream, recent) in places_by_stream {
-            let Some(recent) = recent.filter(|it| it[0] != RowPlace::default()) else {
-                without_trail.push(stream);
-                continue;
-            };
-            for place in recent {
-                let Some(table) = world.store().table(place.table) else {
-                    break;
-                };
-                prefetcher.fetch_row(table, place.slot);
-            }
-        }
         prefetcher.fetch_slots(|_| {});
-        prefetcher.fetch_contents(|stream| {
+        let mut without_places = ArrayVec::<_, { Prefetcher::GROUP }>::new();
+        let fetch_account = |stream: &Stream| {
             if let Some(queues) = upcoming.accounts {
                 queues.prefetch_account(Payer::Player(stream.owner()));
             }
+        };
+        if !upcoming.will_run {
+            return prefetcher.visit_streams(fetch_account);
+        }
+        prefetcher.fetch_streams_rows(|stream| {
+            fetch_account(stream);
+            if stream.places()[0] == RowPlace::default() {
+                without_places.push(stream.session().stream);
+            }
         });
-        if without_trail.len() > 1 {
-            self.callers_rows.fetch(world, &without_trail);
+        prefetcher.fetch_long_rows();
+        if without_places.len() > 1 {
+            self.callers_rows.fetch(world, &without_places);
         }
     }
+}
+
+/// Older rows stay while there is room, so one call of another kind does not wipe them out.
+#[inline(never)]
+fn places_with(found: &RowFinder, new: impl Iterator<Item = RowPlace>) -> PlaceHints {
+    let (mut places, mut count) = (PlaceHints::default(), 0);
+    let all = found.hints(true).chain(new).chain(found.hints(false));
+    all.for_each(|place| {
+        if count < places.len() && !places.contains(&place) {
+            places[count] = place;
+            count += 1;
+        }
+    });
+    places
 }
