@@ -15,7 +15,7 @@ use std::time::Duration;
 use worldkeep_query::Catalog;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, Offset, TableId, Timestamp};
-use worldkeep_state::Change;
+use worldkeep_state::{Change, RowPair};
 
 /// A block is full at these. They lie just under powers of two, to which its buffers grow.
 const BLOCK_ENTRIES: usize = 8000;
@@ -63,7 +63,7 @@ struct Commit {
     tag: u32,
 }
 
-/// The old row and then the new one. Their lengths count from 1, so that 0 means absent.
+/// A [`RowPair`] in its block's bytes.
 struct Entry {
     start: u32,
     lengths: [u32; 2],
@@ -138,22 +138,18 @@ impl History {
         (self.wanted).set(Some(self.wanted.get().map_or(from, |it| it.min(from))));
     }
 
-    /// Whether the next commit opens a block, and so may make it forget.
-    #[inline]
-    pub fn is_block_full(&self) -> bool {
-        (self.blocks.back()).is_none_or(|block| block.is_full(self.bytes_max))
-    }
-
-    /// Events count as inserts. The latest commit is kept whatever its size.
+    /// Events count as inserts. The latest commit is kept whatever its size. If it must forget others, it
+    /// first [keeps](History::keep_after) those after the offsets that are `needed`.
     #[inline]
     pub fn append<'a>(
         &mut self,
-        offset: Offset,
-        time: Timestamp,
+        (offset, time): (Offset, Timestamp),
         tag: &[u8],
-        changes: impl Iterator<Item = Change<'a>>,
+        changes: impl Iterator<Item = RowPair<'a>>,
+        needed: impl FnOnce() -> Option<Offset>,
     ) {
-        if self.is_block_full() {
+        if (self.blocks.back()).is_none_or(|block| block.is_full(self.bytes_max)) {
+            needed().inspect(|&it| self.keep_after(it));
             self.open_block(offset, time);
         }
         let block = self.blocks.back_mut().expect("an open block");
@@ -166,16 +162,14 @@ impl History {
         });
         block.bytes.push(tag.len() as u8);
         append(&mut block.bytes, tag);
-        let length_of = |row: Option<&[u8]>| row.map_or(0, |row| row.len() as u32 + 1);
         for change in changes {
             block.entries.push(Entry {
                 start: block.bytes.len() as u32,
-                lengths: [length_of(change.old), length_of(change.new)],
+                lengths: change.lengths,
                 table: change.table,
                 commit,
             });
-            append(&mut block.bytes, change.old.unwrap_or_default());
-            append(&mut block.bytes, change.new.unwrap_or_default());
+            append(&mut block.bytes, change.bytes);
         }
     }
 
@@ -393,8 +387,7 @@ impl Block {
     }
 
     fn images(&self, entry: &Entry) -> RowVersions<'_> {
-        let mut rest = &self.bytes[entry.start as usize..];
-        (entry.lengths).map(|length| rest.split_off(..length.checked_sub(1)? as usize))
+        RowPair::split(&self.bytes[entry.start as usize..], entry.lengths)
     }
 
     /// Returns what it has spent on filing the changes that the chain lacked.

@@ -61,6 +61,25 @@ pub(crate) struct StoredChange {
     pub(crate) columns: ColumnMask,
 }
 
+/// A change's old row and then its new one, as the history and the router keep them.
+#[derive(Clone, Copy, Debug)]
+pub struct RowPair<'a> {
+    pub table: TableId,
+    pub columns: ColumnMask,
+    pub bytes: &'a [u8],
+    /// They count from 1, so that 0 means absent.
+    pub lengths: [u32; 2],
+}
+
+impl<'a> RowPair<'a> {
+    /// The rows with these lengths at the start of `bytes`.
+    #[inline(always)]
+    pub fn split(mut bytes: &'a [u8], lengths: [u32; 2]) -> [Option<&'a [u8]>; 2] {
+        let mut next = |length: u32| bytes.split_off(..length.checked_sub(1)? as usize);
+        [next(lengths[0]), next(lengths[1])]
+    }
+}
+
 impl Applied {
     #[inline]
     pub fn tag(&self) -> &[u8] {
@@ -85,10 +104,7 @@ impl Applied {
     /// By its position in [`Applied::changes_and_events`].
     #[inline(always)]
     pub fn change(&self, position: usize) -> Change<'_> {
-        let (change, is_event) = match self.changes.get(position) {
-            Some(change) => (change, false),
-            None => (&self.events[position - self.changes.len()], true),
-        };
+        let (change, is_event) = self.stored(position);
         let old = &self.bytes[change.old_start..change.new_start];
         let new = &self.bytes[change.new_start..change.end];
         Change {
@@ -96,6 +112,35 @@ impl Applied {
             old: (!old.is_empty()).then_some(old),
             new: (is_event || !new.is_empty()).then_some(new),
             columns: change.columns,
+        }
+    }
+
+    /// By its position in [`Applied::changes_and_events`].
+    #[inline(always)]
+    pub fn row_pair(&self, position: usize) -> RowPair<'_> {
+        let (change, is_event) = self.stored(position);
+        let [old, new] = [
+            change.new_start - change.old_start,
+            change.end - change.new_start,
+        ];
+        RowPair {
+            table: change.table,
+            columns: change.columns,
+            bytes: &self.bytes[change.old_start..change.end],
+            lengths: [
+                old + usize::from(old > 0),
+                new + usize::from(is_event || new > 0),
+            ]
+            .map(|it| it as u32),
+        }
+    }
+
+    /// With whether it is an event.
+    #[inline(always)]
+    fn stored(&self, position: usize) -> (&StoredChange, bool) {
+        match self.changes.get(position) {
+            Some(change) => (change, false),
+            None => (&self.events[position - self.changes.len()], true),
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use worldkeep_query::Table;
 use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, TableId};
-use worldkeep_state::Change;
+use worldkeep_state::{Change, RowPair};
 use worldkeep_store::Burst;
 
 /// Of each buffer.
@@ -79,7 +79,7 @@ pub(crate) struct CellCopy {
     pub after: u32,
 }
 
-/// The old row and then the new one. Their lengths count from 1, so that 0 means absent.
+/// A [`RowPair`] in the rows of its instructions.
 #[derive(Debug)]
 pub(crate) struct PassedChange {
     columns: ColumnMask,
@@ -146,17 +146,15 @@ impl Instructions {
             + self.copied_bytes
     }
 
-    #[inline]
-    pub fn add_change(&mut self, change: &Change) {
-        let length_of = |row: Option<&[u8]>| row.map_or(0, |row| row.len() as u32 + 1);
+    #[inline(always)]
+    pub fn add_change(&mut self, change: RowPair) {
         self.changes.push(PassedChange {
             columns: change.columns,
             start: self.rows.len() as u32,
-            lengths: [length_of(change.old), length_of(change.new)],
+            lengths: change.lengths,
             table: change.table,
         });
-        append(&mut self.rows, change.old.unwrap_or_default());
-        append(&mut self.rows, change.new.unwrap_or_default());
+        append(&mut self.rows, change.bytes);
     }
 
     /// Whether any change has been added since the last keyed commit.
@@ -191,12 +189,11 @@ impl Instructions {
     #[inline]
     pub fn change(&self, position: u32) -> Change<'_> {
         let passed = &self.changes[position as usize];
-        let mut rest = &self.rows[passed.start as usize..];
-        let mut next = |length: u32| rest.split_off(..length.checked_sub(1)? as usize);
+        let [old, new] = RowPair::split(&self.rows[passed.start as usize..], passed.lengths);
         Change {
             table: passed.table,
-            old: next(passed.lengths[0]),
-            new: next(passed.lengths[1]),
+            old,
+            new,
             columns: passed.columns,
         }
     }

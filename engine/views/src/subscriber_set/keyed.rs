@@ -50,14 +50,14 @@ fn may_resize((group, columns): (&TopicGroup, ColumnMask), table: &Table, change
 }
 
 impl SubscriberSet {
-    /// Returns whether `changes` are such a commit, as far as that shows before [`SubscriberSet::end_keyed`].
+    /// Returns whether it is such a commit, as far as that shows before [`SubscriberSet::end_keyed`].
     /// Unless that makes it one, those that it has passed to the router must be dropped again.
     #[inline]
-    pub fn begin_keyed<'a>(
+    pub fn begin_keyed(
         &mut self,
         world: &World,
         catalog: &Catalog,
-        changes: impl Iterator<Item = Change<'a>>,
+        applied: &Applied,
         deltas: &mut Deltas,
     ) -> bool {
         let (
@@ -69,19 +69,21 @@ impl SubscriberSet {
         let bytes_max = SNAPSHOT_BYTES_MAX.min(self.limits.deltas_bytes_max) / 2;
         look_ups.clear();
         anchors.clear();
-        for (row, change) in (0..).zip(changes) {
-            if let Some(updates) = self.topics.plain_updates(change.table)
-                && updates.has(&change)
+        for row in 0..applied.changes_and_events().len() as u32 {
+            let rows = applied.row_pair(row as usize);
+            if let Some(updates) = self.topics.plain_updates(rows.table)
+                && updates.has(&rows)
             {
                 if updates.groups > 0 {
-                    bytes += updates.groups * change.new.map_or(0, <[u8]>::len);
-                    deltas.instructions.add_change(&change);
+                    bytes += updates.groups * rows.bytes.len() / 2;
+                    deltas.instructions.add_change(rows);
                 }
                 if bytes > bytes_max {
                     return false;
                 }
                 continue;
             }
+            let change = applied.change(row as usize);
             let (interest, table) = (
                 self.topics.interest(change.table),
                 catalog.table(change.table),
@@ -119,7 +121,7 @@ impl SubscriberSet {
                 return false;
             }
             if is_passed {
-                deltas.instructions.add_change(&change);
+                deltas.instructions.add_change(rows);
             }
             for &id in &interest.anchors {
                 let group = &self.topics[id];

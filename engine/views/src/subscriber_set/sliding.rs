@@ -66,6 +66,19 @@ fn is_alone_in_shape(query: &Subscription, all: &[Subscription]) -> bool {
     alike.count() == 1
 }
 
+/// Puts the topics that are added in the places of those that go, which come first, and sorts them again.
+#[inline]
+fn replace_held(held: &mut [TopicId], moved: &[Moved]) {
+    let (removed, added) = moved.split_at(moved.len() / 2);
+    let place_of = |it: &Moved| held.binary_search(&it.1.1).expect("it holds its window");
+    let places = SmallVec::<[usize; 16]>::from_iter(removed.iter().map(place_of));
+    (places.iter().zip(added)).for_each(|(&place, it)| held[place] = it.1.1);
+    held.sort_unstable();
+}
+
+/// Three windows of nine cells fit, even on a diagonal.
+type MovedCells = SmallVec<[Moved; 32]>;
+
 /// The new window of each query that moves, with that query's position.
 pub(super) type Windows = SmallVec<[(usize, Window); 4]>;
 
@@ -95,40 +108,34 @@ impl SubscriberSet {
         after: WorldAt,
         (id, windows): (SubscriberId, Windows),
         deltas: &mut Deltas,
-    ) -> (SmallVec<[Moved; 20]>, ReboundQueries) {
+    ) -> (MovedCells, ReboundQueries) {
         // The cells' waits for memory overlap only if all are asked for before any is needed.
         for cell in &mut self.cells {
             cell.topic = self.topics[cell.group].topic_with(cell.code);
             cell.topic.inspect(|&it| self.topics.prefetch(it));
         }
         let subscriber = &mut self.subscribers[SlotId(id)];
-        let mut moved = SmallVec::<[Moved; 20]>::new();
-        for cell in self.cells.drain(..) {
-            let query = &mut subscriber.subscriptions[cell.query as usize];
-            let Form { table, role, .. } = self.topics[cell.group].form;
-            let topic = cell.topic.unwrap_or_else(|| {
-                let key = &cell.code.to_le_bytes()[..cell.key_bytes.into()];
-                let window = query.window.as_ref().expect("it slides");
-                (self.topics).selection(after, role, window.cell(table, key).into())
-            });
-            let turn = turn_for_cell(role.shape().expect("it is watched"), cell.code);
-            moved.push((cell.is_added, (turn, topic)));
-            (self.topics).count_hold(
-                topic,
-                query.follows_hidden && query.prepared.is_personal,
-                if cell.is_added { 1 } else { -1 },
-            );
-            let held = &mut query.topics;
-            match (held.binary_search(&topic), cell.is_added) {
-                (Err(place), true) => {
-                    held.insert(place, topic);
-                    self.topics.hold(topic, id);
-                }
-                (Ok(place), false) => self.topics.release(held.remove(place), id),
-                _ => unreachable!("it holds the cells of its window"),
+        let mut moved = MovedCells::with_capacity(self.cells.len());
+        for cells in self.cells.chunk_by(|left, right| left.query == right.query) {
+            let query = &mut subscriber.subscriptions[cells[0].query as usize];
+            let Form { table, role, .. } = self.topics[cells[0].group].form;
+            let shape = role.shape().expect("it is watched");
+            let follows_hidden = query.follows_hidden && query.prepared.is_personal;
+            for cell in cells {
+                let topic = cell.topic.unwrap_or_else(|| {
+                    let key = &cell.code.to_le_bytes()[..cell.key_bytes.into()];
+                    let window = query.window.as_ref().expect("it slides");
+                    (self.topics).selection(after, role, window.cell(table, key).into())
+                });
+                moved.push((cell.is_added, (turn_for_cell(shape, cell.code), topic)));
+                (self.topics).move_cell(topic, follows_hidden, cell.is_added);
             }
+            replace_held(&mut query.topics, &moved[moved.len() - cells.len()..]);
         }
-        moved.sort_unstable();
+        self.cells.clear();
+        moved.sort_unstable_by_key(|&(is_added, (turn, topic))| {
+            u128::from(is_added) << 96 | u128::from(turn) << 32 | u128::from(topic.0)
+        });
         after.budget.spend(moved.len() * work::HELD_TOPIC);
         let (removed, added) = moved.split_at(moved.partition_point(|it| !it.0));
         let [removed, added] = [removed, added].map(|it| it.iter().map(|it| it.1.1));

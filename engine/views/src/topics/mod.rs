@@ -7,6 +7,7 @@ mod cell_tables;
 mod exclusions;
 mod form;
 mod group;
+mod holds;
 mod index;
 mod kept_order;
 mod permits;
@@ -42,8 +43,6 @@ const TOPIC_BYTES: usize = size_of::<Topic>() + 192;
 /// One that its key does not decide has an account of its own, and may have a tree or a permit.
 const TRIED_FILTER_BYTES: usize = 1536;
 const GROUP_BYTES: usize = 3072;
-const HOLD_BYTES: usize = 16;
-const TRIED_HOLD_BYTES: usize = 96;
 
 #[derive(Default)]
 pub(crate) struct Topics {
@@ -156,15 +155,6 @@ impl Subject {
     }
 }
 
-#[inline]
-fn hold_bytes(form: &Form) -> usize {
-    match &form.search {
-        Some(search) if search.exact => HOLD_BYTES,
-        Some(search) => (1 + search.semi_joins.len()) * TRIED_HOLD_BYTES,
-        None => TRIED_HOLD_BYTES,
-    }
-}
-
 impl TopicGroupId {
     #[inline]
     fn slot(self) -> SlotId {
@@ -235,19 +225,6 @@ impl Topics {
     #[inline]
     pub fn boundary_bytes(&self) -> usize {
         self.boundary_bytes
-    }
-
-    /// One query takes a topic if `step` is 1, and lets it go if that is -1.
-    #[inline]
-    pub fn count_hold(&mut self, id: TopicId, follows_hidden: bool, step: i32) {
-        let topic = &mut self.topics[id.slot()];
-        let before = topic.open_holds;
-        topic.open_holds = before.strict_add_signed(step * i32::from(!follows_hidden));
-        let mut bytes = hold_bytes(&self.groups[topic.group.slot()].form);
-        if follows_hidden || before.min(topic.open_holds) == 0 {
-            bytes += topic.subject.bytes();
-        }
-        self.counted_bytes = (self.counted_bytes).strict_add_signed(bytes as isize * step as isize);
     }
 
     #[inline]
@@ -376,30 +353,6 @@ impl Topics {
             let row_count = topic.row_count.expect("a ranking is counted");
             self.add_ranking(world_at, role, Ranking { spec, state }, row_count)
         })
-    }
-
-    /// A subscriber holds a topic once at most.
-    pub fn hold(&mut self, id: TopicId, subscriber: u32) {
-        let topic = &mut self.topics[id.slot()];
-        topic.holders += 1;
-        let form = &self.groups[topic.group.slot()].form;
-        self.bytes += hold_bytes(form);
-        if let Role::Anchor { .. } = form.role {
-            topic.dependents.push(subscriber);
-        }
-    }
-
-    pub fn release(&mut self, id: TopicId, subscriber: u32) {
-        let topic = &mut self.topics[id.slot()];
-        topic.holders -= 1;
-        let form = &self.groups[topic.group.slot()].form;
-        self.bytes -= hold_bytes(form);
-        if let Role::Anchor { .. } = form.role {
-            topic.remove_dependent(subscriber);
-        }
-        if topic.holders == 0 {
-            self.maybe_unheld.push(id);
-        }
     }
 
     /// Visits all that commits work for on a topic's behalf.

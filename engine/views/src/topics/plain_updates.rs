@@ -2,7 +2,7 @@
 
 use super::{Interest, Topics};
 use worldkeep_schema::{ColumnMask, TableId};
-use worldkeep_state::Change;
+use worldkeep_state::RowPair;
 
 /// Those of one table that keep their row's length and its topics, and that no view follows.
 #[derive(Clone, Copy)]
@@ -15,9 +15,8 @@ pub(crate) struct PlainUpdates {
 
 impl PlainUpdates {
     #[inline]
-    pub fn has(&self, change: &Change) -> bool {
-        !change.columns.intersects(self.columns)
-            && (change.old.zip(change.new)).is_some_and(|(old, new)| old.len() == new.len())
+    pub fn has(&self, change: &RowPair) -> bool {
+        !change.columns.intersects(self.columns) && change.lengths[0] == change.lengths[1]
     }
 }
 

@@ -27,7 +27,7 @@ use worldkeep_query::{Catalog, Table};
 use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
 use worldkeep_schema::{Offset, Principal, TableId};
 use worldkeep_search::{Budget, History, UNLIMITED, WorldAt};
-use worldkeep_state::{Applied, Change, Published, World};
+use worldkeep_state::{Applied, Published, World};
 
 pub struct Views {
     past: Past,
@@ -145,17 +145,11 @@ impl Views {
         applied: &Applied,
         deltas: &mut Deltas,
     ) -> DeltaSteps {
-        let changes = applied.changes_and_events();
         let has_connections = self.subscriber_set.len() > 0;
         let is_keyed = has_connections
-            && (self.subscriber_set).begin_keyed(
-                world,
-                &self.past.catalog,
-                changes.clone(),
-                deltas,
-            );
+            && (self.subscriber_set).begin_keyed(world, &self.past.catalog, applied, deltas);
         // Meanwhile the memory for its look-ups arrives.
-        self.remember(world, applied, changes);
+        self.remember(world, applied, 0);
         self.pace(world, applied);
         let unlimited = Budget::new(UNLIMITED);
         let latest = self.past.latest(world, &unlimited);
@@ -182,7 +176,7 @@ impl Views {
 
     /// It is never left to the router, since it may have steps already.
     fn write_publish(&mut self, world: &World, applied: &Applied, deltas: &mut Deltas) {
-        self.remember(world, applied, applied.changes_and_events());
+        self.remember(world, applied, 0);
         self.pace(world, applied);
         if self.subscriber_set.len() > 0 {
             self.route(world, applied, deltas);
@@ -219,20 +213,22 @@ impl Views {
         steps
     }
 
+    /// Leaves out so many of its first changes.
     #[inline]
-    fn remember<'a>(
-        &mut self,
-        world: &World,
-        applied: &Applied,
-        changes: impl Iterator<Item = Change<'a>>,
-    ) {
-        let history = &mut self.past.history;
-        if history.is_block_full() {
+    fn remember(&mut self, world: &World, applied: &Applied, left_out: usize) {
+        let changes = (left_out..applied.changes_and_events().len()).map(|it| applied.row_pair(it));
+        let needed = || {
             let behind = self.behind.values().filter_map(|it| it.oldest_offset());
-            let needed = behind.chain(self.answers.values().map(|it| it.offset));
-            needed.for_each(|offset| history.keep_after(offset));
-        }
-        history.append(world.offset(), world.time(), applied.tag(), changes);
+            behind
+                .chain(self.answers.values().map(|it| it.offset))
+                .min()
+        };
+        (self.past.history).append(
+            (world.offset(), world.time()),
+            applied.tag(),
+            changes,
+            needed,
+        );
     }
 
     /// Hands the connections that did not get the commit at `offset` to catch-ups.
@@ -305,11 +301,7 @@ impl Views {
             return self.write_publish(world, applied, deltas);
         }
         self.past.oversized = Some(world.offset());
-        self.remember(
-            world,
-            applied,
-            applied.changes_and_events().skip(applied.changes().count()),
-        );
+        self.remember(world, applied, applied.changes().len());
     }
 
     fn plan_those_behind_again(&mut self, without_past: &[TableId], reshaped_events: &[TableId]) {
