@@ -1,16 +1,12 @@
 //! Requests. Each sequence number of a stream gets exactly one outcome, a refusal included, so no
 //! copy of a request can run after its caller was told anything about it.
 
-use crate::Writer;
+use crate::executor::Executor;
 use crate::inputs::Call;
-use crate::payer::Payer;
-use crate::shares::WorkKind;
-use crate::turns::Turn;
+use crate::prefetch::CallPrefetch;
 use worldkeep_logic::{Context, Entry, Failure};
-use worldkeep_protocol::{Action, Origin};
-use worldkeep_schema::limits::{
-    ARGUMENT_BYTES_MAX, KEPT_OUTCOME_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX,
-};
+use worldkeep_protocol::Origin;
+use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
     Access, CallId, Outcome, Principal, Refusal, RequestId, StreamId, Timestamp,
 };
@@ -80,7 +76,7 @@ pub(crate) struct Sender {
     places: PlaceHints,
 }
 
-impl Writer {
+impl Executor {
     /// `None` for a request that is a repeat, early, late, or from a connection that was replaced,
     /// and for one that must wait for memory.
     #[inline(always)]
@@ -102,100 +98,9 @@ impl Writer {
         })
     }
 
-    #[inline]
-    pub(crate) fn request_call(&mut self, call: &Call<'_>, encoded: &[u8], turn: Turn) {
-        let ticket = call.ticket;
-        let Some(sender) = self.sender_in_turn(ticket) else {
-            return self.keep_if_early(ticket, encoded, turn);
-        };
-        let payer = payer_of(sender.principal, call.stream());
-        if !self.may_run(payer, turn) {
-            return self.set_aside(payer, encoded, turn);
-        }
-        if let Err(refusal) = self.admit(call, sender, turn) {
-            if !self.take_room_for_refusal(payer) {
-                return;
-            }
-            self.refuse(ticket, Some(call.id), refusal);
-            match turn {
-                Turn::Missed => self.count_work(WorkKind::Players),
-                Turn::Arrived(_) | Turn::Come => self.charge(payer),
-            };
-            return;
-        }
-        match call.floats {
-            true => self.run_in_current_version(call, sender),
-            false => self.run_call(call, sender, false),
-        }
-        self.charge_for_call(payer, call);
-    }
-
-    /// A request for whose refusal the log has no room is left unread, and its node sends it again.
-    #[inline]
-    fn take_room_for_refusal(&mut self, payer: Payer) -> bool {
-        match &mut self.refusals_left {
-            _ if matches!(payer, Payer::Administrator(_)) => {}
-            Some(0) => {
-                self.count_work(WorkKind::Players);
-                return false;
-            }
-            Some(left) => *left -= 1,
-            None => {}
-        }
-        true
-    }
-
-    pub(crate) fn request_other(
-        &mut self,
-        ticket: RequestTicket,
-        action: Action,
-        encoded: &[u8],
-        turn: Turn,
-    ) {
-        let Some(sender) = self.sender_in_turn(ticket) else {
-            return self.keep_if_early(ticket, encoded, turn);
-        };
-        let payer = payer_of(sender.principal, ticket.request.stream);
-        match action {
-            Action::Call { .. } | Action::ExpiringCall { .. } => {
-                unreachable!("calls are parsed apart")
-            }
-            // A node makes sure that a read is fresh by a cancelled request.
-            Action::Refuse(Refusal::Cancelled) => self.refuse(ticket, None, Refusal::Cancelled),
-            Action::Refuse(refusal) => match self.take_room_for_refusal(payer) {
-                true => self.refuse(ticket, None, refusal),
-                false => return,
-            },
-            Action::Purge => self.purge(ticket, sender),
-            Action::Edit(edit) => self.edit(ticket, sender, &edit),
-            Action::Replace(replacement) => self.replace_tables(ticket, sender, &replacement),
-            Action::Statement {
-                statement,
-                by,
-                dry_run,
-            } => self.edit_by_statement(ticket, sender, &statement, (by, dry_run)),
-            Action::Timer(command) => self.command_timer(ticket, sender, command),
-            Action::Publish(publish) => self.begin_publish(ticket, sender.principal, publish),
-        }
-        self.charge(payer);
-    }
-
-    /// A request that is out of turn may be so only because the one before it waits here.
-    fn keep_if_early(&mut self, ticket: RequestTicket, encoded: &[u8], turn: Turn) {
-        let RequestId { stream, sequence } = ticket.request;
-        let early = (self.world().stream(stream)).filter(|it| sequence > it.next_sequence());
-        let Some(sender) = early.map(|stream| owner_of(stream.session())) else {
-            return;
-        };
-        let payer = payer_of(sender, stream);
-        if !self.park_behind_publish(ticket, encoded) && self.has_queue(payer) {
-            self.set_aside(payer, encoded, turn);
-        }
-    }
-
     /// For a call that the intake has not found open to all.
     #[inline(never)]
-    fn check_call(&self, call: &Call<'_>, is_admin: bool) -> Result<(), Refusal> {
+    pub(crate) fn check_call(&self, call: &Call<'_>, is_admin: bool) -> Result<(), Refusal> {
         check_size(call.arguments.len(), ARGUMENT_BYTES_MAX)?;
         let checked = self.world().check_call(call.id, call.arguments);
         let access = match &checked {
@@ -210,49 +115,39 @@ impl Writer {
         checked.map(drop)
     }
 
-    #[inline]
-    fn admit(&self, call: &Call<'_>, sender: Sender, turn: Turn) -> Result<(), Refusal> {
-        let Principal { identity, admin } = sender.principal;
-        if !call.is_open_to_all_in(self.world()) {
-            self.check_call(call, admin)?;
-        }
-        // World time stands still during a poll, however long the work before this call has taken.
-        if call.expires < self.ledger.time + self.stopwatch.in_poll() {
-            return Err(Refusal::expired());
-        }
-        if self.disk_full {
-            return Err(Refusal::DiskFull);
-        }
-        if sender.kept_bytes > KEPT_OUTCOME_BYTES_MAX
-            || (!admin && (self.lead.reserves).refuses(self.ledger.now, identity, call.id))
-        {
-            return Err(Refusal::OverBudget);
-        }
-        match turn {
-            Turn::Missed => Err(Refusal::Overloaded),
-            Turn::Arrived(_) | Turn::Come => Ok(()),
-        }
-    }
-
     /// Its outcome is then kept with that version's id. If the arguments do not convert, it fails as any
     /// call of a former version does.
     #[cold]
-    fn run_in_current_version(&mut self, call: &Call<'_>, sender: Sender) {
+    pub(crate) fn run_in_current_version(
+        &mut self,
+        call: &Call<'_>,
+        sender: Sender,
+        prefetch: &mut CallPrefetch,
+    ) {
         let converted = self.world().schema().calls.iter().find_map(|current| {
             let named = current.former.iter().find(|it| it.id == call.id)?;
             let [takes, ..] = current.recodes_for(&named.signature()).ok()?;
             Some((current.id, takes.convert(call.arguments).ok()?))
         });
         match converted {
-            Some((id, arguments)) => {
-                self.run_call(&Call::new(&call.converted(id), &arguments), sender, false)
-            }
-            None => self.run_call(call, sender, false),
+            Some((id, arguments)) => self.run_call(
+                &Call::new(&call.converted(id), &arguments),
+                sender,
+                prefetch,
+                false,
+            ),
+            None => self.run_call(call, sender, prefetch, false),
         }
     }
 
     #[inline]
-    fn run_call(&mut self, call: &Call<'_>, sender: Sender, is_restart: bool) {
+    pub(crate) fn run_call(
+        &mut self,
+        call: &Call<'_>,
+        sender: Sender,
+        prefetch: &mut CallPrefetch,
+        is_restart: bool,
+    ) {
         let ticket = call.ticket;
         let seed = call.seed.unwrap_or_else(|| self.seeds.draw());
         let context = context_of(sender.principal, self.ledger.time, seed);
@@ -286,7 +181,7 @@ impl Writer {
         }
         let outcome = match ran {
             Ok(()) => {
-                self.lead.call_prefetch.learn(call, &mut transaction);
+                prefetch.learn(call, &mut transaction);
                 commit_request(transaction, (ticket, Some(call.id)), &self.reply, batch);
                 self.stats.committed += 1;
                 return;
@@ -300,7 +195,7 @@ impl Writer {
                 if self.ledger.world.claims().take_miss() {
                     return self.ask_for_claims(call.stream());
                 }
-                return self.run_call(call, sender, true);
+                return self.run_call(call, sender, prefetch, true);
             }
             Err(Failure::Host(_)) => unreachable!("it was not admitted"),
             Err(Failure::Failed(problem)) => {
@@ -356,15 +251,6 @@ pub(crate) fn owner_of(session: &Session) -> Principal {
     Principal {
         identity: session.owner,
         admin: session.admin,
-    }
-}
-
-#[inline]
-fn payer_of(sender: Principal, stream: StreamId) -> Payer {
-    match sender.admin {
-        true if sender.identity.has_service_mark() => Payer::Service(sender.identity),
-        true => Payer::Administrator(stream),
-        false => Payer::Player(sender.identity),
     }
 }
 

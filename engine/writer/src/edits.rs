@@ -1,8 +1,8 @@
 //! Applies an administrator's edits. A statement finds its rows here, with no call between that and
 //! its writes. Anywhere else it would read rows that calls go on changing.
 
-use crate::Writer;
 use crate::calls::{RequestTicket, Sender, check_size, commit_request};
+use crate::executor::Executor;
 use std::borrow::Borrow;
 use worldkeep_logic::migration::TableConversions;
 use worldkeep_protocol::{Edit, EditEffect, EditError, Query, RowEdit, TableShape};
@@ -11,7 +11,7 @@ use worldkeep_state::{Transaction, TransactionError};
 
 type Problem = Box<dyn std::error::Error>;
 
-impl Writer {
+impl Executor {
     pub(crate) fn edit(&mut self, ticket: RequestTicket, sender: Sender, edit: &Edit) {
         let mut made = self.try_edit(ticket, sender, edit, edit.by.to_bytes());
         if let Err(Outcome::Refused(Refusal::DryRun(effect))) = &mut made

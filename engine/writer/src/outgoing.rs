@@ -7,10 +7,9 @@
 
 mod ending;
 
-use crate::Writer;
+use crate::executor::Executor;
 use crate::ledger::Ledger;
 use crate::memory::Memory;
-use crate::shares::WorkKind;
 use ending::AttemptEnding;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -148,17 +147,15 @@ impl Attempts {
         }
         self.looking_after.is_some()
     }
-}
 
-impl Writer {
-    /// The next request to send. Ask after each poll, until there is none.
-    pub fn next_attempt(&mut self) -> Option<Attempt> {
-        let (attempts, ledger) = (&mut self.lead.attempts, &self.ledger);
+    pub(crate) fn next_attempt(&mut self, ledger: &Ledger) -> Option<Attempt> {
         loop {
-            let (_, id) = (attempts.held).pop_front_if(|held| held.0 <= ledger.durable_bytes())?;
+            let (_, id) = self
+                .held
+                .pop_front_if(|held| held.0 <= ledger.durable_bytes())?;
             let outgoing = ledger.world.outgoing(id.request);
             let Some(outgoing) = outgoing.filter(|it| !is_overdue_retry(it, ledger.time)) else {
-                attempts.free_place(&id, ledger.time);
+                self.free_place(&id, ledger.time);
                 continue;
             };
             return Some(Attempt {
@@ -170,59 +167,45 @@ impl Writer {
         }
     }
 
-    /// The result goes into the log, so it must hold no secret.
-    pub fn end_attempt(&mut self, id: AttemptId, result: AttemptResult) {
-        if self.term == Some(id.term) {
-            self.lead.attempts.ended.push_back((id, result));
-        }
+    pub(crate) fn end_attempt(&mut self, id: AttemptId, result: AttemptResult) {
+        self.ended.push_back((id, result));
     }
 
-    /// When a request may next be due for an attempt, unless one ends or is made before.
-    pub fn next_attempt_due(&self) -> Option<Timestamp> {
-        self.lead.attempts.next_look
+    pub(crate) fn next_attempt_due(&self) -> Option<Timestamp> {
+        self.next_look
     }
 
     #[inline]
-    pub(crate) fn next_outgoing_wake(&mut self) -> Option<Moment> {
-        let attempts = &self.lead.attempts;
-        let has_work = !attempts.ended.is_empty()
-            || attempts.looking_after.is_some()
-            || attempts.looked_at != self.world().outgoing_checksum();
+    pub(crate) fn next_outgoing_wake(&mut self, executor: &mut Executor) -> Option<Moment> {
+        let has_work = !self.ended.is_empty()
+            || self.looking_after.is_some()
+            || self.looked_at != executor.world().outgoing_checksum();
         let due = has_work
-            .then_some(self.ledger.time)
-            .or(attempts.next_look)?;
-        (self.can_fire_timers()).then(|| self.ledger.now + due.since(self.ledger.time))
+            .then_some(executor.ledger.time)
+            .or(self.next_look)?;
+        (executor.can_fire_timers()).then(|| executor.ledger.now + due.since(executor.ledger.time))
     }
 
-    #[inline]
-    pub(crate) fn tend_outgoing(&mut self) {
-        if self.next_outgoing_wake() == Some(self.ledger.now) {
-            self.record_endings();
-            self.look_for_due_requests();
-            self.count_work(WorkKind::Timers);
-            self.end_turn();
-        }
-    }
-
-    fn look_for_due_requests(&mut self) {
-        if !(self.lead.attempts).begin_look_if_due(&self.ledger.world, self.ledger.time) {
+    pub(crate) fn look_for_due_requests(&mut self, executor: &mut Executor, term: u64) {
+        if !self.begin_look_if_due(&executor.ledger.world, executor.ledger.time) {
             return;
         }
         for _ in 0..POLL_HOSTS_MAX {
-            let last = self.lead.attempts.looking_after.take();
-            let Some(host) = last.and_then(|last| self.world().outgoing_host_after(&last)) else {
+            let last = self.looking_after.take();
+            let Some(host) = last.and_then(|last| executor.world().outgoing_host_after(&last))
+            else {
                 return;
             };
-            self.fill_places(&host);
-            self.lead.attempts.looking_after = Some(host);
+            self.fill_places(executor, &host, term);
+            self.looking_after = Some(host);
         }
     }
 
-    fn fill_places(&mut self, host: &str) {
-        let (attempts, ledger) = (&mut self.lead.attempts, &self.ledger);
-        let (term, now) = (self.term.expect("only a primary has turns"), ledger.time);
-        let answers = attempts.places_of_answers(host, ledger, &self.memory);
-        let places = attempts.hosts.entry(host.into()).or_default();
+    fn fill_places(&mut self, executor: &mut Executor, host: &str, term: u64) {
+        let ledger = &executor.ledger;
+        let now = ledger.time;
+        let answers = self.places_of_answers(host, ledger, &executor.memory);
+        let places = self.hosts.entry(host.into()).or_default();
         let (mut next_look, mut overdue) = (None, Vec::new());
         for (request, due) in ledger.world.next_attempts(host) {
             if places.under_way.contains(&request) {
@@ -248,11 +231,11 @@ impl Writer {
                     term,
                     request,
                 };
-                attempts.held.push_back((ledger.written_bytes(), id));
+                self.held.push_back((ledger.written_bytes(), id));
             }
         }
-        next_look.inspect(|&time| attempts.look_by(time));
-        let first_look = attempts.first_look;
+        next_look.inspect(|&time| self.look_by(time));
+        let first_look = self.first_look;
         for mut outgoing in overdue {
             // The stored response may say that the service did nothing, when it has acted since.
             if outgoing.next_attempt <= first_look {
@@ -260,43 +243,46 @@ impl Writer {
                 *outgoing.summary.error.get_or_insert_default() +=
                     "; the result of any later attempt was lost with its primary";
             }
-            self.record_request(&Outgoing {
-                next_attempt: None,
-                ..outgoing
-            });
+            self.record_request(
+                executor,
+                &Outgoing {
+                    next_attempt: None,
+                    ..outgoing
+                },
+            );
         }
     }
 
-    fn record_endings(&mut self) {
-        let enough = self.ledger.written_bytes() + RESPONSE_BYTES_MAX as u64;
+    pub(crate) fn record_endings(&mut self, executor: &mut Executor) {
+        let enough = executor.ledger.written_bytes() + RESPONSE_BYTES_MAX as u64;
         for _ in 0..POLL_ENDINGS_MAX {
-            let has_room = self.ledger.written_bytes() < enough;
-            let Some((id, result)) = self.lead.attempts.ended.pop_front_if(|_| has_room) else {
+            let has_room = executor.ledger.written_bytes() < enough;
+            let Some((id, result)) = self.ended.pop_front_if(|_| has_room) else {
                 return;
             };
-            self.record_ending(&id, result);
+            self.record_ending(executor, &id, result);
         }
     }
 
-    fn record_ending(&mut self, id: &AttemptId, result: AttemptResult) {
-        let now = self.ledger.time;
+    fn record_ending(&mut self, executor: &mut Executor, id: &AttemptId, result: AttemptResult) {
+        let now = executor.ledger.time;
         let ending = AttemptEnding::of(result, now);
-        let places = self.lead.attempts.free_place(id, now);
+        let places = self.free_place(id, now);
         (places.resting_until).extend(ending.may_pass().then(|| now + PLACE_REST));
-        let outgoing = self.world().outgoing(id.request);
+        let outgoing = executor.world().outgoing(id.request);
         let Some(mut outgoing) = outgoing.filter(|it| it.next_attempt.is_some()) else {
             return;
         };
-        ending.apply_to(&mut outgoing, now, !self.memory.is_short());
-        if let Some(answers) = self.lead.attempts.answers.get_mut(&id.host) {
+        ending.apply_to(&mut outgoing, now, !executor.memory.is_short());
+        if let Some(answers) = self.answers.get_mut(&id.host) {
             answers.bytes += outgoing.response.as_ref().map_or(0, Vec::len);
         }
-        self.record_request(&outgoing);
+        self.record_request(executor, &outgoing);
     }
 
-    fn record_request(&mut self, outgoing: &Outgoing) {
+    fn record_request(&mut self, executor: &mut Executor, outgoing: &Outgoing) {
         let Outgoing { id, summary, .. } = outgoing;
-        let Some(timer) = self.world().timer(*id) else {
+        let Some(timer) = executor.world().timer(*id) else {
             return;
         };
         let verdict = match (outgoing.next_attempt, summary.attempts) {
@@ -306,9 +292,10 @@ impl Writer {
         };
         if let Some((verdict, error)) = verdict.zip(summary.error.as_ref()) {
             let line = format!("request {id} to {} {verdict}: {error}", summary.host);
-            self.log_for_call(timer.call, line);
+            executor.log_for_call(timer.call, line);
         }
-        self.ledger
+        executor
+            .ledger
             .record_timers(timer.call, |change| change.end_attempt(outgoing));
     }
 }

@@ -9,10 +9,10 @@
 mod cancelling;
 mod preparing;
 
-use crate::Writer;
 use crate::calls::{RequestTicket, check_size, shortened};
+use crate::executor::Executor;
 use crate::modules::{Compiled, Modules};
-use crate::unread_inputs::Waiting;
+use crate::unread_inputs::UnreadInputs;
 use preparing::Preparing;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -37,6 +37,16 @@ pub fn with_wait_on_node(report: &str, applying: Duration) -> String {
         Some(format!("Calls were held for {waited:.1} ms.{plan}"))
     });
     restated.unwrap_or_else(|| report.to_owned())
+}
+
+#[derive(Default)]
+pub(crate) struct Publisher {
+    pub(crate) publishing: Option<Publishing>,
+    pub(crate) migrated: Option<Migrated>,
+    /// Set from a publish until the log has caught up. That wait is no sign of load.
+    pub(crate) logging_publish: bool,
+    /// The requests that waited for a publish which has ended. They are to be read next.
+    pub(crate) unparked: Vec<u8>,
 }
 
 pub(crate) struct Publishing {
@@ -92,25 +102,28 @@ impl Publishing {
     }
 }
 
-impl Writer {
+impl Publisher {
     pub(crate) fn begin_publish(
         &mut self,
+        executor: &mut Executor,
         ticket: RequestTicket,
         publisher: Principal,
         publish: Publish,
     ) {
-        match self.lead.publishing.as_ref().map(|current| current.ticket) {
+        match self.publishing.as_ref().map(|current| current.ticket) {
             Some(current) if (current.request, current.epoch) == (ticket.request, ticket.epoch) => {
                 return;
             }
-            Some(current) if self.sender_in_turn(current).is_none() => self.end_publish(),
+            Some(current) if executor.sender_in_turn(current).is_none() => {
+                self.end_publish(executor)
+            }
             _ => {}
         }
         if publisher.admin {
-            self.ledger.world.catch_up_indexes();
+            executor.ledger.world.catch_up_indexes();
         }
-        if let Err(refusal) = self.admit_publish(publisher, &publish) {
-            return self.refuse(ticket, None, self.naming_edges(refusal));
+        if let Err(refusal) = self.admit_publish(executor, publisher, &publish) {
+            return executor.refuse(ticket, None, executor.naming_edges(refusal));
         }
         let Publish {
             module,
@@ -119,11 +132,11 @@ impl Writer {
             ..
         } = publish;
         if !dry_run {
-            self.record_pieces(&module);
-            self.ledger.record(&Cause::Stage);
+            executor.record_pieces(&module);
+            executor.ledger.record(&Cause::Stage);
         }
         let (module, parked) = (Module::new(module.into()), Vec::new());
-        self.lead.publishing = Some(Publishing {
+        self.publishing = Some(Publishing {
             ticket,
             publisher,
             module,
@@ -136,38 +149,30 @@ impl Writer {
         });
     }
 
-    fn admit_publish(&self, publisher: Principal, publish: &Publish) -> Result<(), Refusal> {
-        let last = migration::last_publish(self.world()).unwrap_or(0);
+    fn admit_publish(
+        &self,
+        executor: &Executor,
+        publisher: Principal,
+        publish: &Publish,
+    ) -> Result<(), Refusal> {
+        let last = migration::last_publish(executor.world()).unwrap_or(0);
         check_size(publish.module.len(), MODULE_BYTES_MAX)?;
         match () {
             () if !publisher.admin => Err(Refusal::Forbidden),
-            () if self.disk_full => Err(Refusal::DiskFull),
-            () if self.lead.publishing.is_some() => Err(Refusal::PublishUnderWay),
+            () if executor.disk_full => Err(Refusal::DiskFull),
+            () if self.publishing.is_some() => Err(Refusal::PublishUnderWay),
             () if publish.only_after.is_some_and(|number| number != last) => Err(
                 Refusal::BadModule("another publish came after the one that it was to undo".into()),
             ),
             // Every voter holds a staged module, so one that cannot fit is not staged.
-            () => (self.world().admit_module(publish.module.len())).map_err(bad_module),
-        }
-    }
-
-    /// A publish can run short of memory at any of its steps, and none knows who set its room.
-    fn naming_edges(&self, refusal: Refusal) -> Refusal {
-        match (refusal, self.world().edges_that_limit_publishes()) {
-            (Refusal::BadModule(problem), Some(edges)) if problem.contains("memory") => {
-                bad_module(format!(
-                    "{problem}; these edges leave a publish less room than the voters do: {edges}; \
-                     give them more memory, or stop them"
-                ))
-            }
-            (refusal, _) => refusal,
+            () => (executor.world().admit_module(publish.module.len())).map_err(bad_module),
         }
     }
 
     /// Keeps a request that is out of turn only because it follows the publish in progress.
     /// Returns whether it belongs there.
     pub(crate) fn park_behind_publish(&mut self, ticket: RequestTicket, encoded: &[u8]) -> bool {
-        let Some(publishing) = &mut self.lead.publishing else {
+        let Some(publishing) = &mut self.publishing else {
             return false;
         };
         let ahead = publishing.ticket;
@@ -181,109 +186,114 @@ impl Writer {
 
     /// Publishing the world's own module is how an operator asks for another try at compiling it.
     /// This runs between slices, since nothing may run while the world's module is pending.
-    pub(crate) fn retry_for_publish(&mut self) {
-        if let Some(publishing) = &mut self.lead.publishing
+    pub(crate) fn retry_for_publish(&mut self, executor: &mut Executor) {
+        if let Some(publishing) = &mut self.publishing
             && std::mem::take(&mut publishing.is_new)
         {
-            self.modules.retry(&publishing.module);
+            executor.modules.retry(&publishing.module);
         }
     }
 
-    pub(crate) fn publish_is_due(&mut self) -> bool {
-        let Some(publishing) = &self.lead.publishing else {
+    pub(crate) fn publish_is_due(&mut self, executor: &mut Executor) -> bool {
+        let Some(publishing) = &self.publishing else {
             // An earlier primary left this behind.
-            return self.world().has_staged();
+            return executor.world().has_staged();
         };
         let is_prepared = publishing.preparing.as_ref().is_none_or(Preparing::is_over);
-        self.sender_in_turn(publishing.ticket).is_none()
+        executor.sender_in_turn(publishing.ticket).is_none()
             || publishing.is_cancelled
             || is_prepared
                 && !matches!(
-                    self.modules.get(publishing.module.digest()),
+                    executor.modules.get(publishing.module.digest()),
                     Some(Compiled::Pending)
                 )
     }
 
     pub(crate) fn is_publisher(&self, stream: StreamId) -> bool {
-        (self.lead.publishing.as_ref()).is_some_and(|it| it.ticket.request.stream == stream)
+        (self.publishing.as_ref()).is_some_and(|it| it.ticket.request.stream == stream)
     }
 
     /// Returns how long it took.
-    pub(crate) fn advance_publish(&mut self) -> Duration {
-        if !self.publish_is_due() {
+    pub(crate) fn advance_publish(
+        &mut self,
+        executor: &mut Executor,
+        unread_inputs: &UnreadInputs,
+    ) -> Duration {
+        if !self.publish_is_due(executor) {
             return Duration::ZERO;
         }
-        if let Some(mut publishing) = self.lead.publishing.take() {
+        if let Some(mut publishing) = self.publishing.take() {
             let preparing = publishing.preparing.take();
-            if self.is_still_wanted(&mut publishing) {
-                match self.go_on_publishing(&publishing, preparing) {
+            if publishing.is_still_wanted(executor, unread_inputs) {
+                match self.go_on_publishing(executor, &publishing, preparing) {
                     Ok(preparing) => publishing.preparing = preparing,
                     Err(refusal) => {
-                        self.refuse(publishing.ticket, None, self.naming_edges(refusal))
+                        executor.refuse(publishing.ticket, None, executor.naming_edges(refusal))
                     }
                 }
             }
-            self.lead.publishing = Some(publishing);
+            self.publishing = Some(publishing);
         }
-        let is_preparing = (self.lead.publishing.as_ref()).is_some_and(|it| it.preparing.is_some());
-        if !is_preparing && self.lead.migrated.is_none() {
-            self.end_publish();
+        let is_preparing = (self.publishing.as_ref()).is_some_and(|it| it.preparing.is_some());
+        if !is_preparing && self.migrated.is_none() {
+            self.end_publish(executor);
         }
-        self.track_modules();
-        let took = self.end_turn();
-        (self.lead.sessions).allow_for_migration(self.ledger.now, took);
-        took
+        self.track_modules(executor);
+        executor.end_turn()
     }
 
-    pub(crate) fn commit_or_undo(&mut self, mut migrated: Migrated) {
-        self.stopwatch.restart();
-        let mut publishing = self.lead.publishing.take().expect("it has migrated");
-        match self.is_still_wanted(&mut publishing) {
-            true => self.activate(&publishing, migrated),
+    pub(crate) fn commit_or_undo(
+        &mut self,
+        executor: &mut Executor,
+        unread_inputs: &UnreadInputs,
+        mut migrated: Migrated,
+    ) {
+        executor.stopwatch.restart();
+        let mut publishing = self.publishing.take().expect("it has migrated");
+        match publishing.is_still_wanted(executor, unread_inputs) {
+            true => self.activate(executor, &publishing, migrated),
             false => {
-                self.ledger.world.undo(&mut migrated.undo);
-                self.ledger.has_unrecorded_changes = false;
+                executor.ledger.world.undo(&mut migrated.undo);
+                executor.ledger.has_unrecorded_changes = false;
             }
         }
-        self.lead.publishing = Some(publishing);
-        self.end_publish();
-        self.end_turn();
+        self.publishing = Some(publishing);
+        self.end_publish(executor);
+        executor.end_turn();
     }
 
-    fn end_publish(&mut self) {
-        if self.world().has_staged() {
-            self.ledger.record(&Cause::Unstage);
+    fn end_publish(&mut self, executor: &mut Executor) {
+        if executor.world().has_staged() {
+            executor.ledger.record(&Cause::Unstage);
         }
-        if let Some(Publishing { parked, .. }) = self.lead.publishing.take() {
-            let since = self.lead.load.clock();
-            self.lead.unread_inputs.push_front(Waiting {
-                inputs: parked.into(),
-                since,
-            });
+        if let Some(Publishing { parked, .. }) = self.publishing.take() {
+            self.unparked.extend(parked);
         }
     }
 
     /// Migrates, unless that must be prepared first.
     fn go_on_publishing(
         &mut self,
+        executor: &mut Executor,
         publishing: &Publishing,
         preparing: Option<Preparing>,
     ) -> Result<Option<Preparing>, Refusal> {
         if preparing.is_none() {
-            self.memory
-                .take_back_freed(&mut self.ledger, &mut self.modules);
+            executor
+                .memory
+                .take_back_freed(&mut executor.ledger, &mut executor.modules);
         }
         let prepared = preparing.map(Preparing::finish).transpose()?;
-        let context = self.context(publishing.publisher);
-        let mut plan = self.plan(publishing, &context)?;
+        let context = executor.context(publishing.publisher);
+        let mut plan = executor.plan(publishing, &context)?;
         let report = publishing.approve(&plan)?;
-        let logic = ready(&mut self.modules, publishing)?;
+        let logic = ready(&mut executor.modules, publishing)?;
         match prepared {
             Some(prepared) => prepared.hand_over(&mut plan).map_err(bad_module)?,
             None => match Preparation::begin(
                 plan,
-                self.config.migration_step_rows,
-                &mut self.ledger,
+                executor.config.migration_step_rows,
+                &mut executor.ledger,
                 logic,
             ) {
                 Ok(work) => return Ok(Some(Preparing::new(work))),
@@ -291,26 +301,26 @@ impl Writer {
             },
         }
         let mut undo = Undo::default();
-        let migrated = plan.apply(&mut self.ledger.world, &mut undo, logic, &context);
-        self.log.extend(logic.take_log());
+        let migrated = plan.apply(&mut executor.ledger.world, &mut undo, logic, &context);
+        executor.log.extend(logic.take_log());
         let migration = migrated.map_err(|problem| refusal_of(logic, problem))?;
-        self.ledger.has_unrecorded_changes = true;
-        self.stopwatch.lap();
-        self.lead.migrated = Some(Migrated {
+        executor.ledger.has_unrecorded_changes = true;
+        executor.stopwatch.lap();
+        self.migrated = Some(Migrated {
             migration,
             plan: report,
-            took: self.stopwatch.elapsed(),
+            took: executor.stopwatch.elapsed(),
             undo,
         });
         Ok(None)
     }
 
-    fn activate(&mut self, publishing: &Publishing, migrated: Migrated) {
-        self.record_pieces(&migrated.migration);
-        self.stopwatch.lap();
-        let held = (migrated.took + self.stopwatch.elapsed()).as_secs_f64() * 1e3;
+    fn activate(&mut self, executor: &mut Executor, publishing: &Publishing, migrated: Migrated) {
+        executor.record_pieces(&migrated.migration);
+        executor.stopwatch.lap();
+        let held = (migrated.took + executor.stopwatch.elapsed()).as_secs_f64() * 1e3;
         let report = format!("{HELD_WRITER}{held:.1} ms.\n{}", migrated.plan);
-        let offset = self.world().offset().next();
+        let offset = executor.world().offset().next();
         let committed = Outcome::Committed {
             offset,
             value: report.to_bytes(),
@@ -323,7 +333,7 @@ impl Writer {
         } = publishing.ticket;
         let outcome = &mut Vec::new();
         write_kept(&committed, Origin { call: None, mark }, outcome);
-        self.ledger.commit_apart(
+        executor.ledger.commit_apart(
             &Cause::Publish {
                 request,
                 acknowledged,
@@ -331,8 +341,32 @@ impl Writer {
             },
             migrated.undo,
         );
-        self.stats.committed += 1;
-        self.lead.logging_publish = true;
+        executor.stats.committed += 1;
+        self.logging_publish = true;
+    }
+
+    pub(crate) fn track_modules(&mut self, executor: &mut Executor) {
+        // The world then has the new schema, and the old module.
+        if self.migrated.is_some() {
+            return;
+        }
+        let publishing = self.publishing.as_ref().map(Publishing::module);
+        executor.modules.track(&executor.ledger.world, publishing);
+    }
+}
+
+impl Executor {
+    /// A publish can run short of memory at any of its steps, and none knows who set its room.
+    fn naming_edges(&self, refusal: Refusal) -> Refusal {
+        match (refusal, self.world().edges_that_limit_publishes()) {
+            (Refusal::BadModule(problem), Some(edges)) if problem.contains("memory") => {
+                bad_module(format!(
+                    "{problem}; these edges leave a publish less room than the voters do: {edges}; \
+                     give them more memory, or stop them"
+                ))
+            }
+            (refusal, _) => refusal,
+        }
     }
 
     fn plan(&mut self, publishing: &Publishing, context: &Context) -> Result<Plan, Refusal> {

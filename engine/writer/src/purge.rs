@@ -3,8 +3,8 @@
 //! A caller is owed its outcome, and a timer needs its arguments, so those are only named. Any other
 //! copy of a row's values in the world must be dropped here.
 
-use crate::Writer;
 use crate::calls::{RequestTicket, Sender};
+use crate::executor::Executor;
 use crate::runs::leave_erased_row;
 use std::collections::BTreeMap;
 use worldkeep_protocol::Discard;
@@ -16,7 +16,7 @@ const PURGED_ERROR: &str = "(removed by a purge)";
 const LINES_MAX: usize = 100;
 const IDS_MAX: usize = 5;
 
-impl Writer {
+impl Executor {
     /// The outcome comes last, so a voter that has applied it has applied all of this.
     pub(crate) fn purge(&mut self, ticket: RequestTicket, sender: Sender) {
         if !sender.principal.admin {

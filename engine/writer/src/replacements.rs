@@ -1,9 +1,9 @@
 //! Gives whole tables new contents. The difference is found here, with no call between that and the
 //! writes, and is then made as one edit for each table.
 
-use crate::Writer;
 use crate::calls::{RequestTicket, Sender, commit_request};
 use crate::edits::{apply, error_at};
+use crate::executor::Executor;
 use std::collections::HashSet;
 use worldkeep_protocol::{Edit, EditError, Replacement, RowEdit, TableRows, TableShape};
 use worldkeep_schema::limits::whole_rows_bytes_max;
@@ -40,7 +40,7 @@ fn keys_in(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || reader.bytes().ok())
 }
 
-impl Writer {
+impl Executor {
     pub(crate) fn replace_tables(
         &mut self,
         ticket: RequestTicket,

@@ -7,13 +7,13 @@ mod stopped_passes;
 mod waiters;
 
 use crate::calls::{RequestTicket, Sender, commit_request};
-use crate::timers::{MEMORY_PAUSE, RUN_WAIT, SLEEP_MAX, SLICE_TIMERS_MAX, Undone};
-use crate::{SLICE, Writer};
+use crate::executor::Executor;
+use crate::timers::{MEMORY_PAUSE, RUN_WAIT, SLEEP_MAX, Timers, Undone};
 use std::time::Duration;
 use stopped_passes::StoppedPasses;
 pub(crate) use stopped_passes::leave_erased_row;
 use waiters::Waiters;
-use worldkeep_logic::{Failure, limits};
+use worldkeep_logic::Failure;
 use worldkeep_protocol::TimerCommand;
 use worldkeep_schema::{Allowance, Moment, Refusal};
 use worldkeep_state::{FAILURES_MAX, Run, Timer};
@@ -21,7 +21,7 @@ use worldkeep_state::{FAILURES_MAX, Run, Timer};
 /// Steps take one part in this many of the time of the writer, or of the node that is slowest.
 const STEP_SHARE: u32 = 4;
 /// However busy the writer or slow a node, a step is taken about this often.
-const STEP_WAIT_MAX: Duration = Duration::from_millis(100);
+pub(crate) const STEP_WAIT_MAX: Duration = Duration::from_millis(100);
 /// The wait before each new try of work that missed its deadline.
 const RETRY_DELAYS: [Duration; 3] = [
     Duration::from_millis(100),
@@ -34,11 +34,11 @@ const RETRIES: Allowance = Allowance::new(Duration::from_secs(2), 20);
 const UNKEPT_FAILURE_PAUSE: Duration = Duration::from_secs(60);
 
 pub(crate) struct Runs {
-    steps: Allowance,
+    pub(crate) steps: Allowance,
     retries: Allowance,
     /// The most that a recent step cost any node.
     node_cost: Duration,
-    waiters: Waiters,
+    pub(crate) waiters: Waiters,
     pub(crate) stopped: StoppedPasses,
 }
 
@@ -55,75 +55,43 @@ impl Default for Runs {
 }
 
 impl Runs {
+    /// Comes after a turn of steps that took this long.
+    pub(crate) fn end_turn(&mut self, now: Moment, took: Duration) {
+        self.steps.spend(now, took.max(self.node_cost));
+        self.node_cost -= self.node_cost / 4;
+        self.waiters.end_turn();
+    }
+
     pub(crate) fn hear_step_cost(&mut self, cost: Duration) {
         self.node_cost = self.node_cost.max(cost.min(STEP_WAIT_MAX / STEP_SHARE));
     }
 }
 
-impl Writer {
-    /// Takes at most half a slice, plus one step.
-    #[inline]
-    pub(crate) fn take_steps(&mut self) {
-        let now = self.ledger.now;
-        if self.world().run_count() == 0 || !self.can_fire_timers() {
-            return;
+impl Timers {
+    pub(crate) fn next_step_wake(&mut self, executor: &mut Executor) -> Option<Moment> {
+        if self.runs.stopped.has_work() {
+            return Some(executor.ledger.now);
         }
-        let others_wait = self.timers_are_due() || self.inputs_wait();
-        let mut allowed_at = self.lead.runs.steps.overdrawn_until();
-        if others_wait {
-            allowed_at = allowed_at + STEP_WAIT_MAX;
-        }
-        if now < allowed_at {
-            return;
-        }
-        let (mut steps, mut allowed) = (0, limits::CALL.time);
-        while steps < SLICE_TIMERS_MAX
-            && self.stopwatch.elapsed() < SLICE / 2
-            && let Some(run) =
-                (self.lead.runs.waiters).take_next(&self.ledger.world, self.ledger.time)
-        {
-            let call = run.timer.call;
-            self.take_step(run);
-            // Steps go on whatever the shares say, so a kind that paid for them could be starved.
-            let work = self.measure_work();
-            self.costs.add(call, work.took, self.ledger.now);
-            self.allow_for_long_call(work.took);
-            allowed = allowed.max(self.time_allowed());
-            steps += 1;
-        }
-        let took = self.end_turn().min(allowed);
-        if steps > 0 {
-            let runs = &mut self.lead.runs;
-            runs.steps.spend(now, took.max(runs.node_cost));
-            runs.node_cost -= runs.node_cost / 4;
-            runs.waiters.end_turn();
-        }
+        let at = executor.world().runs().next().map(|run| run.at);
+        let wait = at.filter(|_| executor.can_fire_timers())?;
+        let wake = executor.ledger.now + wait.since(executor.ledger.time).min(SLEEP_MAX);
+        Some(wake.max(self.runs.steps.overdrawn_until()))
     }
 
-    pub(crate) fn next_step_wake(&mut self) -> Option<Moment> {
-        if self.lead.runs.stopped.has_work() {
-            return Some(self.ledger.now);
-        }
-        let at = self.world().runs().next().map(|run| run.at);
-        let wait = at.filter(|_| self.can_fire_timers())?;
-        let wake = self.ledger.now + wait.since(self.ledger.time).min(SLEEP_MAX);
-        Some(wake.max(self.lead.runs.steps.overdrawn_until()))
-    }
-
-    fn take_step(&mut self, mut run: Run) {
+    pub(crate) fn take_step(&mut self, executor: &mut Executor, mut run: Run) {
         let call = run.timer.call;
-        let is_job = (self.modules.logic()).is_some_and(|logic| logic.is_job(call));
+        let is_job = (executor.modules.logic()).is_some_and(|logic| logic.is_job(call));
         let may_be_retried = is_job && run.timer.repeat.is_none();
-        if may_be_retried && self.world().work_before_pass(run.timer.id).is_some() {
-            (self.lead.runs.waiters).add(run.timer.id, &self.ledger.world);
-            run.at = self.ledger.time + RUN_WAIT;
-            return self
+        if may_be_retried && executor.world().work_before_pass(run.timer.id).is_some() {
+            (self.runs.waiters).add(run.timer.id, &executor.ledger.world);
+            run.at = executor.ledger.time + RUN_WAIT;
+            return executor
                 .ledger
                 .record_timers(call, |change| change.put_run(&run));
         }
         let next = run.timer.next_tick(run.started);
         // A job's step moves its pass on by itself.
-        let ran = self.call_for(&mut run.timer, |change, timer| match is_job {
+        let ran = executor.call_for(&mut run.timer, |change, timer| match is_job {
             true if may_be_retried => change.give_turn_to(timer.id),
             true => Ok(()),
             false => change
@@ -132,81 +100,100 @@ impl Writer {
         });
         if is_job {
             let has_failed = matches!(ran, Err(Undone::Failure(_)));
-            (self.lead.runs.waiters).note_step(&run, has_failed, &self.ledger.world);
+            (self.runs.waiters).note_step(&run, has_failed, &executor.ledger.world);
         }
         let failure = match ran {
             Ok(()) => return,
-            Err(Undone::Refused(refusal)) => return self.wait_for_memory(run, &refusal),
+            Err(Undone::Refused(refusal)) => return self.wait_for_memory(executor, run, &refusal),
             Err(Undone::Failure(failure)) => failure,
         };
-        let error = self.report_timer_error(call, &failure);
+        let error = executor.report_timer_error(call, &failure);
         match failure {
-            Failure::Rejected if !is_job => {
-                self.ledger.record_timers(call, |it| it.end_run(&mut run))
-            }
+            Failure::Rejected if !is_job => executor
+                .ledger
+                .record_timers(call, |it| it.end_run(&mut run)),
             // A tick that has waited for memory is used up as any other.
             _ if !is_job && run.timer.repeat.is_some() => {
-                let next = self.pause_after_failure(&run.timer, &failure);
-                self.ledger.record_timers(call, |change| {
+                let next = self.pause_after_failure(executor, &run.timer, &failure);
+                executor.ledger.record_timers(call, |change| {
                     change.cancel(run.timer.id)?;
                     change.move_timer(&mut run.timer, next)
                 });
             }
-            _ => self.retry_or_keep(run, &failure, error),
+            _ => self.retry_or_keep(executor, run, &failure, error),
         }
     }
 
     /// It is not the call's fault, so it is tried for as long as it takes.
-    pub(crate) fn wait_for_memory(&mut self, mut run: Run, refusal: &Refusal) {
+    pub(crate) fn wait_for_memory(
+        &mut self,
+        executor: &mut Executor,
+        mut run: Run,
+        refusal: &Refusal,
+    ) {
         let (call, error) = (run.timer.call, refusal.to_string());
-        self.log_for_call(call, format!("put off: {error}"));
-        (self.lead.runs.waiters).add(run.timer.id, &self.ledger.world);
-        self.lead.runs.stopped.add(run.timer.id, &run);
+        executor.log_for_call(call, format!("put off: {error}"));
+        (self.runs.waiters).add(run.timer.id, &executor.ledger.world);
+        self.runs.stopped.add(run.timer.id, &run);
         // The words take memory too.
-        let error = Some(error).filter(|_| !self.memory.has_too_many_runs(&self.ledger.world));
-        (run.at, run.error) = (self.ledger.time + MEMORY_PAUSE, error);
-        self.ledger
+        let error =
+            Some(error).filter(|_| !executor.memory.has_too_many_runs(&executor.ledger.world));
+        (run.at, run.error) = (executor.ledger.time + MEMORY_PAUSE, error);
+        executor
+            .ledger
             .record_timers(call, |change| change.put_run(&run));
     }
 
-    pub(crate) fn retry_or_keep(&mut self, mut run: Run, failure: &Failure, error: String) {
-        let (now, call, allowed) = (self.ledger.time, run.timer.call, self.time_allowed());
-        self.lead.runs.stopped.add(run.timer.id, &run);
-        let retries = &mut self.lead.runs.retries;
+    pub(crate) fn retry_or_keep(
+        &mut self,
+        executor: &mut Executor,
+        mut run: Run,
+        failure: &Failure,
+        error: String,
+    ) {
+        let (now, call, allowed) = (
+            executor.ledger.time,
+            run.timer.call,
+            executor.time_allowed(),
+        );
+        self.runs.stopped.add(run.timer.id, &run);
+        let retries = &mut self.runs.retries;
         let delay = (RETRY_DELAYS.get(run.attempts as usize))
             .filter(|_| failure.missed_deadline())
-            .filter(|_| retries.try_spend(self.ledger.now, allowed));
+            .filter(|_| retries.try_spend(executor.ledger.now, allowed));
         run.at = now + delay.copied().unwrap_or_default();
         (run.attempts, run.error) = (run.attempts + 1, Some(error));
         if delay.is_some() {
-            return self
+            return executor
                 .ledger
                 .record_timers(call, |change| change.put_run(&run));
         }
-        self.stats.runs_given_up += 1;
-        if !self.memory.has_room_for_failure(self.world()) {
+        executor.stats.runs_given_up += 1;
+        if !executor.memory.has_room_for_failure(executor.world()) {
             if run.timer.repeat.is_none() && run.rows == 0 && run.place.is_none() {
-                return self.keep_as_timer(run.timer);
+                return executor.keep_as_timer(run.timer);
             }
             run.error = None;
         }
         let next = match failure {
             Failure::Rejected => run.timer.next_tick(run.started),
-            _ => self.pause_after_failure(&run.timer, failure),
+            _ => self.pause_after_failure(executor, &run.timer, failure),
         };
         // A failure is kept for good, and the last step may have deleted its rows.
-        leave_erased_row(&self.ledger.world, &mut run);
-        let kept = self
+        leave_erased_row(&executor.ledger.world, &mut run);
+        let kept = executor
             .ledger
             .record_timers(call, |change| change.fail_run(run.clone(), next));
-        kept.inspect(|&id| self.lead.runs.stopped.add(id, &run));
+        kept.inspect(|&id| self.runs.stopped.add(id, &run));
         let text = match kept {
             Some(id) => format!("the failure is kept in $failures with the id {id}"),
             None => format!("the call has {FAILURES_MAX} failures, so this pass is not kept"),
         };
-        self.log_for_call(call, text);
+        executor.log_for_call(call, text);
     }
+}
 
+impl Executor {
     /// A failure is larger than its timer, which is all that the world has made room for.
     fn keep_as_timer(&mut self, mut timer: Timer) {
         timer.due = self.ledger.time + UNKEPT_FAILURE_PAUSE;

@@ -10,14 +10,17 @@ mod early_readers;
 mod endings;
 mod hooks;
 
-use crate::Writer;
 use crate::admission::{admit_stream, is_newcomer};
+use crate::executor::Executor;
+use crate::ledger::Ledger;
 use crate::payer::Payer;
-use crate::shares::WorkKind;
-use crate::turns::Turn;
+use crate::timer_backlog::TimerBacklog;
+use crate::unread_inputs::UnreadInputs;
 use claims::{have_passed, session_attached_as};
+pub(crate) use endings::sessions_to_end;
 use hooks::{Arrival, When};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Moment, Principal, Refusal, StreamId, Timestamp};
@@ -54,8 +57,15 @@ pub(crate) struct Sessions {
     sweep_due: Moment,
 }
 
+/// All that opening and ending sessions, with their hooks, may reach.
+pub(crate) struct SessionChanges<'a> {
+    pub(crate) executor: &'a mut Executor,
+    pub(crate) sessions: &'a Sessions,
+    pub(crate) backlog: &'a TimerBacklog,
+}
+
 /// The input needs a hook, and may not run one now.
-struct NotYet;
+pub(crate) struct NotYet;
 
 fn over_limit(refusal: Refusal) -> CloseReason {
     CloseReason::OverLimit(refusal.to_string())
@@ -81,6 +91,10 @@ impl Sessions {
         }
     }
 
+    pub(crate) fn grace_from(&self) -> Moment {
+        self.grace_from
+    }
+
     pub(crate) fn give_grace_from(&mut self, moment: Moment) {
         self.grace_from = self.grace_from.max(moment);
     }
@@ -91,90 +105,101 @@ impl Sessions {
         (self.heard_until.since(since)).saturating_sub(later.map(|(_, took)| *took).sum())
     }
 
-    fn renew(&mut self, node_boot: u64) {
+    pub(crate) fn renew(&mut self, node_boot: u64) {
         self.leases.insert(node_boot, self.lease_clock);
     }
 
     fn silence(&self, node_boot: u64) -> Duration {
         self.lease_clock - self.leases.get(&node_boot).copied().unwrap_or_default()
     }
-}
-
-impl Writer {
-    /// Until then, a node that seems stuck may only be applying this writer's long migration.
-    pub fn nodes_migrate_until(&self) -> Moment {
-        self.lead.sessions.grace_from
-    }
 
     /// No session can be resumed during a backlog, so its time is no part of any grace period.
-    pub(crate) fn allow_for_backlog(&mut self, began: Timestamp) {
-        let (sessions, ended) = (&mut self.lead.sessions, self.ledger.time);
+    pub(crate) fn allow_for_backlog(&mut self, executor: &Executor, began: Timestamp) {
+        let Ledger {
+            time: ended, now, ..
+        } = executor.ledger;
         let took = ended.since(began);
-        sessions.give_grace_from((sessions.grace_from + took).min(self.ledger.now));
-        let is_past = |(ended, _): &&_| sessions.time_to_return(*ended) >= self.config.grace;
-        let past = sessions.backlogs.iter().take_while(is_past).count();
-        sessions.backlogs.drain(..past);
-        sessions.backlogs.push((ended, took));
+        self.give_grace_from((self.grace_from + took).min(now));
+        let is_past = |(ended, _): &&_| self.time_to_return(*ended) >= executor.config.grace;
+        let past = self.backlogs.iter().take_while(is_past).count();
+        self.backlogs.drain(..past);
+        self.backlogs.push((ended, took));
     }
 
-    pub(crate) fn open_world_if_asked(&mut self) {
-        if std::mem::take(&mut self.lead.opens_world) && self.world().is_held() {
-            let (transaction, batch) = self.ledger.begin();
-            transaction.open_world(batch);
+    pub(crate) fn sweep_is_due(&self, executor: &Executor) -> bool {
+        self.next_sessions_wake(executor)
+            .is_some_and(|due| due <= executor.ledger.now)
+    }
+
+    pub(crate) fn next_sessions_wake(&self, executor: &Executor) -> Option<Moment> {
+        (executor.world().stream_count() > 0).then_some(self.sweep_due)
+    }
+
+    fn note_what_was_heard(&mut self, time: Timestamp, unread_inputs: &UnreadInputs) {
+        let (asked_at, bytes) = self.hearing;
+        if unread_inputs.has_read(bytes) {
+            // After a standstill, what was sent meanwhile may not even have come yet.
+            let is_current = unread_inputs.is_empty() && time.since(asked_at) <= LEASE_STEP_MAX;
+            self.heard_until = if is_current { time } else { asked_at };
+            self.hearing = (time, unread_inputs.arrived_bytes());
         }
     }
 
-    pub(crate) fn session_input(&mut self, input: &Input, encoded: &[u8], turn: Turn) {
-        if let Input::Alive { node_boot }
-        | Input::Open {
-            attachment: Attachment { node_boot, .. },
-            ..
-        } = *input
-        {
-            self.lead.sessions.renew(node_boot);
+    /// Returns the positions of the streams that this slice of the sweep is to look at.
+    pub(crate) fn begin_sweep(
+        &mut self,
+        ledger: &Ledger,
+        unread_inputs: &UnreadInputs,
+    ) -> Range<u32> {
+        if self.sweep_position == 0 {
+            self.note_what_was_heard(ledger.time, unread_inputs);
         }
-        let payer = self.payer_of_hook(input);
-        let may_hook = payer.is_some_and(|payer| self.may_run(payer, turn));
-        match (self.try_session_input(input, may_hook), payer) {
-            (Err(NotYet), Some(payer)) => self.set_aside(payer, encoded, turn),
-            (Ok(()), Some(payer)) if may_hook => _ = self.charge(payer),
-            _ => _ = self.count_work(WorkKind::Players),
+        let end = self.sweep_position + SWEEP_SLICE_STREAMS;
+        self.sweep_position..end.min(ledger.world.stream_positions())
+    }
+
+    /// It stays due, and goes on from this position.
+    pub(crate) fn interrupt_sweep(&mut self, position: u32) {
+        self.sweep_position = position;
+    }
+
+    /// Ends a slice that has got to its `end`.
+    pub(crate) fn end_sweep(&mut self, executor: &Executor, end: u32) {
+        let now = executor.ledger.now;
+        if end != executor.world().stream_positions() {
+            return (self.sweep_position, self.sweep_due) = (end, now + SWEEP_SLICE_PERIOD);
         }
+        (self.sweep_position, self.sweep_due) = (0, now + SWEEP_PERIOD);
+        let (clock, grace) = (self.lease_clock, executor.config.grace);
+        self.leases.retain(|_, heard| clock - *heard < grace);
+    }
+}
+
+impl SessionChanges<'_> {
+    /// Whether a timer is due that has not had its chance to fire.
+    fn timers_wait(&self) -> bool {
+        let Ledger { world, time, .. } = &self.executor.ledger;
+        !matches!(self.backlog, TimerBacklog::Cleared)
+            && world.next_timer_due().is_some_and(|due| due <= *time)
     }
 
-    fn payer_of_hook(&self, input: &Input) -> Option<Payer> {
-        let session = |stream| self.world().stream(stream).map(Stream::session);
-        let player = match *input {
-            Input::Open {
-                identity, stream, ..
-            } => match stream.and_then(session).map(|session| session.status) {
-                Some(SessionStatus::Attached | SessionStatus::Lingering(_)) => {
-                    return Some(Payer::Recheck(identity));
-                }
-                Some(SessionStatus::Ended(_)) | None => identity,
-            },
-            Input::Detach { stream, .. } => session(stream)?.owner,
-            Input::Claims(attachment, ref claims) => {
-                let session = session_attached_as(&self.ledger.world, attachment)?;
-                let have_passed = have_passed(&self.ledger.world, &session, claims);
-                return (!have_passed).then_some(Payer::Recheck(session.owner));
-            }
-            _ => return None,
-        };
-        let is_known = !is_newcomer(player, self.ledger.time);
-        Some(Payer::Login(is_known.then_some(player)))
+    /// Takes a position among the streams. Returns whether it has ended a session or forgotten a stream.
+    #[inline]
+    pub(crate) fn expire_if_over(&mut self, position: u32) -> bool {
+        let session = self
+            .executor
+            .world()
+            .stream_at(position)
+            .map(Stream::session);
+        let over = session.filter(|it| self.has_expired(it) && !self.logout_waits(it));
+        over.copied().map(|session| self.expire(session)).is_some()
     }
 
-    pub(crate) fn sweep_is_due(&self) -> bool {
-        self.next_sessions_wake()
-            .is_some_and(|due| due <= self.ledger.now)
-    }
-
-    pub(crate) fn next_sessions_wake(&self) -> Option<Moment> {
-        (self.world().stream_count() > 0).then_some(self.lead.sessions.sweep_due)
-    }
-
-    fn try_session_input(&mut self, input: &Input, may_hook: bool) -> Result<(), NotYet> {
+    pub(crate) fn try_session_input(
+        &mut self,
+        input: &Input,
+        may_hook: bool,
+    ) -> Result<(), NotYet> {
         let when = match may_hook {
             true => When::IfThereIsRoom,
             false => When::Later,
@@ -197,7 +222,9 @@ impl Writer {
                     seen,
                 ) {
                     Ok(session) => self.open_session(session, seen, claims, when)?,
-                    Err(reason) => self.ledger.record(&Cause::OpenRefused(attachment, reason)),
+                    Err(reason) => {
+                        (self.executor.ledger).record(&Cause::OpenRefused(attachment, reason))
+                    }
                 }
             }
             Input::Detach {
@@ -209,9 +236,11 @@ impl Writer {
                     return Ok(());
                 };
                 session.status = match session.status {
-                    SessionStatus::Attached if !clean => SessionStatus::Lingering(self.ledger.time),
+                    SessionStatus::Attached if !clean => {
+                        SessionStatus::Lingering(self.executor.ledger.time)
+                    }
                     SessionStatus::Attached | SessionStatus::Lingering(_) if clean => {
-                        SessionStatus::Ended(self.ledger.time)
+                        SessionStatus::Ended(self.executor.ledger.time)
                     }
                     unchanged => unchanged,
                 };
@@ -223,13 +252,13 @@ impl Writer {
                 acknowledged,
             } => {
                 let current = self
+                    .executor
                     .world()
                     .stream(stream)
                     .filter(|stream| stream.epoch() == epoch);
                 let news = current.map(|stream| stream.acknowledged() + 1..stream.next_sequence());
                 if news.is_some_and(|news| news.contains(&acknowledged)) {
-                    self.ledger
-                        .record(&Cause::Acknowledge(stream, acknowledged));
+                    (self.executor.ledger).record(&Cause::Acknowledge(stream, acknowledged));
                 }
             }
             Input::Discard {
@@ -237,27 +266,32 @@ impl Writer {
                 epoch,
                 ref discard,
             } => {
-                let current = self.world().stream(stream).filter(|it| it.epoch() == epoch);
+                let current = self
+                    .executor
+                    .world()
+                    .stream(stream)
+                    .filter(|it| it.epoch() == epoch);
                 if current.is_some_and(|it| it.would_discard_any(discard)) {
-                    self.ledger.record(&Cause::Discard(stream, discard.clone()));
+                    (self.executor.ledger).record(&Cause::Discard(stream, discard.clone()));
                 }
             }
             Input::Claims(attachment, ref claims) => self.hear_claims(attachment, claims, when)?,
             Input::Barrier(attachment) => {
-                (self.ledger).record(&Cause::OpenRefused(attachment, CloseReason::StreamGone));
+                (self.executor.ledger)
+                    .record(&Cause::OpenRefused(attachment, CloseReason::StreamGone));
             }
-            Input::OpenWorld => self.lead.opens_world = true,
             Input::RaiseFormatLevel(level) => {
-                let (transaction, batch) = self.ledger.begin();
+                let (transaction, batch) = self.executor.ledger.begin();
                 transaction.raise_format_level(level, batch);
             }
             Input::SkipStreams => {
-                if is_early_stream(self.world().next_stream()) {
-                    let term = self.world().history_mark().term;
-                    self.ledger.record(&Cause::Term(term));
+                if is_early_stream(self.executor.world().next_stream()) {
+                    let term = self.executor.world().history_mark().term;
+                    self.executor.ledger.record(&Cause::Term(term));
                 }
             }
             Input::Alive { .. }
+            | Input::OpenWorld
             | Input::Request { .. }
             | Input::StepCost(_)
             | Input::EdgeLimit { .. }
@@ -266,20 +300,9 @@ impl Writer {
         Ok(())
     }
 
-    /// For a call that has been undone for want of them. Its node sends the call again too.
-    #[cold]
-    pub(crate) fn ask_for_claims(&mut self, stream: StreamId) {
-        let session = *self
-            .world()
-            .stream(stream)
-            .expect("it has called")
-            .session();
-        let reason = CloseReason::Unauthenticated(String::new());
-        (self.ledger).record(&Cause::OpenRefused(session.attachment, reason));
-    }
-
     fn session_at(&self, stream: StreamId, epoch: u64) -> Option<Session> {
-        Some(*self.world().stream(stream)?.session()).filter(|session| session.epoch == epoch)
+        Some(*self.executor.world().stream(stream)?.session())
+            .filter(|session| session.epoch == epoch)
     }
 
     fn session_to_open(
@@ -290,7 +313,7 @@ impl Writer {
         stream: Option<StreamId>,
         seen: Seen,
     ) -> Result<Session, CloseReason> {
-        let world = &self.ledger.world;
+        let world = &self.executor.ledger.world;
         let may_mend = principal.admin && !principal.identity.has_service_mark();
         if !may_mend && world.is_held() {
             let reason = "the world is held after a restore, until an administrator opens it";
@@ -306,7 +329,7 @@ impl Writer {
         if let Some(reason) = self.ending_of_sign_in(principal.identity, seen.sign_in_id) {
             return Err(CloseReason::Denied(reason));
         }
-        let world = &self.ledger.world;
+        let world = &self.executor.ledger.world;
         if let Some(repeated) = world.stream_attached_as(attachment) {
             // Recording it again changes nothing, and repeats a receipt that may have been missed.
             return Ok(*repeated.session());
@@ -331,12 +354,12 @@ impl Writer {
             }
             None if principal.admin => (world.next_stream(), 1),
             None => {
-                self.memory.admit_stream().map_err(over_limit)?;
+                self.executor.memory.admit_stream().map_err(over_limit)?;
                 admit_stream(
                     world,
                     principal.identity,
-                    self.ledger.time,
-                    self.memory.streams_max(self.config.streams_max),
+                    self.executor.ledger.time,
+                    (self.executor.memory).streams_max(self.executor.config.streams_max),
                 )?;
                 (world.next_stream(), 1)
             }
@@ -356,92 +379,42 @@ impl Writer {
         })
     }
 
-    fn note_what_was_heard(&mut self) {
-        let (sessions, unread_inputs) = (&mut self.lead.sessions, &self.lead.unread_inputs);
-        let (time, (asked_at, bytes)) = (self.ledger.time, sessions.hearing);
-        if unread_inputs.has_read(bytes) {
-            // After a standstill, what was sent meanwhile may not even have come yet.
-            let is_current = unread_inputs.is_empty() && time.since(asked_at) <= LEASE_STEP_MAX;
-            sessions.heard_until = if is_current { time } else { asked_at };
-            sessions.hearing = (time, unread_inputs.arrived_bytes());
-        }
-    }
-
-    pub(crate) fn sweep(&mut self) {
-        if self.lead.sessions.sweep_position == 0 {
-            self.note_what_was_heard();
-        }
-        let (now, start) = (self.ledger.now, self.lead.sessions.sweep_position);
-        let end = self
-            .world()
-            .stream_positions()
-            .min(start + SWEEP_SLICE_STREAMS);
-        for position in start..end {
-            let Some(session) = self
-                .world()
-                .stream_at(position)
-                .map(|stream| *stream.session())
-            else {
-                continue;
-            };
-            if self.has_expired(&session) && !self.logout_waits(&session) {
-                self.expire(session);
-                self.count_work(WorkKind::Logins);
-                if self.slice_is_spent() {
-                    self.lead.sessions.sweep_position = position + 1;
-                    return;
-                }
-            }
-        }
-        self.count_work(WorkKind::Logins);
-        let finished = end == self.world().stream_positions();
-        let (sessions, grace) = (&mut self.lead.sessions, self.config.grace);
-        sessions.sweep_position = if finished { 0 } else { end };
-        sessions.sweep_due = now
-            + if finished {
-                SWEEP_PERIOD
-            } else {
-                SWEEP_SLICE_PERIOD
-            };
-        if finished {
-            let clock = sessions.lease_clock;
-            sessions.leases.retain(|_, heard| clock - *heard < grace);
-        }
-    }
-
     /// The disconnect hook may be what a held world is being mended for. And an overdue timer may end a
     /// session, whose client must hear of that.
     fn logout_waits(&self, session: &Session) -> bool {
         let is_open = !matches!(session.status, SessionStatus::Ended(_));
-        (session.keeps_online() && self.world().is_held())
-            || (is_open && self.disk_full && self.timers_wait())
+        (session.keeps_online() && self.executor.world().is_held())
+            || (is_open && self.executor.disk_full && self.timers_wait())
     }
 
     #[inline]
     fn has_expired(&self, session: &Session) -> bool {
-        let (sessions, grace) = (&self.lead.sessions, self.config.grace);
+        let (sessions, grace) = (&self.sessions, self.executor.config.grace);
         let is_over =
-            |away: Duration| away.min(self.ledger.now.since(sessions.grace_from)) >= grace;
+            |away: Duration| away.min(self.executor.ledger.now.since(sessions.grace_from)) >= grace;
         match session.status {
             SessionStatus::Attached => {
-                is_over(sessions.silence(session.attachment.node_boot)) || self.owes_hook(session)
+                is_over(sessions.silence(session.attachment.node_boot))
+                    || self.executor.owes_hook(session)
             }
             SessionStatus::Lingering(since) => is_over(sessions.time_to_return(since)),
-            SessionStatus::Ended(since) => self.ledger.time.since(since) >= self.config.retention,
+            SessionStatus::Ended(since) => {
+                self.executor.ledger.time.since(since) >= self.executor.config.retention
+            }
         }
     }
 
     fn expire(&mut self, session: Session) {
         if let SessionStatus::Ended(_) = session.status {
             return self.in_one_batch(|this| {
-                this.ledger
+                (this.executor.ledger)
                     .change_details(session.stream, |it| *it = SessionDetails::default());
-                this.ledger.record(&Cause::Forget(session.stream));
+                this.executor.ledger.record(&Cause::Forget(session.stream));
             });
         }
-        let status = SessionStatus::Ended(self.ledger.time);
+        let status = SessionStatus::Ended(self.executor.ledger.time);
         let ended = self.in_one_batch(|this| {
-            this.ledger.change_details(session.stream, |it| {
+            this.executor.ledger.change_details(session.stream, |it| {
                 it.absence = match it.absence {
                     Absence::AwaitsHook => Absence::SentForHook,
                     _ if session.presence => Absence::TimedOut,
@@ -454,4 +427,42 @@ impl Writer {
         });
         assert!(ended.is_ok(), "a hook may run");
     }
+}
+
+impl Executor {
+    /// For a call that has been undone for want of them. Its node sends the call again too.
+    #[cold]
+    pub(crate) fn ask_for_claims(&mut self, stream: StreamId) {
+        let session = *self
+            .world()
+            .stream(stream)
+            .expect("it has called")
+            .session();
+        let reason = CloseReason::Unauthenticated(String::new());
+        (self.ledger).record(&Cause::OpenRefused(session.attachment, reason));
+    }
+}
+
+/// `None` for an input that runs no hook.
+pub(crate) fn payer_of_hook(input: &Input, ledger: &Ledger) -> Option<Payer> {
+    let session = |stream| ledger.world.stream(stream).map(Stream::session);
+    let player = match *input {
+        Input::Open {
+            identity, stream, ..
+        } => match stream.and_then(session).map(|session| session.status) {
+            Some(SessionStatus::Attached | SessionStatus::Lingering(_)) => {
+                return Some(Payer::Recheck(identity));
+            }
+            Some(SessionStatus::Ended(_)) | None => identity,
+        },
+        Input::Detach { stream, .. } => session(stream)?.owner,
+        Input::Claims(attachment, ref claims) => {
+            let session = session_attached_as(&ledger.world, attachment)?;
+            let have_passed = have_passed(&ledger.world, &session, claims);
+            return (!have_passed).then_some(Payer::Recheck(session.owner));
+        }
+        _ => return None,
+    };
+    let is_known = !is_newcomer(player, ledger.time);
+    Some(Payer::Login(is_known.then_some(player)))
 }

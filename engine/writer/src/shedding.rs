@@ -46,18 +46,18 @@ pub(crate) struct Shedding {
 impl Writer {
     #[inline]
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.ledger.now < self.lead.shedding.overloaded_until
+        self.executor.ledger.now < self.lead.shedding.overloaded_until
     }
 
     fn note_overload(&mut self) {
-        self.lead.shedding.overloaded_until = self.ledger.now + OVERLOAD_LASTS;
+        self.lead.shedding.overloaded_until = self.executor.ledger.now + OVERLOAD_LASTS;
         self.lead.load.note_crowding();
     }
 
     /// What waits now has waited for a backlog of timers, and is no sign of overload.
     pub(crate) fn excuse_pile(&mut self) {
         self.lead.shedding.pile = Some((self.lead.load.clock(), self.waiting_bytes()));
-        self.lead.shedding.overloaded_until = self.ledger.now;
+        self.lead.shedding.overloaded_until = self.executor.ledger.now;
     }
 
     fn waiting_bytes(&mut self) -> usize {
@@ -108,7 +108,10 @@ impl Writer {
         }
         let end = self.spent() + SLICE.max(4 * (self.spent() - start));
         // Once overload is plain, those who call more than usual learn of it sooner.
-        let (calm, surging) = (self.config.wait_max, self.config.wait_max / 2);
+        let (calm, surging) = (
+            self.executor.config.wait_max,
+            self.executor.config.wait_max / 2,
+        );
         let (patience, load_clock) = (Patience { calm, surging }, self.lead.load.clock());
         while let Some(player) = self.lead.turns.players().next_late(patience, load_clock) {
             self.note_overload();
@@ -121,7 +124,7 @@ impl Writer {
     }
 
     fn check_queues(&mut self) {
-        let (load_clock, wait_max) = (self.lead.load.clock(), self.config.wait_max);
+        let (load_clock, wait_max) = (self.lead.load.clock(), self.executor.config.wait_max);
         let unread_since =
             (self.lead.unread_inputs.since()).filter(|_| self.lead.turns.calls_are_cheap());
         let (queues, shedding) = (self.lead.turns.players(), &mut self.lead.shedding);
@@ -133,7 +136,7 @@ impl Writer {
         let is_anyone_late = (queues.next_late(Patience { calm, surging }, load_clock)).is_some()
             || unread_since.is_some_and(|since| load_clock - since > wait_max);
         // Long queues may only be what a standstill has left, which the load clock did not count.
-        let now = self.ledger.now;
+        let now = self.executor.ledger.now;
         let has_run = now.since(std::mem::replace(&mut shedding.checked_on, now)) < 2 * passed;
         let work = match has_run || self.lead.window.has_queue() {
             true => queues.total(),
@@ -144,7 +147,7 @@ impl Writer {
         let is_plain = self.lead.window.has_queue() && work > 2 * wait_max;
         let was_too_long = std::mem::replace(&mut shedding.was_too_long, is_too_long);
         if is_too_long && (was_too_long || is_plain) {
-            shedding.overloaded_until = self.ledger.now + OVERLOAD_LASTS;
+            shedding.overloaded_until = self.executor.ledger.now + OVERLOAD_LASTS;
         }
     }
 }

@@ -113,40 +113,55 @@ impl Costs {
 }
 
 impl Writer {
+    /// By name, for those that have had any.
+    pub fn timer_errors(&self) -> Vec<crate::TimerErrors> {
+        self.executor.timer_errors()
+    }
+
+    /// From 0 to 1, while this writer prepares a migration.
+    pub fn publish_progress(&self) -> Option<f64> {
+        self.lead.publisher.publish_progress(&self.executor)
+    }
+
+    /// Until then, a node that seems stuck may only be applying this writer's long migration.
+    pub fn nodes_migrate_until(&self) -> Moment {
+        self.lead.sessions.grace_from()
+    }
+
     /// How the calls of the current module have ended here, apart from commits.
     pub fn call_errors(&self) -> Vec<CallErrors> {
-        self.error_counts.in_words(self.world())
+        self.executor.error_counts.in_words(self.world())
     }
 
     /// How many calls, firings and logins this writer has refused for want of memory, and the
     /// latest reason while it leads a world that is still short of it.
     pub fn memory_refusals(&self) -> (u64, Option<&Refusal>) {
-        let (count, latest) = self.memory.refusals();
+        let (count, latest) = self.executor.memory.refusals();
         (count, self.term.and(latest))
     }
 
     pub fn stats(&self) -> Stats {
         Stats {
             queued_bytes: self.lead.unread_inputs.size_bytes() + self.lead.turns.size_bytes(),
-            ahead_bytes: self.ledger.ahead_bytes(),
-            logic_failed: matches!(self.modules.active(), Some(Compiled::Failed(_))),
-            logic_pending: matches!(self.modules.active(), Some(Compiled::Pending)),
-            ready_module: self.modules.ready(),
-            host_failures: self.memory.host_failures,
-            ..self.stats
+            ahead_bytes: self.executor.ledger.ahead_bytes(),
+            logic_failed: matches!(self.executor.modules.active(), Some(Compiled::Failed(_))),
+            logic_pending: matches!(self.executor.modules.active(), Some(Compiled::Pending)),
+            ready_module: self.executor.modules.ready(),
+            host_failures: self.executor.memory.host_failures,
+            ..self.executor.stats
         }
     }
 
     /// The calls of the current module that have run here, the costliest first.
     pub fn call_costs(&self) -> Vec<CallCost> {
         let costs = self.world().schema().calls.iter().filter_map(|call| {
-            let cost = self.costs.0.get(call.id.0 as usize)?;
+            let cost = self.executor.costs.0.get(call.id.0 as usize)?;
             (cost.count > 0).then(|| CallCost {
                 name: call.name.clone(),
                 count: cost.count,
                 time: Duration::from_nanos(cost.nanos),
                 slow: cost.slow,
-                slowest: cost.slowest(self.ledger.now),
+                slowest: cost.slowest(self.executor.ledger.now),
             })
         });
         let mut costs: Vec<_> = costs.collect();
@@ -156,7 +171,7 @@ impl Writer {
 
     /// Of the current module. The calls that waited for those builds count that time too.
     pub fn derived_costs(&self) -> Vec<DerivedCost> {
-        match self.modules.active() {
+        match self.executor.modules.active() {
             Some(Compiled::Ready(logic)) => logic.derived_costs(),
             _ => Vec::new(),
         }

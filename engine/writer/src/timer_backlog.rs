@@ -61,20 +61,23 @@ impl Writer {
     /// Works on the backlog for a slice. Returns whether all else must still wait.
     #[inline]
     pub(crate) fn fire_backlog(&mut self) -> bool {
-        if !self.can_fire_timers() {
+        if !self.executor.can_fire_timers() {
             // Callers should hear that nothing runs. Hooks ask `timers_wait` for themselves.
             self.end_backlog(TimerBacklog::Uncounted);
             return false;
         }
-        let checked_at = std::mem::replace(&mut self.lead.timers_checked_at, self.ledger.time);
-        let gap = self.ledger.time.since(checked_at);
-        let waited = std::mem::take(&mut self.lead.waited_for_log);
+        let checked_at = std::mem::replace(
+            &mut self.lead.timers.timers_checked_at,
+            self.executor.ledger.time,
+        );
+        let gap = self.executor.ledger.time.since(checked_at);
+        let waited = std::mem::take(&mut self.lead.timers.waited_for_log);
         let outage = (gap > OUTAGE_MIN).then(|| match gap.saturating_sub(waited) > OUTAGE_MIN {
             true => Outage::Other,
             false => Outage::WaitForLog,
         });
-        let (world, now) = (&self.ledger.world, self.ledger.time);
-        self.lead.overdue.list(world, now);
+        let (world, now) = (&self.executor.ledger.world, self.executor.ledger.time);
+        self.lead.timers.overdue.list(world, now);
         let mut has_round = match &self.lead.backlog {
             TimerBacklog::Firing(firing) => firing.has_round,
             TimerBacklog::Uncounted => true,
@@ -82,7 +85,7 @@ impl Writer {
         };
         has_round |= outage.is_some();
         match &mut self.lead.backlog {
-            TimerBacklog::Cleared if !has_round && !self.lead.overdue.hold_calls(world) => {
+            TimerBacklog::Cleared if !has_round && !self.lead.timers.overdue.hold_calls(world) => {
                 return false;
             }
             // Beginning anew at once would get nowhere if counting took as long as an outage.
@@ -93,20 +96,22 @@ impl Writer {
             }
             _ if has_round => {
                 let blames_large_tick = outage == Some(Outage::WaitForLog)
-                    && checked_at.since(self.lead.last_large_tick)
-                        <= self.config.run_ahead_max + SLEEP_MAX;
-                self.lead.round = Round::at(world, now, |tick| {
-                    self.lead.rests.holds_back(tick, now)
-                        || (blames_large_tick && self.lead.after_large_ticks.contains(&tick))
+                    && checked_at.since(self.lead.timers.last_large_tick)
+                        <= self.executor.config.run_ahead_max + SLEEP_MAX;
+                self.lead.timers.round = Round::at(world, now, |tick| {
+                    self.lead.timers.rests.holds_back(tick, now)
+                        || (blames_large_tick && self.lead.timers.after_large_ticks.contains(&tick))
                 });
             }
             TimerBacklog::Firing(_) => self.lead.window.is_widened |= !waited.is_zero(),
             _ => {}
         }
         for _ in 0..SLICE_TIMERS_MAX {
-            let world = &self.ledger.world;
-            let of_round = has_round.then(|| self.lead.round.next(world)).flatten();
-            let Some(timer) = of_round.or_else(|| self.lead.overdue.next(world)) else {
+            let world = &self.executor.ledger.world;
+            let of_round = has_round
+                .then(|| self.lead.timers.round.next(world))
+                .flatten();
+            let Some(timer) = of_round.or_else(|| self.lead.timers.overdue.next(world)) else {
                 break;
             };
             let (call, id) = (timer.call, timer.id);
@@ -115,24 +120,28 @@ impl Writer {
             {
                 progress.fired.push(timer.id);
             }
-            self.fire(timer);
+            self.lead.timers.fire(&mut self.executor, timer);
             // Not on the load clock, so that this wait gets no call refused.
-            let took = self.stopwatch.lap();
-            self.costs.add(call, took, self.ledger.now);
+            let took = self.executor.stopwatch.lap();
+            self.executor.add_cost(call, took);
             self.end_tick(id, took);
-            if self.stopwatch.elapsed() >= SLICE {
+            if self.executor.stopwatch.elapsed() >= SLICE {
                 break;
             }
         }
-        if self.lead.round.is_over() {
+        if self.lead.timers.round.is_over() {
             self.add_timers_of_later_outage();
         }
-        let is_in_round = has_round && !self.lead.round.is_over();
-        match is_in_round || self.lead.overdue.hold_calls(&self.ledger.world) {
+        let is_in_round = has_round && !self.lead.timers.round.is_over();
+        match is_in_round
+            || (self.lead.timers)
+                .overdue
+                .hold_calls(&self.executor.ledger.world)
+        {
             true => self.hold_inputs(has_round),
             false => self.end_backlog(TimerBacklog::Cleared),
         }
-        self.end_turn();
+        self.executor.end_turn();
         self.is_firing_backlog()
     }
 
@@ -143,12 +152,14 @@ impl Writer {
         let Some(outage) = firing.outage.take() else {
             return;
         };
-        let (world, now) = (&self.ledger.world, self.ledger.time);
-        self.lead.round = Round::at(world, now, |tick| self.lead.rests.holds_back(tick, now));
+        let (world, now) = (&self.executor.ledger.world, self.executor.ledger.time);
+        self.lead.timers.round = Round::at(world, now, |tick| {
+            self.lead.timers.rests.holds_back(tick, now)
+        });
         match (outage, &mut firing.progress) {
             (Outage::WaitForLog, Some(progress)) => {
                 progress.fired.sort_unstable();
-                self.lead.round.retain(|id| {
+                self.lead.timers.round.retain(|id| {
                     *id <= progress.last_timer_id && progress.fired.binary_search(id).is_err()
                 });
             }
@@ -168,22 +179,16 @@ impl Writer {
         }
     }
 
-    /// Whether a timer is due that has not had its chance to fire.
-    pub(crate) fn timers_wait(&self) -> bool {
-        !matches!(self.lead.backlog, TimerBacklog::Cleared)
-            && (self.world().next_timer_due()).is_some_and(|due| due <= self.ledger.time)
-    }
-
     pub(crate) fn is_firing_backlog(&self) -> bool {
         matches!(self.lead.backlog, TimerBacklog::Firing(_))
     }
 
     fn end_backlog(&mut self, next: TimerBacklog) {
         if let TimerBacklog::Firing(firing) = std::mem::replace(&mut self.lead.backlog, next) {
-            self.allow_for_backlog(firing.held_since);
+            (self.lead.sessions).allow_for_backlog(&self.executor, firing.held_since);
             // One of them may have been a client's return, with little of its grace period left.
             if firing.has_dropped_inputs {
-                self.lead.sessions.give_grace_from(self.ledger.now);
+                self.lead.sessions.give_grace_from(self.executor.ledger.now);
             }
             self.lead.unread_inputs.push_front(Waiting {
                 inputs: firing.held.into(),
@@ -200,7 +205,7 @@ impl Writer {
         let mut firing = match std::mem::take(&mut self.lead.backlog) {
             TimerBacklog::Firing(firing) => firing,
             _ => Firing {
-                held_since: self.ledger.time,
+                held_since: self.executor.ledger.time,
                 ..Firing::default()
             },
         };
@@ -210,16 +215,16 @@ impl Writer {
             while !reader.is_empty() {
                 let start = reader.rest();
                 let Ok(input) = Input::decode(&mut reader) else {
-                    self.stats.inputs_dropped += 1;
+                    self.executor.stats.inputs_dropped += 1;
                     break;
                 };
                 let encoded = reader.read_since(start);
                 if self.may_overtake_backlog(&input) {
                     self.run_other(input, encoded, Turn::Come);
-                } else if firing.held.len() < self.config.queue_bytes_max {
+                } else if firing.held.len() < self.executor.config.queue_bytes_max {
                     firing.held.extend_from_slice(encoded);
                 } else {
-                    self.stats.inputs_dropped += 1;
+                    self.executor.stats.inputs_dropped += 1;
                     firing.has_dropped_inputs = true;
                     break;
                 }
@@ -234,12 +239,12 @@ impl Writer {
                 admin, presence, ..
             } => admin && !presence,
             // This is how a publish is cancelled.
-            Input::Detach { stream, .. } => self.is_publisher(stream),
+            Input::Detach { stream, .. } => self.lead.publisher.is_publisher(stream),
             Input::Request {
                 action: Action::Call { .. } | Action::ExpiringCall { .. },
                 ..
             } => false,
-            _ => (RequestTicket::of(input).and_then(|ticket| self.sender_in_turn(ticket)))
+            _ => (RequestTicket::of(input).and_then(|ticket| self.executor.sender_in_turn(ticket)))
                 .is_some_and(|sender| sender.principal.admin),
         }
     }

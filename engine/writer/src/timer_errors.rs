@@ -1,7 +1,7 @@
 //! Logs and counts the errors that no caller hears of: those of timers, of jobs' steps and of the
 //! disconnect hook.
 
-use crate::Writer;
+use crate::executor::Executor;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use worldkeep_logic::limits::LOG_LINE_BYTES_MAX;
@@ -42,9 +42,8 @@ impl Tallies {
     }
 }
 
-impl Writer {
-    /// By name, for those that have had any.
-    pub fn timer_errors(&self) -> Vec<TimerErrors> {
+impl Executor {
+    pub(crate) fn timer_errors(&self) -> Vec<TimerErrors> {
         let tallies = self.tallies.0.values();
         tallies.map(|tally| tally.errors.clone()).collect()
     }

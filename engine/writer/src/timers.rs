@@ -5,9 +5,12 @@
 //! timer may [pause](crate::failing_ticks), and any other is left to [`runs`](crate::runs), as is a
 //! job's pass.
 
-use crate::Writer;
-use crate::shares::WorkKind;
-use std::collections::VecDeque;
+use crate::executor::Executor;
+use crate::failing_ticks::FailingTicks;
+use crate::overdue_timers::OverdueTimers;
+use crate::runs::Runs;
+use crate::timer_rests::TimerRests;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Firing, TimerId};
 use worldkeep_schema::{Identity, Moment, Principal, Refusal, Timestamp};
@@ -30,13 +33,31 @@ const UNPACED_TICKS_MAX: u32 = 100;
 const UNPACED_TIME_MAX: Duration = Duration::from_secs(120);
 /// It rests once for each such stretch of missed time, or before each tick if those are further apart.
 const MISSED_STRETCH: Duration = Duration::from_millis(160);
-const CATCH_UP_REST: Duration = Duration::from_millis(20);
+pub(crate) const CATCH_UP_REST: Duration = Duration::from_millis(20);
 /// A timer stands back if its next tick is due this soon after a failure's pause.
 const STANDING_BACK: Duration = Duration::from_secs(1);
 const NOBODY: Principal = Principal {
     identity: Identity([0; 16]),
     admin: false,
 };
+
+/// What a primary knows of the timers and runs beyond the world.
+#[derive(Default)]
+pub(crate) struct Timers {
+    /// World time when timers last had the chance to fire.
+    pub(crate) timers_checked_at: Timestamp,
+    /// How much of the time since then went to waiting for the log or the nodes.
+    pub(crate) waited_for_log: Duration,
+    pub(crate) round: Round,
+    pub(crate) overdue: OverdueTimers,
+    /// The ticks whose timers' last ones were [large](Timers::note_if_large).
+    pub(crate) after_large_ticks: BTreeSet<Tick>,
+    pub(crate) last_large_tick: Timestamp,
+    pub(crate) rests: TimerRests,
+    failing_ticks: FailingTicks,
+    pub(crate) has_run_long_tick: bool,
+    pub(crate) runs: Runs,
+}
 
 /// Why a timer's call did not commit.
 pub(crate) enum Undone {
@@ -70,7 +91,7 @@ impl Round {
     }
 }
 
-fn rests_before_missed_tick(timer: &Timer, now: Timestamp) -> bool {
+pub(crate) fn rests_before_missed_tick(timer: &Timer, now: Timestamp) -> bool {
     let Some(repeat) = timer.repeat.filter(|_| timer.catches_up()) else {
         return false;
     };
@@ -80,192 +101,169 @@ fn rests_before_missed_tick(timer: &Timer, now: Timestamp) -> bool {
         && Duration::from_micros(into_stretch as u64) < repeat.period
 }
 
-impl Writer {
-    pub(crate) fn can_fire_timers(&mut self) -> bool {
-        !self.disk_full && self.modules.logic().is_some() && !self.world().is_held()
-    }
-
-    pub(crate) fn timers_are_due(&mut self) -> bool {
-        let next = self.next_firing();
-        next.is_some_and(|time| time <= self.ledger.time) && self.can_fire_timers()
+impl Timers {
+    pub(crate) fn timers_are_due(&mut self, executor: &mut Executor) -> bool {
+        let next = self.next_firing(executor);
+        next.is_some_and(|time| time <= executor.ledger.time) && executor.can_fire_timers()
     }
 
     /// No timer fires before this time. That is later than its due time for one that rests.
-    pub fn next_firing(&mut self) -> Option<Timestamp> {
-        let (rests, world) = (&mut self.lead.rests, &mut self.ledger.world);
-        let other = rests.first_other(world, self.ledger.time);
+    pub(crate) fn next_firing(&mut self, executor: &mut Executor) -> Option<Timestamp> {
+        let (rests, world) = (&mut self.rests, &mut executor.ledger.world);
+        let other = rests.first_other(world, executor.ledger.time);
         let rested = rests.first(world).map(|(end, _)| end);
         other.map(|tick| tick.due).into_iter().chain(rested).min()
     }
 
-    pub(crate) fn fire_timers(&mut self) {
-        if self.timers_wait_for_next_slice() {
-            return;
-        }
-        for _ in 0..SLICE_TIMERS_MAX {
-            let Some((timer, has_rested)) = self.next_timer() else {
-                return;
-            };
-            let Timer { call, due, id, .. } = timer;
-            let now = self.ledger.time;
-            if !has_rested && rests_before_missed_tick(&timer, now) {
-                self.lead.rests.begin(Tick { due, id }, now + CATCH_UP_REST);
-                continue;
-            }
-            self.fire(timer);
-            let work = self.count_work(WorkKind::Timers);
-            self.costs.add(call, work.took, self.ledger.now);
-            self.end_tick(id, work.took);
-            // Without a stopwatch the two simply go in turn.
-            let took = work.took.max(Duration::from_micros(1));
-            let owed = &mut self.lead.rests.owed_to_others;
-            *owed = match has_rested {
-                true => took,
-                false => owed.saturating_sub(took),
-            };
-            if self.slice_is_spent() {
-                return;
-            }
-        }
-    }
-
-    pub(crate) fn next_timer_wake(&mut self) -> Option<Moment> {
-        let wait = self.next_firing().filter(|_| self.can_fire_timers())?;
-        Some(self.ledger.now + wait.since(self.ledger.time).min(SLEEP_MAX))
+    pub(crate) fn next_timer_wake(&mut self, executor: &mut Executor) -> Option<Moment> {
+        let wait = self
+            .next_firing(executor)
+            .filter(|_| executor.can_fire_timers())?;
+        Some(executor.ledger.now + wait.since(executor.ledger.time).min(SLEEP_MAX))
     }
 
     /// Also returns whether it has rested. However many of those keep failing, the others get half
     /// of the time.
-    fn next_timer(&mut self) -> Option<(Timer, bool)> {
-        if !self.can_fire_timers() {
+    pub(crate) fn next_timer(&mut self, executor: &mut Executor) -> Option<(Timer, bool)> {
+        if !executor.can_fire_timers() {
             return None;
         }
-        let rested = self.lead.rests.first(&self.ledger.world);
-        let rested = rested.filter(|&(end, _)| end <= self.ledger.time);
-        if (rested.is_none() || !self.lead.rests.owed_to_others.is_zero())
-            && let Some(timer) = self.next_other_timer()
+        let rested = self.rests.first(&executor.ledger.world);
+        let rested = rested.filter(|&(end, _)| end <= executor.ledger.time);
+        if (rested.is_none() || !self.rests.owed_to_others.is_zero())
+            && let Some(timer) = self.next_other_timer(executor)
         {
             return Some((timer, false));
         }
-        Some((self.world().timer(rested?.1)?, true))
+        Some((executor.world().timer(rested?.1)?, true))
     }
 
-    fn next_other_timer(&mut self) -> Option<Timer> {
-        let (world, now) = (&mut self.ledger.world, self.ledger.time);
-        if let Some(timer) = self.lead.round.next(world) {
+    fn next_other_timer(&mut self, executor: &mut Executor) -> Option<Timer> {
+        let (world, now) = (&mut executor.ledger.world, executor.ledger.time);
+        if let Some(timer) = self.round.next(world) {
             return Some(timer);
         }
-        let first = self.lead.rests.first_other(world, now);
+        let first = self.rests.first_other(world, now);
         let first = world.timer(first.filter(|tick| tick.due <= now)?.id)?;
         if first.catches_up() && now.since(first.due) > CATCH_UP_IN_ORDER_MAX {
-            self.lead.round = Round(self.lead.rests.others_due(world, now));
-            return self.lead.round.next(world);
+            self.round = Round(self.rests.others_due(world, now));
+            return self.round.next(world);
         }
         Some(first)
     }
 
     #[inline]
-    pub(crate) fn fire(&mut self, timer: Timer) {
-        let successors = self.lead.overdue.before_firing(&timer, &self.ledger.world);
-        self.call_or_begin_pass(timer);
+    pub(crate) fn fire(&mut self, executor: &mut Executor, timer: Timer) {
+        let successors = self.overdue.before_firing(&timer, &executor.ledger.world);
+        self.call_or_begin_pass(executor, timer);
         if let Some(successors) = successors {
-            self.lead
-                .overdue
-                .add_successors(successors, &self.ledger.world);
+            self.overdue
+                .add_successors(successors, &executor.ledger.world);
         }
     }
 
-    fn call_or_begin_pass(&mut self, mut timer: Timer) {
-        let now = self.ledger.time;
-        if (self.modules.logic()).is_some_and(|logic| logic.is_job(timer.call)) {
-            if let Some(earlier) = self.world().work_before_pass(timer.id) {
-                let wait = self.world().timer(earlier).map_or(RUN_WAIT, |_| TIMER_WAIT);
+    fn call_or_begin_pass(&mut self, executor: &mut Executor, mut timer: Timer) {
+        let now = executor.ledger.time;
+        if (executor.modules.logic()).is_some_and(|logic| logic.is_job(timer.call)) {
+            if let Some(earlier) = executor.world().work_before_pass(timer.id) {
+                let wait = executor
+                    .world()
+                    .timer(earlier)
+                    .map_or(RUN_WAIT, |_| TIMER_WAIT);
                 // Its due time stays, since that sets its phase and the ticks that it owes.
                 let Timer { due, id, .. } = timer;
-                return self.lead.rests.begin(Tick { due, id }, now + wait);
+                return self.rests.begin(Tick { due, id }, now + wait);
             }
-            self.stats.timers_fired += 1;
-            if let Err(refusal) = self.memory.admit_as_run(&self.ledger.world, &timer) {
-                return self.move_on(timer, &refusal);
+            executor.stats.timers_fired += 1;
+            if let Err(refusal) = executor.memory.admit_as_run(&executor.ledger.world, &timer) {
+                return self.move_on(executor, timer, &refusal);
             }
             let run = Run::new(timer, now);
-            return self
+            return executor
                 .ledger
                 .record_timers(run.timer.call, |change| change.put_run(&run));
         }
-        self.stats.timers_fired += 1;
-        let (next, written) = (timer.next_tick(now), self.ledger.written_bytes());
+        executor.stats.timers_fired += 1;
+        let (next, written) = (timer.next_tick(now), executor.ledger.written_bytes());
         // The timer moves on first, so that its call can cancel it.
-        let ran = self.call_for(&mut timer, |change, timer| change.move_timer(timer, next));
+        let ran = executor.call_for(&mut timer, |change, timer| change.move_timer(timer, next));
         let failure = match ran {
-            Ok(()) => return self.note_if_large(timer.id, next, written),
-            Err(Undone::Refused(refusal)) => return self.put_off(timer, &refusal),
+            Ok(()) => return self.note_if_large(executor, timer.id, next, written),
+            Err(Undone::Refused(refusal)) => return self.put_off(executor, timer, &refusal),
             Err(Undone::Failure(failure)) => failure,
         };
-        let error = self.report_timer_error(timer.call, &failure);
+        let error = executor.report_timer_error(timer.call, &failure);
         let next = match failure {
             Failure::Rejected => next,
-            _ if timer.repeat.is_some() => self.pause_after_failure(&timer, &failure),
-            _ => return self.retry_or_keep(Run::new(timer, now), &failure, error),
+            _ if timer.repeat.is_some() => self.pause_after_failure(executor, &timer, &failure),
+            _ => return self.retry_or_keep(executor, Run::new(timer, now), &failure, error),
         };
-        self.ledger
+        executor
+            .ledger
             .record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
 
     /// Returns the tick at which a timer that repeats goes on.
     pub(crate) fn pause_after_failure(
         &mut self,
+        executor: &mut Executor,
         timer: &Timer,
         failure: &Failure,
     ) -> Option<Timestamp> {
-        let held = self.time_allowed() * failure.missed_deadline().into();
-        let (&Timer { due, id, .. }, now) = (timer, self.ledger.time);
+        let held = executor.time_allowed() * failure.missed_deadline().into();
+        let (&Timer { due, id, .. }, now) = (timer, executor.ledger.time);
         let go_on = |pause| {
             let end = now + pause;
             let due = timer.next_tick(end)?;
             // Even a rest that delays nothing makes it stand back for the timers that have not failed.
             if due < end + STANDING_BACK {
-                self.lead.rests.begin(Tick { due, id }, end.max(due));
+                self.rests.begin(Tick { due, id }, end.max(due));
             }
             Some(Tick { due, id })
         };
         let failed = (Tick { due, id }, held);
         Some(
-            self.lead
-                .failing_ticks
-                .fail(failed, &self.ledger.world, go_on)?
+            self.failing_ticks
+                .fail(failed, &executor.ledger.world, go_on)?
                 .due,
         )
     }
 
     /// A firing that found no memory waits as a run, which keeps its due time. A run is larger than
     /// a timer, so when there are many the timer itself waits.
-    fn put_off(&mut self, timer: Timer, refusal: &Refusal) {
-        let now = self.ledger.time;
+    fn put_off(&mut self, executor: &mut Executor, timer: Timer, refusal: &Refusal) {
+        let now = executor.ledger.time;
         let waits = match timer.repeat {
-            None => self.world().run_count() < self.memory.waiting_runs_max(),
+            None => executor.world().run_count() < executor.memory.waiting_runs_max(),
             Some(_) => {
-                timer.catches_up() && self.memory.admit_as_run(&self.ledger.world, &timer).is_ok()
+                timer.catches_up()
+                    && executor
+                        .memory
+                        .admit_as_run(&executor.ledger.world, &timer)
+                        .is_ok()
             }
         };
         if waits {
-            return self.wait_for_memory(Run::new(timer, now), refusal);
+            return self.wait_for_memory(executor, Run::new(timer, now), refusal);
         }
-        self.move_on(timer, refusal);
+        self.move_on(executor, timer, refusal);
     }
 
-    fn move_on(&mut self, mut timer: Timer, refusal: &Refusal) {
-        let later = self.ledger.time + MEMORY_PAUSE;
-        self.log_for_call(timer.call, format!("put off: {refusal}"));
+    fn move_on(&mut self, executor: &mut Executor, mut timer: Timer, refusal: &Refusal) {
+        let later = executor.ledger.time + MEMORY_PAUSE;
+        executor.log_for_call(timer.call, format!("put off: {refusal}"));
         if timer.catches_up() {
             let Timer { due, id, .. } = timer;
-            return self.lead.rests.begin(Tick { due, id }, later);
+            return self.rests.begin(Tick { due, id }, later);
         }
         let next = timer.tick_after(later).or(Some(later));
-        self.ledger
+        executor
+            .ledger
             .record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
+}
 
+impl Executor {
     /// Makes the timer's call in one transaction with `prepare`, and commits both or neither.
     pub(crate) fn call_for(
         &mut self,

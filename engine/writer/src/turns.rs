@@ -5,6 +5,9 @@
 //! [queue](crate::sender_queues).
 
 mod charges;
+mod requests;
+mod sessions;
+mod timers;
 
 use crate::calls::RequestTicket;
 use crate::inputs::{Call, ReadCall, ReadInput};
@@ -95,10 +98,9 @@ impl Turns {
 impl Writer {
     pub(crate) fn take_turns(&mut self) {
         self.lead.turns.spent = Duration::ZERO;
-        self.lead
-            .turns
+        (self.lead.turns)
             .uncounted
-            .take_bytes(self.ledger.written_bytes());
+            .take_bytes(self.executor.ledger.written_bytes());
         for kind in self.lead.turns.shares.order() {
             if self.has_work(kind) {
                 let spent = self.lead.turns.spent;
@@ -113,14 +115,7 @@ impl Writer {
         if !KINDS.into_iter().any(|kind| self.has_work(kind)) {
             self.lead.turns.shares.forgive();
         }
-        self.end_turn();
-    }
-
-    /// Returns how long the turn took, and starts timing the next.
-    pub(crate) fn end_turn(&mut self) -> Duration {
-        let took = self.stopwatch.restart();
-        self.stats.busy += took;
-        took
+        self.executor.end_turn();
     }
 
     pub(crate) fn inputs_wait(&self) -> bool {
@@ -141,8 +136,8 @@ impl Writer {
     fn has_work(&mut self, kind: WorkKind) -> bool {
         !self.lead.turns.queues(kind).is_empty()
             || match kind {
-                WorkKind::Timers => self.timers_are_due(),
-                WorkKind::Logins => self.sweep_is_due(),
+                WorkKind::Timers => self.lead.timers.timers_are_due(&mut self.executor),
+                WorkKind::Logins => self.lead.sessions.sweep_is_due(&self.executor),
                 WorkKind::Players => !self.lead.unread_inputs.is_empty(),
                 WorkKind::Rechecks | WorkKind::Administrators | WorkKind::Services => false,
             }
@@ -152,7 +147,7 @@ impl Writer {
         match kind {
             WorkKind::Timers => self.fire_timers(),
             WorkKind::Logins => {
-                if self.sweep_is_due() {
+                if self.lead.sessions.sweep_is_due(&self.executor) {
                     self.sweep();
                 }
                 self.serve_queues(kind);
@@ -167,7 +162,7 @@ impl Writer {
     /// Whoever has used least may be among those that are still to be read, so reading goes first.
     /// But only outcomes hold clients back, so a flood of inputs gets every other turn at most.
     fn take_players_turn(&mut self) {
-        self.stopwatch.mark_cpu();
+        self.executor.stopwatch.mark_cpu();
         self.lead.turns.players().expected_cost = self.lead.load.mean_cost();
         if self.lead.turns.calls_are_cheap() && self.lead.load.is_crowded() {
             return self.take_turn_in_order_of_arrival();
@@ -242,13 +237,13 @@ impl Writer {
                             .then(|| &self.lead.turns.queues[WorkKind::Players as usize]),
                         will_run: matches!(reading, Reading::ToRun),
                     };
-                    (self.lead.call_prefetch).before_call(upcoming, &self.ledger.world);
+                    (self.lead.call_prefetch).before_call(upcoming, &self.executor.ledger.world);
                     let (call, encoded) = inputs.take_call();
                     take(self, ReadInput::Call(call), encoded, since);
                 } else if let Ok((input, encoded)) = inputs.take_other() {
                     take(self, ReadInput::Other(input), encoded, since);
                 } else {
-                    self.stats.inputs_dropped += 1;
+                    self.executor.stats.inputs_dropped += 1;
                     break;
                 }
                 count += 1;
@@ -323,19 +318,17 @@ impl Writer {
             return self.request_other(ticket, action, encoded, turn);
         }
         match input {
-            Input::StepCost(cost) => self.lead.runs.hear_step_cost(cost),
+            Input::StepCost(cost) => self.lead.timers.runs.hear_step_cost(cost),
             Input::EdgeLimit { name, bytes_max } => {
-                self.lead
-                    .edge_limits
-                    .hear(&mut self.ledger, &name, bytes_max)
+                (self.lead.edge_limits).hear(&mut self.executor.ledger, &name, bytes_max)
             }
             Input::MemoryLimit {
                 voter,
                 size_bytes_max,
                 voters,
             } => {
-                if hear_voter_limit(&mut self.ledger, (voter, size_bytes_max), &voters) {
-                    reserve_for_module(&mut self.ledger, &mut self.modules);
+                if hear_voter_limit(&mut self.executor.ledger, (voter, size_bytes_max), &voters) {
+                    reserve_for_module(&mut self.executor.ledger, &mut self.executor.modules);
                 }
             }
             input => self.session_input(&input, encoded, turn),
@@ -377,9 +370,9 @@ impl Writer {
         let call = CallInput::read(&mut Reader::new(input)).ok().flatten();
         let weight = call.map_or(1, |call| call.weight.into());
         let queues = self.lead.turns.queues(payer.kind());
-        match queues.size_bytes() < self.config.queue_bytes_max / 2 {
+        match queues.size_bytes() < self.executor.config.queue_bytes_max / 2 {
             true => queues.push(payer, input, weight, since),
-            false => self.stats.inputs_dropped += 1,
+            false => self.executor.stats.inputs_dropped += 1,
         }
         self.count_work(WorkKind::Players);
     }

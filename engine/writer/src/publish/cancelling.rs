@@ -2,7 +2,8 @@
 //! inputs are ahead of it, and up to the moment of the commit.
 
 use super::Publishing;
-use crate::Writer;
+use crate::executor::Executor;
+use crate::unread_inputs::UnreadInputs;
 use worldkeep_schema::{Codec, Reader};
 use worldkeep_state::Input;
 
@@ -15,13 +16,13 @@ impl Publishing {
                 if (stream, epoch) == (self.ticket.request.stream, self.ticket.epoch));
         }
     }
-}
 
-impl Writer {
-    pub(super) fn is_still_wanted(&self, publishing: &mut Publishing) -> bool {
-        for inputs in self.lead.unread_inputs.batches() {
-            publishing.look_for_cancellation(inputs);
-        }
-        !publishing.is_cancelled && self.sender_in_turn(publishing.ticket).is_some()
+    pub(super) fn is_still_wanted(
+        &mut self,
+        executor: &Executor,
+        unread_inputs: &UnreadInputs,
+    ) -> bool {
+        (unread_inputs.batches()).for_each(|inputs| self.look_for_cancellation(inputs));
+        !self.is_cancelled && executor.sender_in_turn(self.ticket).is_some()
     }
 }

@@ -1,8 +1,9 @@
 //! Takes the steps of a migration that is prepared while calls go on.
 
-use super::refusal_of;
+use super::{Publisher, refusal_of};
+use crate::SLICE;
+use crate::executor::Executor;
 use crate::modules::Compiled;
-use crate::{SLICE, Writer};
 use std::time::Duration;
 use worldkeep_logic::migration::Preparation;
 use worldkeep_schema::{Allowance, Moment, Refusal};
@@ -35,64 +36,64 @@ impl Preparing {
     }
 }
 
-impl Writer {
+impl Publisher {
     /// From 0 to 1, while this writer prepares a migration.
-    pub fn publish_progress(&self) -> Option<f64> {
-        Some(self.preparing()?.work.progress(self.world()))
+    pub(crate) fn publish_progress(&self, executor: &Executor) -> Option<f64> {
+        Some(self.preparing()?.work.progress(executor.world()))
     }
 
     fn preparing(&self) -> Option<&Preparing> {
-        self.lead.publishing.as_ref()?.preparing.as_ref()
+        self.publishing.as_ref()?.preparing.as_ref()
     }
 
-    pub(crate) fn next_preparation_wake(&self) -> Option<Moment> {
+    pub(crate) fn next_preparation_wake(&self, executor: &Executor) -> Option<Moment> {
         Some(
             self.preparing()?
                 .steps
                 .overdrawn_until()
-                .max(self.ledger.now),
+                .max(executor.ledger.now),
         )
     }
 
     /// Comes after all the calls of a slice, so that the drafts are current between slices.
     #[inline]
-    pub(crate) fn prepare_publish(&mut self) {
+    pub(crate) fn prepare_publish(&mut self, executor: &mut Executor) {
         if self.preparing().is_some() {
-            self.take_preparing_steps();
+            self.take_preparing_steps(executor);
         }
     }
 
     #[cold]
-    fn take_preparing_steps(&mut self) {
-        self.end_turn();
-        let publishing = self.lead.publishing.as_mut().expect("it is prepared");
+    fn take_preparing_steps(&mut self, executor: &mut Executor) {
+        executor.end_turn();
+        let publishing = self.publishing.as_mut().expect("it is prepared");
         let Preparing {
             work,
             steps,
             failure,
         } = publishing.preparing.as_mut().expect("it is prepared");
-        let Some(Compiled::Ready(logic)) = self.modules.get(publishing.module.digest()) else {
+        let Some(Compiled::Ready(logic)) = executor.modules.get(publishing.module.digest()) else {
             unreachable!("the module was planned for");
         };
-        let mut result = work.keep_current(&mut self.ledger, &mut **logic);
-        let (now, mut took) = (self.ledger.now, Duration::ZERO);
-        self.stopwatch.lap();
+        let mut result = work.keep_current(&mut executor.ledger, &mut **logic);
+        let (now, mut took) = (executor.ledger.now, Duration::ZERO);
+        executor.stopwatch.lap();
         for _ in 0..SLICE_STEPS_MAX {
             if result.is_err() || work.is_done() || steps.is_overdrawn(now) || took >= SLICE / 2 {
                 break;
             }
-            result = work.step(&mut self.ledger, &mut **logic, || {
-                took += self.stopwatch.lap();
+            result = work.step(&mut executor.ledger, &mut **logic, || {
+                took += executor.stopwatch.lap();
                 took >= SLICE / 2
             });
-            took += self.stopwatch.lap();
+            took += executor.stopwatch.lap();
         }
         steps.spend(now, took);
-        self.log.extend(logic.take_log());
+        executor.log.extend(logic.take_log());
         *failure = result
             .err()
             .map(|problem| refusal_of(&mut **logic, problem))
-            .or(self.disk_full.then_some(Refusal::DiskFull));
-        self.end_turn();
+            .or(executor.disk_full.then_some(Refusal::DiskFull));
+        executor.end_turn();
     }
 }

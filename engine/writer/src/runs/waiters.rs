@@ -13,7 +13,7 @@ use worldkeep_schema::{CallId, Timestamp};
 use worldkeep_state::{Run, World};
 
 #[derive(Default)]
-pub(super) struct Waiters {
+pub(crate) struct Waiters {
     /// The runs whose last try found no memory, among some that have been cancelled since.
     ids: BTreeSet<u64>,
     /// The timers whose last step failed, among some that are gone. A pass has its timer's id.
@@ -55,7 +55,7 @@ impl Waiters {
     }
 
     /// Chooses among the runs that may go on. The caller must try it.
-    pub(super) fn take_next(&mut self, world: &World, now: Timestamp) -> Option<Run> {
+    pub(crate) fn take_next(&mut self, world: &World, now: Timestamp) -> Option<Run> {
         let other = self.others_go_first && !(self.ids.is_empty() && self.failing.is_empty());
         let other = other.then(|| self.first_other(world, now)).flatten();
         let run = other.or_else(|| world.runs().next().filter(|run| run.at <= now))?;

@@ -1,9 +1,9 @@
 //! Keeps a session's [`SessionDetails`] in step with it.
 
 use super::NotYet;
+use super::SessionChanges;
 use super::claims::{have_passed, keep_claims, session_attached_as};
 use super::hooks::{Arrival, When};
-use crate::Writer;
 use worldkeep_schema::StreamId;
 use worldkeep_state::{Absence, Purpose, Seen, Session, SessionStatus};
 
@@ -17,7 +17,7 @@ pub(super) fn add_sign_in(ids: &mut Vec<u32>, id: u32) {
     }
 }
 
-impl Writer {
+impl SessionChanges<'_> {
     pub(super) fn open_session(
         &mut self,
         session: Session,
@@ -28,7 +28,11 @@ impl Writer {
         if when == When::Later && self.runs_logic(&session) {
             return Err(NotYet);
         }
-        let before = self.world().stream(session.stream).map(|it| *it.session());
+        let before = self
+            .executor
+            .world()
+            .stream(session.stream)
+            .map(|it| *it.session());
         let (asked, awaits_hook) = (session, self.must_await_hook(&session));
         let session = Session {
             presence: asked.presence && !awaits_hook,
@@ -41,7 +45,7 @@ impl Writer {
             earlier_sign_in,
         };
         self.in_one_batch(|this| {
-            let old = this.world().session_details(session.stream);
+            let old = this.executor.world().session_details(session.stream);
             // The hook reads the ID. If it turns the client away, that names no session.
             if let Some(before) = before.filter(|it| it.epoch != session.epoch) {
                 this.note_return(&before, &session, seen.purpose);
@@ -51,9 +55,9 @@ impl Writer {
                 this.note_sign_in(&asked, seen, earlier_sign_in);
             }
             this.change_session(session, arrival, when)?;
-            if session_attached_as(&this.ledger.world, session.attachment).is_some() {
+            if session_attached_as(&this.executor.ledger.world, session.attachment).is_some() {
                 this.take_sign_in_from_other_streams(&session, seen.sign_in_id);
-                this.ledger.change_details(session.stream, |it| {
+                this.executor.ledger.change_details(session.stream, |it| {
                     it.absence = match awaits_hook || (is_repeat && it.awaits_hook()) {
                         true => Absence::AwaitsHook,
                         false => Absence::None,
@@ -61,11 +65,11 @@ impl Writer {
                     it.ending.iter_mut().for_each(|it| it.is_latest = false);
                 });
                 let is_resume = before.is_some_and(|it| it.keeps_online());
-                if !is_resume || have_passed(&this.ledger.world, &session, claims) {
-                    keep_claims(&mut this.ledger, &session, claims);
+                if !is_resume || have_passed(&this.executor.ledger.world, &session, claims) {
+                    keep_claims(&mut this.executor.ledger, &session, claims);
                 }
             } else {
-                this.ledger.change_details(session.stream, |it| {
+                this.executor.ledger.change_details(session.stream, |it| {
                     it.signed_in_at = old.signed_in_at;
                     it.sign_in_ids.retain(|id| old.sign_in_ids.contains(id));
                 });
@@ -75,12 +79,12 @@ impl Writer {
     }
 
     fn note_sign_in(&mut self, session: &Session, seen: Seen, earlier_sign_in: Option<u64>) {
-        let stream = self.world().stream(session.stream);
+        let stream = self.executor.world().stream(session.stream);
         let starts_session =
             session.presence && stream.is_none_or(|it| !it.session().keeps_online());
         // A client without presence is no device, so it goes ahead of none.
-        let now = self.ledger.time.0.max(0) as u64 * u64::from(session.presence);
-        self.ledger.change_details(session.stream, |it| {
+        let now = self.executor.ledger.time.0.max(0) as u64 * u64::from(session.presence);
+        self.executor.ledger.change_details(session.stream, |it| {
             let signs_in = match seen.purpose {
                 Purpose::SignIn => true,
                 Purpose::Continue(_) => false,
@@ -94,7 +98,7 @@ impl Writer {
 
     /// When the client signed in, unless it does so now.
     fn earlier_sign_in(&self, session: &Session, seen: Seen) -> Option<u64> {
-        let (world, id) = (self.world(), seen.sign_in_id);
+        let (world, id) = (self.executor.world(), seen.sign_in_id);
         let details = match seen.purpose {
             Purpose::Continue(at @ 1..) => return Some(at),
             Purpose::Continue(0) => Some(world.session_details(session.stream)),
@@ -112,10 +116,11 @@ impl Writer {
     /// A client that has lost its Welcome, or left a stream, leaves a session behind. Ending that one
     /// must not shut it out.
     fn take_sign_in_from_other_streams(&mut self, session: &Session, id: u32) {
-        let streams = (self.world().streams_of(session.owner, StreamId(0))).take_while(|_| id != 0);
+        let streams =
+            (self.executor.world().streams_of(session.owner, StreamId(0))).take_while(|_| id != 0);
         let others = (streams.map(|it| it.session().stream)).filter(|&it| it != session.stream);
         for stream in Vec::from_iter(others) {
-            self.ledger.change_details(stream, |details| {
+            self.executor.ledger.change_details(stream, |details| {
                 let ended = details.ending.iter_mut().map(|it| &mut it.sign_in_ids);
                 (ended.chain([&mut details.sign_in_ids]))
                     .for_each(|ids| ids.retain(|&it| it != id));
@@ -128,17 +133,16 @@ impl Writer {
         // HTTP requests take turns on a stream, and share one ID.
         let is_client = session.presence || before.presence || purpose != Purpose::Unknown;
         let is_new = is_client && (has_ended || session.presence != before.presence);
-        let id = is_new.then(|| self.world().next_stream().0);
-        self.ledger
-            .change_details(session.stream, |it| it.id = id.or(it.id));
+        let id = is_new.then(|| self.executor.world().next_stream().0);
+        (self.executor.ledger).change_details(session.stream, |it| it.id = id.or(it.id));
     }
 
     /// So that a failover keeps all of the work's records, or none.
     pub(super) fn in_one_batch<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
-        self.ledger.close_if_full();
-        let was_kept_open = std::mem::replace(&mut self.ledger.keeps_batch_open, true);
+        self.executor.ledger.close_if_full();
+        let was_kept_open = std::mem::replace(&mut self.executor.ledger.keeps_batch_open, true);
         let result = work(self);
-        self.ledger.keeps_batch_open = was_kept_open;
+        self.executor.ledger.keeps_batch_open = was_kept_open;
         result
     }
 }

@@ -1,16 +1,15 @@
 //! Ends the sessions that game logic has asked to end.
 
+use super::SessionChanges;
 use super::details::add_sign_in;
 use super::hooks::{Arrival, When};
-use crate::Writer;
-use crate::shares::WorkKind;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, StreamId};
 use worldkeep_state::{
-    Absence, Attachment, Cause, Ending, Purpose, Session, SessionEnding, SessionStatus,
+    Absence, Attachment, Cause, Ending, Purpose, Session, SessionEnding, SessionStatus, World,
 };
 
-impl Writer {
+impl SessionChanges<'_> {
     /// Why game logic ended this stream's session, if the client must hear that. Otherwise it would
     /// start another by itself, and the game would take that for a new sign-in.
     pub(super) fn missed_ending(
@@ -20,10 +19,11 @@ impl Writer {
         attachment: Attachment,
         purpose: Purpose,
     ) -> Option<String> {
-        self.world()
+        self.executor
+            .world()
             .stream(stream)
             .filter(|it| it.owner() == asker)?;
-        let mut ending = self.world().session_details(stream).ending?;
+        let mut ending = self.executor.world().session_details(stream).ending?;
         if !ending.is_latest {
             let was_in_it =
                 matches!(purpose, Purpose::Continue(at @ 1..) if at <= ending.signed_in_at);
@@ -38,14 +38,13 @@ impl Writer {
             Purpose::Unknown | Purpose::Continue(_) => {}
         }
         let reason = ending.reason.clone();
-        self.ledger
-            .change_details(stream, |it| it.ending = Some(ending));
+        (self.executor.ledger).change_details(stream, |it| it.ending = Some(ending));
         Some(reason)
     }
 
     /// On any stream, since a client whose Welcome was lost does not know its own.
     pub(super) fn ending_of_sign_in(&self, player: Identity, id: u32) -> Option<String> {
-        let world = self.world();
+        let world = self.executor.world();
         let streams = world
             .streams_of(player, StreamId(0))
             .take_while(|_| id != 0);
@@ -57,8 +56,8 @@ impl Writer {
     pub(super) fn keep_reason(&mut self, session: &Session, reason: &str) {
         // After a failover, the sessions of the node that died still count as attached.
         let is_connected = session.status == SessionStatus::Attached
-            && (self.lead.sessions.leases).contains_key(&session.attachment.node_boot);
-        self.ledger.change_details(session.stream, |details| {
+            && (self.sessions.leases).contains_key(&session.attachment.node_boot);
+        (self.executor.ledger).change_details(session.stream, |details| {
             let mut sign_in_ids =
                 (details.ending.take()).map_or_else(Vec::new, |it| it.sign_in_ids);
             for id in details.sign_in_ids.drain(..) {
@@ -75,48 +74,31 @@ impl Writer {
         });
     }
 
-    /// Must follow any logic before the next call runs, and before the batch is closed. So the
-    /// player gets no further call in, and a failover cannot part a ban from its effect.
-    #[inline]
-    pub(crate) fn carry_out_endings(&mut self) {
-        // A disconnect hook may end further sessions.
-        while self.world().has_endings() {
-            self.ledger.keeps_batch_open = true;
-            for ending in self.ledger.world.take_endings() {
-                self.end_sessions(ending);
-            }
-            self.ledger.keeps_batch_open = false;
-        }
-    }
-
+    /// Returns whether it was not over yet.
     #[cold]
-    fn end_sessions(
-        &mut self,
-        SessionEnding {
-            player,
-            only,
-            reason,
-        }: SessionEnding,
-    ) {
-        let streams = self.world().streams_of(player, StreamId(0));
-        let sessions = streams.map(|stream| *stream.session());
-        let meant = sessions.filter(|session| only.is_none_or(|only| only == session.stream));
-        for session in meant.collect::<Vec<_>>() {
-            if let SessionStatus::Ended(_) = session.status {
-                if self.world().session_details(session.stream).absence == Absence::SentForHook {
-                    self.keep_reason(&session, &reason);
-                }
-                continue;
+    pub(crate) fn end_session(&mut self, session: Session, reason: &str) -> bool {
+        let ledger = &mut self.executor.ledger;
+        if let SessionStatus::Ended(_) = session.status {
+            if ledger.world.session_details(session.stream).absence == Absence::SentForHook {
+                self.keep_reason(&session, reason);
             }
-            let denial = CloseReason::Denied(reason.clone());
-            self.ledger
-                .record(&Cause::OpenRefused(session.attachment, denial));
-            self.keep_reason(&session, &reason);
-            let status = SessionStatus::Ended(self.ledger.time);
-            let ended =
-                self.change_session(Session { status, ..session }, Arrival::default(), When::Now);
-            assert!(ended.is_ok(), "a hook may run");
-            self.count_work(WorkKind::Logins);
+            return false;
         }
+        let denial = CloseReason::Denied(reason.into());
+        ledger.record(&Cause::OpenRefused(session.attachment, denial));
+        self.keep_reason(&session, reason);
+        let status = SessionStatus::Ended(self.executor.ledger.time);
+        let ended =
+            self.change_session(Session { status, ..session }, Arrival::default(), When::Now);
+        assert!(ended.is_ok(), "a hook may run");
+        true
     }
+}
+
+#[cold]
+pub(crate) fn sessions_to_end(world: &World, ending: &SessionEnding) -> Vec<Session> {
+    let streams = world.streams_of(ending.player, StreamId(0));
+    let sessions = streams.map(|stream| *stream.session());
+    let is_meant = |session: &Session| ending.only.is_none_or(|only| only == session.stream);
+    sessions.filter(is_meant).collect()
 }

@@ -7,9 +7,9 @@
 //! Games ban players in the connect hook, so every other session of a player must pass it too. For
 //! those it runs as a check, whose writes are undone.
 
+use super::SessionChanges;
 use super::claims::{have_passed, keep_claims, session_attached_as};
 use super::{NotYet, over_limit};
-use crate::Writer;
 use crate::calls::{owner_of, shortened};
 use crate::modules::Compiled;
 use worldkeep_logic::{Entry, Failure, Hook, Login};
@@ -44,7 +44,7 @@ pub(super) struct Arrival<'a> {
     pub earlier_sign_in: Option<u64>,
 }
 
-impl Writer {
+impl SessionChanges<'_> {
     /// Takes the claims that a call has asked for.
     pub(super) fn hear_claims(
         &mut self,
@@ -52,11 +52,11 @@ impl Writer {
         claims: &Vec<(String, String)>,
         when: When,
     ) -> Result<(), NotYet> {
-        if let Some(session) = session_attached_as(&self.ledger.world, attachment)
-            && (have_passed(&self.ledger.world, &session, claims)
+        if let Some(session) = session_attached_as(&self.executor.ledger.world, attachment)
+            && (have_passed(&self.executor.ledger.world, &session, claims)
                 || self.check_claims(session, claims, when)?)
         {
-            keep_claims(&mut self.ledger, &session, claims);
+            keep_claims(&mut self.executor.ledger, &session, claims);
         }
         Ok(())
     }
@@ -68,15 +68,14 @@ impl Writer {
         arrival: Arrival,
         when: When,
     ) -> Result<(), NotYet> {
-        self.ledger.world.claims().forget(session.stream);
+        self.executor.ledger.world.claims().forget(session.stream);
         if let SessionStatus::Ended(_) = session.status
             && (when != When::Later || !self.runs_logic(&session))
         {
-            self.ledger
-                .change_details(session.stream, |it| it.passed_claims = None);
+            (self.executor.ledger).change_details(session.stream, |it| it.passed_claims = None);
         }
         if self.needed_for(&session) != Needed::default()
-            && matches!(self.modules.active(), Some(Compiled::Failed(_)))
+            && matches!(self.executor.modules.active(), Some(Compiled::Failed(_)))
         {
             self.put_off_hook(session, "the primary could not compile the module");
             return Ok(());
@@ -85,7 +84,7 @@ impl Writer {
         let timers_go_first = self.timers_wait() && when != When::Now && !session.admin;
         let (needed, also_connects) = self.needed_of_module(&session);
         if needed == Needed::default() {
-            self.ledger.record(&Cause::Session(session));
+            self.executor.ledger.record(&Cause::Session(session));
             return Ok(());
         }
         if when == When::Later {
@@ -107,7 +106,7 @@ impl Writer {
             }
             (Some(Err(failure)), _) => self.deny(&session, failure),
             (_, Some(hook)) => self.run_hook(hook, session, arrival, &login, when),
-            (_, None) => self.ledger.record(&Cause::Session(session)),
+            (_, None) => self.executor.ledger.record(&Cause::Session(session)),
         }
         Ok(())
     }
@@ -119,7 +118,10 @@ impl Writer {
         claims: &[(String, String)],
         when: When,
     ) -> Result<bool, NotYet> {
-        match self.modules.logic().map(|it| it.has_hook(Hook::Connect)) {
+        match (self.executor.modules)
+            .logic()
+            .map(|it| it.has_hook(Hook::Connect))
+        {
             Some(false) => return Ok(true),
             _ if when == When::Later => return Err(NotYet),
             None => return Ok(false),
@@ -144,7 +146,7 @@ impl Writer {
     /// Only the hooks that the module has, and whether `start_session` is to run `connect` first.
     fn needed_of_module(&mut self, session: &Session) -> (Needed, bool) {
         let mut needed = self.needed_for(session);
-        let logic = self.modules.logic();
+        let logic = self.executor.modules.logic();
         let has = |hook| logic.as_ref().is_some_and(|logic| logic.has_hook(hook));
         let also_connects = needed.hook == Some(Hook::Connect) && has(Hook::StartSession);
         needed.check &= has(Hook::Connect);
@@ -154,7 +156,7 @@ impl Writer {
     }
 
     fn needed_for(&self, session: &Session) -> Needed {
-        let world = self.world();
+        let world = self.executor.world();
         let before = world.stream(session.stream).map(|stream| stream.session());
         let was_counted = before.is_some_and(Session::keeps_online);
         let attaches = before.is_none_or(|before| before.epoch != session.epoch);
@@ -178,8 +180,7 @@ impl Writer {
     fn put_off_hook(&mut self, session: Session, reason: &str) {
         if session.status == SessionStatus::Attached {
             let reason = CloseReason::Unavailable(reason.into());
-            self.ledger
-                .record(&Cause::OpenRefused(session.attachment, reason));
+            (self.executor.ledger).record(&Cause::OpenRefused(session.attachment, reason));
         } else if self
             .session_at(session.stream, session.epoch)
             .is_some_and(|old| old.status == SessionStatus::Attached)
@@ -190,8 +191,8 @@ impl Writer {
 
     /// Leaves the session for a sweep to end, a grace period from now.
     fn linger(&mut self, session: Session) {
-        let status = SessionStatus::Lingering(self.ledger.time);
-        (self.ledger).record(&Cause::Session(Session { status, ..session }));
+        let status = SessionStatus::Lingering(self.executor.ledger.time);
+        (self.executor.ledger).record(&Cause::Session(Session { status, ..session }));
     }
 
     fn run_hook(
@@ -202,21 +203,28 @@ impl Writer {
         login: &[u8],
         when: When,
     ) {
-        self.stats.hooks_run += 1;
-        let context = self.context(owner_of(&session));
+        self.executor.stats.hooks_run += 1;
+        let context = self.executor.context(owner_of(&session));
         let entry = Entry::Hook(hook);
-        let logic = self.modules.logic().expect("logic that has the hook");
-        let (mut transaction, batch) = self.ledger.begin();
+        let logic = (self.executor.modules)
+            .logic()
+            .expect("logic that has the hook");
+        let (mut transaction, batch) = self.executor.ledger.begin();
         transaction.session = Some(session.stream);
         transaction.assume_online(session.owner, hook != Hook::Disconnect);
-        self.memory.watch(&mut transaction);
-        let failure = match logic.invoke(entry, &context, login, &mut transaction, &mut self.reply)
-        {
+        self.executor.memory.watch(&mut transaction);
+        let failure = match logic.invoke(
+            entry,
+            &context,
+            login,
+            &mut transaction,
+            &mut self.executor.reply,
+        ) {
             // Without its changes, the game would take the player to be online for good.
             Ok(())
                 if hook == Hook::Disconnect
                     && when != When::Now
-                    && self.memory.admit_logout(&transaction).is_err() =>
+                    && self.executor.memory.admit_logout(&transaction).is_err() =>
             {
                 drop(transaction);
                 logic.take_back();
@@ -229,24 +237,24 @@ impl Writer {
             {
                 drop(transaction);
                 logic.take_back();
-                let details = self.world().session_details(session.stream);
+                let details = self.executor.world().session_details(session.stream);
                 if details.has_timed_out() && arrival.earlier_sign_in >= Some(details.signed_in_at)
                 {
                     self.keep_reason(&session, &reason);
                 }
                 let refused = Cause::OpenRefused(session.attachment, CloseReason::Denied(reason));
-                return self.ledger.record(&refused);
+                return self.executor.ledger.record(&refused);
             }
             // An administrator must be able to get in.
             Ok(())
                 if hook != Hook::Disconnect
                     && !session.admin
-                    && let Err(refusal) = self.memory.admit(&transaction) =>
+                    && let Err(refusal) = self.executor.memory.admit(&transaction) =>
             {
                 drop(transaction);
                 logic.take_back();
                 let refused = Cause::OpenRefused(session.attachment, over_limit(refusal));
-                return self.ledger.record(&refused);
+                return self.executor.ledger.record(&refused);
             }
             Ok(()) => return transaction.commit(&Cause::Session(session), batch),
             Err(failure) => failure,
@@ -254,7 +262,7 @@ impl Writer {
         drop(transaction);
         match (hook, &failure) {
             (_, Failure::Restart) => {
-                self.stats.hooks_run -= 1;
+                self.executor.stats.hooks_run -= 1;
                 self.run_hook(hook, session, arrival, login, when);
             }
             (Hook::Connect | Hook::StartSession, _) | (_, Failure::Host(_)) => {
@@ -262,19 +270,21 @@ impl Writer {
             }
             _ if failure.lacked_memory() => self.deny(&session, failure),
             _ => {
-                self.report_disconnect_error(&failure);
-                self.ledger.record(&Cause::Session(session));
+                self.executor.report_disconnect_error(&failure);
+                self.executor.ledger.record(&Cause::Session(session));
             }
         }
     }
 
     fn check(&mut self, session: Session, login: &[u8]) -> Result<(), Failure> {
-        self.collect_log();
-        let is_online = self.world().presences(session.owner) > 0;
-        let context = self.context(owner_of(&session));
-        let logic = self.modules.logic().expect("logic that has the hook");
+        self.executor.collect_log();
+        let is_online = self.executor.world().presences(session.owner) > 0;
+        let context = self.executor.context(owner_of(&session));
+        let logic = (self.executor.modules)
+            .logic()
+            .expect("logic that has the hook");
         logic.set_apart(true);
-        let (mut transaction, _) = self.ledger.begin();
+        let (mut transaction, _) = self.executor.ledger.begin();
         // A connect hook may count on its player being offline, as when it inserts an avatar. So
         // the check asks whether the player could log out and in again.
         if is_online {
@@ -282,21 +292,33 @@ impl Writer {
             transaction.assume_online(session.owner, false);
             let entry = Entry::Hook(Hook::Disconnect);
             // Making room for a longer input cannot be undone, so that must not come between the two.
-            let left = logic.invoke(entry, &context, login, &mut transaction, &mut self.reply);
+            let left = logic.invoke(
+                entry,
+                &context,
+                login,
+                &mut transaction,
+                &mut self.executor.reply,
+            );
             if let Err(failure) = left {
                 drop(transaction);
                 if matches!(failure, Failure::Host(_) | Failure::Restart) || failure.lacked_memory()
                 {
                     return self.end_check(session, Err(failure), login);
                 }
-                transaction = self.ledger.begin().0;
+                transaction = self.executor.ledger.begin().0;
             }
             transaction.renew_limits();
         }
         transaction.session = Some(session.stream);
         transaction.assume_online(session.owner, true);
         let entry = Entry::Hook(Hook::Connect);
-        let verdict = logic.invoke(entry, &context, login, &mut transaction, &mut self.reply);
+        let verdict = logic.invoke(
+            entry,
+            &context,
+            login,
+            &mut transaction,
+            &mut self.executor.reply,
+        );
         drop(transaction);
         self.end_check(session, verdict, login)
     }
@@ -307,7 +329,9 @@ impl Writer {
         verdict: Result<(), Failure>,
         login: &[u8],
     ) -> Result<(), Failure> {
-        let logic = self.modules.logic().expect("logic that has the hook");
+        let logic = (self.executor.modules)
+            .logic()
+            .expect("logic that has the hook");
         logic.set_apart(false);
         match verdict {
             // Its lines would tell of a login that did not happen.
@@ -324,11 +348,11 @@ impl Writer {
                 return self.put_off_hook(*session, problem);
             }
             Failure::Rejected => {
-                String::from_bytes(&self.reply).expect("a hook's error was checked")
+                String::from_bytes(&self.executor.reply).expect("a hook's error was checked")
             }
             Failure::Failed(problem) => {
-                self.error_counts.count(
-                    &self.ledger.world,
+                self.executor.error_counts.count(
+                    &self.executor.ledger.world,
                     None,
                     &worldkeep_schema::Outcome::Failed(problem.clone()),
                 );
@@ -337,12 +361,11 @@ impl Writer {
             Failure::Restart => unreachable!("the hook has run again"),
             // A client takes a denial for final, and the game has said nothing.
             Failure::Host(problem) => {
-                self.memory.refuse_for_host();
+                self.executor.memory.refuse_for_host();
                 return self.put_off_hook(*session, &problem);
             }
         };
         let reason = CloseReason::Denied(shortened(reason));
-        self.ledger
-            .record(&Cause::OpenRefused(session.attachment, reason));
+        (self.executor.ledger).record(&Cause::OpenRefused(session.attachment, reason));
     }
 }

@@ -29,15 +29,14 @@ impl Writer {
 
     /// It begins at half of the longest wait, and refuses all at one and a half. Returns whether it did.
     fn sift(&mut self) -> bool {
-        let Some(since) = self
-            .lead
-            .unread_inputs
+        let Some(since) = (self.lead.unread_inputs)
             .since()
             .filter(|_| self.is_overloaded())
         else {
             return false;
         };
-        let share = (self.lead.load.clock() - since).div_duration_f32(self.config.wait_max) - 0.5;
+        let share =
+            (self.lead.load.clock() - since).div_duration_f32(self.executor.config.wait_max) - 0.5;
         if share <= 0.0 {
             return false;
         }
@@ -55,9 +54,7 @@ impl Writer {
             },
         );
         let inputs = kept.into();
-        self.lead
-            .unread_inputs
-            .push_front(Waiting { inputs, since });
+        (self.lead.unread_inputs).push_front(Waiting { inputs, since });
         self.count_work(WorkKind::Players);
         true
     }
@@ -66,14 +63,19 @@ impl Writer {
     #[inline]
     fn refuse_if_heavy(&mut self, call: &Call<'_>, share: f32) -> bool {
         let ticket = call.ticket;
-        let Some(sender) = self.sender_in_turn(ticket).filter(|it| !it.principal.admin) else {
+        let Some(sender) = self
+            .executor
+            .sender_in_turn(ticket)
+            .filter(|it| !it.principal.admin)
+        else {
             return false;
         };
         let player = Payer::Player(sender.principal.identity);
         let rank = self.lead.turns.players().rank(player, call.weight.into());
         let is_heavy = self.lead.shedding.ranks.share_behind(rank) < share;
         if is_heavy {
-            self.refuse(ticket, Some(call.id), Refusal::Overloaded);
+            self.executor
+                .refuse(ticket, Some(call.id), Refusal::Overloaded);
         }
         is_heavy
     }

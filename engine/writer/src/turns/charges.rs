@@ -54,18 +54,26 @@ impl Uncounted {
 }
 
 impl Writer {
+    /// Comes after the call has been charged as any other. Returns its time, if it was long.
+    #[inline]
+    pub(crate) fn charge_if_long(&mut self, kind: WorkKind, took: Duration) -> Option<Duration> {
+        let own = (self.lead.timers).allow_for_long_call(&mut self.executor, took)?;
+        self.lead.turns.charge_kind(kind, own - WORK_MAX);
+        Some(own)
+    }
+
     /// The nanoseconds and the bytes of records since the last lap.
     #[inline]
     fn lap(&mut self) -> (u64, u64) {
-        let bytes = (self.lead.turns.uncounted).take_bytes(self.ledger.written_bytes());
-        (self.stopwatch.lap_nanos(), bytes)
+        let bytes = (self.lead.turns.uncounted).take_bytes(self.executor.ledger.written_bytes());
+        (self.executor.stopwatch.lap_nanos(), bytes)
     }
 
     fn add_load(&mut self, (took, bytes): (u64, u64)) -> Work {
         let took = Duration::from_nanos(took);
         let cost = self.lead.load.add_work(took, bytes);
         self.lead.turns.spent += cost;
-        self.lead.overdue.note_work(took.min(WORK_MAX));
+        self.lead.timers.overdue.note_work(took.min(WORK_MAX));
         Work { took, bytes, cost }
     }
 
@@ -97,9 +105,9 @@ impl Writer {
     #[inline]
     pub(crate) fn charge_for_call(&mut self, payer: Payer, call: &ReadCall) {
         let (took, bytes) = self.lap();
-        self.costs.add_nanos(call.id, took, self.ledger.now);
+        (self.executor.costs).add_nanos(call.id, took, self.executor.ledger.now);
         if let Payer::Player(player) = payer {
-            self.lead.reserves.note_caller(self.ledger.now, player);
+            (self.lead.reserves).note_caller(self.executor.ledger.now, player);
         }
         let cost = took + self.lead.load.nanos_for(bytes);
         if !self.is_charged_in_pieces(payer, cost) {
@@ -121,8 +129,8 @@ impl Writer {
         if let Payer::Player(player) = payer {
             self.lead.load.note_calls(1, work.took, work.bytes);
             if work.took > BRIEF_CALL {
-                let ran = self.stopwatch.cpu_time_within(work.took);
-                (self.lead.reserves).draw(self.ledger.now, player, call.id, ran);
+                let ran = self.executor.stopwatch.cpu_time_within(work.took);
+                (self.lead.reserves).draw(self.executor.ledger.now, player, call.id, ran);
             }
         }
     }
