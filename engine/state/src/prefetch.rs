@@ -90,7 +90,7 @@ impl<'w> Prefetcher<'w> {
         }
     }
 
-    /// A third pass for the writer: the [rows of the streams' last calls](Stream::places).
+    /// A third pass for the writer: the [rows of the streams' last calls](Stream::places), and long outcomes.
     #[inline]
     pub fn fetch_streams_rows(&mut self, mut visit: impl FnMut(&Stream)) {
         let World { streams, store, .. } = self.world;
@@ -102,6 +102,7 @@ impl<'w> Prefetcher<'w> {
                 continue;
             };
             visit(stream);
+            stream.outcomes_line().inspect(|&line| self.burst.add(line));
             for place in &stream.places {
                 let Some(table) = store.table(place.table) else {
                     break;

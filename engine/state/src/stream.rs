@@ -10,7 +10,7 @@ use worldkeep_protocol::{Discard, Gap, Origin};
 use worldkeep_schema::{
     Codec, DecodeError, Identity, Outcome, Reader, StreamId, Timestamp, write_bytes,
 };
-use worldkeep_store::Captured;
+use worldkeep_store::{CacheLine, Captured};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Stands where an outcome has its length, which is never 0.
@@ -196,6 +196,12 @@ impl Stream {
     #[inline]
     pub fn places(&self) -> &PlaceHints {
         &self.places
+    }
+
+    /// That of its outcomes, if they lie elsewhere.
+    #[inline]
+    pub(crate) fn outcomes_line(&self) -> Option<CacheLine> {
+        self.kept.line_of_buffer()
     }
 
     #[inline]

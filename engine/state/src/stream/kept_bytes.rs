@@ -4,7 +4,7 @@
 //! of the cache and of the page tables, on every thread that applies it.
 
 use worldkeep_schema::short::copy;
-use worldkeep_schema::write_bytes;
+use worldkeep_schema::{CacheLine, write_bytes};
 
 const INLINE_BYTES_MAX: usize = 62;
 /// A buffer has at most this much room, and [`KEPT_ROOM_FACTOR`] times what it keeps. The world's size
@@ -60,11 +60,26 @@ impl KeptBytes {
             *length += 1 + *first;
             return copy(rest, outcome);
         }
+        self.push_to_buffer(outcome);
+    }
+
+    /// A buffer is given up only here, and once it is far from needed. So a stream whose outcomes are
+    /// all long does not allocate one for each.
+    #[inline(never)]
+    fn push_to_buffer(&mut self, outcome: &[u8]) {
         write_bytes(self.buffer(LENGTH_BYTES_MAX + outcome.len()), outcome);
+        if self.len() <= INLINE_BYTES_MAX / 2 {
+            *self = KeptBytes::new(self.bytes());
+        }
+    }
+
+    /// Where its bytes begin, unless they are in line.
+    #[inline]
+    pub(super) fn line_of_buffer(&self) -> Option<CacheLine> {
+        matches!(self, KeptBytes::Buffer(..)).then(|| CacheLine::of(self.bytes()))
     }
 
     /// For appending at most this many bytes.
-    #[inline(never)]
     pub(super) fn buffer(&mut self, added: usize) -> &mut Vec<u8> {
         match self {
             KeptBytes::Buffer(buffer, _) if buffer.len() + added <= buffer.capacity() => {}
@@ -110,12 +125,10 @@ impl KeptBytes {
         self.give_back_room();
     }
 
-    /// A buffer is given up only once it is far from needed, so that few calls allocate one.
     fn give_back_room(&mut self) {
         let length = self.len();
         if let KeptBytes::Buffer(buffer, _) = self
-            && (length <= INLINE_BYTES_MAX / 4
-                || buffer.capacity() > IDLE_BYTES + KEPT_ROOM_FACTOR * length)
+            && buffer.capacity() > IDLE_BYTES + KEPT_ROOM_FACTOR * length
         {
             *self = KeptBytes::new(self.bytes());
         }
@@ -124,7 +137,10 @@ impl KeptBytes {
 
 /// Leaves room for half as much again, so that it is seldom needed.
 fn with_room(bytes: &[u8], added: usize) -> Vec<u8> {
-    let mut buffer = Vec::with_capacity(IDLE_BYTES.max((bytes.len() + added) * 3 / 2));
+    let mut buffer = Vec::with_capacity(match bytes.len() + added {
+        ..=IDLE_BYTES => IDLE_BYTES,
+        needed => needed * 3 / 2,
+    });
     buffer.extend_from_slice(bytes);
     buffer
 }
@@ -160,5 +176,17 @@ fn it_keeps_what_a_plain_list_does_within_its_room() {
             }
         }
     }
-    assert!((20_000..80_000).contains(&inline));
+    assert!((10_000..90_000).contains(&inline));
+}
+
+#[test]
+fn long_outcomes_share_one_buffer_and_a_short_one_gives_it_up() {
+    let mut kept = KeptBytes::new(&[]);
+    for _ in 0..2 {
+        kept.push(&[1; 120]);
+        kept.keep_last(0);
+        assert!(kept.line_of_buffer().is_some());
+    }
+    kept.push(&[1; 9]);
+    assert!(kept.line_of_buffer().is_none());
 }
