@@ -26,6 +26,17 @@ voters:
     limits: { memory: 4Gi }
   # Turn this off only for trials: two voters on one machine are lost together.
   onSeparateMachines: true
+  # What `worldkeep status` calls their region, and the labels of the machines that are in it.
+  region: ""
+  nodeSelector: {}
+
+# Pods that keep the log without a vote, numbered from 11. They get the voters' storage and resources,
+# since they may be promoted.
+copies:
+  replicas: 0
+  region: ""
+  nodeSelector: {}
+  storageClass: ""
 
 # If there are edges, players go only to them.
 edges:

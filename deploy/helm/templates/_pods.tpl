@@ -35,7 +35,7 @@ containers:
       {{- if $values.certificateSecret }}
       - { name: certificate, mountPath: /world/certificate, readOnly: true }
       {{- end }}
-      {{- if eq (last .) "voter" }}
+      {{- if has (last .) (list "voter" "copy") }}
       - { name: data, mountPath: /data }
       {{- end }}
 {{- end }}
@@ -46,9 +46,11 @@ containers:
 {{- $name := $.Release.Name -}}
 {{- $takesPlayers := eq (last .) (ternary "edge" "voter" (gt (int $.Values.edges.replicas) 0)) -}}
 {{- $datagramPort := and $takesPlayers (int $.Values.datagramHostPort) -}}
-{{- $names := ternary (append $.Values.names (printf "$(POD_NAME).%s-voters" $name)) $.Values.names (eq (last .) "voter") -}}
+{{- $group := ternary "copies" (printf "%ss" (last .)) (eq (last .) "copy") -}}
+{{- $names := ternary $.Values.names (append $.Values.names (printf "$(POD_NAME).%s-%s" $name $group)) (eq (last .) "edge") -}}
+{{- $copies := untilStep 11 (add 11 $.Values.copies.replicas | int) 1 -}}
 {{ include "worldkeep.pod" . }}
-    resources: {{ toJson (get $.Values (printf "%ss" (last .))).resources }}
+    resources: {{ toJson (ternary $.Values.edges $.Values.voters (eq (last .) "edge")).resources }}
     ports:
       - { name: clients, containerPort: 7400 }
       {{- with $datagramPort }}
@@ -71,12 +73,16 @@ containers:
     env:
       - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
       - name: WORLDKEEP_NODES
-        value: {{ range $id := ternary (list 1 2 3 4) (list 1 2 3) $.Values.voters.spare }}{{ if gt $id 1 }},{{ end }}https://{{ $name }}-voter-{{ $id }}.{{ $name }}-voters:7400{{ end }}
+        value: {{ range $id := ternary (list 1 2 3 4) (list 1 2 3) $.Values.voters.spare }}{{ if gt $id 1 }},{{ end }}https://{{ $name }}-voter-{{ $id }}.{{ $name }}-voters:7400{{ end }}{{ range $copies }},https://{{ $name }}-copy-{{ . }}.{{ $name }}-copies:7400{{ end }}
       - name: WORLDKEEP__PEERS__VOTERS
         value: '[{{ range list 1 2 3 }}{ id = {{ . }}, address = "{{ $name }}-voter-{{ . }}.{{ $name }}-voters:7500" },{{ end }}]'
       {{- if $.Values.voters.spare }}
       - name: WORLDKEEP__PEERS__SPARE
         value: '{ id = 4, address = "{{ $name }}-voter-4.{{ $name }}-voters:7500" }'
+      {{- end }}
+      {{- with $copies }}
+      - name: WORLDKEEP__PEERS__COPIES
+        value: '[{{ range . }}{ id = {{ . }}, address = "{{ $name }}-copy-{{ . }}.{{ $name }}-copies:7500" },{{ end }}]'
       {{- end }}
       - { name: WORLDKEEP__CLIENTS__NAMES, value: {{ toJson $names | quote }} }
       {{- if $.Values.certificateSecret }}
