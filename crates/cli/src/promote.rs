@@ -163,7 +163,7 @@ impl Copy {
             || match self.node.change("/v1/admin/promote", consent, "world") {
                 Err(error @ ApiError::Refused { status: 503, .. }) if !error.may_have_run() => {
                     Ok(Some(format!(
-                        "copy {} is still listening for the voters, or is saving a checkpoint",
+                        "copy {} is still listening for the voters or the other copies, or is saving a checkpoint",
                         self.id
                     )))
                 }

@@ -68,6 +68,12 @@ pub enum CommandError {
         "the new world's voters must be this copy, alone or with two others of its `peers.copies`"
     )]
     NotPromotable,
+    #[error(
+        "copies {} and {} hold different histories, as after the voters' disks were put back; nothing was changed. \
+         The one that last heard a voter has the history that they went on with, so stop the other and move its data directory aside",
+        .0.0, .1.0
+    )]
+    CopiesDiffer(VoterId, VoterId),
     #[error("this copy's log has changed, or is not yet applied; nothing was changed")]
     OtherEnd,
     #[error("this voter holds another history, and waits for an operator; see its status")]

@@ -351,7 +351,8 @@ impl Voter {
             // A voter that is told of its removal stops. While that is on this disk alone, another
             // voter may need it yet.
             let is_out = |roster: Option<&Roster>| roster.is_some_and(|it| it.shuts_out(voter));
-            if is_out(self.store.roster()) && !is_out(self.confirmed_roster.as_ref()) {
+            let is_confirmed = self.is_copy() || is_out(self.confirmed_roster.as_ref());
+            if is_out(self.store.roster()) && !is_confirmed {
                 continue;
             }
             let (roster, end) = (

@@ -13,15 +13,15 @@ use std::time::Duration;
 use worldkeep_log::Position;
 use worldkeep_schema::{Moment, WorldId};
 
-use super::Voter;
 use super::chunks::Loader;
 use super::commands::Awaited;
 use super::metadata::{Ban, Lineage};
+use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Predecessor;
 use crate::wire::{Message, Succession};
 use crate::wire_position::WirePosition;
-use crate::{CommandError, Fatal, Peer, VOTERS, VoterId};
+use crate::{CommandError, Fatal, Member, Peer, VOTERS, VoterId};
 
 /// How long a node that has been succeeded tells others so, before its process ends.
 const FAREWELL: Duration = Duration::from_secs(2);
@@ -66,6 +66,7 @@ impl Voter {
         if let Some(heard) = may_vote.map(|it| it.id).find(|id| !self.is_silent(cx, *id)) {
             return Err(CommandError::StillAlive(heard));
         }
+        self.compare_copies(cx, voters)?;
         if self.store.log.end() != end || self.gate.applied() != end.index {
             return Err(CommandError::OtherEnd);
         }
@@ -78,6 +79,25 @@ impl Voter {
         // The consent covers whatever this disk may have lost.
         self.join_successor(cx, Lineage { world, roster }, Position::default());
         Ok(Awaited::Synced(self.store.ticket()))
+    }
+
+    /// A copy that was down when the voters' disks were put back cannot know that its history was erased.
+    fn compare_copies(&self, cx: &Context, voters: &[VoterId]) -> Result<(), CommandError> {
+        let Phase::Spare(spare) = &self.phase else {
+            return Err(CommandError::NotCopy);
+        };
+        for Member { id, .. } in self.contacts.copies().filter(|it| it.id != self.store.id()) {
+            match spare
+                .contradicts
+                .get(id)
+                .filter(|_| !self.is_silent(cx, *id))
+            {
+                Some(true) => return Err(CommandError::CopiesDiffer(self.store.id(), *id)),
+                None if voters.contains(id) => return Err(CommandError::Unanswered(*id)),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// It must load its checkpoint again, if it has one, so no other may be about to replace that.

@@ -4,6 +4,7 @@
 //! stays so until it is [promoted](super::promotion). The primary gives the spare the seat of a voter that has long been away or unfit, as an operator would,
 //! and it then follows the restart rule like any newcomer. The machine that it replaced is the next spare.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,6 +35,8 @@ pub(super) struct Spare {
     /// The last term whose primary lacked a commit of this disk's, unless another has had them since.
     foreign_term: Option<u64>,
     pub has_heard_other_world: bool,
+    /// For each other follower that holds the world: whether its commits contradict this disk's, as it last answered.
+    pub contradicts: BTreeMap<VoterId, bool>,
 }
 
 /// The primary that is being copied.
@@ -232,6 +235,15 @@ impl Voter {
         payload: Bytes,
     ) -> Result<(), DecodeError> {
         match message {
+            Message::Answer(answer) if let Phase::Spare(spare) = &mut self.phase => {
+                let (own, theirs) = (self.store.remembered_commits(), answer.committed.0);
+                let contradicts = (answer.outline.ending_at(theirs).positions())
+                    .any(|it| own.contradict(it) || self.store.is_contradicted_by(it));
+                match answer.roster {
+                    Some(_) => spare.contradicts.insert(from, contradicts),
+                    None => spare.contradicts.remove(&from),
+                };
+            }
             // Only voters weigh what other disks hold.
             _ if matches!(self.phase, Phase::Spare(_)) => {}
             Message::Answer(answer) => {

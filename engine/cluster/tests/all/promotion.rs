@@ -194,6 +194,47 @@ fn a_copy_with_more_than_the_new_world_stops_and_joins_once_it_is_emptied() {
 }
 
 #[test]
+fn a_copy_that_slept_through_a_rollback_is_found_before_anything_changes() {
+    for (seed, erased_for) in [(11, 200), (12, 2_000)] {
+        let mut cluster = with_copies(seed, tiny(), &[1, 2, 3]);
+        let kept = [1, 2, 3, 6, 7].map(|name| (name, cluster.machine(name).disk.copy()));
+        let referee = cluster.referee.clone();
+        cluster.run_loaded(ms(erased_for));
+        cluster.settle();
+        cluster.isolate(5);
+        kept.iter().for_each(|(name, _)| cluster.kill(*name));
+        cluster.run(ms(100));
+        cluster.referee = referee;
+        for (name, disk) in kept {
+            cluster.machine(name).disk = disk;
+            cluster.start(name);
+        }
+        cluster.run(ms(5_000));
+        cluster.run_loaded(ms(800));
+        cluster.run(ms(500));
+        lose_region(&mut cluster);
+        cluster.run(ms(2_100));
+        let [alone, all] = [&[6][..], &[6, 5, 7]].map(|voters| order(&cluster, NEW, voters));
+        let unheard = cluster.command(6, all.clone());
+        assert_eq!(unheard, Err(CommandError::Unanswered(VoterId(5))));
+
+        cluster.network.cuts.clear();
+        cluster.run(ms(1_100));
+        let erased = order(&cluster, NEW, &COPIES);
+        for (told, other, command) in [(6, 5, all), (6, 5, alone), (5, 6, erased)] {
+            let differ = CommandError::CopiesDiffer(VoterId(told), VoterId(other));
+            assert_eq!(cluster.command(told, command), Err(differ));
+        }
+        restart_from(&mut cluster, 5, MemoryDisk::default());
+        cluster.run(ms(2_100));
+        let with_empty = cluster.command(6, order(&cluster, NEW, &[6, 5, 7]));
+        assert_eq!(with_empty, Err(CommandError::Unanswered(VoterId(5))));
+        promote(&mut cluster, NEW, &[6]);
+        cluster.settle();
+    }
+}
+
+#[test]
 fn the_new_world_does_not_begin_with_less_than_was_agreed_to() {
     let mut cluster = with_lagging_copies(7);
     lose_region(&mut cluster);

@@ -72,6 +72,8 @@ pub(crate) struct Oracle {
     world_id: Option<WorldId>,
     /// The world that a copy was promoted to, once that has a primary. Only it may add to the history.
     pub successor: Option<WorldId>,
+    /// A promoted copy applies its log again before its world has had a primary.
+    pub ordered_successors: Vec<WorldId>,
     /// By log index, with the checksum of the world after it.
     batches: BTreeMap<u64, (DurableBatch, u64)>,
     /// The batches that a rollback took away, each with the checksum after it. Edges may hold them.
@@ -100,6 +102,7 @@ impl Oracle {
             replica,
             world_id: None,
             successor: None,
+            ordered_successors: Vec::new(),
             batches: BTreeMap::new(),
             erased: None,
             erased_end: None,
@@ -123,6 +126,7 @@ impl Oracle {
         let old = std::mem::replace(self, Oracle::new());
         (self.syncs, self.leases, self.asks) = (old.syncs, old.leases, old.asks);
         (self.primaries, self.leaders, self.shop) = (old.primaries, old.leaders, old.shop);
+        self.ordered_successors = old.ordered_successors;
         let (world_id, mut erased) = (old.world_id.expect("a world"), BTreeMap::new());
         for (batch, checksum) in old.batches.into_values() {
             if is_kept(batch.position()) {
@@ -264,7 +268,12 @@ impl Oracle {
         batch: &DurableBatch,
         tally: &mut Tally,
     ) -> Verdict {
-        let position = batch.position();
+        let (position, first) = (batch.position(), *self.world_id.get_or_insert(world_id));
+        check!(
+            Durable,
+            world_id == first || self.ordered_successors.contains(&world_id),
+            "a second world has released {position:?}"
+        );
         if self.erased_checksum(position).is_some() {
             return Ok(());
         }
@@ -288,9 +297,7 @@ impl Oracle {
         }
         check!(
             Durable,
-            self.successor
-                .unwrap_or(*self.world_id.get_or_insert(world_id))
-                == world_id,
+            self.successor.unwrap_or(first) == world_id,
             "a second world has committed {position:?}"
         );
         self.syncs.check_durable(position)?;

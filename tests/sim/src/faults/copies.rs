@@ -193,6 +193,7 @@ impl Simulation {
         voters.dedup();
         let world = WorldId(self.agenda.random.u128(..).to_le_bytes());
         self.promotion().ordered = Some((world, machines, end));
+        self.oracle.ordered_successors.push(world);
         self.command(best, Command::Promote { world, voters, end });
         let ((_, victim), down_for) = (self.agenda.pick(&ends), self.agenda.span(millis(300)));
         let is_interrupted =
