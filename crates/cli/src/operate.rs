@@ -78,6 +78,12 @@ impl RollingRestart {
         show_done(format_args!(
             "all {count} nodes were restarted and are serving"
         ))?;
+        if (all.iter()).all(|it| version(&it.before) == version(&it.after)) {
+            show_done(
+                "This was no upgrade, since every node has kept its version. A node runs again the \
+                 path that it was started by, and not a wrapper script.",
+            )?;
+        }
         crate::upgrade::describe(all.iter().map(|it| &it.after)).map_or(Ok(()), show_done)
     }
 }

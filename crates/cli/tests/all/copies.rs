@@ -4,6 +4,8 @@ use serde_json::json;
 use worldkeep_admin::Role;
 use worldkeep_config::{NodeConfig, NodeKind};
 
+use crate::archives::{self, archive_place};
+use crate::guild::following;
 use crate::world::{World, eventually, fails, options, program, succeeds};
 
 /// Returns the till's sales so far.
@@ -137,6 +139,36 @@ fn a_promotion_needs_consent_to_its_last_commit_and_stops_the_old_voters() {
     world.cluster.wait_until_compiled().unwrap();
     assert_eq!(buy(&world, edge), 5);
     assert!(world.cluster.admin(3).status().unwrap().role != Role::Copy);
+}
+
+#[test]
+fn an_archive_ends_at_a_promotion_and_keeps_the_calls_that_it_lost() {
+    let mut world = World::start(options().copies(1));
+    let ((_first, old_place), (_second, new_place)) = (archive_place(), archive_place());
+    assert_eq!(buy(&world, 3), 1);
+    world.cluster.wait_until_agreed().unwrap();
+    world.cluster.kill(3);
+    assert_eq!(buy(&world, 0), 2);
+    let mut archiver = archives::start(&mut following(&world, &["archive", &old_place]));
+    (0..3).for_each(|voter| world.cluster.kill(voter));
+    world.cluster.restart(3).unwrap();
+    let plan = refusal(&world, &["promote"], "--voters 4");
+    let (_, consent) = plan.trim().split_once("To go ahead, add ").unwrap();
+    world.run_once_accepted(&Vec::from_iter(
+        ["promote"].into_iter().chain(consent.split(' ')),
+    ));
+
+    assert!(!archiver.0.wait().unwrap().success());
+    let once = |place| following(&world, &["archive", place, "--once"]);
+    fails(&mut once(&old_place), "promoted");
+    assert_eq!([buy(&world, 3), buy(&world, 3)], [2, 3]);
+    succeeds(&mut once(&new_place));
+    for (place, sales) in [(&old_place, 2), (&new_place, 3)] {
+        let mut restored = World::without_module(options().voters(1).unfounded());
+        restored.run(&["restore", place]);
+        restored.cluster.wait_until_compiled().unwrap();
+        assert_eq!(restored.sales(0, "till"), sales);
+    }
 }
 
 #[test]

@@ -5,12 +5,15 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use serde_json::json;
 use worldkeep_admin::LocalOptions;
 use worldkeep_client::{Config, Connection};
 use worldkeep_schema::{Codec, Outcome, Value, format_level_max};
 
+use crate::archives::{self, archive_place};
 use crate::backups::{backup, backup_place};
-use crate::world::{PATIENCE, PROGRAM, World, fails, options, succeeds};
+use crate::guild::{following, json_lines};
+use crate::world::{PATIENCE, PROGRAM, World, eventually, fails, options, program, succeeds};
 
 /// A copy of the program, with the next level in place of its own.
 fn next_release(directory: &Path) -> PathBuf {
@@ -120,7 +123,7 @@ fn an_upgrade_rolls_and_can_be_undone_until_it_is_finished() {
                 "was not raised",
             );
         }
-        assert!(!world.run(&["rolling-restart"]).contains("upgrade"));
+        assert!(!world.run(&["rolling-restart"]).contains("go back"));
         assert_eq!(level(&world), format_level_max());
 
         install(&next, &link);
@@ -162,6 +165,45 @@ fn an_upgrade_rolls_and_can_be_undone_until_it_is_finished() {
         &mut empty.command(&["restore", &file]),
         "install the release",
     );
+}
+
+#[test]
+fn an_archive_goes_on_through_an_upgrade() {
+    let (directory, place) = archive_place();
+    let (link, next) = (
+        directory.path().join("current"),
+        next_release(directory.path()),
+    );
+    install(PROGRAM, &link);
+    let world = World::start(LocalOptions::new(&link).threads(2));
+    let archive = || following(&world, &["archive", &place]);
+    let buy = || drop(world.player(0, "ann").call("buy", json!(["busy"])).unwrap());
+    let old = archives::start(&mut archive());
+    buy();
+    install(&next, &link);
+    world.run(&["rolling-restart"]);
+    buy();
+    eventually("the old archive to hold up the upgrade", || {
+        let output = world.command(&["finish-upgrade"]).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8_lossy(&output.stderr)
+            .contains("or a backup")
+            .then_some(())
+    });
+    archives::stop(old);
+    buy();
+    let new = archives::start(&mut run_by(&next, &archive()));
+    world.run_once_accepted(&["finish-upgrade"]);
+    buy();
+    archives::stop(new);
+    succeeds(run_by(&next, &archive()).arg("--once"));
+
+    let changes = program(&["changes", "till", "busy", "--backup", &place]);
+    archives::assert_all_sales(&json_lines(&mut run_by(&next, &changes)), 4);
+    let mut check = program(&["restore", "--check", &place]);
+    assert!(succeeds(&mut run_by(&next, &check)).contains("is intact"));
+    fails(&mut check, "install the release");
+    fails(archive().arg("--once"), "install the release");
 }
 
 #[test]

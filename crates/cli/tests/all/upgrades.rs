@@ -65,6 +65,12 @@ fn a_rolling_restart_fails_if_a_node_keeps_another_version_than_the_commands() {
         world.command(&["rolling-restart", "--node", &proxy])
     };
     fails(&mut restart(false), "(older), and this command is");
-    succeeds(restart(false).arg("--any-version"));
-    succeeds(&mut restart(true));
+    assert!(succeeds(restart(false).arg("--any-version")).contains("no upgrade"));
+    assert!(!succeeds(&mut restart(true)).contains("no upgrade"));
+    // The command is of the old version too, so it cannot know that an upgrade was meant.
+    assert!(
+        world
+            .run(&["rolling-restart"])
+            .contains("This was no upgrade")
+    );
 }
