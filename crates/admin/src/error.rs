@@ -5,13 +5,14 @@ use ureq::unversioned::transport::{ConnectionDetails, Connector, DefaultConnecto
 use worldkeep_auth::KeyError;
 
 /// The codes by which a node says that a request changed nothing, and never will.
-const NOT_RUN: [&str; 31] = [
+const NOT_RUN: [&str; 32] = [
     "already_founded",
     "bad_arguments",
     "bad_image",
     "bad_module",
     "bad_request",
     "cancelled",
+    "catching_up",
     "disk_full",
     "dry_run",
     "failed",

@@ -183,6 +183,25 @@ impl Fleet {
         Ok(())
     }
 
+    /// Takes a world of one voter to the three in that voter's file. Returns their numbers once all work.
+    pub fn grow(&self, progress: Progress<'_>) -> Result<Vec<u32>, FleetError> {
+        let voter = self.primary()?;
+        keep_trying(progress, || {
+            match voter.change("/v1/admin/grow", &json!({}), "primary") {
+                Err(ApiError::Refused { code, message, .. }) if code == "catching_up" => {
+                    Err(Setback::NotYet(message))
+                }
+                answer => Ok(answer),
+            }
+        })?
+        .map_err(FleetError::of_change)?;
+        let status = wait_for(voter, progress, |status| {
+            let idle = status.voters.iter().find(|it| !it.is_working);
+            not_serving(status).or(idle.map(|it| format!("voter {} does not work yet", it.id)))
+        })?;
+        Ok(status.voters.iter().map(|it| it.id).collect())
+    }
+
     /// Restarts edges, copies, the spare, standbys and then the primary, each only while all the others serve.
     pub fn restart_in_turn(&self, progress: Progress<'_>) -> Result<Vec<Restarted>, FleetError> {
         self.restart_as(self.nodes.clone(), progress)

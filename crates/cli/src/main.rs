@@ -140,6 +140,8 @@ enum Command {
     RemoveVoter(operate::RemoveVoter),
     /// Go on from the best log that is left, after two voters have lost data
     AcceptLoss(accept_loss::AcceptLoss),
+    /// Take a world from one voter to the three that its voter's file lists
+    Grow(Target),
     /// Make a new world of the copies, after the voters' region is lost
     Promote(promote::Promote),
     /// Play test worlds for the npm package `worldkeep-logic`, over standard input and output
@@ -206,6 +208,7 @@ fn main() -> ExitCode {
         Command::Authority(command) => command.run(),
         Command::ReplaceVoter(command) => command.run(),
         Command::AcceptLoss(command) => command.run(),
+        Command::Grow(target) => operate::grow(&target),
         Command::Promote(command) => command.run(),
         Command::GoOnWithout(command) => command.run(),
         Command::RemoveVoter(command) => command.run(),

@@ -118,10 +118,16 @@ impl Node {
         if std::env::var_os(HAS_RESTARTED).is_some() {
             worldkeep_node::start_gently();
         }
+        let (file, source) = (self.file.clone(), self.source());
+        let read_file = move || {
+            NodeConfig::load_with(file.as_deref(), &Variables::among(std::env::vars_os()))
+                .map_err(|error| format!("{source}: {error}"))
+        };
         let exit = worldkeep_node::run(
             config,
             crate::COMMIT,
             Box::new(move |level| check_successor(&successor, &ports, level)),
+            Box::new(read_file),
         );
         match exit.with_context(|| self.source())? {
             Exit::Stop => Ok(()),

@@ -108,6 +108,15 @@ impl HandOver {
     }
 }
 
+pub fn grow(target: &Target) -> Result<()> {
+    let voters = outcome::of_fleet(target.fleet()?.grow(&mut progress))?;
+    let voters = Vec::from_iter(voters.iter().map(u32::to_string)).join(", ");
+    show_done(format_args!(
+        "the voters are now {voters}, and the world survives the loss of any one\n\
+         List all three in every other node's file, and add their URLs to your list of nodes and to your game."
+    ))
+}
+
 #[derive(Args)]
 pub struct ReplaceVoter {
     /// The number of the voter that is gone

@@ -21,6 +21,9 @@ pub enum Command {
     /// Shuts out a voter, whether or not it runs, and gives its seat to a new one, which then starts
     /// with an empty disk. Give it to the primary. `old` may be a voter that was removed before.
     Replace { old: VoterId, new: Member },
+    /// Makes these three the voters of a world that has one. Give it to that one, and **only if its file
+    /// lists them**, or an old copy of its disk would go on as a world of its own.
+    Grow { voters: Vec<Member> },
     /// Shuts out a voter that is gone for good, so that the other two can restart without its
     /// answer. Give it to either of them; neither may hear it. A primary commits the change, and any
     /// other voter makes it outside the log.
@@ -125,8 +128,28 @@ pub enum CommandError {
     RunsButUnanswered(VoterId),
     #[error("this needs a second voter that is reachable and in step, and there is none")]
     NoStandby,
-    #[error("this world has one voter; to get three, restore a backup of it onto them")]
+    #[error("this world has one voter; `worldkeep grow` gives it three")]
     SoleVoter,
+    #[error(
+        "this world has grown already, and its voters are not those in this node's `peers.voters`"
+    )]
+    HasThreeVoters,
+    #[error("`peers.voters` in the file of {0} must list it and two voters with higher numbers")]
+    NotGrown(VoterId),
+    #[error(
+        "{0} runs, but is not about to join; start it with `role = \"voter\"` and the same `peers.voters` as the others, and see its status"
+    )]
+    NoNewcomer(VoterId),
+    #[error("{voter} has yet to catch up: at entry {synced} of {end}")]
+    NewcomerBehind {
+        voter: VoterId,
+        synced: u64,
+        end: u64,
+    },
+    #[error(
+        "the new voters did not sync the whole log in the second for which calls were held; nothing was changed"
+    )]
+    NewcomersTooSlow,
     #[error("another command is under way")]
     Busy,
     #[error(
@@ -178,7 +201,7 @@ pub struct Status {
     pub copies: Vec<VoterStatus>,
     /// The configuration still lists the voters of the world that this one was promoted from.
     pub is_file_outdated: bool,
-    /// The world was founded so.
+    /// The world has never had more.
     pub has_one_voter: bool,
     /// The nodes that feed this edge: the main one, and the one that may send a second copy.
     pub source: Option<Peer>,

@@ -141,10 +141,15 @@ pub enum ConfigError {
     #[error("a world has {VOTERS} voters or one, but {0} are listed")]
     VoterCount(usize),
     #[error(
-        "this world's number of voters is {founded}, but `peers.voters` lists {listed}; \
-         to change it, restore a backup onto empty voters"
+        "this world's number of voters is {VOTERS}, but `peers.voters` lists 1; list all of them, \
+         or to have only one, restore a backup onto an empty voter"
     )]
-    OtherVoterCount { founded: usize, listed: usize },
+    TooFewVoters,
+    #[error(
+        "this world's number of voters is 1, but `peers.voters` lists {VOTERS}; to grow it, list {0} \
+         and two with higher numbers, start those, and run `worldkeep grow` while {0} runs"
+    )]
+    NotGrown(VoterId),
     #[error("{0} is listed twice")]
     DuplicateVoter(VoterId),
     #[error("this node is {0}, which is not in the list of voters")]
@@ -175,13 +180,14 @@ impl Config {
         let promoted = self.after_promotion(roster);
         let config = promoted.as_ref().unwrap_or(self);
         let (founded, listed) = (roster.seat_count(), config.voters.len());
-        if config.lists_copy(id) && !is_of_copy {
-            Err(ConfigError::NotDiskOfCopy)
         // A copy's disk may be from before the promotion that changed the number.
-        } else if founded != listed && promoted.is_none() && !is_of_copy {
-            Err(ConfigError::OtherVoterCount { founded, listed })
-        } else {
-            Ok(())
+        let is_count_right = founded == listed || promoted.is_some() || is_of_copy;
+        match roster.sole_voter() {
+            _ if config.lists_copy(id) && !is_of_copy => Err(ConfigError::NotDiskOfCopy),
+            _ if is_count_right => Ok(()),
+            None => Err(ConfigError::TooFewVoters),
+            Some(only) if only != id || roster.grown(&config.voters).is_some() => Ok(()),
+            Some(only) => Err(ConfigError::NotGrown(only)),
         }
     }
 

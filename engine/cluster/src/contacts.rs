@@ -13,6 +13,8 @@ pub(crate) struct Contacts {
     is_file_outdated: bool,
     /// An edge has no use for the spare until that has a seat.
     is_edge: bool,
+    /// On a machine that keeps the log: the world has one voter, and the file lists two more.
+    is_growing: bool,
     members: Vec<Member>,
     /// Those of the configured that an operator has removed.
     expelled: Vec<VoterId>,
@@ -34,6 +36,7 @@ impl Contacts {
             config: config.clone(),
             is_file_outdated: false,
             is_edge: true,
+            is_growing: false,
             members: config.voters.clone(),
             expelled: Vec::new(),
             dialled: BTreeMap::new(),
@@ -57,6 +60,25 @@ impl Contacts {
         self.is_file_outdated
     }
 
+    /// What a roster of one voter becomes, if the file lists two more.
+    pub fn grown(&self, roster: &Roster) -> Option<Roster> {
+        roster.grown(&self.config.voters)
+    }
+
+    pub fn follow_growth(&mut self, roster: Option<&Roster>) {
+        self.is_growing = !self.is_edge && roster.is_some_and(|it| self.grown(it).is_some());
+    }
+
+    pub fn is_growing(&self) -> bool {
+        self.is_growing
+    }
+
+    /// For a file that has changed since the start.
+    pub fn list_voters(&mut self, voters: Vec<Member>) {
+        (self.config.copies).retain(|copy| voters.iter().all(|it| it.id != copy.id));
+        (self.config.voters, self.is_file_outdated) = (voters, false);
+    }
+
     pub fn members(&self) -> &[Member] {
         &self.members
     }
@@ -71,10 +93,11 @@ impl Contacts {
         spare.map(|spare| spare.id)
     }
 
-    /// The listed machines that have no seat, if the configuration has a spare.
+    /// The listed machines that have no seat, if the configuration has a spare or the world is to grow.
     pub fn spares(&self) -> impl Iterator<Item = &Member> {
-        self.configured().filter(|it| {
-            self.first_spare().is_some() && !self.has_seat(it.id) && !self.expelled.contains(&it.id)
+        let has_spares = self.first_spare().is_some() || self.is_growing;
+        self.configured().filter(move |it| {
+            has_spares && !self.has_seat(it.id) && !self.expelled.contains(&it.id)
         })
     }
 
@@ -131,6 +154,7 @@ impl Contacts {
     ) {
         if let Some(roster) = roster {
             self.follow_promotion(roster);
+            self.follow_growth(Some(roster));
             let configured = |id| self.config.seat_holders().find(|it| it.id == id).cloned();
             let listed = self.config.seat_holders().map(|member| member.id);
             self.expelled = listed.filter(|id| roster.has_expelled(*id)).collect();

@@ -185,10 +185,23 @@ impl Roster {
         self.predecessors.len() > other.predecessors.len()
     }
 
-    /// The voter of a world that was founded with one.
+    /// The voter of a world that has never had more than one.
     pub fn sole_voter(&self) -> Option<VoterId> {
         let (first, second, third) = &self.seats;
         (*second == NOBODY && *third == NOBODY).then_some(first.tenure.voter)
+    }
+
+    /// What a roster of one voter becomes, if `voters` are that one and two with higher numbers.
+    pub fn grown(&self, voters: &[Member]) -> Option<Roster> {
+        let sole_voter = self.sole_voter()?;
+        let listed = Self::founding(voters);
+        let [first, second, third] = listed.holders().map(|it| it.tenure.voter);
+        (voters.len() == VOTERS && first == sole_voter && first < second && second < third).then(
+            || Self {
+                seats: (self.seats.0.clone(), listed.seats.1, listed.seats.2),
+                predecessors: self.predecessors.clone(),
+            },
+        )
     }
 
     /// Vacant ones included.

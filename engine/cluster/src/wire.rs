@@ -169,6 +169,17 @@ pub(crate) enum Message {
 
     /// The only message that passes from one world to another.
     Succession(Succession),
+    Candidacy(Candidacy),
+}
+
+/// What a machine that is to join a world's only voter tells that one.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Candidacy {
+    /// Of the roster of three that its file stands for.
+    pub roster_version: u64,
+    /// It serves, is not far behind, and has a good disk.
+    pub is_ready: bool,
+    pub synced: WirePosition,
 }
 
 /// What a machine that keeps the log tells the others of itself, for operators.

@@ -25,7 +25,7 @@ use crate::sign_in::Doorkeeper;
 use crate::threads::sessions::{DATAGRAM_THREADS_MAX, Ports};
 use crate::threads::tunnels::Tunnels;
 use crate::threads::{self, Router, VoterAddresses};
-use crate::{NodeError, Program, SuccessorCheck, http, outgoing};
+use crate::{FileReader, NodeError, Program, SuccessorCheck, http, outgoing};
 
 /// What clients must leave, and the node's own files but for its session threads'.
 const OPEN_FILES_MIN: usize = FileUse::Client as usize + 64;
@@ -46,6 +46,7 @@ pub fn run(
     config: NodeConfig,
     commit: &'static str,
     check_successor: SuccessorCheck,
+    read_file: FileReader,
 ) -> Result<Exit, NodeError> {
     process::end_on_any_panic();
     let watch = std::thread::Builder::new().name("memory-use".to_owned());
@@ -84,6 +85,7 @@ pub fn run(
             Arc::clone(&node),
             tokio::net::TcpListener::from_std(listener)?,
             check_successor,
+            read_file,
         ));
         node.run().await
     });

@@ -3,11 +3,12 @@
 //!
 //! Each search tries every order of events within its bounds. [`Counting`] has fixed voters, and
 //! gathers their promises one at a time. [`Changes`] lets the list change, and takes an election or a
-//! restart as one step.
+//! restart as one step. [`Growth`] is the one change that the product makes another way.
 
 mod changes;
 mod counting;
 mod group;
+mod growth;
 mod log;
 mod policy;
 mod rules;
@@ -16,6 +17,7 @@ mod search;
 pub use changes::{Changes, DiskLoss, Excess, Targets};
 pub use counting::Counting;
 pub use group::Group;
+pub use growth::Growth;
 pub use policy::Policy;
 pub use rules::Flaw;
 pub use search::{Verdict, search};

@@ -23,6 +23,10 @@ pub enum Flaw {
     SoleVoterBelievesDisk,
     /// A copy believes such a disk, though that voter has not passed the restart rule.
     CopyBelievesSoleVoter,
+    /// A voter with such a disk asks only one of the two newcomers.
+    OneNewcomerAnswers,
+    /// A voter that is alone gives seats to newcomers that lack some of its log.
+    NewcomersMayLag,
     /// A list that allows for two lost disks follows one that not all of the earlier voters have left.
     GrowthLeavesVoterBehind,
     /// A standby applies what it and the primary have synced, even if the two are no majority.

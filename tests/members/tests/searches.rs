@@ -6,7 +6,9 @@
 use worldkeep_members_model::DiskLoss::{Damaged, Empty, Old};
 use worldkeep_members_model::Flaw::*;
 use worldkeep_members_model::Verdict::{GetsStuck, LosesCommit, Sound};
-use worldkeep_members_model::{Changes, Counting, Excess, Flaw, Group, Policy, Targets, search};
+use worldkeep_members_model::{
+    Changes, Counting, Excess, Flaw, Group, Growth, Policy, Targets, search,
+};
 
 macro_rules! searches {
     ($($(#[$mark:meta])* $name:ident: $model:expr => $verdict:expr;)*) => {$(
@@ -127,6 +129,22 @@ mod limits {
         two_old_disks_that_were_once_the_whole_list: change("AB", "ABCDE").losses_before_election(2) => LosesCommit;
         an_old_disk_and_two_replaced_machines_of_which_one_is_emptied:
             change("ABC", "ADE").losses_before_election(2).beyond(Excess::EmptiedCopies) => LosesCommit;
+    }
+}
+
+mod growth {
+    use super::*;
+
+    fn growth(calls_max: u8, flaw: Option<Flaw>) -> Growth {
+        Growth { calls_max, flaw }
+    }
+
+    searches! {
+        as_built: growth(2, None) => Sound;
+        #[ignore] with_more_calls: growth(3, None) => Sound;
+        the_voter_believes_its_disk: growth(2, Some(SoleVoterBelievesDisk)) => LosesCommit;
+        the_voter_asks_one_newcomer: growth(2, Some(OneNewcomerAnswers)) => LosesCommit;
+        the_newcomers_may_lag: growth(2, Some(NewcomersMayLag)) => LosesCommit;
     }
 }
 

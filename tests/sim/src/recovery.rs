@@ -21,6 +21,7 @@ macro_rules! wait_until {
 impl Simulation {
     pub fn recovery(&mut self) -> Waiting {
         self.note_absence();
+        wait_until!(!self.is_growing(), "the world has not grown");
         self.nodes_reach(Offset(0))?;
         self.replaced_voters_have_stopped()?;
         let old_voter = self.old_voter_at_large();

@@ -11,8 +11,8 @@ use crate::check::{Devices, FIRST_ONE_DEVICE_SEED, Oracle, Verdict, broken, chec
 use crate::cramped::FIRST_CRAMPED_SEED;
 use crate::faults::{
     Copies, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE, FIRST_SPARE_SEED,
-    FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Operator, SEEDS_WITH_COPIES,
-    SEEDS_WITH_UPGRADE, Upgrade,
+    FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Growth, Operator, SEEDS_WITH_COPIES,
+    SEEDS_WITH_GROWTH, SEEDS_WITH_UPGRADE, Upgrade,
 };
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
@@ -65,6 +65,7 @@ pub(crate) struct Simulation {
     pub operator: Operator,
     pub copies: Copies,
     pub upgrade: Option<Upgrade>,
+    pub growth: Growth,
     /// Lent to each turn.
     pub mail_out: MailOut,
     /// The offset that all nodes and caches must reach, once the players are done.
@@ -120,6 +121,7 @@ impl Simulation {
             operator: Operator::new(has_spare),
             copies: Copies::default(),
             upgrade: None,
+            growth: Growth::default(),
             mail_out: MailOut::new(),
             goal: None,
             away: None,
@@ -132,6 +134,9 @@ impl Simulation {
             || has_read_errors && seed % 2 == 1
         {
             simulation.keep_one_voter();
+            if !has_read_errors && seed % (2 * SEEDS_WITH_GROWTH) >= SEEDS_WITH_GROWTH {
+                simulation.growth = Growth::Planned;
+            }
         }
         let within_kind = if seed < FIRST_SURGE_SEED {
             seed % 1_000_000_000
@@ -195,14 +200,10 @@ impl Simulation {
             Phase::Founding
                 if self.scenario.faults_from_start || self.oracle.model.edition.is_some() =>
             {
-                self.enter(Phase::Storm, self.scenario.storm);
+                self.begin_storm(self.scenario.storm);
                 if let Some(surge) = &mut self.surge {
                     surge.start = self.agenda.now;
                 }
-                self.agenda
-                    .within(self.scenario.fault_gap_max, Event::Fault(FaultEvent::Next));
-                self.agenda
-                    .after(Duration::ZERO, Event::Fault(FaultEvent::CopyDisk));
             }
             Phase::Founding => check!(
                 Progress,
@@ -294,6 +295,17 @@ impl Simulation {
             );
         }
         Ok(())
+    }
+
+    /// One that is under way only gets a new end.
+    pub fn begin_storm(&mut self, length: Duration) {
+        if self.phase != Phase::Storm {
+            self.agenda
+                .within(self.scenario.fault_gap_max, Event::Fault(FaultEvent::Next));
+            self.agenda
+                .after(Duration::ZERO, Event::Fault(FaultEvent::CopyDisk));
+        }
+        self.enter(Phase::Storm, length);
     }
 
     pub fn begin_calm(&mut self) {

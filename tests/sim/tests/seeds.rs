@@ -6,7 +6,7 @@ use std::process::Command;
 use worldkeep_sim::{
     FIRST_CRAMPED_SEED, FIRST_ONE_DEVICE_SEED, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED,
     FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_SURGE_SEED, FIRST_SWAP_SEED, SEEDS_WITH_COPIES,
-    SEEDS_WITH_UPGRADE, Tally, run_seed, run_seeds,
+    SEEDS_WITH_GROWTH, SEEDS_WITH_UPGRADE, Tally, run_seed, run_seeds,
 };
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
@@ -107,6 +107,19 @@ fn the_fixed_seeds_with_one_voter_keep_every_promise() {
         FIRST_ONE_VOTER_SEED..FIRST_ONE_VOTER_SEED + 100,
         must_happen,
     );
+}
+
+#[test]
+fn the_fixed_seeds_that_grow_from_one_voter_keep_every_promise() {
+    let must_happen = [
+        "worlds grown to three voters",
+        "fault: old disk",
+        "fault: empty disk",
+    ];
+    for (kind, count) in [(0, 150), (SEEDS_WITH_COPIES, 40)] {
+        let first = FIRST_ONE_VOTER_SEED + SEEDS_WITH_GROWTH + kind;
+        assert_kept(first..first + count, must_happen);
+    }
 }
 
 #[test]

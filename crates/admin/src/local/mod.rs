@@ -144,6 +144,23 @@ impl LocalCluster {
         self.add_node(Some(new), address)
     }
 
+    /// Starts voters 2 and 3 beside a world's only one, and lists them in that one's file.
+    pub fn add_newcomers(&mut self) -> Result<[usize; 2], LocalError> {
+        let addresses = [self.reserve_port()?, self.reserve_port()?];
+        self.voters
+            .extend((2..).zip(addresses).map(|(id, address)| Peer {
+                id,
+                address: address.to_string(),
+            }));
+        let first = &mut self.nodes[0];
+        first.config.peers.voters = self.voters.clone();
+        first.config.save(&first.directory.join("node.toml"))?;
+        Ok([
+            self.add_node(Some(2), addresses[0])?,
+            self.add_node(Some(3), addresses[1])?,
+        ])
+    }
+
     fn reserve_port(&mut self) -> Result<SocketAddr, LocalError> {
         Ok(self.ports.push_mut(ReservedPort::any()?).address)
     }

@@ -8,7 +8,8 @@ use worldkeep_admin::{LocalCluster, Status};
 use worldkeep_config::Peer;
 
 use crate::backups::{backup, backup_place};
-use crate::world::{World, fails, options, program, succeeds};
+use crate::load::Load;
+use crate::world::{World, eventually, fails, options, program, succeeds};
 
 /// Returns the till's sales so far.
 fn buy(world: &World, node: usize) -> u64 {
@@ -44,8 +45,10 @@ fn it_serves_an_edge_and_survives_a_crash_and_a_restart() {
     });
     world.cluster.config_mut(0).peers.voters.extend(others);
     world.cluster.restart(0).unwrap();
-    assert!(!world.cluster.wait_for_exit(0).unwrap().success());
-    assert!(world.cluster.log(0).contains("number of voters is 1"));
+    eventually("a wait for the listed voters", || {
+        let awaited = world.cluster.admin(0).status().ok()?.waiting_for?;
+        awaited.starts_with("an answer from voter 2").then_some(())
+    });
     let file = world.cluster.node_directory(0).join("node.toml");
     fails(
         program(&["node", "--check"]).arg(file),
@@ -67,6 +70,27 @@ fn three_voters_fail_the_check_while_the_log_still_begins_before_the_founding() 
         program(&["node", "--check"]).arg(file),
         "number of voters is 1",
     );
+}
+
+#[test]
+fn it_grows_to_three_voters_while_players_call_and_then_survives_the_first() {
+    let mut world = World::start(options().voters(1).edges(1));
+    fails(&mut world.command(&["grow"]), "must list it and two voters");
+    let load = Load::start(&world);
+    let [second, _] = world.cluster.add_newcomers().unwrap();
+    fails(&mut world.command(&["rolling-restart"]), "");
+    let boot = world.cluster.admin(0).status().unwrap().boot;
+    world.run_once_accepted(&["grow"]);
+    assert!(world.run(&["grow"]).contains("the voters are now 1, 2, 3"));
+    assert_eq!(world.cluster.admin(0).status().unwrap().boot, boot);
+    assert!(!world.run(&["status"]).contains(Status::ONE_VOTER));
+    load.goes_on();
+
+    world.cluster.kill(0);
+    std::fs::remove_dir_all(world.cluster.node_directory(0).join("data")).unwrap();
+    load.goes_on();
+    world.cluster.restart(0).unwrap();
+    load.finish(&mut world, second);
 }
 
 #[test]

@@ -310,6 +310,10 @@ impl Edge {
         {
             extent_poll.roster_changed(cx);
         }
+        self.clocks.go_by(match roster.sole_voter() {
+            Some(_) => Timekeepers::SoleVoter,
+            None => Timekeepers::AnyTwo,
+        });
         self.roster = Some(roster);
         self.keep_links(cx);
     }
@@ -336,9 +340,6 @@ impl Edge {
             return;
         }
         cx.world = world;
-        if roster.sole_voter().is_some() {
-            self.clocks.go_by(Timekeepers::SoleVoter);
-        }
         self.learn_roster(cx, roster);
         self.gate.accompanied(cx, offer.source_status.alone_millis);
         let has_state = self.gate.released().is_some();

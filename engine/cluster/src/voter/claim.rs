@@ -267,7 +267,10 @@ impl Voter {
         let Some((seat, tenure)) = self.store.tenure().filter(|_| self.is_claiming()) else {
             return;
         };
-        if matches!(self.claims.step, ClaimStage::Asking { .. }) && self.undecided().is_empty() {
+        if matches!(self.claims.step, ClaimStage::Asking { .. })
+            && self.undecided().is_empty()
+            && !self.may_have_grown()
+        {
             let known = self.store.incarnations();
             (self.store).learn_incarnations(cx, known.with_claim(seat, tenure, cx.boot));
             (self.claims.step, self.claims.next_ask) = (ClaimStage::Claimed, cx.now);
@@ -293,6 +296,9 @@ impl Voter {
         if self.is_claiming() && cx.is_recent(self.claims.rival_heard_at, cx.tuning.overdue()) {
             let id = self.store.id();
             return Some(format!("another process that runs as {id} to fall silent"));
+        }
+        if self.store.is_sole_voter() {
+            return self.newcomer_awaits();
         }
         (self.is_claiming() && successors(&self.store, &self.contacts).is_empty())
             .then(|| self.describe_unanswered(cx, self.undecided()))

@@ -6,7 +6,7 @@ use worldkeep_schema::{Moment, WorldId};
 
 use super::consent::Poll;
 use super::metadata::Lineage;
-use super::seat_change::SeatChange;
+use super::seat_change::{SeatChange, Witness};
 use super::store::SyncTicket;
 use super::{Phase, Voter};
 use crate::context::Context;
@@ -41,6 +41,8 @@ pub(super) enum Awaited {
         term: u64,
         to: Seat,
     },
+    /// Word from both newcomers in this roster that they are close behind.
+    Newcomers(Roster),
     /// Word from the other remaining voter that it has synced this roster.
     Roster {
         roster: Roster,
@@ -80,6 +82,7 @@ impl Voter {
             {
                 Err(CommandError::SoleVoter)
             }
+            Command::Grow { voters } => self.begin_growth(cx, voters),
             Command::HandOver { to } => self.hand_over(cx, to),
             Command::Replace { old, new } => self.replace(cx, old, new),
             Command::AcceptLoss => self.accept_loss(cx),
@@ -307,7 +310,8 @@ impl Voter {
             return Err(CommandError::Busy);
         }
         let seat = roster.seat(witness).expect("the witness stays");
-        primary.seat_change = SeatChange::new(cx, &self.store, roster.clone(), seat);
+        primary.seat_change =
+            SeatChange::new(cx, &self.store, roster.clone(), Witness::Standby(seat));
         Ok(Awaited::Roster { roster, witness })
     }
 
@@ -392,6 +396,22 @@ impl Voter {
         if let Some(Awaited::Silence { gone, .. }) = self.pending.as_ref().map(|it| &it.awaited) {
             self.advance_removal(cx, *gone);
         }
+        if let Some(PendingCommand {
+            token,
+            deadline,
+            awaited: Awaited::Newcomers(roster),
+        }) = &self.pending
+            && let is_ready = self.candidacies.are_ready(cx, roster)
+            && (is_ready || cx.now >= *deadline)
+        {
+            let (token, roster) = (*token, roster.clone());
+            self.pending = None;
+            let accepted = match is_ready {
+                true => self.propose_growth(cx, roster),
+                false => Err(self.obstacle_to_growth(cx, &roster)),
+            };
+            self.await_or_refuse(cx, token, accepted);
+        }
         let (stranger, has_listened) = (self.voter_of_live_world(cx), self.has_listened(cx));
         let newcomer = self.awaited_newcomer();
         let follower_with_world = self.follower_with_world(cx);
@@ -410,7 +430,10 @@ impl Voter {
             was
         });
         let result = match &mut pending.awaited {
-            Awaited::Roster { .. } if was_abandoned => Err(CommandError::NoStandby),
+            Awaited::Roster { .. } if was_abandoned => Err(match self.store.is_sole_voter() {
+                true => CommandError::NewcomersTooSlow,
+                false => CommandError::NoStandby,
+            }),
             // An earlier change has committed since, and the witness is not heard any more.
             Awaited::Roster { roster, witness }
                 if self.store.is_lineage_synced()

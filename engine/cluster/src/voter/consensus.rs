@@ -153,6 +153,16 @@ impl Consensus {
         }
     }
 
+    /// The other two seats have their first voters, which get as long to answer as after an election.
+    pub fn welcome_standbys(&mut self, cx: &Context, store: &VoterStore) {
+        for seat in self.seat.others() {
+            self.seat_changed(cx, store, seat);
+            if let Some(primary) = &mut self.primary {
+                primary.standby(seat).heard_at = Some(cx.now);
+            }
+        }
+    }
+
     pub fn synced(&mut self, cx: &mut Context, store: &mut VoterStore) {
         self.raft_core.note_synced(cx, store);
     }

@@ -285,7 +285,8 @@ impl Voter {
         if let Some((world, theirs)) = world.zip(theirs) {
             let roster = Roster::merged(self.store.roster(), theirs.clone());
             let is_from_follower = (self.contacts.first_spare().is_some()
-                || self.contacts.lists_copy(from))
+                || self.contacts.lists_copy(from)
+                || self.contacts.grown(theirs).is_some())
                 && (self.store.roster().is_some() || self.are_all_empty(theirs))
                 && theirs.members().count() == theirs.seat_count();
             if roster.seat(from).is_some() || is_from_follower {

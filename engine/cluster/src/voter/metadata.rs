@@ -200,7 +200,7 @@ pub fn level_of_log(metadata: &[u8]) -> u32 {
     }
 }
 
-/// Refuses a log's metadata that the voter `id` could not start from.
+/// Refuses a log's metadata that the voter `id` could not start from, or only once newcomers answer.
 pub fn check_metadata(
     metadata: &[u8],
     id: VoterId,
@@ -209,7 +209,11 @@ pub fn check_metadata(
     NewerFormat::check(level_of_log(metadata), config.format_level_max)?;
     let metadata = Metadata::read(metadata)?;
     metadata.check_owner(id)?;
-    (metadata.lineage).map_or(Ok(()), |it| {
-        config.check_disk(id, &it.roster, metadata.is_of_copy)
-    })
+    let Some(Lineage { roster, .. }) = metadata.lineage else {
+        return Ok(());
+    };
+    if roster.sole_voter() == Some(id) && roster.grown(&config.voters).is_some() {
+        return Err(ConfigError::NotGrown(id));
+    }
+    config.check_disk(id, &roster, metadata.is_of_copy)
 }

@@ -21,6 +21,7 @@ mod edges;
 mod election;
 mod fork;
 mod founding;
+mod growth;
 mod joining;
 mod log_holds;
 mod loss;
@@ -148,6 +149,7 @@ pub(crate) struct Voter {
     spare_ready_at: Option<(VoterId, u64, Moment)>,
     next_word_to_spare: Moment,
     seat_offered_at: Option<Moment>,
+    candidacies: growth::Candidacies,
 }
 
 enum Phase {
@@ -272,6 +274,7 @@ impl Voter {
             spare_ready_at: None,
             next_word_to_spare: cx.now,
             seat_offered_at: None,
+            candidacies: Default::default(),
         };
         voter.keep_links(cx);
         Ok(voter)
@@ -349,15 +352,17 @@ impl Voter {
         if before.is_some() && self.contacts.keep_shut_out_pair(cx, &lineage.roster) {
             self.next_query = cx.now;
         }
-        let tenure = self.store.tenure();
+        let (tenure, was_sole_voter) = (self.store.tenure(), self.store.is_sole_voter());
         self.store.learn(cx, lineage);
+        self.contacts.follow_growth(self.store.roster());
         let was_spare = matches!(self.phase, Phase::Spare(_));
         if was_spare != is_spare(&self.store, &self.contacts)
             || tenure.is_some() && tenure != self.store.tenure()
         {
             self.begin_afresh(cx);
-        }
-        if let (Phase::Running(consensus), Some(before), Some(after)) =
+        } else if was_sole_voter && !self.store.is_sole_voter() {
+            self.note_growth(cx);
+        } else if let (Phase::Running(consensus), Some(before), Some(after)) =
             (&mut self.phase, before, self.store.roster())
         {
             let holder = |roster: &Roster, seat| (roster.voter(seat), roster.tenure(seat));
@@ -410,9 +415,12 @@ impl Voter {
 
     pub fn advance(&mut self, cx: &mut Context) {
         cx.unchecked_term = self.unchecked_term();
+        self.adopt_synced_growth(cx);
         if self.store.is_sole_voter() {
             self.clocks.go_by(Timekeepers::ThisNode);
             self.gate.accompanied(cx, 0);
+        } else {
+            self.clocks.go_by(Timekeepers::AnyTwo);
         }
         self.clocks.advance(cx);
         if self.enforce_ban(cx) {
@@ -425,6 +433,7 @@ impl Voter {
         if let Phase::Spare(spare) = &mut self.phase {
             let is_current = self.gate.is_serving() && !self.gate.is_lagging(cx);
             spare.advance(cx, &mut self.store, &self.checkpoints, is_current);
+            spare.offer_candidacy(cx, &self.store, &self.contacts, is_current);
         } else {
             self.look_for_missing_commit(cx);
         }

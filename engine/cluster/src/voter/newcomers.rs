@@ -102,6 +102,9 @@ impl Voter {
     pub(super) fn newcomer_awaits(&self) -> Option<String> {
         let newcomer = self.awaited_newcomer()?;
         let otherwise = match self.needs(newcomer) {
+            _ if self.store.is_sole_voter() => {
+                ", or if it has never had one, list only this voter in `peers.voters`".into()
+            }
             true => String::new(),
             false => format!(
                 ", or if no voter has an old or empty disk, run `worldkeep go-on-without {} --accept-risk`",

@@ -1,11 +1,11 @@
 //! The small interface behind which raft-rs sits.
 //!
 //! The library decides votes, appends and commits. It is never ticked, so its one source of
-//! randomness goes unused; it is never given a proposal to forward, a snapshot or, once it runs, a change
-//! of members; and it keeps no entries, since each call ends by moving them to the [`VoterStore`].
+//! randomness goes unused; it is never given a proposal to forward or a snapshot; its members change only
+//! from one to three; and it keeps no entries, since each call ends by moving them to the [`VoterStore`].
 
 use bytes::Bytes;
-use raft::eraftpb::{self, ConfState, HardState, MessageType, Snapshot};
+use raft::eraftpb::{self, ConfChangeType, ConfState, HardState, MessageType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StateRole, StorageError};
 use worldkeep_log::{Entry, Position};
 
@@ -50,27 +50,25 @@ impl RaftCore {
         });
         raft.raft_log.persisted = store.synced_index();
         for other in seat.others().filter(|_| store.is_sole_voter()) {
-            let removal = eraftpb::ConfChangeSingle {
-                change_type: eraftpb::ConfChangeType::RemoveNode,
-                node_id: raft_id(other),
-                ..Default::default()
-            };
-            let change = eraftpb::ConfChangeV2 {
-                changes: vec![removal].into(),
-                ..Default::default()
-            };
-            (raft.apply_conf_change(&change)).expect("one voter stays");
+            change_members(&mut raft, ConfChangeType::RemoveNode, other);
         }
-        // A commit needs two groups, so two standbys cannot make one without the primary's sync.
         raft.enable_group_commit(true);
-        let group = |other| if other == seat { 1 } else { 2 };
-        raft.assign_commit_groups(
-            &Seat::all()
-                .map(|other| (raft_id(other), group(other)))
-                .collect::<Vec<_>>(),
-        );
+        assign_commit_groups(&mut raft);
         store.log = std::mem::take(raft.mut_store());
         Self { raft }
+    }
+
+    /// Whether a commit needs only this voter's disk.
+    pub fn is_alone(&self) -> bool {
+        self.raft.prs().is_singleton()
+    }
+
+    /// For a world's only voter, which has the first seat.
+    pub fn add_standbys(&mut self, cx: &mut Context, store: &mut VoterStore) {
+        self.call(cx, store, |raft| {
+            (Seat(0).others()).for_each(|seat| change_members(raft, ConfChangeType::AddNode, seat));
+            assign_commit_groups(raft);
+        });
     }
 
     /// Lends the log to the library for `action`, then writes what it changed.
@@ -244,6 +242,26 @@ impl RaftCore {
             .filter_map(|message| from_raft_message(message, nonce))
             .collect()
     }
+}
+
+fn change_members(raft: &mut raft::Raft<ReplicaLog>, change_type: ConfChangeType, seat: Seat) {
+    let single = eraftpb::ConfChangeSingle {
+        change_type,
+        node_id: raft_id(seat),
+        ..Default::default()
+    };
+    let change = eraftpb::ConfChangeV2 {
+        changes: vec![single].into(),
+        ..Default::default()
+    };
+    (raft.apply_conf_change(&change)).expect("this voter stays");
+}
+
+/// A commit needs two groups, so two standbys cannot make one without the primary's sync.
+fn assign_commit_groups(raft: &mut raft::Raft<ReplicaLog>) {
+    let group = |id| if id == raft.id { 1 } else { 2 };
+    let groups = Vec::from_iter(Seat::all().map(raft_id).map(|id| (id, group(id))));
+    raft.assign_commit_groups(&groups);
 }
 
 impl raft::Storage for ReplicaLog {

@@ -610,7 +610,7 @@ pub(super) fn commits_to_compare(
 /// The voters that, by the configuration, have taken the place of all that the disk knows. Those
 /// may be running again, and know no better. The successors have higher ids, so they will dial.
 pub(super) fn successors(store: &VoterStore, contacts: &Contacts) -> Vec<VoterId> {
-    let Some(roster) = store.roster() else {
+    let Some(roster) = store.roster().filter(|_| !contacts.is_growing()) else {
         return Vec::new();
     };
     let configured = contacts.configured().map(|member| member.id);

@@ -6,6 +6,7 @@
 //! it is on both voters that stay. Neither the entry nor anything behind it can count on the one that
 //! leaves, which is [barred](is_barred).
 
+use worldkeep_log::Position;
 use worldkeep_schema::{Codec, Moment};
 
 use super::raft_core::RaftCore;
@@ -20,7 +21,7 @@ pub(super) enum SeatChange {
     None,
     Waiting {
         roster: Roster,
-        witness: Seat,
+        witness: Witness,
         until: Moment,
         /// Whether the log has got an empty entry since the command. Acknowledging that shows that
         /// the witness works now, which being level in a quiet world does not.
@@ -35,9 +36,28 @@ pub(super) enum SeatChange {
     Abandoned,
 }
 
+/// Who must have the whole log before the roster is appended.
+#[derive(Clone, Copy)]
+pub(super) enum Witness {
+    /// The standby that stays.
+    Standby(Seat),
+    /// Both [newcomers](super::growth) of a world of one voter.
+    Newcomers { level_with: Option<Position> },
+}
+
+impl Witness {
+    fn has_whole_log(self, store: &VoterStore, raft_core: &RaftCore) -> bool {
+        let end = store.log.end();
+        store.synced_index() == end.index
+            && match self {
+                Witness::Standby(seat) => raft_core.matched(seat) == end.index,
+                Witness::Newcomers { level_with } => level_with == Some(end),
+            }
+    }
+}
+
 impl SeatChange {
-    /// `witness` is the seat of the standby that stays.
-    pub fn new(cx: &Context, store: &VoterStore, roster: Roster, witness: Seat) -> Self {
+    pub fn new(cx: &Context, store: &VoterStore, roster: Roster, witness: Witness) -> Self {
         SeatChange::Waiting {
             roster,
             witness,
@@ -78,7 +98,10 @@ impl SeatChange {
             }
             SeatChange::Waiting {
                 roster, witness, ..
-            } if store.synced_index().min(raft_core.matched(*witness)) == store.log.end().index => {
+            } if witness.has_whole_log(store, raft_core) => {
+                if raft_core.is_alone() {
+                    raft_core.add_standbys(cx, store);
+                }
                 raft_core.append(cx, store, ROSTER, roster.to_bytes().into());
                 SeatChange::Appended {
                     roster: roster.clone(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::Position;
-use worldkeep_schema::DecodeError;
+use worldkeep_schema::{DecodeError, Moment};
 
 use super::checkpoints::Checkpoints;
 use super::claim::SeatClaims;
@@ -22,7 +22,8 @@ use super::{Phase, Voter};
 use crate::contacts::Contacts;
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
-use crate::wire::{self, Copied, Message, Supply};
+use crate::wire::{self, Candidacy, Copied, Message, Supply};
+use crate::wire_position::WirePosition;
 use crate::{Member, VoterId};
 
 /// Enough for two links with TLS to be set up, halfway around the earth.
@@ -37,6 +38,9 @@ pub(super) struct Spare {
     pub has_heard_other_world: bool,
     /// For each other follower that holds the world: whether its commits contradict this disk's, as it last answered.
     pub contradicts: BTreeMap<VoterId, bool>,
+    /// On a [newcomer](super::growth): how far it last said that it had synced, and when it repeats that.
+    told_synced: Position,
+    next_candidacy: Moment,
 }
 
 /// The primary that is being copied.
@@ -51,8 +55,15 @@ pub(super) fn is_spare(store: &VoterStore, contacts: &Contacts) -> bool {
     match (contacts.first_spare(), store.roster()) {
         _ if contacts.lists_copy(store.id()) => true,
         (Some(_), Some(_)) => store.seat().is_none(),
+        (_, Some(roster)) if contacts.grown(roster).is_some() => store.seat().is_none(),
         (first, _) => first == Some(store.id()),
     }
+}
+
+fn is_disk_ready(cx: &Context, store: &VoterStore) -> bool {
+    let is_good = !(store.disk_low || store.is_stalled(cx) || store.is_beyond_repair);
+    // With a disk that still gives it its last seat, it could help to start an old world.
+    is_good && store.is_lineage_synced()
 }
 
 impl Spare {
@@ -98,15 +109,39 @@ impl Spare {
         if copier.gives_up(cx) {
             self.source = None;
         } else if let Some(wanted) = copier.next_request(cx, *nonce) {
-            let has_good_disk = !(store.disk_low || store.is_stalled(cx) || store.is_beyond_repair);
-            // With a disk that still gives it its last seat, it could help to start an old world.
-            let is_ready = is_current && has_good_disk && store.is_lineage_synced();
+            let is_ready = is_current && is_disk_ready(cx, store);
             let ready_under = store.roster().filter(|_| is_ready).map(Roster::version);
             let request = Message::CopyCommits {
                 wanted,
                 ready_under,
             };
             cx.send(copier.source(), request);
+        }
+    }
+
+    /// Tells the world's only voter how far this disk is, if this machine is to join it.
+    pub fn offer_candidacy(
+        &mut self,
+        cx: &mut Context,
+        store: &VoterStore,
+        contacts: &Contacts,
+        is_current: bool,
+    ) {
+        let Some((voter, grown)) = (store.roster())
+            .and_then(|it| it.sole_voter().zip(contacts.grown(it)))
+            .filter(|(_, grown)| grown.seat(store.id()).is_some())
+        else {
+            return;
+        };
+        let synced = store.log.position(store.synced_index()).unwrap_or_default();
+        let is_news = std::mem::replace(&mut self.told_synced, synced) != synced;
+        if cx.tick(&mut self.next_candidacy, cx.tuning.heartbeat) || is_news {
+            let candidacy = Candidacy {
+                roster_version: grown.version(),
+                is_ready: is_current && is_disk_ready(cx, store),
+                synced: WirePosition(synced),
+            };
+            cx.send(voter, Message::Candidacy(candidacy));
         }
     }
 
@@ -161,6 +196,11 @@ impl Spare {
         Ok(())
     }
 
+    /// Whether no primary has offered it commits during this run.
+    pub fn is_idle(&self) -> bool {
+        self.source.is_none() && self.contact.is_none() && !self.holds_other_history()
+    }
+
     pub fn holds_other_history(&self) -> bool {
         self.has_heard_other_world || self.foreign_term.is_some()
     }
@@ -189,6 +229,7 @@ impl Voter {
         match self.store.seat() {
             Some(_) => tracing::info!("this machine has a voter's seat"),
             None if self.is_copy() => tracing::info!("this machine is a copy"),
+            None if self.contacts.is_growing() => tracing::info!("this machine has no seat yet"),
             None => tracing::warn!("this machine has no seat, and is the spare"),
         }
         // What it has applied is committed whatever its seat, so its players can stay.
@@ -269,6 +310,7 @@ impl Voter {
                     self.spare_ready_at = Some((from, version, cx.now));
                 }
             }
+            Message::Candidacy(candidacy) => self.hear_candidacy(cx, from, candidacy),
             // It may still take itself for a voter, so nothing else of its word counts.
             Message::Inputs(_)
             | Message::Part(_)
@@ -319,6 +361,7 @@ impl Voter {
         }
         // Calls wait during an attempt, so one that fails is not repeated at once.
         if self.pending.is_none()
+            && !self.store.is_sole_voter()
             && !cx.is_recent(self.seat_offered_at, 5 * cx.tuning.patience())
             && let Some(spare) = self.ready_spare(cx).cloned()
             && let Some(roster) = self.store.roster()

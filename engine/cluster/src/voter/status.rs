@@ -95,6 +95,17 @@ impl Voter {
                 (_, Phase::Spare(_)) if cx.world.is_none() => {
                     Some("a voter that holds a world".into())
                 }
+                (_, Phase::Spare(spare))
+                    if self.contacts.is_growing()
+                        && !self.is_copy()
+                        && spare.is_idle()
+                        && !self.gate.is_serving() =>
+                {
+                    Some(
+                        "`worldkeep grow`, once the file of the world's voter lists this one"
+                            .into(),
+                    )
+                }
                 (_, Phase::Spare(spare)) => (self.gate.waiting_for(cx))
                     .map(|reason| spare.awaits_operator(role.name()).unwrap_or(reason)),
                 _ => (self.gate.waiting_for(cx))

@@ -198,7 +198,7 @@ impl VoterStore {
         self.roster()?.seat(self.id())
     }
 
-    /// Whether the world was founded with this voter alone. Neither the configuration nor the loss
+    /// Whether the world has never had another voter. Neither the configuration nor the loss
     /// of other voters can make it so.
     pub fn is_sole_voter(&self) -> bool {
         self.roster().and_then(Roster::sole_voter) == Some(self.id())

@@ -11,6 +11,7 @@ mod damage;
 mod disks;
 mod edges;
 mod faults;
+mod growth;
 mod harness;
 mod interrupted_swaps;
 mod joining;

@@ -30,7 +30,7 @@ pub fn world_of_one(seed: u64, tuning: Tuning, edges: u32) -> Cluster {
 }
 
 /// Why voter 1 would not start from a copy of its disk, with these voters listed.
-fn refusal(cluster: &mut Cluster, listed: &[Name]) -> Option<ConfigError> {
+pub fn refusal(cluster: &mut Cluster, listed: &[Name]) -> Option<ConfigError> {
     let disk = Storage::open(cluster.machine(1).disk.copy(), Default::default()).unwrap();
     let config = Config::new(1, listed.iter().copied().map(member).collect());
     Replica::voter(VoterId(1), config, disk.recovered).err()
@@ -156,7 +156,7 @@ fn two_runs_from_one_disk_lead_different_terms() {
 }
 
 #[test]
-fn it_gets_no_further_voter() {
+fn only_an_order_to_grow_gives_it_further_voters() {
     let mut cluster = world_of_one(4, Tuning::default(), 0);
     let (old, new) = (VoterId(0), member(2));
     for command in [
@@ -170,18 +170,19 @@ fn it_gets_no_further_voter() {
     restart_from(&mut cluster, [empty(2), empty(3)]);
     cluster.run(ms(5_000));
     let result = cluster.command(2, Command::GoOnWithout(VoterId(1)));
-    assert_eq!(result, Err(CommandError::SoleVoter));
+    assert_eq!(result, Err(CommandError::IsSpare));
     assert!(cluster.is_serving(1) && !cluster.is_serving(2));
-    let (founded, listed) = (1, 3);
-    let expected = ConfigError::OtherVoterCount { founded, listed };
-    assert_eq!(refusal(&mut cluster, &[1, 2, 3]), Some(expected));
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.settle();
+    cluster.run(ms(60_000));
+    assert!((1..=3).all(|voter| cluster.status(voter).has_one_voter));
 }
 
 #[test]
 fn a_voter_of_three_never_goes_on_alone() {
     let mut cluster = Cluster::new(5, Tuning::default(), 0);
-    let (founded, listed) = (3, 1);
-    let expected = Some(ConfigError::OtherVoterCount { founded, listed });
+    let expected = Some(ConfigError::TooFewVoters);
     assert_eq!(refusal(&mut cluster, &[1]), expected);
 
     cluster.kill(3);

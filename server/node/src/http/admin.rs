@@ -237,6 +237,18 @@ pub(super) async fn replace_voter(
         .await
 }
 
+/// The request names no voters, since the file must: it is all that would keep an old copy of this
+/// node's disk from going on alone.
+pub(super) async fn grow(State(gateway): Shared, _: Admin, _: JsonBody<Empty>) -> Answer {
+    let reader = std::sync::Arc::clone(&gateway);
+    let file = tokio::task::spawn_blocking(move || (reader.read_file)())
+        .await
+        .expect("a panic ends the process")
+        .map_err(|problem| HttpError::new(StatusCode::CONFLICT, "refused", problem))?;
+    let voters = crate::start::cluster_config(&file).voters;
+    gateway.command(Command::Grow { voters }).await
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct AbsentVoter {

@@ -108,6 +108,7 @@ impl From<CommandError> for HttpError {
         let (status, code) = match error {
             CommandError::AlreadyFounded => (StatusCode::CONFLICT, "already_founded"),
             CommandError::NoLoss => (StatusCode::CONFLICT, "no_loss"),
+            CommandError::NewcomerBehind { .. } => (StatusCode::CONFLICT, "catching_up"),
             CommandError::NotVoter
             | CommandError::IsSpare
             | CommandError::IsCopy

@@ -54,9 +54,9 @@ use tokio_rustls::TlsAcceptor;
 use worldkeep_net::SetupStream;
 use worldkeep_protocol::CloseReason;
 
-use crate::SuccessorCheck;
 use crate::admission::AdmissionTicket;
 use crate::node::Node;
+use crate::{FileReader, SuccessorCheck};
 use body_room::NodeRoom;
 pub(crate) use closing::Closing;
 use error::HttpError;
@@ -82,18 +82,25 @@ struct Gateway {
     freshness: Freshness,
     uploads: Uploads,
     check_successor: SuccessorCheck,
+    read_file: FileReader,
     restart_claimant: restart::Claimant,
 }
 
 type Shared = axum::extract::State<Arc<Gateway>>;
 
-pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener, check_successor: SuccessorCheck) {
+pub(crate) async fn serve(
+    node: Arc<Node>,
+    listener: TcpListener,
+    check_successor: SuccessorCheck,
+    read_file: FileReader,
+) {
     let gateway = Arc::new(Gateway {
         pool: SessionPool::new(&node),
         probe: Probe::default(),
         freshness: Freshness::default(),
         uploads: Uploads::default(),
         check_successor,
+        read_file,
         restart_claimant: restart::Claimant::default(),
         node,
     });
@@ -149,6 +156,7 @@ fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/admin/restart/claim", post(restart::claim))
         .route("/v1/admin/go-on-without", post(admin::go_on_without))
         .route("/v1/admin/accept-loss", post(admin::accept_loss))
+        .route("/v1/admin/grow", post(admin::grow))
         .route("/v1/admin/hand-over", post(admin::hand_over))
         .route("/v1/admin/replace-voter", post(admin::replace_voter))
         .route("/v1/admin/remove-voter", post(admin::remove_voter))

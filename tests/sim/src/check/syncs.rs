@@ -12,6 +12,8 @@ use super::{Verdict, check};
 #[derive(Default)]
 pub(crate) struct Syncs {
     pub has_one_voter: bool,
+    /// If the world has grown: its only voter had committed up to here.
+    alone_through: u64,
     /// One bit for each machine that has ever synced the entry.
     machines: BTreeMap<Position, u32>,
     /// The first to append an entry of a term is that term's primary.
@@ -53,6 +55,10 @@ impl Syncs {
         }
     }
 
+    pub fn grow_after(&mut self, index: u64) {
+        (self.has_one_voter, self.alone_through) = (false, index);
+    }
+
     fn add(&mut self, machine: usize, position: Position) {
         *self.machines.entry(position).or_default() |= 1 << machine;
     }
@@ -76,7 +82,9 @@ impl Syncs {
         );
         check!(
             Durable,
-            machines.count_ones() >= 2 || self.has_one_voter,
+            machines.count_ones() >= 2
+                || self.has_one_voter
+                || position.index <= self.alone_through,
             "{position:?} was released before a standby had synced it"
         );
         Ok(())

@@ -79,7 +79,8 @@ impl Simulation {
         down_for: Duration,
     ) -> Option<()> {
         let has_copy = !self.machines[number].old_disks.is_empty();
-        if !self.may_lose_data(number) || fault == Fault::OldDisk && !has_copy {
+        let may_lose_data = self.may_lose_data(number) || self.is_newcomer_to_spoil(number);
+        if !may_lose_data || fault == Fault::OldDisk && !has_copy {
             return None;
         }
         let death = self.agenda.pick(&[Death::Killed, Death::PowerCut]);

@@ -8,6 +8,7 @@ mod ambush;
 mod copies;
 mod disks;
 mod erased_disk;
+mod growth;
 mod links;
 mod one_voter;
 mod operator;
@@ -27,6 +28,8 @@ use worldkeep_schema::Moment;
 
 pub(crate) use copies::Copies;
 pub use copies::SEEDS_WITH_COPIES;
+pub(crate) use growth::Growth;
+pub use growth::SEEDS_WITH_GROWTH;
 pub use one_voter::FIRST_ONE_VOTER_SEED;
 pub(crate) use operator::Operator;
 pub use read_errors::FIRST_READ_ERROR_SEED;
@@ -262,7 +265,9 @@ impl Simulation {
             Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk if self.is_copy(machine) => {
                 self.spoil_copy(machine, fault, length)
             }
-            Fault::DamagedDisk if self.oracle.syncs.has_one_voter => {
+            Fault::DamagedDisk
+                if self.oracle.syncs.has_one_voter && !self.is_newcomer_to_spoil(machine) =>
+            {
                 self.damage_sole_voters_checkpoint(length)?
             }
             Fault::OldDisk | Fault::EmptyDisk | Fault::DamagedDisk => {

@@ -88,6 +88,7 @@ impl Simulation {
 
     pub fn replied(&mut self, token: u64, result: Result<(), CommandError>) {
         self.end_clean_stop(token);
+        self.note_reply_to_growth(token, result.is_ok());
         if let (Some(machine), Ok(()) | Err(CommandError::TimedOut)) =
             (self.operator.removals.remove(&token), &result)
         {
@@ -144,6 +145,9 @@ impl Simulation {
             if self.status(0).is_some_and(|status| status.world.is_none()) {
                 self.found(0);
             }
+        }
+        if self.operator.has_founded {
+            self.advance_growth();
         }
         if let Some(replacement) = self.operator.replacement {
             self.replace(replacement);

@@ -110,6 +110,9 @@ impl Simulation {
                 .map_err(|violation| violation.at(number))?;
         }
         self.mail_out = mail_out;
+        if (number, thread) == (0, Thread::Replica) {
+            self.watch_growth();
+        }
         Ok(())
     }
 

@@ -1,0 +1,162 @@
+//! Takes a world from one voter to three.
+//!
+//! 1. The files of all three list all three. While the roster names one, the two newcomers follow
+//!    it as the spare would, and tell it how far they have synced.
+//! 2. On an operator's word, the voter holds calls back until both have its whole log. It then
+//!    appends the new roster, and from that entry on, a commit needs a standby.
+//! 3. The roster is in force once that entry is on the voter's disk. The newcomers hear of it, and
+//!    follow the restart rule. The voter stays the primary if they are quick.
+//!
+//! So whatever the voter has committed alone is on all three disks. But its own disk may later go
+//! back to a time when it was alone, and only its file then shows otherwise. So while the file lists
+//! newcomers, it starts only when both have answered that they have no seats.
+
+use std::collections::BTreeMap;
+
+use worldkeep_log::Position;
+use worldkeep_schema::Moment;
+
+use super::claim::SeatClaims;
+use super::commands::Awaited;
+use super::seat_change::{SeatChange, Witness};
+use super::{Phase, Voter};
+use crate::context::Context;
+use crate::roster::Roster;
+use crate::wire::Candidacy;
+use crate::{CommandError, Member, VoterId};
+
+/// What the newcomers have last told the world's only voter, and when.
+#[derive(Default)]
+pub(super) struct Candidacies(BTreeMap<VoterId, (Candidacy, Moment)>);
+
+impl Candidacies {
+    /// The two newcomers in `grown`, each with its word if that is recent and for this roster.
+    fn of(
+        &self,
+        cx: &Context,
+        grown: &Roster,
+    ) -> impl Iterator<Item = (VoterId, Option<Candidacy>)> {
+        grown.members().skip(1).map(|Member { id, .. }| {
+            let heard = self.0.get(&id).filter(|(it, at)| {
+                it.roster_version == grown.version()
+                    && cx.is_recent(Some(*at), cx.tuning.patience())
+            });
+            (id, heard.map(|(it, _)| *it))
+        })
+    }
+
+    pub fn are_ready(&self, cx: &Context, grown: &Roster) -> bool {
+        (self.of(cx, grown)).all(|(_, it)| it.is_some_and(|it| it.is_ready))
+    }
+
+    fn are_level(&self, cx: &Context, grown: &Roster, end: Position) -> bool {
+        (self.of(cx, grown)).all(|(_, it)| it.is_some_and(|it| it.is_ready && it.synced.0 == end))
+    }
+}
+
+impl Voter {
+    pub(super) fn begin_growth(
+        &mut self,
+        cx: &mut Context,
+        voters: Vec<Member>,
+    ) -> Result<Awaited, CommandError> {
+        let roster = self.store.roster().ok_or(CommandError::NoWorld)?;
+        if roster.sole_voter().is_none() {
+            // It is so already, as an operator finds who repeats the command.
+            let is_done = voters.len() == roster.members().count()
+                && voters.iter().all(|it| roster.seat(it.id).is_some());
+            return match is_done {
+                true => Ok(Awaited::Synced(self.store.ticket())),
+                false => Err(CommandError::HasThreeVoters),
+            };
+        }
+        let roster = (roster.grown(&voters)).ok_or(CommandError::NotGrown(self.store.id()))?;
+        let primary = self.phase.primary_mut().filter(|it| it.is_leading());
+        if primary.is_none_or(|it| it.seat_change.is_under_way()) {
+            return Err(CommandError::Busy);
+        }
+        self.contacts.list_voters(voters);
+        self.keep_links(cx);
+        Ok(Awaited::Newcomers(roster))
+    }
+
+    /// Calls wait from now on, so both newcomers should be close behind.
+    pub(super) fn propose_growth(
+        &mut self,
+        cx: &Context,
+        roster: Roster,
+    ) -> Result<Awaited, CommandError> {
+        let witness = roster.members().last().expect("it has three").id;
+        let primary = self.phase.primary_mut().filter(|it| it.is_leading());
+        let level = Witness::Newcomers { level_with: None };
+        primary.ok_or(CommandError::Busy)?.seat_change =
+            SeatChange::new(cx, &self.store, roster.clone(), level);
+        Ok(Awaited::Roster { roster, witness })
+    }
+
+    /// Why the newcomers in `grown` are not ready.
+    pub(super) fn obstacle_to_growth(&self, cx: &Context, grown: &Roster) -> CommandError {
+        let unready = (self.candidacies.of(cx, grown))
+            .filter(|(_, it)| it.is_none_or(|it| !it.is_ready))
+            .min_by_key(|(_, it)| it.map(|it| it.synced.0));
+        match unready {
+            Some((id, None)) if self.is_silent(cx, id) => CommandError::Unanswered(id),
+            Some((id, None)) => CommandError::NoNewcomer(id),
+            Some((voter, Some(it))) => CommandError::NewcomerBehind {
+                voter,
+                synced: it.synced.0.index,
+                end: self.store.log.end().index,
+            },
+            None => CommandError::Busy,
+        }
+    }
+
+    pub(super) fn hear_candidacy(&mut self, cx: &Context, from: VoterId, candidacy: Candidacy) {
+        self.candidacies.0.insert(from, (candidacy, cx.now));
+        if let Some(primary) = self.phase.primary_mut()
+            && let SeatChange::Waiting {
+                roster,
+                witness: Witness::Newcomers { level_with },
+                ..
+            } = &mut primary.seat_change
+        {
+            let end = self.store.log.end();
+            *level_with = self.candidacies.are_level(cx, roster, end).then_some(end);
+        }
+    }
+
+    /// Step 3. It comes first after a start too, so the voter never commits that entry alone.
+    pub(super) fn adopt_synced_growth(&mut self, cx: &mut Context) {
+        if self.store.is_sole_voter()
+            && self.store.synced_index() == self.store.log.end().index
+            && let Some(grown) = self.store.coming_roster()
+        {
+            self.adopt_roster(cx, grown);
+        }
+    }
+
+    /// For the voter that was the only one until now.
+    pub(super) fn note_growth(&mut self, cx: &mut Context) {
+        tracing::info!("the world has three voters");
+        self.candidacies = Candidacies::default();
+        match &mut self.phase {
+            Phase::Running(consensus) if !consensus.raft_core().is_alone() => {
+                consensus.welcome_standbys(cx, &self.store)
+            }
+            // It did not know, so what it has decided alone since its start does not count.
+            _ => {
+                self.claims = SeatClaims::new(cx, self.store.incarnations().of(self.store.id()));
+                self.recover_again(cx);
+            }
+        }
+    }
+
+    /// Whether the world's only voter has yet to hear that it still is.
+    pub(super) fn may_have_grown(&mut self) -> bool {
+        let Some(roster) = self.store.roster().filter(|_| self.store.is_sole_voter()) else {
+            return false;
+        };
+        let (roster, grown) = (roster.clone(), self.contacts.grown(roster));
+        self.store.newcomers.hold_up(&roster, grown)
+    }
+}
