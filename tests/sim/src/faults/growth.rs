@@ -3,11 +3,11 @@
 //! The newcomers' disks may be lost at any time. The first voter's may be as soon as one of them has
 //! confirmed the new roster, and it may then go back to when it was alone.
 
-use worldkeep_cluster::Command;
+use worldkeep_cluster::{Command, Tuning};
 
 use super::{Fault, FaultEvent};
 use crate::agenda::{Event, millis};
-use crate::machines::{MachineEvent, member};
+use crate::machines::{Death, MachineEvent, member};
 use crate::simulation::{Phase, Simulation};
 
 /// Added to the first seed of any run with one voter, it makes that world grow.
@@ -53,7 +53,7 @@ impl Simulation {
         }
     }
 
-    /// The other nodes' files need not change.
+    /// The other nodes' files need not change yet.
     fn list_newcomers(&mut self) {
         self.agenda
             .trace(format_args!("the files list three voters"));
@@ -90,6 +90,8 @@ impl Simulation {
             self.agenda
                 .trace(format_args!("the world has three voters"));
             self.oracle.syncs.grow_after(status.durable);
+            let silence_max = self.scenario.node.cluster.tuning.silence_max;
+            self.scenario.has_absences = silence_max < Tuning::default().silence_max;
             self.scenario
                 .faults
                 .extend([OldDisk, EmptyDisk, Amnesia, Scatter]);
@@ -110,7 +112,19 @@ impl Simulation {
         if has_succeeded {
             self.agenda.tally.add("worlds grown to three voters");
             (self.growth, self.faults.has_rotted) = (Growth::Confirmed, false);
+            self.list_voters_everywhere();
             self.strike_soon(&[Fault::OldDisk, Fault::EmptyDisk, Fault::DamagedDisk]);
+        }
+    }
+
+    /// A node that knows only the first voter's address is lost once that one has been replaced.
+    fn list_voters_everywhere(&mut self) {
+        let may_be_replaced = self.scenario.faults.contains(&Fault::Replace);
+        for number in VOTERS.len()..self.machines.len() {
+            self.machines[number].members = VOTERS.map(member).into();
+            if may_be_replaced && self.status(number).is_some_and(|it| it.voters.len() == 1) {
+                self.stop(number, Death::Killed, millis(100));
+            }
         }
     }
 
