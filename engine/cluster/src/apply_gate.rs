@@ -284,7 +284,7 @@ impl ApplyGate {
         self.released.is_none()
             || self
                 .chased
-                .is_some_and(|chased| cx.now.since(chased.at) > cx.tuning.patience())
+                .is_some_and(|chased| cx.now.since(chased.at) > cx.tuning.lag_noticed())
     }
 
     fn judge_serving(&mut self, cx: &mut Context) {
@@ -301,7 +301,7 @@ impl ApplyGate {
         let lag_max = if self.serving {
             cx.tuning.lag_max
         } else {
-            cx.tuning.patience()
+            cx.tuning.lag_to_serve()
         };
         let is_current = self.boundary >= self.floor && cx.is_recent(self.current_as_of, lag_max);
         // A long lag is borne while a large batch arrives or committed state is busy, as with a
@@ -313,7 +313,7 @@ impl ApplyGate {
         let behind = (self.chased).map_or(Duration::ZERO, |chased| cx.now.since(chased.at));
         let delay_max = match self.serving {
             true => cx.tuning.contact_timeout,
-            false => cx.tuning.patience(),
+            false => cx.tuning.lag_to_serve(),
         };
         let keeps_up =
             behind.max(self.input_delay) < delay_max || cx.is_recent(self.excused_at, delay_max);

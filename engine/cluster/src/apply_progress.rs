@@ -76,7 +76,7 @@ impl ProgressReporter {
             return;
         };
         let is_busy = (applied < durable || cx.now.since(self.fed.1) < BUSY_FOR)
-            && cx.now.since(self.moved_at) < cx.tuning.patience();
+            && cx.now.since(self.moved_at) < cx.tuning.apply_standstill();
         let period = if is_busy { REPORT_PERIOD } else { BUSY_FOR };
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
         // Any word renews the lease, which a node whose committed state hangs is to lose.
@@ -144,7 +144,8 @@ impl ProgressTally {
         if !self.nodes.is_empty() && cx.tick(&mut self.next_count, REPORT_PERIOD / 2) {
             self.count(cx);
         }
-        if !self.nodes.is_empty() && cx.tick(&mut self.next_roll_call, cx.tuning.patience()) {
+        if !self.nodes.is_empty() && cx.tick(&mut self.next_roll_call, cx.tuning.roll_call_period())
+        {
             cx.emit(Effect::Heard(self.nodes.keys().copied().collect()));
         }
         let apply_progress = ApplyProgress {
@@ -157,7 +158,7 @@ impl ProgressTally {
     }
 
     fn count(&mut self, cx: &Context) {
-        (self.nodes).retain(|_, (_, at)| cx.is_recent(Some(*at), cx.tuning.patience()));
+        (self.nodes).retain(|_, (_, at)| cx.is_recent(Some(*at), cx.tuning.roll_call_period()));
         let left_out = match self.nodes.len() {
             0 | 1 => 0,
             nodes => (nodes / 4).max(1),

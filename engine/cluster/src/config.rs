@@ -249,11 +249,6 @@ impl Config {
 }
 
 impl Tuning {
-    /// How long to bear with a peer or a lag where nothing urgent hangs on it.
-    pub(crate) fn patience(&self) -> Duration {
-        5 * self.election_timeout
-    }
-
     /// A peer that has missed a heartbeat by this measure is routed around, where that is cheap.
     pub(crate) fn overdue(&self) -> Duration {
         self.heartbeat * 3 / 2

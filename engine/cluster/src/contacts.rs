@@ -135,7 +135,7 @@ impl Contacts {
     /// One machine that is shut out cannot serve, and so dials until it learns why. Two would go on
     /// as a world of their own. Returns whether there are two.
     pub fn keep_shut_out_pair(&mut self, cx: &Context, roster: &Roster) -> bool {
-        let until = cx.now + 5 * cx.tuning.patience();
+        let until = cx.now + cx.tuning.farewell_to_pair();
         let former = self.members.iter().filter(|it| roster.shuts_out(it.id));
         let former = Vec::from_iter(former.map(|member| (member.clone(), until)));
         let is_pair = former.len() > 1;

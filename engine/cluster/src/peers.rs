@@ -149,7 +149,7 @@ fn measure(cx: &mut Context, peer: Peer, question: TimeQuestion) {
     let (now, took) = (cx.now, cx.clock().now.since(Moment(question.asked_at)));
     // A longer one measured a pause at either end. Timeouts grow with the round trip, and a peer
     // that is silent is not measured again.
-    let took = took.min(cx.tuning.patience());
+    let took = took.min(cx.tuning.round_trip_max());
     if let Some(link) = cx.peers.links.get_mut(&peer)
         && question.boot == cx.boot
     {

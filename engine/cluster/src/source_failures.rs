@@ -28,7 +28,7 @@ impl SourceFailures {
 
     /// Whether to wait for an offer from a voter that has failed less often than this one.
     pub fn holds_back(&self, cx: &Context, source: VoterId) -> bool {
-        let wait = self.count(source) * cx.tuning.patience() / 2;
+        let wait = self.count(source) * cx.tuning.source_failure_penalty();
         cx.is_recent(self.last_at, wait.min(STAKE_MAX))
     }
 }

@@ -54,13 +54,13 @@ impl Transfer {
 
     /// The rest of a message comes unless the link breaks, and a repeat would only queue behind it.
     fn gap_max(&self, cx: &Context) -> Duration {
-        2 * cx.tuning.patience() * u32::from(cx.peers.is_in_message(self.source))
+        cx.tuning.message_gap_max() * u32::from(cx.peers.is_in_message(self.source))
     }
 
     /// Repeats get rarer, since each may be answered in the end.
     pub fn is_overdue(&self, cx: &Context, read: Duration) -> bool {
         let progress_at = self.last_progress(cx);
-        let waited = (self.asked_at.since(progress_at) / 2).min(2 * cx.tuning.patience());
+        let waited = (self.asked_at.since(progress_at) / 2).min(cx.tuning.transfer_retry_max());
         let allowed = self.answer_time(cx, read).max(waited).max(self.gap_max(cx));
         cx.now.since(progress_at.max(self.asked_at)) > allowed
     }
@@ -73,12 +73,12 @@ impl Transfer {
 
     /// A source that is still there is also given the time at `stake`, which a fresh start would cost.
     pub fn has_stalled(&self, cx: &Context, read: Duration, stake: Duration) -> bool {
-        let usual = cx.tuning.patience() + 3 * self.answer_time(cx, read);
+        let usual = cx.tuning.transfer_stall_min() + 3 * self.answer_time(cx, read);
         let doublings = cx.source_failures.count(self.source).min(DOUBLINGS_MAX);
-        let patience = match cx.is_recent(cx.peers.heard_at(self.source), usual) {
+        let allowed = match cx.is_recent(cx.peers.heard_at(self.source), usual) {
             true => usual * (1 << doublings) + stake.min(STAKE_MAX),
             false => usual,
         };
-        cx.now.since(self.last_progress(cx)) > patience.max(self.gap_max(cx))
+        cx.now.since(self.last_progress(cx)) > allowed.max(self.gap_max(cx))
     }
 }

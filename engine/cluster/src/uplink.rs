@@ -69,7 +69,7 @@ impl Uplink {
         // A burst, or the wait for a lost packet, is over within a few round trips.
         let round_trip = cx.peers.round_trip(to).unwrap_or_default();
         held > 4 * round_trip + 2 * cx.tuning.heartbeat
-            && cx.is_recent(self.queued_at, cx.tuning.patience() / 2)
+            && cx.is_recent(self.queued_at, cx.tuning.uplink_queue_lasts())
     }
 
     pub fn count(&mut self, bytes: usize) {

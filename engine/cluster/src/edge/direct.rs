@@ -34,7 +34,8 @@ impl Direct {
 
     /// An edge that a voter feeds asks all voters for an offer about once a second.
     fn reached_primary(&self, cx: &Context) -> Option<Peer> {
-        (self.primary).filter(|it| cx.is_recent(cx.peers.heard_at(*it), 2 * cx.tuning.patience()))
+        (self.primary)
+            .filter(|it| cx.is_recent(cx.peers.heard_at(*it), cx.tuning.direct_silence_max()))
     }
 
     /// Sends the first bundles for which the link has room, and returns the rest.

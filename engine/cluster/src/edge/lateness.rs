@@ -60,11 +60,11 @@ impl Lateness {
         let passed = cx.now.since(self.heard_at).min(cx.tuning.heartbeat);
         self.heard_at = cx.now;
         if is_late && self.late_for.is_zero() {
-            self.borne = cx.tuning.election_timeout + cx.jitter(cx.tuning.patience() / 2);
+            self.borne = cx.tuning.election_timeout + cx.jitter(cx.tuning.lateness_jitter());
         }
         self.late_for = match is_late {
             true => self.late_for + passed,
-            false => (self.late_for.min(cx.tuning.patience())).saturating_sub(passed),
+            false => (self.late_for.min(cx.tuning.lateness_memory())).saturating_sub(passed),
         };
     }
 

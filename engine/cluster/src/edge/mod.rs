@@ -520,7 +520,7 @@ impl Edge {
         self.forget_lack_of_room(cx);
         // Less often than a voter, since hundreds of edges ask the same three.
         let voters = self.contacts.members().iter();
-        (self.gate).ask_for_checksums(cx, voters, cx.tuning.patience() / 2);
+        (self.gate).ask_for_checksums(cx, voters, cx.tuning.edge_checksum_period());
         if let Some(released) = self.gate.released() {
             self.log.evict(released, cx.tuning.tail_bytes);
             self.log.prune(self.log.evicted_through());

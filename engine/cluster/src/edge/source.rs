@@ -196,14 +196,14 @@ impl Source {
     pub fn is_gone(&self, cx: &Context) -> bool {
         !cx.is_recent(
             self.heard_at(cx),
-            self.silence_max(cx) + cx.tuning.patience() / 2,
+            self.silence_max(cx) + cx.tuning.source_silence_grace(),
         )
     }
 
     pub fn has_lost_its_way(&self, cx: &Context) -> bool {
         // A relay in trouble mends its own way up. Leaving at once would send whole branches to
         // the voters in every failover.
-        let grace = cx.tuning.patience() * u32::from(!self.is_voter());
+        let grace = cx.tuning.relay_failover_grace() * u32::from(!self.is_voter());
         self.source_status
             .as_ref()
             .is_some_and(|source_status| !source_status.is_sound())
@@ -212,7 +212,7 @@ impl Source {
 
     /// Below a relay there is no second source by which it could be found late.
     pub fn is_slow_relay(&self, cx: &Context) -> bool {
-        let is_overdue = |(_, since)| cx.now.since(since) >= cx.tuning.patience();
+        let is_overdue = |(_, since)| cx.now.since(since) >= cx.tuning.relay_delay_max();
         !self.is_voter() && self.owed.is_some_and(is_overdue)
     }
 

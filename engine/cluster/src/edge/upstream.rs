@@ -213,7 +213,8 @@ impl Upstream {
         }
         if self.sought_at.is_none_or(|at| cx.is_due(at + period)) {
             self.sought_at = Some(cx.now);
-            self.review_after = cx.tuning.patience() / 2 + cx.jitter(cx.tuning.patience());
+            self.review_after =
+                cx.tuning.source_review_min() + cx.jitter(cx.tuning.source_review_jitter());
             self.sources().for_each(|source| source.children = None);
             // The first standby to answer is taken, so the order spreads the edges over them.
             let mut voters: Vec<_> = contacts.members().iter().map(|member| member.id).collect();
@@ -342,7 +343,7 @@ impl Upstream {
             }));
             self.invitation = Some(Invitation {
                 edge,
-                expires: cx.now + cx.tuning.patience(),
+                expires: cx.now + cx.tuning.redirect_time(),
                 next_ask: cx.now,
             });
         }

@@ -79,8 +79,8 @@ impl Feed {
 
     fn queue(&self, cx: &Context) -> Duration {
         let (queue, at) = self.queue;
-        match cx.is_recent(Some(at), cx.tuning.patience()) {
-            true => queue.min(cx.tuning.patience() / 2),
+        match cx.is_recent(Some(at), cx.tuning.feed_queue_lasts()) {
+            true => queue.min(cx.tuning.feed_queue_max()),
             false => Duration::ZERO,
         }
     }
@@ -162,7 +162,8 @@ impl Feed {
                 let held = Duration::from_micros(report.held_micros.into());
                 let queue = took.saturating_sub(round_trip + held);
                 child.link_use.queue = child.link_use.queue.max(queue);
-                if queue >= self.queue.0 || !cx.is_recent(Some(self.queue.1), cx.tuning.patience())
+                if queue >= self.queue.0
+                    || !cx.is_recent(Some(self.queue.1), cx.tuning.feed_queue_lasts())
                 {
                     self.queue = (queue, cx.now);
                 }
@@ -210,7 +211,7 @@ impl Feed {
             // A report may wait behind a long message.
             self.children.retain(|edge, child| {
                 let heard_at = Some(child.heard_at).max(cx.peers.arriving_at(*edge));
-                cx.is_recent(heard_at, cx.tuning.patience())
+                cx.is_recent(heard_at, cx.tuning.child_silence_max())
             });
             let own = self.children.values_mut().filter(|it| it.report.is_main);
             (self.fanout).review(cx, fanout_max, own.map(|it| &mut it.link_use));
@@ -254,9 +255,10 @@ impl Feed {
         if self.children() <= fanout {
             return;
         }
-        let is_moving = |child: &Child| cx.is_recent(child.redirected_at, cx.tuning.patience());
+        let is_moving =
+            |child: &Child| cx.is_recent(child.redirected_at, cx.tuning.redirect_time());
         // It goes back by itself if its other source was only stalled.
-        let is_guest = |child: &Child| cx.is_recent(child.promoted_at, 2 * cx.tuning.patience());
+        let is_guest = |child: &Child| cx.is_recent(child.promoted_at, cx.tuning.guest_time());
         let mut settled: Vec<_> = self
             .children
             .iter_mut()

@@ -73,7 +73,7 @@ impl SecondCopy {
     }
 
     pub fn has_queue_stood(&self, cx: &Context) -> bool {
-        cx.is_recent(self.stood_at, cx.tuning.patience())
+        cx.is_recent(self.stood_at, cx.tuning.feed_queue_lasts())
     }
 
     /// Stops the copy for a moment, because the links beside its own are full.

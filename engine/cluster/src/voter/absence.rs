@@ -23,7 +23,6 @@ use std::time::Duration;
 
 use worldkeep_schema::Moment;
 
-use super::clean_stop::pause_max;
 use super::consensus::Consensus;
 use super::loss::DiskSummary;
 use super::store::VoterStore;
@@ -87,7 +86,7 @@ impl Absence {
 
     /// A link that breaks for silence does so only after a longer time.
     pub fn link_down(&mut self, cx: &Context) {
-        self.has_ended |= self.silent_for(cx) < cx.tuning.patience();
+        self.has_ended |= self.silent_for(cx) < cx.tuning.link_outlives_pause();
     }
 
     pub fn hear(&mut self, cx: &Context, vote: AbsenceVote) {
@@ -116,7 +115,8 @@ impl Absence {
 
     fn recent_vote(&self, cx: &Context) -> Option<AbsenceVote> {
         let (vote, at) = self.heard?;
-        cx.is_recent(Some(at), cx.tuning.patience()).then_some(vote)
+        cx.is_recent(Some(at), cx.tuning.absence_word_lasts())
+            .then_some(vote)
     }
 
     fn is_partner_unsettled(&self, cx: &Context) -> bool {
@@ -260,7 +260,7 @@ impl Voter {
             *absence = Absence::new(cx, absent);
         }
         let participation = absence.participation(&self.store, third);
-        let is_gone = absence.has_ended || absence.silent_for(cx) >= pause_max(cx);
+        let is_gone = absence.has_ended || absence.silent_for(cx) >= cx.tuning.pause_max();
         let is_urgent = self.clean_stop.is_some() && is_gone
             || absent.is_some() && absent == self.set_aside.asker(cx)
             || self
@@ -269,13 +269,13 @@ impl Voter {
                 .is_some_and(|it| absent == Some(it));
         let mut silence_max = cx.tuning.silence_max;
         if is_urgent || absence.recent_vote(cx).is_some_and(|it| it.is_urgent) {
-            silence_max = silence_max.min(cx.tuning.patience());
+            silence_max = silence_max.min(cx.tuning.urgent_silence_max());
         }
         // Two that exchange no Raft message can never be a pair, and would only cut the third off.
         let is_silent = absent.is_some()
             && absence.silent_for(cx) >= silence_max
             && !self.store.refuses(partner);
-        let is_back = cx.is_recent(absence.returned_at, cx.tuning.patience());
+        let is_back = cx.is_recent(absence.returned_at, cx.tuning.absence_word_lasts());
         let word = absence.word(cx);
         let next = match (participation, word.map(|word| word.participation), word) {
             (Participation::In, Some(Participation::In | Participation::Leaving), Some(word))
@@ -338,7 +338,7 @@ impl Voter {
         let is_asked = absence.is_partner_unsettled(cx);
         // Word of a silence counts for a while, so its end is told for as long.
         absence.missed_at = is_silent.then_some(cx.now).or(absence.missed_at);
-        let was_missed = cx.is_recent(absence.missed_at, cx.tuning.patience());
+        let was_missed = cx.is_recent(absence.missed_at, cx.tuning.absence_word_lasts());
         if (next != Participation::In || was_missed || is_asked)
             && self.store.is_lineage_synced()
             && cx.tick(&mut absence.next_message, cx.tuning.election_timeout)

@@ -325,7 +325,8 @@ impl Checkpoints {
             .as_ref()
             .filter(|writing| writing.position == position)
         {
-            self.not_before = cx.now + cx.tuning.patience() * if writing.is_own { 10 } else { 1 };
+            self.not_before =
+                cx.now + cx.tuning.checkpoint_retry() * if writing.is_own { 10 } else { 1 };
             // The log that called for this checkpoint is still there.
             self.taken_at_bytes = 0;
             self.has_failed = true;

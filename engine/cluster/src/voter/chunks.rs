@@ -117,7 +117,7 @@ struct ChunkRead {
 impl Uploads {
     pub fn expire(&mut self, cx: &Context) {
         self.peers
-            .retain(|_, asked_at| cx.is_recent(Some(*asked_at), cx.tuning.patience()));
+            .retain(|_, asked_at| cx.is_recent(Some(*asked_at), cx.tuning.upload_idle_max()));
     }
 
     pub fn is_busy(&self) -> bool {

@@ -89,7 +89,7 @@ impl SeatClaims {
 
     pub fn hears_holder(&self, cx: &Context, voter: VoterId) -> bool {
         let heard_at = self.holders_heard_at.get(&voter).copied();
-        cx.is_recent(heard_at, cx.tuning.patience())
+        cx.is_recent(heard_at, cx.tuning.holder_silence_max())
     }
 }
 
@@ -164,7 +164,8 @@ impl Voter {
                 if predecessor == known.of(from) && is_new {
                     // The shortest may be to the asker, which answers to the same number.
                     let round_trip = cx.peers.longest_round_trip(from);
-                    let echo_time = round_trip.map_or(cx.tuning.patience(), |it| 2 * it);
+                    let echo_time =
+                        round_trip.map_or(cx.tuning.echo_time_unmeasured(), |it| 2 * it);
                     let until = cx.now + cx.tuning.heartbeat / 2 + echo_time;
                     claims.heirs.insert(from, (nonce, until));
                 }

@@ -4,8 +4,6 @@
 //! [out](super::absence). While both others answer, nothing changes. A third that may only be
 //! paused is waited for, and can then still get back in without this voter.
 
-use std::time::Duration;
-
 use worldkeep_schema::Moment;
 
 use super::Voter;
@@ -17,11 +15,6 @@ use crate::{CommandError, Effect};
 pub(super) struct CleanStop {
     token: u64,
     since: Moment,
-}
-
-/// How long a voter that is not known to have ended may be silent, and still stay in.
-pub(super) fn pause_max(cx: &Context) -> Duration {
-    4 * cx.tuning.patience()
 }
 
 impl Voter {
@@ -36,7 +29,7 @@ impl Voter {
         };
         let result = if self.may_stop(cx, since) {
             Ok(())
-        } else if cx.is_due(since + pause_max(cx) + 2 * cx.tuning.patience()) {
+        } else if cx.is_due(since + cx.tuning.pause_max() + cx.tuning.putting_out_time()) {
             Err(CommandError::TimedOut)
         } else {
             return;

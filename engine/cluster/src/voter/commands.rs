@@ -102,7 +102,7 @@ impl Voter {
             Ok(awaited) => {
                 self.pending = Some(PendingCommand {
                     token,
-                    deadline: cx.now + 5 * cx.tuning.patience(),
+                    deadline: cx.now + cx.tuning.command_time(),
                     awaited,
                 })
             }

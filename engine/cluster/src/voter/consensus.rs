@@ -280,7 +280,8 @@ impl Consensus {
                 self.raft_core.learn_commit(&store.log, commit.0);
                 self.idle_commit = (!takes_inputs).then_some(commit.0);
                 let is_late = |last: Contact| {
-                    last.term == store.term() && !cx.is_recent(Some(last.at), cx.tuning.patience())
+                    last.term == store.term()
+                        && !cx.is_recent(Some(last.at), cx.tuning.heartbeat_gap_max())
                 };
                 if self.has_fresh_heartbeat && self.contact.is_some_and(is_late) {
                     self.has_fresh_heartbeat = false;
@@ -347,7 +348,7 @@ impl Consensus {
             self.contact = None;
             self.timer.restart(cx);
             if deposed.is_in_haste() {
-                self.timer.hold_back(cx, cx.tuning.patience());
+                self.timer.hold_back(cx, cx.tuning.slow_primary_hold_back());
             }
         }
         if is_primary && self.primary.is_none() {

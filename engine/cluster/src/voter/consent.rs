@@ -93,7 +93,7 @@ impl Voter {
 
     /// Whether a world that serves has had time to dial this run, and to speak.
     pub(super) fn has_listened(&self, cx: &Context) -> bool {
-        let wait = cx.tuning.redial_max + cx.tuning.patience();
+        let wait = cx.tuning.redial_max + cx.tuning.first_word_time();
         !cx.is_recent(Some(self.started_at), wait)
     }
 

@@ -131,7 +131,7 @@ impl Voter {
             &mut self.gate,
             self.uploads.is_busy() || self.feed.needs(newest),
         );
-        if cx.tick(&mut self.next_space_check, cx.tuning.patience()) {
+        if cx.tick(&mut self.next_space_check, cx.tuning.space_check_period()) {
             cx.disk(Job::CheckSpace);
             cx.disk(Job::TellFreeBytes);
         }

@@ -123,7 +123,7 @@ impl ElectionTimer {
         self.deadline = cx.now
             + timeout
             + cx.jitter(timeout)
-            + 2 * store.last_sync_took().min(cx.tuning.patience());
+            + 2 * store.last_sync_took().min(cx.tuning.sync_allowance_max());
     }
 
     /// Whether to ask for pre-votes now. They disturb nobody, so they are repeated briskly.
@@ -133,12 +133,13 @@ impl ElectionTimer {
     pub fn is_due(&mut self, cx: &mut Context, store: &VoterStore, vote_time: Duration) -> bool {
         if !store.is_vote_synced() {
             // The election that this vote belongs to has not begun for the others yet.
-            let allowance =
-                cx.tuning.election_timeout + 2 * store.last_sync_took().min(cx.tuning.patience());
+            let allowance = cx.tuning.election_timeout
+                + 2 * store.last_sync_took().min(cx.tuning.sync_allowance_max());
             self.deadline = self.deadline.max(cx.now + allowance);
         }
         if vote_time > cx.tuning.heartbeat {
-            let allowance = (cx.tuning.election_timeout + vote_time).min(cx.tuning.patience());
+            let allowance =
+                (cx.tuning.election_timeout + vote_time).min(cx.tuning.sync_allowance_max());
             self.deadline = self.deadline.max(cx.now + allowance);
         }
         let retry = cx.tuning.heartbeat + cx.jitter(cx.tuning.heartbeat);

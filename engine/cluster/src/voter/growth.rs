@@ -39,7 +39,7 @@ impl Candidacies {
         grown.members().skip(1).map(|Member { id, .. }| {
             let heard = self.0.get(&id).filter(|(it, at)| {
                 it.roster_version == grown.version()
-                    && cx.is_recent(Some(*at), cx.tuning.patience())
+                    && cx.is_recent(Some(*at), cx.tuning.readiness_lasts())
             });
             (id, heard.map(|(it, _)| *it))
         })

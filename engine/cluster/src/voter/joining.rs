@@ -88,7 +88,7 @@ impl Voter {
 
     pub(super) fn voter_of_live_world(&self, cx: &Context) -> Option<VoterId> {
         let (stranger, heard_at) = self.joining.live_stranger?;
-        (cx.is_recent(Some(heard_at), cx.tuning.patience())).then_some(stranger)
+        (cx.is_recent(Some(heard_at), cx.tuning.stranger_lasts())).then_some(stranger)
     }
 
     /// It may have the only copy of that world.
@@ -123,7 +123,7 @@ impl Voter {
     /// One of the other two may be gone, so the wait for its word ends.
     fn may_take_world(&self, cx: &Context) -> bool {
         let has_spoken = |id| self.joining.worlds.contains_key(&id);
-        let has_waited = !cx.is_recent(Some(self.started_at), cx.tuning.patience());
+        let has_waited = !cx.is_recent(Some(self.started_at), cx.tuning.first_word_time());
         !self.hears_two_worlds(cx) && (has_waited || self.listed_others().all(has_spoken))
     }
 
@@ -142,7 +142,7 @@ impl Voter {
         }
         let (stranger, heard_at) = self.joining.stranger?;
         let silent = names(&mut self.listed_others().filter(|id| self.is_silent(cx, *id)));
-        (!silent.is_empty() && cx.is_recent(Some(heard_at), 2 * cx.tuning.patience())).then(|| {
+        (!silent.is_empty() && cx.is_recent(Some(heard_at), cx.tuning.silent_after())).then(|| {
             format!(
                 "an answer from {silent}, as listed in its `peers.voters`; a process that runs as \
                  {stranger} has called, but an empty voter trusts only those that it reaches there"

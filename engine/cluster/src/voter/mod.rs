@@ -377,12 +377,12 @@ impl Voter {
     /// is [joining] dials both. Nobody may dial a twin either, so those links last until the claim
     /// to the seat is decided. All dial the copies, since one may have been promoted.
     fn keep_links(&mut self, cx: &mut Context) {
-        let (id, now, patience) = (self.store.id(), cx.now, cx.tuning.patience());
+        let (id, now, missed_after) = (self.store.id(), cx.now, cx.tuning.missed_after());
         // A voter with its disk from before the promotion dials only the earlier world's voters.
         let is_promoted = (self.store.roster()).is_some_and(|it| !it.predecessors().is_empty());
         let is_missed = |other| {
             let heard_at = self.heard_at.get(&other).unwrap_or(&self.started_at);
-            (!self.gate.is_serving() || is_promoted) && now.since(*heard_at) >= patience
+            (!self.gate.is_serving() || is_promoted) && now.since(*heard_at) >= missed_after
         };
         let is_empty = self.store.lineage().is_none();
         let kept = Vec::from_iter(self.contacts.dialled().filter(|_| self.is_claiming()));
@@ -569,7 +569,7 @@ impl Voter {
         let period = if is_urgent {
             cx.tuning.heartbeat
         } else {
-            cx.tuning.patience() / 2
+            cx.tuning.query_period()
         };
         if cx.tick(&mut self.next_query, period) {
             self.keep_links(cx);
@@ -578,7 +578,7 @@ impl Voter {
                 self.queries.entry(voter).or_default();
             }
             for other in self.contacts.others(self.store.id()) {
-                if !cx.is_recent(self.heard_at.get(&other).copied(), cx.tuning.patience()) {
+                if !cx.is_recent(self.heard_at.get(&other).copied(), cx.tuning.missed_after()) {
                     self.tell_of_succession(cx, other);
                 }
                 cx.send(

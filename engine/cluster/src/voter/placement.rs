@@ -89,7 +89,7 @@ impl Voter {
             return;
         };
         // Its disk and links may be quick while its committed state is stuck.
-        let asks = match self.gate.lag(cx) < cx.tuning.patience() {
+        let asks = match self.gate.lag(cx) < cx.tuning.lag_noticed() {
             true => self.placement.asks(cx),
             false => Gain::Unattainable,
         };

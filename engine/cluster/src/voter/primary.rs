@@ -247,7 +247,7 @@ impl Primary {
             self.stop_leading(cx);
             self.duty = Duty::HandingOver {
                 to,
-                until: cx.now + cx.tuning.patience(),
+                until: cx.now + cx.tuning.hand_over_time(),
                 next_ask: cx.now,
                 level_by: None,
             };
@@ -309,7 +309,7 @@ impl Primary {
             let has_standby = |seat| {
                 times
                     .of(cx, seat)
-                    .is_some_and(|time| time < cx.tuning.patience())
+                    .is_some_and(|time| time < cx.tuning.heir_commit_time_max())
             };
             let is_quicker = |seat| times.is_stalled_beside(cx, store, seat);
             let working = (self.active(cx)).filter(|(seat, health)| {

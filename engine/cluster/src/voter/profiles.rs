@@ -10,11 +10,6 @@ use crate::context::Context;
 use crate::wire::Profile;
 use crate::{Place, ProgramLevels, VoterId};
 
-/// A machine that has missed three of its routine queries is not taken to work.
-fn lasts(cx: &Context) -> Duration {
-    cx.tuning.patience() * 8 / 5
-}
-
 /// A lag is known to within this, or else to within a few hundredths of its length.
 const MARK_GAP_MIN: Duration = Duration::from_millis(10);
 const MARK_GAPS_IN_AGE: u32 = 32;
@@ -71,7 +66,10 @@ impl Profiles {
     }
 
     fn recent(&self, cx: &Context, voter: VoterId) -> Option<&Heard> {
-        let is_recent = |it: &&Heard| it.at.is_some_and(|at| cx.clock().now.since(at) < lasts(cx));
+        let is_recent = |it: &&Heard| {
+            it.at
+                .is_some_and(|at| cx.clock().now.since(at) < cx.tuning.profile_lasts())
+        };
         self.heard.get(&voter).filter(is_recent)
     }
 

@@ -121,7 +121,7 @@ impl Recovery {
     /// A loss that has lasted, so that no voter is still mending its log.
     fn settled_loss(&self, cx: &Context) -> Option<&Loss> {
         let (loss, since) = self.loss.as_ref()?;
-        (loss.is_final && cx.now.since(*since) >= cx.tuning.patience()).then_some(loss)
+        (loss.is_final && cx.now.since(*since) >= cx.tuning.loss_settles_after()).then_some(loss)
     }
 
     /// Whether the log's commits are to be applied now, so that an operator can see how far they go.
@@ -187,7 +187,7 @@ impl Recovery {
     fn follower_ahead_of(&self, cx: &Context, voters: &[DiskSummary]) -> Option<&DiskSummary> {
         let ahead = self.followers.values().filter(|(follower, heard_at)| {
             let is_ahead = |it: &DiskSummary| follower.end > it.end && follower.has_commits_of(it);
-            cx.is_recent(Some(*heard_at), 2 * cx.tuning.patience()) && voters.iter().all(is_ahead)
+            cx.is_recent(Some(*heard_at), cx.tuning.silent_after()) && voters.iter().all(is_ahead)
         });
         ahead.map(|(follower, _)| follower).max_by_key(|it| it.end)
     }
@@ -313,8 +313,8 @@ impl Recovery {
                 && !is_in_doubt;
             // Both disks may be old ones, from a time when the third was out. Only the third can tell.
             let absent = roster.voter(third);
-            let patience = cx.tuning.patience();
-            let is_heard = cx.is_recent(absent.and_then(|id| heard_at.get(&id).copied()), patience);
+            let heard_at = absent.and_then(|id| heard_at.get(&id).copied());
+            let is_heard = cx.is_recent(heard_at, cx.tuning.missed_after());
             let may_have_more = match answers.iter().find(|(voter, _)| Some(*voter) == absent) {
                 Some((voter, answer)) => {
                     let third = DiskSummary::of(*voter, answer, store);
@@ -322,8 +322,13 @@ impl Recovery {
                         || (pair.iter()).all(|it| !it.has_commits_of(&third))
                 }
                 None if absent.is_some() && absent == store.goes_on_without => false,
-                None if is_heard => cx.is_recent(Some(self.began_at), 3 * patience),
-                None => !theirs.is_checked && cx.is_recent(Some(self.began_at), patience),
+                None if is_heard => {
+                    cx.is_recent(Some(self.began_at), cx.tuning.heard_voter_answer_time())
+                }
+                None => {
+                    !theirs.is_checked
+                        && cx.is_recent(Some(self.began_at), cx.tuning.first_word_time())
+                }
             };
             (is_enough && !may_have_more).then_some((*voter, third))
         })?;
@@ -387,7 +392,7 @@ impl Recovery {
         self.branch.take_if(|(known, _)| Some(*known) != branch);
         if let Some(branch) = branch
             && let (_, since) = *self.branch.get_or_insert((branch, cx.now))
-            && (!branch.is_shared || cx.is_recent(Some(since), cx.tuning.patience()))
+            && (!branch.is_shared || cx.is_recent(Some(since), cx.tuning.branch_trial_time()))
         {
             self.note_loss(cx, loss);
             store.is_loss_covered = false;
@@ -580,17 +585,13 @@ impl Voter {
     /// Whether `remove-voter` would take this voter to be gone.
     pub(super) fn is_silent(&self, cx: &Context, voter: VoterId) -> bool {
         let heard_at = self.heard_at.get(&voter).unwrap_or(&self.started_at);
-        cx.now.since(*heard_at) >= silence(cx)
+        cx.now.since(*heard_at) >= cx.tuning.silent_after()
     }
 
     /// Until then, no voter counts as silent.
     pub(super) fn has_run_for_a_silence(&self, cx: &Context) -> bool {
-        cx.now.since(self.started_at) >= silence(cx)
+        cx.now.since(self.started_at) >= cx.tuning.silent_after()
     }
-}
-
-fn silence(cx: &Context) -> std::time::Duration {
-    2 * cx.tuning.patience()
 }
 
 /// This voter's last commit, and the last that each other has reported.

@@ -74,7 +74,7 @@ impl Repairs {
         cx.counters.scrubbed_bytes += bytes;
         if is_pass_finished {
             cx.counters.scrub_passes += 1;
-            self.next_scrub = cx.now + SCRUB_REST * cx.tuning.patience();
+            self.next_scrub = cx.now + SCRUB_REST * cx.tuning.inspection_period();
         }
     }
 }
@@ -96,7 +96,7 @@ impl Voter {
             return;
         }
         let repairs = &mut self.repairs;
-        if cx.tick(&mut repairs.next_inspection, cx.tuning.patience()) {
+        if cx.tick(&mut repairs.next_inspection, cx.tuning.inspection_period()) {
             let is_resting = cx.now < repairs.next_scrub;
             let scrub_bytes = if is_resting { 0 } else { SCRUB_BYTES };
             if !is_resting {

@@ -78,7 +78,7 @@ impl SeatChange {
     /// passing for one that works.
     pub fn is_stuck(&self, cx: &Context, raft_core: &RaftCore) -> bool {
         matches!(self, SeatChange::Appended { index, until, .. }
-            if raft_core.commit() < *index && cx.now >= *until + cx.tuning.patience())
+            if raft_core.commit() < *index && cx.now >= *until + cx.tuning.seat_change_time())
     }
 
     /// `may_append`: the log does not end inside a split proposal.
@@ -121,8 +121,8 @@ impl SeatChange {
 
 /// For an entry that is appended now to be synced here and on the witness.
 fn deadline(cx: &Context, store: &VoterStore) -> Moment {
-    let patience = cx.tuning.patience();
-    cx.now + patience + 2 * store.last_sync_took().min(patience)
+    let sync_time = store.last_sync_took().min(cx.tuning.sync_allowance_max());
+    cx.now + cx.tuning.seat_change_time() + 2 * sync_time
 }
 
 /// Whether the voter in `seat` is sent no entries, does not stand and has no vote, because a roster in

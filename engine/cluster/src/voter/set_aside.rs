@@ -29,7 +29,7 @@ pub(super) struct SetAside {
 impl SetAside {
     pub fn asker(&self, cx: &Context) -> Option<VoterId> {
         let (voter, asked_at) = self.asker?;
-        (cx.is_recent(Some(asked_at), cx.tuning.patience())).then_some(voter)
+        (cx.is_recent(Some(asked_at), cx.tuning.set_aside_lasts())).then_some(voter)
     }
 }
 

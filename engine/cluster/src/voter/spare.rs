@@ -333,7 +333,8 @@ impl Voter {
         let is_unheard = |it: &Member| !self.reports.contains_key(&it.id);
         let has_run_under = |limit| cx.is_recent(Some(self.started_at), limit);
         matches!(self.phase, Phase::Recovering(_))
-            && (has_run_under(cx.tuning.patience()) && self.contacts.spares().any(is_unheard)
+            && (has_run_under(cx.tuning.first_word_time())
+                && self.contacts.spares().any(is_unheard)
                 || has_run_under(WAIT_FOR_COPIES) && self.contacts.copies().any(is_unheard))
             && !self.contacts.members().iter().any(runs)
     }
@@ -342,7 +343,7 @@ impl Voter {
     pub(super) fn ready_spare(&self, cx: &Context) -> Option<&Member> {
         let (id, version, at) = self.spare_ready_at?;
         let holds = version == self.store.roster()?.version()
-            && cx.is_recent(Some(at), cx.tuning.patience());
+            && cx.is_recent(Some(at), cx.tuning.readiness_lasts());
         self.contacts.spares().find(|spare| holds && spare.id == id)
     }
 
@@ -362,7 +363,7 @@ impl Voter {
         // Calls wait during an attempt, so one that fails is not repeated at once.
         if self.pending.is_none()
             && !self.store.is_sole_voter()
-            && !cx.is_recent(self.seat_offered_at, 5 * cx.tuning.patience())
+            && !cx.is_recent(self.seat_offered_at, cx.tuning.seat_offer_gap())
             && let Some(spare) = self.ready_spare(cx).cloned()
             && let Some(roster) = self.store.roster()
             && let Some(seat) = (Seat::all().find(|it| roster.voter(*it).is_none()))
