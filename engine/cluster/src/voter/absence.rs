@@ -19,19 +19,20 @@
 //! partner `Out`, but its disk stays at `Leaving`. So only the partner's word lets it restart without the
 //! third, and until that word is asked for, the partner may take the third back in alone.
 
+use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use worldkeep_schema::Moment;
 
+use super::advice::DiskReports;
 use super::consensus::Consensus;
 use super::loss::DiskSummary;
 use super::store::VoterStore;
-use super::{Phase, Voter};
-use crate::VoterId;
 use crate::context::Context;
 use crate::participation::{AbsenceReport, Participation};
 use crate::roster::Seat;
 use crate::wire::{AbsenceVote, Added, Message, Raft};
+use crate::{VOTERS, VoterId};
 
 /// What one run, from when it has passed the restart rule, keeps about another seat.
 #[derive(Default)]
@@ -160,36 +161,70 @@ impl Lead {
     }
 }
 
-impl Voter {
+impl VoterStore {
     /// The voter that this one's restart rule could do without, for one that is about to claim its seat.
-    pub(super) fn voter_that_is_out(&self) -> Option<VoterId> {
+    pub fn voter_that_is_out(&self) -> Option<VoterId> {
         let seat =
-            Seat::all().find(|seat| self.store.participations().of(*seat) == Participation::Out)?;
-        self.store.roster()?.voter(seat)
+            Seat::all().find(|seat| self.participations().of(*seat) == Participation::Out)?;
+        self.roster()?.voter(seat)
     }
 
-    pub(super) fn voter_done_without(&self) -> Option<VoterId> {
-        self.voter_that_is_out().or(self.store.goes_on_without)
+    pub fn voter_done_without(&self) -> Option<VoterId> {
+        self.voter_that_is_out().or(self.goes_on_without)
     }
+}
 
-    pub(super) fn absence_report(&self, cx: &Context) -> AbsenceReport {
-        let participations = self.store.participations();
+#[derive(Default)]
+pub(super) struct Absences([Absence; VOTERS]);
+
+impl Index<Seat> for Absences {
+    type Output = Absence;
+
+    fn index(&self, seat: Seat) -> &Absence {
+        &self.0[seat.0]
+    }
+}
+
+impl IndexMut<Seat> for Absences {
+    fn index_mut(&mut self, seat: Seat) -> &mut Absence {
+        &mut self.0[seat.0]
+    }
+}
+
+/// Reasons why a short silence is enough to put a voter out.
+#[derive(Clone, Copy)]
+pub(super) struct Urgency {
+    /// This voter is [about to stop](super::clean_stop).
+    pub is_stopping: bool,
+    /// That voter's disk is [set aside](super::set_aside).
+    pub set_aside: Option<VoterId>,
+}
+
+impl Absences {
+    pub fn report(&self, cx: &Context, store: &VoterStore, is_checked: bool) -> AbsenceReport {
+        let participations = store.participations();
         let mut out = Seat::all().filter(|seat| participations.of(*seat) == Participation::Out);
         AbsenceReport {
             participations,
-            is_checked: self.phase.consensus().is_some(),
-            vouches: out.any(|seat| cx.clock().now < self.absences[seat.0].vouches_until),
+            is_checked,
+            vouches: out.any(|seat| cx.clock().now < self[seat].vouches_until),
         }
     }
 
     /// Whether both of the pair have this seat's voter out, or it has shown `since` then that it takes part.
-    pub(super) fn is_settled(&self, cx: &Context, seat: Seat, since: Moment) -> bool {
-        let absence = &self.absences[seat.0];
-        let report = absence.voter.and_then(|voter| self.reports.get(&voter));
-        match absence.participation(&self.store, seat) {
+    pub fn is_settled(
+        &self,
+        cx: &Context,
+        store: &VoterStore,
+        reports: &DiskReports,
+        seat: Seat,
+        since: Moment,
+    ) -> bool {
+        let absence = &self[seat];
+        match absence.participation(store, seat) {
             Participation::In => {
                 absence.answered_at > Some(since)
-                    && report.is_some_and(|it| it.is_checked)
+                    && absence.voter.is_some_and(|it| reports.is_checked(it))
                     && !absence.is_partner_unsettled(cx)
             }
             Participation::Out => {
@@ -200,22 +235,22 @@ impl Voter {
     }
 
     /// The nonce for a routine query, by which its answer shows that it is not an old one.
-    pub(super) fn challenge_for(&self, voter: VoterId) -> u64 {
-        let seat = self.store.roster().and_then(|roster| roster.seat(voter));
-        seat.map_or(0, |seat| self.absences[seat.0].challenge)
+    pub fn challenge_for(&self, store: &VoterStore, voter: VoterId) -> u64 {
+        let seat = store.roster().and_then(|roster| roster.seat(voter));
+        seat.map_or(0, |seat| self[seat].challenge)
     }
 
     /// Queries are rare, so going by their answers alone would put out a voter that is back at work.
     /// What counts here shows, as they do, that the sender hears this voter and that its disk syncs.
-    pub(super) fn note_presence(&mut self, cx: &Context, from: Seat, message: &Message) {
+    pub fn note_presence(&mut self, cx: &Context, from: Seat, message: &Message) {
         let is_answer = match message {
             Message::Answer(_) => true,
             Message::Raft { message, .. } => matches!(message, Raft::Appended { .. }),
-            Message::AbsenceVote(vote) => (self.absences.iter())
+            Message::AbsenceVote(vote) => (self.0.iter())
                 .any(|absence| absence.challenge != 0 && absence.challenge == vote.echo),
             _ => false,
         };
-        let absence = &mut self.absences[from.0];
+        let absence = &mut self[from];
         if is_answer {
             absence.answered(cx);
         }
@@ -224,57 +259,46 @@ impl Voter {
         }
     }
 
-    /// A pause counts only briefly for this voter, but in full for the others. So after one in which
-    /// they may have put it out, it trusts nothing that it had heard or that has been waiting for it.
-    pub fn note_time(&mut self, cx: &mut Context) {
-        let now = cx.clock().now;
-        let limit = (cx.tuning.silence_max / 2).max(cx.tuning.contact_timeout);
-        if now.since(self.in_touch_at) >= limit && !self.store.is_sole_voter() {
-            self.in_touch_at = now;
-            self.gate.stop_serving(cx);
-            if let Phase::Running(consensus) = &mut self.phase {
-                consensus.lose_touch(cx, &mut self.store);
-            }
-        }
+    pub fn track(
+        &mut self,
+        cx: &mut Context,
+        store: &mut VoterStore,
+        consensus: &Consensus,
+        urgency: Urgency,
+    ) {
+        (consensus.seat().others())
+            .for_each(|third| self.track_one(cx, store, consensus, urgency, third));
     }
 
-    pub(super) fn track_absences(&mut self, cx: &mut Context) {
-        if self.gate.is_serving() && self.store.goes_on_without == self.voter_that_is_out() {
-            self.store.goes_on_without = None;
-        }
-        if let Some(own) = self.phase.consensus().map(Consensus::seat) {
-            (own.others()).for_each(|third| self.track_absence(cx, third, own.third(third)));
-        }
-    }
-
-    fn track_absence(&mut self, cx: &mut Context, third: Seat, partner: Seat) {
-        let voter_in = |seat| self.store.roster().and_then(|roster| roster.voter(seat));
+    fn track_one(
+        &mut self,
+        cx: &mut Context,
+        store: &mut VoterStore,
+        consensus: &Consensus,
+        urgency: Urgency,
+        third: Seat,
+    ) {
+        let partner = consensus.seat().third(third);
+        let voter_in = |seat| store.roster().and_then(|roster| roster.voter(seat));
         let (absent, Some(partner_id)) = (voter_in(third), voter_in(partner)) else {
             return;
         };
-        let Phase::Running(consensus) = &self.phase else {
-            return;
-        };
-        let absence = &mut self.absences[third.0];
+        let absence = &mut self[third];
         if absence.challenge == 0 || absence.voter != absent {
             *absence = Absence::new(cx, absent);
         }
-        let participation = absence.participation(&self.store, third);
+        let participation = absence.participation(store, third);
         let is_gone = absence.has_ended || absence.silent_for(cx) >= cx.tuning.pause_max();
-        let is_urgent = self.clean_stop.is_some() && is_gone
-            || absent.is_some() && absent == self.set_aside.asker(cx)
-            || self
-                .store
-                .goes_on_without
-                .is_some_and(|it| absent == Some(it));
+        let is_urgent = urgency.is_stopping && is_gone
+            || absent.is_some() && absent == urgency.set_aside
+            || store.goes_on_without.is_some_and(|it| absent == Some(it));
         let mut silence_max = cx.tuning.silence_max;
         if is_urgent || absence.recent_vote(cx).is_some_and(|it| it.is_urgent) {
             silence_max = silence_max.min(cx.tuning.urgent_silence_max());
         }
         // Two that exchange no Raft message can never be a pair, and would only cut the third off.
-        let is_silent = absent.is_some()
-            && absence.silent_for(cx) >= silence_max
-            && !self.store.refuses(partner);
+        let is_silent =
+            absent.is_some() && absence.silent_for(cx) >= silence_max && !store.refuses(partner);
         let is_back = cx.is_recent(absence.returned_at, cx.tuning.absence_word_lasts());
         let word = absence.word(cx);
         let next = match (participation, word.map(|word| word.participation), word) {
@@ -299,7 +323,7 @@ impl Voter {
             }
             (Participation::Leaving, Some(Participation::Out), _) => Participation::Out,
             (Participation::Leaving, Some(Participation::Leaving), Some(word))
-                if absence.is_level(Lead::of(consensus, &self.store, partner), word.term) =>
+                if absence.is_level(Lead::of(consensus, store, partner), word.term) =>
             {
                 Participation::Out
             }
@@ -322,12 +346,12 @@ impl Voter {
             }
             // A partner that stops too could take nobody back in.
             absence.is_provisional = next == Participation::Out
-                && self.clean_stop.is_some()
+                && urgency.is_stopping
                 && !absence.has_ended
                 && word.is_some_and(|it| !it.is_urgent);
             absence.may_readmit = None;
             if !absence.is_provisional {
-                self.store.set_participation(cx, third, next);
+                store.set_participation(cx, third, next);
             }
             (absence.challenge, absence.level) = (cx.rng.u64(1..), None);
             (absence.returned_at, absence.next_message) = (None, cx.now);
@@ -340,14 +364,14 @@ impl Voter {
         absence.missed_at = is_silent.then_some(cx.now).or(absence.missed_at);
         let was_missed = cx.is_recent(absence.missed_at, cx.tuning.absence_word_lasts());
         if (next != Participation::In || was_missed || is_asked)
-            && self.store.is_lineage_synced()
+            && store.is_lineage_synced()
             && cx.tick(&mut absence.next_message, cx.tuning.election_timeout)
         {
             let vote = AbsenceVote {
                 participation: next,
                 finds_silent: is_silent,
                 is_urgent,
-                term: self.store.term(),
+                term: store.term(),
                 challenge: absence.challenge,
                 echo: absence.heard.map_or(0, |(vote, _)| vote.challenge),
                 clock_micros: cx.clock().now.0,

@@ -2,36 +2,47 @@
 //!
 //! Going on without it is advised only if the two that would stay miss nothing that either has acknowledged.
 
+use std::collections::BTreeMap;
+
 use worldkeep_log::Position;
 
 use super::Voter;
+use super::membership::Membership;
 use super::newcomers::coming_in_best_log;
+use super::store::VoterStore;
+use super::wait::{Advice, Wait};
+use crate::contacts::Contacts;
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::wire::RestartAnswer;
+use crate::wire_position::WirePosition;
 use crate::{VOTERS, VoterId};
 
 /// What another voter last said of its disk.
-pub(super) struct DiskReport {
+struct DiskReport {
     end: Position,
-    pub committed: Position,
+    committed: Position,
     lost_through: Position,
     /// It has passed the restart rule.
-    pub is_checked: bool,
+    is_checked: bool,
     /// The voters with which it exchanges no Raft message.
     refused: Vec<VoterId>,
     coming_roster: Option<Roster>,
 }
 
-impl Voter {
-    pub(super) fn note_report(
+#[derive(Default)]
+pub(super) struct DiskReports(BTreeMap<VoterId, DiskReport>);
+
+impl DiskReports {
+    pub fn hear(
         &mut self,
+        store: &VoterStore,
         from: VoterId,
         answer: &RestartAnswer,
         is_from_holder: bool,
     ) {
         // A newcomer's empty disk looks like a lost one, but it has acknowledged nothing.
-        let is_new = (self.store.incarnations()).is_first_run(from, is_from_holder);
+        let is_new = store.incarnations().is_first_run(from, is_from_holder);
         let refused = answer
             .absence_report
             .participations
@@ -47,14 +58,42 @@ impl Voter {
             refused,
             coming_roster: answer.coming_roster.0.clone(),
         };
-        self.reports.insert(from, report);
+        self.0.insert(from, report);
+    }
+
+    pub fn has(&self, voter: VoterId) -> bool {
+        self.0.contains_key(&voter)
+    }
+
+    pub fn is_checked(&self, voter: VoterId) -> bool {
+        self.0.get(&voter).is_some_and(|it| it.is_checked)
+    }
+
+    /// The last commit that each other voter has reported, and this one's.
+    pub fn commits_to_compare(&self, store: &VoterStore, contacts: &Contacts) -> Vec<WirePosition> {
+        let reported =
+            (contacts.members().iter()).filter_map(|it| Some(self.0.get(&it.id)?.committed));
+        reported
+            .chain([store.committed()])
+            .map(WirePosition)
+            .collect()
     }
 
     /// The other voters that are heard.
+    fn partners(
+        &self,
+        cx: &Context,
+        membership: &Membership,
+    ) -> impl Iterator<Item = (VoterId, &DiskReport)> {
+        let others = membership.contacts.members().iter().map(|member| member.id);
+        let heard = others.filter(|id| !membership.hearing.is_silent(cx, *id));
+        heard.filter_map(|id| Some((id, self.0.get(&id)?)))
+    }
+}
+
+impl Voter {
     fn partners(&self, cx: &Context) -> impl Iterator<Item = (VoterId, &DiskReport)> {
-        let others = self.contacts.members().iter().map(|member| member.id);
-        let heard = others.filter(|id| !self.is_silent(cx, *id));
-        heard.filter_map(|id| Some((id, self.reports.get(&id)?)))
+        self.restart.reports.partners(cx, &self.membership)
     }
 
     /// The voter that leaves is never sent the change, so it has only its partners' word of it.
@@ -70,12 +109,12 @@ impl Voter {
 
     /// The silent voters for which the world waits, though this one has passed the restart rule:
     /// it is in the middle of a change of seats, or the other voter cannot pass the rule.
-    pub(super) fn world_awaits(&self, cx: &Context) -> Option<String> {
+    pub(super) fn wait_of_world(&self, cx: &Context) -> Option<Wait<'static>> {
         let members = Vec::from_iter(self.store.roster()?.members().map(|member| member.id));
         let coming = self.coming_roster(cx);
         // It may have been shut out already, and then hears nobody until the newcomer is there.
         if members.len() < VOTERS && (coming.iter()).any(|it| it.shuts_out(self.store.id())) {
-            return Some("its replacement; start the new voter and the one that stays".into());
+            return Some(Wait::Replacement);
         }
         let refused = self.store.participations().refused(self.store.roster());
         let needs_all = coming.is_some()
@@ -87,31 +126,27 @@ impl Voter {
                     || refused.contains(&id)
             });
         let mut silent = members;
-        silent.retain(|id| *id != self.store.id() && self.is_silent(cx, *id));
+        silent.retain(|id| *id != self.store.id() && self.membership.hearing.is_silent(cx, *id));
         (needs_all && !silent.is_empty() && self.primary_id(cx).is_none())
-            .then(|| self.describe_unanswered(cx, silent))
+            .then(|| self.wait_for_answers(cx, silent))
     }
 
-    pub(super) fn describe_unanswered(&self, cx: &Context, voters: Vec<VoterId>) -> String {
-        let advice = match voters[..] {
-            [voter] if self.is_silent(cx, voter) => format!("; {}", self.advise(cx, voter)),
-            _ => String::new(),
-        };
-        let names = Vec::from_iter(voters.iter().map(VoterId::to_string));
-        format!("an answer from {}{advice}", names.join(" and "))
+    pub(super) fn wait_for_answers(&self, cx: &Context, voters: Vec<VoterId>) -> Wait<'static> {
+        match voters[..] {
+            [voter] if self.membership.hearing.is_silent(cx, voter) => {
+                Wait::SilentVoter(voter, self.advise(cx, voter))
+            }
+            _ => Wait::Answers(voters),
+        }
     }
 
-    fn advise(&self, cx: &Context, silent: VoterId) -> String {
-        let only_copy = |loser: &str| {
-            format!("start it, since it may hold the only copy of what {loser} has lost")
-        };
+    fn advise(&self, cx: &Context, silent: VoterId) -> Advice {
         let (end, lost_through) = (self.store.log.end(), self.store.lost_through());
         let known = self.store.incarnations();
         let is_new = known.is_first_run(self.store.id(), known.include(cx.boot));
         let is_needed_for_roster = self.is_needed_for_change(cx, silent);
         let is_out_here =
-            self.phase.consensus().is_some() && self.voter_that_is_out() == Some(silent);
-        let command = format!("`worldkeep go-on-without {} --accept-risk`", silent.0);
+            self.phase.consensus().is_some() && self.store.voter_that_is_out() == Some(silent);
         match self.partners(cx).next() {
             // The voter that runs has every commit of the pair.
             Some((_, theirs))
@@ -123,31 +158,23 @@ impl Voter {
                         false => is_out_here,
                     } =>
             {
-                format!(
-                    "start it, or if no operator has let it stand in since it was put out, run {command}"
-                )
+                Advice::GoOnUnlessItStoodIn
             }
             Some((partner, theirs))
                 if lost_through > end
                     && theirs.is_checked
                     && (is_new || lost_through <= theirs.end) =>
             {
-                format!("start it, or see the status of {partner}")
+                Advice::SeeStatusOf(partner)
             }
-            _ if lost_through > end => only_copy("this voter"),
+            _ if lost_through > end => Advice::HasOnlyCopy(None),
             Some((partner, theirs)) if theirs.lost_through > end.max(theirs.end) => {
-                only_copy(&partner.to_string())
+                Advice::HasOnlyCopy(Some(partner))
             }
-            _ if self.needs(silent) => {
-                "start it, with an empty directory if its disk is lost".into()
-            }
-            _ if is_needed_for_roster => {
-                "start it, or if it is gone for good, remove it while the new voter runs".into()
-            }
-            None => "start it, or if it is gone for good, remove it".into(),
-            _ => format!(
-                "start it, or if neither other voter has an old copy of its disk, run {command} or remove it"
-            ),
+            _ if self.needs(silent) => Advice::StartEmpty,
+            _ if is_needed_for_roster => Advice::RemoveBesideNewcomer,
+            None => Advice::Remove,
+            _ => Advice::GoOnOrRemove,
         }
     }
 }

@@ -20,7 +20,8 @@ pub(super) struct CleanStop {
 impl Voter {
     pub(super) fn begin_clean_stop(&mut self, cx: &Context, token: u64) {
         let since = cx.now;
-        (self.clean_stop, self.next_query) = (Some(CleanStop { token, since }), since);
+        self.clean_stop = Some(CleanStop { token, since });
+        self.queries.ask_now(cx);
     }
 
     pub(super) fn advance_clean_stop(&mut self, cx: &mut Context) {
@@ -44,8 +45,18 @@ impl Voter {
         };
         let with_voter = |seat: Seat| Some((seat, roster.voter(seat)?));
         let others = || consensus.seat().others().filter_map(with_voter);
-        let has_partner = others()
-            .any(|(seat, voter)| !self.store.refuses(seat) && self.claims.hears_holder(cx, voter));
-        !has_partner || others().all(|(seat, _)| self.is_settled(cx, seat, since))
+        let has_partner = others().any(|(seat, voter)| {
+            !self.store.refuses(seat) && self.restart.claims.hears_holder(cx, voter)
+        });
+        !has_partner
+            || others().all(|(seat, _)| {
+                self.membership.absences.is_settled(
+                    cx,
+                    &self.store,
+                    &self.restart.reports,
+                    seat,
+                    since,
+                )
+            })
     }
 }

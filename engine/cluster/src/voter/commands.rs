@@ -69,7 +69,12 @@ impl Voter {
             _ if self.pending.is_some() => Err(CommandError::Busy),
             Command::Found { .. } if self.store.may_hide_a_world() => Err(CommandError::Unreadable),
             Command::Found { world, image } => {
-                let voters = self.contacts.members().iter().map(|member| member.id);
+                let voters = self
+                    .membership
+                    .contacts
+                    .members()
+                    .iter()
+                    .map(|member| member.id);
                 let others = voters.filter(|id| *id != self.store.id()).collect();
                 let poll = Poll::new(cx, OrderedChange::Found, others);
                 Ok(Awaited::NoWorld { world, image, poll })
@@ -122,7 +127,7 @@ impl Voter {
             return Err(CommandError::NoLoss);
         };
         let kept = recovery.accept_loss(cx, &mut self.store)?;
-        self.reported_commit.accept_loss(&self.store, kept);
+        self.restart.reported_commit.accept_loss(&self.store, kept);
         Ok(Awaited::Synced(self.store.ticket()))
     }
 
@@ -198,9 +203,14 @@ impl Voter {
             return Err(CommandError::IsPrimary(old));
         }
         let (seat, witness) = self.seat_and_witness(&roster, old)?;
-        if self.contacts.lists_copy(new.id) {
+        if self.membership.contacts.lists_copy(new.id) {
             return Err(CommandError::NumberOfCopy(new.id));
-        } else if self.contacts.spares().any(|spare| spare.id == new.id) {
+        } else if self
+            .membership
+            .contacts
+            .spares()
+            .any(|spare| spare.id == new.id)
+        {
             let ready = self.ready_spare(cx).filter(|spare| spare.id == new.id);
             ready.ok_or(CommandError::SpareNotReady(new.id))?;
         } else if new.id <= roster.highest_id() {
@@ -210,7 +220,7 @@ impl Voter {
         if !primary.is_leading() || !primary.active(cx).any(|(active, _)| active != seat) {
             return Err(CommandError::NoStandby);
         }
-        if self.contacts.first_spare().is_some() {
+        if self.membership.contacts.first_spare().is_some() {
             roster.remember_removal(seat);
         }
         roster.replace(seat, new);
@@ -229,7 +239,7 @@ impl Voter {
             return Err(objection.into());
         }
         let (seat, witness) = self.seat_and_witness(&roster, gone)?;
-        if self.is_silent(cx, witness) {
+        if self.membership.hearing.is_silent(cx, witness) {
             return Err(CommandError::Unanswered(witness));
         }
         roster.remove(seat);
@@ -264,7 +274,7 @@ impl Voter {
             return self.reply(cx, Err(error));
         }
         // A run that has just begun has not listened for long enough.
-        if !self.is_silent(cx, gone) {
+        if !self.membership.hearing.is_silent(cx, gone) {
             return;
         }
         if let Some(poll) = self.poll().filter(|poll| !poll.undecided.is_empty()) {
@@ -319,7 +329,7 @@ impl Voter {
     pub(super) fn adopt_roster(&mut self, cx: &mut Context, roster: Roster) {
         let world = cx.world.expect("a roster belongs to a world");
         self.learn(cx, Lineage { world, roster });
-        self.next_query = cx.now;
+        self.queries.ask_now(cx);
     }
 
     fn poll(&mut self) -> Option<&mut Poll> {
@@ -401,7 +411,7 @@ impl Voter {
             deadline,
             awaited: Awaited::Newcomers(roster),
         }) = &self.pending
-            && let is_ready = self.candidacies.are_ready(cx, roster)
+            && let is_ready = self.membership.candidacies.are_ready(cx, roster)
             && (is_ready || cx.now >= *deadline)
         {
             let (token, roster) = (*token, roster.clone());
@@ -412,9 +422,15 @@ impl Voter {
             };
             self.await_or_refuse(cx, token, accepted);
         }
-        let (stranger, has_listened) = (self.voter_of_live_world(cx), self.has_listened(cx));
+        let (stranger, has_listened) = (
+            self.restart.joining.voter_of_live_world(cx),
+            self.membership.hearing.has_listened(cx),
+        );
         let newcomer = self.awaited_newcomer();
-        let follower_with_world = self.follower_with_world(cx);
+        let follower_with_world = self
+            .restart
+            .joining
+            .follower_with_world(cx, &self.membership);
         let Some(pending) = &mut self.pending else {
             return;
         };
@@ -445,7 +461,7 @@ impl Voter {
             Awaited::Synced(ticket) if self.store.is_synced(*ticket) => Ok(()),
             Awaited::NoWorld { .. } if cx.world.is_some() => Err(CommandError::AlreadyFounded),
             Awaited::NoWorld { .. } if let Some(follower) = follower_with_world => {
-                Err(match self.contacts.lists_copy(follower) {
+                Err(match self.membership.contacts.lists_copy(follower) {
                     true => CommandError::CopyHasWorld(follower),
                     false => CommandError::SpareHasWorld(follower),
                 })
@@ -457,7 +473,10 @@ impl Voter {
                 if cx.now >= pending.deadline && !poll.undecided.is_empty() =>
             {
                 let undecided = poll.undecided.clone();
-                match undecided.iter().find(|voter| self.is_silent(cx, **voter)) {
+                match undecided
+                    .iter()
+                    .find(|voter| self.membership.hearing.is_silent(cx, **voter))
+                {
                     Some(silent) => Err(CommandError::Unanswered(*silent)),
                     None => Err(CommandError::RunsButUnanswered(undecided[0])),
                 }
@@ -469,7 +488,7 @@ impl Voter {
                 Err(CommandError::Unanswered(newcomer))
             }
             Awaited::NoWorld { poll, .. } if !poll.undecided.is_empty() || !has_listened => {
-                if self.has_seen_no_world && has_listened {
+                if self.restart.has_seen_no_world && has_listened {
                     poll.ask(cx);
                 }
                 return;
@@ -477,13 +496,13 @@ impl Voter {
             Awaited::NoWorld { world, image, .. } => {
                 // The founder's empty disk is no loss, and must say so before it holds a world.
                 self.store.miss_nothing_after(cx, Position::default());
-                if self.contacts.members().len() == 1 {
+                if self.membership.contacts.members().len() == 1 {
                     self.store.keep_founding_image(cx, image);
                 }
                 if self.store.is_all_synced() {
                     let lineage = Lineage {
                         world: *world,
-                        roster: Roster::founding(self.contacts.members()),
+                        roster: Roster::founding(self.membership.contacts.members()),
                     };
                     self.checkpoints.found(cx, &lineage, std::mem::take(image));
                     pending.awaited = Awaited::Founding {

@@ -80,25 +80,25 @@ impl Voter {
                 Some(Objection::HasWorld)
             }
             OrderedChange::Found if self.is_founding() => Some(Objection::IsFounding),
-            OrderedChange::Found if !self.has_listened(cx) => return,
-            OrderedChange::Found => self.voter_of_live_world(cx).map(Objection::Hears),
+            OrderedChange::Found if !self.membership.hearing.has_listened(cx) => return,
+            OrderedChange::Found => self
+                .restart
+                .joining
+                .voter_of_live_world(cx)
+                .map(Objection::Hears),
             OrderedChange::Remove(gone) => match self.objection_to_removal(cx, gone) {
                 // This run is too young to tell. The question will be repeated.
-                None if !self.is_silent(cx, gone) => return,
+                None if !self.membership.hearing.is_silent(cx, gone) => return,
                 objection => objection,
             },
         };
         cx.send(to, Message::Consent { nonce, objection });
     }
 
-    /// Whether a world that serves has had time to dial this run, and to speak.
-    pub(super) fn has_listened(&self, cx: &Context) -> bool {
-        let wait = cx.tuning.redial_max + cx.tuning.first_word_time();
-        !cx.is_recent(Some(self.started_at), wait)
-    }
-
     pub(super) fn objection_to_removal(&self, cx: &Context, gone: VoterId) -> Option<Objection> {
-        if self.heard_at.contains_key(&gone) && !self.is_silent(cx, gone) {
+        if self.membership.hearing.has_ever_heard(gone)
+            && !self.membership.hearing.is_silent(cx, gone)
+        {
             return Some(Objection::Hears(gone));
         }
         self.needs(gone).then_some(Objection::Needs(gone))

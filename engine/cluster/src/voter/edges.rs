@@ -57,7 +57,11 @@ impl Voter {
     pub(super) fn hear_edge(&mut self, cx: &mut Context, edge: EdgeId, received: Received) {
         match received.message {
             Message::Seek(remembered_commits) => {
-                self.hear_of_edges_log(received.world, remembered_commits);
+                self.restart.reported_commit.hear_of_edges_log(
+                    &self.store,
+                    received.world,
+                    remembered_commits,
+                );
                 self.offer(cx, edge);
             }
             Message::AskRememberedCommits => self.tell_remembered_commits(cx, edge.into()),

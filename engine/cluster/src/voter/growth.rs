@@ -18,7 +18,9 @@ use worldkeep_schema::Moment;
 
 use super::claim::SeatClaims;
 use super::commands::Awaited;
+use super::membership::Membership;
 use super::seat_change::{SeatChange, Witness};
+use super::store::VoterStore;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::Roster;
@@ -75,7 +77,7 @@ impl Voter {
         if primary.is_none_or(|it| it.seat_change.is_under_way()) {
             return Err(CommandError::Busy);
         }
-        self.contacts.list_voters(voters);
+        self.membership.contacts.list_voters(voters);
         self.keep_links(cx);
         Ok(Awaited::Newcomers(roster))
     }
@@ -96,11 +98,13 @@ impl Voter {
 
     /// Why the newcomers in `grown` are not ready.
     pub(super) fn obstacle_to_growth(&self, cx: &Context, grown: &Roster) -> CommandError {
-        let unready = (self.candidacies.of(cx, grown))
+        let unready = (self.membership.candidacies.of(cx, grown))
             .filter(|(_, it)| it.is_none_or(|it| !it.is_ready))
             .min_by_key(|(_, it)| it.map(|it| it.synced.0));
         match unready {
-            Some((id, None)) if self.is_silent(cx, id) => CommandError::Unanswered(id),
+            Some((id, None)) if self.membership.hearing.is_silent(cx, id) => {
+                CommandError::Unanswered(id)
+            }
             Some((id, None)) => CommandError::NoNewcomer(id),
             Some((voter, Some(it))) => CommandError::NewcomerBehind {
                 voter,
@@ -112,7 +116,10 @@ impl Voter {
     }
 
     pub(super) fn hear_candidacy(&mut self, cx: &Context, from: VoterId, candidacy: Candidacy) {
-        self.candidacies.0.insert(from, (candidacy, cx.now));
+        self.membership
+            .candidacies
+            .0
+            .insert(from, (candidacy, cx.now));
         if let Some(primary) = self.phase.primary_mut()
             && let SeatChange::Waiting {
                 roster,
@@ -121,7 +128,11 @@ impl Voter {
             } = &mut primary.seat_change
         {
             let end = self.store.log.end();
-            *level_with = self.candidacies.are_level(cx, roster, end).then_some(end);
+            *level_with = self
+                .membership
+                .candidacies
+                .are_level(cx, roster, end)
+                .then_some(end);
         }
     }
 
@@ -138,25 +149,29 @@ impl Voter {
     /// For the voter that was the only one until now.
     pub(super) fn note_growth(&mut self, cx: &mut Context) {
         tracing::info!("the world has three voters");
-        self.candidacies = Candidacies::default();
+        self.membership.candidacies = Candidacies::default();
         match &mut self.phase {
             Phase::Running(consensus) if !consensus.raft_core().is_alone() => {
                 consensus.welcome_standbys(cx, &self.store)
             }
             // It did not know, so what it has decided alone since its start does not count.
             _ => {
-                self.claims = SeatClaims::new(cx, self.store.incarnations().of(self.store.id()));
+                self.restart.claims =
+                    SeatClaims::new(cx, self.store.incarnations().of(self.store.id()));
                 self.recover_again(cx);
             }
         }
     }
+}
 
+impl Membership {
     /// Whether the world's only voter has yet to hear that it still is.
-    pub(super) fn may_have_grown(&mut self) -> bool {
-        let Some(roster) = self.store.roster().filter(|_| self.store.is_sole_voter()) else {
+    pub fn may_have_grown(&self, store: &mut VoterStore) -> bool {
+        let Some(roster) = store.roster().filter(|_| store.is_sole_voter()).cloned() else {
             return false;
         };
-        let (roster, grown) = (roster.clone(), self.contacts.grown(roster));
-        self.store.newcomers.hold_up(&roster, grown)
+        store
+            .newcomers
+            .hold_up(&roster, self.contacts.grown(&roster))
     }
 }

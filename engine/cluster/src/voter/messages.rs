@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use worldkeep_schema::{DecodeError, Moment, WorldId};
 
+use super::claim::{ClaimVerdict, StampNews};
 use super::copy_requests::CopyRequest;
 use super::metadata::{Ban, Lineage};
 use super::other_history::would_erase_commits;
-use super::recovery::successors;
 use super::{Phase, Voter};
 use crate::context::Context;
+use crate::incarnation::Stamp;
 use crate::roster::Roster;
 use crate::wire::{self, Added, Message, Raft, Received, RestartAnswer};
 use crate::wire_position::WirePosition;
@@ -32,7 +33,11 @@ impl Voter {
                 ..
             },
         ) = (from, &received.message)
-            && self.contacts.others(self.store.id()).any(|it| it == voter)
+            && self
+                .membership
+                .contacts
+                .others(self.store.id())
+                .any(|it| it == voter)
         {
             self.profiles.hear(cx, voter, profile.clone());
         }
@@ -40,7 +45,14 @@ impl Voter {
             Peer::Voter(voter) if self.screen_set_aside(cx, voter, &received.message) => {}
             _ if self.store.ban().is_some() => {}
             Peer::Voter(voter) if voter != self.store.id() => {
-                if !self.screen_while_empty(cx, voter, is_dialled, &received) {
+                if !self.restart.joining.screen(
+                    cx,
+                    &self.store,
+                    &mut self.membership,
+                    voter,
+                    is_dialled,
+                    &received,
+                ) {
                     return self.hear_voter(cx, voter, received);
                 }
             }
@@ -59,10 +71,10 @@ impl Voter {
             self.offer(cx, edge);
         } else if let (Phase::Spare(spare), Peer::Voter(voter), Message::Leads { .. }) =
             (&mut self.phase, from, &received.message)
-            && !self.contacts.is_follower(voter)
+            && !self.membership.contacts.is_follower(voter)
         {
             // No promotion would stop that world, so none may happen beside it.
-            self.heard_at.insert(voter, cx.now);
+            self.membership.hearing.hear(cx, voter);
             spare.has_heard_other_world = true;
         }
     }
@@ -96,28 +108,28 @@ impl Voter {
         } = message
         {
             // Even a voter that was removed is answered, which is how it finds out.
-            self.note_query(from, nonce, commits);
+            self.queries.hear(from, nonce, commits);
             let seat = self.store.roster().and_then(|roster| roster.seat(from));
             if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat)
                 && is_restart
             {
                 consensus.restarted(cx, seat);
-                self.absences[consensus.seat().third(seat).0].partner_restarted();
+                self.membership.absences[consensus.seat().third(seat)].partner_restarted();
             }
         }
         if let Message::Answer(answer) = &message {
             self.hear_newcomer(cx, from, answer);
         }
-        if self.contacts.is_follower(from) {
-            self.heard_at.insert(from, cx.now);
+        if self.membership.contacts.is_follower(from) {
+            self.membership.hearing.hear(cx, from);
             return self.hear_spare(cx, from, message, payload);
         }
-        let is_member = (self.contacts.members().iter()).any(|member| member.id == from);
+        let is_member = (self.membership.contacts.members().iter()).any(|member| member.id == from);
         let Some(stamp) = stamp.filter(|_| is_member) else {
             cx.counters.messages_refused += 1;
             return Ok(());
         };
-        self.heard_at.insert(from, cx.now);
+        self.membership.hearing.hear(cx, from);
         if let Phase::Spare(_) = self.phase {
             return self.hear_as_spare(cx, from, message, payload);
         }
@@ -126,23 +138,29 @@ impl Voter {
         let is_between_holders = self.hear_stamp(cx, from, stamp);
         if let Message::Answer(answer) = &message {
             let is_from_holder = stamp.is_from_holder(from, self.store.incarnations());
-            self.note_report(from, answer, is_from_holder);
-            self.compare_commits(from, answer);
-            self.hear_of_commits(from, is_from_holder, answer);
+            self.restart
+                .reports
+                .hear(&self.store, from, answer, is_from_holder);
+            self.restart
+                .claims
+                .compare_commits(&self.store, from, answer);
+            self.restart
+                .reported_commit
+                .hear_answer(&self.store, from, is_from_holder, answer);
         }
         // These count before the seats are claimed, which a voter that is gone can hold up.
         match message {
             Message::Claim(claim) => self.hear_claim(cx, from, stamp, claim),
-            Message::EdgesLog(ref commits) => self.hear_of_unproved_edge(commits),
+            Message::EdgesLog(ref commits) => self
+                .restart
+                .reported_commit
+                .hear_of_unproved_edge(&self.store, commits),
             Message::AskConsent { nonce, change } => self.give_consent(cx, from, nonce, change),
             Message::Consent { nonce, objection } => self.hear_consent(cx, from, nonce, objection),
             Message::Answer(RestartAnswer {
                 roster: Some(ref theirs),
                 ..
-            }) => {
-                let known = self.confirmed_roster.as_ref();
-                self.confirmed_roster = Some(Roster::merged(known, theirs.clone()));
-            }
+            }) => self.membership.confirm(theirs),
             _ => {}
         }
         // Until there is a world, there are no seats to hold.
@@ -151,6 +169,64 @@ impl Voter {
         }
         self.clocks.heard(cx, from);
         self.act_on(cx, from, message, payload)
+    }
+
+    /// Returns whether nothing else is to be learned from this message.
+    fn screen_set_aside(&mut self, cx: &Context, from: VoterId, message: &Message) -> bool {
+        match message {
+            Message::Query {
+                nonce,
+                commits,
+                is_set_aside,
+                ..
+            } => {
+                let is_set_aside = is_set_aside.0 == Some(true);
+                self.restart.set_aside.hear_query(cx, from, is_set_aside);
+                if is_set_aside {
+                    self.queries.hear(from, *nonce, commits);
+                }
+                is_set_aside
+            }
+            Message::Answer(answer) if self.is_set_aside() && answer.nonce == cx.boot => {
+                self.restart.set_aside.hear_answer(from, answer);
+                self.membership.hearing.hear(cx, from);
+                self.restart
+                    .reported_commit
+                    .hear_answer(&self.store, from, false, answer);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns whether the message passed between the holders of two seats.
+    fn hear_stamp(&mut self, cx: &mut Context, from: VoterId, stamp: Stamp) -> bool {
+        match self
+            .restart
+            .claims
+            .hear_stamp(cx, &mut self.store, from, stamp)
+        {
+            Some(StampNews::Displaced) => self.recover_again(cx),
+            Some(StampNews::OtherRunEnded) if self.phase.consensus().is_none() => {
+                self.enter_first_phase(cx)
+            }
+            _ => {}
+        }
+        let known = self.store.incarnations();
+        stamp.is_from_holder(from, known) && stamp.is_for(self.store.id(), cx.boot, known)
+    }
+
+    fn hear_claim(&mut self, cx: &mut Context, from: VoterId, stamp: Stamp, claim: wire::Claim) {
+        let is_checked = self.phase.consensus().is_some();
+        match self
+            .restart
+            .claims
+            .hear(cx, &self.store, is_checked, (from, stamp), claim)
+        {
+            Some(ClaimVerdict::QueryOthers) => self.queries.ask_now(cx),
+            Some(ClaimVerdict::GiveUpSeat(ban)) => self.ban(cx, ban),
+            None => {}
+        }
     }
 
     pub(super) fn act_on(
@@ -162,12 +238,12 @@ impl Voter {
     ) -> Result<(), DecodeError> {
         let seat = self.store.roster().and_then(|roster| roster.seat(from));
         if let Some(seat) = seat {
-            self.note_presence(cx, seat, &message);
+            self.membership.absences.note_presence(cx, seat, &message);
         }
         match (message, &mut self.phase) {
             (Message::AbsenceVote(vote), Phase::Running(consensus)) => {
                 if let Some(seat) = seat {
-                    self.absences[consensus.seat().third(seat).0].hear(cx, vote);
+                    self.membership.absences[consensus.seat().third(seat)].hear(cx, vote);
                 }
             }
             (Message::BulkPing(sent_at), _) => cx.send(from, Message::BulkPong(sent_at)),
@@ -284,10 +360,12 @@ impl Voter {
     ) {
         if let Some((world, theirs)) = world.zip(theirs) {
             let roster = Roster::merged(self.store.roster(), theirs.clone());
-            let is_from_follower = (self.contacts.first_spare().is_some()
-                || self.contacts.lists_copy(from)
-                || self.contacts.grown(theirs).is_some())
-                && (self.store.roster().is_some() || self.are_all_empty(theirs))
+            let is_from_follower = (self.membership.contacts.first_spare().is_some()
+                || self.membership.contacts.lists_copy(from)
+                || self.membership.contacts.grown(theirs).is_some())
+                && (self.store.roster().is_some()
+                    || self.restart.joining.are_all_empty(&self.store, theirs)
+                        && !self.is_founding())
                 && theirs.members().count() == theirs.seat_count();
             if roster.seat(from).is_some() || is_from_follower {
                 self.store.hear_of_world(cx);
@@ -310,7 +388,7 @@ impl Voter {
         let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) else {
             return Ok(());
         };
-        if self.reported_commit.screen(&self.store, message) {
+        if self.restart.reported_commit.screen(&self.store, message) {
             return Ok(());
         }
         let entries = match message {
@@ -336,34 +414,22 @@ impl Voter {
         Ok(())
     }
 
-    pub(super) fn note_query(&mut self, from: VoterId, nonce: u64, commits: &[WirePosition]) {
-        self.queries.insert(from, nonce);
-        (self.askers_commits).insert(from, commits.iter().map(|it| it.0).collect());
-    }
-
     /// An answer vouches that the roster in it will outlast a power cut, so it waits for that. One
     /// that is thought to be outdated would let the machines in it start again.
     pub(super) fn answer_queries(&mut self, cx: &mut Context) {
-        while !self.queries.is_empty()
+        while self.queries.are_waiting()
             && self.store.is_lineage_synced()
-            && successors(&self.store, &self.contacts).is_empty()
-            && let Some((voter, nonce)) = self.queries.pop_first()
+            && self.membership.successors(&self.store).is_empty()
+            && let Some((voter, nonce, commits)) = self.queries.pop()
         {
-            // A voter that is told of its removal stops. While that is on this disk alone, another
-            // voter may need it yet.
-            let is_out = |roster: Option<&Roster>| roster.is_some_and(|it| it.shuts_out(voter));
-            let is_confirmed = self.is_copy() || is_out(self.confirmed_roster.as_ref());
-            if is_out(self.store.roster()) && !is_confirmed {
+            if !self.membership.may_answer(&self.store, voter) {
                 continue;
             }
             let (roster, end) = (
                 self.store.roster().cloned(),
                 WirePosition(self.store.log.end()),
             );
-            let commits = self
-                .askers_commits
-                .get(&voter)
-                .map_or(&[][..], Vec::as_slice);
+            let is_checked = self.phase.consensus().is_some();
             cx.send(
                 voter,
                 Message::Answer(RestartAnswer {
@@ -374,8 +440,8 @@ impl Voter {
                     lost_through: WirePosition(self.store.lost_through()),
                     committed: WirePosition(self.store.committed()),
                     outline: self.store.outline_for(commits),
-                    absence_report: self.absence_report(cx),
-                    word: self.reported_commit.to_tell(&self.store),
+                    absence_report: self.membership.absences.report(cx, &self.store, is_checked),
+                    word: self.restart.reported_commit.to_tell(&self.store),
                     coming_roster: Added(self.store.coming_roster()),
                     may_hide_entries: Added(Some(self.store.may_hide_entries())),
                 }),

@@ -124,6 +124,13 @@ pub(super) enum Ban {
     Succeeded(Box<Lineage>),
 }
 
+impl Ban {
+    /// Whether it lasts only until an operator has [chosen a history](super::set_aside).
+    pub fn sets_aside(&self) -> bool {
+        matches!(self, Ban::OtherHistory | Ban::TwinOfOtherHistory)
+    }
+}
+
 /// Kept in every checkpoint too, so that one is enough to start from.
 #[derive(Clone, Debug, Codec, Eq, PartialEq)]
 pub(super) struct Lineage {

@@ -2,6 +2,7 @@
 
 mod absence;
 mod advice;
+mod ban;
 mod behind;
 mod calls;
 mod checkpoints;
@@ -22,9 +23,11 @@ mod election;
 mod fork;
 mod founding;
 mod growth;
+mod hearing;
 mod joining;
 mod log_holds;
 mod loss;
+mod membership;
 mod messages;
 mod metadata;
 mod newcomers;
@@ -35,6 +38,7 @@ mod primary;
 mod profiles;
 mod promotion;
 mod purge;
+mod queries;
 mod raft_core;
 mod raft_messages;
 mod recovery;
@@ -42,7 +46,9 @@ mod remembered_commits;
 mod repair;
 mod reported_commit;
 mod resends;
+mod restart;
 mod seat_change;
+mod seat_offers;
 mod set_aside;
 mod spare;
 mod stand_in;
@@ -51,10 +57,11 @@ mod store;
 mod stranded;
 mod sync_gap;
 mod unsaved_log;
+mod wait;
 
 use std::collections::BTreeMap;
 
-use worldkeep_log::{Position, Recovered};
+use worldkeep_log::Recovered;
 use worldkeep_schema::Moment;
 
 use crate::apply_gate::ApplyGate;
@@ -67,11 +74,10 @@ pub(crate) use crate::participation::Participation;
 use crate::roster::{Roster, Seat};
 use crate::uplink::Uplink;
 use crate::wire::{Added, Health, Message};
-use crate::{Config, ConfigError, Event, Fatal, Peer, Place, Role, VOTERS, VoterId};
-use absence::Absence;
+use crate::{Config, ConfigError, Event, Peer, Place, Role, VoterId};
+use absence::Urgency;
 use checkpoints::Checkpoints;
 use chunks::{Loader, Uploads};
-use claim::SeatClaims;
 use clean_stop::CleanStop;
 pub use clocks::CLOCK_ERROR_MAX;
 pub(crate) use clocks::{Clocks, Timekeepers};
@@ -79,6 +85,7 @@ use commands::PendingCommand;
 use commit_times::CommitTimes;
 use consensus::{Consensus, Contact};
 use copy_requests::CopyRequest;
+use membership::{Membership, RosterVerdict};
 use metadata::Lineage;
 pub use metadata::{
     check_metadata, commit_of_log, level_of_log, world_of_checkpoint, world_of_log,
@@ -86,18 +93,21 @@ pub use metadata::{
 use placement::Placement;
 use primary::Primary;
 use purge::Purges;
-use recovery::{Recovery, commits_to_compare};
+use recovery::Recovery;
 pub(crate) use remembered_commits::RememberedCommits;
 use repair::Repairs;
-use spare::{Spare, is_spare};
+use reported_commit::Standing;
+use restart::Restart;
+use spare::Spare;
 use store::VoterStore;
 
 pub(crate) struct Voter {
     store: VoterStore,
-    claims: SeatClaims,
+    membership: Membership,
+    restart: Restart,
     phase: Phase,
-    /// Whether the world was founded during this run.
-    has_seen_no_world: bool,
+    /// Since when this run has known that its disk takes no part.
+    banned_at: Option<Moment>,
     /// It has a new seat and still serves as it did as the spare, but has not yet caught up with a primary in that seat.
     is_taking_seat: bool,
     checkpoints: Checkpoints,
@@ -120,36 +130,17 @@ pub(crate) struct Voter {
     disks_spent: bool,
     next_space_check: Moment,
 
-    contacts: Contacts,
-    absences: [Absence; VOTERS],
     clocks: Clocks,
     commit_times: CommitTimes,
     placement: Placement,
     place: Place,
     profiles: profiles::Profiles,
-    denials: other_history::Denials,
-    set_aside: set_aside::SetAside,
-    reported_commit: reported_commit::ReportedCommit,
-    joining: joining::Joining,
-    started_at: Moment,
-    heard_at: BTreeMap<VoterId, Moment>,
-    reports: BTreeMap<VoterId, advice::DiskReport>,
-    /// The changes of seats that other voters have said are on their disks.
-    confirmed_roster: Option<Roster>,
-    next_query: Moment,
-    /// Requests of other voters that wait for the disk, with their nonces.
-    queries: BTreeMap<VoterId, u64>,
+    queries: queries::Queries,
     copy_requests: BTreeMap<VoterId, CopyRequest>,
-    /// The commits that each has named in its last query.
-    askers_commits: BTreeMap<VoterId, Vec<Position>>,
+    next_word_to_followers: Moment,
     remembered_commits_asked_at: Option<Moment>,
     pending: Option<PendingCommand>,
     clean_stop: Option<CleanStop>,
-    /// On the primary: the spare that last said it could take a seat, under which roster, and when.
-    spare_ready_at: Option<(VoterId, u64, Moment)>,
-    next_word_to_spare: Moment,
-    seat_offered_at: Option<Moment>,
-    candidacies: growth::Candidacies,
 }
 
 enum Phase {
@@ -159,8 +150,8 @@ enum Phase {
 }
 
 impl Phase {
-    fn first(cx: &mut Context, store: &VoterStore, contacts: &Contacts) -> Self {
-        match is_spare(store, contacts) {
+    fn first(cx: &mut Context, store: &VoterStore, membership: &Membership) -> Self {
+        match membership.is_follower(store) {
             true => Phase::Spare(Box::default()),
             false => Phase::Recovering(Box::new(Recovery::new(cx, store))),
         }
@@ -226,10 +217,12 @@ impl Voter {
         let loader = checkpoints
             .manifest(cx)
             .map(|manifest| Loader::begin(cx, &mut gate, manifest));
+        let membership = Membership::new(cx, contacts);
         let mut voter = Self {
-            claims: SeatClaims::new(cx, store.incarnations().of(id)),
-            phase: Phase::first(cx, &store, &contacts),
-            has_seen_no_world: false,
+            restart: Restart::new(cx, &store),
+            phase: Phase::first(cx, &store, &membership),
+            membership,
+            banned_at: None,
             is_taking_seat: false,
             store,
             checkpoints,
@@ -249,32 +242,17 @@ impl Voter {
             disk_full: false,
             disks_spent: false,
             next_space_check: cx.now,
-            contacts,
-            absences: Default::default(),
             clocks: Clocks::default(),
             commit_times: CommitTimes::default(),
             placement: Placement::default(),
             place: config.place.clone(),
             profiles: Default::default(),
-            denials: BTreeMap::new(),
-            set_aside: Default::default(),
-            reported_commit: Default::default(),
-            joining: Default::default(),
-            started_at: cx.now,
-            heard_at: BTreeMap::new(),
-            reports: BTreeMap::new(),
-            confirmed_roster: None,
-            next_query: cx.now,
-            queries: BTreeMap::new(),
+            queries: Default::default(),
             copy_requests: BTreeMap::new(),
-            askers_commits: BTreeMap::new(),
+            next_word_to_followers: cx.now,
             remembered_commits_asked_at: None,
             pending: None,
             clean_stop: None,
-            spare_ready_at: None,
-            next_word_to_spare: cx.now,
-            seat_offered_at: None,
-            candidacies: Default::default(),
         };
         voter.keep_links(cx);
         Ok(voter)
@@ -291,27 +269,27 @@ impl Voter {
     pub fn handle(&mut self, cx: &mut Context, event: Event) {
         match event {
             Event::LinkUp(Peer::Voter(voter)) => {
-                self.claims.link_up(cx);
+                self.restart.claims.link_up(cx);
                 match &mut self.phase {
                     Phase::Recovering(recovery) => recovery.link_up(cx),
                     // It may be restarting from a disk with an old roster.
-                    Phase::Running(_) | Phase::Spare(_) => self.next_query = cx.now,
+                    Phase::Running(_) | Phase::Spare(_) => self.queries.ask_now(cx),
                 }
                 if self.primary_id(cx) == Some(voter) {
                     self.route = None;
                 }
             }
             Event::LinkDown(Peer::Voter(voter)) => {
-                self.claims.link_down(voter);
+                self.restart.claims.link_down(voter);
                 self.profiles.link_down(voter);
                 let seat = self.store.roster().and_then(|roster| roster.seat(voter));
                 if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat) {
                     consensus.link_down(cx, seat);
-                    self.absences[seat.0].link_down(cx);
+                    self.membership.absences[seat].link_down(cx);
                 }
             }
             Event::LinkDown(Peer::Edge(edge)) => self.feed.forget(edge),
-            Event::Misdialled(voter) => self.joining.hear_live_stranger(cx, voter),
+            Event::Misdialled(voter) => self.restart.joining.hear_live_stranger(cx, voter),
             Event::Disk(done) => self.disk_answered(cx, done),
             Event::Propose { term, batch } => {
                 if let Some(primary) = self.phase.primary_mut() {
@@ -335,28 +313,25 @@ impl Voter {
     }
 
     fn learn(&mut self, cx: &mut Context, lineage: Lineage) {
-        let id = self.store.id();
-        if (self.store.roster()).is_some_and(|own| own.succeeds(&lineage.roster)) {
-            return;
-        }
-        self.contacts.follow_promotion(&lineage.roster);
-        if self.contacts.lists_copy(id) && lineage.roster.seat(id).is_some() {
-            return cx.stop(Fatal::CopyHasSeat(id));
-        }
-        let may_be_spare = self.contacts.first_spare().is_some()
-            && !Roster::merged(self.store.roster(), lineage.roster.clone()).has_expelled(id);
-        if lineage.roster.shuts_out(id) && !may_be_spare && !self.store.is_of_copy() {
-            return cx.stop(Fatal::Removed(id));
+        match self.membership.judge(&self.store, &lineage.roster) {
+            RosterVerdict::Ignore => return,
+            RosterVerdict::Stop(fatal) => return cx.stop(fatal),
+            RosterVerdict::Adopt => {}
         }
         let before = self.store.roster().cloned();
-        if before.is_some() && self.contacts.keep_shut_out_pair(cx, &lineage.roster) {
-            self.next_query = cx.now;
+        if before.is_some()
+            && self
+                .membership
+                .contacts
+                .keep_shut_out_pair(cx, &lineage.roster)
+        {
+            self.queries.ask_now(cx);
         }
         let (tenure, was_sole_voter) = (self.store.tenure(), self.store.is_sole_voter());
         self.store.learn(cx, lineage);
-        self.contacts.follow_growth(self.store.roster());
+        self.membership.contacts.follow_growth(self.store.roster());
         let was_spare = matches!(self.phase, Phase::Spare(_));
-        if was_spare != is_spare(&self.store, &self.contacts)
+        if was_spare != self.membership.is_follower(&self.store)
             || tenure.is_some() && tenure != self.store.tenure()
         {
             self.begin_afresh(cx);
@@ -372,26 +347,37 @@ impl Voter {
         self.keep_links(cx);
     }
 
-    /// Of two voters, the higher dials. But nobody dials one that was replaced, so a voter that
-    /// cannot serve also dials those that it does not hear, and may learn from them why. One that
-    /// is [joining] dials both. Nobody may dial a twin either, so those links last until the claim
-    /// to the seat is decided. All dial the copies, since one may have been promoted.
     fn keep_links(&mut self, cx: &mut Context) {
-        let (id, now, missed_after) = (self.store.id(), cx.now, cx.tuning.missed_after());
-        // A voter with its disk from before the promotion dials only the earlier world's voters.
-        let is_promoted = (self.store.roster()).is_some_and(|it| !it.predecessors().is_empty());
-        let is_missed = |other| {
-            let heard_at = self.heard_at.get(&other).unwrap_or(&self.started_at);
-            (!self.gate.is_serving() || is_promoted) && now.since(*heard_at) >= missed_after
-        };
-        let is_empty = self.store.lineage().is_none();
-        let kept = Vec::from_iter(self.contacts.dialled().filter(|_| self.is_claiming()));
-        let copies = Vec::from_iter(self.contacts.copies().map(|copy| copy.id));
-        let is_needed = |other| {
-            is_empty || is_missed(other) || kept.contains(&other) || copies.contains(&other)
-        };
-        let dials = |other| other < id || (other > id && is_needed(other));
-        self.contacts.update(cx, self.store.roster(), dials);
+        let is_claiming = self.restart.claims.is_claiming(&self.store);
+        self.membership
+            .keep_links(cx, &self.store, self.gate.is_serving(), is_claiming);
+    }
+
+    fn recover_again(&mut self, cx: &mut Context) {
+        self.store.was_checked |= self.phase.consensus().is_some();
+        self.enter_first_phase(cx);
+        self.gate.stop_serving(cx);
+    }
+
+    fn enter_first_phase(&mut self, cx: &mut Context) {
+        if let Some(primary) = self.phase.primary_mut() {
+            primary.stop_leading(cx);
+        }
+        self.phase = Phase::first(cx, &self.store, &self.membership);
+    }
+
+    /// A pause counts only briefly for this voter, but in full for the others. So after one in which
+    /// they may have put it out, it trusts nothing that it had heard or that has been waiting for it.
+    pub fn note_time(&mut self, cx: &mut Context) {
+        let now = cx.clock().now;
+        let limit = (cx.tuning.silence_max / 2).max(cx.tuning.contact_timeout);
+        if now.since(self.in_touch_at) >= limit && !self.store.is_sole_voter() {
+            self.in_touch_at = now;
+            self.gate.stop_serving(cx);
+            if let Phase::Running(consensus) = &mut self.phase {
+                consensus.lose_touch(cx, &mut self.store);
+            }
+        }
     }
 
     /// The index up to which the log is known to be durable.
@@ -427,13 +413,19 @@ impl Voter {
             return;
         }
         self.advance_command(cx);
-        self.admit_stand_in(cx);
-        self.advance_claims(cx);
+        self.membership.admit_stand_in(cx, &mut self.store);
+        if self
+            .restart
+            .claims
+            .advance(cx, &mut self.store, &self.membership)
+        {
+            self.enter_first_phase(cx);
+        }
         self.store.must_save_log_first = self.must_save_log_first(cx);
         if let Phase::Spare(spare) = &mut self.phase {
             let is_current = self.gate.is_serving() && !self.gate.is_lagging(cx);
             spare.advance(cx, &mut self.store, &self.checkpoints, is_current);
-            spare.offer_candidacy(cx, &self.store, &self.contacts, is_current);
+            spare.offer_candidacy(cx, &self.store, &self.membership.contacts, is_current);
         } else {
             self.look_for_missing_commit(cx);
         }
@@ -456,21 +448,58 @@ impl Voter {
         self.store.flush(cx);
     }
 
+    fn look_for_missing_commit(&mut self, cx: &mut Context) {
+        let consensus = self.phase.consensus();
+        let standing = Standing {
+            is_serving: self.gate.is_serving(),
+            follows_primary: self.primary_id(cx).is_some()
+                && consensus.is_none_or(|it| it.role() != Role::Candidate),
+            is_forked: matches!(&self.phase, Phase::Recovering(it) if it.has_found_fork()),
+            lacks_absent_voters_word: consensus.is_some()
+                && self
+                    .store
+                    .voter_done_without()
+                    .is_some_and(|it| !self.restart.reports.has(it)),
+        };
+        let (store, queries) = (&mut self.store, &mut self.queries);
+        if self.restart.reported_commit.look_for_missing(
+            cx,
+            store,
+            &self.membership,
+            queries,
+            standing,
+        ) {
+            self.recover_again(cx);
+        }
+    }
+
+    fn track_absences(&mut self, cx: &mut Context) {
+        if self.gate.is_serving() && self.store.goes_on_without == self.store.voter_that_is_out() {
+            self.store.goes_on_without = None;
+        }
+        if let Some(consensus) = self.phase.consensus() {
+            let urgency = Urgency {
+                is_stopping: self.clean_stop.is_some(),
+                set_aside: self.restart.set_aside.asker(cx),
+            };
+            self.membership
+                .absences
+                .track(cx, &mut self.store, consensus, urgency);
+        }
+    }
+
     fn agree(&mut self, cx: &mut Context) {
         let durable = self.durable();
-        if !self.is_claiming()
-            && !self.listens_for_spare(cx)
-            && !self.listens_for_edges()
-            && self.rival_history().is_none()
-            && self.coming_stand_in(cx).is_none()
-            && let Phase::Recovering(recovery) = &mut self.phase
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && self
+                .restart
+                .may_follow_rule(cx, &self.store, &self.membership)
             && recovery.advance(
                 cx,
                 &mut self.store,
                 &self.checkpoints,
-                &self.contacts,
-                &self.heard_at,
-                &self.reports,
+                &self.membership,
+                &self.restart.reports,
             )
             && let Some(seat) = self.store.seat()
         {
@@ -483,14 +512,14 @@ impl Voter {
             if !self.gate.is_serving() {
                 self.gate.require(self.store.log.end());
             }
-            self.absences = Default::default();
+            self.membership.absences = Default::default();
             // What was released may be pruned, and the library needs the log from its commit on.
             let released = Some(self.gate.boundary()).filter(|it| self.store.log.holds(*it));
             let commit = durable.max(released.unwrap_or_default().index);
             self.phase =
                 Phase::Running(Box::new(Consensus::new(cx, &mut self.store, seat, commit)));
         }
-        self.has_seen_no_world |=
+        self.restart.has_seen_no_world |=
             matches!(&self.phase, Phase::Recovering(recovery) if recovery.nobody_has_a_world());
         let disk_spent = self.is_disk_spent();
         if let Phase::Running(consensus) = &mut self.phase {
@@ -544,11 +573,12 @@ impl Voter {
         {
             self.adopt_roster(cx, roster);
         }
-        let others = (self.contacts.members().iter()).filter(|member| member.id != self.store.id());
+        let others = (self.membership.contacts.members().iter())
+            .filter(|member| member.id != self.store.id());
         (self.gate).ask_for_checksums(cx, others, cx.tuning.election_timeout);
         if let Phase::Running(consensus) = &mut self.phase
-            && let unbroken_after =
-                (consensus.handed_over_term(&self.store)).or(self.has_seen_no_world.then_some(0))
+            && let unbroken_after = (consensus.handed_over_term(&self.store))
+                .or(self.restart.has_seen_no_world.then_some(0))
             && let Some(primary) = consensus.primary_mut()
             && self.clocks.has_told_bounds()
             && primary.lead_if_ready(cx, self.gate.released(), unbroken_after)
@@ -563,33 +593,39 @@ impl Voter {
         self.copy_requests
             .retain(|to, request| !request.answer(cx, &self.store, &self.checkpoints, commit, *to));
         let is_urgent = self.awaits_roster()
-            || self.contacts.former().next().is_some()
+            || self.membership.contacts.former().next().is_some()
             || self.clean_stop.is_some()
-            || self.listens_for_spare(cx);
+            || matches!(self.phase, Phase::Recovering(_))
+                && self.restart.listens_for_followers(cx, &self.membership);
         let period = if is_urgent {
             cx.tuning.heartbeat
         } else {
             cx.tuning.query_period()
         };
-        if cx.tick(&mut self.next_query, period) {
+        if self.queries.is_round_due(cx, period) {
             self.keep_links(cx);
             self.profiles.thin_out(cx);
-            for voter in self.contacts.former() {
-                self.queries.entry(voter).or_default();
+            for voter in self.membership.contacts.former() {
+                self.queries.tell(voter);
             }
-            for other in self.contacts.others(self.store.id()) {
-                if !cx.is_recent(self.heard_at.get(&other).copied(), cx.tuning.missed_after()) {
+            for other in self.membership.contacts.others(self.store.id()) {
+                if !self.membership.hearing.has_just_heard(cx, other) {
                     self.tell_of_succession(cx, other);
                 }
                 cx.send(
                     other,
                     Message::Query {
-                        nonce: (self.reported_commit.nonce_for(&self.store, other))
-                            .unwrap_or_else(|| self.challenge_for(other)),
+                        nonce: (self.restart.reported_commit.nonce_for(&self.store, other))
+                            .unwrap_or_else(|| {
+                                self.membership.absences.challenge_for(&self.store, other)
+                            }),
                         is_restart: false,
                         roster: self.store.roster().cloned(),
                         has_primary: self.primary_id(cx).is_some(),
-                        commits: commits_to_compare(&self.store, &self.contacts, &self.reports),
+                        commits: self
+                            .restart
+                            .reports
+                            .commits_to_compare(&self.store, &self.membership.contacts),
                         is_set_aside: Added(None),
                         profile: Some(self.profile(cx)),
                     },

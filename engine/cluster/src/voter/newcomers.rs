@@ -12,6 +12,7 @@ use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
 use super::store::VoterStore;
+use super::wait::{Wait, WayAround};
 use super::{Phase, Voter};
 use crate::VoterId;
 use crate::context::Context;
@@ -99,20 +100,12 @@ impl Voter {
         }
     }
 
-    pub(super) fn newcomer_awaits(&self) -> Option<String> {
+    pub(super) fn wait_for_newcomer(&self) -> Option<Wait<'static>> {
         let newcomer = self.awaited_newcomer()?;
-        let otherwise = match self.needs(newcomer) {
-            _ if self.store.is_sole_voter() => {
-                ", or if it has never had one, list only this voter in `peers.voters`".into()
-            }
-            true => String::new(),
-            false => format!(
-                ", or if no voter has an old or empty disk, run `worldkeep go-on-without {} --accept-risk`",
-                newcomer.0
-            ),
+        let way_around = match self.store.is_sole_voter() {
+            true => Some(WayAround::ListOnlyThisVoter),
+            false => (!self.needs(newcomer)).then_some(WayAround::GoOnWithout),
         };
-        Some(format!(
-            "an answer from {newcomer}, which may have taken a seat; start it{otherwise}"
-        ))
+        Some(Wait::Newcomer(newcomer, way_around))
     }
 }

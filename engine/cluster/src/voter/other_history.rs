@@ -15,10 +15,20 @@ use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::Stamp;
 use crate::wire::{Message, Raft};
-use crate::{VOTERS, VoterId};
+use crate::{Member, VOTERS, VoterId};
 
 /// The term in this voter's log that each other voter has said it never reached.
-pub(super) type Denials = BTreeMap<VoterId, u64>;
+#[derive(Default)]
+pub(super) struct Denials(BTreeMap<VoterId, u64>);
+
+impl Denials {
+    /// Returns whether both other voters have now denied the term that this log ends in.
+    fn hear(&mut self, from: VoterId, term: u64, own: u64, voters: &[Member]) -> bool {
+        self.0.insert(from, term);
+        let deniers = voters.iter().filter(|it| self.0.get(&it.id) == Some(&own));
+        deniers.count() == VOTERS - 1
+    }
+}
 
 /// Whether the primary that sent this lacks a commit of this voter's. That takes more lost disks than
 /// the promises allow for.
@@ -68,11 +78,8 @@ impl Voter {
         message: &Message,
     ) -> bool {
         if let Message::UnknownTerm(term) = *message {
-            self.denials.insert(from, term);
-            let own = self.unchecked_term();
-            let members = self.contacts.members().iter();
-            let deniers = members.filter(|member| self.denials.get(&member.id) == Some(&own));
-            if deniers.count() == VOTERS - 1 {
+            let (own, voters) = (self.unchecked_term(), self.membership.contacts.members());
+            if self.restart.denials.hear(from, term, own, voters) {
                 self.ban(cx, Ban::OtherHistory);
             }
             return true;

@@ -49,7 +49,11 @@ impl Voter {
         }
         let earlier = self.store.lineage().filter(|_| end.index > 0);
         let earlier = earlier.ok_or(CommandError::NoWorld)?;
-        let copies = self.contacts.copies().filter(|it| voters.contains(&it.id));
+        let copies = self
+            .membership
+            .contacts
+            .copies()
+            .filter(|it| voters.contains(&it.id));
         let members = Vec::from_iter(copies.cloned());
         if members.len() != voters.len()
             || ![1, VOTERS].contains(&voters.len())
@@ -58,12 +62,24 @@ impl Voter {
             return Err(CommandError::NotPromotable);
         }
         // A run that has just begun has not listened for long enough.
-        let is_young = !self.has_listened(cx) || !self.has_run_for_a_silence(cx);
+        let is_young = !self.membership.hearing.has_listened(cx)
+            || !self
+                .membership
+                .hearing
+                .has_run_for(cx, cx.tuning.silent_after());
         if is_young || !self.can_change_worlds(cx) {
             return Err(CommandError::Busy);
         }
-        let may_vote = self.contacts.members().iter().chain(self.contacts.spares());
-        if let Some(heard) = may_vote.map(|it| it.id).find(|id| !self.is_silent(cx, *id)) {
+        let may_vote = self
+            .membership
+            .contacts
+            .members()
+            .iter()
+            .chain(self.membership.contacts.spares());
+        if let Some(heard) = may_vote
+            .map(|it| it.id)
+            .find(|id| !self.membership.hearing.is_silent(cx, *id))
+        {
             return Err(CommandError::StillAlive(heard));
         }
         self.compare_copies(cx, voters)?;
@@ -86,11 +102,16 @@ impl Voter {
         let Phase::Spare(spare) = &self.phase else {
             return Err(CommandError::NotCopy);
         };
-        for Member { id, .. } in self.contacts.copies().filter(|it| it.id != self.store.id()) {
+        for Member { id, .. } in self
+            .membership
+            .contacts
+            .copies()
+            .filter(|it| it.id != self.store.id())
+        {
             match spare
                 .contradicts
                 .get(id)
-                .filter(|_| !self.is_silent(cx, *id))
+                .filter(|_| !self.membership.hearing.is_silent(cx, *id))
             {
                 Some(true) => return Err(CommandError::CopiesDiffer(self.store.id(), *id)),
                 None if voters.contains(id) => return Err(CommandError::Unanswered(*id)),
@@ -112,17 +133,17 @@ impl Voter {
         // Ahead of the new world, since a power cut may keep only the first of the two.
         self.store.set_lost_through(cx, lost_through);
         self.store.learn(cx, successor.clone());
-        self.contacts.follow_promotion(&successor.roster);
+        self.membership.contacts.follow_promotion(&successor.roster);
         self.begin_afresh(cx);
-        (self.heard_at, self.confirmed_roster, self.route) = Default::default();
-        (self.clocks, self.profiles) = Default::default();
-        (self.queries, self.copy_requests) = Default::default();
+        self.membership.leave_world();
+        self.queries.forget_waiting();
+        (self.route, self.clocks, self.profiles, self.copy_requests) = Default::default();
         // Its clients must start afresh, as they do when committed state loads another world.
         self.checkpoints.abandon(cx);
         let checkpoint = self.checkpoints.manifest(cx);
         self.loader = checkpoint.map(|it| Loader::begin(cx, &mut self.gate, it));
         self.keep_links(cx);
-        self.next_query = cx.now;
+        self.queries.ask_now(cx);
     }
 
     pub fn hear_of_successor(&mut self, cx: &mut Context, succession: Succession) {
@@ -146,7 +167,7 @@ impl Voter {
         if !may_join {
             tracing::error!("{}", succeeded(&successor, own));
             self.ban(cx, Ban::Succeeded(Box::new(successor)));
-            self.claims.restart_ban();
+            self.banned_at = None;
         } else if let Some(has_begun) = has_begun
             && self.can_change_worlds(cx)
         {
@@ -179,10 +200,11 @@ impl Voter {
 
     /// The other voters may have no link to the new world, and would go on without this one.
     pub(super) fn make_way(&mut self, cx: &mut Context, successor: &Lineage, since: Moment) {
-        if cx.tick(&mut self.next_query, cx.tuning.heartbeat) {
+        if self.queries.is_round_due(cx, cx.tuning.heartbeat) {
             let id = self.store.id();
-            (self.contacts).update(cx, self.store.roster(), |other| other != id);
-            (self.contacts.others(id)).for_each(|other| self.pass_on_succession(cx, other));
+            (self.membership.contacts).update(cx, self.store.roster(), |other| other != id);
+            (self.membership.contacts.others(id))
+                .for_each(|other| self.pass_on_succession(cx, other));
         }
         if cx.is_due(since + FAREWELL)
             && let Some(own) = cx.world.and_then(|own| successor.roster.predecessor(own))

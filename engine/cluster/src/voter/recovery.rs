@@ -22,23 +22,23 @@ use bytes::Bytes;
 use worldkeep_log::Position;
 use worldkeep_schema::{DecodeError, Moment};
 
-use super::advice::DiskReport;
+use super::advice::DiskReports;
 use super::checkpoints::Checkpoints;
 use super::copier::{Copier, would_erase};
 use super::fork::Fork;
 use super::founding;
 use super::loss::{Branch, DiskSummary, Loss};
+use super::membership::Membership;
 use super::metadata::{Ban, VOTE_SPENT};
 use super::newcomers::coming_in_best_log;
 use super::store::VoterStore;
+use super::wait::Wait;
 use super::{Participation, Voter};
-use crate::contacts::Contacts;
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
 use crate::source_failures::SourceFailures;
 use crate::term::FOUNDING;
 use crate::wire::{self, Added, Copied, Message, RestartAnswer};
-use crate::wire_position::WirePosition;
 use crate::{CommandError, VoterId};
 
 pub(super) struct Recovery {
@@ -192,16 +192,12 @@ impl Recovery {
         ahead.map(|(follower, _)| follower).max_by_key(|it| it.end)
     }
 
-    fn unanswered(&self, store: &VoterStore, contacts: &Contacts) -> Vec<VoterId> {
+    fn unanswered(&self, store: &VoterStore, membership: &Membership) -> Vec<VoterId> {
         let RecoveryStage::Asking { answers } = &self.step else {
             return Vec::new();
         };
-        let others = contacts
-            .members()
-            .iter()
-            .map(|member| member.id)
-            .filter(|id| *id != store.id() && Some(*id) != store.goes_on_without);
-        others
+        (membership.other_voters(store).into_iter())
+            .filter(|id| Some(*id) != store.goes_on_without)
             .filter(|id| answers.iter().all(|(voter, _)| voter != id))
             .collect()
     }
@@ -212,9 +208,8 @@ impl Recovery {
         cx: &mut Context,
         store: &mut VoterStore,
         checkpoints: &Checkpoints,
-        contacts: &Contacts,
-        heard_at: &BTreeMap<VoterId, Moment>,
-        reports: &BTreeMap<VoterId, DiskReport>,
+        membership: &Membership,
+        reports: &DiskReports,
     ) -> bool {
         if self.roster.as_ref() != store.roster() {
             *self = Self::new(cx, store);
@@ -231,7 +226,7 @@ impl Recovery {
             return false;
         }
         if let RecoveryStage::Asking { .. } = self.step {
-            self.ask(cx, store, contacts, heard_at, reports);
+            self.ask(cx, store, membership, reports);
         }
         if let RecoveryStage::Copying(_) = self.step {
             self.copy(cx, store, checkpoints);
@@ -252,13 +247,12 @@ impl Recovery {
         &mut self,
         cx: &mut Context,
         store: &mut VoterStore,
-        contacts: &Contacts,
-        heard_at: &BTreeMap<VoterId, Moment>,
-        reports: &BTreeMap<VoterId, DiskReport>,
+        membership: &Membership,
+        reports: &DiskReports,
     ) {
-        let unanswered = self.unanswered(store, contacts);
-        if successors(store, contacts).is_empty() {
-            let out = self.do_without_one(cx, store, contacts, heard_at);
+        let unanswered = self.unanswered(store, membership);
+        if membership.successors(store).is_empty() {
+            let out = self.do_without_one(cx, store, membership);
             if out.is_some() || unanswered.is_empty() {
                 return self.conclude(cx, store, out);
             }
@@ -270,7 +264,7 @@ impl Recovery {
                     is_restart: true,
                     roster: self.roster.clone(),
                     has_primary: false,
-                    commits: commits_to_compare(store, contacts, reports),
+                    commits: reports.commits_to_compare(store, &membership.contacts),
                     is_set_aside: Added(None),
                     profile: None,
                 };
@@ -284,8 +278,7 @@ impl Recovery {
         &mut self,
         cx: &Context,
         store: &VoterStore,
-        contacts: &Contacts,
-        heard_at: &BTreeMap<VoterId, Moment>,
+        membership: &Membership,
     ) -> Option<Seat> {
         let RecoveryStage::Asking { answers } = &mut self.step else {
             return None;
@@ -296,7 +289,10 @@ impl Recovery {
                 own_seat.third(roster.seat(*voter)?),
                 DiskSummary::of(*voter, answer, store),
             );
-            let is_configured = contacts.configured().any(|member| member.id == *voter);
+            let is_configured = membership
+                .contacts
+                .configured()
+                .any(|member| member.id == *voter);
             // Each term since the third left took both votes. So a log that ends in a term which the
             // other has not reached is from an erased history, or else the other's disk is old. Only
             // the third could tell which, and only the third could make up for what both have lost.
@@ -313,8 +309,7 @@ impl Recovery {
                 && !is_in_doubt;
             // Both disks may be old ones, from a time when the third was out. Only the third can tell.
             let absent = roster.voter(third);
-            let heard_at = absent.and_then(|id| heard_at.get(&id).copied());
-            let is_heard = cx.is_recent(heard_at, cx.tuning.missed_after());
+            let is_heard = absent.is_some_and(|id| membership.hearing.has_just_heard(cx, id));
             let may_have_more = match answers.iter().find(|(voter, _)| Some(*voter) == absent) {
                 Some((voter, answer)) => {
                     let third = DiskSummary::of(*voter, answer, store);
@@ -534,92 +529,40 @@ impl Recovery {
         Ok(())
     }
 
-    pub fn waiting_for(&self, cx: &Context, voter: &Voter) -> String {
-        let (store, contacts) = (&voter.store, &voter.contacts);
-        let names = |voters: Vec<VoterId>| Vec::from_iter(voters.iter().map(VoterId::to_string));
-        let unanswered = self.unanswered(store, contacts);
-        let is_heard = unanswered.iter().all(|id| !voter.is_silent(cx, *id));
-        if let Some(words) = voter.newcomer_awaits().filter(|_| is_heard) {
-            return words;
+    pub fn wait(&self, cx: &Context, voter: &Voter) -> Wait<'_> {
+        let (store, membership) = (&voter.store, &voter.membership);
+        let unanswered = self.unanswered(store, membership);
+        let is_heard = unanswered
+            .iter()
+            .all(|id| !membership.hearing.is_silent(cx, *id));
+        if let Some(wait) = voter.wait_for_newcomer().filter(|_| is_heard) {
+            return wait;
         }
         if let Some(loss) = self.settled_loss(cx).filter(|_| is_heard) {
-            return loss.describe_at(voter.gate.released().unwrap_or(0));
+            let applied = voter.gate.released().unwrap_or(0);
+            return Wait::Loss { loss, applied };
         }
         if let Some(fork) = self.fork {
-            return fork.describe();
+            return Wait::Fork { fork, unread: None };
         }
-        let successors = names(successors(store, contacts));
+        let successors = membership.successors(store);
         match &self.step {
             _ if self.nobody_has_a_world && is_heard => match store.may_hide_a_world() {
-                true => crate::Status::UNREADABLE.into(),
-                false => crate::Status::FOUNDING.into(),
+                true => Wait::UnreadableFiles,
+                false => Wait::Founding,
             },
-            _ if store
-                .roster()
-                .is_some_and(|roster| roster.seat(store.id()).is_none()) =>
-            {
-                "the command that gives this voter a seat".into()
-            }
-            RecoveryStage::Asking { .. } if !successors.is_empty() => format!(
-                "word from {}: its configuration lists them, but its disk only earlier voters",
-                successors.join(" or ")
-            ),
-            _ if self.nobody_has_a_checkpoint && is_heard => {
-                "a checkpoint, since no voter can read one; put the files back, or restore a backup"
-                    .into()
-            }
-            RecoveryStage::Asking { .. } => voter.describe_unanswered(cx, unanswered),
-            RecoveryStage::Copying(Copying { copier, best, .. }) => {
-                let (source, after) = (copier.source(), copier.after());
-                format!(
-                    "the log of {source}: at entry {} of {}",
-                    after.index, best.index
-                )
-            }
-            RecoveryStage::Syncing => "its disk".into(),
+            _ if store.roster().is_some() && store.seat().is_none() => Wait::Seat,
+            RecoveryStage::Asking { .. } if !successors.is_empty() => Wait::Successors(successors),
+            _ if self.nobody_has_a_checkpoint && is_heard => Wait::Checkpoint,
+            RecoveryStage::Asking { .. } => voter.wait_for_answers(cx, unanswered),
+            RecoveryStage::Copying(Copying { copier, best, .. }) => Wait::Log {
+                source: copier.source(),
+                at: copier.after().index,
+                end: best.index,
+            },
+            RecoveryStage::Syncing => Wait::Disk,
         }
     }
-}
-
-impl Voter {
-    /// Whether `remove-voter` would take this voter to be gone.
-    pub(super) fn is_silent(&self, cx: &Context, voter: VoterId) -> bool {
-        let heard_at = self.heard_at.get(&voter).unwrap_or(&self.started_at);
-        cx.now.since(*heard_at) >= cx.tuning.silent_after()
-    }
-
-    /// Until then, no voter counts as silent.
-    pub(super) fn has_run_for_a_silence(&self, cx: &Context) -> bool {
-        cx.now.since(self.started_at) >= cx.tuning.silent_after()
-    }
-}
-
-/// This voter's last commit, and the last that each other has reported.
-pub(super) fn commits_to_compare(
-    store: &VoterStore,
-    contacts: &Contacts,
-    reports: &BTreeMap<VoterId, DiskReport>,
-) -> Vec<WirePosition> {
-    let reported =
-        (contacts.members().iter()).filter_map(|it| Some(reports.get(&it.id)?.committed));
-    reported
-        .chain([store.committed()])
-        .map(WirePosition)
-        .collect()
-}
-
-/// The voters that, by the configuration, have taken the place of all that the disk knows. Those
-/// may be running again, and know no better. The successors have higher ids, so they will dial.
-pub(super) fn successors(store: &VoterStore, contacts: &Contacts) -> Vec<VoterId> {
-    let Some(roster) = store.roster().filter(|_| !contacts.is_growing()) else {
-        return Vec::new();
-    };
-    let configured = contacts.configured().map(|member| member.id);
-    let others = configured.filter(|id| *id != store.id());
-    if others.clone().any(|id| roster.seat(id).is_some()) {
-        return Vec::new();
-    }
-    others.filter(|id| *id > roster.highest_id()).collect()
 }
 
 /// The voter with the `best` log, unless it has failed as a source more often than the other. A log

@@ -19,13 +19,14 @@ use std::collections::BTreeSet;
 use worldkeep_log::Position;
 use worldkeep_schema::{Moment, WorldId};
 
+use super::membership::Membership;
+use super::queries::Queries;
 use super::remembered_commits::{RememberedCommits, are_at_odds};
 use super::store::VoterStore;
-use super::{Phase, Voter};
 use crate::context::Context;
 use crate::wire::{CommitReport, Message, Raft, RestartAnswer, Waiver};
 use crate::wire_position::WirePosition;
-use crate::{ErasedEntries, Role, VOTERS, VoterId};
+use crate::{ErasedEntries, VOTERS, VoterId};
 
 impl Waiver {
     /// Any commit since takes two voters. So one of them can tell of it, until two have restarted.
@@ -66,6 +67,18 @@ pub(super) struct ReportedCommit {
     /// The longest log of an edge that has passed through none of those terms.
     unproved: Option<(WorldId, RememberedCommits)>,
     next_word_of_unproved: Moment,
+}
+
+/// How far the voter is with its start.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    pub is_serving: bool,
+    /// It hears a primary, and is no candidate.
+    pub follows_primary: bool,
+    /// The restart rule has found two histories.
+    pub is_forked: bool,
+    /// It has passed the restart rule without a voter that has not answered since.
+    pub lacks_absent_voters_word: bool,
 }
 
 impl ReportedCommit {
@@ -197,179 +210,184 @@ impl ReportedCommit {
             has_heard_edges: self.has_heard_edges,
         }
     }
-}
 
-impl Voter {
-    pub(super) fn hear_of_commits(
+    pub fn hear_answer(
         &mut self,
+        store: &VoterStore,
         from: VoterId,
         is_from_holder: bool,
         answer: &RestartAnswer,
     ) {
-        let (reported_commit, committed) = (&mut self.reported_commit, answer.committed.0);
+        let committed = answer.committed.0;
         let CommitReport {
             commits,
             disputed,
             waiver,
             has_heard_edges,
         } = answer.word.clone();
-        reported_commit.has_heard_edges |= has_heard_edges && is_from_holder;
+        self.has_heard_edges |= has_heard_edges && is_from_holder;
         if let Some(waiver) = waiver.filter(|_| is_from_holder)
-            && !waiver.has_lapsed(&self.store)
-            && self.store.term() <= waiver.term
-            && self.store.committed() <= waiver.kept.0
+            && !waiver.has_lapsed(store)
+            && store.term() <= waiver.term
+            && store.committed() <= waiver.kept.0
         {
-            reported_commit.adopt_waiver(waiver);
+            self.adopt_waiver(waiver);
         }
-        reported_commit.hear(&self.store, commits);
-        (reported_commit.waiver).take_if(|it| is_from_holder && committed > it.kept.0);
-        reported_commit.hear(&self.store, answer.outline.ending_at(committed));
+        self.hear(store, commits);
+        (self.waiver).take_if(|it| is_from_holder && committed > it.kept.0);
+        self.hear(store, answer.outline.ending_at(committed));
         if is_from_holder {
-            reported_commit.note_lost_data(answer.lost_through.0);
-            if reported_commit.is_at_odds_with(committed)
-                || reported_commit.commits.last() == disputed.0
-            {
-                reported_commit.give_up();
+            self.note_lost_data(answer.lost_through.0);
+            if self.is_at_odds_with(committed) || self.commits.last() == disputed.0 {
+                self.give_up();
             }
-            if answer.end.0 >= reported_commit.commits.last() {
-                reported_commit.lacking.remove(&from);
-            } else if reported_commit.nonce == Some(answer.nonce) {
-                reported_commit.lacking.insert(from);
+            if answer.end.0 >= self.commits.last() {
+                self.lacking.remove(&from);
+            } else if self.nonce == Some(answer.nonce) {
+                self.lacking.insert(from);
             }
         }
     }
 
     /// An edge may have outlived a rollback of all disks, after which it is the edge that stops. One
     /// whose log has passed through a term of this run has not.
-    pub(super) fn hear_of_edges_log(&mut self, world: Option<WorldId>, commits: RememberedCommits) {
+    pub fn hear_of_edges_log(
+        &mut self,
+        store: &VoterStore,
+        world: Option<WorldId>,
+        commits: RememberedCommits,
+    ) {
         let Some(world) = world else {
             return;
         };
-        let reported_commit = &mut self.reported_commit;
         let is_shorter = |(its, known): &(WorldId, RememberedCommits)| {
             *its != world || known.last() < commits.last()
         };
-        if reported_commit.has_seen_term_of(&self.store, &commits) {
-            reported_commit.hear(&self.store, commits);
-        } else if reported_commit.unproved.as_ref().is_none_or(is_shorter) {
-            reported_commit.unproved = Some((world, commits));
+        if self.has_seen_term_of(store, &commits) {
+            self.hear(store, commits);
+        } else if self.unproved.as_ref().is_none_or(is_shorter) {
+            self.unproved = Some((world, commits));
         }
     }
 
     /// A voter that has run all along can tell what one that restarted cannot. The edge itself may
     /// not reach it before the election.
-    fn pass_on_unproved_edge(&mut self, cx: &mut Context) {
-        if let Some((world, commits)) = &self.reported_commit.unproved
+    fn pass_on_unproved_edge(
+        &mut self,
+        cx: &mut Context,
+        store: &VoterStore,
+        membership: &Membership,
+    ) {
+        if let Some((world, commits)) = &self.unproved
             && cx.world == Some(*world)
-            && commits.last() > self.store.log.end()
-            && cx.tick(
-                &mut self.reported_commit.next_word_of_unproved,
-                cx.tuning.heartbeat,
-            )
+            && commits.last() > store.log.end()
+            && cx.tick(&mut self.next_word_of_unproved, cx.tuning.heartbeat)
         {
-            for other in (self.contacts.members().iter()).filter(|it| it.id != self.store.id()) {
-                cx.send(other.id, Message::EdgesLog(commits.clone()));
+            for other in membership.other_voters(store) {
+                cx.send(other, Message::EdgesLog(commits.clone()));
             }
         }
     }
 
-    pub(super) fn hear_of_unproved_edge(&mut self, commits: &RememberedCommits) {
-        if self.reported_commit.has_seen_term_of(&self.store, commits) {
-            self.reported_commit.hear(&self.store, commits.clone());
+    pub fn hear_of_unproved_edge(&mut self, store: &VoterStore, commits: &RememberedCommits) {
+        if self.has_seen_term_of(store, commits) {
+            self.hear(store, commits.clone());
         }
     }
 
     /// No disk shows whether it was put back on purpose, and the edge may hold the only copy of commits.
     /// So a run heeds every edge of its world until it has gone on.
-    fn heed_unproved_edge(&mut self, cx: &Context) {
-        // One that is out may yet answer during the restart rule.
-        let is_unheard = |out| self.phase.consensus().is_some() && !self.reports.contains_key(&out);
-        let are_fewer = self.voter_done_without().is_some_and(is_unheard)
-            || self.contacts.members().len() < VOTERS;
-        let (reported_commit, is_serving) = (&mut self.reported_commit, self.gate.is_serving());
-        reported_commit.has_heard_edges |=
-            !cx.is_recent(Some(self.started_at), cx.tuning.redial_max);
-        reported_commit.note_lost_data(self.store.lost_through());
-        reported_commit.misses_a_disk |= are_fewer && reported_commit.terms.is_empty();
-        reported_commit.misses_a_disk &= !is_serving;
-        let is_heeded = reported_commit.terms.is_empty() || reported_commit.misses_a_disk;
+    fn heed_unproved_edge(
+        &mut self,
+        cx: &Context,
+        store: &VoterStore,
+        membership: &Membership,
+        standing: Standing,
+    ) {
+        let are_fewer =
+            standing.lacks_absent_voters_word || membership.contacts.members().len() < VOTERS;
+        let is_serving = standing.is_serving;
+        self.has_heard_edges |= membership.hearing.has_run_for(cx, cx.tuning.redial_max);
+        self.note_lost_data(store.lost_through());
+        self.misses_a_disk |= are_fewer && self.terms.is_empty();
+        self.misses_a_disk &= !is_serving;
+        let is_heeded = self.terms.is_empty() || self.misses_a_disk;
         let counts = |world| (is_serving || is_heeded) && cx.world == Some(world);
-        match reported_commit
-            .unproved
-            .take_if(|(world, _)| counts(*world))
-        {
-            Some((_, commits)) if is_serving => {
-                reported_commit.note_if_erased(&self.store, &commits)
-            }
-            Some((_, commits)) => reported_commit.hear(&self.store, commits),
+        match self.unproved.take_if(|(world, _)| counts(*world)) {
+            Some((_, commits)) if is_serving => self.note_if_erased(store, &commits),
+            Some((_, commits)) => self.hear(store, commits),
             None => {}
         }
     }
 
     /// Other voters hold back their votes meanwhile, but a world's only voter needs none.
-    pub(super) fn listens_for_edges(&self) -> bool {
-        self.store.is_sole_voter() && self.reported_commit.awaits_edges()
+    pub fn listens_for_edges(&self, store: &VoterStore) -> bool {
+        store.is_sole_voter() && self.awaits_edges()
     }
 
-    pub(super) fn look_for_missing_commit(&mut self, cx: &mut Context) {
-        self.store.is_loss_certain = false;
-        (self.reported_commit.waiver).take_if(|it| self.store.committed() > it.kept.0);
-        if self
-            .reported_commit
-            .waiver
-            .is_none_or(|it| it.has_lapsed(&self.store))
-        {
-            let waived = std::mem::take(&mut self.reported_commit.waived);
-            if self.reported_commit.waiver.take().is_some() {
-                self.reported_commit.hear(&self.store, waived);
+    /// Returns whether it has just recorded a loss, which sends the voter back to the restart rule.
+    pub fn look_for_missing(
+        &mut self,
+        cx: &mut Context,
+        store: &mut VoterStore,
+        membership: &Membership,
+        queries: &mut Queries,
+        standing: Standing,
+    ) -> bool {
+        store.is_loss_certain = false;
+        (self.waiver).take_if(|it| store.committed() > it.kept.0);
+        if self.waiver.is_none_or(|it| it.has_lapsed(store)) {
+            let waived = std::mem::take(&mut self.waived);
+            if self.waiver.take().is_some() {
+                self.hear(store, waived);
             }
         }
-        let (terms, committed) = (&mut self.reported_commit.terms, self.store.committed());
-        if self.gate.is_serving() || self.reported_commit.waiver.is_some() || !terms.is_empty() {
-            terms.extend([committed.term, self.store.term()]);
+        let (terms, committed) = (&mut self.terms, store.committed());
+        if standing.is_serving || self.waiver.is_some() || !terms.is_empty() {
+            terms.extend([committed.term, store.term()]);
             terms.retain(|term| *term >= committed.term);
         }
-        self.heed_unproved_edge(cx);
-        self.pass_on_unproved_edge(cx);
-        let is_forked = matches!(&self.phase, Phase::Recovering(it) if it.has_found_fork());
+        self.heed_unproved_edge(cx, store, membership, standing);
+        self.pass_on_unproved_edge(cx, store, membership);
+        let is_forked = standing.is_forked;
         if !is_forked {
-            self.reported_commit.disputed = Position::default();
+            self.disputed = Position::default();
         }
-        let Some(commit) = self.reported_commit.missing(&self.store) else {
-            return;
+        let Some(commit) = self.missing(store) else {
+            return false;
         };
         // Of two histories, an operator says which stays, by moving a disk aside.
         if is_forked {
-            self.reported_commit.disputed = self.reported_commit.disputed.max(commit);
+            self.disputed = self.disputed.max(commit);
         }
-        if is_forked || self.reported_commit.is_at_odds_with(self.store.committed()) {
-            return self.reported_commit.give_up();
+        if is_forked || self.is_at_odds_with(store.committed()) {
+            self.give_up();
+            return false;
         }
-        let is_standing = (self.phase.consensus()).is_some_and(|it| it.role() == Role::Candidate);
-        if self.primary_id(cx).is_some() && !is_standing {
-            self.reported_commit.nonce = None;
-            return;
+        if standing.follows_primary {
+            self.nonce = None;
+            return false;
         }
-        let members = self.contacts.members().iter().map(|member| member.id);
-        let others = Vec::from_iter(members.filter(|id| *id != self.store.id()));
+        let others = membership.other_voters(store);
         // They may be about to elect a primary, so they are answered before they ask.
-        if self.reported_commit.nonce.is_none() {
-            self.reported_commit.nonce = Some(cx.rng.u64(1..));
+        if self.nonce.is_none() {
+            self.nonce = Some(cx.rng.u64(1..));
             for voter in &others {
-                self.queries.entry(*voter).or_default();
+                queries.tell(*voter);
             }
-            self.next_query = cx.now;
+            queries.ask_now(cx);
         }
-        let out = self.voter_done_without();
-        self.store.is_loss_certain =
-            (others.iter()).all(|id| self.reported_commit.lacking.contains(id) || out == Some(*id));
-        if self.store.is_loss_certain && commit > self.store.lost_through() {
+        let out = store.voter_done_without();
+        store.is_loss_certain =
+            (others.iter()).all(|id| self.lacking.contains(id) || out == Some(*id));
+        let is_new_loss = store.is_loss_certain && commit > store.lost_through();
+        if is_new_loss {
             tracing::error!(
                 index = commit.index,
                 "an entry was committed that no voter in a seat holds"
             );
-            self.store.set_lost_through(cx, commit);
-            self.recover_again(cx);
+            store.set_lost_through(cx, commit);
         }
+        is_new_loss
     }
 }

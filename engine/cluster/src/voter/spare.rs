@@ -5,29 +5,25 @@
 //! and it then follows the restart rule like any newcomer. The machine that it replaced is the next spare.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::Position;
 use worldkeep_schema::{DecodeError, Moment};
 
 use super::checkpoints::Checkpoints;
-use super::claim::SeatClaims;
 use super::consensus::Contact;
 use super::copier::{Copier, would_erase};
 use super::copy_requests::CopyRequest;
 use super::loss::DiskSummary;
 use super::store::VoterStore;
+use super::wait::Wait;
 use super::{Phase, Voter};
 use crate::contacts::Contacts;
 use crate::context::Context;
-use crate::roster::{Roster, Seat};
+use crate::roster::Roster;
 use crate::wire::{self, Candidacy, Copied, Message, Supply};
 use crate::wire_position::WirePosition;
-use crate::{Member, VoterId};
-
-/// Enough for two links with TLS to be set up, halfway around the earth.
-const WAIT_FOR_COPIES: Duration = Duration::from_secs(3);
+use crate::{Member, Role, VoterId};
 
 #[derive(Default)]
 pub(super) struct Spare {
@@ -49,15 +45,6 @@ struct CopySource {
     copier: Copier,
     /// Drawn anew after each answer, so that an old one does not pass for a working primary.
     nonce: u64,
-}
-
-pub(super) fn is_spare(store: &VoterStore, contacts: &Contacts) -> bool {
-    match (contacts.first_spare(), store.roster()) {
-        _ if contacts.lists_copy(store.id()) => true,
-        (Some(_), Some(_)) => store.seat().is_none(),
-        (_, Some(roster)) if contacts.grown(roster).is_some() => store.seat().is_none(),
-        (first, _) => first == Some(store.id()),
-    }
 }
 
 fn is_disk_ready(cx: &Context, store: &VoterStore) -> bool {
@@ -205,23 +192,19 @@ impl Spare {
         self.has_heard_other_world || self.foreign_term.is_some()
     }
 
-    /// `role` is what an operator calls this machine.
-    pub fn awaits_operator(&self, role: &str) -> Option<String> {
-        let finding = match self.has_heard_other_world {
-            true => "the voters hold another world".to_owned(),
-            false => self.foreign_term.and(Some(format!(
-                "this {role} holds a history that the voters have left, and may have the only copy of its calls",
-            )))?,
-        };
-        Some(format!(
-            "an operator: {finding}; stop this {role}, move its data directory aside, and start it again"
-        ))
+    pub fn wait_for_operator(&self, role: Role) -> Option<Wait<'static>> {
+        match self.has_heard_other_world {
+            true => Some(Wait::FollowerOfOtherWorld(role)),
+            false => self
+                .foreign_term
+                .and(Some(Wait::FollowerOfErasedHistory(role))),
+        }
     }
 }
 
 impl Voter {
     pub(super) fn is_copy(&self) -> bool {
-        self.contacts.lists_copy(self.store.id())
+        self.membership.contacts.lists_copy(self.store.id())
     }
 
     /// For a machine that has got a seat, or lost one.
@@ -229,7 +212,9 @@ impl Voter {
         match self.store.seat() {
             Some(_) => tracing::info!("this machine has a voter's seat"),
             None if self.is_copy() => tracing::info!("this machine is a copy"),
-            None if self.contacts.is_growing() => tracing::info!("this machine has no seat yet"),
+            None if self.membership.contacts.is_growing() => {
+                tracing::info!("this machine has no seat yet")
+            }
             None => tracing::warn!("this machine has no seat, and is the spare"),
         }
         // What it has applied is committed whatever its seat, so its players can stay.
@@ -239,8 +224,8 @@ impl Voter {
         }
         self.is_taking_seat = self.gate.is_serving();
         (self.store.was_checked, self.store.goes_on_without) = (false, None);
-        self.claims = SeatClaims::new(cx, None);
-        (self.reported_commit, self.feed, self.reports) = Default::default();
+        self.restart.change_seat(cx);
+        self.feed = Default::default();
     }
 
     /// On the spare: acts on a voter's message.
@@ -288,14 +273,16 @@ impl Voter {
             // Only voters weigh what other disks hold.
             _ if matches!(self.phase, Phase::Spare(_)) => {}
             Message::Answer(answer) => {
-                self.note_report(from, &answer, false);
+                self.restart.reports.hear(&self.store, from, &answer, false);
                 // A voter with an empty disk cannot tell whether these commits are its world's.
                 if self.store.lineage().is_none() {
                     return Ok(());
                 }
-                self.hear_of_commits(from, false, &answer);
+                self.restart
+                    .reported_commit
+                    .hear_answer(&self.store, from, false, &answer);
                 if let Phase::Recovering(recovery) = &mut self.phase
-                    && !self.reported_commit.is_waived()
+                    && !self.restart.reported_commit.is_waived()
                 {
                     recovery.follower_answered(cx, DiskSummary::of(from, &answer, &self.store));
                 }
@@ -305,10 +292,9 @@ impl Voter {
                 ready_under,
             } => {
                 (self.copy_requests).insert(from, CopyRequest::for_commits(cx, wanted));
-                self.spare_ready_at.take_if(|(spare, ..)| *spare == from);
-                if let Some(version) = ready_under.filter(|_| !self.contacts.lists_copy(from)) {
-                    self.spare_ready_at = Some((from, version, cx.now));
-                }
+                let ready_under =
+                    ready_under.filter(|_| !self.membership.contacts.lists_copy(from));
+                self.membership.seat_offers.hear(cx, from, ready_under);
             }
             Message::Candidacy(candidacy) => self.hear_candidacy(cx, from, candidacy),
             // It may still take itself for a voter, so nothing else of its word counts.
@@ -326,25 +312,11 @@ impl Voter {
         Ok(())
     }
 
-    /// If all voters have restarted, their disks may all be old, and a follower's would show that.
-    /// A copy may also have been promoted meanwhile, and it may be far away.
-    pub(super) fn listens_for_spare(&self, cx: &Context) -> bool {
-        let runs = |it: &Member| (self.reports.get(&it.id)).is_some_and(|it| it.is_checked);
-        let is_unheard = |it: &Member| !self.reports.contains_key(&it.id);
-        let has_run_under = |limit| cx.is_recent(Some(self.started_at), limit);
-        matches!(self.phase, Phase::Recovering(_))
-            && (has_run_under(cx.tuning.first_word_time())
-                && self.contacts.spares().any(is_unheard)
-                || has_run_under(WAIT_FOR_COPIES) && self.contacts.copies().any(is_unheard))
-            && !self.contacts.members().iter().any(runs)
-    }
-
     /// On the primary: the spare, if it could take a seat now.
     pub(super) fn ready_spare(&self, cx: &Context) -> Option<&Member> {
-        let (id, version, at) = self.spare_ready_at?;
-        let holds = version == self.store.roster()?.version()
-            && cx.is_recent(Some(at), cx.tuning.readiness_lasts());
-        self.contacts.spares().find(|spare| holds && spare.id == id)
+        self.membership
+            .seat_offers
+            .ready_spare(cx, self.store.roster()?, &self.membership.contacts)
     }
 
     /// The primary tells the followers whom to copy, and gives the spare a seat whose voter stays away.
@@ -352,29 +324,26 @@ impl Voter {
         let Some(term) = self.phase.term_led() else {
             return;
         };
-        if self.contacts.followers().next().is_none()
-            || !cx.tick(&mut self.next_word_to_spare, cx.tuning.heartbeat)
+        if self.membership.contacts.followers().next().is_none()
+            || !cx.tick(&mut self.next_word_to_followers, cx.tuning.heartbeat)
         {
             return;
         }
-        for follower in self.contacts.followers() {
+        for follower in self.membership.contacts.followers() {
             cx.send(follower.id, Message::Leads { term });
         }
-        // Calls wait during an attempt, so one that fails is not repeated at once.
         if self.pending.is_none()
-            && !self.store.is_sole_voter()
-            && !cx.is_recent(self.seat_offered_at, cx.tuning.seat_offer_gap())
             && let Some(spare) = self.ready_spare(cx).cloned()
             && let Some(roster) = self.store.roster()
-            && let Some(seat) = (Seat::all().find(|it| roster.voter(*it).is_none()))
-                .or_else(|| self.phase.consensus()?.primary()?.failing_seat(cx))
+            && let Some(primary) = self.phase.consensus().and_then(|it| it.primary())
+            && let Some(seat) = self.membership.seat_offers.seat_to_fill(cx, roster, primary)
             // Without its seat, an operator could not choose its history.
-            && (self.set_aside.asker(cx)).is_none_or(|it| roster.voter(seat) != Some(it))
+            && (self.restart.set_aside.asker(cx)).is_none_or(|it| roster.voter(seat) != Some(it))
         {
             let (old, new) = (roster.tenure(seat).voter, spare.id);
             if self.replace(cx, old, spare).is_ok() {
                 tracing::warn!("giving the seat of {old} to the spare, {new}");
-                self.seat_offered_at = Some(cx.now);
+                self.membership.seat_offers.note_offer(cx);
             }
         }
     }

@@ -8,42 +8,39 @@
 
 use worldkeep_schema::Moment;
 
-use super::Voter;
-use super::absence::Absence;
+use super::membership::Membership;
+use super::store::VoterStore;
+use super::wait::Wait;
 use crate::context::Context;
 use crate::participation::Participation;
 use crate::roster::Seat;
 
-impl Voter {
+impl Membership {
     /// The seat of a refused voter whose place in the pair an operator has freed, and from when it may take it.
-    pub(super) fn coming_stand_in(&self, cx: &Context) -> Option<(Seat, Moment)> {
-        let (own, roster) = (self.store.seat()?, self.store.roster()?);
-        let mut refused = own.others().filter(|it| self.store.refuses(*it));
+    pub fn coming_stand_in(&self, cx: &Context, store: &VoterStore) -> Option<(Seat, Moment)> {
+        let (own, roster) = (store.seat()?, store.roster()?);
+        let mut refused = own.others().filter(|it| store.refuses(*it));
         refused.find_map(|third| {
             let partner = own.third(third);
             let is_given_up =
-                (roster.voter(partner)).is_none_or(|it| self.store.goes_on_without == Some(it));
-            // An earlier run may have heard it until this one began.
-            let heard_at = self.heard_at.get(&roster.tenure(partner).voter);
-            let heard_at = *heard_at.unwrap_or(&self.started_at);
+                (roster.voter(partner)).is_none_or(|it| store.goes_on_without == Some(it));
+            let heard_at = self.hearing.silent_since(roster.tenure(partner).voter);
             is_given_up.then(|| (third, heard_at + cx.tuning.vouch_time))
         })
     }
 
-    pub(super) fn admit_stand_in(&mut self, cx: &mut Context) {
-        if let Some((seat, from)) = self.coming_stand_in(cx)
+    pub fn admit_stand_in(&mut self, cx: &mut Context, store: &mut VoterStore) {
+        if let Some((seat, from)) = self.coming_stand_in(cx, store)
             && cx.is_due(from)
         {
-            self.store.set_participation(cx, seat, Participation::In);
-            self.absences[seat.0] = Absence::default();
+            store.set_participation(cx, seat, Participation::In);
+            self.absences[seat] = Default::default();
         }
     }
 
-    pub(super) fn stand_in_awaits(&self, cx: &Context) -> Option<String> {
-        let stand_in = self.store.roster()?.voter(self.coming_stand_in(cx)?.0)?;
-        let seconds = cx.tuning.vouch_time.as_secs();
-        Some(format!(
-            "{seconds} s without word from the absent voter, after which {stand_in} stands in for it"
-        ))
+    pub fn wait_for_stand_in(&self, cx: &Context, store: &VoterStore) -> Option<Wait<'static>> {
+        let voter = store.roster()?.voter(self.coming_stand_in(cx, store)?.0)?;
+        let after = cx.tuning.vouch_time;
+        Some(Wait::StandIn { voter, after })
     }
 }
