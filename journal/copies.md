@@ -59,5 +59,7 @@ That is one run, with the disks in memory, on a machine whose load was 120. Most
 - A model that tried to lose a call on real processes failed to, in 35 random runs and a dozen staged disasters. It found that a promoted voter with its old disk and a corrected file never rejoined, since only the
   higher number dials and it dialled the earlier world. A promoted world's voters now dial any member that they do not hear. It also promoted a copy beside voters that held a restored world, which is now refused.
 - Zones and lags first had a message of their own. That shifted the random draws of two older tests, which then failed for no fault of the product. The routine query already goes to the same machines as often, so they ride in that.
+- A copy that was down while the voters' disks were put back could be named as a voter. It stopped at the promotion, and the other two then waited for an operator. Had its log been the longest, the erased history would have been promoted.
+  Copies already ask each other twice a second, so they now compare the answers, and the promotion is refused before anything changes.
 - A spare that held another world was meant to say so, but the flag was never set.
 - Reading the code showed that an empty voter would have believed the commits of a copy of another world, and then voted for nobody. It now ignores followers until it has a world.

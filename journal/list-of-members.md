@@ -2,7 +2,7 @@
 
 **Problem.** A world has one voter or three for life, and five mechanisms change who takes part: seats, putting out, standing in, the spare and the sole voter.
 One list of members in the log, changed by joint consensus, could replace them and allow five voters. But Raft assumes that no disk goes back, and [random faults miss such rules](consensus.md).
-So the design was first modelled, in `tests/members`. **Only the first step is built:** [copies, zones and promotion](copies.md).
+So the design was first modelled, in `tests/members`. **The list is not built.** [Copies, zones and promotion](copies.md) are, and [growth from one voter to three](growing-to-three.md) is built on seats.
 
 ## The design
 
@@ -80,3 +80,16 @@ The first forced change forgot whom it had dropped, and lost a commit in nine st
 4. Clauses 1, 3 and 9: swaps, and between one voter and three. Delete seats and newcomers.
 5. Clauses 10 to 13, and only then the policy, since it makes lists of two. Delete putting out and standing in. First model a new machine that joins such a list, and the 10 s of grace if it is to stay.
 6. Clause 2, and five voters. First search six machines.
+
+## Why it stopped there
+
+Steps 2 to 6 were not attempted. Step 2 alone changes every stored roster, incarnation and participation and gives users nothing, and steps 4 and 5 must delete seats, putting out and standing in together with their tests' premises.
+Each would need its own 100,000 seeds and an outside attempt to lose a call. What users missed most fitted the seats, so that was built. A world still cannot have five voters, go back to one while it runs, or take a copy that is in no file.
+
+## Taking `Voter` apart
+
+`Voter` had 44 fields, and methods in 24 files that could reach all of them. Now `Membership` owns the contacts, who was heard when, the absences and the offers of seats. `Restart` owns the claim to the seat, the choice of a world, the
+other disks' reports and any word of a missing commit. Their methods take the store and return what they have decided, and only `Voter` changes the phase. Commands, promotion and the dispatch of messages are still its own methods.
+`Wait` lists every reason that a status can give, with its words. One function, `patience()`, had been used in some seventy places, whose waits now have names in `periods.rs`. `Voter` still has 34 fields, most of them for the disk, the feed and the calls.
+
+The simulator's digest covers every message and its time. It was the same before and after the split on 700 seeds of seven kinds.

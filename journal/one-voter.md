@@ -17,7 +17,7 @@ The danger is a voter of three that takes itself for the only one. It would comm
 
 A seat only moves forward, to vacant or to a higher number, and rosters merge by taking the later holder. Nobody comes before every
 voter. So no command and no merge can take a seat of three back to it, and no stored byte changes its meaning. The file's list decides only
-at the founding. After that a disk refuses a list of the other length.
+at the founding. After that a disk refuses a list of the other length, unless the world is [to grow](growing-to-three.md).
 
 ## What else had counted to two
 

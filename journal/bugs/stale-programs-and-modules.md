@@ -20,7 +20,7 @@ the process, so the node cannot tell this from being started by that path, nor l
 
 The mend joins the last two: the command fails only if a node has kept its version *and* that is not the command's own. So an upgrade from an older command passes, and so does
 a change of settings from the same version. `--any-version` is for a change of settings from another. It compares versions and commits, not files, since the command may run on another system.
-If the command is the old program too, nothing shows that an upgrade was meant, so it prints which version each node "still runs".
+If the command is the old program too, nothing shows that an upgrade was meant, so it prints which version each node "still runs". Its result also says in so many words that this was no upgrade, since those lines are only progress, and a script does not keep them.
 Test: `a_rolling_restart_fails_if_a_node_keeps_another_version_than_the_commands`. It replaces one that expected the wrapper to be run again, which no node can do.
 
 A wrapper that runs a symbolic link works, since the link is followed afresh.

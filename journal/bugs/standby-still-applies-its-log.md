@@ -34,3 +34,5 @@ One more of 28,389 new seeds failed so. Reads of an eighth of a window were trie
 One was a promoted copy that replayed 2,074 entries twice, and the other a voter that copied 1,668 entries from a source with such reads.
 
 A read now takes at least an eighth of a window and at least 4 KiB, since a disk reads no less than a page. With the default sizes that is 1 MiB, where it was half of that. The test above passes.
+
+Reading at least 4 KiB at a time changes nothing at real settings. The simulator and the cluster's tests now cross far fewer boundaries between reads than they did with 128 bytes.

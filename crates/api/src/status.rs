@@ -53,7 +53,7 @@ pub struct Status {
     pub survives: Option<crate::Survives>,
     /// The node's file still lists the voters of the world that this one was promoted from.
     pub is_file_outdated: bool,
-    /// The world was founded with one voter. See [`Status::ONE_VOTER`].
+    /// The world has one voter. See [`Status::ONE_VOTER`].
     pub has_one_voter: bool,
     /// Edges fed through this node.
     pub edges: u64,
