@@ -34,7 +34,7 @@ pub struct Member {
     pub address: String,
 }
 
-/// Where a node runs, in the operator's words. It changes nothing but what operators are told.
+/// Where a node runs, in the operator's words. Operators are told of it, and the spare's seat goes by it.
 #[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
 pub struct Place {
     pub region: Option<String>,

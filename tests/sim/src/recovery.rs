@@ -31,6 +31,10 @@ impl Simulation {
         );
         self.absent_voters_are_back()?;
         self.three_copies_are_back()?;
+        wait_until!(
+            self.phase == Phase::Outage || self.are_voters_spread(),
+            "two voters share a zone"
+        );
         wait_until!(self.is_upgrade_finished(), "the upgrade is not finished");
         self.players_are_done()?;
         self.timers_and_hooks_have_run()?;

@@ -12,7 +12,7 @@ use crate::cramped::FIRST_CRAMPED_SEED;
 use crate::faults::{
     Copies, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE, FIRST_SPARE_SEED,
     FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Growth, Operator, SEEDS_WITH_COPIES,
-    SEEDS_WITH_GROWTH, SEEDS_WITH_UPGRADE, Upgrade,
+    SEEDS_WITH_GROWTH, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Upgrade,
 };
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
@@ -138,6 +138,8 @@ impl Simulation {
                 simulation.growth = Growth::Planned;
             }
         }
+        simulation.operator.has_zones = (FIRST_SPARE_SEED..FIRST_SURGE_SEED).contains(&seed)
+            && seed % (2 * SEEDS_WITH_ZONES) >= SEEDS_WITH_ZONES;
         let within_kind = if seed < FIRST_SURGE_SEED {
             seed % 1_000_000_000
         } else {

@@ -6,7 +6,7 @@ use std::process::Command;
 use worldkeep_sim::{
     FIRST_CRAMPED_SEED, FIRST_ONE_DEVICE_SEED, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED,
     FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_SURGE_SEED, FIRST_SWAP_SEED, SEEDS_WITH_COPIES,
-    SEEDS_WITH_GROWTH, SEEDS_WITH_UPGRADE, Tally, run_seed, run_seeds,
+    SEEDS_WITH_GROWTH, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Tally, run_seed, run_seeds,
 };
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
@@ -70,6 +70,15 @@ fn the_fixed_seeds_with_a_spare_keep_every_promise() {
         "voters told to go on without one",
     ];
     assert_kept(FIRST_SPARE_SEED..FIRST_SPARE_SEED + 150, must_happen);
+}
+
+#[test]
+fn the_fixed_seeds_with_zones_keep_every_promise() {
+    let first = FIRST_SPARE_SEED + SEEDS_WITH_ZONES;
+    assert_kept(
+        first..first + 40,
+        ["seats taken by a voter that had been replaced"],
+    );
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! What the machines that keep the log tell each other for operators: where each runs, whether it
-//! works, how far it lags, and what its program can run. No decision about the log rests on any of it.
+//! works, how far it lags, and what its program can run. No commit rests on any of it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

@@ -319,7 +319,7 @@ impl Voter {
             .ready_spare(cx, self.store.roster()?, &self.membership.contacts)
     }
 
-    /// The primary tells the followers whom to copy, and gives the spare a seat whose voter stays away.
+    /// The primary tells the followers whom to copy, and gives the spare any seat that is [due to it](super::seat_offers).
     pub(super) fn lead_spare(&mut self, cx: &mut Context) {
         let Some(term) = self.phase.term_led() else {
             return;
@@ -336,7 +336,7 @@ impl Voter {
             && let Some(spare) = self.ready_spare(cx).cloned()
             && let Some(roster) = self.store.roster()
             && let Some(primary) = self.phase.consensus().and_then(|it| it.primary())
-            && let Some(seat) = self.membership.seat_offers.seat_to_fill(cx, roster, primary)
+            && let Some(seat) = self.membership.seat_offers.seat_to_fill(cx, roster, primary, |id| self.place_of(id))
             // Without its seat, an operator could not choose its history.
             && (self.restart.set_aside.asker(cx)).is_none_or(|it| roster.voter(seat) != Some(it))
         {

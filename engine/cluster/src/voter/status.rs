@@ -7,13 +7,20 @@ use super::wait::Wait;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::wire::Profile;
-use crate::{Member, ProgramLevels, Role, Status, VoterStatus};
+use crate::{Member, Place, ProgramLevels, Role, Status, VoterId, VoterStatus};
 
 impl Voter {
     fn is_working(&self, cx: &Context) -> bool {
         self.gate.is_serving()
             && !matches!(self.phase, Phase::Recovering(_))
             && !(self.store.disk_low || self.store.is_stalled(cx))
+    }
+
+    pub(super) fn place_of(&self, machine: VoterId) -> Place {
+        match machine == self.store.id() {
+            true => self.place.clone(),
+            false => self.profiles.place(machine),
+        }
     }
 
     fn levels(&self, cx: &Context) -> ProgramLevels {
@@ -100,10 +107,7 @@ impl Voter {
         };
         let is_own = |member: &Member| member.id == self.store.id();
         let describe = |member: &Member| VoterStatus {
-            place: match is_own(member) {
-                true => self.place.clone(),
-                false => self.profiles.place(member.id),
-            },
+            place: self.place_of(member.id),
             is_working: match is_own(member) {
                 true => self.is_working(cx),
                 false => self.profiles.is_working(cx, member.id),

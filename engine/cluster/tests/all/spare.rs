@@ -1,6 +1,6 @@
 //! A fourth machine that copies the commits, and takes the seat of a voter that stays away.
 
-use worldkeep_cluster::{Command, CommandError, Event, Fatal, Role, Tuning, VoterId};
+use worldkeep_cluster::{Command, CommandError, Event, Fatal, Place, Role, Tuning, VoterId};
 use worldkeep_log::{Disk, MemoryDisk};
 
 use crate::absence::restart_from;
@@ -64,6 +64,62 @@ fn each_machine_in_turn_is_replaced_and_becomes_the_spare() {
         cluster.start(name);
     }
     cluster.settle();
+}
+
+/// Each place is a region's letter and a zone's, or a dash for none.
+fn with_spare_in(seed: u64, places: [&str; 4]) -> Cluster {
+    let mut cluster = with_spare(seed, tiny());
+    for (name, place) in (1..).zip(places) {
+        let [region, zone] =
+            [0, 1].map(|at| Some(place[at..=at].to_owned()).filter(|it| it != "-"));
+        cluster.machine(name).place = Some(Place { region, zone });
+        cluster.kill(name);
+        cluster.start(name);
+        cluster.settle();
+    }
+    cluster
+}
+
+#[test]
+fn a_voter_gets_its_seat_back_once_its_zone_has_been_back_for_a_while() {
+    for seed in 0..4 {
+        let mut cluster = with_spare_in(seed, ["ea", "eb", "ec", "ea"]);
+        lose_until_replaced(&mut cluster, 2);
+        // A zone that comes and goes gets no seat.
+        for _ in 0..2 {
+            cluster.network.cuts.clear();
+            cluster.run(ms(25_000));
+            assert_eq!(with_role(&cluster, Role::Spare), [2]);
+            cluster.isolate(2);
+            cluster.run(ms(2_000));
+        }
+        cluster.network.cuts.clear();
+        cluster.run(ms(29_000));
+        cluster.run_loaded(ms(3_000));
+        cluster.settle();
+        let spare = with_role(&cluster, Role::Spare);
+        assert!(matches!(spare[..], [1] | [4]), "{spare:?}");
+        cluster.run(ms(70_000));
+        assert_eq!(with_role(&cluster, Role::Spare), spare);
+        [1, 4].into_iter().for_each(|name| cluster.isolate(name));
+        cluster.round_trip(2);
+    }
+}
+
+#[test]
+fn no_seat_moves_unless_that_spreads_the_voters_over_three_zones_of_their_region() {
+    for places in [
+        ["ea", "eb", "ec", "ed"],
+        ["ea", "ea", "ea", "eb"],
+        ["ea", "ea", "eb", "eb"],
+        ["ea", "ea", "eb", "uc"],
+        ["ea", "ea", "eb", "e-"],
+        ["e-", "e-", "eb", "ec"],
+    ] {
+        let mut cluster = with_spare_in(5, places);
+        cluster.run(ms(40_000));
+        assert_eq!(with_role(&cluster, Role::Spare), [4], "{places:?}");
+    }
 }
 
 #[test]

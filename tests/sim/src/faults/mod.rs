@@ -34,7 +34,7 @@ pub use one_voter::FIRST_ONE_VOTER_SEED;
 pub(crate) use operator::Operator;
 pub use read_errors::FIRST_READ_ERROR_SEED;
 pub(crate) use spare::FIRST_SPARE;
-pub use spare::FIRST_SPARE_SEED;
+pub use spare::{FIRST_SPARE_SEED, SEEDS_WITH_ZONES};
 pub use stand_in::FIRST_STAND_IN_SEED;
 pub use swap::FIRST_SWAP_SEED;
 pub use upgrade::SEEDS_WITH_UPGRADE;

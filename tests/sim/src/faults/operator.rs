@@ -18,6 +18,7 @@ pub(crate) struct Operator {
     /// The machines that should be the voters, a replacement that has not started yet included.
     pub voters: [usize; 3],
     pub has_spare: bool,
+    pub has_zones: bool,
     /// With a spare: the term of the primary that named the voters.
     pub(super) seats_term: u64,
     /// Whether all three voters have been seen serving.
@@ -43,6 +44,7 @@ impl Operator {
     pub fn new(has_spare: bool) -> Self {
         Operator {
             has_spare,
+            has_zones: false,
             seats_term: 0,
             voters: [0, 1, 2],
             has_founded: false,

@@ -10,6 +10,8 @@ use crate::simulation::{Phase, Simulation};
 
 /// The seeds from here up to the surges' have a spare.
 pub const FIRST_SPARE_SEED: u64 = 8_000_000_000;
+/// Added to that, it puts the first spare in the first voter's zone, so that seats also move back.
+pub const SEEDS_WITH_ZONES: u64 = 50_000_000;
 /// It and the machines before it take turns as the spare.
 pub(crate) const FIRST_SPARE: usize = 3;
 
@@ -27,6 +29,15 @@ impl Scenario {
 }
 
 impl Simulation {
+    pub fn zone_of(&self, machine: usize) -> Option<String> {
+        (self.operator.has_zones).then(|| (machine % FIRST_SPARE).to_string())
+    }
+
+    pub fn are_voters_spread(&self) -> bool {
+        let voters = self.operator.voters;
+        !(self.operator.has_zones && voters.contains(&0) && voters.contains(&FIRST_SPARE))
+    }
+
     pub(super) fn begin_clean_stop(&mut self, machine: usize) {
         let token = self.command(machine, Command::PrepareToStop);
         self.faults.clean_stop = Some((token, machine));

@@ -197,6 +197,7 @@ impl Simulation {
         config.cluster.boot = self.agenda.random.u64(..);
         config.writer.seed = config.cluster.boot;
         config.cluster.voters = machine.members.clone();
+        config.cluster.place.zone = self.zone_of(number);
         let level_max = self.choose_program(number);
         config.cluster.format_level_max = level_max;
         self.update_file(number, &mut config.cluster);

@@ -94,6 +94,8 @@ pub struct Machine {
     pub disk_latency: Duration,
     pub disk_ration: Option<Ration>,
     pub wall_skew_micros: i64,
+    /// By default, a zone of its own.
+    pub place: Option<Place>,
     /// How many format levels its program knows beyond the first.
     pub releases_ahead: u32,
     pub disk_stalled_until: Moment,
@@ -241,10 +243,10 @@ impl Cluster {
             voters: self.voters.iter().copied().map(member).collect(),
             spare: self.spare.map(member),
             copies: self.copies.iter().copied().map(member).collect(),
-            place: Place {
+            place: self.machine(name).place.clone().unwrap_or(Place {
                 region: None,
                 zone: Some(format!("zone-{name}")),
-            },
+            }),
             format_level_max: FIRST_FORMAT_LEVEL + self.machine(name).releases_ahead,
             tuning: self.tuning.clone(),
         };
