@@ -37,6 +37,8 @@ Marking the newcomers' disks as copies' would have let them apply their whole lo
 - The model in `tests/members/src/growth.rs` finds no loss with any number of restarts and lost disks in turn. It finds one if the voter asks neither newcomer or only one, and if they may lag.
 - The simulator has runs that grow during a storm, with faults aimed at the switch. Four of its first 400 failed, all through the simulated operator: two kept the short silence of runs with absences without their ending, and in
   two an edge's file named only a voter that had since been replaced. The guide now tells operators to correct those files.
+- One of the next 7,000 found a real fault. The voter answered a repeated order with success as soon as its own disk had the roster, and then lost that disk before a newcomer had heard. The world asked for consent, and lost nothing.
+  The answer now waits for a newcomer, as the first one does. `worldkeep grow` itself had always gone on to wait for all three.
 - A model that had not written the code failed to lose any of 74,000 calls in 36 runs of real processes, with kills, pauses, cuts, and old and empty disks around the switch. It tried no wrong clocks and no real power cuts.
 
 ## The pause

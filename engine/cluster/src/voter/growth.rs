@@ -67,10 +67,16 @@ impl Voter {
             // It is so already, as an operator finds who repeats the command.
             let is_done = voters.len() == roster.members().count()
                 && voters.iter().all(|it| roster.seat(it.id).is_some());
-            return match is_done {
-                true => Ok(Awaited::Synced(self.store.ticket())),
-                false => Err(CommandError::HasThreeVoters),
-            };
+            // But the world survives this disk only once another has the roster.
+            let others = self.membership.other_voters(&self.store).into_iter();
+            let witness = others.max_by_key(|it| self.membership.hearing.silent_since(*it));
+            let witness = witness
+                .filter(|_| is_done)
+                .ok_or(CommandError::HasThreeVoters)?;
+            return Ok(Awaited::Roster {
+                roster: roster.clone(),
+                witness,
+            });
         }
         let roster = (roster.grown(&voters)).ok_or(CommandError::NotGrown(self.store.id()))?;
         let primary = self.phase.primary_mut().filter(|it| it.is_leading());

@@ -144,7 +144,7 @@ impl fmt::Display for Wait<'_> {
                 names(silent, " and ")
             ),
             Wait::Seat => "the command that gives this voter a seat".into(),
-            Wait::Growth => "`worldkeep grow`, once the file of the world's voter lists this one".into(),
+            Wait::Growth => "the log of the world's only voter; if that one serves, run `worldkeep grow`".into(),
             Wait::Twin(id) => format!("another process that runs as {id} to fall silent"),
             Wait::Successors(voters) => format!(
                 "word from {}: its configuration lists them, but its disk only earlier voters",

@@ -102,6 +102,24 @@ fn the_first_voters_disk_may_be_lost_as_soon_as_a_newcomer_knows_of_its_seat() {
 }
 
 #[test]
+fn a_repeated_order_succeeds_only_once_a_newcomer_has_its_seat() {
+    let mut cluster = with_newcomers(4, tiny());
+    let (token, command) = (u64::MAX, grow_to(&[1, 2, 3]));
+    cluster.inject(1, Event::Command { token, command });
+    cluster.run_until(ms(5_000), "the roster", |it| !it.status(1).has_one_voter);
+    (2..=3).for_each(|name| cluster.cut_power(name));
+    cluster.run(ms(6_000));
+    assert_eq!(cluster.replies[&token], Err(CommandError::TimedOut));
+    assert_eq!(
+        cluster.command(1, grow_to(&[1, 2, 3])),
+        Err(CommandError::TimedOut)
+    );
+    (2..=3).for_each(|name| cluster.start(name));
+    cluster.settle();
+    grow(&mut cluster);
+}
+
+#[test]
 fn a_disk_from_when_the_voter_was_alone_waits_for_both_others() {
     let mut cluster = with_newcomers(1, Tuning::default());
     let old = [1, 2].map(|name| cluster.machine(name).disk.copy());
