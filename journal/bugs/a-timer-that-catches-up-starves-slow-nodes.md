@@ -12,8 +12,9 @@ In one seed a player was dropped for lagging again and again. In the other, an e
 | Skip ticks beyond some number | It breaks the one promise of `CatchUp`. |
 | Rest for an eighth of the period after each missed tick | A timer of 10 µs could never catch up, since waking takes longer than its period. An hourly one would take 7 minutes for each tick. |
 | Rest 20 ms for each 160 ms of missed time, or before each tick if those are further apart, while it owes over 100 ticks and is a second behind | Built first. It also slowed timers that were late only for a pause after failures or for overload, which four tests showed. |
-| The same, from two minutes on | Chosen. It needs no state, and all but long outages behave as before. |
+| The same, from two minutes on | Shipped first, in b078dee9. A model that tested it saw players' calls pass an upkeep timer for over 10 s after an outage of ten minutes, where they had for milliseconds. After a day it would have been half an hour. |
+| The same, but at full speed for the first 2 s of each minute | Chosen. Ordinary outages are made up for in the first sprint, as before, and a slow node has 58 s to recover from each. |
 
-**Cost.** A timer of one second that has missed a day now takes half an hour to catch up, where it took seconds. Thousands of such timers can still keep the writer busy.
+**Cost.** Ticks that need more than 2 s of the writer take up to thirty times as long as they did. Thousands of such timers can still keep the writer busy.
 
-**Test.** `a_timer_that_owes_many_ticks_catches_up_at_a_steady_pace`.
+**Tests.** `a_timer_that_owes_many_ticks_sprints_and_then_keeps_a_steady_pace` and `the_ticks_of_a_long_outage_run_at_once_if_a_sprint_is_enough_for_them`.

@@ -5,6 +5,7 @@
 //! first in the world's order and may be very many. So while there are any, the other timers that
 //! are due are listed here, and no look for the next one has to pass them.
 
+use crate::catch_up_pace::CatchUpPace;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_schema::Timestamp;
@@ -21,6 +22,7 @@ pub(crate) struct TimerRests {
     listed_until: Option<Timestamp>,
     /// How much time the others may take before a timer that has rested goes again.
     pub(crate) owed_to_others: Duration,
+    pub(crate) pace: CatchUpPace,
 }
 
 impl TimerRests {

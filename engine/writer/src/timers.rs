@@ -27,13 +27,6 @@ pub(crate) const SLEEP_MAX: Duration = Duration::from_millis(500);
 /// A timer that is catching up from further behind than this takes turns with the others. In the
 /// order of due times it would keep them all as late as it is.
 const CATCH_UP_IN_ORDER_MAX: Duration = Duration::from_secs(1);
-/// A timer that is further behind than both of these is paced. At the writer's full speed, its commits
-/// would leave every slower player and edge behind for as long as it owes any, which can be days.
-const UNPACED_TICKS_MAX: u32 = 100;
-const UNPACED_TIME_MAX: Duration = Duration::from_secs(120);
-/// It rests once for each such stretch of missed time, or before each tick if those are further apart.
-const MISSED_STRETCH: Duration = Duration::from_millis(160);
-pub(crate) const CATCH_UP_REST: Duration = Duration::from_millis(20);
 /// A timer stands back if its next tick is due this soon after a failure's pause.
 const STANDING_BACK: Duration = Duration::from_secs(1);
 const NOBODY: Principal = Principal {
@@ -89,16 +82,6 @@ impl Round {
         // Some have been cancelled since.
         std::iter::from_fn(|| self.0.pop_front()).find_map(|id| world.timer(id))
     }
-}
-
-pub(crate) fn rests_before_missed_tick(timer: &Timer, now: Timestamp) -> bool {
-    let Some(repeat) = timer.repeat.filter(|_| timer.catches_up()) else {
-        return false;
-    };
-    let unpaced = repeat.period.saturating_mul(UNPACED_TICKS_MAX);
-    let into_stretch = timer.due.0.rem_euclid(MISSED_STRETCH.as_micros() as i64);
-    now.since(timer.due) > unpaced.max(UNPACED_TIME_MAX)
-        && Duration::from_micros(into_stretch as u64) < repeat.period
 }
 
 impl Timers {

@@ -2,7 +2,7 @@
 
 use crate::runs::STEP_WAIT_MAX;
 use crate::shares::WorkKind;
-use crate::timers::{CATCH_UP_REST, SLICE_TIMERS_MAX, rests_before_missed_tick};
+use crate::timers::SLICE_TIMERS_MAX;
 use crate::{SLICE, Writer};
 use std::time::Duration;
 use worldkeep_logic::limits;
@@ -83,9 +83,9 @@ impl Writer {
                 return;
             };
             let Timer { call, due, id, .. } = timer;
-            let now = self.executor.ledger.time;
-            if !has_rested && rests_before_missed_tick(&timer, now) {
-                (self.lead.timers.rests).begin(Tick { due, id }, now + CATCH_UP_REST);
+            let (rests, now) = (&mut self.lead.timers.rests, self.executor.ledger.time);
+            if !has_rested && let Some(end) = rests.pace.rest_before(&timer, now) {
+                rests.begin(Tick { due, id }, end);
                 continue;
             }
             self.lead.timers.fire(&mut self.executor, timer);

@@ -47,24 +47,40 @@ fn missed_ticks_are_skipped_or_caught_up_and_never_shift_later_ones() {
 }
 
 #[test]
-fn a_timer_that_owes_many_ticks_catches_up_at_a_steady_pace() {
-    for (period, owed, per_second) in [
-        (10, 15_000, 700..=820),
-        (150, 1_500, 45..=55),
-        (60_000, 1_000, 45..=55),
-    ] {
-        let mut rig = with_timer("t", Some(period), true);
-        rig.pass(millis(period * owed));
-        rig.run_for(millis(1_000), millis(1));
-        let fired = rig.notes().len();
+fn a_timer_that_owes_many_ticks_sprints_and_then_keeps_a_steady_pace() {
+    // Takes a millisecond for each slice of ticks.
+    let fired_in = |rig: &mut Rig, time: u64| {
+        let before = rig.primary.stats().timers_fired;
+        for _ in 0..time {
+            rig.pass(millis(1));
+            rig.poll();
+        }
+        rig.primary.stats().timers_fired - before
+    };
+    for (period, per_second) in [(10, 700..=820), (150, 45..=55), (60_000, 45..=55)] {
+        let mut rig = with_timer("reject", Some(period), true);
+        rig.pass(millis(period * 10_000_000));
+        assert!(fired_in(&mut rig, 100) > 5_000);
+        rig.pass(millis(900));
+        rig.poll();
+        rig.pass(millis(1_000));
+        fired_in(&mut rig, 100);
+        let fired = fired_in(&mut rig, 1_000);
         assert!(per_second.contains(&fired), "{fired} ticks of {period} ms");
-        rig.run_for(millis(20_000), millis(5));
-        let ticks = (100..=period * owed + 21_000).step_by(period as usize);
-        assert_eq!(
-            rig.notes(),
-            Vec::from_iter(ticks.map(|due| format!("t {due}")))
-        );
+        rig.pass(millis(57_000));
+        assert!(fired_in(&mut rig, 100) > 5_000);
     }
+}
+
+#[test]
+fn the_ticks_of_a_long_outage_run_at_once_if_a_sprint_is_enough_for_them() {
+    let mut rig = with_timer("t", Some(1_000), true);
+    rig.run_for(millis(3_600_000), millis(3_600_000));
+    let ticks = (100..3_600_000).step_by(1_000);
+    assert_eq!(
+        rig.notes(),
+        Vec::from_iter(ticks.map(|due| format!("t {due}")))
+    );
 }
 
 #[test]
