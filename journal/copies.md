@@ -48,6 +48,7 @@ A zone has no part in a commit. The commit groups of raft-rs already force the p
 At first zones were only labels. But a spare that takes over for a lost zone usually shares a zone with a voter, and the world then stayed that way until somebody read the alert.
 Now the primary swaps the returned machine back in, by the same change of seats that replaced it. It does so only if that gives three zones in one region, with both standbys fit and the spare ready for 30 s without a break.
 The cost is one more swap, during which calls wait briefly and the world needs both voters that stay. It never repeats by itself, since three zones leave nothing to improve.
+A model that had not written it struck 24 such swaps with kills, pauses, cuts and lost disks, and lost none of 51,000 calls. Nobody has tried a machine that is too slow as a voter but keeps up as the spare, which could be swapped every minute.
 
 A copy's lag is given in seconds, since entries mean nothing to an operator. The copy could have reported the time of its last commit, but that grows in an idle world, and a cut-off copy reports nothing.
 So every voter keeps the times at which it learned of commits, thinned to about 32 for each factor of e in age, and looks up the copy's last synced index. A new primary therefore knows at once how far behind a dead copy is.

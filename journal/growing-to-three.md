@@ -39,6 +39,7 @@ Marking the newcomers' disks as copies' would have let them apply their whole lo
   two an edge's file named only a voter that had since been replaced. The guide now tells operators to correct those files.
 - One of the next 7,000 found a real fault. The voter answered a repeated order with success as soon as its own disk had the roster, and then lost that disk before a newcomer had heard. The world asked for consent, and lost nothing.
   The answer now waits for a newcomer, as the first one does. `worldkeep grow` itself had always gone on to wait for all three.
+- Then 100,000 new seeds passed, of which 19,500 grow.
 - A model that had not written the code failed to lose any of 74,000 calls in 36 runs of real processes, with kills, pauses, cuts, and old and empty disks around the switch. It tried no wrong clocks and no real power cuts.
 
 ## The pause
