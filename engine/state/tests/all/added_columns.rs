@@ -2,14 +2,15 @@
 
 use crate::history::{ACCOUNTS, CALL, schema};
 use fastrand::Rng;
+use std::collections::BTreeSet;
 use std::mem;
 use worldkeep_schema::{
-    Codec, Crossing, Field, Identity, IndexDef, IndexKind, Outcome, RequestId, Schema, StreamId,
-    Timestamp, Type,
+    Codec, Crossing, Field, Grid, Identity, IndexDef, IndexKind, Outcome, RequestId, Schema,
+    StreamId, TableDef, Timestamp, Type,
 };
 use worldkeep_state::{
     Applied, Attachment, Cause, Fill, ImageChecker, ImageId, ImageLoader, Migration, Session,
-    SessionStatus, Transaction, Undo, WiderColumn, World,
+    SessionStatus, Table, Transaction, Undo, WiderColumn, World,
 };
 
 const KEYS: u32 = 900;
@@ -82,7 +83,10 @@ fn wider_columns(rng: &mut Rng, old: &Schema) -> Vec<WiderColumn> {
     columns.sort_unstable();
     let wider = columns.into_iter().filter_map(|column| {
         let ty = widen(&def.columns[usize::from(column)].ty)?;
-        (def.key != [column]).then_some(WiderColumn { column, ty })
+        // A publish rewrites a table in which an axis stops being a number.
+        let is_axis = (def.grid_index()).is_some_and(|it| it.columns.contains(&column));
+        (def.key != [column] && (!is_axis || Grid::takes(&ty)))
+            .then_some(WiderColumn { column, ty })
     });
     wider.collect()
 }
@@ -129,8 +133,36 @@ fn next_schema(rng: &mut Rng, old: &Schema, widens: bool) -> (Schema, Vec<WiderC
             },
         );
     }
+    change_grid(rng, def);
     fills.sort_by_key(|fill| fill.column);
     (schema, wider, fills)
+}
+
+/// Now and then adds a grid, or replaces it.
+fn change_grid(rng: &mut Rng, def: &mut TableDef) {
+    let all = 0..def.columns.len() as u16;
+    let numbers = Vec::from_iter(all.filter(|&it| Grid::takes(&def.columns[usize::from(it)].ty)));
+    let is_new = rng.u8(..3) == 0 && numbers.len() > 1;
+    def.indexes.retain(|it| it.grid.is_none() || !is_new);
+    def.indexes.extend(is_new.then(|| IndexDef {
+        name: "grid".into(),
+        columns: rng.choose_multiple(numbers, 2),
+        kind: IndexKind::Hash,
+        unique: false,
+        grid: Some(Grid::new(2, rng.choice([64.0, 150.0]).unwrap())),
+    }));
+}
+
+/// Each row of the first one's cell must be found there, and no other.
+fn check_grid(table: &Table, position: usize, grid: Grid) {
+    let cell = |row: &[u8]| {
+        let axes = table.def().indexes[position].columns.iter();
+        let cells = axes.map(|&it| grid.cell_at(table.layout().coordinate(row, it)));
+        Vec::from_iter(cells.flat_map(|it| it.to_bytes()))
+    };
+    let key = table.rows().next().map(cell).unwrap_or_default();
+    let expected = BTreeSet::from_iter(table.rows().filter(|it| cell(it) == key));
+    assert_eq!(BTreeSet::from_iter(table.lookup(position, &key)), expected);
 }
 
 impl Primary {
@@ -261,6 +293,7 @@ fn contents(world: &World) -> (Vec<Vec<Vec<u8>>>, usize) {
         .iter()
         .enumerate()
         .map(|(position, index)| {
+            index.grid.inspect(|&it| check_grid(&table, position, it));
             let ty = table.layout().column_type(index.columns[0].into());
             sorted(&mut table.lookup(position, &value(&mut Rng::with_seed(world.offset().0), ty)))
         });
