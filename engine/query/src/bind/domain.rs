@@ -17,9 +17,6 @@ const HASHED_CELLS_MAX: i128 = 1024;
 /// An ordered index can find any box, but neighbours share cells and a move keeps most of them.
 const ORDERED_CELLS_MAX: i128 = 121;
 
-/// A box that a grid finds. Each of its cells is a topic of its own, which no other box shares.
-const BOX_CELLS_MAX: i128 = 256;
-
 type Values = SmallVec<[Scalar; 3]>;
 
 #[derive(Clone)]
@@ -328,7 +325,8 @@ impl Domains<'_> {
     }
 
     /// Adds the cells that a box on the axes of the table's grid touches, so that the grid can find its rows.
-    pub fn add_cells_of_box(&mut self) {
+    /// It takes them from `cells_left`, and does nothing if they are more.
+    pub fn add_cells_of_box(&mut self, cells_left: &mut usize) {
         let Some((grid, axes)) = self.table.layout().grid() else {
             return;
         };
@@ -354,12 +352,13 @@ impl Domains<'_> {
         let widths = ends.iter().map(|[low, high]| (high - low + 1).max(1));
         let cells = (widths.chain(lists.map(|it| it.len() as i128))).fold(1, i128::saturating_mul);
         // Another index that the query has a key for is taken to be better.
-        if cells > BOX_CELLS_MAX
+        if cells > *cells_left as i128
             || !self.listed().includes(equal)
             || self.table.is_indexed_by(self.listed() & !equal)
         {
             return;
         }
+        *cells_left -= cells as usize;
         for (column, [low, high]) in (FIRST_CELL_COLUMN..).zip(ends) {
             self.of(column)
                 .keep_only((low..=high).map(Scalar::Integer).collect());

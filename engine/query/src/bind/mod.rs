@@ -40,6 +40,9 @@ const SORTED_BYTES_PER_STEP: usize = 64;
 const PRUNED_MAX: usize = 32;
 /// So are their filters and tests, if there are this few in all.
 const PRUNED_CONDITIONS_MAX: usize = 256;
+/// For all of a query's exact boxes. Each cell is a selection, so without a bound, a publish that adds a grid
+/// could take a query with many boxes past its limits.
+const BOX_CELLS_MAX: usize = 64;
 /// A cell and its neighbours.
 const SELECTIONS_EXPECTED: usize = 9;
 
@@ -190,6 +193,7 @@ struct Binder<'a, 'b, 'r> {
     /// The current row of each anchor so far, with its source.
     rows: SmallVec<[(usize, &'a Table, &'r [u8]); 4]>,
     steps: usize,
+    box_cells_left: usize,
     scratch: Vec<u8>,
 }
 
@@ -218,6 +222,7 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
             permits: SmallVec::new(),
             rows: SmallVec::new(),
             steps: 0,
+            box_cells_left: BOX_CELLS_MAX,
             scratch: Vec::new(),
         }
     }

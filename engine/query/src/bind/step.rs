@@ -279,7 +279,9 @@ impl<'a> Binder<'a, '_, '_> {
         if is_hidden {
             return self.select_hidden(conditions, purpose, &mut give);
         }
-        conditions.domains.add_cells_of_box();
+        conditions
+            .domains
+            .add_cells_of_box(&mut self.box_cells_left);
         conditions.domains.settle(ColumnMask(0));
         let keys = self.pay_for_filters(conditions)?;
         let mut selected = Selected {

@@ -204,3 +204,17 @@ fn a_malformed_near_is_refused_with_the_cause() {
         assert!(reason.contains(expected), "{condition}: {reason}");
     }
 }
+
+#[test]
+fn a_query_with_many_boxes_goes_on_when_a_publish_adds_a_grid() {
+    let mut stage = Stage::new(positioned([None; 2]));
+    for name in ["hero", "orc"] {
+        stage.fill(name, 500, |n| row![n, f64::from(n * 100), 0.0]);
+    }
+    let text = format!("SELECT o.* FROM orc o JOIN hero me ON {BOX}");
+    stage.set(1, 0, &*text).unwrap();
+    stage.publish(Migration::new(&positioned([None, Some(5.0)])), |_| {});
+    stage.settle(1, |_| {});
+    assert_eq!(stage.caches[&1].rows().len(), 500);
+    assert_eq!(stage.ask(2, &*text).unwrap().len(), 500);
+}
