@@ -22,7 +22,7 @@ The journal undid it with the call, the next call started it again, and all 50 l
 | Option | Result |
 | --- | --- |
 | Return to the first memory every 256 calls, and after every call in `dev` and tests | The prototype's cure. It made 66,000 to 81,000 calls a second, against 50,000 when it returned after every call. A global would then hold state for a while in production only. |
-| Return to it after every call, everywhere | Chosen. There is one behaviour and no mode. Cards stay marked from call to call, and each size of block has one fresh arena, so Emberfall's calls restore 113 cards of 512 bytes. That is 2.2% of the writer's time in a profile. |
+| Return to it after every call, everywhere | Chosen. There is one behaviour and no mode. Each size of block has one fresh arena, so a call writes to few places. |
 
 A change to a global that merely vanishes is still a trap, so it should fail. To compare the heap after each call was only reasoned about: reference counts change it
 all the time, and libraries keep scratch vectors and caches that are harmless. So the build guards assignments to the game's own top-level variables, and freezes what those hold. Libraries are left alone.
@@ -50,7 +50,7 @@ It takes a game in either language, which is what lets one suite of scenarios, a
 
 ## Speed
 
-**The goal of 20,000 players was missed.** These ran on 32 cores at ced63fff, in turn with Rust.
+The first release missed the goal of 20,000 players. These ran on 32 cores at ced63fff, in turn with Rust.
 
 | Run | Rust | TypeScript |
 | --- | --- | --- |
@@ -63,11 +63,43 @@ It takes a game in either language, which is what lets one suite of scenarios, a
 Every audit was clean, the whole peak's too. The writer alone makes 0.16 of Rust's calls by the medians, which is just at the sixth that was asked for. On another machine it made 0.20 to 0.24.
 Rust's writer has become faster since, and on a busy machine at 2c60ad95 the ratio was 0.10 to 0.18.
 
-The wrong guess was that a call of 10.5 µs alone would cost about that in a node. It cost 21 µs with 40,000 players, and 41 µs with 20,000. The cause of that gap has not been found.
-A profile of a node at 4,500 calls a second showed nothing new in the host, and 18 µs a call in the engine's own code. The likeliest cause is an interpreter with cold caches on a shared core, since
-Rust's calls also cost two to three times as much in a node. The runner keeps bots off the servers' CPUs only on a machine that it fills, which may explain the difference between the two sizes.
+### Why a call cost four times as much in a node
 
-Alone, 41% of the time is in the interpreter's loop, 10% in converting values, and about 20% in making and freeing objects. Rows are made from a ready layout, which in the prototype raised 40,000 calls a second to about 50,000.
+A call of 10.5 µs alone cost 21 µs with 40,000 players, and 41 µs with 20,000. The guesses were cold caches, the restoring of memory, page faults with shootdowns, ticks, and the waking of
+other threads. A node on a crowded machine could not show the gap: it took 16 µs. So the writer's thread was sampled for four seconds on 32 quiet cores, with 20,000 players.
+
+| Run at 68a60bfa | In the kernel | Displaced, a second | Page faults | Result |
+| --- | --- | --- | --- | --- |
+| TypeScript | 28% | 1,590 | 0 | Writer 92% busy, 40% of calls refused |
+| TypeScript, with the nodes on CPUs 0 to 15 | 3% | 25 | 0 | Writer 68% busy, p99 20 ms, none refused |
+| Rust | 20% | 380 | 0 | Writer 16% busy, p99 20 ms |
+
+The whole machine had under 150 shootdowns in that time. The writer's time in the kernel was in interrupt handlers. The disk of such a machine interrupts only its last CPU, and a writer that was
+pinned there on another machine had the same profile. Linux wakes a thread near its waker, so the threads that follow a sync gather there, and a writer that then never sleeps is never moved.
+The handlers and the threads that they wake also cost an interpreter its caches. With 40,000 players the runner lays out the CPUs itself, which is why the larger run was the cheaper.
+
+| Option | Verdict |
+| --- | --- |
+| Tell operators to pin the nodes | It works, but a default must be right. |
+| Read which CPU takes the disk's interrupts | Containers hide that, and a network card does the same harm. |
+| A busy writer that is displaced over 250 times a second leaves its CPU, and keeps off it | Chosen. It needs no knowledge of the cause, and does nothing while the writer has time to spare. |
+
+That mend has not yet been played on 32 quiet cores.
+
+### The writer alone
+
+A store of the engine used to test its card's mark, and to call the host to save the card. But the image is the saved copy already. So a store now only sets the mark, with no branch or call, and
+an entry begins by copying back the cards that the last one marked. In turn on 32 cores, in thousands of calls a second:
+
+| | TypeScript | Rust in the same runs |
+| --- | --- | --- |
+| Saving cards | 92, 92, 94, 89, 95, 92 | 645, 698, 653, 676, 712, 731 |
+| Marking them | 115, 112, 120, 117, 114, 116 | 693, 717, 691, 648, 702, 723 |
+
+That is 0.166 of Rust's calls by the medians, against 0.134. These showed no gain above the noise of a busy machine, and were not kept: cards of 256 bytes, optimising C and Rust together at link time, Binaryen's
+`wasm-opt -O3`, and Wasmtime's inlining. Nor did leaving out the deadline's checks.
+
+About 40% of the time is in the interpreter's loop, 8% in finding marked cards, 10% in converting values, and about 20% in making and freeing objects. Rows are made from a ready layout, which in the prototype raised 40,000 calls a second to about 50,000.
 
 Branch hints that move the journal's saving out of the interpreter's way gained nothing that showed: 117,000 and 112,000 calls a second with them, and 107,000, 122,000 and 101,000 without, on a busy machine.
 Wasmtime has not yet fuzzed that feature either, so they were not kept.
