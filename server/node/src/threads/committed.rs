@@ -16,9 +16,9 @@ use super::{MailSender, Router, spawn_resting};
 use crate::clock;
 use crate::process::{self, Priority};
 
-/// Routing and waking the session threads get a thread once they take this share of the time, and
-/// until they take half of that.
-const OWN_THREAD_SHARE: u32 = 8;
+/// Routing gets a thread once it takes this share of the time, and until it takes half of that. Waking the
+/// session threads does not count: it is dearest at light load, when another thread would only add delay.
+const OWN_THREAD_SHARE: u32 = 16;
 const SHARE_PERIOD: Duration = Duration::from_millis(100);
 /// It is far longer than a delivery takes.
 const HELPER_PATIENCE: Duration = Duration::from_millis(500);
@@ -39,7 +39,9 @@ pub(crate) fn spawn_committed(
                 mail => routed.push(mail),
             }
         }
+        let routing = clock::now().since(start.now);
         mail_sender.deliver(&mut routed, None);
+        routing
     };
     let send = helped_while_costly(process::cpu_count() >= OWN_THREAD_CORES_MIN, deliver)?;
     let address = &router.committed;
@@ -53,21 +55,19 @@ pub(crate) fn spawn_committed(
     )
 }
 
-/// Returns what sends the mail of a thread that is busy or not.
+/// Returns what sends the mail of a thread that is busy or not. `deliver` returns the time that routing took.
 ///
 /// Only deliveries keep the helper in use. If it stands still, the sender delivers again. That either
 /// works, or stops the sender too, which the health check and the watchdog notice.
 fn helped_while_costly<M: Send + 'static>(
     has_cores: bool,
-    mut deliver: impl FnMut(&mut Vec<M>) + Send + 'static,
+    mut deliver: impl FnMut(&mut Vec<M>) -> Duration + Send + 'static,
 ) -> io::Result<impl FnMut(&mut Vec<M>, bool)> {
     let (mut share, helped_until) = (Share::default(), Arc::new(AtomicU64::new(0)));
     let renewed = Arc::clone(&helped_until);
     let deliver = move |mail: &mut Vec<M>| {
-        let start = clock::now();
-        deliver(mail);
-        let end = clock::now();
-        let is_costly = share.is_large_with(start, end) && has_cores;
+        let (routing, end) = (deliver(mail), clock::now());
+        let is_costly = share.is_large_with(routing, end) && has_cores;
         renewed.store(u64::from(is_costly) * (end + HELPER_PATIENCE).0, Relaxed);
     };
     let helper = MailHelper::new("router".into(), Priority::High, deliver)?;
@@ -85,8 +85,8 @@ struct Share {
 }
 
 impl Share {
-    fn is_large_with(&mut self, start: Moment, end: Moment) -> bool {
-        self.worked += end.since(start);
+    fn is_large_with(&mut self, worked: Duration, end: Moment) -> bool {
+        self.worked += worked;
         let passed = end.since(self.since);
         if passed >= SHARE_PERIOD {
             let share = OWN_THREAD_SHARE << u32::from(self.is_large);
@@ -112,6 +112,7 @@ mod tests {
                 Some("router") => _ = frozen.recv(),
                 _ => std::thread::sleep(SHARE_PERIOD),
             }
+            SHARE_PERIOD
         };
         let mut send = helped_while_costly(true, deliver).unwrap();
         let (sign_of_life, signs) = mpsc::sync_channel(0);
@@ -131,9 +132,9 @@ mod tests {
     #[test]
     fn a_share_that_has_become_large_must_fall_well_to_be_small_again() {
         let (mut share, mut end) = (Share::default(), 0);
-        let large = [10, 15, 10, 5, 10].map(|percent| {
+        let large = [5, 8, 5, 2, 5].map(|percent| {
             end += 100_000;
-            share.is_large_with(Moment(end - 1000 * percent), Moment(end))
+            share.is_large_with(Duration::from_millis(percent), Moment(end))
         });
         assert_eq!(large, [false, true, true, false, false]);
     }
