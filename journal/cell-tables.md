@@ -21,11 +21,11 @@ so the old backpressure covers the new stage.
 
 **Order.** The order of operations must not show which way a move took, since hidden writes can decide that. A table is therefore sorted by key, which a read of the store and a read in slices
 can match. Logins take the same order, cell by cell, which also spares them a sort of all their rows. The second reading that slices needed to learn an index's order is gone.
-One gap is as it was: after a publish that adds or drops the index of a window, a client's first move is ordered by its old topics if it is live, and by new ones if it was left behind.
+A publish that changes a view's cells [has it planned again](bugs/an-index-leaves-a-view-its-old-order.md).
 
 **A cell that the commit wrote** is read from the store for that one move. Filtering a table by the written keys would cost about as much as encoding those rows, which the move must do anyway.
 
-**Threads.** The thread that delivered a busy committed thread's mail now runs the router. It takes over once routing and waking take an eighth of the time, on eight cores or more.
+**Threads.** The thread that delivered a busy committed thread's mail now runs the router. It takes over once routing takes a sixteenth of the time, on eight cores or more.
 The simulator always gives the router a thread, which it delays and pauses like the others.
 
 ## What each step gained
@@ -40,15 +40,25 @@ The simulator always gives the router a thread, which it delays and pauses like 
 
 The floors are about 320 ns for committed state and 110 for the router. Both threads together take only an eighth less than before, so the gain is mostly the split.
 
-The steps were not timed apart on that machine. In one profile each of an edge alone, a move's general matching was a ninth of both stages, and a topic that was fetched just before its use a twentieth.
+Later the two were switched off in 68a60bfa, for one run of 3 s each on such a machine. The times are in µs a commit.
+
+| | Committed thread | Its helper |
+| --- | --- | --- |
+| Neither | 4.02 | 1.17 |
+| Cell tables alone: the committed thread routes, and its helper only wakes the others | 2.91 | 0.70 |
+| The router's thread alone: no cell has a table | 3.67 | 1.64 |
+| Both, in two runs under a profiler | 2.47, 2.12 | 2.17, 2.20 |
+
+So the tables gain 1.1 µs by themselves, and the thread 0.35 without them and 0.6 to 0.8 with them.
+
+The slide was not timed apart. In one profile each of an edge alone, a move's general matching was a ninth of both stages, and a topic that was fetched just before its use a twentieth.
 The plain slide removes the first: a view that moves to cells which the commit did not write takes the shared operations, and then its cells.
 
 A last trim stopped copying a slide's state through every keyed commit, wrote short keys' deletes from their entries, and fetched the instructions together. It was timed only with `./bench edge`,
 on a busy machine and in turn. Committed state went from 1,269, 1,597 and 1,433 ns to 1,175, 1,370 and 1,241, and the router from 507, 608 and 589 to 554, 564 and 487.
 
 **A wrong guess.** Alone, on one core with warm caches, the router took 730 to 810 ns beside 1,710 to 2,060 for committed state, so it seemed to have room. In a node it takes 2,100.
-About 500 of that is waking the session threads. The rest was not traced on the quiet machine. On a busy one, its profile had waits for memory in the map of cells and in their tables,
-and page faults from batches that were allocated anew.
+Nearly half of that turned out to be the kernel: see [the second round](#a-second-round).
 
 **`./bench width` did not move,** at 248,000 to 383,000 commits a second against 237,000 to 472,000. In every run the writer's thread was full.
 
@@ -62,17 +72,56 @@ A snapshot's profile is now flat: it binds nine queries and reads the rows that 
 
 ## Tests
 
-`oracle::cell_tables` plays one game on nodes with much room for tables, little or none, and on one that reads in slices. All must send the same bytes. Its first run found the gap above, so its publishes
-change rules and no index. A planted bug, which copied a cell that its commit had written, failed it at once.
+`oracle::cell_tables` plays one game on nodes with much room for tables, little or none, and on one that reads in slices. All must send the same bytes. Its publishes
+change rules and indexes. A planted bug, which copied a cell that its commit had written, failed it at once.
 
 The five uneven workloads were played with 1,500 or 4,000 players, and their audits were clean. The machine was full, so their latencies say nothing. On an edge alone with 3,300 viewers, a commit of
 `uneven.toml` took committed state 1.8 µs, one of `wide-views.toml` 1.9 and one of `mixed-ticks.toml` 1.2, in one run each. No one function stood out.
 
+## A second round
+
+Both threads stood near 2.1 µs. On the quiet machine 47% of the router's samples were in the kernel, two thirds of those in waking 16 session threads for each batch.
+The committed thread's profile was flat. Callgrind counted about 6,000 instructions a commit for it, of which replay had 2,800, slides 1,200, finding the commit keyed 800, and the history 300.
+
+| Change | Its own gain |
+| --- | --- |
+| Fetching the topics, anchors and subscribers of the next commits from replay's look-ahead, one step in each commit. Claiming a batch's lines for writing, since other cores last read them. Built in 16c28a65, and removed in 7ef22726 | None. The committed thread took 2.05, 2.17 and 2.11 µs against 2.47 and 2.12, and the router 2.10, 2.13 and 2.14 against 2.17 and 2.20. The look-ups lost 2.2 points of the profile, and the fetching took as many |
+| One mask for each table tells that an update concerns only the router. Windows with the same cells list them once | 510 instructions |
+| A change's two rows are copied at once, and a slide visits each topic once | 230 instructions |
+| A resting session thread with no call under way sleeps out its rest, so the router need not wake it | With the rest, the router went from 2.1 µs to 1.56. It helps only threads whose clients just watch, as in this benchmark, or seldom call |
+| Spare batches are bounded by 16 MiB, and not to 32 | Not timed. On a full machine, where batches queue, 18% of the router's samples had been new pages |
+| Session threads find a topic's watchers in a dense array, and not by its hash | The look-ups had been about 18% of those threads on a full machine. In one run each, `uneven.toml` went from a p99 of 96 ms and 801,000 frames a second to 58 ms and 852,000, but the host took more from the first |
+
+| `./bench width/action`, three runs in turn, ns a commit | 5655e407 | fbc37979 | Floor |
+| --- | --- | --- | --- |
+| The edge's committed thread | 3,742, 4,369, 4,182 | 2,348, 2,108, 2,101 | 320 |
+| Its helper or router | 370, 670, 590 | 1,670, 1,560, 1,510 | 110 |
+| The committed thread of a voter without a connection | 1,110, 1,310, 1,210 | 1,370, 1,230, 1,220 | 200 |
+
+The host withheld 66 s of CPU time from the first new run.
+**The ratio is 0.50, so 0.45 is still missed.** The guess that a flat profile would follow its instructions was wrong: an eighth fewer of them showed no gain in a node.
+Replay and the history alone take 1.2 µs there, which is 0.29 of the old time. So the goal of 0.25 cannot be reached by any change to the views.
+
+**Light load.** At 2,000 players the router took its thread, since waking the session threads alone passed its share. Callers' median went from 1.8 ms to 2.1, in one run each with a noisy host, on 5.0 cores against 5.3.
+Only routing counts toward that share now. This was not timed again.
+
+**Uneven loads,** in one run of 10 s each with the bots on the same 32 cores, at 16c28a65. No call was refused, and the audits were clean.
+
+| | p99, ms | Committed | Router | Session threads | Writer |
+| --- | --- | --- | --- | --- | --- |
+| `one-beat.toml` | 44 | 28% | 17% | 63% | 33% |
+| `uneven.toml` | 58 | 32% | 17% | 93% | 33% |
+| `mixed-ticks.toml` | 91 | 27% | 15% | 97% | 37% |
+| `action.toml` with 15,000 players | 391, but the bots were 247 late | 46% | 25% | 88% | 47% |
+
+So the session threads and the bots end these loads, and neither of these two threads does. For that reason routing was not moved to the session threads.
+A later run of the last load, on a worse host, had a p99 of 1,434 ms with the bots 1,352 late.
+
 ## Not done
 
 - Windows under rules neither slide nor have tables. Whether a guarded query comes to cells can depend on hidden rows, so its order cannot follow from that.
-- Replay still reads each record twice, once to fetch ahead. It is about a third of the committed thread.
-- A row that crosses cells waits for two lines in turn, its cell's entry and its topic. Replay's look-ahead could fetch both, for an estimated 5%.
+  A move would also be quicker wherever another player watches, which tells where that player's hidden rows lead. In a profile of `./bench rules` no function had 5%.
+- Replay still reads each record twice, once to fetch ahead. Decoding on another thread could save about 490 instructions, and would need that thread to follow every table's layout.
 
 ## History by time
 
