@@ -102,6 +102,8 @@ The host withheld 66 s of CPU time from the first new run.
 **The ratio is 0.50, so 0.45 is still missed.** The guess that a flat profile would follow its instructions was wrong: an eighth fewer of them showed no gain in a node.
 Replay and the history alone take 1.2 µs there, which is 0.29 of the old time. So the goal of 0.25 cannot be reached by any change to the views.
 
+**The next limit.** In one run of `./bench width` at 465,000 commits a second, the writer took 2.14 µs a commit, an edge's committed thread 1.45, the primary's replica 1.18, a standby's 0.86, and checkpoints 0.12.
+
 **Light load.** At 2,000 players the router took its thread, since waking the session threads alone passed its share. Callers' median went from 1.8 ms to 2.1, in one run each with a noisy host, on 5.0 cores against 5.3.
 Only routing counts toward that share now. This was not timed again.
 

@@ -220,3 +220,15 @@ fn a_move_or_a_login_reads_no_row_of_a_cell_that_is_watched() {
     assert!(stage.work(|it| it.set(13, 0, around(0)).unwrap()) < 300);
     assert_eq!(stage.caches[&13].rows(), stage.caches[&10].rows());
 }
+
+#[test]
+fn a_table_follows_a_chosen_column_that_grows_as_another_shrinks() {
+    let mut stage = Stage::new(schema([numbers("unit", "id x hp gold").hashed("x")]));
+    let text = "SELECT id, hp FROM unit WHERE x = 1";
+    stage.put("unit", row![1, 1, 5, 500]);
+    stage.set(10, 0, text).unwrap();
+    assert!(stage.views.statistics().cell_table_bytes > 0);
+    stage.put("unit", row![1, 1, 500, 5]);
+    stage.set(11, 0, text).unwrap();
+    assert_eq!(stage.told(11), "+unit 1 500");
+}
