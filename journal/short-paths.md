@@ -83,12 +83,12 @@ until somebody reads that index. From the first read by logic on, the table is k
 
 **Threads before and after the writer were not built.** The plan was that one decodes and admits, and another keeps outcomes and encodes. After the steps above, all that the first could take
 is about 500 instructions, and the second about 800 and two cache misses. Without any cost for handing over, the two would by estimate leave about 0.83 of what it takes now. Against that stand two more
-wake-ups for each call, and streams that would no longer roll back with the world. The local steps gained more, and they save the work where threads would only move it. The threads remain the next step, and even they would not reach 0.39:
+wake-ups for each call, and streams that would no longer roll back with the world. The local steps gained more, and they save the work where threads would only move it. [An intake came later](writer-stages.md). Even both would not reach 0.39:
 the module, its requests and entering it are by themselves 0.45 of 39af10a5's instructions.
 
 ## The types
 
 `Memory`, `EdgeLimits`, `ErrorCounts`, `StoppedPasses` and the sessions' claims were methods of the whole `Writer`. They now own their state, and take the ledger or the world as an argument.
-Turns, timers, sessions and publishing still share `Writer`, since each calls into the others.
+Timers, sessions and publishing [followed later](writer-stages.md#the-types).
 
 An earlier `./bench width`, which checked no rows, gave f6765733 402,000 to 420,000 commits a second and afed090d 328,000 to 345,000.
