@@ -283,6 +283,29 @@ fn most_acknowledgements_go_unread_and_that_costs_no_packet_and_no_datagram() {
 }
 
 #[test]
+fn a_calls_acknowledgement_rides_with_its_result_or_else_leaves_in_time() {
+    let mut rig = Rig::new();
+    let id = rig.open_confirmed();
+    for has_result in [true, false] {
+        rig.run(200);
+        let sent = |rig: &Rig| rig.outside.outlets[0].1.stats().udp_tx.datagrams;
+        let lost = |rig: &Rig| rig.clients[0].quic.stats().path.lost_packets;
+        let (before, lost_before) = (sent(&rig), lost(&rig));
+        for _ in 0..2 {
+            let call = vec![0; 700];
+            (rig.clients[0].quic.datagrams().send(call.into(), true)).unwrap();
+        }
+        rig.run(10);
+        if has_result {
+            rig.send(id, &[7; 60]);
+        }
+        rig.run(500);
+        assert_eq!(sent(&rig), before + 1);
+        assert_eq!(lost(&rig), lost_before);
+    }
+}
+
+#[test]
 fn a_forged_address_leaves_nothing_behind_and_gets_less_than_it_sent() {
     let mut rig = Rig::new();
     (0..50).for_each(|_| rig.dial().is_deaf = true);

@@ -16,6 +16,8 @@ const TRIAL: Duration = Duration::from_secs(5);
 const TRIAL_DATAGRAMS: u8 = 16;
 /// A packet has room for hundreds, each of which would cost a session thread as much as a packet.
 const DATAGRAMS_PER_PACKET_MAX: usize = 8;
+/// How long the acknowledgement of a datagram waits for a frame to ride in. A call's own result is sooner.
+const ACK_WAIT: Duration = Duration::from_millis(20);
 /// QUIC acknowledges a packet within this.
 const ACK_DELAY_MAX: Duration = Duration::from_millis(30);
 /// Once it has, all that QUIC does on time is to probe for lost packets, which the path inside the
@@ -121,6 +123,7 @@ impl<H: Host> Server<H> {
                     serial: entry.serial,
                     address: link.addresses.heard(from, packet.len()),
                 };
+                let mut has_delivered = false;
                 let datagrams = std::iter::from_fn(|| http3::next_datagram(&mut link.quic));
                 for (count, datagram) in datagrams.enumerate() {
                     match entry.trial.as_mut().map(|trial| &mut trial.datagrams_left) {
@@ -130,9 +133,14 @@ impl<H: Host> Server<H> {
                         None => {}
                     }
                     host.deliver(id, &entry.outlet, &datagram);
+                    has_delivered = true;
                 }
+                let may_wait = has_delivered && entry.trial.is_none() && !link.keeps_datagrams();
                 drop(link);
-                return self.drive(now, handle, None, host);
+                return match may_wait {
+                    true => self.set_timer(handle, now + ACK_WAIT),
+                    false => self.drive(now, handle, None, host),
+                };
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.consider(now, incoming, host),
             // A reset or a list of versions is of no use to a browser, and any noise would draw one.
