@@ -34,6 +34,10 @@ const GROWTH_MIN: Duration = Duration::from_millis(3);
 const DRAINING: f32 = 0.1;
 /// A network that drains its queue at this many times the rate that it was given had only stalled.
 const STALLED: f32 = 1.2;
+/// A delay that comes though the network is given less than it passed in the last jam is taken for a busy
+/// host's, which no cut prevents. From then on only a longer one is a queue, up to this much longer.
+const WANDER_MAX: Duration = Duration::from_millis(80);
+const WANDER_HALVES_IN: Duration = Duration::from_secs(20);
 /// After a twentieth of the clients have come or gone, a queue may be of their handshakes and
 /// snapshots for this long. It is answered, but says nothing of how many frames the network passes.
 const UNSETTLED_FOR: Duration = Duration::from_millis(1500);
@@ -82,6 +86,10 @@ pub(super) struct Congestion {
     /// Earlier packets do not show whether it was enough.
     cut_at: Moment,
     jam: Option<Jam>,
+    /// How far the delay has lately wandered by itself.
+    wander: Duration,
+    /// The frames a second that the network seemed to pass in the last jam.
+    passed: f32,
     /// Whether the last window called for a cut.
     is_cutting: bool,
     cure: Option<Cure>,
@@ -180,6 +188,7 @@ struct Jam {
     capacity: f32,
     /// The longest that the queue has been, and when those packets left.
     peak: (Duration, Moment),
+    has_overflowed: bool,
     /// When that was heard of, and how many frames had been written by then.
     heard: (Moment, u64),
 }
@@ -225,13 +234,15 @@ impl Congestion {
         let (span, frames) = (now.since(self.tended.0), load.frames - self.tended.1);
         if span >= TENDING_PERIOD {
             self.tended = (now, load.frames);
+            self.wander =
+                (self.wander).mul_f32(0.5f32.powf(span.div_duration_f32(WANDER_HALVES_IN)));
             if load.connections.abs_diff(self.unsettled.0) > self.unsettled.0 / 20 {
                 self.unsettled = (load.connections, now + UNSETTLED_FOR);
             }
             // Clients that have left, or have only WebSockets, tell of no queue.
             if now.since(self.heard_at) > STALLS_KEPT {
                 self.queue = None;
-                self.end_jam(now, now, &load);
+                self.end_jam(now, (Duration::ZERO, now), &load);
             }
             if self.queue.is_none() {
                 (self.ration).tend(now, span, frames as f32 / span.as_secs_f32(), load.hold);
@@ -290,8 +301,8 @@ impl Congestion {
         let loss = trouble.loss - LOSS_SPREAD * usual.loss;
         let was_cutting = std::mem::take(&mut self.is_cutting);
         let has_queue = match rate > FEW_FRAMES.min(BUSY_NODE * self.few_frames) {
-            true => rise > RISE_MIN,
-            false => rise > RISE_LONG,
+            true => rise > RISE_MIN + self.wander,
+            false => rise > RISE_LONG + self.wander,
         };
         let loss_max = match has_queue {
             true => LOSS_WITH_QUEUE,
@@ -310,7 +321,7 @@ impl Congestion {
             return;
         }
         if !has_queue && !overflows {
-            self.end_jam(now, window.sent_at, load);
+            self.end_jam(now, (rise.min(self.wander), window.sent_at), load);
             if rise < RISE_MIN && loss < LOSS_WITH_QUEUE {
                 self.ration.note_carried(rate);
             }
@@ -342,8 +353,10 @@ impl Congestion {
                 given: rate,
                 capacity,
                 peak,
+                has_overflowed: false,
                 heard,
             });
+            jam.has_overflowed |= overflows;
             jam.capacity = capacity;
             if was_cut && growth.is_some_and(|it| it > 0.0) {
                 self.ration.note_growth(rise, load.hold);
@@ -372,16 +385,26 @@ impl Congestion {
         (span >= WATCH && is_harmful).then(|| growth.clamp(0.0, 1.0))
     }
 
-    /// Packets that left at `sent_at` met no queue. How fast it went shows what the network can pass.
-    fn end_jam(&mut self, now: Moment, sent_at: Moment, load: &Load) {
+    /// Packets that left at `sent_at` met no more than `left` of the queue. How fast it went shows what the network can pass.
+    fn end_jam(&mut self, now: Moment, (left, sent_at): (Duration, Moment), load: &Load) {
         let Some(jam) = self.jam.take() else { return };
         let per_second = |amount: f32, span: Duration| amount / span.as_secs_f32().max(1e-3);
         let rate = per_second((load.frames - jam.heard.1) as f32, now.since(jam.heard.0));
-        let shrank = per_second(jam.peak.0.as_secs_f32(), sent_at.since(jam.peak.1));
+        let shrank = per_second(
+            jam.peak.0.saturating_sub(left).as_secs_f32(),
+            sent_at.since(jam.peak.1),
+        );
         let capacity = jam.capacity.max(rate / (1.0 - shrank).max(0.01));
-        match capacity > STALLED * jam.given || jam.heard.0 < self.unsettled.1 {
-            true => self.ration = jam.ration_before,
-            false => self.ration.note_full(now, capacity),
+        let passed = std::mem::replace(&mut self.passed, jam.capacity);
+        if jam.heard.0 < self.unsettled.1 {
+            self.ration = jam.ration_before;
+        } else if !jam.has_overflowed && jam.ration_before.is_tried() && jam.given < passed {
+            self.wander = self.wander.max(jam.peak.0.min(WANDER_MAX));
+            self.ration = jam.ration_before;
+        } else if capacity > STALLED * jam.given {
+            self.ration = jam.ration_before;
+        } else {
+            self.ration.note_full(now, capacity);
         }
     }
 

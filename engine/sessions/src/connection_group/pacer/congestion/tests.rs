@@ -306,7 +306,8 @@ fn a_wide_network_earns_a_shorter_hold_and_its_stalls_do_not_lengthen_it() {
             ..fresh(30_000.0)
         };
         let log = network.play(|_| 2.0);
-        assert!(log[2000].hold_ms <= 22.0 && log[20_000].hold_ms < 15.0);
+        assert!(log[2000].hold_ms <= 22.0);
+        assert!(log[20_000].hold_ms < 15.0 && log[59_000].hold_ms < 15.0);
     }
 }
 
@@ -351,6 +352,30 @@ fn a_bad_spell_is_soon_over_for_the_players_too() {
         let hold_ms = log[25_000].hold_ms;
         assert!(hold_ms <= 22.0, "{hold_ms} ms after {capacity}");
     }
+}
+
+/// A delay that wanders up to this much whatever is sent, as a busy host's does.
+fn wandering(delay_max_ms: f64, step_ms: u64) -> impl Fn(u64) -> f64 {
+    move |ms| {
+        let at = |step| fastrand::Rng::with_seed(step).f64().powi(2) * delay_max_ms;
+        let share = (ms % step_ms) as f64 / step_ms as f64;
+        at(ms / step_ms) * (1.0 - share) + at(ms / step_ms + 1) * share
+    }
+}
+
+#[test]
+fn a_delay_that_no_cut_prevents_does_not_keep_frames_at_the_longest_hold() {
+    for (delay_max_ms, step_ms) in [(30.0, 200), (30.0, 1000), (60.0, 200)] {
+        let log = fresh(1e6).play(wandering(delay_max_ms, step_ms));
+        let hold_ms = log.iter().map(|it| it.hold_ms).sum::<f64>() / 60_000.0;
+        assert!(hold_ms < 23.0, "{hold_ms} at {delay_max_ms}, {step_ms}");
+    }
+    let mild = wandering(30.0, 300);
+    let log = fresh(1e6).play(|ms| match ms {
+        3000..5000 => (ms - 3000) as f64 / 3.0,
+        _ => mild(ms),
+    });
+    assert!(log[6000].hold_ms > 35.0 && log[25_000].hold_ms < 22.0);
 }
 
 /// Expected to fail, as docs/known-issues.md says.
