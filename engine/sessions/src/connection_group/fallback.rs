@@ -24,6 +24,8 @@ const BUSY_SILENCE: Duration = Duration::from_millis(300);
 /// A connection is busy once so many sweeps have found a recent frame, until so many are made up for.
 const BUSY_SWEEPS: u8 = 12;
 const SWEEPS_PER_LULL: u8 = 4;
+/// Each change costs a message. So it takes twice as many sweeps to be busy again, up to so many times.
+const DOUBLINGS_MAX: u8 = 4;
 const NODES_PER_CLIENT: usize = 3;
 /// Those who ask within this time after a verdict are let in at once.
 const VERDICT_LASTS: Duration = Duration::from_secs(1);
@@ -54,6 +56,7 @@ pub(super) struct Vigil {
     pub is_wanted: bool,
     is_busy: bool,
     busy_sweeps: u8,
+    doublings: u8,
     edition: u32,
     /// The hash of the first node that it was told of.
     first_choice: Option<u64>,
@@ -86,12 +89,19 @@ impl Fallbacks {
     #[inline]
     pub fn visit(&self, client: &mut Vigil, seed: u64, quiet: Duration) -> Option<Fallback> {
         let survivors = self.survivors.as_ref().filter(|_| client.is_wanted)?;
+        let was_busy = client.is_busy;
+        let needed = BUSY_SWEEPS << if was_busy { 0 } else { client.doublings };
         client.busy_sweeps = match quiet < BUSY_QUIET_MAX {
-            true => BUSY_SWEEPS.min(client.busy_sweeps + 1),
+            true => needed.min(client.busy_sweeps + 1),
             false => client.busy_sweeps.saturating_sub(SWEEPS_PER_LULL),
         };
-        let was_busy = client.is_busy;
-        client.is_busy = client.busy_sweeps == BUSY_SWEEPS || was_busy && client.busy_sweeps > 0;
+        client.is_busy = client.busy_sweeps == needed || was_busy && client.busy_sweeps > 0;
+        client.busy_sweeps =
+            client
+                .busy_sweeps
+                .min(if client.is_busy { BUSY_SWEEPS } else { needed });
+        client.doublings =
+            DOUBLINGS_MAX.min(client.doublings + u8::from(was_busy && !client.is_busy));
         let is_news = client.is_busy != was_busy;
         if std::mem::replace(&mut client.edition, self.edition) == self.edition && !is_news {
             return None;

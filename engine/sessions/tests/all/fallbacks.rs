@@ -105,6 +105,25 @@ fn no_client_is_left_silent_for_as_long_as_it_was_told_and_an_idle_one_gets_no_m
 }
 
 #[test]
+fn a_client_that_is_busy_by_turns_is_not_told_of_each_turn() {
+    let mut rig = Rig::new(Config::default());
+    let (author, watcher) = (rig.join(hello(0, &[])), join(&mut rig, 1, &[NOTES]));
+    name_survivors(&mut rig, &[("a", 1)]);
+    let mut play = |turns, writes| {
+        for _ in 0..turns {
+            rig.run_ms(1000);
+            for length in 0..writes {
+                rig.write(author, 1, 1 + length % 90);
+                rig.run_ms(50);
+            }
+        }
+        told(&rig, watcher)
+    };
+    assert!(play(20, 40).len() <= 3);
+    assert_eq!(play(1, 100).pop().unwrap().silence_ms, 300);
+}
+
+#[test]
 fn a_client_is_taken_only_once_its_own_node_is_lost() {
     let mut rig = Rig::new(Config::default());
     name_survivors(&mut rig, &[]);
