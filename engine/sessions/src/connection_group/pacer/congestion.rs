@@ -35,8 +35,9 @@ const DRAINING: f32 = 0.1;
 /// A network that drains its queue at this many times the rate that it was given had only stalled.
 const STALLED: f32 = 1.2;
 /// A delay that comes though the network is given less than it passed in the last jam is taken for a busy
-/// host's, which no cut prevents. From then on only a longer one is a queue, up to this much longer.
-const WANDER_MAX: Duration = Duration::from_millis(80);
+/// host's, which no cut prevents. From then on only a longer one is a queue. Past this, a hold would cost less
+/// than the delay, so it is worth trying.
+const WANDER_MAX: Duration = Duration::from_millis(35);
 const WANDER_HALVES_IN: Duration = Duration::from_secs(20);
 /// After a twentieth of the clients have come or gone, a queue may be of their handshakes and
 /// snapshots for this long. It is answered, but says nothing of how many frames the network passes.
