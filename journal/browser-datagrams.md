@@ -93,3 +93,25 @@ seemed idle and held frames only briefly, while the tunnel threads fell behind a
 
 Batches between the threads, with a limit on the queue, were not built. They would keep the hop, and need a rule for when to hold frames, which sending in place gives for nothing.
 A packet that a session thread sends sets no timer on the tunnel's thread. So QUIC sends no probe for a lost one, which the path inside does anyway.
+
+## Acknowledgements
+
+A browser acknowledges nearly every frame, and reading those packets was most of a tunnel thread's work. Nothing waits for them, since QUIC sends no datagram again and its window is fixed.
+
+| Option | Result |
+| --- | --- |
+| Ask for fewer, by QUIC's extension for that | Not built. quinn never asks for a delay of over 25 ms or one round trip, and frames are further apart |
+| Drop short packets in the kernel | Only reasoned about. QUIC would then probe for packets that had arrived, and handshakes would lose packets |
+| Keep only the latest unread, and read it before the tunnel's next turn (kept) | Under an eighth are read in the test, with no further packet. In one run of 600 players on a busy machine, tunnel threads took 10.2 µs a frame against 12.4 |
+| A call's acknowledgement waits 20 ms for a frame to ride in (kept) | One packet for a call and its result in the test. Not timed |
+| Write and read QUIC's short packets ourselves | Not built. It would make a frame nearly as cheap as a plain datagram, and make us the keepers of key updates and packet numbers |
+
+WebTransport is still far dearer than a WebSocket. These are single runs on 32 cores of family 25, with the first of the two changes.
+
+| Players | p99 (ms) | µs for a frame: session threads; tunnel threads; bots |
+| --- | --- | --- |
+| 25,000 on WebSockets | 43 | 14.0; 0; 14.5 |
+| 25,000 on WebTransport, with 18 CPUs for the bots | 102 | 16.2; 6.5; 36.0 |
+| 40,000 on WebTransport, with 18 or 20 | Both collapsed: players were disconnected, and their new handshakes took the CPUs | |
+
+The bots' own QUIC needs more than half of the machine for that many, so one machine cannot show what the nodes would hold.

@@ -114,6 +114,6 @@ These are µs of the nodes' CPU for each frame, with TLS, in single runs. The fl
 Fetching TLS's state ahead turned 11.2 and 11.3 µs into 11.1 and 10.4, and no change in p99 could be seen. So 0.65 times the p99 is out of reach by this way.
 
 The packets that a player sends back are TCP's acknowledgements, one for nearly every frame. They take about a quarter of the bots' time, and a node has no say in them. Frames come about as far apart as the longest
-delay of an acknowledgement, so delaying them was not tried. Nor was sharing WebSockets' sends between threads, which gave datagrams about an eighth: a partial write would have to come back in order.
+delay of an acknowledgement, so delaying them was not tried. Their sends were [shared between threads](shared-sending.md#websockets) later.
 
 With 7,000 players WebTransport had a p99 of 61 and 62 ms, and WebSockets 37 and 43. QUIC's acknowledgements are as many, and both ends handle them outside the kernel.

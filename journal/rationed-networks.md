@@ -83,3 +83,58 @@ The runs showed three faults of the new build. They were mended afterwards, and 
 The ration holds frames for about 20 ms on an edge with 2,000 players, and an own result there takes over 15. That leaves nothing of 50 ms. Which hold gives the least p99 on such a network, and do the threads' rests,
 the size of a burst and the pause for silence help or harm there? One machine cannot show how the delay of these networks grows with their load. So one cluster of 94 server cores plays steadily while those settings take turns every four seconds.
 The rule that comes of it then plays the peak in turn with 0.3.0, on few large edges and on many small ones, and once with an MTU of 1,500.
+
+## What they answered the second time
+
+The hosts were busier still. In every run, 5 to 12 of 42 machines lost between 0.9 and 3 cores. We started 22 more and dropped the 16 that lost most in a test of ten seconds, but within minutes others lost as much.
+One such machine makes its players' calls late for all who watch them, so the p99 of a whole run said nothing of the settings. Each edge's own holds and round trips did.
+
+That was on the chosen machines, with 2,200 players on an edge of 4 cores. A delay is a round trip less that client's least. These are typical of the ten or so edges whose two machines were healthy.
+
+| Frames a second | Hold: median; 97th percentile (ms) | Delay: median; 90th percentile (ms) | The delay's 90th percentile on three unhealthy edges |
+| --- | --- | --- | --- |
+| About 57,000 | 27; 33 | 2; 6 | 201, 70, 62 |
+| 70,000 | 20; 24 | 2; 5 | 133, 38, 42 |
+| 90,000 | 13; 17 | 2; 6 | 256, 86, 61 |
+| 105,000 | 9; 13 | 3; 7 | 187, 75, 350 |
+| A fixed hold of 11 ms, which is about 89,000 | 12; 14 | 3; 8 | 94, 12, 27 |
+
+- **The first ration was too low.** It cost healthy edges 7 to 11 ms, and spared them no queue.
+- **A busy host's delay hardly depends on the rate,** but the node took it for a full network. Edges that lost nothing themselves fell to 30,000 frames a second within seconds, and one held frames for 98 ms until the run ended.
+- The three links between nodes took 4.3 to 4.7 ms at every rate, with an idle round trip of 3. So the feed and calls met no queue of frames, and we built no priority for them.
+- A burst of 1 ms, not 4, lost a quarter of the ration, since threads wake late. The pause for silence and the rests showed nothing either way.
+
+## A delay that no cut prevents
+
+The tests' model showed the same once its delay wandered by itself. These are mean holds over a minute on a wide network, in ms, where an undisturbed one has 12.
+
+| The delay wanders up to; in steps of | 30 ms; 0.2 s | 30 ms; 1 s | 60 ms; 0.2 s | 60 ms; 1 s |
+| --- | --- | --- | --- | --- |
+| With only the quicker rise below | 34 | 31 | 34 | 34 |
+| No cut for a queue under half of the hold | 31 | 28 | 34 | 33 |
+| A remembered limit falls by 12% at most | 34 | 31 | 34 | 34 |
+| A delay that comes below the rate that passed in the last jam is undone, and then tolerated (kept) | 14 | 21 | 18 | 30 |
+
+The middle two also failed tests of networks that are really narrow. The kept rule changed none of those, since a real queue never begins below what the network passes.
+Judging it by the estimate from the queue's draining, and not from its growth, did fail one: that estimate is a fifth too high.
+
+The ration also starts at 90,000, and rises by 4% a second at a hold of 22 ms, with the cube of the hold. Near a known limit it begins six times slower, and halves that each time it meets the same limit again.
+In the model, 15 s after a bad spell the hold is 17 ms where it was 39, and a wide network's mean hold is 12 where it was 17.
+It has a cost on a network that is truly full. There the p99 of the hold plus three crossings of the queue rose from 42 to 49 ms with room for 15,000, and from 22 to 35 with room for 20,000, which the old rule did not reach in a minute.
+
+## In turn with 0.3.0
+
+These ran on machines as they came, with phases of 10 s, TLS and clean audits. The new build then tolerated a wandering delay of up to 80 ms, and now 35.
+
+| Edges; MTU | | p99 by phase | The middle machine of bots | First second | Own results' p99 | Clocks' error | Dropped |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 19 of 4 cores; 60,000 | New | 166, 140, 147, 197 | 68, 81, 109, 63 | 160 | 193 | 6 | 0 |
+| | 0.3.0 | 81, 89, 91, 114 | 55, 64, 76, 102 | 297 | 92 | 4 | 0 |
+| | 0.3.0, with one thread of bots on each machine | 297, 161, 225, 303 | 118, 99, 99, 124 | 208 | 303 | 6 | 0 |
+| 19 of 4 cores; 1,500, on other machines | New, with one thread of bots | 191, 221, 203, 136 | 95, 106, 94, 64 | 185 | 217 | 8 | 67 |
+| 9 of 8 cores; 60,000 | New | 2,703, and then a collapse | | 1,130 | | 9 | 84,258 |
+
+**No run held 50 ms, and no gain over 0.3.0 is shown.** The second run of the new build in that turn did not start: one edge refused connections, and its log was not kept. It may have met the voters of the run before, which were being stopped.
+
+The large edges each lost 0.9 to 3.8 cores to their hosts, and had 4,400 players behind one machine's ration of packets. Their players were disconnected for silence, and came back faster than the edges recovered. 0.3.0 was not run on them.
+So many small edges are the safer choice on such networks.

@@ -41,9 +41,23 @@ Further threads lose where CPUs are short, since one that is put aside holds up 
 
 [An earlier trial](server-cpu.md#on-a-faster-machine) let threads take over whole groups of connections, and gained little. Sealed datagrams are simpler to pass on: they have no state, and sending them is two thirds of the work.
 A later datagram for the same client waits until the batch has left. Otherwise the client would report a gap, and its next 512 packets would carry copies.
-AF_XDP's and WebSockets' sends are not shared.
+AF_XDP's sends are not shared.
 
 With five threads a node, on a host that took 0.8 cores, ten single seconds each had a median p99 of 49 ms without sharing and 45 with it. The holds' 97th percentile was 37 against 28.
+
+## WebSockets
+
+Their writes were left out at first, since a partial write would have to come back in order. Now a wire keeps its encrypted bytes under a lock, and a batch holds only a pointer to them. Whoever writes takes them from the front, so order needs no rule.
+A full socket is noticed one frame later, so only frames of up to 2 KiB go this way.
+
+The two took turns in one run with 40,000 players on WebSockets and TLS, for three scored seconds each.
+
+| | Thousand frames a second | The threads' mean holds; 97th percentile | p99 of each second, ms |
+| --- | --- | --- | --- |
+| Each thread writes its own at once | 715 | 42 to 53; 67 | 89, 81, 105 |
+| In shared batches (bd17ec04, kept) | 736 | 44 to 46; 53 | 77, 92, 97 |
+
+The longest holds fell by a fifth, but p99 did not clearly follow, since a thread of bots stayed behind under both. With 15 and 16 CPUs for the bots, not 14, whole runs had 83 and 87 ms against 93. The runner's layout was left alone.
 
 ## More threads
 

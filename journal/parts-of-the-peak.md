@@ -1,0 +1,81 @@
+# What the peak's 42 ms are made of
+
+## The problem
+
+On 32 cores that also carry the bots, the peak had a p99 of about 42 ms, and the aim was three quarters of that. Before changing anything we wanted each part's size.
+
+A trial build noted every 10 ms how long each session thread's oldest frame had waited, and how long each thread of bots had gone without emptying its sockets. It also noted every step of over 3 ms.
+The figures are single runs with 40,000 players on an EPYC of family 25, whose host took under one core. All audits were clean but that of WebTransport's run, which collapsed.
+
+## The time
+
+| Part | Mean, ms | Its tail |
+| --- | --- | --- |
+| The bot sends its call | under 1 | 1.3 at p99 |
+| The session thread reads it, which it does twelve times in a hold | about 1 (calculated) | |
+| To the replica | 0.3 | 1 |
+| The writer, nearly all of it its rest | 1.9 | 3 |
+| The sync | 1.3 | 2. About 15 a second take over 3 ms |
+| Links, applying, and the way to the session thread | 1.7 | 3 |
+| **A caller's own result, in all** | **7.4** (median) | **17 at p99** |
+| **The hold** | **24 to 26** | **31 at the 97th percentile** |
+| The bots read the frame | 1 (median) | 3 to 7 at the 97th percentile |
+
+The tails of single hops are the means of the slowest hundredth of calls. The hold is three quarters of the p99, and it is set by the 1.13 million frames a second that twelve full threads write.
+The threads of all nodes were within 2 ms of each other, so the primary is no worse off than the others.
+
+The bots are the second limit. They used 11.9 of their 14 cores in the market storm, and one of their threads then stayed behind for seconds. That phase had 52 ms, with the same holds as the others.
+
+## A frame's CPU
+
+| Part of a session thread | µs | Floor (estimate) |
+| --- | --- | --- |
+| The kernel: the receiver's half, which only loopback charges to the sender | about 2.8 | the same |
+| The kernel: sending, and reading calls | about 4.0 | the same by sockets; 1.4 by AF_XDP |
+| Packing | 0.8 | 0.5 |
+| Fan-out | 0.6 | 0.3 |
+| Seals | 0.3 | 0.1 |
+| Paths, fetching ahead, sweeps and the rest | 1.9 | 1.0 |
+| **In all** | **10.4** | **8.7** |
+
+No function of our own has over 2.4% of the samples. A player sends 3.6 packets a second and gets 28, and reading them takes 5% of the thread. Segmentation offload joins only packets for one address, so it cannot help.
+
+## Options
+
+These took turns in one run of steady play, each for two scored seconds. None is outside the noise, and none was kept.
+
+| Switch | Thousands of frames a second | Holds: means; 97th percentile | p99 of each second |
+| --- | --- | --- | --- |
+| As built | 1,116 | 24 to 26; 31 | 42, 42 |
+| The writer never rests | 1,093 | 25 to 27; 32 | 43, 44 |
+| Sockets are read four times as often | 1,136 | 23 to 25; 31 | 37, 47 |
+| Both | 1,068 | 25 to 29; 36 | 43, 44 |
+| 32 frames in a turn, not 96 | 1,153 | 23 to 25; 29 | 40, 36 |
+| No packing | 1,194 | 22 to 23; 30 | 44, 38 |
+| Freed memory is not returned | 1,136 | 24; 30 | 42, 37 |
+
+Without its rest the writer saves 2 ms, and its further batches take a core, which lengthens the hold as much.
+
+In runs of their own, five session threads a node wrote 1,364,000 frames a second and held them for 19 ms, but waited 1.4 cores' worth for CPUs. Most seconds had 34 to 39 ms, and the run 43.
+Without the copies of a new link's first frames, the first three seconds still had 53, 46 and 45 ms, against 34 to 38 later. Why they are slower was not found.
+
+Serving quiet clients first while there is slack was only reasoned about. It would keep a reserve for bursts, worth about 6 ms at the tail, and cost about 7% more frames, which is 3 or 4 ms.
+
+So the aim was missed. All of our own code at its floor would shorten the hold by about 5 ms, and the bots would then have no CPU left for the further frames.
+
+## AF_XDP
+
+It had 43 ms, like the sockets, with session threads that rested for a fifth of the time. Its veth pairs are not loopback, so the [first ration](rationed-networks.md) held frames for 22 ms. The ration now rises faster.
+The run that was to show the effect met a host that took ten cores, as did those on 8 cores.
+
+## WebSockets
+
+A frame takes a session thread 16 µs and the bots 18, two thirds of the first in the kernel's TCP. That is 730,000 frames a second and a hold of 45 ms, so 50 ms are out of reach with the bots on the same 32 cores.
+With 25,000 players the p99 was 43 ms. [Shared writes](shared-sending.md#websockets) evened the threads out.
+
+## Two suspected regressions
+
+Lossy links had seemed 2 ms worse than in 0.3.0, on a busy machine. In turn on the machine above, 1,000 players at 20 ms and 2% loss had 38.1 and 38.7 ms, against 47.1 and 39.4 for 5655e407. The first second is slower in both.
+
+Bytes for each delivery were worse, at 12.0 against 11.7 in those runs of 8 s. We take the cause to be the message that tells a client where to go if its node is lost, which has other nodes' names. It was sent again whenever a client became busy or quiet,
+and one near the threshold changed every few seconds. Each change now doubles the time that a client needs to count as busy again, up to 24 s.
