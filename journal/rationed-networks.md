@@ -86,7 +86,7 @@ The rule that comes of it then plays the peak in turn with 0.3.0, on few large e
 
 ## What they answered the second time
 
-The hosts were busier still. In every run, 5 to 12 of 42 machines lost between 0.9 and 3 cores. We started 22 more and dropped the 16 that lost most in a test of ten seconds, but within minutes others lost as much.
+The hosts were busier still. In every run, about 7 to 15 of 42 machines lost between 0.9 and 3 cores. We started 22 more and dropped the 16 that lost most in a test of ten seconds, but within minutes others lost as much.
 One such machine makes its players' calls late for all who watch them, so the p99 of a whole run said nothing of the settings. Each edge's own holds and round trips did.
 
 That was on the chosen machines, with 2,200 players on an edge of 4 cores. A delay is a round trip less that client's least. These are typical of the ten or so edges whose two machines were healthy.
