@@ -2,6 +2,8 @@
 //!
 //! The search passes hidden rows too, so its limit on work must tell a client no more than its own clock does. That
 //! limit holds only once the client has waited, or comes with a crowd, and has a margin that no client knows.
+//!
+//! Events that come before a gap are dropped. So those of a snapshot that lacks some are the latest.
 
 use crate::catch_up::{CatchUp, Found, Slice};
 use crate::subscriber_set::SubscribedQuery;
@@ -115,7 +117,7 @@ impl MissedEvents {
         }
         let start = latest.history.start_of(&catch_up.tables);
         if catch_up.offset < start {
-            (catch_up.offset, self.has_all) = (start, false);
+            (catch_up.offset, self.ops, self.has_all) = (start, Vec::new(), false);
             catch_up.rest();
         }
         // The next commit may be a publish, before which today's rules would show rows that were hidden.
@@ -146,8 +148,9 @@ impl MissedEvents {
         self.part_left = self.part_left.saturating_sub(work);
         self.work += counted;
         let is_over_limit = self.work >= self.with_margin(self.work_max) + self.free_work;
-        self.has_given_up |= self.part_left == 0 || self.is_limited && is_over_limit;
-        self.has_all &= !self.has_given_up;
+        if self.has_given_up || self.part_left == 0 || self.is_limited && is_over_limit {
+            self.give_up();
+        }
     }
 
     fn with_margin(&self, work: usize) -> usize {

@@ -4,7 +4,7 @@ use crate::row;
 use crate::stage::{Stage, connection};
 use crate::tables::{numbers, schema};
 use worldkeep_protocol::{Query, QueryId};
-use worldkeep_schema::Schema;
+use worldkeep_schema::{Codec, Offset, Schema};
 use worldkeep_state::Migration;
 use worldkeep_views::{Has, Limits, Need, Update};
 
@@ -153,6 +153,32 @@ fn events_that_the_history_has_forgotten_are_said_to_be_missing() {
     strike(&mut stage, 5000);
     let (count, has_all) = snapshot(&mut stage);
     assert!((500..5000).contains(&count) && !has_all, "{count}");
+}
+
+#[test]
+fn a_search_that_is_cut_short_leaves_no_gap_after_the_events_that_it_brings() {
+    for is_outlasted in [false, true] {
+        let limits = Limits {
+            brief_work: 20,
+            history_bytes_max: 20_000,
+            ..Limits::default()
+        };
+        let mut stage = arena(&[HEROES, HITS], limits);
+        stage.publish(with_rule("id < 5", "zone number"), |_| {});
+        strike(&mut stage, 100);
+        while stage.slice_that_may_read(1, false).1 != Need::Reading {}
+        let count = if is_outlasted { 5000 } else { 400 };
+        (100..count).for_each(|n| stage.put("hit", row![1, n]));
+        if !is_outlasted {
+            (2..9000)
+                .for_each(|client| come_back(&mut stage, client, HITS, Has::UnfitCache(Offset(0))));
+            stage.views.give_up(connection(1), false);
+        }
+        let (found, has_all) = snapshot(&mut stage);
+        let latest = (count - found as u32..count).map(|n| (1u32, n).to_bytes());
+        let events = stage.caches[&1].events.iter().map(|it| it.1.clone());
+        assert!(!has_all && events.eq(latest), "{found} of {count}");
+    }
 }
 
 #[test]

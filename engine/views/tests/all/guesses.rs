@@ -411,10 +411,21 @@ fn a_client_that_has_waited_cannot_tell_where_the_limit_on_its_search_lies() {
         stage.arrive(1, &queries, (has, true)).unwrap();
         stage.caches.entry(1).or_default();
         (stage.views).note_wait(connection(1), Moment(now), Duration::from_secs(1));
-        stage.settle(1, |_| {});
-        stage.disconnect(1).events.len()
+        let work = stage.work(|it| {
+            let updates = it.settle(1, |_| {});
+            assert!(matches!(
+                updates[..],
+                [Update::Snapshot {
+                    has_all_events: false,
+                    ..
+                }]
+            ));
+        });
+        // Their number would show how far it got, so only the mark is left to depend on the limit.
+        assert_eq!(stage.disconnect(1).events.len(), 0);
+        work
     }));
-    assert!(found.len() > 2 && found.last() < Some(&1200), "{found:?}");
+    assert!(found.len() > 2, "{found:?}");
 }
 
 /// An open bug: see journal/bugs/mark-on-events-counts-hidden-writes.md.
