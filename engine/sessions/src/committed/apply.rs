@@ -165,7 +165,8 @@ impl CommittedState {
                 let loaded = self.loaded.as_mut().expect("a record was applied");
                 (loaded.stream_starts).note(stream, before, loaded.views.history_start());
                 if let Some(opened) = loaded.world.stream(stream) {
-                    self.recent_logins.note(opened.session());
+                    let logged_at = (!self.serving).then(|| loaded.world.time());
+                    self.recent_logins.note(opened.session(), logged_at);
                 }
                 match self.holder(stream) {
                     Some((_, held)) if held == epoch => return,

@@ -266,3 +266,25 @@ fn a_node_that_does_not_serve_holds_a_hello_for_a_while_if_it_is_asked_to() {
     assert!(rig.heard(lucky).has_block());
     assert_eq!(rig.rows("online"), 1);
 }
+
+#[test]
+fn a_held_hello_is_not_turned_away_for_an_old_login_that_its_node_replays() {
+    for (age_ms, is_late) in [(0, true), (4000, false)] {
+        let mut rig = Rig::new(Config::default());
+        rig.unapplied = Some(Vec::new());
+        let earlier = rig.join(hello(1, &[]));
+        rig.hang_up(earlier);
+        rig.run_ms(age_ms);
+        rig.join(hello(2, &[]));
+        rig.committed.set_serving(false);
+        let held = rig.join(Hello {
+            features: Features::HOLD_HELLO,
+            ..hello(1, &[])
+        });
+        rig.run_ms(1200);
+        let records = rig.unapplied.take().unwrap();
+        rig.committed.apply(&records).unwrap();
+        rig.committed.set_serving(true);
+        assert_eq!(is_turned_away(&mut rig, held), is_late);
+    }
+}
