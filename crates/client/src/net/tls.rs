@@ -3,6 +3,7 @@
 use std::io::{self, BufRead, Write};
 use std::sync::{Arc, OnceLock};
 
+use rustls::CipherSuite::TLS13_AES_128_GCM_SHA256;
 use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -47,6 +48,8 @@ impl Trust {
         let mut provider = rustls::crypto::ring::default_provider();
         // The first group is the one that a handshake uses, and P-384 makes logins slow.
         provider.kx_groups = vec![X25519, SECP256R1, SECP384R1];
+        // As in browsers. Processors have instructions for SHA-256, and few for SHA-384.
+        (provider.cipher_suites).sort_by_key(|it| it.suite() != TLS13_AES_128_GCM_SHA256);
         let config = ClientConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()
             .expect("ring supports the default TLS versions")
