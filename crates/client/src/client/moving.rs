@@ -80,14 +80,20 @@ impl Client {
         self.session.attempt.is_some()
     }
 
-    /// Whether it is making a connection, and gets no frames meanwhile.
+    /// Whether it is making its only connection, and not for a move.
     #[cfg(feature = "net")]
     #[inline]
     pub(crate) fn is_connecting(&self) -> bool {
-        match &self.session.attempt {
-            Some(attempt) => matches!(attempt.purpose, Purpose::Fallback { .. }),
-            None => self.session.phase != Phase::Live && !self.session.is_arriving,
-        }
+        self.session.phase != Phase::Live && !self.session.is_arriving
+    }
+
+    /// Whether it asks another node about its own, which is still silent.
+    #[cfg(feature = "net")]
+    #[inline]
+    pub(crate) fn is_asking_about_node(&self) -> bool {
+        (self.session.attempt.as_deref()).is_some_and(|it| {
+            matches!(it.purpose, Purpose::Fallback { .. }) && !self.is_false_alarm(it)
+        })
     }
 
     #[inline]

@@ -14,8 +14,12 @@ impl Slot {
     /// Returns whether the second socket has taken the place of the first.
     #[inline]
     pub(super) fn tend_move(&mut self, token: Token, shared: &mut Shared) -> bool {
-        (self.client.is_trying_to_move() || self.client.is_suspicious(shared.now))
-            && self.drive_move(token, shared)
+        let has_turn = std::mem::take(&mut self.has_turn_to_connect);
+        let has_step = match self.client.is_trying_to_move() {
+            true => has_turn || !self.client.is_asking_about_node(),
+            false => has_turn && self.client.is_suspicious(shared.now),
+        };
+        has_step && self.drive_move(token, shared)
     }
 
     /// The node to move to, as soon as its name has been looked up.

@@ -6,7 +6,7 @@
 use super::connecting::Connecting;
 use super::endpoint::{Endpoint, Resolver};
 use super::moving::NEXT_TOKEN;
-use super::slot::{Setup, Shared, Slot};
+use super::slot::{Ready, Setup, Shared, Slot};
 use super::socket::UDP_TOKEN;
 use super::{Conditions, SocketOptions, Traffic};
 use crate::{Changes, Client, Error, Event};
@@ -130,6 +130,8 @@ impl Pool {
             reading: true,
             is_resuming: false,
             queued: false,
+            is_in_line: false,
+            has_turn_to_connect: false,
             is_due: false,
             handler_memory: Default::default(),
             backlog: None,
@@ -289,7 +291,8 @@ impl Pool {
 
     fn touch(&mut self, id: ClientId) -> &mut Slot {
         let slot = self.slots[id.0].as_mut().expect("no such client");
-        if !std::mem::replace(&mut slot.queued, true) {
+        let waits = slot.is_in_line && !slot.is_playing();
+        if !waits && !std::mem::replace(&mut slot.queued, true) {
             self.queue.push(id.0);
         }
         slot
@@ -334,7 +337,10 @@ impl Pool {
             self.read_clock();
             let end = self.shared.now + self.connecting.turn(self.shared.now).min(budget);
             while let Some(at) = self.connecting.pop() {
-                self.queue.push(at);
+                if let Some(slot) = &mut self.slots[at] {
+                    (slot.is_in_line, slot.has_turn_to_connect) = (false, true);
+                    self.touch(ClientId(at));
+                }
                 self.serve_queue(handler);
                 self.read_clock();
                 if self.shared.now >= end {
@@ -378,13 +384,18 @@ impl Pool {
         for event in &self.events {
             let at = event.token().0 & !(UDP_TOKEN | NEXT_TOKEN);
             if let Some(Some(slot)) = self.slots.get_mut(at)
-                && let Some(socket) = match event.token().0 & NEXT_TOKEN {
-                    0 => slot.socket.as_mut(),
-                    _ => slot.next_socket.as_deref_mut(),
+                && let (Some(socket), ready) = match event.token().0 & NEXT_TOKEN {
+                    0 => (slot.socket.as_mut(), Ready::Socket),
+                    _ => (slot.next_socket.as_deref_mut(), Ready::NextSocket),
                 }
             {
                 socket.note(event);
-                slot.line_up(at, self.shared.now, &mut self.queue, &mut self.connecting);
+                slot.line_up(
+                    (at, ready),
+                    self.shared.now,
+                    &mut self.queue,
+                    &mut self.connecting,
+                );
             }
         }
         self.connecting.are_others_waiting = self.events.iter().count() == EVENTS_PER_POLL;
@@ -427,7 +438,12 @@ impl Pool {
                 .as_mut()
                 .expect("a timer ends with its client");
             slot.is_due = true;
-            slot.line_up(at, self.shared.now, &mut self.queue, &mut self.connecting);
+            slot.line_up(
+                (at, Ready::Timer),
+                self.shared.now,
+                &mut self.queue,
+                &mut self.connecting,
+            );
         }
     }
 

@@ -58,11 +58,22 @@ pub(super) struct Slot {
     pub is_resuming: bool,
     /// Whether it is in the pool's list of slots to serve.
     pub queued: bool,
-    /// Whether its timer has put it in that list.
+    /// Whether it is in the line of those that are connecting, and whether it has just left that.
+    pub is_in_line: bool,
+    pub has_turn_to_connect: bool,
+    /// Whether its timer has fired since it was last served.
     pub is_due: bool,
     pub handler_memory: (CacheLine, usize),
     pub backlog: Option<Box<Backlog>>,
     pub setup: Box<Setup>,
+}
+
+/// What of a slot's is ready.
+#[derive(Clone, Copy)]
+pub(super) enum Ready {
+    Socket,
+    NextSocket,
+    Timer,
 }
 
 /// What was read but did not fit a poll's budget. Nothing more is read until it is applied.
@@ -117,24 +128,34 @@ impl Slot {
         self.client.prefetch(step, burst);
     }
 
-    /// For a slot whose socket or timer is ready.
+    /// Whether its connection brings frames, as far as it knows.
+    #[inline]
+    pub fn is_playing(&self) -> bool {
+        self.socket.as_ref().is_some_and(|it| !it.is_ending()) && !self.client.is_connecting()
+    }
+
+    /// A client that only suspects its node waits in the line with its question, and plays on meanwhile.
     #[inline]
     pub fn line_up(
         &mut self,
-        at: usize,
+        (at, ready): (usize, Ready),
         now: Moment,
         queue: &mut Vec<usize>,
         connecting: &mut Connecting,
     ) {
-        if std::mem::replace(&mut self.queued, true) {
-            return;
-        }
-        match &self.socket {
-            Some(socket) if socket.is_ending() => connecting.push(at, Progress::YetToDial),
-            Some(_) if self.client.is_connecting() => connecting.push(at, Progress::UnderWay),
-            // Only a timer tells of a silence.
-            Some(_) if !(self.is_due && self.client.is_suspicious(now)) => queue.push(at),
-            _ => connecting.push(at, Progress::YetToDial),
+        let (socket, client) = (self.socket.as_ref(), &self.client);
+        let progress = match ready {
+            _ if socket.is_none_or(Socket::is_ending) => Some(Progress::YetToDial),
+            _ if client.is_connecting() => Some(Progress::UnderWay),
+            Ready::Socket => None,
+            _ if client.is_asking_about_node() => Some(Progress::UnderWay),
+            _ if client.is_trying_to_move() => None,
+            _ => client.is_suspicious(now).then_some(Progress::YetToDial),
+        };
+        match progress {
+            None if !std::mem::replace(&mut self.queued, true) => queue.push(at),
+            Some(it) if !std::mem::replace(&mut self.is_in_line, true) => connecting.push(at, it),
+            _ => {}
         }
     }
 

@@ -10,8 +10,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Barrier, mpsc};
 use std::time::{Duration, Instant};
 use tungstenite::Message;
-use worldkeep_client::protocol::{Action, ClientMessage, Found, Move, Origin, ServerMessage};
-use worldkeep_client::schema::{Call, CallId, Codec, Outcome, Reader, Refusal, Type};
+use worldkeep_client::protocol::{
+    Action, ClientMessage, Fallback, Found, Move, NodeId, Origin, ServerMessage,
+};
+use worldkeep_client::schema::{Call, CallId, Codec, Offset, Outcome, Reader, Refusal, Type};
 use worldkeep_client::{
     Client, Conditions, Config, Connection, Error, Event, Pool, SocketOptions, Status, Trust,
 };
@@ -142,6 +144,59 @@ fn the_first_attempt_at_a_move_waits_for_the_next_nodes_name() {
     let mut pool = Pool::new().unwrap();
     (pool.add(Client::new(config), SocketOptions::default())).unwrap();
     poll_until(&mut pool, |_| next.is_finished());
+}
+
+#[test]
+fn clients_that_wait_to_ask_about_their_node_still_get_its_frames() {
+    const CLIENTS: usize = 40;
+    let [first, next] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = |it: &TcpListener| format!("ws://{}", it.local_addr().unwrap());
+    let mut config = Config::new([url(&first), url(&next)]).table::<Hero>();
+    (config.preferred_node, config.silence_max) = (Some(0), 2 * PATIENCE);
+    let mut pool = Pool::new().unwrap();
+    let ids = [(); CLIENTS]
+        .map(|()| (pool.add(Client::new(config.clone()), SocketOptions::default())).unwrap());
+    let node = std::thread::spawn(move || {
+        [(); CLIENTS].map(|()| {
+            let mut socket = tungstenite::accept(first.accept().unwrap().0).unwrap();
+            socket.read().unwrap();
+            socket
+        })
+    });
+    poll_until(&mut pool, |_| node.is_finished());
+    let mut sockets = node.join().unwrap();
+    let mut tell_all = |frame: Frame| {
+        for socket in &mut sockets {
+            socket
+                .send(Message::Binary(frame.0.clone().into()))
+                .unwrap();
+            await_delivery(socket.get_ref());
+        }
+    };
+    tell_all(Frame::from(0).message(welcome(1, 1, 0)).block(
+        5,
+        true,
+        &[heroes()],
+        Frame::default(),
+    ));
+    poll_until(&mut pool, |pool| {
+        ids.iter()
+            .all(|&id| pool.client(id).status() == Status::Live)
+    });
+    tell_all(Frame::from(5).message(ServerMessage::Fallback(Fallback {
+        own: NodeId(7),
+        silence_ms: 100,
+        nodes: Vec::new(),
+    })));
+    // Such a poll lets one client in the line take a step.
+    next.set_nonblocking(true).unwrap();
+    while next.accept().is_err() {
+        pool.poll_within(Duration::ZERO, |_, _, _| {}).unwrap();
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    tell_all(Frame::from(5).message(ServerMessage::Progress(Offset(6))));
+    pool.poll_within(Duration::ZERO, |_, _, _| {}).unwrap();
+    assert_eq!(ids.map(|id| pool.client(id).offset()), [Offset(6); CLIENTS]);
 }
 
 #[test]
