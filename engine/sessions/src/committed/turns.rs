@@ -17,12 +17,17 @@ const TIME_PER_TASK: Duration = Duration::from_micros(3);
 const FIRST_TRY: Duration = Duration::from_millis(1);
 /// After this, the rest of a round waits for the next turn. So commits never wait for several long steps in a row.
 const TURN_MAX: Duration = Duration::from_millis(1);
+/// A crowd's first tries get several turns at once. One that follows another takes a quarter less time than one
+/// that follows commits, whose work has pushed its own out of the processor's caches.
+const WAITING_PER_TURN: usize = 4;
+const TURNS_AT_ONCE_MAX: usize = 10;
 
 impl CommittedState {
     pub(super) fn work_one_turn(&mut self) {
         let start = self.stopwatch();
         if !self.queues.is_amid_round() {
-            while self.has_room(start + self.config.read_turn)
+            let turns = (1 + self.players.waiting() / WAITING_PER_TURN).min(TURNS_AT_ONCE_MAX);
+            while self.has_room(start + self.config.read_turn * turns as u32)
                 && let Some((connection, task)) = self.next_task()
             {
                 self.try_first(connection, task);

@@ -18,7 +18,7 @@ const RESUMING_MAX: usize = 256;
 const CROWD_MIN: usize = 16;
 const CROWD_BYTES_MIN: usize = 100_000;
 /// A replay costs as much as a snapshot of so many times its bytes: see journal/returning-players.md.
-const SNAPSHOT_BYTES_PER_REPLAYED: usize = 8;
+const SNAPSHOT_BYTES_PER_REPLAYED: usize = 32;
 /// Besides its operations and its tag.
 const BYTES_PER_TRANSACTION: usize = 4;
 /// Those that have begun may take a quarter of a second, if each is like the one at hand.
