@@ -34,7 +34,6 @@ pub(crate) enum Priority {
     /// Work that nobody's latency depends on.
     Low,
     /// Many threads that together should take only what others leave.
-    #[cfg(target_os = "linux")]
     Lowest,
 }
 

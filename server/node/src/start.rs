@@ -74,8 +74,10 @@ pub fn run(
         "started"
     );
     let node = Node::new(config, commit, router, doorkeeper, admission, certificate);
+    let http_threads = (process::cpu_count() / 2).clamp(1, HTTP_THREADS_MAX);
+    let crowd_threads = http::start_crowd_threads(http_threads)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((process::cpu_count() / 2).clamp(1, HTTP_THREADS_MAX))
+        .worker_threads(http_threads)
         .max_blocking_threads(HTTP_THREADS_MAX)
         .thread_name("http")
         .enable_all()
@@ -86,10 +88,12 @@ pub fn run(
             tokio::net::TcpListener::from_std(listener)?,
             check_successor,
             read_file,
+            crowd_threads.handle().clone(),
         ));
         node.run().await
     });
     runtime.shutdown_background();
+    crowd_threads.shutdown_background();
     Ok(exit?)
 }
 

@@ -1,6 +1,6 @@
 //! The clients' port: TLS, the WebSocket handshake and the HTTP API.
 //!
-//! All of it runs on the `http` threads. A WebSocket goes to the session thread with the fewest, once
+//! All of it runs on the `http` threads, or for a crowd on [its own](crowd). A WebSocket goes to the session thread with the fewest, once
 //! its handshakes are done. An API request becomes a client inside the process, so it passes the same
 //! gate, rules and budgets as any other.
 
@@ -10,6 +10,7 @@ mod borrowed_session;
 mod calls;
 mod closing;
 mod console;
+mod crowd;
 mod directory;
 mod edits;
 mod error;
@@ -59,6 +60,8 @@ use crate::node::Node;
 use crate::{FileReader, SuccessorCheck};
 use body_room::NodeRoom;
 pub(crate) use closing::Closing;
+pub(crate) use crowd::start_crowd_threads;
+use crowd::{Crowd, WayOut};
 use error::HttpError;
 use freshness::Freshness;
 use health::Probe;
@@ -93,6 +96,7 @@ pub(crate) async fn serve(
     listener: TcpListener,
     check_successor: SuccessorCheck,
     read_file: FileReader,
+    crowd_threads: tokio::runtime::Handle,
 ) {
     let gateway = Arc::new(Gateway {
         pool: SessionPool::new(&node),
@@ -109,7 +113,7 @@ pub(crate) async fn serve(
     let routes = routes.layer(middleware::from_fn_with_state(directory, directory::check));
     let sweeper = Arc::clone(&gateway);
     tokio::spawn(async move { sweeper.pool.keep_sweeping().await });
-    let room = NodeRoom::new();
+    let (room, mut crowd) = (NodeRoom::new(), Crowd::new(crowd_threads));
     loop {
         let (socket, from) = tokio::select! {
             accepted = worldkeep_net::accept(&listener) => accepted,
@@ -124,12 +128,11 @@ pub(crate) async fn serve(
             from.ip()
         };
         if let Some(ticket) = node.admission.admit_socket(&socket, counted_as) {
-            tokio::spawn(serve_connection(
-                Arc::clone(node),
-                (socket, Arc::new(ticket), is_proxy),
-                routes.clone(),
-                room.clone(),
-            ));
+            let (node, routes, room) = (Arc::clone(node), routes.clone(), room.clone());
+            crowd.spawn(crate::clock::now(), socket, move |socket, way_out| {
+                let client = (socket, Arc::new(ticket), is_proxy);
+                serve_connection(node, client, routes, room, way_out)
+            });
         }
     }
 }
@@ -197,6 +200,7 @@ async fn serve_connection(
     (mut socket, mut ticket, is_proxy): (TcpStream, Arc<AdmissionTicket>, bool),
     routes: Router,
     room: NodeRoom,
+    way_out: WayOut,
 ) {
     let (node, closing, admission) = (&node, &node.http_closing, &node.admission);
     let proxy = node.config.clients.proxy.as_ref().filter(|_| is_proxy);
@@ -232,6 +236,8 @@ async fn serve_connection(
         hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
             let client = proxy.and_then(|it| proxies::client_in_header(it, request.headers()));
             let room = room.for_request();
+            let way_out =
+                (request.uri().path() != worldkeep_protocol::PATH).then(|| way_out.clone());
             let admitted = ticket_for(client, &ticket).map(|ticket| {
                 request.extensions_mut().insert(Arc::clone(&ticket));
                 request.extensions_mut().insert(Arc::clone(&room));
@@ -244,6 +250,7 @@ async fn serve_connection(
                     let limit = "this address has too many requests under way".to_owned();
                     return Ok(HttpError::from(CloseReason::OverLimit(limit)).into_response());
                 };
+                way_out.unwrap_or_default().take().await;
                 let (Ok(mut answer), _) = (answer.await, room);
                 let is_turned_away = ticket.over_limit.is_some()
                     || (answer.status() == StatusCode::SERVICE_UNAVAILABLE && node.is_draining());
