@@ -44,3 +44,4 @@ Views pay for computing a moved row's cells, which the index, replay and the rou
 
 The random test against a plain scan found that the planner took the type of a cell from the stored columns, and panicked. Reading found that a query with
 hundreds of exact boxes would pass the limit on selections once a publish added a grid. So a query's boxes now share 64 cells, and the rest are searched as before.
+On a real node, `UPDATE ... WHERE NEAR(..., 0)` changed a whole cell of 25 rows, so edits now refuse `NEAR`.

@@ -84,6 +84,11 @@ impl<'c> EditStatement<'c> {
         {
             return Err(unsupported("an edit cannot have ORDER BY or LIMIT"));
         }
+        if condition.uses(parse::NEAR) {
+            return Err(unsupported(
+                "an edit cannot use NEAR, which also finds rows beyond its radius; give an exact box with BETWEEN",
+            ));
+        }
         let changes = is_update.then(|| {
             rest.take_from(&["SET"])
                 .ok_or_else(|| invalid("UPDATE needs SET"))

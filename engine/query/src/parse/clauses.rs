@@ -78,6 +78,11 @@ impl<'t> Clause<'t> {
         })
     }
 
+    /// Whether it uses this function, at any depth.
+    pub fn uses(self, function: &str) -> bool {
+        (self.0.windows(2)).any(|pair| is_word(&pair[0], function) && pair[1] == Token::LParen)
+    }
+
     /// Takes these words off its front, if it starts with them.
     pub fn take_words(&mut self, words: &[&str]) -> bool {
         let front = self.0.get(..words.len());

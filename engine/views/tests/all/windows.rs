@@ -5,6 +5,7 @@ use crate::stage::{ADMIN, Stage};
 use crate::tables::{numbers, schema, table};
 use fastrand::Rng;
 use worldkeep_protocol::{Query, QueryId};
+use worldkeep_query::{Catalog, EditStatement};
 use worldkeep_schema::{Schema, Type};
 use worldkeep_state::Migration;
 use worldkeep_views::Limits;
@@ -217,4 +218,18 @@ fn a_query_with_many_boxes_goes_on_when_a_publish_adds_a_grid() {
     stage.settle(1, |_| {});
     assert_eq!(stage.caches[&1].rows().len(), 500);
     assert_eq!(stage.ask(2, &*text).unwrap().len(), 500);
+}
+
+#[test]
+fn an_edit_refuses_near_but_takes_an_exact_box() {
+    let catalog = Catalog::new(&positioned([Some(9.0); 2]));
+    let refusal = |condition| {
+        let query = Query::new(format!("DELETE FROM orc WHERE {condition}"));
+        EditStatement::parse(&catalog, &query)
+            .err()
+            .map(|it| it.reason)
+    };
+    let reason = refusal("id > 0 AND (near((x, y), (1, 1), 2))").unwrap();
+    assert!(reason.contains("beyond its radius"), "{reason}");
+    assert_eq!(refusal("x BETWEEN 0 AND 2 AND y BETWEEN 0 AND 2"), None);
 }
