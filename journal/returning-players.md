@@ -38,10 +38,10 @@ A first form limited its turn to 20 ms. On a starved machine, a test's 50 player
 
 A crowd used to get snapshots once 256 clients waited and recent resumes had taken twice a snapshot's work. Hidden rows add to that work, and such a snapshot had little time to seek its events.
 The choice now goes by offsets and by the bytes that clients were sent. In the prototypes a replay cost about 0.23 µs a byte on top of 290 µs, and a snapshot of 4 KB cost 340 to 630 µs, and was no worse even after half a second away.
-So a snapshot is preferred once 16 wait, their replays would have 100 KB, and each would have an eighth of a snapshot's bytes. It seeks its events without limit until its client has waited a second, like any other.
+So a snapshot is preferred once 16 wait, their replays would have 100 KB, and each would have an eighth of a snapshot's bytes, which [later became a thirty-second](#what-a-returning-client-costs). It seeks its events without limit until its client has waited a second, like any other.
 The means are the node's, so they still depend on what other players see. Resumes that pile up all the same are still cut short, and marked if they lack events. **This change was not timed.**
 
-## What it gave
+## What those changes gave
 
 These are `steady.toml` for 46 s with `--tls --faults 1 --seed 11 --first-fault 4 --fault-period 14` on 32 cores. Old and new ran in turn, three times each. The host withheld 62 s of CPU time in the first run of each.
 The new side had the verdict, the choice of survivors, the first form of the refill and the pool's line. **They were timed only together.** Times are in milliseconds.
@@ -60,5 +60,87 @@ The new side had the verdict, the choice of survivors, the first form of the ref
 
 The aims were 1.5 s for the last cache, 100 for the others and 1.25 times. **All three are missed.** A kill did not improve, and the settled seconds got worse, perhaps because the refill is still under way then.
 Each survivor's committed thread was full for about 1.5 s, at 450 µs for each of 3,300 players. These runs came before cell tables, which make a snapshot cheaper.
-Session threads were 97 to 100% busy, and one waited for a CPU up to 77% of the time while handshakes ran. A lower priority for the `http` threads is the next thing to try.
-Twelve edges, `action.toml`, `everyone-reconnects.toml` and a rolling restart were not measured again.
+Session threads were 97 to 100% busy, and one waited for a CPU up to 77% of the time while handshakes ran. The next sections take that up.
+
+## What a returning client costs
+
+With cell tables, a killed edge's 10,000 players were live after 1.6 s on a quiet host. Each cost a survivor's committed thread about 255 µs and its `http` threads 350, and the bots were full too.
+These profiles are of 3,000 players on four shared CPUs, where everything is slower. They are single runs, in µs for each client.
+
+| Work | Cost | Of that |
+| --- | --- | --- |
+| A resume | 430 | Binding nine queries 170, the history 95, joining the live set 50 |
+| A snapshot between commits | 296 | Binding 114, rows 105 |
+| A snapshot among 32 in a row | 220 | Binding 86, rows 80, joining the live set 13, shapes 13 |
+| The node's side of the handshake | 680 | X25519 and the signature 130, SHA-384 30, HTTP without its system calls 100. The rest is spread over TLS, the kernel and the runtime |
+| The client's side, with its snapshot | about 740 | X25519 90, the certificate and the signature 130 |
+| A session thread | | Checking the token 54, reading the shapes again 38 |
+
+**The floor of 50 µs is out of reach of tuning.** No function has a twentieth of a snapshot's time. We had expected cell tables to remove most of it, but five of the nine queries go through rules.
+So a crowd's logins now get up to ten turns at once, which is 4 ms, and a snapshot is preferred to all but the shortest replays. The Rust client also prefers SHA-256.
+
+## Who gets the cores
+
+These are single runs of one paused edge, with 40,000 players on 32 cores. Each row has the client's new line, described below, and SHA-256.
+
+| Option | Last cache | The others' p99 |
+| --- | --- | --- |
+| Nothing else | 1,933 and 1,810 | 171 and 287 |
+| Longer turns | 2,073 | 118 |
+| Those and earlier snapshots, as in all further rows | 2,089 | 219 |
+| Two `http` threads instead of four | 2,048 | 155 |
+| `http` threads at niceness 5, while the host withheld four cores | 2,228 | 276 |
+| At niceness 15 | 2,040 | 105 |
+| At niceness 10, a third of the bots' time for connecting, and a quicker refill | 1,999 | 121 |
+| At niceness 10, and half of the bots' time | 2,441 | 338 |
+
+**Nothing moved the last cache.** We had guessed that the committed thread was the limit. With cheaper logins it was no longer full, but the bots' CPUs and the servers' both were.
+A low priority did protect the others. It would also slow the HTTP API on a busy node, so only connections past 200 a second get it, on threads of their own, and a request to the API leaves those.
+
+A pool had put a client that merely suspected its node into the line of handshakes, with all its frames and calls. One stall of 300 ms could so cost healthy clients the line's whole length.
+Now only its question waits there. This was found by reading, and has no figure of its own.
+
+Old and new then ran in turn, three times each: `steady.toml` for 35 s with `--tls --faults 1 --seed 11 --first-fault 4 --fault-period 12`, and `everyone-reconnects.toml` cut to 11 s.
+The host withheld 21, 22 and 1 s in the old runs, and 6, 5 and 1 s in the new, **which flatters the first two pairs**. All were valid, and all audits clean.
+
+| | Before | After |
+| --- | --- | --- |
+| A standby is killed: last cache | 1,434, 1,671, 1,524 | 1,565, 1,450, 2,507 |
+| The others' p99 | 872, 709, 75 | 92, 113, 99 |
+| The primary is cut off: last cache | 3,228, 2,638, 2,998 | 2,556, 3,277, 2,605 |
+| The others' p99, which includes the election | 999, 291, 299 | 289, 266, 303 |
+| The edge is paused: last cache | 2,245, 2,212, 1,786 | 2,212, 2,245, 3,113 |
+| The others' p99 | 516, 116, 197 | 111, 94, 115 |
+| The worst settled second, over the p99 before | 3.7, 1.3, 1.5 times | 1.6, 1.5, 1.5 times |
+| Everyone reconnects: p99 with nobody left out | 4,358, 4,555, 4,227 | 3,998, 4,014, 3,539 |
+| The worst second's p99 among those who were back | 185, 217, 109 | 309, 354, 232 |
+
+The others' long stalls are gone, but **all three aims are still missed**, and the last cache was later in the third pair. When everyone reconnects, commits now wait up to 160 ms to be applied, probably for the longer turns.
+
+## Why latency does not settle
+
+Three nodes have a p99 of about 56 where four have 42, which is already 1.33 times. So latency cannot settle until the refill is nearly over, and that takes 8 to 10 s at about 1,300 moves a second. The p99 is 37 to 43 again afterwards.
+A limit of 2,400 a second made the refill no quicker. Our reading is that the node became late and halved its pace, since a move is a resume. Most runs also had a slow second 11 s after the fault, which was not traced.
+
+## The handshake is still on the way back
+
+Neither remedy was built. The handshake is about half of the CPU time that a return takes, so one of them is needed for 1.5 s on four nodes.
+
+| Option | Judgement |
+| --- | --- |
+| A second connection that is kept open | After a fault the victims and those whose second connection was lost all need new ones, and so does each move of the refill. That about doubles the handshakes, just when latency should settle |
+| A ticket in one datagram | It costs nothing between faults, and is the better way. But a datagram path leans on its WebSocket for large frames and for losses, so it would have to work without one at first |
+| TLS tickets that all nodes accept | They would save the certificate and the signature, but not the key exchange or the system calls. Clients also keep tickets by host name |
+
+## Other runs
+
+These are single runs with TLS from before the last changes, with 40,000 players unless a row says otherwise.
+
+| Run | Result |
+| --- | --- |
+| `action.toml` with its 10,000 players: a killed standby, and a paused edge | The last cache took 664 and 1,221 ms, and the others' p99 was 127 and 102 |
+| `--rolling-restart` | Nobody waited over 250 ms, was dropped or was refused. It took 137 s, so only its first 44 were played |
+| Twelve edges as processes | **It failed.** Fifteen nodes do not fit 18 CPUs, and the p99 was 150 to 230 before any fault. The last cache took 1.9 to 3.5 s, 2,707 clients were dropped, and 13,994 calls refused |
+
+Three runs had 1,500 players at 5% loss for 60 s without TLS or faults, on a machine with a load of 130 to 250. None had an election. One of the old code and one with the pool's change dropped nobody, with a p99 of 148 and 239.
+An earlier one with that change had a stall of seconds, which was not traced, and dropped 603 clients. Each had 400 to 500 moves, which we take for the primary giving its third of the players to idle standbys.
