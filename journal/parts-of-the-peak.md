@@ -79,3 +79,6 @@ Lossy links had seemed 2 ms worse than in 0.3.0, on a busy machine. In turn on t
 
 Bytes for each delivery were worse, at 12.0 against 11.7 in those runs of 8 s. We take the cause to be the message that tells a client where to go if its node is lost, which has other nodes' names. It was sent again whenever a client became busy or quiet,
 and one near the threshold changed every few seconds. Each change now doubles the time that a client needs to count as busy again, up to 24 s.
+
+That won back only about a quarter. With 500 players for 15 s on a busy machine, 0.3.0 had 11.27 bytes, the build before the change 11.42, and the one after it 11.39, with slightly more frames.
+A capture showed why: the message has about 80 bytes, and nearly every client gets one when it first becomes busy. That is paid once for each connection. Leaving out names that have not changed would need a line in each SDK, and was not built.

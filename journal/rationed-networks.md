@@ -138,3 +138,5 @@ These ran on machines as they came, with phases of 10 s, TLS and clean audits. T
 
 The large edges each lost 0.9 to 3.8 cores to their hosts, and had 4,400 players behind one machine's ration of packets. Their players were disconnected for silence, and came back faster than the edges recovered. 0.3.0 was not run on them.
 So many small edges are the safer choice on such networks.
+
+The new rules were not compared on the local link that rations packets. The one attempt ran on an overloaded machine, where the bots themselves were 30 ms late and more.
