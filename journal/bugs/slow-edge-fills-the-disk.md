@@ -43,4 +43,4 @@ Handing the log a segment that is only partly filled was reasoned about. It does
 **Test.** `segments_and_checkpoints_keep_up_with_large_groups`, which failed first with a segment of 26 MiB instead of 8.
 
 **On an overloaded machine it is still close.** With debug builds at a load of about 130, a voter's directory reached 612, 642 and 719 MiB before growth and copies were built, and 683, 686, 698 and 709 MiB after, where the manual's plan comes to 704.
-The likely cause is the log that arrives while a starved voter applies and saves, but that was not measured. Keeping four intervals for a fetching peer in place of five would give room, and would make slow downloads start over sooner. It was not tried.
+The likely cause is the log that arrives while a starved voter applies and saves, but that was not measured. Keeping four intervals for a fetching peer in place of five gave 649 and 731 MiB at a load of about 200, beside 640 without that change, so it was not kept.

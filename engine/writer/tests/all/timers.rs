@@ -69,6 +69,10 @@ fn a_timer_that_owes_many_ticks_sprints_and_then_keeps_a_steady_pace() {
         assert!(per_second.contains(&fired), "{fired} ticks of {period} ms");
         rig.pass(millis(57_000));
         assert!(fired_in(&mut rig, 100) > 5_000);
+        // No tick was skipped or repeated.
+        let due = rig.primary.world().timers().next().unwrap().due;
+        let fired = rig.primary.stats().timers_fired;
+        assert_eq!(due.0 as u64, 1_000 * (100 + fired * period));
     }
 }
 
