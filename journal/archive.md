@@ -23,7 +23,8 @@ The options below were only reasoned about, unless they have numbers.
 | Compression? | zstd, or the DEFLATE library that was there | DEFLATE. zstd's build script turns on a feature of `cc` that rebuilds every C dependency. It was not measured, and would probably be smaller and quicker. |
 
 **`backup --follow` stays**, though the manual no longer recommends it. It is the only way to pipe a world's past through an encrypter. Emberfall's audit also records with it, and must
-do so in the same way for this release and the last when the two are compared.
+do so in the same way for this release and the last when the two are compared. The outside check of the promises and the stored worlds' tests use it too, and a released manual teaches it.
+It is about 20 lines on top of `backup`, so deleting it was weighed a second time and declined.
 
 ## The index
 
@@ -59,6 +60,18 @@ At the peak of 60,000 that would be 0.4 cores and 12 GB an hour. The peak itself
 
 With real nodes, the command was killed and the world wrote 576 MB of log, past three more checkpoints. It then caught up with no gap, in 50 s on that loaded machine.
 
+## Damaged files
+
+At first a damaged file of log ended an archive, since the command rebuilds its copy of the world from its own files, and could not merge that one either.
+
+| Option | Verdict |
+| --- | --- |
+| Go on from the voters' newest image | It always leaves a gap, although the voters have held the log for the archive. |
+| Cut the archive back to before the file, and fetch that log again | It would heal recent damage. But it deletes sound files on the hope that the voters still have their log. |
+| Replay from the voters' oldest image to the archive's end, and store an image there | Chosen, in efcd0819. No commit is missed, no file is deleted, and a file that is put back makes the archive whole. |
+
+The voters usually check that a follower's history is theirs. Here they cannot, so the command checks the world's ID and its terms itself. A running command that cannot merge a file leaves those files unmerged, and takes an image from its own copy.
+
 ## What the tests taught
 
 - The random test first expected a restore at the *time* of the last commit before a gap to succeed. It is rightly refused, since the gap may hold commits of the same microsecond.
@@ -71,4 +84,4 @@ its callers' own record, and found nothing wrong.
 ## What is left
 
 A search does not list the rows that a publish converted, since that could be the whole table. The feed does. Arguments and random seeds are not in the log, so a call cannot be replayed by itself.
-A damaged file of log ends an archive: the command does not start over from a new image by itself. Each start replays up to twice an image's size of log before it goes on.
+A damaged manifest ends an archive. Each start replays up to twice an image's size of log before it goes on.

@@ -2,8 +2,11 @@
 
 ## The problem
 
-At 40 million rows on four cores, 39af10a5 took 311 s to add an ordered index and 361 s to widen a column. The aim was a quarter of each, with no call waiting longer.
-Steps get a quarter of the writer's time, so those are 1.9 and 2.3 µs of work for each row. Every node repeats that work, and so does a restart before the next checkpoint.
+At 40 million rows on four cores, 39af10a5 took 311 s to add an ordered index and 361 s to widen a column, which also doubled its memory. A restart took 21 to 92 s
+instead of 7, and importing a million rows 20 s. The aim was a quarter of each migration, and a restart within twice a fresh checkpoint's, with no call waiting longer.
+Steps get a quarter of the writer's time, so those migrations were 1.9 and 2.3 µs of work for each row. Every node repeats that work, and so does a restart before the next checkpoint.
+
+FIGURES
 
 ## A new ordered index
 
@@ -11,30 +14,59 @@ Rows went into the tree in the order of their slots, so each insert waited for m
 
 | Option | Verdict |
 | --- | --- |
-| The bulk loader on a captured table, on other threads, and then a merge of later changes | Only reasoned about. Its floor is 0.5 µs a row, but the engine has no threads of its own, and each node would finish at another time than the log says. |
+| The bulk loader on a captured table, on other threads, and then a merge of later changes | Only reasoned about. The engine has no threads of its own, and each node would finish at another time than the log says. |
 | Sort each step's rows | Only reasoned about. 256 keys share no leaf in a tree of millions. |
-| Deal the slots into up to 2,048 ranges of keys, and then insert range by range | Chosen. It holds four bytes and a bit for each row, and the records are unchanged. A row that changes meanwhile is inserted at once, and its bit is cleared. |
+| Deal the *slots* into up to 2,048 ranges of keys, and then insert range by range | Built first. On 20 million random values it took 722 to 795 ns of CPU a row, against 1,612 to 1,819. But it reads each row twice, the second time at random, and each key still descends the tree. |
+| Deal the *keys*, sort each range in the cache, and merge runs of 512 into the tree | Chosen, in b82b04e3. The keys take no more than the finished index is counted as, and the leaves end nearly full. |
+| More than a quarter of an idle writer's time | Not needed. |
 
-The table gives CPU time for each row, in a table alone with steps of 256 slots. Old and new ran side by side on a machine with a load of over 100.
+A row that changes meanwhile is inserted at once, and a bit says that its waiting key is stale. A unique index still inserts row by row, in sorted order, because only the row tells whether a key may clash.
+The records are unchanged throughout.
 
-| Rows | Values | Before, ns | After, ns |
-| --- | --- | --- | --- |
-| 20 million | Random | 1,819; 1,761; 1,612 | 795; 783; 722 |
-| 20 million | Rising with the slots | 283; 354; 266 | 312; 306; 323 |
-| 100,000 | Random | 495 | 383 |
-| 100,000 | Rising with the slots | 190 | 286 |
+I expected 250 ns a row from the second design. At 5 million rows on a machine with a load of 70 it took about 500, and was hardly quicker than the first, whose random reads still fit the cache there.
+A third of that is writing the sort key and a fifth is dealing it, and fresh pages cost as much as the sort.
 
-So the bad case is 2.3 times quicker, and a small table that is in order already is half as slow again. The first step takes the sample, which took 2 to 18 ms of wall time on that machine.
-A whole publish was not timed. By these figures it takes about 135 s, which **misses the aim of 78 s**. A duplicate in a new unique index is now found in the second half of the work.
+## Widening a column
 
-## What was not done
+Types that keep their bytes, such as `u32` to `u64`, were always free. The others went through a draft: each row was converted, logged, and inserted into a second table.
+[Added columns](added-columns.md) already rewrite a row in its slot when it is first reached, and widening now does too. What was hard is that the checksum and the size must be exact at the publish.
 
-- **More of an idle writer's time.** Half instead of a quarter would meet the aim for an index. It needs a quiet machine to show that calls and edges do not suffer, and there was none.
-- **Widening.** Each row is converted, logged and inserted into a second table. Only doing it lazily, as for added columns, can reach a quarter.
-- **Restarts.** Replay gains as much as the index does, and nothing else changed.
-- **Imports.** Of 20 s for a million rows, the command's own CPU time is 9 s, and the rest is some thousands of round trips, one at a time. Resuming depends on that order, so it needs a new design.
+| Option | Verdict |
+| --- | --- |
+| Hash each row as if it were still narrow, as fills are left out | Only reasoned about. It would be instant. But every later write would pay for it, through all the widenings that the column ever had. And the size cannot be known without a pass, since growth depends on the values. |
+| A *survey* in steps, which sums the hashes and lengths that the rows will have | Chosen, in 791b4b0e. It takes about 100 ns a row, logs no row, and leaves nothing behind. It even ends the table's fills, with their slower hash. |
+
+Like an index, the survey is no part of the replicated state, and a node that has missed it does it at the publish.
+
+An open image and an undo must get the old rows back, so only changes that can be reversed qualify. That is why a dropped column still takes a draft. So does a column in an index, which cannot be built ahead on rows that do not exist yet.
+The log names only the new types, so what `widening.rs` makes of them is a stored format. It is therefore separate from the planner's recoding, which follows renames and may change, and the planner uses it only where the two agree.
+It also moves a NaN's bits itself, since a cast may not give back what it was given.
+
+The random test of two worlds, of which one rewrites its rows, found one bug before it landed. Undoing a publish put its survey back, and undoing an earlier publish then left that survey on other columns.
+
+## Restarts
+
+| Cause | Change | Cost |
+| --- | --- | --- |
+| A new index was replayed in its steps, on one core | A node that has not served since it loaded builds it at the first step, on all cores, if it has ample memory | A publish that was cancelled early is built whole all the same |
+| A widening was replayed row by row | Only the survey is | None |
+| The log could grow as large as the checkpoint, and replays two to four times as slowly | A world above 256 MiB takes its checkpoint after a quarter of its size in log, but no less than 256 MiB | Such a world writes up to four bytes of checkpoint for each of log, not one, and a standby that was away needs a checkpoint sooner |
+
+Ignoring the steps and building at the publish would spare a cancelled index. But a node that caught up just before the end would then do all the work while it serves.
+Smaller worlds keep their interval, since Emberfall's is one and its checkpoints compete with its players.
 
 `rolling-restart` gave up on a node after 300 s. It now waits until a node has reached no new entry or chunk for that long.
+
+## Imports
+
+A million rows were 3,400 batches, each of which waited for two commits: its dry run's and its own. Parsing took another 5 to 9 s on one core.
+
+| Option | Verdict |
+| --- | --- |
+| Several streams side by side | Only reasoned about. A stopped import could no longer go on from one row and one ID. |
+| Several batches in flight on one stream | Only reasoned about. The writer would have to refuse a batch whose predecessor failed, which changes the protocol. |
+| Larger batches, only for a file that would need over 512 of them | Chosen. They grow to at most 4,000 rows and 256 KiB of text. **So a call can wait for up to eight times as many rows as before**, which is a few milliseconds. |
+| Parsing blocks of rows on all cores | Chosen too. The check for duplicates stays on one, and the first problem in the file is still the one that is named. |
 
 ## The ten richest players
 
