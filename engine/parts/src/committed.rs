@@ -228,9 +228,6 @@ impl CommittedPart {
             Effect::Serving(serving) => {
                 self.is_serving = serving;
                 self.committed.set_serving(serving);
-                if let Some(world) = self.committed.world_mut().filter(|_| serving) {
-                    world.set_catching_up(false);
-                }
             }
             _ => unreachable!("{effect:?} is not for committed state"),
         }

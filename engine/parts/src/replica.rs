@@ -134,7 +134,6 @@ impl ReplicaPart {
             Effect::Restore(Restore::Begin { .. } | Restore::End)
             | Effect::Durable(_)
             | Effect::Watermark(_)
-            | Effect::Serving(true)
             | Effect::TakeChecksum(_) => match self.has_writer() {
                 true => {
                     mail_out.push(to_committed(effect.clone()));
@@ -146,7 +145,7 @@ impl ReplicaPart {
             | Effect::TakeImage(_)
             | Effect::PullImage(_)
             | Effect::DropImage(_)
-            | Effect::Serving(false) => to_committed(effect),
+            | Effect::Serving(_) => to_committed(effect),
             Effect::Lead { .. }
             | Effect::Follow
             | Effect::DiskFull(_)

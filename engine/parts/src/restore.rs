@@ -78,7 +78,6 @@ impl Restorer {
                     mail_out.push(Mail::Fatal(refusal.to_string()));
                     return Ok(None);
                 }
-                world.set_catching_up(true);
                 if self.has_writer {
                     mail_out.push(Mail::Writer(ToWriter::LoadedWorld(Box::new(world.clone()))));
                 }

@@ -130,7 +130,6 @@ impl WriterPart {
                 self.writer.set_unbroken_after(unbroken_after);
             }
             Effect::Follow => self.writer.follow(),
-            Effect::Serving(true) => self.writer.note_caught_up(),
             Effect::DiskFull(full) => self.writer.set_refusing(full),
             Effect::DiskSpent(spent) => self.writer.set_disks_spent(spent),
             Effect::Applied(apply_progress) => {

@@ -11,7 +11,7 @@ use crate::record::mismatch;
 use crate::rule_indexes::carry_over;
 use crate::transaction::check_row;
 use crate::undo::RareUndoOp;
-use crate::{Cause, RecordError, Transaction, TransactionError, World, memory_of_indexes};
+use crate::{Cause, RecordError, Transaction, TransactionError, World};
 use worldkeep_schema::limits::TABLE_IDS_MAX;
 use worldkeep_schema::{IndexDef, Schema, TableDef, TableId, TableKind};
 use worldkeep_store::{Table, WiderColumn};
@@ -42,11 +42,6 @@ pub fn check_index(table: &TableDef, index: &IndexDef) -> Result<(), RecordError
 }
 
 impl World {
-    /// While nobody waits for this copy's commits, it builds a new index in one go, on all cores.
-    pub fn set_catching_up(&mut self, is_catching_up: bool) {
-        self.is_catching_up = is_catching_up;
-    }
-
     pub fn draft(&self, table: TableId) -> Option<&Table> {
         self.store.table(draft_of(table))
     }
@@ -109,8 +104,7 @@ impl World {
                 index,
                 steps_left,
             } => {
-                let at_once = self.is_catching_up && !is_primary;
-                self.build_index(*table, index, (*steps_left, at_once))?;
+                self.build_index(*table, index, *steps_left)?;
                 Ok(RareUndoOp::Indexed(*table))
             }
             Cause::Survey {
@@ -129,26 +123,18 @@ impl World {
         &mut self,
         id: TableId,
         index: &IndexDef,
-        (steps_left, at_once): (u32, bool),
+        steps_left: u32,
     ) -> Result<(), RecordError> {
         let table = self
             .table(id)
             .ok_or_else(|| mismatch(format!("there is no table {id}")))?;
-        let is_new = table.index_progress(index).is_none();
-        if is_new {
+        if table.index_progress(index).is_none() {
             check_index(table.def(), index)?;
         }
-        // Only steps let a node give up an index that is too large, and none takes twice its table.
-        let fits = || {
-            self.room_beside(memory_of_indexes(2 * table.size_bytes()))
-                .is_ok()
-        };
-        let at_once = at_once && is_new && fits();
-        let table = self.store.table_mut(id).expect("it was found");
-        if at_once {
-            table.build_index_at_once(index);
-        }
-        table.build_index(index, steps_left);
+        self.store
+            .table_mut(id)
+            .expect("it was found")
+            .build_index(index, steps_left);
         Ok(())
     }
 

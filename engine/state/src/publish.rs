@@ -270,7 +270,7 @@ impl World {
 
     /// What the node has left besides the world and these bytes. One migration can make a world many
     /// times as large, so it is measured while it is applied, and not only afterwards.
-    pub(crate) fn room_beside(&self, bytes: usize) -> Result<usize, RecordError> {
+    fn room_beside(&self, bytes: usize) -> Result<usize, RecordError> {
         let Some(Capacity { size_of, bytes_max }) = self.capacity else {
             return Ok(usize::MAX);
         };

@@ -41,7 +41,6 @@ pub struct World {
     pub(crate) instance_bytes: usize,
     /// That of the node which loaded it.
     pub(crate) capacity: Option<crate::Capacity>,
-    pub(crate) is_catching_up: bool,
     pub(crate) format_level_max: u32,
 }
 
@@ -75,7 +74,6 @@ impl Default for World {
             added_indexes: None,
             instance_bytes: 0,
             capacity: None,
-            is_catching_up: false,
             format_level_max: worldkeep_schema::format_level_max(),
         }
     }
@@ -100,7 +98,6 @@ impl Clone for World {
             added_indexes: None,
             instance_bytes: 0,
             capacity: self.capacity,
-            is_catching_up: self.is_catching_up,
             format_level_max: self.format_level_max,
         };
         if self.unfiled_memory_bytes() > 0 {

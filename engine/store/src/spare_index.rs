@@ -31,15 +31,8 @@ impl SpareIndex {
     pub(crate) fn new(def: IndexDef) -> Self {
         SpareIndex {
             end: 0,
-            ..SpareIndex::finished(Index::new(def), 0)
-        }
-    }
-
-    /// As [`SpareIndex::of`], for one that the table is to get.
-    pub(crate) fn finished(index: Index, rows: usize) -> Self {
-        SpareIndex {
             is_dropped: false,
-            ..SpareIndex::of(index, rows)
+            ..SpareIndex::of(Index::new(def), 0)
         }
     }
 

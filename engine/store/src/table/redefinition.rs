@@ -51,12 +51,6 @@ impl Table {
         }
     }
 
-    /// Does all those steps for an index that it has not begun, on all cores. It does nothing if rows clash.
-    pub fn build_index_at_once(&mut self, def: &IndexDef) {
-        let built = Index::build(def.clone(), self.indexed(), &|_| true);
-        (self.spares).extend(built.map(|index| SpareIndex::finished(index, self.rows.len())));
-    }
-
     /// Readies an index for [`Table::redefine`], and returns what it adds to [`Table::index_bytes`].
     /// It stops, with the index unfinished, as soon as that is over `bytes_max`.
     pub fn build_index_within(&mut self, def: &IndexDef, bytes_max: usize) -> usize {

@@ -432,7 +432,6 @@ fn calls_go_on_while_an_index_is_built_or_a_table_rewritten_and_none_is_lost() {
         assert!(matches!(rig.outcomes[&request], Outcome::Committed { .. }) && calls > 5);
         rig.settle();
         let (mut joiner, position) = joiner.unwrap();
-        joiner.set_catching_up(seed % 4 < 2);
         joiner
             .apply_batch(&rig.log[position..], &mut Default::default())
             .unwrap();
@@ -442,27 +441,6 @@ fn calls_go_on_while_an_index_is_built_or_a_table_rewritten_and_none_is_lost() {
             assert_eq!(world.schema().tables[0].indexes.len(), 2);
             assert_eq!(world.memory_bytes(), joiner.memory_bytes());
         }
-    }
-}
-
-#[test]
-fn a_copy_that_catches_up_builds_an_index_at_its_first_step_if_it_has_ample_room() {
-    let (mut rig, mut admin) = filled();
-    let (image, position) = (Vec::from_iter(rig.committed.image()), rig.log.len());
-    let size = rig.committed.memory_bytes();
-    prepare_half(&mut rig, &mut admin, &indexed::MODULE);
-    let steps = rig.log[position..].to_vec();
-    rig.settle();
-    let def = &rig.committed.schema().tables[0];
-    for (is_catching_up, factor, is_built) in [(true, 9, true), (false, 9, false), (true, 2, false)]
-    {
-        let mut loader = ImageLoader::within(factor * size);
-        image.iter().for_each(|chunk| loader.push(chunk).unwrap());
-        let mut world = loader.finish().unwrap();
-        world.set_catching_up(is_catching_up);
-        world.apply_batch(&steps, &mut Default::default()).unwrap();
-        let progress = world.table(def.id).unwrap().index_progress(&def.indexes[1]);
-        assert_eq!(progress.unwrap().slots_left == 0, is_built);
     }
 }
 
