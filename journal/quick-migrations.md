@@ -6,7 +6,22 @@ At 40 million rows on four cores, 39af10a5 took 311 s to add an ordered index an
 instead of 7, and importing a million rows 20 s. The aim was a quarter of each migration, and a restart within twice a fresh checkpoint's, with no call waiting longer.
 Steps get a quarter of the writer's time, so those migrations were 1.9 and 2.3 µs of work for each row. Every node repeats that work, and so does a restart before the next checkpoint.
 
-FIGURES
+## Figures
+
+These are single runs at 5 million rows, with one voter and 1,000 calls a second. Both programs ran side by side on a machine with a load of 70, so they show ratios and not speeds.
+"Before" already had the first design of the index below.
+
+| Step | Before | After |
+| --- | --- | --- |
+| Widening `u32` to `i64` | 45.3 s, 25.7 s of CPU, 1,949 MiB | 3.5 s, 1.4 s of CPU, 973 MiB |
+| A new ordered index | 17.8 s, 9.1 s of CPU | 16.6 s, 8.4 s of CPU |
+| Importing a million rows | 53.1 s | 11.4 s |
+| A restart just after the index | 8.9 s | 11.7 s |
+| A restart after that and the widening | 12.7 s | 15.0 s |
+| A restart from a fresh checkpoint, at 4 million rows | 3.2 s | 3.1 s |
+
+The longest wait of a call was 69 and 45 ms in the widening, 53 and 179 ms in the index, and 525 ms in both imports. The machine's own stalls were as long.
+The last restart replays the index too: the widening used to free so much memory that a checkpoint followed it, and now it frees none.
 
 ## A new ordered index
 
@@ -48,12 +63,14 @@ The random test of two worlds, of which one rewrites its rows, found one bug bef
 
 | Cause | Change | Cost |
 | --- | --- | --- |
-| A new index was replayed in its steps, on one core | A node that has not served since it loaded builds it at the first step, on all cores, if it has ample memory | A publish that was cancelled early is built whole all the same |
 | A widening was replayed row by row | Only the survey is | None |
 | The log could grow as large as the checkpoint, and replays two to four times as slowly | A world above 256 MiB takes its checkpoint after a quarter of its size in log, but no less than 256 MiB | Such a world writes up to four bytes of checkpoint for each of log, not one, and a standby that was away needs a checkpoint sooner |
 
-Ignoring the steps and building at the publish would spare a cancelled index. But a node that caught up just before the end would then do all the work while it serves.
 Smaller worlds keep their interval, since Emberfall's is one and its checkpoints compete with its players.
+
+**A new index is still replayed in its steps, on one core, so a restart just after one misses its aim.** The commit "Build a new index in one go while a node catches up" used all cores for it, and the next
+commit of code takes that back. A loaded machine showed no gain (10.1 s against a fresh checkpoint's 4.5). And its one more message to the writer led the simulator's seed 851 into a stall with another cause:
+two voters refuse the third after it was cut off, the disk of one of them then fills for good, and it cannot store the step that would let the third back in. That stall is not mended.
 
 `rolling-restart` gave up on a node after 300 s. It now waits until a node has reached no new entry or chunk for that long.
 
