@@ -139,3 +139,8 @@ These are single runs of c69e15f0, side by side on machines of 4 cores, with an 
 | `action.toml`, 20,000 players | 88 | 3.2% | never; 125 to 471 in the 14 seconds that had one | 82 |
 
 afed090d played the peak on the same machines, but the budget ended before it had written its reports. **So there is no comparison**, and older figures with an MTU of 1,500 are not one.
+
+## 7. What gives way now?
+
+Since those runs, edges ration their frames, moves share one budget, and cell tables have halved the committed thread's work. None of that was tried with 59 edges and 300,000 commits a second,
+which one machine cannot play. Does `capacity.toml` hold with default files, and if not, which part is late first: the writer, the feed tree, or the edges' networks?
