@@ -59,6 +59,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [What a crowd pays for a topic](crowds.md)
 - [A quicker committed thread](committed-thread.md)
 - [Cell tables and the router](cell-tables.md)
+- [A publish sends again only the tables that it alters](tables-kept-through-a-publish.md)
 - [Binding rules apart from queries](rules-apart.md)
 - [Keeping hidden rows out of refusals and charges](hidden-rows.md)
 - [Billing that does not show who else is watching](meters.md)

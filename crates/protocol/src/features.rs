@@ -32,6 +32,8 @@ impl Features {
     pub const REFUSALS: Features = Features(2048);
     /// The node may send `Fallback`.
     pub const FALLBACKS: Features = Features(4096);
+    /// The node may send `TablesKept`.
+    pub const KEPT_TABLES: Features = Features(8192);
     /// All that a node offers.
     pub const OFFERED: Features = Features(
         Self::SHORT_PARTS.0
@@ -44,7 +46,8 @@ impl Features {
             | Self::WHOLE_COUNTS.0
             | Self::RESULT_VERSIONS.0
             | Self::REFUSALS.0
-            | Self::FALLBACKS.0,
+            | Self::FALLBACKS.0
+            | Self::KEPT_TABLES.0,
     );
 
     pub fn has(self, feature: Features) -> bool {

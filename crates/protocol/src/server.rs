@@ -3,7 +3,7 @@
 use crate::{Features, Gap, Millis, QueryError, QueryId, Rows, TableShape};
 use worldkeep_schema::{
     CallId, Codec, DecodeError, Identity, Offset, OtherReason, Outcome, Reader, RequestId, Schema,
-    StreamId, Timestamp, WorldId,
+    StreamId, TableId, Timestamp, WorldId,
 };
 
 #[derive(Clone, Debug, Codec, PartialEq)]
@@ -53,6 +53,8 @@ pub enum ServerMessage {
     ResultVersion { sequence: u64, call: CallId },
     /// Where to go if this node is lost. It replaces the last one.
     Fallback(Fallback),
+    /// The snapshot that follows leaves these tables their rows, and changes them as a transaction would.
+    TablesKept(Vec<TableId>),
 }
 
 /// Stands for a node among the others. It means nothing to a client.

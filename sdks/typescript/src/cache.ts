@@ -299,10 +299,13 @@ export class RowCache implements Cache {
    * Returns the block's net effect. If it `mayPause`, it yields now and then, and the cache shows none of
    * the block until the end: a table that stays is then changed in a copy.
    */
-  *applyBlock(block: Block, mayPause: boolean): Generator<void, Changes> {
+  *applyBlock(block: Block, mayPause: boolean, kept: number[] = []): Generator<void, Changes> {
     const storeFor = (shape: Shape) =>
-      (!block.reset && this.holding(shape)) || this.newStore(shape);
+      ((!block.reset || kept.includes(shape.id)) && this.holding(shape)) || this.newStore(shape);
     const stores = new Map(block.shapes.map((shape) => [shape.id, storeFor(shape)]));
+    if (kept.some((id) => !stores.has(id) || stores.get(id) !== this.byId.get(id))) {
+      throw broken("a table is kept in another shape");
+    }
     const replaced = [...this.byId].flatMap(([id, store]) =>
       stores.get(id) === store ? [] : store,
     );

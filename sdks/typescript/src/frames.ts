@@ -72,6 +72,8 @@ export class FrameReader {
   private unfinished: Reader | null = null;
   /** The rest of the work on a block, which goes before the next item. */
   private blockSteps: Generator<void> | null = null;
+  /** Those that the next snapshot does not replace. */
+  private keptTables: number[] = [];
   private mayPause = false;
   private open: Update | null = null;
   /** That of the last transaction. */
@@ -248,6 +250,10 @@ export class FrameReader {
       case "QueryRestored":
         state.subscriptions.expectRowsOf(message.value);
         break;
+      case "TablesKept":
+        if (this.phase !== "live") throw broken("tables are kept before there are any");
+        this.keptTables = message.value;
+        break;
       case "Progress":
         this.progress(message.value);
         break;
@@ -301,7 +307,7 @@ export class FrameReader {
     if (offset < cache.offset) throw broken("a block is out of order");
     if (!reset) subscriptions.expectBlock();
     const hasGap = reset && cache.hasEventTables && !block.hasAllEvents;
-    const changes = yield* cache.applyBlock(block, this.mayPause);
+    const changes = yield* cache.applyBlock(block, this.mayPause, this.keptTables.splice(0));
     const schema = this.state.schema?.schema ?? null;
     const lacksEvents = hasGap || subscriptions.blockMayBeOvertaken(reset, schema);
     cache.offset = this.announced = offset;

@@ -24,6 +24,7 @@ export function helloFor(state: State, presence: boolean, mayBeHeld: boolean) {
       wire.Feature.SignIns |
       wire.Feature.ResultVersions |
       wire.Feature.Refusals |
+      wire.Feature.KeptTables |
       (calls.stream.signedInAt !== null ? wire.Feature.Continues : 0n) |
       (mayBeHeld ? wire.Feature.HoldHello : 0n),
     token,

@@ -29,6 +29,7 @@ export const Feature = {
   ResultVersions: 1024n,
   Refusals: 2048n,
   Fallbacks: 4096n,
+  KeptTables: 8192n,
 } as const;
 
 /** The low three bits of an item's header. */
@@ -372,6 +373,7 @@ const serverMessages = {
   MoveAccepted: c.unit,
   ResultVersion: c.struct({ sequence: c.counter, call: c.u32 }),
   Fallback: fallback,
+  TablesKept: c.list(c.u16),
 };
 export const serverMessage = c.variants(serverMessages);
 const SERVER_MESSAGES = Object.keys(serverMessages).length;

@@ -29,15 +29,16 @@ pub(crate) struct Staging {
 }
 
 impl Staging {
+    /// Even a snapshot leaves the tables in `must_keep` their rows.
     pub fn new(
         cache: &Cache,
-        block: &Block,
+        (block, must_keep): (&Block, &[TableId]),
         operations: Vec<u8>,
         types: &RowTypes,
     ) -> Result<Self, Reason> {
         let (mut heirs, mut kept) = (Cache::default(), Vec::new());
         for shape in &block.shapes {
-            if !block.reset
+            if (!block.reset || must_keep.contains(&shape.table))
                 && cache
                     .entry(shape.table)
                     .is_some_and(|it| it.has_shape(shape))
@@ -47,6 +48,9 @@ impl Staging {
                 check_shape(shape)?;
                 heirs.add(Entry::new(shape, types)?);
             }
+        }
+        if !must_keep.iter().all(|it| kept.contains(it)) {
+            return Err(Reason::Protocol("a table is kept in another shape".into()));
         }
         let replaced = cache.tables.iter().filter(|it| !kept.contains(&it.id));
         let replaced_rows: usize = replaced.clone().map(|it| it.store.len()).sum();
@@ -163,7 +167,7 @@ impl Cache {
             has_all_events: true,
             shapes: shapes.collect(),
         };
-        let mut staging = Staging::new(self, &block, Vec::new(), types).expect(KNOWN);
+        let mut staging = Staging::new(self, (&block, &[]), Vec::new(), types).expect(KNOWN);
         staging
             .advance(self, None)
             .expect("it has no rows to fail on");

@@ -15,7 +15,7 @@ use std::time::Duration;
 use worldkeep_protocol::{
     CLIENT_HEARTBEAT_PERIOD, CLIENT_SILENCE_MAX, ClientMessage, CloseReason, Millis,
 };
-use worldkeep_schema::{Codec, Moment, Offset};
+use worldkeep_schema::{Codec, Moment, Offset, TableId};
 
 /// How often to look whether the game has answered a request for a token.
 const TOKEN_RECHECK: Duration = Duration::from_millis(20);
@@ -70,6 +70,8 @@ pub(super) struct Session {
     pub is_cache_stale: bool,
     /// Whether there is an unfinished block, which goes before the next frame's items.
     pub is_in_block: bool,
+    /// Those that the next snapshot does not replace.
+    pub kept_tables: Box<[TableId]>,
     /// The Goodbye went before the Welcome came, so nothing that this connection brings is read.
     pub is_left_unwelcomed: bool,
     pub bytes_received: u64,
@@ -125,6 +127,7 @@ impl Session {
             has_rows: false,
             is_cache_stale: false,
             is_in_block: false,
+            kept_tables: Box::default(),
             is_left_unwelcomed: false,
             bytes_received: 0,
             awaits_rest: false,

@@ -55,6 +55,10 @@ impl Client {
                 self.rest.queries.expect_snapshot_without(left_out)?;
             }
             (ServerMessage::QueryRestored(id), _) => self.rest.queries.expect_rows_of(id)?,
+            (ServerMessage::TablesKept(_), _) if !self.session.has_rows => {
+                return Err(broken("tables are kept before there are any"));
+            }
+            (ServerMessage::TablesKept(tables), _) => self.session.kept_tables = tables.into(),
             (ServerMessage::Rows { ticket, rows }, _) => {
                 let rows = match rows {
                     Ok(rows) => Ok(QueryRows::read(rows)?),
@@ -208,7 +212,13 @@ impl Client {
         if !block.reset {
             self.rest.queries.expect_block()?;
         }
-        let staging = Staging::new(&self.cache, &block, operations, &self.rest.row_types)?;
+        let kept = std::mem::take(&mut self.session.kept_tables);
+        let staging = Staging::new(
+            &self.cache,
+            (&block, &kept),
+            operations,
+            &self.rest.row_types,
+        )?;
         self.rest.unfinished_block = Some(Box::new((block, staging)));
         self.session.is_in_block = true;
         Ok(())

@@ -29,7 +29,8 @@ impl Client {
                     | Features::WHOLE_COUNTS.0
                     | Features::SIGN_INS.0
                     | Features::RESULT_VERSIONS.0
-                    | Features::REFUSALS.0,
+                    | Features::REFUSALS.0
+                    | Features::KEPT_TABLES.0,
             ),
             presence: rest.presence,
             resume: rest.calls.resume(offset, &rest.token),

@@ -140,6 +140,10 @@ impl Behind {
 impl CommittedState {
     /// For a connection that did not get the transaction at `offset`.
     pub(super) fn fall_behind(&mut self, connection: ConnectionId, offset: Offset) {
+        if !(self.logins.get(connection)).is_some_and(|it| it.takes_kept_tables) {
+            let loaded = self.loaded.as_mut().expect("logins need a world");
+            loaded.views.keep_no_tables(connection);
+        }
         let mut behind = Behind::new(connection, Offset(offset.0 - 1), self.now);
         behind.hold(&mut self.delta_batches.open);
         self.behind.insert(connection, behind);

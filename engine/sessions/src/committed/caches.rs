@@ -125,6 +125,7 @@ impl CommittedState {
             Update::Transaction(transaction) => behind.send_transaction(delta_batch, transaction),
             Update::Snapshot {
                 rows,
+                kept,
                 left_out,
                 has_all_events,
             } => {
@@ -135,6 +136,10 @@ impl CommittedState {
                     .expect("work ends with its login");
                 let is_doubted = self.now < login.doubted_until;
                 (self.retries).announce((self.now, is_doubted), delta_batch, connection, left_out);
+                if !kept.is_empty() {
+                    let message = item(&ServerMessage::TablesKept(kept));
+                    delta_batch.tell(connection, ToConnection::Items(message));
+                }
                 let (block, ops) = block_of(rows);
                 behind.send_block(
                     delta_batch,

@@ -9,6 +9,7 @@ use crate::messages::Greeting;
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use worldkeep_protocol::Features;
 use worldkeep_schema::{Codec, Identity, Moment, Principal, StreamId};
 use worldkeep_state::{Attachment, Input, Seen, SessionStatus, World};
 use worldkeep_views::{ConnectionId, FlatMap};
@@ -42,6 +43,7 @@ pub(super) struct Login {
     claims: Box<[u8]>,
     pub stage: LoginStage,
     pub has_queries: bool,
+    pub takes_kept_tables: bool,
     /// A while after it last failed to catch up.
     pub doubted_until: Moment,
 }
@@ -160,6 +162,7 @@ impl Logins {
             claims: greeting.claims.to_bytes().into(),
             stage,
             has_queries: false,
+            takes_kept_tables: greeting.hello.features.has(Features::KEPT_TABLES),
             doubted_until: Moment(0),
         };
         assert!(

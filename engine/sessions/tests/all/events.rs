@@ -235,3 +235,27 @@ fn a_long_search_for_missed_events_ends_only_once_its_client_has_waited() {
         assert_eq!(has_all, Some(expected));
     }
 }
+
+#[test]
+fn only_a_client_that_asks_for_it_keeps_tables_through_a_publish() {
+    let mut rig = Rig::new(Config::default());
+    rig.publish(native_module(&armoury::earlier::MODULE).to_vec());
+    let peers = [Features::default(), Features::KEPT_TABLES].map(|features| {
+        let queries = ["SELECT * FROM note", "SELECT * FROM shout"];
+        let hello = standing(1 + features.0 as u32, &queries);
+        rig.join(Hello { features, ..hello })
+    });
+    rig.publish(native_module(&armoury::shouting::MODULE).to_vec());
+    rig.run_ms(20);
+    let note = rig.world().schema().table_named("note").unwrap().id;
+    let kept = peers.map(|peer| match &rig.heard(peer).messages[..] {
+        [
+            ..,
+            ServerMessage::TablesKept(kept),
+            ServerMessage::Block(..),
+        ] => kept.clone(),
+        [.., ServerMessage::Schema { .. }, ServerMessage::Block(..)] => Vec::new(),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(kept, [vec![], vec![note]]);
+}

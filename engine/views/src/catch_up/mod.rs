@@ -3,7 +3,8 @@
 //! A [`CatchUp`] works in short steps, and can stop after any of them while commits go on. At its
 //! offset it can [read](read) a snapshot or a change of queries. From there it goes forward through
 //! the history. It [follows](history_walk) most commits with the live code, and reads the view on both
-//! sides of one that is too long for a step.
+//! sides of one that is too long for a step. A publish is read in that way too if it replaces only
+//! some of the cache's tables. The view before it then lacks their queries.
 
 mod binding;
 mod commit_work;
@@ -48,6 +49,8 @@ pub(crate) enum Found {
     Transaction(MissedTransaction),
     /// The end of a snapshot or a change of queries.
     Rows(CacheRows),
+    /// What a publish does to the cache: it changes these tables, and replaces the others.
+    Publish(CacheRows, Vec<TableId>),
 }
 
 pub(crate) struct CatchUp {
@@ -59,6 +62,8 @@ pub(crate) struct CatchUp {
     pub offset: Offset,
     /// All that its queries read, as they were last planned. Sorted.
     pub tables: Vec<TableId>,
+    /// Those of `served` whose rows the next commit, which is a publish, replaces.
+    pub outdated: Vec<QueryId>,
     /// A commit that the live code has failed at.
     long_commit: Option<Offset>,
     /// Besides what the present subscriber set has counted.
@@ -91,6 +96,7 @@ impl CatchUp {
             suspended: Vec::new(),
             offset,
             tables: Vec::new(),
+            outdated: Vec::new(),
             long_commit: None,
             work_by_query: BTreeMap::new(),
             lapses: None,
@@ -341,6 +347,13 @@ impl CatchUp {
             Stage::Binding(binding) => {
                 binding.subscriber.may_be_uncounted = true;
                 bound.install(binding.subscriber.clone());
+                if !self.outdated.is_empty() {
+                    let mut read = ViewRead::of_commit(self.offset.next(), bound);
+                    let outdated = self.served.iter().filter(|it| self.is_outdated(it));
+                    read.binding.unbound.extend(outdated.cloned());
+                    *stage = Stage::ReadingCommit(read);
+                    return Ok(None);
+                }
                 self.tables = tables_of(bound.subscriber());
                 *stage = match self.long_commit == Some(self.offset.next()) {
                     true => Stage::ReadingCommit(ViewRead::of_commit(self.offset.next(), bound)),
@@ -372,19 +385,20 @@ impl CatchUp {
                     (self.offset, ops) = (self.offset.next(), found);
                     self.tables = tables_of(bound.subscriber());
                     *stage = Stage::HistoryWalk(HistoryWalk::new(self.offset));
+                    if !self.outdated.is_empty() {
+                        let mut shapes = bound.subscriber().by_shape();
+                        shapes.retain(|_, it| !self.is_outdated(&it.query));
+                        self.outdated.clear();
+                        let rows = self.cache_rows(latest, bound, ops);
+                        return Ok(Some(Found::Publish(rows, shapes.into_keys().collect())));
+                    }
                 }
             }
             Stage::ReadingRequest(read) => {
                 if let Some(ops) = read.step(slice, bound)? {
                     self.take_queries_of(bound.subscriber());
                     *stage = Stage::HistoryWalk(HistoryWalk::new(self.offset));
-                    let (offset, shapes) = (self.offset, bound.subscriber().shapes(latest.catalog));
-                    return Ok(Some(Found::Rows(CacheRows {
-                        offset,
-                        time: latest.at(offset).time(),
-                        ops: ops.into(),
-                        shapes,
-                    })));
+                    return Ok(Some(Found::Rows(self.cache_rows(latest, bound, ops))));
                 }
             }
         }
@@ -400,13 +414,28 @@ impl CatchUp {
         }))
     }
 
+    fn cache_rows(&self, latest: WorldAt, bound: &BoundSet, ops: Vec<u8>) -> CacheRows {
+        CacheRows {
+            offset: self.offset,
+            time: latest.at(self.offset).time(),
+            ops: ops.into(),
+            shapes: bound.subscriber().shapes(latest.catalog),
+        }
+    }
+
+    fn is_outdated(&self, query: &SubscribedQuery) -> bool {
+        self.outdated.contains(&query.id)
+    }
+
     fn stage(&self) -> Option<&Stage> {
         Some(&self.progress.as_ref()?.1)
     }
 
     fn new_binding(&self) -> Binding {
         let subscriber = Subscriber::new(CONNECTION, self.principal, self.suspended.clone());
-        Binding::new(subscriber, &self.served)
+        let mut binding = Binding::new(subscriber, &self.served);
+        binding.unbound.retain(|it| !self.is_outdated(it));
+        binding
     }
 
     fn take_queries_of(&mut self, subscriber: &Subscriber) {

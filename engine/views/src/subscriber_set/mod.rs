@@ -273,10 +273,16 @@ impl SubscriberSet {
         for id in self.subscribers_with(|_| true) {
             // A binding may now make other topics than a slide, and hidden rows can decide which a move takes.
             (self.subscribers[SlotId(id)].subscriptions.iter_mut()).for_each(|it| it.window = None);
-            let effects = self.subscribers[SlotId(id)].subscriptions.iter().map(|it| {
-                let plan = known.entry((Arc::as_ptr(&it.prepared), it.columns()));
-                *plan.or_insert_with(|| alterations.effect_on(&it.prepared, it.columns()))
-            });
+            let effects = self.subscribers[SlotId(id)]
+                .subscriptions
+                .iter_mut()
+                .map(|it| {
+                    let plan = known.entry((Arc::as_ptr(&it.prepared), it.columns()));
+                    let effect =
+                        *plan.or_insert_with(|| alterations.effect_on(&it.prepared, it.columns()));
+                    it.is_outdated = effect == Effect::OtherRows;
+                    effect
+                });
             match effects.max() {
                 None | Some(Effect::None) => {}
                 Some(Effect::SameRows) => self.evict(id, Eviction::TooLong, deltas),
@@ -379,7 +385,8 @@ pub enum Eviction {
     /// Its view would have taken too long, or its queries must only be planned again. It will get
     /// the transaction later.
     TooLong,
-    /// It will get a snapshot, as it will for the next.
+    /// It will get a snapshot, which may keep the tables that the publish has not altered.
     SchemaChanged,
+    /// It will get a snapshot.
     TooLarge,
 }

@@ -149,6 +149,14 @@ impl Subscriber {
         distinct(topics)
     }
 
+    /// The queries whose tables in its cache the present publish replaces.
+    pub fn outdated_queries(&self) -> Vec<QueryId> {
+        let outdated = self.subscriptions.iter().filter(|it| it.is_outdated);
+        let shapes = HashSet::<_>::from_iter(outdated.map(Subscription::shape_id));
+        let replaced = (self.subscriptions.iter()).filter(|it| shapes.contains(&it.shape_id()));
+        replaced.map(|it| it.query.id).collect()
+    }
+
     /// One query for each of its shapes.
     pub fn by_shape(&self) -> BTreeMap<TableId, &Subscription> {
         self.subscriptions

@@ -51,6 +51,8 @@ pub(crate) struct Subscription {
     /// For a list: what each block takes to describe it.
     pub(super) shape_bytes: u32,
     pub(super) follows_hidden: bool,
+    /// The publish that has just evicted its connection gives it other rows.
+    pub(super) is_outdated: bool,
     pub(super) move_work: usize,
     /// Set if its topics are that window's cells, each known by its key alone, and the one row that it follows.
     pub(super) window: Option<Window>,
@@ -118,6 +120,7 @@ impl SubscribedQuery {
             window: None,
             shape_bytes: 0,
             follows_hidden: false,
+            is_outdated: false,
         };
         let plan = &subscription.prepared.plan;
         if self.list.is_some() && plan.count().is_none() {

@@ -25,6 +25,9 @@ const BYTES_PER_TRANSACTION: usize = 4;
 const RESUMING_WORK_MAX: usize = 5_000_000;
 /// A resume keeps every transaction, so it is worth this many snapshots.
 const SNAPSHOTS_PER_RESUME: usize = 2;
+/// Those who keep tables through a publish must follow the commits since. All together may follow so many,
+/// which takes about a second and a half.
+const COMMITS_AFTER_PUBLISH_MAX: u64 = 50_000_000;
 /// A mean follows about so many of the latest.
 const REMEMBERED: usize = 16;
 
@@ -38,6 +41,8 @@ pub(super) struct Arrivals {
     /// The latest offset from which one of a crowd could not resume. Those who left no later, and come after the
     /// crowd has thinned, would have the longest resumes of all.
     crowd_left_at: Option<Offset>,
+    /// The latest publish that replaced only some tables of any cache, and of how many caches.
+    outdated: (Offset, u64),
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +70,17 @@ impl Arrivals {
             self.crowd_left_at = self.crowd_left_at.max(Some(from));
         }
         is_dear && Some(from) <= self.crowd_left_at
+    }
+
+    pub fn count_outdated(&mut self, publish: Offset) {
+        let (last, count) = self.outdated;
+        self.outdated = (publish, count * u64::from(last == publish) + 1);
+    }
+
+    /// Whether a cache that the latest publish has partly outdated had better be replaced whole.
+    pub fn prefers_whole_snapshot(&self, latest: Offset) -> bool {
+        let (publish, count) = self.outdated;
+        count.saturating_mul(latest.0 - publish.0) > COMMITS_AFTER_PUBLISH_MAX
     }
 
     pub fn forces_snapshot(resuming: usize) -> bool {
@@ -111,7 +127,7 @@ impl Arrivals {
                 remember(&mut self.replayed_commits, (latest.0 - from.0) as usize);
                 remember(&mut self.replayed_bytes, missed.iter().map(bytes).sum());
             }
-            ([Update::Snapshot { rows, .. }, ..], _) => {
+            ([Update::Snapshot { rows, kept, .. }, ..], _) if kept.is_empty() => {
                 remember(&mut self.snapshot_bytes, rows.ops.len())
             }
             _ => {}

@@ -100,6 +100,7 @@ impl Behind {
         if !matches!(self.cache, Cache::Lost(_)) {
             let after = self.oldest_offset().expect("a cache has an offset");
             self.catch_up.rest();
+            self.catch_up.outdated.clear();
             self.cache = Cache::Lost(Box::new(Replacement {
                 events: MissedEvents::new(&self.catch_up, after, events_work_max),
                 may_lack_events: false,

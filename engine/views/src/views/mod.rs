@@ -240,7 +240,11 @@ impl Views {
                 .remove(connection, deltas)
                 .expect("it was live");
             let mut behind = Behind::new(CatchUp::left_behind(&subscriber, offset));
-            if eviction != Eviction::TooLong {
+            let outdated = subscriber.outdated_queries();
+            if (1..subscriber.subscriptions.len()).contains(&outdated.len()) {
+                behind.catch_up.outdated = outdated;
+                self.arrivals.count_outdated(offset);
+            } else if eviction != Eviction::TooLong {
                 behind.lose_cache(EVENTS_WORK_MAX);
             }
             self.keep_behind(behind);
@@ -312,7 +316,10 @@ impl Views {
             match &mut behind.cache {
                 Cache::Lost(it) => it.events.plan_again(catch_up, reshaped_events),
                 Cache::Resuming(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
-                Cache::Kept if catch_up.tables.iter().any(|it| without_past.contains(it)) => {
+                Cache::Kept
+                    if !catch_up.outdated.is_empty()
+                        || catch_up.tables.iter().any(|it| without_past.contains(it)) =>
+                {
                     behind.lose_cache(EVENTS_WORK_MAX);
                 }
                 Cache::Kept => {}

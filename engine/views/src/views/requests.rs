@@ -13,7 +13,7 @@ use crate::subscriber_set::{SubscribedQuery, check_ids};
 use crate::{ConnectionId, DeltaSteps, Deltas};
 use std::time::Duration;
 use worldkeep_protocol::{Query, QueryChange, QueryError, QueryId, TableShape};
-use worldkeep_schema::{Moment, Offset, Principal};
+use worldkeep_schema::{Moment, Offset, Principal, TableId};
 use worldkeep_search::{Budget, UNLIMITED};
 use worldkeep_state::World;
 
@@ -60,6 +60,8 @@ pub enum Update {
     Transaction(MissedTransaction),
     Snapshot {
         rows: CacheRows,
+        /// The tables that keep their rows, which `rows` change as a transaction would.
+        kept: Vec<TableId>,
         /// An error for each query that it newly leaves out.
         left_out: Vec<QueryError>,
         /// Whether it ends with every event of the transactions that it stands for.
@@ -194,6 +196,9 @@ impl Views {
         deltas: &mut Deltas,
         updates: &mut Vec<Update>,
     ) -> (DeltaSteps, Need) {
+        if self.arrivals.prefers_whole_snapshot(world.offset()) {
+            self.keep_no_tables(connection);
+        }
         let budget = Budget::new(UNLIMITED);
         // A slice that is over before it begins only finds out what the connection needs.
         let waits = !self.may_go_on(Reader::Cache(connection));
@@ -253,6 +258,15 @@ impl Views {
         (steps, need)
     }
 
+    /// If a publish has outdated some of its cache's tables, it gets all of them again.
+    pub fn keep_no_tables(&mut self, connection: ConnectionId) {
+        if let Some(behind) = self.behind.get_mut(&connection)
+            && !behind.catch_up.outdated.is_empty()
+        {
+            behind.lose_cache(EVENTS_WORK_MAX);
+        }
+    }
+
     /// Whether commits pass it by.
     pub fn is_behind(&self, connection: ConnectionId) -> bool {
         self.behind.contains_key(&connection)
@@ -267,7 +281,9 @@ impl Views {
     /// Whether it is yet to get a snapshot, or the answer to a change of queries.
     pub fn awaits_rows(&self, connection: ConnectionId) -> bool {
         self.changes.contains_key(&connection)
-            || (self.behind.get(&connection)).is_some_and(|it| matches!(it.cache, Cache::Lost(_)))
+            || (self.behind.get(&connection)).is_some_and(|it| {
+                matches!(it.cache, Cache::Lost(_)) || !it.catch_up.outdated.is_empty()
+            })
     }
 
     /// Served or suspended.
@@ -325,7 +341,9 @@ impl Views {
             Cache::Lost(_) => return false,
             _ if behind.catch_up.is_reading_request() => return false,
             Cache::Resuming(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
-            Cache::Kept if is_repeated && !principal.admin => {
+            Cache::Kept
+                if is_repeated && !principal.admin && behind.catch_up.outdated.is_empty() =>
+            {
                 let is_heavy = self.subscriber_set.loads.is_heavy(Some(principal.identity));
                 let reason = "the query's rows change faster than the node can follow them; \
                               narrow it or add an index";

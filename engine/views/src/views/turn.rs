@@ -220,6 +220,12 @@ impl Turn<'_> {
             self.allow(Need::CatchingUp)?;
             match catch_up.advance(&mut self.slice) {
                 Ok(Some(Found::Transaction(found))) => self.pass_on(behind, found),
+                Ok(Some(Found::Publish(rows, kept))) => self.updates.push(Update::Snapshot {
+                    rows,
+                    kept,
+                    left_out: Vec::new(),
+                    has_all_events: true,
+                }),
                 Ok(_) => {}
                 Err(_) if matches!(behind.cache, Cache::Kept) => {
                     _ = behind.lose_cache(EVENTS_WORK_MAX)
@@ -343,6 +349,7 @@ impl Turn<'_> {
         }
         self.updates.push(Update::Snapshot {
             rows,
+            kept: Vec::new(),
             left_out: replacement.left_out,
             has_all_events: fits && replacement.events.has_all && !replacement.may_lack_events,
         });

@@ -57,8 +57,10 @@ impl Cache {
     }
 
     pub fn update(&mut self, update: &Update) {
-        if let Update::Snapshot { .. } = update {
-            *self = Cache::default();
+        if let Update::Snapshot { kept, rows, .. } = update {
+            self.shapes.retain(|it| kept.contains(&it.table));
+            let stays = |old: &&TableShape| rows.shapes.iter().any(|it| it.is_same_as(old));
+            assert_eq!(self.shapes.iter().filter(stays).count(), kept.len());
         }
         match update {
             Update::Resumed(shapes) => self.reshape(shapes.clone()),

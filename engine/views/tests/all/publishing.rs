@@ -174,3 +174,34 @@ fn a_rewrite_sends_no_snapshot_to_those_whose_rows_stay_the_same() {
     stage.put("item", row![7, 0, 2, 0]);
     assert_eq!([stage.told(10), stage.told(11)], ["+item 7 2", "+hero 2"]);
 }
+
+/// Its clients watch the scores, which the publish gives a rule, and the quests.
+fn after_a_patch(clients: u32) -> Stage {
+    let quest = || numbers("quest", "id");
+    let mut stage = Stage::new(schema([numbers("score", "id points"), quest()]));
+    stage.fill("quest", 2, |id| row![id]);
+    stage.fill("score", 2, |id| row![id, id * 10]);
+    let texts = ["SELECT * FROM score", "SELECT * FROM quest"].map(Query::new);
+    let queries = Vec::from_iter((0..).map(QueryId).zip(texts));
+    (10..10 + clients).for_each(|client| drop(stage.connect(client, &queries)));
+    let patched = schema([numbers("score", "id points").rule("points < 5"), quest()]);
+    stage.publish(Migration::new(&patched), |it| it.put("quest", row![2]));
+    stage
+}
+
+#[test]
+fn a_publish_sends_again_only_the_tables_that_it_alters() {
+    let mut stage = after_a_patch(1);
+    stage.resnapshot(10).unwrap();
+    assert_eq!(stage.told(10), "+quest 2, +score 0 0");
+    assert_eq!(stage.caches[&10].rows().len(), 4);
+}
+
+#[test]
+fn a_crowd_that_a_publish_has_left_far_behind_gets_whole_snapshots() {
+    let mut stage = after_a_patch(5000);
+    stage.caches.retain(|&client, _| client == 10);
+    (0..10_001).for_each(|_| stage.commit(|_| {}));
+    stage.resnapshot(10).unwrap();
+    assert_eq!(stage.told(10), "+quest 0, +quest 1, +quest 2, +score 0 0");
+}

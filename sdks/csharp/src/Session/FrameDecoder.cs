@@ -44,6 +44,8 @@ namespace Worldkeep
         private uint items;
         private readonly Cache cache;
         private Dictionary<ulong, TableFeed> feeds = new Dictionary<ulong, TableFeed>();
+        /// <summary>Those that the next snapshot does not replace.</summary>
+        private ulong[] keptTables = Array.Empty<ulong>();
         private bool isWelcomed, isLive;
         /// <summary>The operations that have no step yet.</summary>
         private (TableFeed Feed, int Count) run;
@@ -186,6 +188,7 @@ namespace Worldkeep
             {
                 case ServerMessage.Welcome: Welcomed(new Welcome(fields), frame); break;
                 case ServerMessage.Progress: Progress(fields.Varint()); break;
+                case ServerMessage.TablesKept when isLive: keptTables = fields.List(r => r.Varint()); break;
                 case ServerMessage.Block: BeginBlock(new Block(fields)); break;
                 default: Then(ActionFor(message, fields)); break;
             }
@@ -273,9 +276,13 @@ namespace Worldkeep
             feeds = new Dictionary<ulong, TableFeed>();
             foreach (var shape in shapes)
             {
-                bool isKept = old.TryGetValue((ulong)shape.Id, out var feed) && keepsRows && shape.IsSameAs(feed.Shape);
+                bool mayKeep = keepsRows || keptTables.Contains((ulong)shape.Id);
+                bool isKept = old.TryGetValue((ulong)shape.Id, out var feed) && mayKeep && shape.IsSameAs(feed.Shape);
                 feeds[(ulong)shape.Id] = isKept ? feed : cache.NewFeed(shape);
             }
+            if (!keptTables.All(id => feeds.TryGetValue(id, out var feed) && old.ContainsValue(feed)))
+                throw Ending.Broken("a table is kept in another shape");
+            keptTables = Array.Empty<ulong>();
             return feeds.Values.Except(old.Values).ToArray();
         }
 

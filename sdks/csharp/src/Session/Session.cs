@@ -234,6 +234,7 @@ namespace Worldkeep
             Dialer.Opened(Clock.Now);
             ulong features = Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature | (Dialer.MayHoldHello ? Wire.HoldHelloFeature : 0);
             features |= Wire.WholeCountsFeature | Wire.SignInsFeature | Wire.ResultVersionsFeature | Wire.RefusalsFeature | Wire.FallbacksFeature;
+            features |= Wire.KeptTablesFeature;
             if (Requests.Stream.SignedInAt != null) features |= Wire.ContinuesFeature;
             if (link.HearsOnlyWholeMessages) features |= Wire.ShortPartsFeature;
             outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(features);

@@ -12,7 +12,7 @@ namespace Worldkeep
     internal enum ServerMessage
     {
         Welcome, Close, Schema, Resumed, Block, ChangeRefused, Rows, Found, Progress, Term, QueriesSuspended, QueryRestored,
-        CallLimit, Pong, Move, MoveAccepted, ResultVersion, Fallback,
+        CallLimit, Pong, Move, MoveAccepted, ResultVersion, Fallback, TablesKept,
         /// <summary>Any that a later version has added.</summary>
         Unknown,
     }
@@ -25,7 +25,7 @@ namespace Worldkeep
         /// <summary>For how many milliseconds a node that does not serve may keep a Hello that has the last of those.</summary>
         public const double HelloHold = 1500;
         public const ulong ShortPartsFeature = 1, SignInsFeature = 128, ContinuesFeature = 256, WholeCountsFeature = 512;
-        public const ulong ResultVersionsFeature = 1024, RefusalsFeature = 2048, FallbacksFeature = 4096;
+        public const ulong ResultVersionsFeature = 1024, RefusalsFeature = 2048, FallbacksFeature = 4096, KeptTablesFeature = 8192;
         public const string Path = "/v1/connect";
         public const int MessageBytesMax = 256 << 10;
         /// <summary>All queries must fit in one Hello, beside a token.</summary>

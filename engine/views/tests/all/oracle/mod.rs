@@ -8,6 +8,7 @@ mod generate;
 mod grids;
 mod hidden_writes;
 mod index_changes;
+mod kept_tables;
 mod odd_schemas;
 mod onlookers;
 mod probes;
@@ -446,16 +447,10 @@ impl<'t> Run<'t> {
                     .filter(|it| *it.0 > lag.offset);
                 events.extend(missed.flat_map(|(_, views)| views[0].events.clone()));
                 lag.offset = rows.offset;
-                lag.cache.update(update);
-                let mut all = events.iter();
-                if !has_all_events
-                    && lag
-                        .cache
-                        .events
-                        .iter()
-                        .all(|it| all.any(|other| other == it))
-                {
-                    events.clone_from(&lag.cache.events);
+                let (mut after, mut all) = (lag.cache.clone(), events.iter());
+                after.update(update);
+                if !has_all_events && (after.events.iter()).all(|it| all.any(|other| other == it)) {
+                    events = after.events;
                 }
                 self.count("events in snapshots", events.len());
             }
