@@ -144,3 +144,19 @@ afed090d played the peak on the same machines, but the budget ended before it ha
 
 Since those runs, edges ration their frames, moves share one budget, and cell tables have halved the committed thread's work. None of that was tried with 59 edges and 300,000 commits a second,
 which one machine cannot play. Does `capacity.toml` hold with default files, and if not, which part is late first: the writer, the feed tree, or the edges' networks?
+
+Commit 418f8129 played once, on three voters and 59 edges of 8 cores, with 118 workers of 4. No machine was chosen, and the MTU was 60,000. **The machines were given back before the audit had ended, by mistake, so there is no
+audit and no p99.** These figures are from the nodes' metrics and the coordinator's progress lines.
+
+| What | Found |
+| --- | --- |
+| Commits a second | 262,000 to 302,000 in each five seconds. The world did not collapse |
+| Refused | About 1.6% of all calls, nearly all between the 8th and the 16th second |
+| The writer | 86 to 100% busy, at 3.0 µs a commit. Calls waited for it 5 to 190 ms on average, by the second |
+| Moves | At most 820 a second, where the earlier runs had 1,000 to 1,800 on average |
+| The tree | Each standby sent 80 to 120 MB/s and the primary about 21. No edge hung on the primary |
+| Taken by the hosts | 1.1 cores of the middle edge, and 3 to 4.6 of the five worst |
+| Mean time from a call's arrival to its frame | 47 to 55 ms on the best edges, about 90 on the middle one, and up to 270 |
+
+Two parts were late first. The writer had no room. And 18 edges had cut their ration of frames to 80,000 a second or less and kept it there, so they held frames for 55 to 95 ms, while edges like them sent 130,000 with a hold of 17.
+Three of those had lost hardly any time to their hosts. The feed tree was not the limit, so it was not redesigned, though an edge below a starved one waited up to 1.4 s.
