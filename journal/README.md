@@ -94,6 +94,8 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Two voters that restart without the third](absent-voter.md)
 - [The spare, the clean stop, and going on without a voter](spare.md)
 - [A list of members, and what its models settle](list-of-members.md)
+- [Copies, zones and promotion](copies.md)
+- [Format levels](format-levels.md)
 - [A world of one voter](one-voter.md)
 - [Moving the primary, and rationed disks](primary-placement.md)
 - [A primary that lives but runs nothing](stuck-primary.md)

@@ -252,7 +252,7 @@ export class FrameReader {
         break;
       case "TablesKept":
         if (this.phase !== "live") throw broken("tables are kept before there are any");
-        this.keptTables = message.value;
+        this.keptTables = [...message.value];
         break;
       case "Progress":
         this.progress(message.value);

@@ -23,6 +23,8 @@ fn arena(queries: &[&str], limits: Limits) -> Stage {
         ..limits
     };
     let mut stage = Stage::limited(tables("id zone", "zone number"), limits);
+    // Only a snapshot of the whole cache has to seek events.
+    stage.keeps_tables = false;
     stage.put("hero", row![0, 1]);
     for (id, text) in (0..).zip(queries) {
         stage.set(1, id, *text).unwrap();

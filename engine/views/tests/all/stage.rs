@@ -36,6 +36,8 @@ pub struct Stage {
     queries: BTreeMap<u32, BTreeMap<QueryId, Query>>,
     /// Whether rows that wait for the indexes that rules add are left waiting after a commit.
     pub delays_filing: bool,
+    /// Whether its clients can keep tables through a publish, which those of 0.3.0 cannot.
+    pub keeps_tables: bool,
     /// How many others an arrival is told to wait.
     pub waiting: usize,
     /// Those who did not get the latest commit, and were not behind before it.
@@ -117,6 +119,7 @@ impl Stage {
             caches: BTreeMap::new(),
             queries: BTreeMap::new(),
             delays_filing: false,
+            keeps_tables: true,
             waiting: 0,
             evicted: Vec::new(),
             trailing: BTreeSet::new(),
@@ -213,6 +216,9 @@ impl Stage {
         }
         for (client, _) in &self.evicted {
             assert!(!delivered.contains_key(client), "part of a transaction");
+            if !self.keeps_tables {
+                self.views.keep_no_tables(connection(*client));
+            }
         }
         for (client, cache) in &mut self.caches {
             cache.apply(&delivered.remove(client).unwrap_or_default());
