@@ -28,10 +28,12 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Counts and ranks](counts-and-ranks.md)
 - [Where the writer's microsecond goes](writer-speed.md)
 - [Short paths on the writer](short-paths.md)
+- [Stages around the writer](writer-stages.md)
 - [The writer waits for memory](writer-cache-misses.md)
 - [A wider writer, and cheaper replay](wider-writer.md)
 - [Fetching rows for a stream's first call](first-calls.md)
 - [Wide rows](wide-rows.md)
+- [What a row takes of memory](memory-of-a-row.md)
 - [A limit on memory](memory-limit.md)
 
 ## Schemas and migrations
@@ -60,6 +62,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [A quicker committed thread](committed-thread.md)
 - [Cell tables and the router](cell-tables.md)
 - [A publish sends again only the tables that it alters](tables-kept-through-a-publish.md)
+- [Finding rows by position](grid-index.md)
 - [Binding rules apart from queries](rules-apart.md)
 - [Keeping hidden rows out of refusals and charges](hidden-rows.md)
 - [Billing that does not show who else is watching](meters.md)
@@ -71,6 +74,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 
 - [Sharing the writer by time](shares.md)
 - [Whose calls to refuse](overload.md)
+- [Frames that wait for an overloaded thread](late-frames.md)
 - [A writer with a queue](queued-writer.md)
 - [Pressure travels back to the client](surges.md)
 - [A limit on calls in flight, and weights](call-limit.md)
@@ -97,6 +101,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Copies, zones and promotion](copies.md)
 - [Format levels](format-levels.md)
 - [A world of one voter](one-voter.md)
+- [Growing to three voters](growing-to-three.md)
 - [Moving the primary, and rationed disks](primary-placement.md)
 - [A primary that lives but runs nothing](stuck-primary.md)
 - [Telling two histories apart](histories.md)
