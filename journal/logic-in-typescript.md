@@ -76,7 +76,7 @@ other threads. A node on a crowded machine could not show the gap: it took 16 µ
 
 The whole machine had under 150 shootdowns in that time. The writer's time in the kernel was in interrupt handlers. The disk of such a machine interrupts only its last CPU, and a writer that was
 pinned there on another machine had the same profile. Linux wakes a thread near its waker, so the threads that follow a sync gather there, and a writer that then never sleeps is never moved.
-The handlers and the threads that they wake also cost an interpreter its caches. With 40,000 players the runner lays out the CPUs itself, which is why the larger run was the cheaper.
+The handlers and the threads that they wake also cost an interpreter its caches. The runner gives that CPU to the nodes. Why the run with 40,000 players escaped was not looked into.
 
 | Option | Verdict |
 | --- | --- |
@@ -84,7 +84,16 @@ The handlers and the threads that they wake also cost an interpreter its caches.
 | Read which CPU takes the disk's interrupts | Containers hide that, and a network card does the same harm. |
 | A busy writer that is displaced over 250 times a second leaves its CPU, and keeps off it | Chosen. It needs no knowledge of the cause, and does nothing while the writer has time to spare. |
 
-That mend has not yet been played on 32 quiet cores.
+With marks, which are described below, but without this mend, three runs with the primary killed still refused 10 to 16% of calls, and the writer spent 22 to 32% in the kernel.
+These ran with both, at 8047646a, on the same layout. The host withheld 43 to 235 CPU-seconds from each, against 1 to 33 before.
+
+| Run | Writer in the kernel | p99 in ms | Refused |
+| --- | --- | --- | --- |
+| 20,000 players | 7%, and 58% busy | 24 | none |
+| The same with the primary killed, three times | 5% | 120, 94, 51 | 1,567, none, none |
+| 40,000 players | 2% | | 27%, at about 40,000 calls a second |
+
+Every audit was clean. **Through a failover the goal of 50 ms is still missed.** The slowest run lost the most to the host, and none ran on a quiet one.
 
 ### The writer alone
 
@@ -96,7 +105,9 @@ an entry begins by copying back the cards that the last one marked. In turn on 3
 | Saving cards | 92, 92, 94, 89, 95, 92 | 645, 698, 653, 676, 712, 731 |
 | Marking them | 115, 112, 120, 117, 114, 116 | 693, 717, 691, 648, 702, 723 |
 
-That is 0.166 of Rust's calls by the medians, against 0.134. These showed no gain above the noise of a busy machine, and were not kept: cards of 256 bytes, optimising C and Rust together at link time, Binaryen's
+That is 0.166 of Rust's calls by the medians, against 0.134. At 8047646a, on the noisier host, it was 0.163, so it is just short of the sixth that was asked for.
+
+These showed no gain above the noise of a busy machine, and were not kept: cards of 256 bytes, optimising C and Rust together at link time, Binaryen's
 `wasm-opt -O3`, and Wasmtime's inlining. Nor did leaving out the deadline's checks.
 
 About 40% of the time is in the interpreter's loop, 8% in finding marked cards, 10% in converting values, and about 20% in making and freeing objects. Rows are made from a ready layout, which in the prototype raised 40,000 calls a second to about 50,000.
