@@ -11,6 +11,10 @@ The intake was built, and the recorder was not. Alone, the writer now takes 0.82
 | `width/action`: the writer, ns a call, three runs | 2,613, 3,320, 3,127 | 2,633, 2,280, 2,313 | 0.74 | 0.65 |
 | `width`: thousand commits a second, one run | 301 | 465 | 1.55 | 1.5 |
 
+Why the gain does not show in `width/action` was not traced. The writer is a third busy there, so it sleeps between rounds and wakes the replica's thread itself, and [that is dear in these VMs](wake-ups.md).
+Leaving its mail to the helper at such a load would probably lower the figure. It would add no capacity, and would delay every call, so it was not done.
+The replica's thread, the links and checkpoints were not profiled at the new rate. Before the intake, at 267,000 commits a second on a busy machine, the primary's replica took 0.51 µs a commit and its log 0.30, beside the writer's 1.52.
+
 ## How the steps were measured
 
 A small program played recorded inputs on the writer alone, in a world of 3 million rows, for 900,000 calls, or in a larger one for 2,400,000. The machine's load average was 60 to 110, and one build's time ranged from
