@@ -123,10 +123,11 @@ fn memory_and_disk_level_off_while_fifty_players_change_the_same_rows() {
     const ROUNDS: u8 = 100;
     const LENGTH: u32 = 40_000;
     const CHURNED: u64 = ROUNDS as u64 * 50 * LENGTH as u64;
+    const HISTORY_BYTES_MAX: u64 = (32 + 512) << 20;
     let mut cluster = bank(LocalOptions::for_tests());
     let mut pool = crowd(&cluster, 0, 50, "SELECT * FROM parcel WHERE id = 0");
     let mut peaks = |pool: &mut Pool| {
-        let (mut memory, mut disk) = (0, 0);
+        let (mut memory, mut history, mut disk) = ([0; 3], [0; 3], 0);
         for fill in 0..ROUNDS {
             for player in pool.ids().collect::<Vec<_>>() {
                 let (id, length) = (player.0 as u32, LENGTH);
@@ -135,12 +136,18 @@ fn memory_and_disk_level_off_while_fifty_players_change_the_same_rows() {
             }
             poll_until_all(pool, |client| client.pending_calls() == 0);
             for node in 0..3 {
-                memory = memory.max(cluster.admin(node).status().unwrap().rss_bytes);
+                let status = cluster.admin(node).status().unwrap();
+                memory[node] = memory[node].max(status.rss_bytes);
+                history[node] = history[node].max(status.history_bytes);
                 disk = disk.max(data_bytes(&cluster, node));
             }
         }
         cluster.wait_until_agreed().unwrap();
-        [memory, disk]
+        // The history holds some seconds of commits, so its size follows the machine's pace.
+        eprintln!("peaks of the history: {history:?}");
+        assert!(history.iter().all(|&it| it <= HISTORY_BYTES_MAX));
+        let besides_history = (0..3).map(|node| memory[node].saturating_sub(history[node]));
+        [besides_history.max().unwrap(), disk]
     };
     // The first pass fills every cache, and the log up to its second checkpoint.
     peaks(&mut pool);
