@@ -123,7 +123,8 @@ fn memory_and_disk_level_off_while_fifty_players_change_the_same_rows() {
     const ROUNDS: u8 = 100;
     const LENGTH: u32 = 40_000;
     const CHURNED: u64 = ROUNDS as u64 * 50 * LENGTH as u64;
-    const HISTORY_BYTES_MAX: u64 = (32 + 512) << 20;
+    /// Its usual size, its most growth, and room for its open block.
+    const HISTORY_BYTES_MAX: u64 = (32 + 512 + 8) << 20;
     let mut cluster = bank(LocalOptions::for_tests());
     let mut pool = crowd(&cluster, 0, 50, "SELECT * FROM parcel WHERE id = 0");
     let mut peaks = |pool: &mut Pool| {
