@@ -26,5 +26,8 @@ For 3,000 players at 5,000 commits a second that is after 3 s, and for the peak 
 
 A client that is away during the publish still gets a whole snapshot.
 
+**A bug before release.** The Rust client remembered the tables to keep beyond the end of a connection. If that ended just after the message, the next connection's whole snapshot was added to the old rows.
+I had not run the simulator before landing, and its fixed seed 5000000005 found this. The other two SDKs make a new decoder for each connection.
+
 **Tests.** `oracle/kept_tables.rs` in the views changes rules, converts tables and adds columns under random queries, with commits and further publishes between the slices. It compares every step with a fresh node, and counts
 the events. The scenario `12-new-release` covers the SDKs.

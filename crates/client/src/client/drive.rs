@@ -489,6 +489,7 @@ impl Client {
         self.session.is_left_unwelcomed = false;
         (self.session.held_over, self.session.refusal_due) = (None, None);
         (self.rest.unfinished_block, self.session.is_in_block) = (None, false);
+        self.session.kept_tables = Box::default();
         (self.rest.parts, self.rest.unpacker) = Default::default();
         self.session.awaits_rest = false;
         (self.session.alarm, self.rest.suspicion.node) = Default::default();
