@@ -28,9 +28,6 @@ const PACED_BYTES_PER_SECOND: u32 = 8 << 20;
 const STEP_PERIOD: Duration = Duration::from_millis(32);
 /// In a quiet world, each entry is followed by a group that records its commit.
 const COMMIT_GROUP_BYTES: u64 = 45;
-/// Replaying a byte of log takes up to this many times as long as loading one of a checkpoint. So a
-/// world that is large enough for that to matter takes its checkpoints so many times as often.
-const REPLAY_FACTOR: u64 = 4;
 /// A window holds this many chunks of the usual size.
 const PULLED_MAX: u64 = 64;
 
@@ -421,7 +418,7 @@ impl Checkpoints {
         (self.writing.iter_mut()).for_each(|writing| writing.keep_pace(cx, logged));
     }
 
-    /// The most log that calls for a checkpoint, while no peer needs the last.
+    /// How much log calls for a checkpoint.
     pub fn interval_bytes(&self, cx: &Context) -> u64 {
         (cx.tuning.checkpoint_log_bytes).max(self.newest.as_ref().map_or(0, |it| it.data_bytes))
     }
@@ -438,8 +435,7 @@ impl Checkpoints {
             .saturating_sub(self.last_span_bytes);
         let threshold = match in_demand {
             true => left.clamp(threshold, threshold.saturating_mul(3)),
-            false => (threshold / REPLAY_FACTOR)
-                .max(threshold.min(REPLAY_FACTOR.saturating_mul(cx.tuning.checkpoint_log_bytes))),
+            false => threshold,
         };
         let entries = (gate.boundary().index).saturating_sub(newest.position.index);
         let other_bytes = self.freed_bytes + entries * COMMIT_GROUP_BYTES;

@@ -376,24 +376,3 @@ fn a_voter_whose_reads_are_slow_applies_a_long_log_within_20_s() {
     let took = cluster.now.since(began);
     assert!(took <= ms(20_000), "it served too late: {took:?}");
 }
-
-#[test]
-fn a_large_world_takes_its_checkpoint_after_a_quarter_of_its_size_in_log() {
-    for (world_mib, log_mib) in [(3, 3), (8, 4), (24, 6)] {
-        let tuning = Tuning {
-            checkpoint_log_bytes: 1 << 20,
-            ..Tuning::default()
-        };
-        let mut cluster = Cluster::new(1, tuning, 0);
-        let [primary, ..] = cluster.roles();
-        purge(&mut cluster, (world_mib << 20) / CHUNK_BYTES);
-        cluster.run(ms(5_000));
-        let (before, mut logged) = (cluster.status(primary).counters.checkpoints, 0);
-        while cluster.status(primary).counters.checkpoints == before {
-            cluster.submit(primary, 1 << 18);
-            cluster.run(ms(1_000));
-            logged += 1 << 18;
-        }
-        assert_eq!(logged >> 20, log_mib, "in a world of {world_mib} MiB");
-    }
-}
