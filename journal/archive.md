@@ -54,7 +54,8 @@ Writing that archive ran at 80,000 commits a second, while the machine's load wa
 8.2 µs of CPU for each commit together. Checking a restore at offset 30 million took 18 s and 3 GB.
 
 Beside Emberfall with 8,000 players and 12,500 commits a second, the debug build lagged 2.1 s at most. A commit took 6.7 µs of CPU and 55 bytes, with every table indexed.
-At the peak of 60,000 that would be 0.4 cores and 12 GB an hour. The peak itself was not run.
+At the peak of 40,000 players and 61,590 commits a second, a release build lagged 2.2 s at most in one run of 30 s, and took 13 s of CPU and 533 MiB.
+In the large archive above, with its files dropped from the cache, that build found an average player's day in 0.25 s and 106 MB, and a busy one's in 0.4 s.
 
 `--unindexed position` halved an archive in which four of five commits are moves, from 88 MB to 42 MB for two million commits, and took 18% less CPU. It is not a default, since only the game knows its tables.
 

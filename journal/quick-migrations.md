@@ -8,20 +8,21 @@ Steps get a quarter of the writer's time, so those migrations were 1.9 and 2.3 Â
 
 ## Figures
 
-These are single runs at 5 million rows, with one voter and 1,000 calls a second. Both programs ran side by side on a machine with a load of 70, so they show ratios and not speeds.
-"Before" already had the first design of the index below.
+39af10a5 and 78bf0cfd ran in turn on three sets of four cores, each with three voters, 4 million rows and 1,000 calls a second. The sets shared one disk with other runs.
+The index's gain includes both of its designs below.
 
-| Step | Before | After |
-| --- | --- | --- |
-| Widening `u32` to `i64` | 45.3 s, 25.7 s of CPU, 1,949 MiB | 3.5 s, 1.4 s of CPU, 973 MiB |
-| A new ordered index | 17.8 s, 9.1 s of CPU | 16.6 s, 8.4 s of CPU |
-| Importing a million rows | 53.1 s | 11.4 s |
-| A restart just after the index | 8.9 s | 11.7 s |
-| A restart after that and the widening | 12.7 s | 15.0 s |
-| A restart from a fresh checkpoint, at 4 million rows | 3.2 s | 3.1 s |
+| Step | 39af10a5, s | 78bf0cfd, s | Longest wait of a call before; after, ms |
+| --- | --- | --- | --- |
+| Widening `u32` to `i64` | 33.0; 39.6; 34.4 | 2.1; 2.5; 2.2 | 73, 74, 80; 45, 42, 141 |
+| A new ordered index | 28.9; 18.0; 28.9 | 12.2; 15.5; 9.2 | 78, 56, 111; 125, 94, 44 |
+| Importing a million rows | 36.9; 24.9; 36.4 | 11.1; 13.4; 8.8 | 35, 65, 41; 37, 41, 21 |
+| A restart just after the index | 5.7; 3.9; 6.1 | 4.0; 3.9; 4.5 | |
+| A restart after that and the widening | 2.6; 3.2; 2.4 | 3.5; 6.6; 4.1 | |
 
-The longest wait of a call was 69 and 45 ms in the widening, 53 and 179 ms in the index, and 525 ms in both imports. The machine's own stalls were as long.
-The last restart replays the index too: the widening used to free so much memory that a checkpoint followed it, and now it frees none.
+Only the widening meets its aim. In the first set its peak fell from 1,616 MiB to 822, the index's rose from 1,194 to 1,404, and a plain restart took 0.7 s.
+The last restart is slower because it replays the index: the widening used to free so much memory that a checkpoint followed it.
+
+One run had 40 million rows and one voter. A restart took 6.1 s from a fresh checkpoint and 19.1 s with a full log, and the import 9.3 s. The run was cut off about 85 s into the index, so the widening was not reached.
 
 ## A new ordered index
 
@@ -61,12 +62,9 @@ The random test of two worlds, of which one rewrites its rows, found one bug bef
 
 ## Restarts
 
-| Cause | Change | Cost |
-| --- | --- | --- |
-| A widening was replayed row by row | Only the survey is | None |
-| The log could grow as large as the checkpoint, and replays two to four times as slowly | A world above 256 MiB takes its checkpoint after a quarter of its size in log, but no less than 256 MiB | Such a world writes up to four bytes of checkpoint for each of log, not one, and a standby that was away needs a checkpoint sooner |
-
-Smaller worlds keep their interval, since Emberfall's is one and its checkpoints compete with its players.
+A widening is no longer replayed row by row. The log can still grow as large as the checkpoint, and replays more slowly than that loads.
+Starting a large world's checkpoint after a quarter as much log was tried, in the commit "Take a large world's checkpoints four times as often", and taken back. The restart above still took 19.1 s with it, against 21 s earlier.
+My guess is that a checkpoint under heavy writes only keeps pace with the log, so starting it sooner hardly shortens that. This was not checked.
 
 **A new index is still replayed in its steps, on one core, so a restart just after one misses its aim.** The commit "Build a new index in one go while a node catches up" used all cores for it, and the next
 commit of code takes that back. A loaded machine showed no gain (10.1 s against a fresh checkpoint's 4.5). And its one more message to the writer led the simulator's seed 851 into a stall with another cause:
