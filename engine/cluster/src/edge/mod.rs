@@ -319,7 +319,7 @@ impl Edge {
     }
 
     fn hear_extent(&mut self, cx: &mut Context, voter: VoterId, extent: &LogExtent) {
-        let theirs = extent.roster.0.as_ref();
+        let theirs = extent.roster.as_ref();
         if let Some(theirs) = theirs {
             self.learn_roster(cx, theirs.clone());
         }

@@ -31,7 +31,7 @@ use super::store::VoterStore;
 use crate::context::Context;
 use crate::participation::{AbsenceReport, Participation};
 use crate::roster::Seat;
-use crate::wire::{AbsenceVote, Added, Message, Raft};
+use crate::wire::{AbsenceVote, Message, Raft};
 use crate::{VOTERS, VoterId};
 
 /// What one run, from when it has passed the restart rule, keeps about another seat.
@@ -356,7 +356,7 @@ impl Absences {
             (absence.challenge, absence.level) = (cx.rng.u64(1..), None);
             (absence.returned_at, absence.next_message) = (None, cx.now);
         }
-        if next == Participation::Out && word.is_some_and(|it| it.is_provisional.0 == Some(true)) {
+        if next == Participation::Out && word.is_some_and(|it| it.is_provisional) {
             absence.may_readmit.get_or_insert(true);
         }
         let is_asked = absence.is_partner_unsettled(cx);
@@ -376,7 +376,7 @@ impl Absences {
                 echo: absence.heard.map_or(0, |(vote, _)| vote.challenge),
                 clock_micros: cx.clock().now.0,
                 echoed_clock_micros: absence.heard.map_or(0, |(vote, _)| vote.clock_micros),
-                is_provisional: Added(Some(absence.is_provisional)),
+                is_provisional: absence.is_provisional,
             };
             cx.send(partner_id, Message::AbsenceVote(vote));
         }

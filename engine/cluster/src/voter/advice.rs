@@ -56,7 +56,7 @@ impl DiskReports {
             },
             is_checked: answer.absence_report.is_checked,
             refused,
-            coming_roster: answer.coming_roster.0.clone(),
+            coming_roster: answer.coming_roster.clone(),
         };
         self.0.insert(from, report);
     }

@@ -7,7 +7,7 @@ use crate::EdgeId;
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
 use crate::uplink::send_receipt;
-use crate::wire::{Added, BundleLabel, Calls, LogExtent, Message, Offer, Received, SourceStatus};
+use crate::wire::{BundleLabel, Calls, LogExtent, Message, Offer, Received, SourceStatus};
 use crate::wire_position::WirePosition;
 
 impl Voter {
@@ -138,7 +138,7 @@ impl Voter {
                     nonce,
                     oldest_checkpoint,
                     end,
-                    roster: Added(self.store.roster().cloned()),
+                    roster: self.store.roster().cloned(),
                 }),
             );
         }

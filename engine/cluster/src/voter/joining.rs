@@ -67,7 +67,7 @@ impl Joining {
             self.worlds.insert(from, world);
             membership.hearing.hear(cx, from);
             if let Message::Answer(answer) = message {
-                match world.is_none() && answer.may_hide_entries.0 == Some(false) {
+                match world.is_none() && !answer.may_hide_entries {
                     true => self.empty.insert(from),
                     false => self.empty.remove(&from),
                 };

@@ -59,7 +59,7 @@ impl DiskSummary {
             term: answer.term,
             end: answer.end.0,
             lost_through: answer.lost_through.0,
-            may_hide_entries: answer.may_hide_entries.0 != Some(false),
+            may_hide_entries: answer.may_hide_entries,
             is_loss_certain: false,
             is_sole: false,
             committed: answer.committed.0,

@@ -11,7 +11,7 @@ use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::Stamp;
 use crate::roster::Roster;
-use crate::wire::{self, Added, Message, Raft, Received, RestartAnswer};
+use crate::wire::{self, Message, Raft, Received, RestartAnswer};
 use crate::wire_position::WirePosition;
 use crate::{Fatal, Peer, VoterId};
 
@@ -180,12 +180,11 @@ impl Voter {
                 is_set_aside,
                 ..
             } => {
-                let is_set_aside = is_set_aside.0 == Some(true);
-                self.restart.set_aside.hear_query(cx, from, is_set_aside);
-                if is_set_aside {
+                self.restart.set_aside.hear_query(cx, from, *is_set_aside);
+                if *is_set_aside {
                     self.queries.hear(from, *nonce, commits);
                 }
-                is_set_aside
+                *is_set_aside
             }
             Message::Answer(answer) if self.is_set_aside() && answer.nonce == cx.boot => {
                 self.restart.set_aside.hear_answer(from, answer);
@@ -442,8 +441,8 @@ impl Voter {
                     outline: self.store.outline_for(commits),
                     absence_report: self.membership.absences.report(cx, &self.store, is_checked),
                     word: self.restart.reported_commit.to_tell(&self.store),
-                    coming_roster: Added(self.store.coming_roster()),
-                    may_hide_entries: Added(Some(self.store.may_hide_entries())),
+                    coming_roster: self.store.coming_roster(),
+                    may_hide_entries: self.store.may_hide_entries(),
                 }),
             );
         }

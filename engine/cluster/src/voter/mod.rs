@@ -73,7 +73,7 @@ use crate::inputs::Inputs;
 pub(crate) use crate::participation::Participation;
 use crate::roster::{Roster, Seat};
 use crate::uplink::Uplink;
-use crate::wire::{Added, Health, Message};
+use crate::wire::{Health, Message};
 use crate::{Config, ConfigError, Event, Peer, Place, Role, VoterId};
 use absence::Urgency;
 use checkpoints::Checkpoints;
@@ -626,7 +626,7 @@ impl Voter {
                             .restart
                             .reports
                             .commits_to_compare(&self.store, &self.membership.contacts),
-                        is_set_aside: Added(None),
+                        is_set_aside: false,
                         profile: Some(self.profile(cx)),
                     },
                 );

@@ -17,7 +17,7 @@ use super::{Phase, Voter};
 use crate::VoterId;
 use crate::context::Context;
 use crate::roster::Roster;
-use crate::wire::{Added, Message, RestartAnswer};
+use crate::wire::{Message, RestartAnswer};
 
 #[derive(Default)]
 pub(super) struct Newcomers {
@@ -86,7 +86,7 @@ impl Voter {
                 roster: self.store.roster().cloned(),
                 has_primary: false,
                 commits: Vec::new(),
-                is_set_aside: Added(None),
+                is_set_aside: false,
                 profile: None,
             };
             cx.send(newcomer, query);

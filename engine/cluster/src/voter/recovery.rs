@@ -38,7 +38,7 @@ use crate::context::Context;
 use crate::roster::{Roster, Seat};
 use crate::source_failures::SourceFailures;
 use crate::term::FOUNDING;
-use crate::wire::{self, Added, Copied, Message, RestartAnswer};
+use crate::wire::{self, Copied, Message, RestartAnswer};
 use crate::{CommandError, VoterId};
 
 pub(super) struct Recovery {
@@ -265,7 +265,7 @@ impl Recovery {
                     roster: self.roster.clone(),
                     has_primary: false,
                     commits: reports.commits_to_compare(store, &membership.contacts),
-                    is_set_aside: Added(None),
+                    is_set_aside: false,
                     profile: None,
                 };
                 cx.send(voter, query);
@@ -356,9 +356,7 @@ impl Recovery {
             self.nobody_has_a_checkpoint = has_seat;
             return;
         };
-        let logs = answers
-            .iter()
-            .map(|(_, it)| (it.end.0, &it.coming_roster.0));
+        let logs = answers.iter().map(|(_, it)| (it.end.0, &it.coming_roster));
         // The voter that leaves is barred once it has that log, so it need not wait.
         let coming = coming_in_best_log(store, logs).filter(|it| it.seat(store.id()).is_some());
         if (self.roster.as_ref()).is_some_and(|known| store.newcomers.hold_up(known, coming)) {

@@ -15,7 +15,7 @@ use super::store::VoterStore;
 use super::wait::Wait;
 use crate::VoterId;
 use crate::context::Context;
-use crate::wire::{Added, Message, RestartAnswer};
+use crate::wire::{Message, RestartAnswer};
 use crate::wire_position::WirePosition;
 
 #[derive(Default)]
@@ -62,7 +62,7 @@ impl SetAside {
                     roster: None,
                     has_primary: false,
                     commits: commits.map(WirePosition).into(),
-                    is_set_aside: Added(Some(true)),
+                    is_set_aside: true,
                     profile: None,
                 };
                 cx.send(voter, query);
@@ -74,8 +74,7 @@ impl SetAside {
     pub fn is_chosen(&self, cx: &Context, store: &VoterStore, membership: &Membership) -> bool {
         let summary = |voter| {
             let answer = self.answers.get(&voter)?;
-            let is_known = !membership.hearing.is_silent(cx, voter)
-                && answer.may_hide_entries.0 == Some(false);
+            let is_known = !membership.hearing.is_silent(cx, voter) && !answer.may_hide_entries;
             is_known.then(|| DiskSummary::of(voter, answer, store))
         };
         let others = membership.other_voters(store).into_iter().map(summary);
@@ -100,7 +99,7 @@ impl SetAside {
     /// While this disk is set aside.
     pub fn wait(&self, store: &VoterStore) -> Wait<'static> {
         let mut answers = self.answers.iter();
-        let unread = answers.find(|(_, it)| it.may_hide_entries.0 == Some(true));
+        let unread = answers.find(|(_, it)| it.may_hide_entries);
         Wait::Fork {
             fork: Fork::BestIsForeign(store.id()),
             unread: unread.map(|(voter, _)| *voter),

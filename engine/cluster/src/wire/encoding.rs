@@ -6,23 +6,6 @@ use bytes::Bytes;
 use worldkeep_log::{Entry, Position};
 use worldkeep_schema::{Codec, DecodeError, Reader, WorldId, write_bytes, write_varint};
 
-/// A field at the end of a message, which earlier releases do not send.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Added<T>(pub Option<T>);
-
-impl<T: Codec> Codec for Added<T> {
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.0.encode(out);
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        match reader.is_empty() {
-            true => Ok(Self(None)),
-            false => Option::decode(reader).map(Self),
-        }
-    }
-}
-
 pub(crate) fn encode(header: Header, message: &Message, payload: Payload<'_>) -> Bytes {
     const HEADER_BYTES: usize = 144;
     const ENTRY_HEADER_BYTES: usize = 16;
@@ -107,13 +90,6 @@ pub(crate) fn decode_entries(
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_field_that_an_earlier_version_leaves_out_is_none() {
-        let read = |bytes: Vec<u8>| <(u64, Added<u64>)>::from_bytes(&bytes).unwrap().1.0;
-        assert_eq!(read(7_u64.to_bytes()), None);
-        assert_eq!(read((7_u64, Added(Some(9_u64))).to_bytes()), Some(9));
-    }
 
     #[test]
     fn fields_that_a_later_version_adds_are_skipped() {
