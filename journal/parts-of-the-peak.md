@@ -82,3 +82,8 @@ and one near the threshold changed every few seconds. Each change now doubles th
 
 That won back only about a quarter. With 500 players for 15 s on a busy machine, 0.3.0 had 11.27 bytes, the build before the change 11.42, and the one after it 11.39, with slightly more frames.
 A capture showed why: the message has about 80 bytes, and nearly every client gets one when it first becomes busy. That is paid once for each connection. Leaving out names that have not changed would need a line in each SDK, and was not built.
+
+## The last question for separate machines
+
+The ration was mended after the runs above, and the mends were tried only in a model. No fault has been timed on separate machines since clients began to leave a lost node on the voters' word.
+One machine can show neither. Does 0.4.0 hold the peak on 96 server cores, in turn with 0.3.0? How soon are the players of a killed, frozen or silent edge live again, when there are twelve edges?
