@@ -1,6 +1,6 @@
 # The manual against the code
 
-A model listed 25 places where the documents of bb8e745 disagreed, and 33 where they promised less than the brief. After some 230 mends, another model went through
+A model listed 25 places where the documents of bb8e745 disagreed, and 33 where they promised less than the requirements. After some 230 mends, another model went through
 all of them, and through four limits that had been admitted and had no verdict. It read the pages, the journal and parts of the code. A verdict rests on that reading,
 unless it says *run*, which means on three real voters. Two showed [a bug in timers](bugs/failed-tick-drops-the-ticks-that-are-owed.md).
 
@@ -34,29 +34,29 @@ unless it says *run*, which means on three real voters. Two showed [a bug in tim
 | 24 | Why a call is unknown | The tables of outcomes left out saves. They now point to those cases. |
 | 25 | A test repeats exactly | Not if the game reads a `static` or a `HashMap`'s order, which a native test cannot reset or seed. The sentence now says so. |
 
-## Where they promised less than the brief
+## Where they promised less than the requirements
 
 | | Subject | Verdict |
 | --- | --- | --- |
 | 1 | 50 ms is a p99, and is missed from 20 ms away | Still so. These are measurements, and the round had no work on speed. |
 | 2 | A lost packet costs a WebSocket 200 ms | Still so: that is TCP's timer, and [datagrams](datagrams.md) are the remedy. Node has none. |
 | 3 | Long calls, timers, hooks and summaries hold others | Still so, within the stated bounds. One writer runs each transaction whole. |
-| 4 | 100 machines of bots at most | Still so. The brief says "up to" 1,000, and the page gives the true number. |
+| 4 | 100 machines of bots at most | Still so. The requirements say "up to" 1,000, and the page gives the true number. |
 | 5 | The writer holds back | Kept [on purpose](surges.md), for nodes that cannot apply the log. One hot row no longer [stalls its node](bugs/hot-row-stalls-its-node.md). |
 | 6 | Views left behind; a costly topic | The first costs only time, now that [replays go in slices](replays-in-slices.md). The second [disconnects no current client](bugs/chat-watchers-are-disconnected.md). |
 | 7 | An abusive player slows others | Still so, by the [measured amounts](abuse.md). It costs time, and no answer. |
 | 8 | 16 MiB for a slow reader, and 128 for a thread | These are the bounds that keep the promise. Past them [those furthest behind](bugs/slow-readers-shut-out-healthy-players.md) are now the ones closed. |
-| 9 | One lost disk at a time | That is the brief's single machine. Damage to the last write is [now noticed](bugs/last-write-rots-after-a-clean-stop.md), but for just after a power cut. |
+| 9 | One lost disk at a time | That is the single machine of the requirements. Damage to the last write is [now noticed](bugs/last-write-rots-after-a-clean-stop.md), but for just after a power cut. |
 | 10 | Three commands drop confirmed calls | Each is an operator's decision after more than one failure, or to undo an accident. |
 | 11 | Silent losses | Two empty disks are [now noticed](bugs/two-empty-disks-pass-for-a-founding.md), and so are [more erased disks](bugs/erased-disk-beats-unrecorded-commits.md). The rest [have their arguments](what-voters-cannot-tell.md#losses). All need several disks to go back, or files of 0.1.0. |
 | 12 | The data survives, but not the service | Still so, and [no safe mend exists](what-voters-cannot-tell.md#two-healthy-voters-stand-still). |
 | 13 | Two seeds of the simulator | One is [mended](bugs/stranded-entry-undoes-every-copy.md), and the other was [slow settings](bugs/standby-still-applies-its-log.md). |
-| 14 | A failed call leaves its outcome, log lines and tick | The brief asks for the outcome. The lines and a kept failure are for the operator, and no player reads them. |
+| 14 | A failed call leaves its outcome, log lines and tick | The requirements ask for the outcome. The lines and a kept failure are for the operator, and no player reads them. |
 | 15 | It leaves statics and a charge | Statics as in 5 above; a [refusal for memory](bugs/refused-call-keeps-statics.md) now resets them. Without the charge, long calls that fail would be free. |
-| 16 | A snapshot may lack events | The brief allows a snapshot. It is now marked if it may lack any, and a connected client of 0.1.0 is [closed instead](bugs/old-clients-lose-events-in-silence.md). |
+| 16 | A snapshot may lack events | The requirements allow a snapshot. It is now marked if it may lack any, and a connected client of 0.1.0 is [closed instead](bugs/old-clients-lose-events-in-silence.md). |
 | 17 | A suspended query gets nothing | Still so, and the client is told. The [other choice](suspended-queries.md) is to disconnect it, which loses the same events and more. |
 | 18 | Rust's `Event::Missed` | Still so, past a bound on memory, and the program is told. The cache is right, and `on_event` sees everything. |
-| 19 | A banned client that is far behind misses its last frames | Still so. It is a client that lags, which the brief lets a node disconnect. |
+| 19 | A banned client that is far behind misses its last frames | Still so. It is a client that lags, which the requirements let a node disconnect. |
 | 20 | Imports in parts; rewritten rows in `changes` | The rows are [now listed](bugs/feed-omits-converted-rows.md). An import is still many transactions, each of them whole. |
 | 21 | Suspended queries are not in the cache | As 17. The cache equals the other queries, and the client knows which. |
 | 22 | Offsets go back after a restore or a rollback | It is another history, and clients are told. If memory goes back too, every voter is in a state that it once had, so none can tell. |

@@ -44,13 +44,13 @@ a costly public query would choose between a transaction and a snapshot again.
 - The events of a snapshot that suspends a query were replayed at once, after the snapshot, with an exact limit. The snapshot now waits for them.
 - The budget of all resumes heard of a failure only at its end, so every client of a storm could begin before the first had failed. It now counts work as it is done.
 
-A tester then found more, each with its own file: [a failover during a resume](bugs/failover-during-a-resume.md), [a replay that could not gain on the world](bugs/short-reconnect-takes-ten-seconds-and-loses-events.md),
+Further tests then found more, each with its own file: [a failover during a resume](bugs/failover-during-a-resume.md), [a replay that could not gain on the world](bugs/short-reconnect-takes-ten-seconds-and-loses-events.md),
 [an order of rows that told the way](bugs/resume-still-reads-a-hidden-rows-value.md), [a crowd that sorted one table again and again](bugs/one-move-freezes-a-crowd-and-loses-its-events.md)
 and [a publish that emptied the history](bugs/unrelated-publish-loses-connected-players-events.md).
 
 ## What it costs, and what still shows
 
-A tester's fuzzer ran for 30 s on a busy machine, before and after. All caches and events equalled its model.
+A fuzzer ran for 30 s on a busy machine, before and after. All caches and events equalled its model.
 
 | Hidden rows | Snapshots before | After | Players with a read unanswered at the end, before | After |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Who releases an outcome
 
-Each SDK had its own exceptions to keeping an outcome, and testers lost committed purchases through five of them. All three now follow one rule when the game acknowledges by hand.
+Each SDK had its own exceptions to keeping an outcome, and tests lost committed purchases through five of them. All three now follow one rule when the game acknowledges by hand.
 
 | An outcome is wanted by | If | It goes |
 | --- | --- | --- |

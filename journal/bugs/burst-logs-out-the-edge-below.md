@@ -17,7 +17,7 @@ A wrong guess was that the roll call itself waits behind calls.
 | A new field in a node's progress | Only reasoned about. Earlier releases could not read it. |
 | A node names its progress by its lease | Chosen. The name was only a key in the primary's tally, so the message is the same. |
 
-**Result.** The tester's script sent 94 clients away before, and none after. At 4 Mbit/s nobody is sent away either, in a chain or a flat tree (one run each).
+**Result.** The script that found it sent 94 clients away before, and none after. At 4 Mbit/s nobody is sent away either, in a chain or a flat tree (one run each).
 
 **Cost.** A node whose calls do not get through keeps its lease for as long as it serves, as was meant all along. A node of an earlier release, or any node under such a primary, still has the bug.
 

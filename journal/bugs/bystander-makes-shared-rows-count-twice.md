@@ -1,6 +1,6 @@
 # Another player made shared rows count twice
 
-**Found by** a model that tested this round's mends to the bound on a commit's bytes.
+**Found by** a model that tested the latest mends to the bound on a commit's bytes.
 
 **How it showed.** Two of a player's queries shared 9 MiB of rows that one commit let in. If another player got other rows of that table in
 the same commit, the first got a snapshot in place of the transaction.

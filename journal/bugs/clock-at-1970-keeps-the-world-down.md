@@ -13,6 +13,6 @@ rejected on paper: nodes of the last release would still issue the old dates.
 earliest time that the voters' clocks allow, as tokens do. That was checked on processes, and has no test of its own.
 
 **Left.** A wall clock before 1970 or after 9999 still ends a node. hyper formats the date at each poll of a connection, even with its `Date` header off, and panics on those years. Linux
-cannot be set to either: its `timespec64_valid_settod` allows only 1970 to 2232. So the tester needed a preloaded library to get there.
+cannot be set to either: its `timespec64_valid_settod` allows only 1970 to 2232. So the test needed a preloaded library to get there.
 
 **Test.** `links_between_nodes_do_not_go_by_the_wall_clock` holds the fixed time. Only the script moves a clock.

@@ -1,6 +1,6 @@
 # A voter could not compile, for how it had been started
 
-A model that tested this round's fixes found it. Voters that inherited an ignored SIGCHLD (3 runs of 3), or were started through
+A model that tested the latest fixes found it. Voters that inherited an ignored SIGCHLD (3 runs of 3), or were started through
 `ld.so` (2 of 2), could compile no module, so every call failed. `node --check` passed. It came with the
 [compiler's own process](module-that-cannot-be-compiled-kills-voters.md).
 

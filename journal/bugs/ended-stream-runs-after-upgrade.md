@@ -1,6 +1,6 @@
 # An ended stream took requests again
 
-Scripts: `ended-stream-runs-after-upgrade`, found by a model that tested this round's mends, and `import-is-told-to-reuse-an-erased-id`, by one that tested the
+Scripts: `ended-stream-runs-after-upgrade`, found by a model that tested the latest mends, and `import-is-told-to-reuse-an-erased-id`, by one that tested the
 clients. The first model also read the tests that [the earlier mend](cancelled-over-http-still-runs.md) had changed, and found two of them weaker, and a copy of the second script too.
 
 **How it showed.** The last release answered a cancellation with `gone`, "will not run now". After the upgrade a call under that ID committed.

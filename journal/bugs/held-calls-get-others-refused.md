@@ -1,6 +1,6 @@
 # One player's held calls got the others' refused
 
-Script: `held-calls-get-others-refused`. Found by a model that tested this round's mends. It came from the mend of
+Script: `held-calls-get-others-refused`. Found by a model that tested the latest mends. It came from the mend of
 [call-overtakes-the-subscription-before-it](call-overtakes-the-subscription-before-it.md).
 
 **How it showed.** One identity made 100 slow subscriptions and then 150 calls of 65 KB on each of 8 connections. For 20 s, 655 of 852 calls of four others

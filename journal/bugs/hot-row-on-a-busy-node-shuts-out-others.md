@@ -7,7 +7,7 @@ busy processes. The watchers were closed, as documented. But ten players who did
 
 **Causes**, from a trace of the backlog in each period:
 
-1. As the tester guessed, a closed watcher stayed in `Fanout` until its removal came through the backlog. Each row still visited all 8,000, and was charged for them.
+1. As first guessed, a closed watcher stayed in `Fanout` until its removal came through the backlog. Each row still visited all 8,000, and was charged for them.
    With 130 watchers left, a turn read 9 transactions, so the backlog was read about as fast as it grew.
 2. All the closed sockets were ended in one flush. That and their clients' return left the thread without heartbeats for 1.1 to 1.5 s.
 3. They all came back at once. Their Welcomes were in the backlog, so each wave slowed it again, and was closed again.

@@ -24,9 +24,9 @@ These are the calm calls refused in the rig after 10 s, at 200 KB/s, over 12 see
 | 1 ms at most, and a price averaged over a second | 2% | 4% | `refusals_end_while_disks_that_have_grown_slower_stay_so` fails. |
 | 1 ms at most, and a lead of 200 ms in place of 25 | 1% | 2% | It changes the order in every crowded world of under 640 players, which was not measured. Worth trying next. |
 
-None of them brought the mean under a third with calls of 60 KB on 100 KB/s. The tester's guess was right that setting the delay at once makes calm players wait longer, but that did not shut them out.
+None of them brought the mean under a third with calls of 60 KB on 100 KB/s. The first guess was right that setting the delay at once makes calm players wait longer, but that did not shut them out.
 
-**Result.** None of the 120 seeds is shut out, nor any of 31 worlds of the tester's script. On the real program the calm calls refused fell from 37% to 9%, as means of 12 and 11 runs on a busy machine.
+**Result.** None of the 120 seeds is shut out, nor any of 31 worlds of the script that found it. On the real program the calm calls refused fell from 37% to 9%, as means of 12 and 11 runs on a busy machine.
 Single runs still have up to half refused for 10 s, and waits of a second.
 
 **Cost.** At the start of a surge of calls that each cost over 1 ms, a surging player is put back by 15 ms at most until its first call has been charged.

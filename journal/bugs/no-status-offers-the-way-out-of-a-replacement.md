@@ -26,7 +26,7 @@ first run after an upgrade from 0.1.0 passed for a newcomer's, which is [mended 
 
 ## Two tests that the earlier mend had weakened
 
-The same tester found these by reading.
+These were found by reading the code.
 
 - `a_replacement_that_commits_late_leaves_every_commit_on_both_voters_that_stay` cuts the witness off again, besides stalling it. It requires that
   the primary appends nothing behind the roster, since "no records" had come to hold whether or not calls were held back; it fails with that hold taken out. The leaver must stop within

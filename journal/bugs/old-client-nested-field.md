@@ -1,6 +1,6 @@
 # A field added to a struct stopped old clients
 
-Script: `old-client-nested-field`. It was among the reports that were open when this round began.
+Script: `old-client-nested-field`. It had been reported earlier, and was still open.
 
 **How it showed.** migrations.md lets a struct gain an `Option` field with no code, and says that clients built before an addition keep playing. A client
 with the old bindings stopped as incompatible at the publish.

@@ -1,6 +1,6 @@
 # `publish` was refused just when it was the cure
 
-A model that tested this round's fixes found it. After a restart with less memory no voter could compile the world's module. Calls said
+A model that tested the latest fixes found it. After a restart with less memory no voter could compile the world's module. Calls said
 "publish another", but `publish` and `rollback` ended with "no node is ready". The same bytes posted by hand mended the world.
 
 A command with several nodes takes the first whose `/ready` succeeds, and such a voter denies it, so that balancers send it no players.

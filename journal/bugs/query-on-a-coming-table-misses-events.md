@@ -16,7 +16,7 @@ It has no script. A model that tested the mend of [turning-a-page-freezes-the-pl
 
 **What failed.** The first mend took the word after `FROM` in the raw text. A model that tested it put a comment there (`comment-before-a-coming-table-misses-events`).
 A text that may have a comment is now split into tokens. I first took every unknown name that the tokens offered, so a string in a list counted too, and calls waited for queries on rows.
-The next tester showed that (`comment-in-a-query-freezes-the-players-calls`). An unknown name now counts only after `FROM` or `JOIN`, and `a_call_waits_only_for_a_query_on_events` has such a list.
+The next test showed that (`comment-in-a-query-freezes-the-players-calls`). An unknown name now counts only after `FROM` or `JOIN`, and `a_call_waits_only_for_a_query_on_events` has such a list.
 
 [A later mend](event-name-in-a-list-freezes-calls.md) took lists out of the tokens' offer altogether.
 

@@ -1,6 +1,6 @@
 # A reader who hung up filled the world with streams
 
-A model that tested this round's fixes found it. One player sent HTTP queries and hung up after one to three commit times. That left 150 to
+A model that tested the latest fixes found it. One player sent HTTP queries and hung up after one to three commit times. That left 150 to
 220 streams a second in the world, each for an hour, and a 32 MiB world at three quarters passed its limit in 45 and 64 s. Before
 [every read proved its freshness](http-read-misses-a-confirmed-call.md), 11 a second were left.
 

@@ -70,7 +70,7 @@ reach the latest offset. The client would stay behind for good, and changes of q
 
 **Tests.** The last three in the sessions' `endings.rs`, two of which were expected to fail until then, and the last two in the views' `long_reads.rs`.
 
-A tester also saw reads unanswered 15 s after the load had stopped. That was not traced. One hurried read can owe the reserve for that long.
+One test also left reads unanswered 15 s after the load had stopped. That was not traced. One hurried read can owe the reserve for that long.
 
 ## Every read is in the past
 

@@ -1,6 +1,6 @@
 # A reloaded client waited for its own acknowledgement
 
-Script: `reloaded-client-waits-for-its-own-acknowledgement`. Found by a model that tested this round's mends. It came from the mend of
+Script: `reloaded-client-waits-for-its-own-acknowledgement`. Found by a model that tested the latest mends. It came from the mend of
 [twin-acknowledges-anothers-outcome](twin-acknowledges-anothers-outcome.md).
 
 **How it showed.** In a nearly full world, a client was restarted from a save that was one call old. Its 24th call never finished, in 5 runs of 8.

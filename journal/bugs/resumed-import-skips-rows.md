@@ -1,6 +1,6 @@
 # A resumed import went on from the wrong row
 
-Found by a model that tested this round's mends, with `resumed-import-skips-rows`. It came with [the mend of a repeated batch](resumed-import-repeats-a-batch.md).
+Found by a model that tested the latest mends, with `resumed-import-skips-rows`. It came with [the mend of a repeated batch](resumed-import-repeats-a-batch.md).
 
 **How it showed.** An import was killed, a publish made a column required, and the import was resumed. 109 and 219 of 100,000 rows were never imported. After a publish that
 added a column, a deleted row came back. Each time it exited with 0.

@@ -4,7 +4,7 @@ Found by a model that tested the operator's tools. Release bb8e745 has it too.
 
 **How it showed.** With a module of 12 MiB, `rolling-restart` reported success after 1.8 s, and then no node committed a call for 33 s. With 6 MiB it was 9.6 s. `status` said `serving` throughout. Nothing was lost.
 
-The same tester killed each restarted voter's compiler. The command took the last good voter too and reported success, and all calls were refused until another restart.
+The same test killed each restarted voter's compiler. The command took the last good voter too and reported success, and all calls were refused until another restart.
 
 **Cause.** A voter compiles the module anew at each start, and serves clients meanwhile, since a standby needs no logic for that. The command asked only whether it served. So the last turn handed the lead to a voter that still compiled, as did the other two.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The console leaves selected text alone, and ended a selection only when the verdict's colour changed.
 
-**Fix.** It also ends it when the number of troubles changes, or any node starts or stops serving. The same tester saw a refusal that read "cannot
+**Fix.** It also ends it when the number of troubles changes, or any node starts or stops serving. The same test got a refusal that read "cannot
 serve now: a working primary", which now says that the node waits for one.
 
 **Test.** "a selection does not hide a second trouble", in the example's browser tests.

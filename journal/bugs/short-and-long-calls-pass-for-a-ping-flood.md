@@ -15,4 +15,4 @@ A model that tested the transports made 2,000 short calls and 2,000 of over 4 Ki
 This is no mend for [the loop](slow-polls-start-a-datagram-loop.md) that ended in the same close, whose repeats had no bound.
 
 **Test.** `a_repeat_of_each_message_is_no_flood_but_repeats_without_end_are`, in the CLI's `sockets.rs`. Its first form sent 3,000 idle messages, and so met the limit on those. Its second passed without the mend, since it ended the connection before the count was judged.
-The tester's client now commits 31,984 calls in 8 s and is never closed (one run).
+The client that found it now commits 31,984 calls in 8 s and is never closed (one run).

@@ -33,7 +33,7 @@ a backlog is charged for all that the backlog has written since the last charge,
 
 **Left.** Calls still wait for two rounds of all timers, here up to 24 s: a round is 13 MB, and these disks take 4 MiB in 3 to 4.5 s. Less would let calls pass overdue timers.
 
-The same tester saw five calls pass timers that were up to 1.8 s overdue, with syncs of 0.6 s. That was not changed. The writer never stood still for a second, so it is overload, in which
+The same test saw five calls pass timers that were up to 1.8 s overdue, with syncs of 0.6 s. That was not changed. The writer never stood still for a second, so it is overload, in which
 timers and calls share the writer. Counting it as an outage would give every slow disk the waits above.
 
 **Test.** `the_calls_that_a_backlog_held_run_at_once_whatever_players_were_charged_before`, which makes the debt with a costly call.

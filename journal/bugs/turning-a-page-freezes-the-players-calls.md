@@ -1,6 +1,6 @@
 # Turning a list's pages froze the player's calls
 
-Script: `turning-a-page-freezes-the-players-calls`. Found by a model that tested this round's mends. It came from the mend of
+Script: `turning-a-page-freezes-the-players-calls`. Found by a model that tested the latest mends. It came from the mend of
 [call-overtakes-the-subscription-before-it](call-overtakes-the-subscription-before-it.md).
 
 **How it showed.** A player walked, and three times replaced a sorted query on 100,000 rows with no index. 31 of 50 steps took over 1 s, and the slowest 6.6 s.

@@ -1,6 +1,6 @@
 # Two stuck voters passed the lead between them
 
-A model that tested this round's fixes found it. With the writers of voters 2 and 3 stuck, each handed over to the other, and nothing
+A model that tested the latest fixes found it. With the writers of voters 2 and 3 stuck, each handed over to the other, and nothing
 committed in 95 and 131 s, though voter 1 was well. Two voters without memory for the module did the same.
 
 The watchdog named no successor, so the standby that was furthest along won, and of two equals the last. Nothing tells a primary about a

@@ -10,7 +10,7 @@ found, through the hash index on `seller`. The node had only begun to build its 
 
 **Fix.** `AddedIndexes::arrange` keeps an index that a hint decides only if that hint's hash index is declared or kept too. Otherwise both are built
 together, and searches do without them until then. A publish also begins the value that is being refiled again, since its place was one in the
-old index. The tester had named that as a lead.
+old index. The report had named that as a suspicion.
 
 **Not chosen.** Building all of a table's added indexes again if any differs is simpler. But it takes away, for a while, indexes such as the one for
 `owner = :viewer`, which depend on nothing else.

@@ -1,6 +1,6 @@
 # Unread outcomes got later calls refused
 
-Script: `unread-outcome-gets-calls-refused`. Found by a model that tested this round's mends. It came from the mend of
+Script: `unread-outcome-gets-calls-refused`. Found by a model that tested the latest mends. It came from the mend of
 [outcome-behind-promise-all-is-forgotten](outcome-behind-promise-all-is-forgotten.md).
 
 **How it showed.** A TypeScript game acknowledged by hand, and awaited calls with results of 4 KB without reading them. From call 129 on, 256 of 600 were `OverBudget`.

@@ -13,7 +13,7 @@ in which a `u32` key becomes an `i32`, since those types do not agree. C# conver
 
 **Tests.** "without bindings, a row whose key gets wider is updated", in TypeScript and C#.
 
-## Two leads of the same tester
+## Two suspicions from the same report
 
 - Rust's `Finished::result::<C>()` compared types and not names, so a saved `Buy` read as a `Refund` with the same types. It is now `Undecodable`, as in C#.
   Test: `an_outcome_is_not_read_as_another_calls_with_the_same_types`.

@@ -92,7 +92,7 @@ namespace Worldkeep.Tests
         public static void ACallThatAnOlderTwinSentUnderAFlippedMarkIsReadInItsOwnTypes()
         {
             byte[] saved = SaveOfOneCall(Meet(First(false)));
-            // Release 39af10a5 wrote the same, but for the list at the end.
+            // Release 0.3.0 wrote the same, but for the list at the end.
             Array.Resize(ref saved, saved.Length - 3);
             Check.Equal("50", Answer(Meet(First(false), saved, 1 ^ 1 << 30), 6));
             var node = Meet(First(false), Meet(First(false), saved).Client.Save());

@@ -78,7 +78,7 @@ test("a result in a version that is not known is not read", async (context) => {
 test("a call from an older save keeps its version, unless an older twin has flipped its mark", async (context) => {
   const { client } = await meet(context, {}, release(7));
   client.send(open, { count: 1 });
-  // Release 39af10a5 wrote the same, but for the list at the end.
+  // Release 0.3.0 wrote the same, but for the list at the end.
   const older = client.save().slice(0, -6);
   const saved = (await meet(context, { saved: older }, release(8))).client.save();
   const { socket } = await meet(context, { saved }, release(8));

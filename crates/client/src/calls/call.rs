@@ -61,7 +61,7 @@ pub(super) struct PendingCall {
     /// Its version did not serve it when it was first sent or saved, as when the client was shipped
     /// ahead of its module. It then follows the world's versions, and is told which one answered.
     pub floats: bool,
-    /// An SDK of 39af10a5 has sent it to a version that answers in the call's own types.
+    /// An SDK of 0.3.0 has sent it to a version that answers in the call's own types.
     pub has_flipped_mark: bool,
     /// Set if its stream was left to another client.
     pub lookup: Option<Box<Lookup>>,
@@ -384,7 +384,7 @@ impl PendingCall {
     }
 }
 
-/// SDKs of 39af10a5 send a call under this mark if it goes to a later version than its saves name.
+/// SDKs of 0.3.0 send a call under this mark if it goes to a later version than its saves name.
 fn flipped(mark: u64) -> u64 {
     mark ^ (1 << 30)
 }

@@ -98,7 +98,7 @@ fn restored(saved: &Option<Saved>) -> Harness {
     Harness::new(config)
 }
 
-/// `None` if the result cannot be read. A node of 39af10a5 names no version.
+/// `None` if the result cannot be read. A node of 0.3.0 names no version.
 fn loot_after(mut harness: Harness, outcome: &Outcome, named: Option<CallId>) -> Option<Loot> {
     let named = named.map(|call| ServerMessage::ResultVersion { sequence: 1, call });
     let frame = named.into_iter().fold(Frame::from(10), Frame::message);

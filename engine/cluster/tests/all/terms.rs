@@ -275,7 +275,7 @@ fn consent_does_not_cover_what_the_others_committed_while_a_voter_was_cut_off() 
     }
 }
 
-/// As release bb8e745 did.
+/// As release 0.1.1 did.
 fn forgetful() -> Tuning {
     Tuning {
         terms_kept_max: 32,

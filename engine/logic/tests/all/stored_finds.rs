@@ -1,4 +1,4 @@
-//! A module of release afed090d asks for `find` as for `filter`, and panics if it gets several rows.
+//! A module of release 0.1.2 asks for `find` as for `filter`, and panics if it gets several rows.
 
 use crate::rig::{Rig, WASM, assert_mentions, native};
 use worldkeep_logic::{Compiler, Logic};

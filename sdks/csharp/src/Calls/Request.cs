@@ -77,7 +77,7 @@ namespace Worldkeep
         public volatile bool IsTaken;
         /// <summary>It was answered in a version whose types are not known.</summary>
         private bool isUnreadable;
-        /// <summary>An SDK of 39af10a5 has sent it to a version that answers in the call's own types.</summary>
+        /// <summary>An SDK of 0.3.0 has sent it to a version that answers in the call's own types.</summary>
         private bool hasFlippedMark;
 
         public bool HasNumber => Id.Sequence != 0;
@@ -100,7 +100,7 @@ namespace Worldkeep
         /// <summary>Whether the game has shown that it will ask for the outcome, however late.</summary>
         public bool MustBeTaken => Label != 0;
 
-        /// <summary>SDKs of 39af10a5 send a call under this mark if it goes to a later version than its saves name.</summary>
+        /// <summary>SDKs of 0.3.0 send a call under this mark if it goes to a later version than its saves name.</summary>
         private static ulong Flipped(ulong mark) => mark ^ (1 << 30);
 
         /// <summary>For one that has a number.</summary>

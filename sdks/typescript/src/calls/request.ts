@@ -96,7 +96,7 @@ export class Request implements PendingCall {
   floats = false;
   /** It was answered in a version whose types are not known. */
   private isUnreadable = false;
-  /** An SDK of 39af10a5 has sent it to a version that answers in the call's own types. */
+  /** An SDK of 0.3.0 has sent it to a version that answers in the call's own types. */
   private hasFlippedMark = false;
   /** The ID under which a twin may have run it, on a stream that is gone. */
   formerId: wire.RequestId | null = null;
@@ -320,7 +320,7 @@ export class Request implements PendingCall {
   }
 }
 
-/** SDKs of 39af10a5 send a call under this mark if it goes to a later version than its saves name. */
+/** SDKs of 0.3.0 send a call under this mark if it goes to a later version than its saves name. */
 function flipped(mark: bigint): bigint {
   return mark ^ (1n << 30n);
 }

@@ -1,6 +1,6 @@
-//! A world written by release 39af10a5, which every later version must open.
+//! A world written by release 0.3.0, which every later version must open.
 //!
-//! It has all that a7d56ffb's has. Its second release also drops names, reuses one, swaps unnamed
+//! It has all that 0.2.0's has. Its second release also drops names, reuses one, swaps unnamed
 //! fields and converts a table: see `second.plan` in the archive. Never write the file again.
 
 use serde_json::json;

@@ -1,4 +1,4 @@
-//! A world written by release a7d56ffb, which every later version must open.
+//! A world written by release 0.2.0, which every later version must open.
 //!
 //! `write.py` in the archive says what was done to it, and `rows.json` is what that release answered
 //! to each viewer. `pending.json` has its waiting timers, and the keys that its pending HTTP requests
@@ -42,7 +42,7 @@ fn the_backup_restores_to_before_its_last_migration_which_then_runs_as_it_did() 
     repeat_the_last_migration(RELEASE, BEFORE_LAST_MIGRATION);
 }
 
-/// Release 39af10a5's world has all that this one has, so its tests call these functions too.
+/// Release 0.3.0's world has all that this one has, so its tests call these functions too.
 pub fn open_the_disks(release: &str) {
     let directory = unpack_release(release);
     let secret = format!("key-of-the-disks-of-{release}");

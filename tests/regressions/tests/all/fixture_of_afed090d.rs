@@ -1,4 +1,4 @@
-//! A world written by release afed090d, which every later version must open.
+//! A world written by release 0.1.2, which every later version must open.
 //!
 //! `write.py` in the archive says what was done to it, and `rows.json` is what that release answered
 //! to each viewer. It was killed with three players online, and a job under way. The conformance suite
@@ -151,7 +151,7 @@ pub fn check_and_play(cluster: &mut LocalCluster, directory: &Path, last_module:
     let visits = || sorted(&rows(&admin, "visit"));
     let has_left = |visit: &Value| visit["logins"] == 1 && visit["logouts"] == 1;
     eventually("the logouts", || visits().iter().all(has_left));
-    // Three players left saves. In 39af10a5's world, logic had thrown out three more.
+    // Three players left saves. In 0.3.0's world, logic had thrown out three more.
     let has_outcasts = directory.join("market_first.rs").exists();
     assert_eq!(visits().len(), if has_outcasts { 6 } else { 3 });
 }

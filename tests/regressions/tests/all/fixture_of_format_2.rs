@@ -1,4 +1,4 @@
-//! A world written by release bb8e745, which every later version must open.
+//! A world written by release 0.1.1, which every later version must open.
 //!
 //! Its game has 2,000 heroes, whose 7 gold each a conversion has made 700. Voter 4 has replaced voter
 //! 3. It was killed with Ann online, and a job 38 rows into its pass. Never write the file again.
