@@ -31,7 +31,7 @@ all the time, and libraries keep scratch vectors and caches that are harmless. S
 - Freezing gives each object a layout of its own. 300,000 small frozen objects took 71 MiB and were refused, while the same in `scratch` fit.
 - On this target QuickJS counted large blocks as empty, so a hook that made cycles around large buffers ran to 3 GiB without a collection. The engine now tells it their size.
 - A promise swallows an exception without queueing a job, so `ids.forEach(async (id) => { write; reject })` committed half its work. A model that tested the first release found that. Any rejected promise now fails the call.
-- That test also found that lodash reads the clock as it loads, which the top level refused. Libraries now get a fixed one.
+- The same tests also found that lodash reads the clock as it loads, which the top level refused. Libraries now get a fixed one.
 
 ## A save must be live in 2 s
 
