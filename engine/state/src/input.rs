@@ -153,9 +153,7 @@ pub enum Input {
 }
 
 impl Input {
-    /// Marks a request that [floats](worldkeep_protocol::Request::floats). It shares the weight's byte,
-    /// since a primary of 39af10a5 could read no further field during a rolling upgrade. That primary
-    /// answers in the version that the call names, and charges it more if it is crowded.
+    /// Marks a request that [floats](worldkeep_protocol::Request::floats). It shares the weight's byte.
     pub const FLOATS: u8 = 32;
 }
 

@@ -90,7 +90,7 @@ class Host:
             world,
             name,
             number,
-            f"10.77.{number}.2",
+            f"10.61.{number}.2",
             f"to-{name}",
             queues,
         )
@@ -105,10 +105,10 @@ class Host:
             "ip",
             "-batch",
             "-",
-            input=f"link add {self.link} {queues} type veth peer name eth0 {queues} netns {self.holder.pid}\naddr add 10.77.{self.number}.1/24 dev {self.link}\nlink set {self.link} up\n",
+            input=f"link add {self.link} {queues} type veth peer name eth0 {queues} netns {self.holder.pid}\naddr add 10.61.{self.number}.1/24 dev {self.link}\nlink set {self.link} up\n",
         )
         self.ip(
-            f"link set lo up\naddr add {self.address}/24 dev eth0\nlink set eth0 up\nroute add default via 10.77.{self.number}.1"
+            f"link set lo up\naddr add {self.address}/24 dev eth0\nlink set eth0 up\nroute add default via 10.61.{self.number}.1"
         )
 
     def ip(self, lines):

@@ -12,7 +12,7 @@ pub struct LinkOptions {
     /// The bots' half of each packet runs on the other CPUs.
     #[arg(long, value_name = "LIST")]
     server_cpus: Cpus,
-    /// A shell command to run on those CPUs, at 10.77.0.1, until the bots end.
+    /// A shell command to run on those CPUs, at 10.61.0.1, until the bots end.
     #[arg(long, value_name = "COMMAND")]
     server: Option<String>,
     /// The bots. Without --server, an older `emberfall run --veth`, which lays its own pairs.

@@ -99,7 +99,7 @@ fn device(node: u8) -> String {
 }
 
 fn address(node: u8, end: u8) -> Ipv4Addr {
-    Ipv4Addr::new(10, 77, node, end)
+    Ipv4Addr::new(10, 61, node, end)
 }
 
 fn ip(arguments: &str) -> Result<()> {

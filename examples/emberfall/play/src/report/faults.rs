@@ -24,8 +24,9 @@ pub struct FaultReport {
     pub commits_resumed_ms: f64,
     pub caches_live_ms: f64,
     pub hit_players_live_ms: Summary,
-    /// The worst class's among the players who were not hit, in the next three seconds.
-    pub others_p99_ms: f64,
+    /// The worst class's among the players who were not hit, in the next three seconds. Only threads of
+    /// bots that had players on the hit nodes time this, and those may have had no others.
+    pub others_p99_ms: Option<f64>,
     /// The bots' own, in those seconds.
     pub send_lag_ms: Summary,
     /// Those that took an earlier stall for the fault, and are left out of all these times.
@@ -59,7 +60,7 @@ impl FaultReport {
             commits_resumed_ms: or_never(recovery.commits_resumed),
             caches_live_ms: or_never(recovery.caches_live),
             hit_players_live_ms: recovery.hit_players.summary(),
-            others_p99_ms: recovery.others.score_ms(),
+            others_p99_ms: Some(recovery.others.score_ms()).filter(|&ms| ms > 0.0),
             send_lag_ms: recovery.others.send_lag.summary(),
             squads_misled,
             serving_again_ms: fault.serving_after.map(milliseconds),
@@ -80,10 +81,9 @@ impl fmt::Display for FaultReport {
             nodes,
             ..
         } = self;
-        let [resumed, live, others, lag] = [
+        let [resumed, live, lag] = [
             self.commits_resumed_ms,
             self.caches_live_ms,
-            self.others_p99_ms,
             self.send_lag_ms.p99,
         ]
         .map(shown);
@@ -100,10 +100,16 @@ impl fmt::Display for FaultReport {
             f,
             "\n  {count} hit players were live in p50 {p50}, p99 {p99} and at most {max} ms"
         )?;
-        writeln!(
-            f,
-            "  in the next 3 s, the others' p99 was {others} ms, and the bots' lag to send {lag} ms"
-        )?;
+        match self.others_p99_ms.map(shown) {
+            Some(others) => writeln!(
+                f,
+                "  in the next 3 s, the others' p99 was {others} ms, and the bots' lag to send {lag} ms"
+            )?,
+            None => writeln!(
+                f,
+                "  no other player shared a thread with those, so none was timed"
+            )?,
+        }
         write!(
             f,
             "  players on each node afterwards: {}",

@@ -94,7 +94,7 @@ impl Report {
             of(|it| it.commits_resumed_ms),
             of(|it| it.hit_players_live_ms.p99),
             of(|it| it.caches_live_ms),
-            of(|it| it.others_p99_ms),
+            worst(faults.iter().filter_map(|it| it.others_p99_ms)),
         )
     }
 }
@@ -126,7 +126,7 @@ fn fault_line(fault: &FaultReport) -> String {
         fault.role,
         fault.hit_players_live_ms.count,
         spread(fault.hit_players_live_ms),
-        whole(fault.others_p99_ms),
+        worst(fault.others_p99_ms),
         worst(fault.settled_p99_by_second.iter().copied()),
         shown_players(&fault.players_by_node),
     )

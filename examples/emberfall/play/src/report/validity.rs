@@ -25,7 +25,7 @@ pub fn limited_by_bots(
         }
     }
     for (number, fault) in (1..).zip(faults) {
-        if lag_explains(fault.send_lag_ms.p99, fault.others_p99_ms) {
+        if (fault.others_p99_ms).is_some_and(|others| lag_explains(fault.send_lag_ms.p99, others)) {
             names.push(format!("fault {number}"));
         }
     }

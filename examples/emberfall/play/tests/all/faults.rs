@@ -62,7 +62,7 @@ fn a_chosen_role_gets_a_chosen_fault_and_its_players_are_timed_apart() {
         (1..200).contains(&fault.hit_players_live_ms.count),
         "{report}"
     );
-    assert!(fault.others_p99_ms > 0.0, "{report}");
+    assert!(fault.others_p99_ms.is_some(), "{report}");
     assert_eq!(
         (report.login_ms.count, fault.players_by_node.len()),
         (200, 4)
