@@ -50,6 +50,8 @@ pub struct Record {
     /// The module's own list of commits, read after the last fault.
     pub journal: Vec<Entry>,
     pub clients: Vec<History>,
+    /// The nonces up to this one belong to clients that played before these.
+    pub earlier_nonces: u64,
     /// Periods in which no two voters could sync, or none could safely lead.
     pub outages: Vec<Outage>,
     pub watched: Watched,

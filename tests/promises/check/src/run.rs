@@ -44,13 +44,7 @@ pub fn play(chapter: &Chapter, seed: u64, rounds: u32) -> Result<()> {
         let cluster = Cluster::found(directory, chapter)?;
         cluster.target.publish("first.wasm")?;
         let load = Load::start(&cluster.target, chapter.tests_extensions, &mut rng);
-        let mut stage = Stage {
-            cluster,
-            load,
-            rng,
-            outages: Vec::new(),
-            watched: Watched::default(),
-        };
+        let mut stage = Stage::new(cluster, load, rng);
         sleep(WARM_UP);
         stage.recover()?;
         for round in 0..rounds {
@@ -65,19 +59,7 @@ pub fn play(chapter: &Chapter, seed: u64, rounds: u32) -> Result<()> {
                     .context(name)?;
             }
         }
-        let Stage {
-            mut cluster,
-            load,
-            outages,
-            watched,
-            ..
-        } = stage;
-        let record = Record {
-            outages,
-            watched,
-            ..load.finish(&cluster.target)?
-        };
-        cluster.await_serving()?;
+        let (cluster, record, rng) = stage.finish()?;
         judge(chapter.name, &record, directory)?;
         ensure!(
             datagram_total(&record, |counts| counts
@@ -86,7 +68,7 @@ pub fn play(chapter: &Chapter, seed: u64, rounds: u32) -> Result<()> {
                 > 0,
             "no client played on datagrams"
         );
-        (chapter.epilogue)(&mut cluster, &record)
+        (chapter.epilogue)(cluster, &record, rng)
     })
 }
 
@@ -113,7 +95,8 @@ pub fn observe(target: &Target, duration: Duration, seed: u64) -> Result<()> {
     })
 }
 
-fn judge(name: &str, record: &Record, directory: &Path) -> Result<()> {
+/// Keeps the record in `directory` if it breaks a promise.
+pub fn check(name: &str, record: &Record, directory: &Path) -> Result<()> {
     say(name, &summary(record));
     if !record.watched.reads.is_empty() {
         say(name, &readers_summary(record));
@@ -123,6 +106,11 @@ fn judge(name: &str, record: &Record, directory: &Path) -> Result<()> {
         save(record, &directory.join("record.txt"))?;
         return Err(broken);
     }
+    Ok(())
+}
+
+fn judge(name: &str, record: &Record, directory: &Path) -> Result<()> {
+    check(name, record, directory)?;
     let spoiled = checks_notice_spoiling(record)?;
     say(
         name,

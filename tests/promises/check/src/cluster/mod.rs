@@ -1,5 +1,6 @@
-//! Three voters or one, an edge and perhaps a spare on this machine, run as an operator would run them.
+//! Three voters or one, an edge and perhaps a spare or copies on this machine, run as an operator would run them.
 
+pub mod archive;
 mod long_link;
 pub mod node;
 mod ports;
@@ -8,6 +9,7 @@ mod relay;
 use crate::faults::Chapter;
 use crate::target::{Target, bundled, eventually, run};
 use anyhow::{Context, Result, ensure};
+use archive::Archive;
 use node::Node;
 use relay::Network;
 use std::net::Ipv4Addr;
@@ -19,10 +21,13 @@ use std::process::Command;
 pub const VOTERS: Range<usize> = 0..3;
 pub const EDGE: usize = 3;
 pub const SPARE: usize = 4;
+/// No world here has both a spare and copies.
+pub const COPIES: Range<usize> = 4..7;
 
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub voters: Vec<usize>,
+    pub archive: Option<Archive>,
     pub network: Network,
     pub target: Target,
     pub directory: PathBuf,
@@ -37,6 +42,7 @@ impl Cluster {
         let mut cluster = Cluster {
             nodes: Vec::new(),
             voters: Vec::from_iter(0..chapter.voters),
+            archive: None,
             network: Network::new(chapter.long_links),
             target: Target::new(&directory.join("keys"), Vec::new())?,
             directory: directory.into(),
@@ -44,8 +50,12 @@ impl Cluster {
         };
         let spare = chapter.has_spare.then_some(Some(4));
         let voters = (1..).take(chapter.voters).map(Some);
-        for id in voters.chain([None]).chain(spare) {
+        let copies = COPIES
+            .filter(|_| chapter.has_copies)
+            .map(|copy| Some(copy as u64));
+        for id in voters.chain([None]).chain(spare).chain(copies) {
             let mut node = cluster.new_node(id)?;
+            node.is_copy = chapter.has_copies && COPIES.contains(&cluster.nodes.len());
             node.small_disk = chapter.small_disks;
             cluster.target.nodes.push(node.clients.to_string());
             cluster.nodes.push(node);
@@ -71,14 +81,43 @@ impl Cluster {
     }
 
     pub fn configure(&self, from: usize) -> Result<()> {
-        let mut voters = Vec::new();
+        let (mut voters, mut copies) = (Vec::new(), Vec::new());
         for to in (0..self.voters.len()).chain(SPARE..self.nodes.len()) {
             let address = self
                 .network
                 .relay(self.host(250), (from, to), self.nodes[to].peers)?;
-            voters.push((self.id(to), address));
+            match self.nodes[to].is_copy {
+                true => copies.push((self.id(to), address)),
+                false => voters.push((self.id(to), address)),
+            }
         }
-        self.nodes[from].configure(&voters)
+        self.nodes[from].configure(&voters, &copies)
+    }
+
+    /// Prepares two more machines for a world of one voter, and lists them in the voters' files.
+    pub fn add_two_voters(&mut self) -> Result<()> {
+        for seat in 1..3 {
+            let node = self.new_node(Some(seat as u64 + 1))?;
+            self.target.nodes.insert(seat, node.clients.to_string());
+            self.nodes.insert(seat, node);
+            self.voters.push(seat);
+        }
+        VOTERS
+            .into_iter()
+            .try_for_each(|voter| self.configure(voter))
+    }
+
+    /// Puts the promoted copies in the voters' places, corrects the files, and gives back the old voters.
+    pub fn seat_the_copies(&mut self) -> Result<Vec<Node>> {
+        for (voter, copy) in VOTERS.zip(COPIES) {
+            self.nodes.swap(voter, copy);
+            self.target.nodes.swap(voter, copy);
+            self.nodes[voter].is_copy = false;
+        }
+        let old = self.nodes.split_off(COPIES.start);
+        self.target.nodes.truncate(COPIES.start);
+        (0..=EDGE).try_for_each(|node| self.configure(node))?;
+        Ok(old)
     }
 
     pub fn id(&self, voter: usize) -> u64 {
@@ -111,7 +150,7 @@ impl Cluster {
             node.signal(libc::SIGCONT);
             node.start()?;
         }
-        Ok(())
+        self.archive.iter_mut().try_for_each(Archive::mend)
     }
 
     pub fn await_serving(&mut self) -> Result<()> {

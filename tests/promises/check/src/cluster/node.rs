@@ -13,9 +13,13 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 /// A little above the 256 MiB of free space below which a node refuses calls.
 const SMALL_DISK: &str = r#"mount -t tmpfs -o size=320m none "$0" && exec "$@""#;
 
+/// A node's number, and the address at which another node reaches it.
+pub type Member = (u64, SocketAddr);
+
 pub struct Node {
     /// `None` for an edge.
     pub id: Option<u64>,
+    pub is_copy: bool,
     pub directory: PathBuf,
     pub clients: SocketAddr,
     pub peers: SocketAddr,
@@ -47,6 +51,7 @@ impl Node {
         let (clients, peers) = (ports::listen(host)?, ports::listen(host)?);
         Ok(Node {
             id,
+            is_copy: false,
             directory,
             clients: clients.local_addr()?,
             peers: peers.local_addr()?,
@@ -64,22 +69,30 @@ impl Node {
     }
 
     /// A fourth voter is the spare.
-    pub fn configure(&self, voters: &[(u64, SocketAddr)]) -> Result<()> {
+    pub fn configure(&self, voters: &[Member], copies: &[Member]) -> Result<()> {
         let role = match self.id {
             Some(id) => format!(
-                "role = 'voter'\nid = {id}\ndata = 'disk/data'\npeers.listen = '{}'",
+                "role = '{}'\nid = {id}\ndata = 'disk/data'\npeers.listen = '{}'",
+                if self.is_copy { "copy" } else { "voter" },
                 self.peers
             ),
             None => "role = 'edge'".into(),
         };
-        let voters: Vec<_> = voters
-            .iter()
-            .map(|(id, address)| format!("{{ id = {id}, address = '{address}' }}"))
-            .collect();
-        let spare = String::from_iter(voters.get(3).map(|it| format!("peers.spare = {it}\n")));
-        let (voters, clients) = (voters[..voters.len().min(3)].join(", "), self.clients);
+        let list = |members: &[Member]| {
+            let entry = |(id, address): &Member| format!("{{ id = {id}, address = '{address}' }}");
+            Vec::from_iter(members.iter().map(entry)).join(", ")
+        };
+        let (voters, spare) = voters.split_at(voters.len().min(3));
+        let mut peers = format!("peers.voters = [{}]\n", list(voters));
+        if !spare.is_empty() {
+            peers += &format!("peers.spare = {}\n", list(spare));
+        }
+        if !copies.is_empty() {
+            peers += &format!("peers.copies = [{}]\n", list(copies));
+        }
         let text = format!(
-            "{role}\nkeys = '../keys'\npeers.voters = [{voters}]\n{spare}clients.listen = '{clients}'\nclients.threads = 2\n"
+            "{role}\nkeys = '../keys'\n{peers}clients.listen = '{}'\nclients.threads = 2\n",
+            self.clients
         );
         Ok(fs::write(self.config(), text)?)
     }

@@ -1,7 +1,6 @@
 //! Faults at random, each begun before the last has ended, with migrations going on.
 
 use super::{Fault, Stage};
-use crate::cluster::EDGE;
 use crate::load::Mix;
 use anyhow::Result;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -37,7 +36,8 @@ pub fn overlap(stage: &mut Stage) -> Result<()> {
 }
 
 fn disturb(stage: &mut Stage) -> Result<()> {
-    let (node, other) = (stage.rng.usize(..=EDGE), stage.rng.usize(..=EDGE));
+    let last = stage.cluster.nodes.len() - 1;
+    let (node, other) = (stage.rng.usize(..=last), stage.rng.usize(..=last));
     match stage.rng.u32(..16) {
         0 => stage.kill(node)?,
         1 => drop(stage.cut_power(&[node])?),

@@ -1,9 +1,12 @@
 //! What is done to a cluster under load. A fault need not clean up: the cluster is recovered after
 //! it, and every client must then commit again.
 
+mod archive;
+mod copies;
 mod crashes;
 mod disks;
 mod edges;
+mod growth;
 mod long_links;
 mod mayhem;
 mod network;
@@ -33,9 +36,10 @@ pub struct Chapter {
     pub small_disks: bool,
     pub long_links: bool,
     pub has_spare: bool,
+    pub has_copies: bool,
     pub tests_extensions: bool,
     /// Runs once the record has passed.
-    pub epilogue: fn(&mut Cluster, &Record) -> Result<()>,
+    pub epilogue: fn(Cluster, &Record, Rng) -> Result<()>,
 }
 
 const fn chapter(name: &'static str, faults: &'static [Fault]) -> Chapter {
@@ -46,8 +50,9 @@ const fn chapter(name: &'static str, faults: &'static [Fault]) -> Chapter {
         small_disks: false,
         long_links: false,
         has_spare: false,
+        has_copies: false,
         tests_extensions: false,
-        epilogue: |_, _| Ok(()),
+        epilogue: |_, _, _| Ok(()),
     }
 }
 
@@ -56,6 +61,11 @@ pub const CHAPTERS: &[Chapter] = &[
     Chapter {
         has_spare: true,
         ..chapter("spare", two_voters::WITH_A_SPARE)
+    },
+    Chapter {
+        has_copies: true,
+        epilogue: copies::promote,
+        ..chapter("copies", copies::FAULTS)
     },
     chapter("crashes", crashes::FAULTS),
     chapter("network", network::FAULTS),
@@ -85,6 +95,14 @@ pub const CHAPTERS: &[Chapter] = &[
         small_disks: true,
         ..chapter("space", disks::ON_SMALL_DISKS)
     },
+    Chapter {
+        voters: 1,
+        ..chapter("growth", growth::FAULTS)
+    },
+    Chapter {
+        epilogue: archive::search_and_restore,
+        ..chapter("archive", archive::FAULTS)
+    },
     chapter("limits", limits::PROBES),
     chapter("datagrams", limits::datagrams::PROBES),
 ];
@@ -98,6 +116,27 @@ pub struct Stage {
 }
 
 impl Stage {
+    pub fn new(cluster: Cluster, load: Load, rng: Rng) -> Stage {
+        Stage {
+            cluster,
+            load,
+            rng,
+            outages: Vec::new(),
+            watched: Watched::default(),
+        }
+    }
+
+    /// Lets the clients leave, and closes their record.
+    pub fn finish(mut self) -> Result<(Cluster, Record, Rng)> {
+        let record = Record {
+            outages: self.outages,
+            watched: self.watched,
+            ..self.load.finish(&self.cluster.target)?
+        };
+        self.cluster.await_serving()?;
+        Ok((self.cluster, record, self.rng))
+    }
+
     fn wait(&mut self, milliseconds: Range<u64>) {
         sleep(Duration::from_millis(self.rng.u64(milliseconds)));
     }

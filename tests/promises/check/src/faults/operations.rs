@@ -9,7 +9,9 @@ use crate::record::Record;
 use crate::target::{eventually, run, within};
 use crate::verify::caches::answers_match_the_history;
 use anyhow::{Result, ensure};
+use fastrand::Rng;
 use std::fs;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -66,7 +68,7 @@ fn hand_over_to(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
-fn restart_in_turn(stage: &mut Stage) -> Result<()> {
+pub fn restart_in_turn(stage: &mut Stage) -> Result<()> {
     let moves = stage.load.moves();
     stage.cluster.target.cli(&["rolling-restart"])?;
     ensure!(stage.load.moves() > moves, "no player was moved");
@@ -133,6 +135,7 @@ fn replace(stage: &mut Stage, with_power_cut: bool) -> Result<()> {
                 false => (stage.cluster.id(voter), stage.cluster.nodes[voter].peers),
             })
             .collect::<Vec<_>>(),
+        &[],
     )?;
     old.start()?;
     old.await_exit().map(drop)
@@ -232,9 +235,15 @@ fn follow_a_failover(stage: &mut Stage) -> Result<()> {
     )?)
 }
 
-/// The restored world has exactly the old history up to the offset, and no client resumes into it.
-pub fn restore(cluster: &mut Cluster, old: &Record) -> Result<()> {
+pub fn restore(mut cluster: Cluster, old: &Record, _: Rng) -> Result<()> {
     let offset = fs::read_to_string(cluster.directory.join("backup.offset"))?;
+    let file = cluster.directory.join("backup");
+    restore_to(&mut cluster, &file, offset.parse()?, old)?;
+    damage_is_found(&cluster, &file, &file)
+}
+
+/// The restored world has exactly the old history up to the offset, and no client resumes into it.
+pub fn restore_to(cluster: &mut Cluster, place: &Path, offset: usize, old: &Record) -> Result<()> {
     let old_client = Session::open(&cluster.target, "survivor")?.hello_again();
     for node in 0..=EDGE {
         cluster.nodes[node].kill()?;
@@ -244,15 +253,14 @@ pub fn restore(cluster: &mut Cluster, old: &Record) -> Result<()> {
         .into_iter()
         .try_for_each(|voter| fs::remove_dir_all(cluster.nodes[voter].data()))?;
     cluster.start_empty()?;
-    run(restore_command(cluster).args(["--offset", &offset]))?;
+    let command = ["restore", "--offset", &offset.to_string()];
+    run(cluster.target.command(&command).arg(place))?;
     cluster.await_serving()?;
 
-    damage_is_found(cluster)?;
     let target = &cluster.target;
     Session::expect_close(target, old_client.encode(), "OtherWorld")?;
     let clients = vec![read_all_tables(target)?];
     let journal = target.latest_journal()?;
-    let offset: usize = offset.parse()?;
     ensure!(
         journal.get(..offset) == Some(&old.journal[..offset]),
         "the restored history differs"
@@ -271,14 +279,14 @@ pub fn restore(cluster: &mut Cluster, old: &Record) -> Result<()> {
     })
 }
 
-fn damage_is_found(cluster: &Cluster) -> Result<()> {
-    let file = cluster.directory.join("backup");
-    let mut bytes = fs::read(&file)?;
+/// Changes one bit of `file`, which is the backup at `place` or a part of it.
+pub fn damage_is_found(cluster: &Cluster, place: &Path, file: &Path) -> Result<()> {
+    let mut bytes = fs::read(file)?;
     let middle = bytes.len() / 2;
     bytes[middle] ^= 1;
     fs::write(file, bytes)?;
     ensure!(
-        run(restore_command(cluster).arg("--check")).is_err(),
+        run(cluster.target.command(&["restore", "--check"]).arg(place)).is_err(),
         "a damaged backup passed its check"
     );
     Ok(())

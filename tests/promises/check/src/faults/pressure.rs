@@ -48,6 +48,26 @@ pub fn during_checkpoint(stage: &mut Stage) -> Result<()> {
     stage.cut_all_power().map(drop)
 }
 
+/// Without an archive, the voters would then prune the log from before.
+pub fn write_two_checkpoints(stage: &mut Stage) -> Result<()> {
+    for _ in 0..2 {
+        let newest = |stage: &Stage| {
+            let voters = stage.cluster.voters.iter();
+            voters
+                .map(|&voter| Ok(stage.cluster.nodes[voter].files("checkpoint-")?.pop()))
+                .collect::<Result<Vec<_>>>()
+        };
+        let before = newest(stage)?;
+        fill_until(stage, "each voter has a new checkpoint", |stage| {
+            Ok(newest(stage)?
+                .iter()
+                .zip(&before)
+                .all(|(new, old)| new != old))
+        })?;
+    }
+    Ok(())
+}
+
 fn falls_behind(stage: &mut Stage) -> Result<()> {
     let [primary, standby, other] = stage.cluster.roles()?;
     stage.kill(standby)?;

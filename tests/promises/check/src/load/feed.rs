@@ -93,7 +93,7 @@ impl Drop for Follower {
     }
 }
 
-fn line(json: &Value) -> Result<Line> {
+pub fn line(json: &Value) -> Result<Line> {
     let mut line = Line {
         offset: number(&json["offset"])?,
         nonce: None,

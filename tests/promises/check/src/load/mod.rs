@@ -50,16 +50,27 @@ impl Shared {
 pub struct Load {
     shared: Arc<Shared>,
     clients: Vec<JoinHandle<History>>,
+    earlier_nonces: u64,
 }
 
 impl Load {
     pub fn start(target: &Target, tests_extensions: bool, rng: &mut Rng) -> Load {
+        Load::start_after(0, target, tests_extensions, rng)
+    }
+
+    /// For a world in which other clients have used the nonces up to `earlier_nonces`.
+    pub fn start_after(
+        earlier_nonces: u64,
+        target: &Target,
+        tests_extensions: bool,
+        rng: &mut Rng,
+    ) -> Load {
         let shared = Arc::new(Shared {
             nodes: Mutex::new(target.nodes.clone()),
             mix: Mutex::new(Mix::Play),
             finishing: AtomicBool::new(false),
             abandoned: AtomicBool::new(false),
-            nonces: AtomicU64::new(1),
+            nonces: AtomicU64::new(earlier_nonces + 1),
             newest_commits: Default::default(),
             refusals: AtomicU64::new(0),
             moves: AtomicU64::new(0),
@@ -78,7 +89,11 @@ impl Load {
         let rng = &mut Rng::with_seed(!rng.get_seed());
         clients.extend((WEBSOCKET_PLAYERS..PLAYERS).map(|number| start(number, rng)));
         clients.push(thread::spawn(move || courier.run()));
-        Load { shared, clients }
+        Load {
+            shared,
+            clients,
+            earlier_nonces,
+        }
     }
 
     pub fn set_nodes(&self, nodes: &[String]) {
@@ -143,6 +158,7 @@ impl Load {
         Ok(Record {
             journal,
             clients,
+            earlier_nonces: self.earlier_nonces,
             ..Record::default()
         })
     }

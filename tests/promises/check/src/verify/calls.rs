@@ -57,7 +57,8 @@ pub fn nothing_settles_in_an_outage(record: &Record) -> Result<()> {
 /// Traces in other tables show in the checks of caches, offsets and timers.
 pub fn failures_leave_no_trace(record: &Record) -> Result<()> {
     let calls: HashMap<u64, &Call> = record.calls().map(|call| (call.nonce, call)).collect();
-    for entry in record.journal.iter().filter(|entry| entry.nonce != 0) {
+    let is_recorded = |entry: &&Entry| entry.nonce > record.earlier_nonces;
+    for entry in record.journal.iter().filter(is_recorded) {
         let call = calls.get(&entry.nonce);
         let may_have_committed =
             call.is_some_and(|call| call.offset().is_some() || call.reports.is_empty());

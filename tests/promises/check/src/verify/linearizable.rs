@@ -1,6 +1,7 @@
-//! Porcupine's verdict on the register calls. It sees neither offsets nor the journal.
+//! Porcupine's verdict on the register calls. It sees neither offsets nor the journal, but for
+//! the values that earlier clients left.
 
-use crate::record::{Call, Outcome, Record};
+use crate::record::{Call, Entry, Outcome, Record};
 use anyhow::{Result, ensure};
 use porcupine_rs::{CheckResult, Model, Operation, check_operations_timeout};
 use std::collections::BTreeMap;
@@ -55,6 +56,24 @@ fn operation(call: &Call) -> Option<Operation<Register>> {
     })
 }
 
+/// Stands for all that earlier clients wrote to the register.
+fn inheritance(record: &Record, id: u64) -> Option<Operation<Register>> {
+    let is_earlier_write = |entry: &&Entry| {
+        entry.nonce <= record.earlier_nonces && entry.action == "swap" && entry.arguments == [id]
+    };
+    let last = record.journal.iter().rfind(is_earlier_write)?;
+    Some(Operation {
+        client_id: None,
+        call_time: -2,
+        return_time: -1,
+        op: Access {
+            found: 0,
+            wrote: Some(last.nonce),
+        },
+        metadata: None,
+    })
+}
+
 pub fn registers_are_linearizable(record: &Record) -> Result<()> {
     let mut registers: BTreeMap<u64, Vec<_>> = BTreeMap::new();
     for call in record.calls() {
@@ -66,7 +85,8 @@ pub fn registers_are_linearizable(record: &Record) -> Result<()> {
         }
     }
     ensure!(!registers.is_empty(), "no register was used");
-    for (id, history) in registers {
+    for (id, mut history) in registers {
+        history.extend(inheritance(record, id));
         let result = check_operations_timeout(&history, Duration::from_secs(300));
         ensure!(
             result == CheckResult::Ok,

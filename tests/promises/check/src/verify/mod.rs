@@ -5,7 +5,7 @@ mod calls;
 mod journal;
 mod linearizable;
 pub mod model;
-mod readers;
+pub mod readers;
 pub mod spoil;
 
 use crate::record::Record;

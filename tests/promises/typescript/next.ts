@@ -1,0 +1,3 @@
+import { version } from "./game.js";
+
+export default version(true);
