@@ -231,7 +231,13 @@ impl Fleet {
         let mut running = Fleet { nodes };
         let statuses = running.statuses();
         self.check_one_world(&statuses)?;
-        let statuses = statuses.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let statuses = statuses.into_iter().collect::<Result<Vec<_>, _>>();
+        let statuses = statuses.map_err(|error| match error {
+            ApiError::NoAnswer { .. } => FleetError::Unsafe(format!(
+                "{error}; start that node, or if it has left the world, take it out of the list of nodes"
+            )),
+            error => error.into(),
+        })?;
         self.check_restartable(&statuses)
             .map_err(FleetError::Unsafe)?;
         let world = statuses.first().and_then(|status| status.world.clone());
@@ -330,7 +336,7 @@ impl Fleet {
                     // Only there, since a restart may be what mends a voter that cannot compile.
                     let lacks_logic = is_last(node) && status.lacks_logic;
                     unsteady(status).or_else(|| {
-                        lacks_logic.then(|| "it has not compiled the world's module".to_owned())
+                        lacks_logic.then(|| "waiting for it to compile the module".to_owned())
                     })
                 })
             });
@@ -377,12 +383,8 @@ impl Fleet {
 
 fn not_serving(status: &Status) -> Option<String> {
     // The spare goes on serving while it takes a seat.
-    (!status.serving || status.role == Role::Recovering).then(|| {
-        format!(
-            "not serving: {}",
-            status.waiting_for.as_deref().unwrap_or("loading the world")
-        )
-    })
+    (!status.serving || status.role == Role::Recovering)
+        .then(|| format!("not serving, and waiting for {}", status.awaited()))
 }
 
 fn unsteady(status: &Status) -> Option<String> {
@@ -451,7 +453,8 @@ fn keep_trying<T>(
     progress: Progress<'_>,
     attempt: impl Fn() -> Result<T, Setback>,
 ) -> Result<T, FleetError> {
-    let (mut patience, mut reported) = (Patience::new(Instant::now()), Instant::now());
+    let mut patience = Patience::new(Instant::now());
+    let (mut reported, mut reported_at) = (String::new(), Instant::now());
     loop {
         let state = match attempt() {
             Ok(result) => return Ok(result),
@@ -462,9 +465,9 @@ fn keep_trying<T>(
         if patience.is_used_up(Instant::now(), &state) {
             return Err(FleetError::TimedOut(state));
         }
-        if reported.elapsed() >= PROGRESS_PERIOD {
+        if reported_at.elapsed() >= PROGRESS_PERIOD && state != reported {
             progress(&state);
-            reported = Instant::now();
+            (reported, reported_at) = (state, Instant::now());
         }
         std::thread::sleep(POLL_PERIOD);
     }

@@ -91,9 +91,9 @@ impl Fleet {
                 true => format!("{sent} of {total} bytes are sent to {}", voter.url()),
                 false => self.obstacles(),
             };
-            progress(&state);
             reported_at = Instant::now();
             if last_seen.replace(state.clone()).as_ref() != Some(&state) {
+                progress(&state);
                 moved_at = reported_at;
             } else if moved_at.elapsed() > stall_max {
                 let remark = "; the world is founded, and will serve once that is over";
@@ -107,10 +107,7 @@ impl Fleet {
     /// What each node waits for. One that copies the image says how far it has got.
     fn obstacles(&self) -> String {
         let each = (self.nodes.iter().zip(self.statuses())).map(|(node, status)| match status {
-            Ok(status) => {
-                let obstacle = status.waiting_for.as_deref().unwrap_or("the world to load");
-                format!("{} is waiting for {obstacle}", node.url())
-            }
+            Ok(status) => format!("{} is waiting for {}", node.url(), status.awaited()),
             Err(error) => error.to_string(),
         });
         each.collect::<Vec<_>>().join("; ")
@@ -197,6 +194,16 @@ mod tests {
         let emptied = voter_that_serves("01", |body| body.read_exact(&mut [0; 100]).unwrap());
         let error = found(emptied, STALL_MAX).unwrap_err();
         assert!(error.to_string().contains("another world"), "{error}");
+    }
+
+    #[test]
+    fn a_wait_that_does_not_change_is_reported_once() {
+        let stuck = voter(|body| _ = io::copy(body, &mut io::sink()));
+        let (fleet, mut lines) = (Fleet { nodes: vec![stuck] }, Vec::new());
+        let mut progress = |line: &str| lines.push(line.to_owned());
+        (fleet.found_within(Founding::default(), 2 * PROGRESS_PERIOD, &mut progress)).unwrap_err();
+        assert!(lines.len() > 1, "{lines:?}");
+        assert!(lines.windows(2).all(|it| it[0] != it[1]), "{lines:?}");
     }
 
     #[test]

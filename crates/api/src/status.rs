@@ -211,6 +211,11 @@ impl Status {
     pub const ONE_VOTER: &str =
         "This world has one voter. It survives a crash, but not a lost disk, so keep backups.";
 
+    /// What a node that does not serve needs, in words that follow "waiting for".
+    pub fn awaited(&self) -> &str {
+        self.waiting_for.as_deref().unwrap_or("the world to load")
+    }
+
     /// Whether this is a voter, and another has been removed with no successor yet.
     pub fn has_empty_seat(&self) -> bool {
         self.id.is_some() && self.voters.len() == 2

@@ -46,6 +46,8 @@ pub fn settle(fleet: Fleet, id: Option<String>, name: &str, arguments: &Value) -
         }
         problems.push(error.to_string());
     }
+    // Nodes that refuse for one reason use the same words.
+    problems.dedup();
     if !may_have_run {
         bail!(problems.join("; "));
     }

@@ -85,7 +85,7 @@ fn wait_until_serving(pair: &[&Api]) -> Result<()> {
     let obstacle = |node: &&Api| match node.status() {
         // A node serves for some seconds without a primary, also while it takes a seat.
         Ok(status) if status.serving && status.primary.is_some() => None,
-        Ok(status) => Some(status.waiting_for.unwrap_or("the world to load".into())),
+        Ok(status) => Some(status.awaited().to_owned()),
         Err(error) => Some(format!("{}: {error}", node.url())),
     };
     let (mut last, mut moved_at) = (String::new(), Instant::now());

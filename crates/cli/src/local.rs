@@ -101,7 +101,13 @@ impl Layout {
                 _ = std::fs::remove_file(directory.join(NODES_FILE));
             }
         });
-        let cluster = started.context("cannot start the cluster")?;
+        let failure = match &started {
+            Err(LocalError::Exited { log, .. }) if ends_with_taken_port(log) => {
+                "cannot start the cluster on these ports, so stop what uses them, or choose others with --port"
+            }
+            _ => "cannot start the cluster",
+        };
+        let cluster = started.context(failure)?;
         let urls: Vec<_> = (0..cluster.node_count())
             .map(|node| cluster.admin(node).url().to_owned())
             .collect();
@@ -115,6 +121,11 @@ impl Layout {
         }
         Ok(cluster)
     }
+}
+
+/// The lines before the last may be of earlier runs.
+fn ends_with_taken_port(log: &str) -> bool {
+    (log.trim_end().lines().last()).is_some_and(|it| it.contains("cannot listen on"))
 }
 
 impl Cluster {

@@ -75,7 +75,7 @@ impl Promote {
         }
         outcome::show_done(format_args!(
             "promoted to world {world} at offset {offset}, as of {}\n\
-             Now list its voters in each node's file, and begin a new backup.",
+             Now list its voters in each node's file, and begin a new archive.",
             utc(Timestamp(time))
         ))?;
         match voters.len() {
@@ -188,7 +188,7 @@ impl Copy {
                     "word of the promotion".into()
                 }
                 Ok(status) if status.serving && !status.lacks_logic => return Ok(None),
-                Ok(status) => status.waiting_for.unwrap_or("the world to load".into()),
+                Ok(status) => status.awaited().to_owned(),
             };
             Ok(Some(format!("voter {} is waiting for {awaited}", self.id)))
         });

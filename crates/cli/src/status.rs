@@ -154,12 +154,11 @@ fn row(node: &Api, status: &Result<worldkeep_admin::Status, ApiError>) -> Vec<St
         format!("{} MiB", status.rss_bytes >> 20),
         format!("{}+{}", status.version, status.commit),
     ]);
-    let state = match status {
-        _ if !status.serving => status.waiting_for.as_deref().unwrap_or("loading the world"),
-        _ if status.draining => "draining",
-        _ => "serving",
-    };
-    let mut notes = vec![state.to_owned()];
+    let mut notes = vec![match status {
+        _ if !status.serving => format!("waiting for {}", status.awaited()),
+        _ if status.draining => "draining".into(),
+        _ => "serving".into(),
+    }];
     if status.serving && status.lacks_logic {
         notes.push("it has not compiled the module".into());
     }

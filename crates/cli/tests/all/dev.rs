@@ -2,9 +2,20 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
-use crate::world::{program, succeeds};
+use crate::world::{fails, program, succeeds};
+
+#[test]
+fn a_port_that_is_taken_names_the_option_for_another() {
+    let game = tempfile::tempdir().unwrap();
+    fs::write(game.path().join("Cargo.toml"), "").unwrap();
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = taken.local_addr().unwrap().port().to_string();
+    let mut dev = program(&["dev", "--port", &port]);
+    fails(dev.current_dir(&game), "choose others with --port");
+}
 
 #[test]
 fn a_build_is_published_though_the_first_voter_was_killed_during_it() {

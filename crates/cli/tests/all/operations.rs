@@ -144,6 +144,12 @@ fn a_rolling_restart_refuses_while_a_voter_is_down() {
         &mut world.command(&["rolling-restart"]),
         "nothing was restarted",
     );
+
+    let all = Vec::from_iter((0..3).map(|node| world.cluster.admin(node).url().to_owned()));
+    fails(
+        &mut world.command(&["rolling-restart", "--node", &all.join(",")]),
+        "start that node, or if it has left the world, take it out of the list of nodes",
+    );
 }
 
 #[test]
@@ -320,6 +326,9 @@ fn two_voters_go_on_only_once_told_to() {
         })
     });
     assert_eq!((status.role, status.serving), (Role::Recovering, false));
+    let table = world.command(&["status"]).output().unwrap().stdout;
+    let table = String::from_utf8(table).unwrap();
+    assert!(table.contains("  waiting for an answer from"), "{table}");
 
     fails(&mut world.command(&["remove-voter", "3"]), "--accept-risk");
     world.run_once_accepted(&["remove-voter", "3", "--accept-risk"]);
