@@ -363,6 +363,13 @@ impl Fleet {
                     node.url()
                 ));
             }
+            if status.format_level_max == 0 {
+                return Err(format!(
+                    "{} runs Worldkeep 0.3.0 or earlier, which cannot work beside a later release; \
+                     stop all nodes, install the new program, and start them again",
+                    node.url()
+                ));
+            }
             let is_given = |id| statuses.iter().any(|other| other.id == Some(id));
             if let Some(missing) = status
                 .voters

@@ -170,6 +170,7 @@ impl<'a, 'w> Bridge<'a, 'w> {
     }
 
     /// Whether the entry is a build, for which the world keeps room for a module of this size.
+    #[cfg(feature = "wasm")]
     pub fn is_secured_build(&self, module_bytes: usize) -> bool {
         let secured = (self.transaction.as_ref()).map(|it| it.world().reservation().secured);
         self.is_build && secured >= Some(module_bytes)

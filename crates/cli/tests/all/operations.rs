@@ -152,21 +152,35 @@ fn a_rolling_restart_refuses_while_a_voter_is_down() {
     );
 }
 
-#[test]
-fn a_rolling_restart_refuses_while_a_voters_disk_is_nearly_full() {
+/// Why a rolling restart refuses three healthy voters, if the second one's status has this `value` at `key`.
+fn refusal_to_restart(key: &str, value: Value) -> String {
     let voters = [1, 2, 3].map(|id| json!({ "id": id, "address": "" }));
     let nodes = [1, 2, 3].map(|id| {
-        let status = json!({ "id": id, "role": "standby", "serving": true, "disk_low": id == 2, "voters": voters });
+        let mut status = json!({ "id": id, "role": "standby", "serving": true, "format_level_max": 5, "voters": voters });
+        if id == 2 {
+            status[key] = value.clone();
+        }
         scripted_node(vec![status])
     });
     let fleet = Fleet {
         nodes: nodes.into(),
     };
-    let result = fleet.restart_in_turn(&mut |_| {});
-    assert!(
-        matches!(&result, Err(FleetError::Unsafe(reason)) if reason.contains("nearly full")),
-        "{result:?}"
-    );
+    match fleet.restart_in_turn(&mut |_| {}) {
+        Err(FleetError::Unsafe(reason)) => reason,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_rolling_restart_refuses_while_a_voters_disk_is_nearly_full() {
+    let reason = refusal_to_restart("disk_low", json!(true));
+    assert!(reason.contains("nearly full"), "{reason}");
+}
+
+#[test]
+fn a_rolling_restart_refuses_nodes_from_before_format_levels() {
+    let reason = refusal_to_restart("format_level_max", json!(0));
+    assert!(reason.contains("0.3.0 or earlier"), "{reason}");
 }
 
 #[test]
