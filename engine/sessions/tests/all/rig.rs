@@ -7,7 +7,7 @@ use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::*;
 use worldkeep_schema::*;
 use worldkeep_sessions::*;
-use worldkeep_state::World;
+use worldkeep_state::{ImageLoader, World};
 use worldkeep_writer::{Effect, Writer, WriterConfig};
 
 pub const WORLD: WorldId = WorldId([7; 16]);
@@ -180,12 +180,17 @@ impl Rig {
         self.hang_up(admin);
     }
 
-    /// Forgets all that the connection group has seen, as a node that has just started.
-    pub fn restart_group(&mut self) {
+    /// Starts the node again from an image of the world. The writer is another node's, and goes on.
+    pub fn restart_node(&mut self) {
         let open = Vec::from_iter(self.wires.by_id.values().copied());
         open.into_iter().for_each(|peer| self.hang_up(Peer(peer)));
         self.turn();
+        let world = ImageLoader::load(self.committed.world_mut().unwrap().image()).unwrap();
         self.group = ConnectionGroup::new(0, Config::default(), Arc::new(Numbers));
+        self.router = Default::default();
+        self.committed = CommittedState::new(Config::default(), ViewsConfig::default(), 2);
+        self.committed.load(WORLD, world);
+        self.committed.set_serving(true);
     }
 
     pub fn begin_term(&mut self, term: u64) {

@@ -97,7 +97,7 @@ struct SlowWorld {
     ticker: Peer,
     player: Peer,
     told: Clock,
-    /// Clients of 39af10a5 do not.
+    /// Clients of 0.3.0 do not.
     names_reading: bool,
     pongs_ignored: u32,
     to_lose: Duration,
@@ -337,16 +337,25 @@ fn a_call_expires_on_time_if_clocks_are_set_back_in_a_quiet_world() {
 
 #[test]
 fn a_call_expires_on_time_on_a_node_that_started_after_the_world_caught_up() {
-    // What the world loses after the client's reading, and how early the new node may then refuse.
-    for (to_lose, earliness) in [(0, 10), (500, 250)] {
+    // What the world loses after the client's reading, whether the node is new, and how early it may
+    // then refuse. The old node saw the slowdown, and the new one knows only that there was one.
+    for (to_lose, is_new, earliness) in [
+        (0, false, 10),
+        (0, true, 10),
+        (500, false, 80),
+        (500, true, 250),
+    ] {
         let mut world = SlowWorld::new(to_lose * MS);
         world.names_reading = true;
         world.run_ms(6000);
-        let [late, in_time] = [430, 500 + earliness].map(|life| world.step(life));
+        let [very_late, late, in_time] = [50, 430, 500 + earliness].map(|life| world.step(life));
         world.run_ms(450);
-        world.rig.restart_group();
-        (world.rig.group).set_agreed_time(world.rig.clock, Duration::ZERO);
-        [world.ticker, world.player] = [1, 2].map(|player| world.rig.join(hello(player, &[])));
-        assert!(!world.runs(late) && world.runs(in_time), "{to_lose}");
+        if is_new {
+            world.rig.restart_node();
+            (world.rig.group).set_agreed_time(world.rig.clock, Duration::ZERO);
+            [world.ticker, world.player] = [1, 2].map(|player| world.rig.join(hello(player, &[])));
+        }
+        let ran = [late, in_time, very_late].map(|step| world.runs(step));
+        assert_eq!(ran, [false, true, false], "{to_lose}, {is_new}");
     }
 }

@@ -18,6 +18,16 @@ pub struct Cache {
     pub told: Vec<String>,
     /// The same as they were sent.
     pub ops: Vec<u8>,
+    /// Kept only if a test sets it.
+    pub journal: Option<Journal>,
+}
+
+/// What a client has been told over many updates.
+#[derive(Clone, Default)]
+pub struct Journal {
+    pub events: Vec<Vec<u8>>,
+    pub lacks_events: bool,
+    pub has_kept_tables: bool,
 }
 
 impl Cache {
@@ -57,7 +67,17 @@ impl Cache {
     }
 
     pub fn update(&mut self, update: &Update) {
-        if let Update::Snapshot { kept, rows, .. } = update {
+        if let Update::Snapshot {
+            kept,
+            rows,
+            has_all_events,
+            ..
+        } = update
+        {
+            if let Some(journal) = &mut self.journal {
+                journal.lacks_events |= !has_all_events;
+                journal.has_kept_tables |= !kept.is_empty();
+            }
             self.shapes.retain(|it| kept.contains(&it.table));
             let stays = |old: &&TableShape| rows.shapes.iter().any(|it| it.is_same_as(old));
             assert_eq!(self.shapes.iter().filter(stays).count(), kept.len());
@@ -86,6 +106,9 @@ impl Cache {
             }
         }
         self.told.sort();
+        if let Some(journal) = &mut self.journal {
+            (journal.events).extend(self.events.iter().map(|it| it.1.clone()));
+        }
     }
 
     fn apply_one(&mut self, reader: &mut Reader) -> Option<(TableId, Vec<u8>)> {

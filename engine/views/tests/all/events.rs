@@ -1,5 +1,6 @@
 //! A snapshot has every event that its connection missed, or does not claim to.
 
+use crate::cache::Journal;
 use crate::row;
 use crate::stage::{Stage, connection};
 use crate::tables::{numbers, schema};
@@ -23,8 +24,6 @@ fn arena(queries: &[&str], limits: Limits) -> Stage {
         ..limits
     };
     let mut stage = Stage::limited(tables("id zone", "zone number"), limits);
-    // Only a snapshot of the whole cache has to seek events.
-    stage.keeps_tables = false;
     stage.put("hero", row![0, 1]);
     for (id, text) in (0..).zip(queries) {
         stage.set(1, id, *text).unwrap();
@@ -32,13 +31,27 @@ fn arena(queries: &[&str], limits: Limits) -> Stage {
     stage
 }
 
+/// An arena whose first client is connected. If it keeps tables through a publish, it may be brought up
+/// to date by transactions. Otherwise its snapshot has to seek the events.
+fn watched(keeps_tables: bool, queries: &[&str], limits: Limits) -> Stage {
+    let mut stage = arena(queries, limits);
+    stage.keeps_tables = keeps_tables;
+    stage.caches.get_mut(&1).unwrap().journal = Some(Journal::default());
+    stage
+}
+
+/// Each case for a client that keeps no tables, and for one that does.
+fn for_both_clients<T: Copy>(cases: &[T]) -> impl Iterator<Item = (bool, T)> {
+    (cases.iter()).flat_map(|&case| [(false, case), (true, case)])
+}
+
 /// The first client's view has grown too large.
-fn left_behind() -> Stage {
+fn left_behind(keeps_tables: bool) -> Stage {
     let limits = Limits {
         rows_max: 10,
         ..Limits::default()
     };
-    let mut stage = arena(&[HEROES, HITS], limits);
+    let mut stage = watched(keeps_tables, &[HEROES, HITS], limits);
     stage.fill("hero", 11, |id| row![id, 1]);
     stage
 }
@@ -61,10 +74,39 @@ fn snapshot(stage: &mut Stage) -> (usize, bool) {
     (stage.caches[&1].events.len(), has_all_events)
 }
 
+fn journal(stage: &Stage) -> &Journal {
+    stage.caches[&1].journal.as_ref().unwrap()
+}
+
+/// The same of all that a [watched] arena's client has been sent, once it is up to date.
+fn received(stage: &mut Stage) -> (usize, bool) {
+    match stage.keeps_tables {
+        true => _ = stage.settle(1, |_| {}),
+        false => assert_eq!(snapshot(stage).0, journal(stage).events.len()),
+    }
+    assert!(!stage.views.is_behind(connection(1)));
+    (journal(stage).events.len(), !journal(stage).lacks_events)
+}
+
+/// Does the first client's work as far as it needs no turn at reading.
+fn wait_for_turn(stage: &mut Stage) {
+    while stage.views.is_behind(connection(1)) {
+        let (updates, need) = stage.slice_that_may_read(1, false);
+        let cache = stage.caches.get_mut(&1).unwrap();
+        updates.iter().for_each(|update| cache.update(update));
+        if need == Need::Reading {
+            return;
+        }
+    }
+    assert!(stage.keeps_tables, "a whole snapshot was read out of turn");
+}
+
 #[test]
 fn a_connection_that_a_publish_leaves_behind_gets_its_events_and_all_later_ones() {
-    for (hits, written) in [(HITS, 1), (NEAR_HITS, 1), (HITS, 80_000)] {
-        let mut stage = arena(&[HEROES, hits], Limits::default());
+    for (keeps_tables, (hits, written)) in
+        for_both_clients(&[(HITS, 1), (NEAR_HITS, 1), (HITS, 80_000)])
+    {
+        let mut stage = watched(keeps_tables, &[HEROES, hits], Limits::default());
         stage.publish(with_rule("id < 5", "zone number"), |writes| {
             (1..=written).for_each(|id| writes.put("hero", row![id, id]));
             writes.put("hit", row![1, 0]);
@@ -74,51 +116,64 @@ fn a_connection_that_a_publish_leaves_behind_gets_its_events_and_all_later_ones(
         strike(&mut stage, 100);
         stage.put("hit", row![2, 0]);
         let expected = if hits == HITS { 602 } else { 502 };
-        assert_eq!(snapshot(&mut stage), (expected, true), "{hits}");
+        assert_eq!(received(&mut stage), (expected, true), "{hits}");
+        // A join reads the altered table, and a very long publish is not worth comparing.
+        let is_kept = keeps_tables && (hits, written) == (HITS, 1);
+        assert_eq!(journal(&stage).has_kept_tables, is_kept);
     }
 }
 
 #[test]
 fn a_second_publish_loses_only_the_events_whose_shape_it_changes() {
-    for (hit, expected) in [("zone number", (200, true)), ("zone count", (100, false))] {
-        let mut stage = arena(&[HEROES, HITS], Limits::default());
+    for (keeps_tables, (hit, expected)) in
+        for_both_clients(&[("zone number", (200, true)), ("zone count", (100, false))])
+    {
+        let mut stage = watched(keeps_tables, &[HEROES, HITS], Limits::default());
         stage.publish(with_rule("id < 5", "zone number"), |_| {});
         strike(&mut stage, 100);
         stage.publish(with_rule("id < 6", hit), |_| {});
         strike(&mut stage, 100);
-        assert_eq!(snapshot(&mut stage), expected);
+        assert_eq!(received(&mut stage), expected);
     }
 }
 
 #[test]
 fn events_are_kept_however_long_a_snapshot_waits_for_its_turn() {
-    let limits = Limits {
-        brief_work: 20,
-        history_bytes_max: 20_000,
-        ..Limits::default()
-    };
-    let mut stage = arena(&[HEROES, HITS], limits);
-    stage.publish(with_rule("id < 5", "zone number"), |_| {});
-    let published = stage.world.offset();
-    for _ in 0..50 {
-        strike(&mut stage, 100);
-        while stage.slice_that_may_read(1, false).1 != Need::Reading {}
+    for keeps_tables in [false, true] {
+        let limits = Limits {
+            brief_work: 20,
+            history_bytes_max: 20_000,
+            ..Limits::default()
+        };
+        let mut stage = watched(keeps_tables, &[HEROES, HITS], limits);
+        stage.publish(with_rule("id < 5", "zone number"), |_| {});
+        let published = stage.world.offset();
+        for _ in 0..50 {
+            strike(&mut stage, 100);
+            wait_for_turn(&mut stage);
+        }
+        assert!(stage.views.statistics().history_start > published);
+        assert_eq!(received(&mut stage), (5000, true));
     }
-    assert!(stage.views.statistics().history_start > published);
-    assert_eq!(snapshot(&mut stage), (5000, true));
 }
 
 #[test]
 fn events_past_the_room_for_them_are_said_to_be_missing() {
-    let limits = Limits {
-        deltas_bytes_max: 1000,
-        ..Limits::default()
-    };
-    let mut stage = arena(&[HEROES, HITS], limits);
-    stage.publish(with_rule("id < 5", "zone number"), |_| {});
-    strike(&mut stage, 1000);
-    let (count, has_all) = snapshot(&mut stage);
-    assert!(count < 500 && !has_all, "{count}");
+    for keeps_tables in [false, true] {
+        let limits = Limits {
+            deltas_bytes_max: 1000,
+            ..Limits::default()
+        };
+        let mut stage = watched(keeps_tables, &[HEROES, HITS], limits);
+        stage.publish(with_rule("id < 5", "zone number"), |_| {});
+        strike(&mut stage, 1000);
+        let (count, has_all) = received(&mut stage);
+        match keeps_tables {
+            // Transactions bring them one at a time, so they need no room.
+            true => assert_eq!((count, has_all), (1000, true)),
+            false => assert!(count < 500 && !has_all, "{count}"),
+        }
+    }
 }
 
 #[test]
@@ -135,40 +190,44 @@ fn a_client_that_has_missed_too_much_to_resume_gets_the_events_in_its_snapshot()
 
 #[test]
 fn a_connection_that_was_behind_before_a_publish_loses_only_the_events_whose_shape_it_changes() {
-    for (hit, expected) in [("zone number", (200, true)), ("zone count", (100, false))] {
-        let mut stage = left_behind();
+    for (keeps_tables, (hit, expected)) in
+        for_both_clients(&[("zone number", (200, true)), ("zone count", (100, false))])
+    {
+        let mut stage = left_behind(keeps_tables);
         strike(&mut stage, 100);
         stage.publish(with_rule("id < 5", hit), |_| {});
         strike(&mut stage, 100);
-        assert_eq!(snapshot(&mut stage), expected);
+        assert_eq!(received(&mut stage), expected);
     }
 }
 
 #[test]
 fn events_that_the_history_has_forgotten_are_said_to_be_missing() {
-    let limits = Limits {
-        history_bytes_max: 20_000,
-        ..Limits::default()
-    };
-    let mut stage = arena(&[HEROES, HITS], limits);
-    stage.publish(with_rule("id < 5", "zone number"), |_| {});
-    strike(&mut stage, 5000);
-    let (count, has_all) = snapshot(&mut stage);
-    assert!((500..5000).contains(&count) && !has_all, "{count}");
+    for keeps_tables in [false, true] {
+        let limits = Limits {
+            history_bytes_max: 20_000,
+            ..Limits::default()
+        };
+        let mut stage = watched(keeps_tables, &[HEROES, HITS], limits);
+        stage.publish(with_rule("id < 5", "zone number"), |_| {});
+        strike(&mut stage, 5000);
+        let (count, has_all) = received(&mut stage);
+        assert!((500..5000).contains(&count) && !has_all, "{count}");
+    }
 }
 
 #[test]
 fn a_search_that_is_cut_short_leaves_no_gap_after_the_events_that_it_brings() {
-    for is_outlasted in [false, true] {
+    for (keeps_tables, is_outlasted) in for_both_clients(&[false, true]) {
         let limits = Limits {
             brief_work: 20,
             history_bytes_max: 20_000,
             ..Limits::default()
         };
-        let mut stage = arena(&[HEROES, HITS], limits);
+        let mut stage = watched(keeps_tables, &[HEROES, HITS], limits);
         stage.publish(with_rule("id < 5", "zone number"), |_| {});
         strike(&mut stage, 100);
-        while stage.slice_that_may_read(1, false).1 != Need::Reading {}
+        wait_for_turn(&mut stage);
         let count = if is_outlasted { 5000 } else { 400 };
         (100..count).for_each(|n| stage.put("hit", row![1, n]));
         if !is_outlasted {
@@ -176,21 +235,30 @@ fn a_search_that_is_cut_short_leaves_no_gap_after_the_events_that_it_brings() {
                 .for_each(|client| come_back(&mut stage, client, HITS, Has::UnfitCache(Offset(0))));
             stage.views.give_up(connection(1), false);
         }
-        let (found, has_all) = snapshot(&mut stage);
+        let (found, has_all) = received(&mut stage);
         let latest = (count - found as u32..count).map(|n| (1u32, n).to_bytes());
-        let events = stage.caches[&1].events.iter().map(|it| it.1.clone());
-        assert!(!has_all && events.eq(latest), "{found} of {count}");
+        assert!(
+            latest.eq(journal(&stage).events.clone()),
+            "{found} of {count}"
+        );
+        // One that keeps tables needs no turn, so it has caught up before anything cuts it short.
+        assert_eq!(
+            (has_all, found == count as usize),
+            (keeps_tables, keeps_tables)
+        );
     }
 }
 
 #[test]
 fn a_publish_after_a_move_loses_only_the_events_whose_shape_it_changes() {
-    for (hit, expected) in [("zone number", (200, true)), ("zone count", (100, false))] {
+    for (keeps_tables, (hit, expected)) in
+        for_both_clients(&[("zone number", (200, true)), ("zone count", (100, false))])
+    {
         let limits = Limits {
             commit_work_max: 0,
             ..Limits::default()
         };
-        let mut stage = arena(&[HEROES, NEAR_HITS], limits);
+        let mut stage = watched(keeps_tables, &[HEROES, NEAR_HITS], limits);
         stage.publish(with_rule("id < 5", "zone number"), |_| {});
         strike(&mut stage, 100);
         stage.put("hero", row![0, 2]);
@@ -199,25 +267,25 @@ fn a_publish_after_a_move_loses_only_the_events_whose_shape_it_changes() {
         let tables = [hero, numbers("hit", hit).events(), numbers("spare", "id")];
         stage.publish(Migration::new(&schema(tables)), |_| {});
         strike(&mut stage, 100);
-        assert_eq!(snapshot(&mut stage), expected);
+        assert_eq!(received(&mut stage), expected);
     }
 }
 
 #[test]
 fn a_query_that_a_publish_made_invalid_brings_no_events_and_marks_its_snapshot() {
-    for slices in 0..40 {
+    for (keeps_tables, slices) in for_both_clients(&Vec::from_iter(0..40)) {
         let limits = Limits {
             brief_work: 200,
             ..Limits::default()
         };
-        let mut stage = arena(&["SELECT id FROM hero", NEAR_HITS], limits);
+        let mut stage = watched(keeps_tables, &["SELECT id FROM hero", NEAR_HITS], limits);
         stage.fill("hero", 1000, |id| row![id, 1]);
         stage.publish(with_rule("id < 900", "zone number"), |_| {});
         strike(&mut stage, 5);
         (0..slices).for_each(|_| assert!(stage.slice(1).0.is_empty()));
         let renamed = tables("id area", "zone number");
         stage.publish(Migration::new(&renamed), |_| {});
-        assert_eq!(snapshot(&mut stage), (0, false), "after {slices} slices");
+        assert_eq!(received(&mut stage), (0, false), "after {slices} slices");
     }
 }
 

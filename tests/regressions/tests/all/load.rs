@@ -125,10 +125,13 @@ fn memory_and_disk_level_off_while_fifty_players_change_the_same_rows() {
     const CHURNED: u64 = ROUNDS as u64 * 50 * LENGTH as u64;
     /// Its usual size, its most growth, and room for its open block.
     const HISTORY_BYTES_MAX: u64 = (32 + 512 + 8) << 20;
+    // The nodes' allocator would keep what a shrinking history frees, and that would pass for growth.
+    // SAFETY: this test has a process of its own, and has started no thread.
+    unsafe { std::env::set_var("MIMALLOC_PURGE_DELAY", "0") };
     let mut cluster = bank(LocalOptions::for_tests());
     let mut pool = crowd(&cluster, 0, 50, "SELECT * FROM parcel WHERE id = 0");
     let mut peaks = |pool: &mut Pool| {
-        let (mut memory, mut history, mut disk) = ([0; 3], [0; 3], 0);
+        let (mut memory, mut disk) = (0, 0);
         for fill in 0..ROUNDS {
             for player in pool.ids().collect::<Vec<_>>() {
                 let (id, length) = (player.0 as u32, LENGTH);
@@ -138,17 +141,15 @@ fn memory_and_disk_level_off_while_fifty_players_change_the_same_rows() {
             poll_until_all(pool, |client| client.pending_calls() == 0);
             for node in 0..3 {
                 let status = cluster.admin(node).status().unwrap();
-                memory[node] = memory[node].max(status.rss_bytes);
-                history[node] = history[node].max(status.history_bytes);
+                // The history holds some seconds of commits, so its size follows the machine's pace.
+                let history = status.history_bytes;
+                assert!(history <= HISTORY_BYTES_MAX, "a history of {history} bytes");
+                memory = memory.max(status.rss_bytes.saturating_sub(history));
                 disk = disk.max(data_bytes(&cluster, node));
             }
         }
         cluster.wait_until_agreed().unwrap();
-        // The history holds some seconds of commits, so its size follows the machine's pace.
-        eprintln!("peaks of the history: {history:?}");
-        assert!(history.iter().all(|&it| it <= HISTORY_BYTES_MAX));
-        let besides_history = (0..3).map(|node| memory[node].saturating_sub(history[node]));
-        [besides_history.max().unwrap(), disk]
+        [memory, disk]
     };
     // The first pass fills every cache, and the log up to its second checkpoint.
     peaks(&mut pool);
