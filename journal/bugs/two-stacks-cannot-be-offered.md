@@ -13,3 +13,6 @@ round trip. The call is last in the module's list, and no bot makes it, so the w
 itself, since only the page knows which kinds are one good.
 
 **Tests.** "all that the pack shows can be offered" in `page.test.ts`, and `merging_keeps_the_goods_and_takes_each_of_ones_own_items_once`.
+
+The first of those failed once on a busy machine. By reading, it offered to whoever was nearest, which can be the hero of the test before. That hero leaves when its session ends, and the page then rightly
+says that it has walked away, in place of the words that the test waits for. The test now picks a hero who stays, and so does the next one, which had the same race.

@@ -88,12 +88,13 @@ wk::Options configure(Json given) {
 struct Adapter {
     Json options;
     wk::Client client{configure(options)};
+    const std::string bindings = options["bindings"].is_string() ? options["bindings"] : "";
     std::map<wk::Ticket, std::string> looked_up{};
 
     template <class Visit> void each_row_type(Visit visit) {
         using namespace game;
-        if (options["bindings"] == "gold_only") each_of<AccountGold>(visit);
-        else if (options["bindings"] != "none") each_of<Account, Bell, Note, Pet, Receipt, Sample, Troop>(visit);
+        if (bindings == "gold_only") each_of<AccountGold>(visit);
+        else if (bindings != "none") each_of<Account, Bell, Note, Pet, Receipt, Sample, Troop>(visit);
     }
 
     bool has_type(const wk_row *row) {
@@ -134,7 +135,7 @@ struct Adapter {
         wk_call_options how = {command.value("label", uint64_t{0}), 0};
         if (command.contains("expires_ms")) how.expires_micros = 1 + 1000 * command["expires_ms"].get<uint64_t>();
         wk::Ticket ticket = 0;
-        if (options["bindings"] == "none")
+        if (bindings == "none")
             ticket = wk_call_json(client, name.c_str(), command["arguments"].dump().c_str(), &how);
         else
             with_call_named(name,
@@ -196,12 +197,17 @@ struct Adapter {
     }
 
     void step(const char *name, const wk_event &event) {
-        Json changes = Json::array(), events = Json::array();
+        // As text, since under the sanitizer a tree of 100,000 changes takes many seconds to build, copy and free.
+        std::string changes;
+        const auto add_change = [&](std::string_view table, const Json &before, const Json &after) {
+            changes.append(changes.empty() ? "" : ",").append(R"({"table":")").append(table);
+            changes.append(R"(","old":)").append(before.dump()).append(R"(,"new":)").append(after.dump()).append("}");
+        };
+        Json events = Json::array();
         for (size_t at = 0; at < event.change_count; at++) {
             const auto [before, after] = event.changes[at];
             if (const wk_row *row = after ? after : before; !has_type(row))
-                changes.push_back(
-                    {{"table", wk::detail::table_of(row)}, {"old", untyped(before)}, {"new", untyped(after)}});
+                add_change(wk::detail::table_of(row), untyped(before), untyped(after));
         }
         for (size_t at = 0; at < event.row_count; at++)
             if (const wk_row *row = event.rows[at]; !has_type(row))
@@ -209,18 +215,17 @@ struct Adapter {
         each_row_type([&](auto type) {
             using Row = decltype(type);
             const std::string &table = wk::detail::table_of<Row>();
-            for (const auto &it : client.changes<Row>(event))
-                changes.push_back({{"table", table}, {"old", show(it.before)}, {"new", show(it.after)}});
+            for (const auto &it : client.changes<Row>(event)) add_change(table, show(it.before), show(it.after));
             for (const auto &it : client.emitted<Row>(event)) events.push_back({{"table", table}, {"row", show(it)}});
         });
-        print({{"event", name},
-               {"offset", event.offset},
-               {"time_ms", event.time / 1000},
-               {"own", event.outcome != nullptr},
-               {"tag", show(wk::Bytes(event.tag.data, event.tag.data + event.tag.size))},
-               {"lacks_events", event.lacks_events},
-               {"changes", changes},
-               {"events", events}});
+        const Json rest = {{"event", name},
+                           {"offset", event.offset},
+                           {"time_ms", event.time / 1000},
+                           {"own", event.outcome != nullptr},
+                           {"tag", show(wk::Bytes(event.tag.data, event.tag.data + event.tag.size))},
+                           {"lacks_events", event.lacks_events},
+                           {"events", events}};
+        std::cout << R"({"changes":[)" << changes << "]," << rest.dump().substr(1) << std::endl;
     }
 
     void outcome(const char *name, const wk_outcome *it) {
@@ -236,7 +241,7 @@ struct Adapter {
         if (const char *json = wk_result_json(it)) line[it->offset ? "value" : "error"] = Json::parse(json);
         wk_outcome named = *it;
         if (looked_up.count(it->ticket)) named.call = looked_up[it->ticket].c_str();
-        with_call_named(options["bindings"] == "none" ? "" : named.call, [&](auto type) {
+        with_call_named(bindings == "none" ? "" : named.call, [&](auto type) {
             if (it->kind == WK_COMMITTED) line["value"] = show(wk::value_of<decltype(type)>(&named).value());
             if (it->kind == WK_REJECTED) line["error"] = show(wk::error_of<decltype(type)>(&named).value());
         });

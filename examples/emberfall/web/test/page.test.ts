@@ -44,6 +44,15 @@ async function puppet(page: Page, { token }: Pass) {
   return { call, standAt, offer };
 }
 
+/** Picks a hero who stays. The nearest may be the last test's, who is leaving, and then nothing is offered. */
+async function pickSteadyPartner(page: Page, name: string) {
+  const [me, partner] = [await passOf(page), await admit(name)];
+  await puppet(page, partner);
+  const pick = { key: `picked by ${me.character}`, value: `${partner.character}` };
+  await page.evaluate(({ key, value }) => sessionStorage.setItem(key, value), pick);
+  await headingNames(page, name);
+}
+
 /** Rows come and go, so each is read as it appears. Returns a wait for the first that holds `text`. */
 async function recordRows(page: Page, list: string, omitted = "") {
   const read = await page.evaluateHandle<typeof asDrawn>(`(${asDrawn})`);
@@ -276,6 +285,7 @@ test("a name that was refused can be put right", async () => {
 test("all that the pack shows can be offered, from several stacks, and no more", async () => {
   const page = await visit("Flo");
   const me = await puppet(page, await passOf(page));
+  await pickSteadyPartner(page, "Buyer");
   // Both stalls sell Ore, of different kinds to the module.
   for (const market of [1, 5]) await me.call("deal", { market, item: null, amount: 1 });
   await page.locator("#pack li:nth-child(2) b").getByText("42").waitFor();
@@ -291,6 +301,7 @@ test("all that the pack shows can be offered, from several stacks, and no more",
 
 test("a narrow page shows a refusal where the player is looking", async () => {
   const page = await visit("Gil");
+  await pickSteadyPartner(page, "Bystander");
   await page.setViewportSize({ width: 400, height: 400 });
   await page.getByLabel("Quantity").fill("999");
   await press(page, "Offer");

@@ -185,6 +185,8 @@ impl Play<'_> {
                 self.tell_relays(client, |relay| relay.spoil_datagrams(*percent))
             }
             Action::Limit(limit) => {
+                // Any frame can bring the limit, so it would overtake commands that the client has yet to read.
+                self.client(client)?.state()?;
                 self.limiter.set(*limit);
                 // The answer comes behind the limit.
                 let client = self.client(client)?;
