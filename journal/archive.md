@@ -85,4 +85,4 @@ its callers' own record, and found nothing wrong.
 ## What is left
 
 A search does not list the rows that a publish converted, since that could be the whole table. The feed does. Arguments and random seeds are not in the log, so a call cannot be replayed by itself.
-A damaged manifest ends an archive. Each start replays up to twice an image's size of log before it goes on.
+A damaged manifest ended an archive, until it got [a copy](bugs/a-damaged-manifest-ends-an-archive.md). Each start replays up to twice an image's size of log before it goes on.

@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use worldkeep_system::{FileId, OwnerOnly, sync_directory};
 
-use super::{MANIFEST, Store};
+use super::{MANIFEST, MANIFEST_COPY, Store};
 
 const LOCK: &str = "lock";
 const NEXT_MANIFEST: &str = "manifest.next";
@@ -42,6 +42,26 @@ impl Folder {
         let mut write = |piece| file.write_all(piece).and_then(|()| file.sync_data());
         let written = bytes.chunks(SYNC_BYTES).try_for_each(&mut write);
         written.inspect_err(|_| _ = fs::remove_file(self.path.join(name)))
+    }
+
+    fn read_whole(&self, name: &str) -> io::Result<Option<Bytes>> {
+        match fs::read(self.path.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            read => Ok(Some(read?.into())),
+        }
+    }
+
+    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        // If the directory has been moved or emptied, what is here now may be another archive.
+        let own = FileId::of(self.lock.get().expect("it was claimed"))?;
+        match FileId::at(&self.path.join(LOCK)) {
+            Ok(found) if found == own => {}
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => return Err(ErrorKind::AlreadyExists.into()),
+        }
+        self.fill(NEXT_MANIFEST, bytes)?;
+        fs::rename(self.path.join(NEXT_MANIFEST), self.path.join(name))?;
+        sync_directory(&self.path)
     }
 }
 
@@ -80,10 +100,7 @@ impl Store for Folder {
     }
 
     fn read_manifest(&self) -> io::Result<Option<Bytes>> {
-        match fs::read(self.path.join(MANIFEST)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            read => Ok(Some(read?.into())),
-        }
+        self.read_whole(MANIFEST)
     }
 
     fn claim_manifest(&self) -> io::Result<Option<Bytes>> {
@@ -103,15 +120,14 @@ impl Store for Folder {
     }
 
     fn replace_manifest(&self, bytes: &Bytes) -> io::Result<()> {
-        // If the directory has been moved or emptied, what is here now may be another archive.
-        let own = FileId::of(self.lock.get().expect("it was claimed"))?;
-        match FileId::at(&self.path.join(LOCK)) {
-            Ok(found) if found == own => {}
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => return Err(ErrorKind::AlreadyExists.into()),
-        }
-        self.fill(NEXT_MANIFEST, bytes)?;
-        fs::rename(self.path.join(NEXT_MANIFEST), self.path.join(MANIFEST))?;
-        sync_directory(&self.path)
+        self.replace(MANIFEST, bytes)
+    }
+
+    fn read_manifest_copy(&self) -> io::Result<Option<Bytes>> {
+        self.read_whole(MANIFEST_COPY)
+    }
+
+    fn replace_manifest_copy(&self, bytes: &Bytes) -> io::Result<()> {
+        self.replace(MANIFEST_COPY, bytes)
     }
 }

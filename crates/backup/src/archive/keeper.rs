@@ -27,6 +27,7 @@ pub struct Keeper {
     /// Files to delete once the stored manifest no longer names them.
     dropped: Vec<String>,
     damage: Option<ArchiveError>,
+    mended: Option<ArchiveError>,
 }
 
 impl Keeper {
@@ -41,13 +42,18 @@ impl Keeper {
         let stored = store.claim_manifest()?;
         // Once the manifest is replaced, a later writer may add files. So they are listed first.
         let mut names = store.list()?;
-        let manifest = match (stored, names.first()) {
-            (Some(bytes), _) => Manifest::unseal(&bytes)?,
-            (None, Some(name)) => return Err(ArchiveError::NotEmpty(name.clone())),
-            (None, None) => Manifest {
-                id: run,
-                ..Manifest::default()
-            },
+        let (manifest, mended) = match (Manifest::recover(stored, &*store), names.first()) {
+            (Err(ArchiveError::NoManifest), Some(name)) => {
+                return Err(ArchiveError::NotEmpty(name.clone()));
+            }
+            (Err(ArchiveError::NoManifest), None) => {
+                let manifest = Manifest {
+                    id: run,
+                    ..Manifest::default()
+                };
+                (manifest, None)
+            }
+            (recovered, _) => recovered?,
         };
         let mut named = HashSet::<&str>::from_iter(manifest.files().map(|it| it.name.as_str()));
         names.retain(|name| !named.remove(name.as_str()) && PartFile::is_name(name));
@@ -60,6 +66,7 @@ impl Keeper {
             image: None,
             dropped: names,
             damage: None,
+            mended,
         };
         keeper.commit()?;
         Ok(keeper)
@@ -68,6 +75,11 @@ impl Keeper {
     /// As it is stored.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// What was wrong with the manifest, if it had to be written again from its copy.
+    pub fn mended(&self) -> Option<&ArchiveError> {
+        self.mended.as_ref()
     }
 
     /// `None` until it has an image.
@@ -282,7 +294,11 @@ impl Keeper {
     }
 
     fn commit(&mut self) -> Result<()> {
-        match self.store.replace_manifest(&self.manifest.seal()) {
+        let sealed = self.manifest.seal();
+        // The copy comes before any deletion, so that it too names only files that exist.
+        let replaced = (self.store.replace_manifest(&sealed))
+            .and_then(|()| self.store.replace_manifest_copy(&sealed));
+        match replaced {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 return Err(ArchiveError::TakenOver);
             }

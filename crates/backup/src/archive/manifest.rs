@@ -6,10 +6,12 @@ use worldkeep_state::World;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::part::{PartFile, compress, decompress};
-use super::{ArchiveError, Result};
+use super::{ArchiveError, Result, Store};
 use crate::Gap;
 
 pub const MANIFEST: &str = "manifest";
+/// No other file can be read without the manifest, so it is stored twice.
+pub const MANIFEST_COPY: &str = "manifest.copy";
 const SIGNATURE: &[u8] = b"worldkeep archive";
 const VERSION: u8 = 1;
 
@@ -136,6 +138,27 @@ impl Manifest {
     pub(super) fn next_block(&self) -> u64 {
         let of_image = || self.images.last().map_or(0, |it| it.next_block);
         self.logs.last().map_or_else(of_image, LogFile::next_block)
+    }
+
+    /// From the bytes of its file, or else from its copy. It then also tells what was wrong with the file.
+    pub(super) fn recover(
+        stored: Option<Bytes>,
+        store: &dyn Store,
+    ) -> Result<(Manifest, Option<ArchiveError>)> {
+        let error = match stored.map(|it| Manifest::unseal(&it)) {
+            Some(Ok(manifest)) => return Ok((manifest, None)),
+            Some(Err(newer @ ArchiveError::Version(_))) => return Err(newer),
+            Some(Err(error)) => error,
+            None => ArchiveError::NoManifest,
+        };
+        let fault = match error {
+            ArchiveError::NoManifest => ArchiveError::Missing(MANIFEST.into()),
+            _ => ArchiveError::Damaged(MANIFEST.into()),
+        };
+        match store.read_manifest_copy()?.map(|it| Manifest::unseal(&it)) {
+            Some(Ok(copy)) => Ok((copy, Some(fault))),
+            _ => Err(error),
+        }
     }
 
     pub(super) fn seal(&self) -> Bytes {

@@ -1,7 +1,7 @@
 //! An archive keeps a world's past in a folder or a bucket: its log, occasional images, and an
 //! index of its commits. `docs/internals/archive-format.md` describes the files.
 //!
-//! Only the manifest is ever replaced, and it has a checksum for every byte of the other files.
+//! Only the manifest and its copy are ever replaced, and it has a checksum for every byte of the other files.
 //! Those are written before it names them and deleted after it has ceased to, so a writer may be
 //! killed at any step. A [`Collector`] turns a world's log into [`Job`]s, which a [`Keeper`] stores.
 
@@ -28,7 +28,7 @@ pub use collector::{Collector, Job, Sizes};
 pub use folder::Folder;
 pub use history::Term;
 pub use keeper::Keeper;
-pub use manifest::{Epoch, Image, LogPosition, MANIFEST, Manifest, Mark};
+pub use manifest::{Epoch, Image, LogPosition, MANIFEST, MANIFEST_COPY, Manifest, Mark};
 pub use search::Search;
 pub use stream::Stream;
 
@@ -57,6 +57,11 @@ pub trait Store: Send + Sync {
     /// All or nothing. It fails with `AlreadyExists` if another writer has replaced the manifest
     /// since this one claimed or replaced it. After any other error it may be repeated.
     fn replace_manifest(&self, bytes: &Bytes) -> io::Result<()>;
+
+    fn read_manifest_copy(&self) -> io::Result<Option<Bytes>>;
+
+    /// All or nothing, and it may be repeated.
+    fn replace_manifest_copy(&self, bytes: &Bytes) -> io::Result<()>;
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -114,8 +119,7 @@ pub struct Archive {
 
 impl Archive {
     pub fn open(store: Arc<dyn Store>) -> Result<Archive> {
-        let bytes = store.read_manifest()?.ok_or(ArchiveError::NoManifest)?;
-        let manifest = Arc::new(Manifest::unseal(&bytes)?);
+        let manifest = Arc::new(Manifest::recover(store.read_manifest()?, &*store)?.0);
         match manifest.images.is_empty() {
             true => Err(ArchiveError::NoImage),
             false => Ok(Archive { store, manifest }),
@@ -134,7 +138,14 @@ impl Archive {
     /// Reads every byte, and returns what is wrong with each file.
     pub fn check_files(&self) -> Result<Vec<ArchiveError>> {
         let (mut archive, mut checked) = (self.clone(), std::collections::HashSet::new());
-        let mut faults = Vec::new();
+        let (_, fault) = Manifest::recover(self.store.read_manifest()?, &*self.store)?;
+        let mut faults = Vec::from_iter(fault);
+        // A missing copy is no fault, since the first writers of this format made none.
+        if let Some(copy) = self.store.read_manifest_copy()?
+            && !Manifest::unseal(&copy).is_ok_and(|it| it.id == self.manifest.id)
+        {
+            faults.push(ArchiveError::Damaged(MANIFEST_COPY.into()));
+        }
         loop {
             let files = Vec::from_iter(
                 archive

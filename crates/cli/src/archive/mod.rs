@@ -92,6 +92,11 @@ impl Archive {
         let keep = (self.keep_days).map(|days| Duration::from_hours(24 * u64::from(days)));
         let run = u64::from_le_bytes(worldkeep_auth::random_bytes());
         let mut keeper = Keeper::open(Arc::clone(&store), Sizes::default(), keep, run)?;
+        if let Some(fault) = keeper.mended() {
+            progress(&format!(
+                "warning: {fault}, so it has been written again from its copy"
+            ));
+        }
         keeper.set_store(Arc::new(Patient(store)));
         let (archive, id) = (keeper.archive(), keeper.manifest().id);
         let stored = Progress::of(keeper.manifest());

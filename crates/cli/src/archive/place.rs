@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use worldkeep_backup::archive::{Archive, Folder, Store};
+use worldkeep_backup::archive::{Archive, Folder, MANIFEST_COPY, Store};
 
 use crate::s3::{Object, S3Folder};
 use crate::terminal::progress;
@@ -97,6 +97,15 @@ impl Store for Patient {
 
     fn read_manifest(&self) -> io::Result<Option<Bytes>> {
         self.0.read_manifest()
+    }
+
+    fn read_manifest_copy(&self) -> io::Result<Option<Bytes>> {
+        self.0.read_manifest_copy()
+    }
+
+    fn replace_manifest_copy(&self, bytes: &Bytes) -> io::Result<()> {
+        let attempt = || self.0.replace_manifest_copy(bytes);
+        until_done("write", MANIFEST_COPY, attempt, ErrorKind::AlreadyExists)
     }
 
     fn claim_manifest(&self) -> io::Result<Option<Bytes>> {

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
-use worldkeep_backup::archive::{MANIFEST, Store};
+use worldkeep_backup::archive::{MANIFEST, MANIFEST_COPY, Store};
 
 use super::{Object, explain};
 
@@ -42,9 +42,9 @@ impl S3Folder {
     }
 
     /// With its entity tag.
-    fn get_manifest(&self) -> io::Result<Option<(Bytes, String)>> {
+    fn get_whole(&self, name: &str) -> io::Result<Option<(Bytes, String)>> {
         let get = async {
-            let found = self.prefix.store.get(&self.path(MANIFEST)).await?;
+            let found = self.prefix.store.get(&self.path(name)).await?;
             let tag = found.meta.e_tag.clone().unwrap_or_default();
             Ok((found.bytes().await?, tag))
         };
@@ -91,11 +91,20 @@ impl Store for S3Folder {
     }
 
     fn read_manifest(&self) -> io::Result<Option<Bytes>> {
-        Ok(self.get_manifest()?.map(|(bytes, _)| bytes))
+        Ok(self.get_whole(MANIFEST)?.map(|(bytes, _)| bytes))
+    }
+
+    fn read_manifest_copy(&self) -> io::Result<Option<Bytes>> {
+        Ok(self.get_whole(MANIFEST_COPY)?.map(|(bytes, _)| bytes))
+    }
+
+    /// A writer that has just been replaced may store an older one, until its successor's next.
+    fn replace_manifest_copy(&self, bytes: &Bytes) -> io::Result<()> {
+        self.write(MANIFEST_COPY, bytes)
     }
 
     fn claim_manifest(&self) -> io::Result<Option<Bytes>> {
-        let (bytes, tag) = self.get_manifest()?.unzip();
+        let (bytes, tag) = self.get_whole(MANIFEST)?.unzip();
         *self.claimed.lock().expect("no holder panics") = tag;
         Ok(bytes)
     }
@@ -120,7 +129,7 @@ impl Store for S3Folder {
             Err(error) => return Err(error),
         };
         // An earlier try, whose answer was lost, may be what has replaced it or is still at work.
-        match self.get_manifest()?.unzip() {
+        match self.get_whole(MANIFEST)?.unzip() {
             (Some(found), tag) if found == bytes => *claimed = tag,
             (_, tag) if tag == *claimed => return Err(io::Error::other(refusal)),
             _ => return Err(refusal),

@@ -169,6 +169,28 @@ fn a_gap_is_reported_by_the_archiver_its_metrics_and_each_reader() {
 }
 
 #[test]
+fn an_archive_whose_manifest_is_damaged_can_be_restored_and_goes_on() {
+    let (world, (_directory, place)) = (guild::start(), archive_place());
+    let archive = || following(&world, &["archive", &place, "--once"]);
+    let check = || program(&["restore", &place, "--check"]);
+    call(&world, "ann", "join", json!(["Ann"]));
+    succeeds(&mut archive());
+    std::fs::write(format!("{place}/manifest"), [0; 512]).unwrap();
+    let checked = check().output().unwrap();
+    assert!(String::from_utf8_lossy(&checked.stdout).contains("can be restored"));
+    fails(&mut check(), "`manifest` is damaged");
+
+    call(&world, "bob", "join", json!(["Bob"]));
+    let mended = archive().output().unwrap();
+    let said = String::from_utf8_lossy(&mended.stderr);
+    assert!(
+        mended.status.success() && said.contains("written again from its copy"),
+        "{said}"
+    );
+    succeeds(&mut check());
+}
+
+#[test]
 fn the_past_is_erased_only_with_consent_and_the_archive_then_goes_on() {
     let (world, (_directory, place)) = (guild::start(), archive_place());
     let archive = |options: &[&str]| {
@@ -193,7 +215,11 @@ fn the_past_is_erased_only_with_consent_and_the_archive_then_goes_on() {
 
     succeeds(&mut archive(&["--erase-past", "--allow-data-loss"]));
     let kept = files().into_iter().filter(|it| before.contains(it));
-    assert!(kept.into_iter().all(|it| it == "manifest" || it == "lock"));
+    let has_no_rows = ["manifest", "manifest.copy", "lock"];
+    assert!(
+        kept.into_iter()
+            .all(|it| has_no_rows.contains(&it.to_str().unwrap()))
+    );
     call(&world, "bob", "join", json!(["Bob"]));
     succeeds(&mut archive(&["--once"]));
     for filter in [&[][..], &["--where", "gold > 0"]] {

@@ -164,7 +164,7 @@ fn an_archive_outlasts_faulty_requests_kills_and_a_second_writer() {
     succeeds(archive(&world).args(["--erase-past", "--allow-data-loss"]));
     let names = Vec::from_iter(bucket.lock().unwrap().objects.keys().cloned());
     assert!(
-        matches!(&names[..], [image, _] if image.ends_with(".image")),
+        matches!(&names[..], [image, _, _] if image.ends_with(".image")),
         "{names:?}"
     );
     bucket.lock().unwrap().objects.remove(&names[0]);

@@ -42,16 +42,19 @@ fn a_damaged_missing_or_foreign_file_is_named_and_gives_no_wrong_answer() {
             let others = (files.values().chain(foreign.values())).filter(|it| *it != bytes);
             let other = source.rng.choice(Vec::from_iter(others)).cloned();
             for replacement in [None, other, Some(garbled(&mut source.rng, bytes).into())] {
+                let is_manifest = replacement.as_ref() == foreign.get(MANIFEST);
+                let is_missing = replacement.is_none();
                 let mut files = files.clone();
                 files.remove(name);
                 files.extend(replacement.map(|it| (name.clone(), it)));
-                let Ok(archive) = open(files) else {
-                    assert_eq!(name, MANIFEST);
-                    continue;
-                };
+                let archive = open(files).unwrap();
                 let faults = archive.check_files().unwrap();
-                if name == MANIFEST {
+                if name == MANIFEST && is_manifest {
                     assert!(!faults.is_empty() && checksum_at(&archive, Point::End).is_err());
+                    continue;
+                }
+                if name == MANIFEST_COPY && is_missing {
+                    assert!(faults.is_empty());
                     continue;
                 }
                 assert!(
@@ -182,10 +185,41 @@ fn a_writer_that_cannot_merge_a_damaged_piece_takes_an_image() {
 #[test]
 fn a_place_with_files_but_no_manifest_is_left_alone() {
     let (mut source, mut files) = sample(1);
-    files.remove(MANIFEST);
+    files.retain(|name, _| !name.starts_with(MANIFEST));
     let store = MemoryStore::of(files.clone());
     let started = Writer::start(store.clone(), &mut source, None, &[]);
     assert!(matches!(started, Err(ArchiveError::NotEmpty(_))));
+    assert_eq!(store.copy(), files);
+}
+
+#[test]
+fn a_writer_goes_on_from_the_copy_of_a_damaged_or_missing_manifest_and_loses_nothing() {
+    for seed in seeds(0..8) {
+        let (mut source, mut files) = sample(seed);
+        let sound = files.remove(MANIFEST).unwrap();
+        if seed > 0 {
+            files.insert(MANIFEST.into(), garbled(&mut source.rng, &sound).into());
+        }
+        let store = MemoryStore::of(files);
+        let mut writer = Writer::start(store.clone(), &mut source, None, &[]).unwrap();
+        source.add_batch();
+        writer.follow(&source).unwrap();
+        writer.collector.flush(None).unwrap();
+        let archive = open(store.copy()).unwrap();
+        assert!(archive.check_files().unwrap().is_empty());
+        assert_eq!(whole_history(&archive).unwrap(), source.commits);
+    }
+}
+
+#[test]
+fn a_place_whose_manifest_and_copy_are_both_damaged_is_left_alone() {
+    let (mut source, mut files) = sample(1);
+    for name in [MANIFEST, MANIFEST_COPY] {
+        files.get_mut(name).unwrap().truncate(100);
+    }
+    let store = MemoryStore::of(files.clone());
+    let started = Writer::start(store.clone(), &mut source, None, &[]);
+    assert!(matches!(started, Err(ArchiveError::Damaged(it)) if it == MANIFEST));
     assert_eq!(store.copy(), files);
 }
 
@@ -217,6 +251,7 @@ fn no_content_makes_a_reader_panic() {
             _ => manifest.to_bytes(),
         };
         files.insert(MANIFEST.into(), Manifest::seal_body(&body));
+        files.remove(MANIFEST_COPY);
         let Ok(archive) = open(files) else { continue };
         _ = (archive.check_files(), whole_history(&archive));
         if let Ok(mut reader) =

@@ -168,6 +168,18 @@ fn an_archive_is_right_wherever_its_writer_is_killed() {
                         .max(Offset(kept_from))
             );
             assert!(manifest.end.offset >= promises.stored);
+            // Wherever it was killed, the copy alone has all that was said to be stored.
+            let mut files = store.copy();
+            files.remove(MANIFEST);
+            match open(&MemoryStore::of(files)) {
+                Some(by_copy) => {
+                    assert!(by_copy.manifest().end.offset >= promises.stored);
+                    assert!(
+                        matches!(&by_copy.check_files().unwrap()[..], [ArchiveError::Missing(it)] if it == MANIFEST)
+                    );
+                }
+                None => assert!(manifest.logs.is_empty()),
+            }
             assert!(
                 manifest
                     .gaps()
@@ -185,7 +197,7 @@ fn an_archive_is_right_wherever_its_writer_is_killed() {
         assert!(manifest.logs.is_empty() && manifest.images.len() == 1);
         assert_eq!(
             store.copy().len(),
-            manifest.files().count() + 1,
+            manifest.files().count() + 2,
             "files were left behind"
         );
     }
@@ -206,7 +218,7 @@ fn old_files_are_deleted_once_a_later_image_is_old_enough() {
     assert!(
         archive.start().offset.0 <= oldest && archive.manifest().images[1].at.offset.0 > oldest
     );
-    assert_eq!(store.copy().len(), archive.manifest().files().count() + 1);
+    assert_eq!(store.copy().len(), archive.manifest().files().count() + 2);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 
-use crate::archive::{MANIFEST, Store};
+use crate::archive::{MANIFEST, MANIFEST_COPY, Store};
 
 pub type Files = BTreeMap<String, Bytes>;
 
@@ -89,6 +89,14 @@ impl Store for MemoryStore {
 
     fn read_manifest(&self) -> io::Result<Option<Bytes>> {
         Ok(self.files.lock().unwrap().get(MANIFEST).cloned())
+    }
+
+    fn read_manifest_copy(&self) -> io::Result<Option<Bytes>> {
+        Ok(self.files.lock().unwrap().get(MANIFEST_COPY).cloned())
+    }
+
+    fn replace_manifest_copy(&self, bytes: &Bytes) -> io::Result<()> {
+        self.change(|files| Ok(_ = files.insert(MANIFEST_COPY.into(), bytes.clone())))
     }
 
     fn claim_manifest(&self) -> io::Result<Option<Bytes>> {
