@@ -218,6 +218,13 @@ fn outcomes_come_within_500_ms_in_random_surges() {
     }
 }
 
+/// Expected to fail, as docs/known-issues.md says. An edge keeps a commit that the operator has given up.
+#[test]
+#[should_panic(expected = "an operator: confirmed calls may be lost")]
+fn voters_ask_only_once_for_consent_to_a_loss() {
+    assert_kept(27_040_337..27_040_338, []);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     run_seeds(0..60, 2, |report| {

@@ -94,3 +94,23 @@ fn a_program_whose_listener_takes_outcomes_need_not_poll_again() {
         connection.client_mut().acknowledge();
     }
 }
+
+/// Expected to fail, as docs/known-issues.md says. It is the test above without `take_outcome`.
+#[test]
+#[should_panic(expected = "call 257 waits")]
+fn a_program_whose_listener_only_hears_outcomes_need_not_poll_again() {
+    let (mut connection, _answers) = with_listener();
+    connection.poll(Duration::ZERO, |_, _| {}).unwrap();
+    connection.wait_until(Client::is_synced).unwrap();
+    for number in 1..=300 {
+        (connection.client_mut().call_labelled(&Pay { amount: 1 }, 1)).unwrap();
+        assert!(saved(connection.client()).contains(&1));
+        // This one is never sent, so a longer wait would only cost time.
+        if number == 257 {
+            connection.set_timeout(Duration::from_secs(1));
+        }
+        let waited = connection.wait_until(|it| it.pending_calls() == 0);
+        assert!(waited.is_ok(), "call {number} waits");
+        connection.client_mut().acknowledge();
+    }
+}

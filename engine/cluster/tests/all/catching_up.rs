@@ -8,7 +8,7 @@ use worldkeep_log::{Disk, MemoryDisk};
 use crate::harness::{Cluster, FIRST_EDGE, Name, ms, tiny};
 
 const FOR_GOOD: Duration = Duration::from_secs(3_600);
-const CHUNK_BYTES: u32 = 256 << 10;
+pub const CHUNK_BYTES: u32 = 256 << 10;
 
 fn restart_empty(cluster: &mut Cluster, voter: Name) {
     cluster.kill(voter);
@@ -17,7 +17,7 @@ fn restart_empty(cluster: &mut Cluster, voter: Name) {
 }
 
 /// Has every voter take a checkpoint with so many large chunks, and prune its log.
-fn purge(cluster: &mut Cluster, chunks: u32) {
+pub fn purge(cluster: &mut Cluster, chunks: u32) {
     cluster.settle();
     for voter in 1..=3 {
         cluster.process(voter).app.ballast_chunks = chunks as usize;

@@ -4,6 +4,7 @@ use worldkeep_cluster::{Command, CommandError, ConfigError, Event, Role, Tuning,
 use worldkeep_log::MemoryDisk;
 
 use crate::harness::{Cluster, FIRST_EDGE, Name, member, ms, tiny};
+use crate::known_issues::commits_within;
 use crate::one_voter::{refusal, world_of_one};
 
 fn grow_to(voters: &[Name]) -> Command {
@@ -205,4 +206,24 @@ fn copies_become_voters_once_their_own_files_say_so() {
     cluster.run(ms(1_000));
     cluster.settle();
     assert_eq!(cluster.status(4).role, Role::Copy);
+}
+
+/// Expected to fail, as docs/known-issues.md says. Each newcomer needs the other's answer before it votes.
+#[test]
+#[should_panic(expected = "the world waits for the newcomer")]
+fn a_growing_world_goes_on_without_a_newcomer_that_fails_at_any_moment() {
+    for delay in (0..60).map(ms) {
+        let mut cluster = with_newcomers(1, tiny());
+        cluster.kill(1);
+        cluster.start(1);
+        cluster.settle();
+        let (token, command) = (u64::MAX, grow_to(&[1, 2, 3]));
+        cluster.inject(1, Event::Command { token, command });
+        cluster.run_loaded(delay);
+        cluster.cut_power(3);
+        let goes_on = commits_within(&mut cluster, 1, ms(60_000));
+        cluster.start(3);
+        cluster.round_trip(1);
+        assert!(goes_on, "the world waits for the newcomer after {delay:?}");
+    }
 }

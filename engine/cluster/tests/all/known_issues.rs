@@ -1,10 +1,12 @@
-//! Losses that the voters let pass, and a slow catch-up. Each test is expected to fail, as docs/known-issues.md says.
+//! Losses that the voters let pass, needless waits and slow catch-ups. Each test is expected to fail, as docs/known-issues.md says.
 
 use std::time::Duration;
 
 use worldkeep_cluster::Tuning;
 
-use crate::harness::{Cluster, FIRST_EDGE, ms};
+use crate::absence::pair_and_third;
+use crate::catching_up::{CHUNK_BYTES, purge};
+use crate::harness::{Cluster, FIRST_EDGE, Name, ms};
 use crate::links::{give_clients, import};
 use crate::losses::{copies, restart_from};
 use crate::one_voter::world_of_one;
@@ -113,4 +115,93 @@ fn a_slow_edge_comes_back_while_the_writer_always_has_work() {
         cluster.is_serving(FIRST_EDGE)
     });
     assert!(served >= ms(30_000), "the edge stays behind: {served:?}");
+}
+
+/// Whether a call that is made at this node commits in that time.
+pub fn commits_within(cluster: &mut Cluster, node: Name, limit: Duration) -> bool {
+    let (input, deadline) = (cluster.submit(node, 10), cluster.now + limit);
+    while cluster.process(node).unconfirmed.contains_key(&input) {
+        if cluster.now > deadline {
+            return false;
+        }
+        cluster.run(ms(100));
+    }
+    true
+}
+
+#[test]
+#[should_panic(expected = "the two that are left wait")]
+fn two_voters_go_on_if_the_third_is_lost_just_as_one_of_them_returns() {
+    let [long_after, just_after] = [1_000, 100].map(|delay| {
+        let (mut cluster, [primary, standby, _]) = pair_and_third(1);
+        cluster.network.cuts.clear();
+        cluster.run(ms(delay));
+        cluster.cut_power(primary);
+        let goes_on = commits_within(&mut cluster, standby, ms(60_000));
+        cluster.start(primary);
+        cluster.round_trip(standby);
+        goes_on
+    });
+    assert!(long_after);
+    assert!(just_after, "the two that are left wait");
+}
+
+/// Both of the others must sync the step that lets it back in.
+#[test]
+#[should_panic(expected = "two voters with room wait")]
+fn a_returning_voter_is_let_back_in_though_the_primarys_disk_is_full() {
+    let (mut cluster, [primary, standby, _]) = pair_and_third(1);
+    cluster.machine(primary).disk.set_capacity(Some(0));
+    // The log goes on until its last file is full.
+    for _ in 0..400 {
+        cluster.submit(standby, 250_000);
+        cluster.run(ms(20));
+    }
+    cluster.network.cuts.clear();
+    cluster.run(ms(5_000));
+    let goes_on = commits_within(&mut cluster, standby, ms(60_000));
+    cluster.machine(primary).disk.set_capacity(None);
+    cluster.run(ms(5_000));
+    cluster.round_trip(standby);
+    assert!(goes_on, "two voters with room wait");
+}
+
+/// The most that a voter's disk holds, as a share of the three checkpoints and eight intervals of log
+/// that operators plan for. The voters' background work gets only 10 ms in every 700.
+fn share_of_planned_disk(has_slow_edge: bool) -> f64 {
+    const INTERVAL_BYTES: u64 = 2 << 20;
+    const CHUNKS: u32 = 6;
+    let tuning = Tuning {
+        checkpoint_log_bytes: INTERVAL_BYTES,
+        ..Tuning::default()
+    };
+    let mut cluster = Cluster::new(1, tuning, 0);
+    purge(&mut cluster, CHUNKS);
+    if has_slow_edge {
+        cluster.network.narrow_nodes.insert(FIRST_EDGE, 400_000);
+        cluster.start(FIRST_EDGE);
+    }
+    let mut most = 0;
+    for step in 0..500 {
+        cluster.submit(cluster.roles()[0], 100_000);
+        cluster.run(ms(20));
+        for voter in 1..=3 {
+            if step % 35 == 0 {
+                cluster.machine(voter).background_stalled_until = cluster.now + ms(690);
+            }
+            most = most.max(cluster.machine(voter).disk.used_bytes());
+        }
+    }
+    most as f64 / (u64::from(3 * CHUNKS * CHUNK_BYTES) + 8 * INTERVAL_BYTES) as f64
+}
+
+#[test]
+#[should_panic(expected = "the disk passes its plan")]
+fn a_starved_voter_keeps_to_its_planned_disk_beside_a_slow_edge() {
+    let [alone, beside_edge] = [false, true].map(share_of_planned_disk);
+    assert!(alone <= 1.0, "{alone}");
+    assert!(
+        beside_edge <= 1.0,
+        "the disk passes its plan: {beside_edge}"
+    );
 }

@@ -1,4 +1,4 @@
-//! Each test is expected to fail, as the README or docs/known-issues.md says.
+//! Each test is expected to fail, as docs/known-issues.md says.
 
 use crate::backtraces::with_section;
 use crate::older_clients::release;

@@ -468,3 +468,21 @@ fn a_drain_beside_nearly_full_nodes_stalls_nobody() {
         "the other nodes fall behind by {nearly_full} s"
     );
 }
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "the third late node keeps")]
+fn three_late_nodes_are_relieved_if_the_others_have_room() {
+    let [of_two, of_three] = [2, 3].map(|late| {
+        let mut model = Model::new(&[1000; 13]);
+        model.nodes[0].report.players = 0;
+        model.run(10);
+        (model.nodes[1..=late].iter_mut()).for_each(|it| it.keeps_up_with = 0.5);
+        model.run(50)[1..=late].iter().sum::<u32>()
+    });
+    assert_eq!(of_two, 0);
+    assert!(
+        of_three == 0,
+        "the third late node keeps {of_three} players"
+    );
+}

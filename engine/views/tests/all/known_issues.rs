@@ -5,9 +5,10 @@ use crate::rankings::work_for_each_missed_rise;
 use crate::row;
 use crate::rule_indexes::{NEAR, NOT_BANNED, me};
 use crate::stage::{SLICE_WORK_MAX, Stage, identity};
-use crate::tables::{numbers, schema};
+use crate::tables::{numbers, schema, table};
 use std::time::Duration;
 use worldkeep_protocol::Query;
+use worldkeep_schema::Type;
 use worldkeep_views::Limits;
 
 const POSTS: u32 = 4000;
@@ -188,4 +189,36 @@ fn a_tick_under_a_few_ranks_costs_by_its_rows() {
 #[should_panic(expected = "each count passes the rows")]
 fn a_tick_under_thousands_of_ranks_costs_by_its_rows() {
     assert_a_tick_under_ranks_costs_by_its_rows(2000);
+}
+
+/// The work of 40 steps inside one cell, by a player who watches the monsters around it.
+fn work_of_steps(condition: &str) -> usize {
+    let columns = [("id", Type::U32), ("x", Type::F32), ("y", Type::F32)];
+    let tables = ["player", "monster"].map(|name| table(name, &columns).grid("x y", 2, 64.0));
+    let mut stage = Stage::new(schema(tables));
+    let at = |place: u32| f64::from(place * 16);
+    stage.fill("monster", 1600, |id| row![id, at(id % 40), at(id / 40)]);
+    stage.put("player", row![0, 330.0, 330.0]);
+    let text = format!("SELECT t.* FROM monster t JOIN player me ON {condition} WHERE me.id = 0");
+    stage.set(1, 0, Query::new(text)).unwrap();
+    stage.work(|stage| {
+        for x in 331..371 {
+            stage.put("player", row![0, f64::from(x), 330.0]);
+            stage.catch_up();
+            assert_eq!(stage.evicted, []);
+        }
+    })
+}
+
+#[test]
+#[should_panic(expected = "the box is searched again at each step")]
+fn an_exact_box_follows_a_row_about_as_cheaply_as_near() {
+    let near = work_of_steps("NEAR((t.x, t.y), (me.x, me.y), 64)");
+    let exact = work_of_steps(
+        "t.x BETWEEN me.x - 96 AND me.x + 96 AND t.y BETWEEN me.y - 96 AND me.y + 96",
+    );
+    assert!(
+        exact < 10 * near.max(100),
+        "the box is searched again at each step: {exact} against {near}"
+    );
 }

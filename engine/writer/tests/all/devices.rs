@@ -302,7 +302,7 @@ fn a_late_open_from_a_dead_node_does_not_end_its_own_clients_session() {
     open_late(7);
 }
 
-/// A known issue, for clients of a7d56ffb.
+/// A known issue, for clients of 0.2.0.
 #[test]
 #[should_panic(expected = "the late Open got in")]
 fn a_late_open_does_not_end_the_session_of_a_client_without_a_sign_in_id() {

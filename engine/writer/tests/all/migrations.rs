@@ -305,6 +305,26 @@ fn a_rules_index_on_a_converted_table_is_counted_as_it_is_built() {
     assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
 }
 
+/// Expected to fail, as docs/known-issues.md says. The dry run indexes a sample of the old rows.
+#[test]
+#[should_panic(expected = "the dry run passed")]
+fn a_dry_run_counts_an_index_on_values_that_its_conversion_changes() {
+    let (mut rig, mut admin) = filled();
+    let size = rig.committed.memory_bytes();
+    set_limit(&mut rig, 1, size * 5 / 2, &[]);
+    let problem = refusal(&mut rig, &mut admin, publish(&spread::MODULE));
+    assert!(problem.contains("`item` needs"), "{problem}");
+    let dry_run = Publish {
+        dry_run: true,
+        ..publish(&spread::MODULE)
+    };
+    let rehearsed = format!("{:?}", rig.ask(&mut admin, Action::Publish(dry_run)));
+    assert!(
+        rehearsed.contains("`item` needs"),
+        "the dry run passed: {rehearsed}"
+    );
+}
+
 #[test]
 fn a_dry_run_counts_a_rules_index_on_a_converted_table() {
     let (mut rig, mut admin) = filled();

@@ -387,3 +387,23 @@ fn a_sudden_heavy_loss_on_the_clients_own_links_causes_no_hold() {
     let held_ms = log.iter().filter(|it| it.hold_ms > 0.0).count();
     assert!(held_ms == 0, "frames are held in vain for {held_ms} ms");
 }
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "the first queue takes")]
+fn a_network_that_is_too_slow_for_the_longest_hold_is_answered_at_once() {
+    let longest = longest_queue(&fresh(8_000.0).play(|_| 2.0));
+    assert!(longest < 100.0, "the first queue takes {longest} ms");
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "frames wait for seconds")]
+fn a_network_that_passes_few_frames_for_each_client_keeps_a_short_queue() {
+    let [fourteen, five] = [14.0, 5.0].map(|frames_per_second| {
+        let log = fresh(frames_per_second * CLIENTS as f64).play(|_| 2.0);
+        longest_queue(&log[30_000..])
+    });
+    assert!(fourteen < 100.0, "{fourteen} ms");
+    assert!(five < 1000.0, "frames wait for seconds: {five} ms");
+}
