@@ -20,8 +20,8 @@ A model that ran new seeds of every range read these traces. A change to the cod
 | 6040006549, 6040006609, 7040006846 | In the first two, a sole voter had a wrong clock and commits without a pause, and a slow player is about 200 offsets behind. In the last, both standbys hold the whole log, and have 100 of 2,030 entries left to read in pieces of 128 bytes. | Open, as above. They cost only time: every check of rows, caches and outcomes had passed, and all were still advancing. |
 | 9040000129, 9040000545 | After a surge on a narrow writer, the p99 was 10 and 23 ms, where it had been 2. The second also had 81 calls refused. | Open, and [traced below](#the-two-slow-surges). They cost only time. |
 | 906000046 | A voter was cut off for just the 1.1 s after which these runs put it out, and never stopped serving. Its late entries made the run count as recovered, and 15 ms later one of the other two was lost for good. | Open. The two that are left wait for `go-on-without`, as [designed](../absent-voter.md). With the real silence of 30 s the voter would long have stopped serving. |
-| 27040337 | All disks went back, and the operator accepted the loss. An edge kept a commit of the erased history, whose term was later than any of the new one. After more restarts and an emptied disk, the voters asked for consent to that commit again. | Open. The best log still has the new history's 36 entries, and the simulated operator consents only once. |
-| 851, with another timing than the fixed seed's | One voter was cut off for 3.6 s, and the primary's disk then filled for good. A model that looked found that both others refused the returning voter, and that the full disk could not sync the step which lets it back in. | Open. Why it was refused after so short a silence was not traced. Two healthy voters wait, and nothing is lost. |
+| 27040337 | All disks went back, and the operator accepted the loss. An edge kept a commit of the erased history, whose term was later than any of the new one. After more restarts and an emptied disk, the voters asked for consent to that commit again. | Open. The best log still has the new history's 36 entries, and the simulated operator consents only once. The seed is kept as a test that is expected to fail, since a shorter story in the voters' own tests did not show it. |
+| 851, with another timing than the fixed seed's | One voter was cut off for 3.6 s, and the primary's disk then filled for good. A model that looked found that both others refused the returning voter, and that the full disk could not sync the step which lets it back in. | Open. Why it was refused after so short a silence was not traced. Two healthy voters wait, and nothing is lost. `a_returning_voter_is_let_back_in_though_the_primarys_disk_is_full` is expected to fail. |
 
 Seeds 6000020256, 4000000159 and 6000003946 failed on earlier code. All three draw one voter, a wrong clock and a repeating timer too.
 

@@ -44,3 +44,15 @@ Handing the log a segment that is only partly filled was reasoned about. It does
 
 **On an overloaded machine it is still close.** With debug builds at a load of about 130, a voter's directory reached 612, 642 and 719 MiB before growth and copies were built, and 683, 686, 698 and 709 MiB after, where the manual's plan comes to 704.
 The likely cause is the log that arrives while a starved voter applies and saves, but that was not measured. Keeping four intervals for a fetching peer in place of five gave 649 and 731 MiB at a load of about 200, beside 640 without that change, so it was not kept.
+
+The simulated voters bear that cause out. With the background lane given 10 ms in each period, a disk held this many intervals at most, where the plan comes to 10.25:
+
+| Period | No edge | A slow edge |
+| --- | --- | --- |
+| 500 ms | 7.7 | 9.4 |
+| 700 ms | 9.6 | 10.7 |
+| 900 ms | 11.5 | 11.5 |
+| 1,200 ms | 14.4 | 14.4 |
+
+So the edge only uses up the margin. Nothing bounds the log while its checkpoint is starved, and a bound would have to hold calls back for the background lane. That was not built.
+`a_starved_voter_keeps_to_its_planned_disk_beside_a_slow_edge` is the second row, and is expected to fail.

@@ -64,6 +64,7 @@ game!(
 );
 
 game!(rekeyed, { #[key] pub kind: u32, pub id: u32, #[index] pub owner: u32 }, {}, {}, {});
+game!(reordered, { #[key] pub id: u32, pub kind: u32, #[index] pub owner: u32 }, {}, {}, {});
 
 /// The plain game's table, and another whose rule looks up its kinds.
 macro_rules! ruled_game {
@@ -168,7 +169,7 @@ macro_rules! slow_game {
 slow_game!(remeshed, 0);
 slow_game!(moved, 1000);
 
-pub static MODULES: [&Module; 15] = [
+pub static MODULES: [&Module; 16] = [
     &spread::MODULE,
     &remeshed::MODULE,
     &moved::MODULE,
@@ -179,6 +180,7 @@ pub static MODULES: [&Module; 15] = [
     &ruled_again::MODULE,
     &ruled_wider::MODULE,
     &rekeyed::MODULE,
+    &reordered::MODULE,
     &plain::MODULE,
     &indexed::MODULE,
     &wider::MODULE,
@@ -236,6 +238,17 @@ fn a_migration_that_memory_cannot_hold_is_refused_and_new_code_is_not() {
         let outcome = rig.ask(&mut admin, Action::Publish(publish(module)));
         assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
     }
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "changing `item` needs")]
+fn reordering_columns_needs_no_second_copy_of_their_table() {
+    let (mut rig, mut admin) = filled();
+    let size = rig.committed.memory_bytes();
+    set_limit(&mut rig, 1, size * 3 / 2, &[]);
+    let outcome = rig.ask(&mut admin, Action::Publish(publish(&reordered::MODULE)));
+    assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
 }
 
 #[test]
