@@ -206,3 +206,25 @@ fn writes_that_another_thread_performs_keep_their_places_however_full_the_socket
     helper.join().unwrap();
     assert!(peer.join().unwrap() == all);
 }
+
+/// The wire's thread has marked its client as blocked, and lifts that only when it flushes those bytes itself.
+#[test]
+fn a_late_pending_write_leaves_refused_bytes_to_the_wires_own_thread() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    far.set_read_timeout(Some(PATIENCE)).unwrap();
+    let (socket, _) = listener.accept().unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let (mut wire, mut scratch) = (Wire::new(socket, None), Scratch::new(1024));
+
+    let late = wire.send_later(&[0], &mut scratch).unwrap().unwrap();
+    let mut sent = 1;
+    while wire.unsent_bytes() == 0 {
+        wire.send(&[0; 4096], &mut scratch).unwrap();
+        sent += 4096;
+    }
+    let refused = wire.unsent_bytes();
+    far.read_exact(&mut vec![0; sent - refused]).unwrap();
+    late.perform();
+    assert_eq!(wire.unsent_bytes(), refused);
+}

@@ -1,7 +1,7 @@
 //! A wire's socket, with the finished bytes that are next in its stream.
 //!
-//! Any thread may write those bytes. They leave only from the front, under a lock, so it does not
-//! matter who does, or how often.
+//! Any thread may write those bytes, until the kernel refuses some. They leave only from the front,
+//! under a lock, so it does not matter who does, or how often.
 
 use std::io::{self, Write};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -31,7 +31,11 @@ pub struct PendingWrite(pub(super) Arc<Outflow>);
 impl PendingWrite {
     /// After an error the bytes wait as in a full socket. The wire's own thread gets an event for either.
     pub fn perform(&self) {
-        _ = self.0.unsent().write_to(&self.0.socket);
+        let mut unsent = self.0.unsent();
+        // That thread may count its client as blocked until it has written the refused bytes itself.
+        if !unsent.is_refused {
+            _ = unsent.write_to(&self.0.socket);
+        }
     }
 }
 
