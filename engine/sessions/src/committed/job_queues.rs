@@ -117,6 +117,10 @@ impl JobQueues {
         }
     }
 
+    pub fn first_of(&self, queue: usize) -> Option<&Job> {
+        self.queues[queue].front()
+    }
+
     /// It must be [put back](JobQueues::put_back) or [ended](JobQueues::end) next.
     pub fn take_next(&mut self, queue: usize) -> Option<Job> {
         self.queues[queue].pop_front()

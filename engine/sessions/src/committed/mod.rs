@@ -58,6 +58,8 @@ pub struct CommittedState {
     /// With their snapshots and queries, which take turns with live traffic.
     players: Players,
     queues: JobQueues,
+    /// When the last turn was, if it left jobs in those.
+    jobs_left_at: Option<Moment>,
     behind: BTreeMap<ConnectionId, Behind>,
     check_behind_at: Moment,
     /// Those of them that have nothing to do until there is a commit after this offset.
@@ -126,6 +128,7 @@ impl CommittedState {
             serving: false,
             players: Players::new(views_config.paced),
             queues: JobQueues::default(),
+            jobs_left_at: None,
             behind: BTreeMap::new(),
             check_behind_at: Moment(0),
             trailing: BTreeSet::new(),

@@ -21,10 +21,16 @@ const TURN_MAX: Duration = Duration::from_millis(1);
 /// that follows commits, whose work has pushed its own out of the processor's caches.
 const WAITING_PER_TURN: usize = 4;
 const TURNS_AT_ONCE_MAX: usize = 10;
+/// Turns are rare on a thread that is short of time. A client that awaits its Welcome can do nothing
+/// meanwhile, so its catching up gets one part in so many of the time, in as many turns at once.
+const TIME_PER_WELCOMING: u32 = 8;
 
 impl CommittedState {
     pub(super) fn work_one_turn(&mut self) {
         let start = self.stopwatch();
+        let waited = self.now.since(self.jobs_left_at.unwrap_or(self.now));
+        let for_welcome =
+            (waited / TIME_PER_WELCOMING).min(self.config.read_turn * TURNS_AT_ONCE_MAX as u32);
         if !self.queues.is_amid_round() {
             let turns = (1 + self.players.waiting() / WAITING_PER_TURN).min(TURNS_AT_ONCE_MAX);
             while self.has_room(start + self.config.read_turn * turns as u32)
@@ -37,13 +43,23 @@ impl CommittedState {
         while self.stopwatch() < start + TURN_MAX
             && let Some(queue) = self.queues.next_of_round()
         {
-            let end = self.stopwatch() + self.queues.part_for(queue, self.config.read_turn);
+            let mut part = self.queues.part_for(queue, self.config.read_turn);
+            if (self.queues.first_of(queue)).is_some_and(|it| self.catches_up_for_welcome(it)) {
+                part = part.max(for_welcome);
+            }
+            let end = self.stopwatch() + part;
             while self.has_room(end)
                 && let Some(job) = self.queues.take_next(queue)
             {
                 self.go_on_with(job, queue);
             }
         }
+        self.jobs_left_at = (!self.queues.is_empty()).then_some(self.now);
+    }
+
+    fn catches_up_for_welcome(&self, job: &Job) -> bool {
+        job.kind == JobKind::CatchUp
+            && (self.behind.get(&job.connection)).is_some_and(|it| it.greeting.is_some())
     }
 
     fn next_task(&mut self) -> Option<(ConnectionId, Task)> {

@@ -79,6 +79,22 @@ fn a_resume_that_is_in_slices_goes_on_in_a_new_term() {
 }
 
 #[test]
+fn a_client_that_is_far_behind_is_soon_welcomed_by_a_node_that_has_few_turns() {
+    let mut rig = Rig::new(Config::default());
+    let (player, writer) = (rig.join(hello(1, &[])), rig.join(hello(0, &[])));
+    let hello = resuming(rig.heard(player).welcome().stream, rig.world().offset());
+    (0..30_000).for_each(|note| rig.write(writer, note % 100, 1));
+    let (peer, began) = (rig.join(hello), rig.clock.now);
+    while rig.heard(peer).messages.is_empty() {
+        rig.clock.now = rig.clock.now + std::time::Duration::from_millis(50);
+        rig.turn();
+    }
+    let waited = rig.clock.now.since(began);
+    assert!(waited.as_millis() < 500, "{waited:?}");
+    assert!(rig.heard(peer).has_block());
+}
+
+#[test]
 fn a_stream_of_the_erased_history_is_told_of_the_history() {
     let (mut erased, _) = history(20, 2);
     let late = erased.join(hello(1, &[]));
