@@ -144,3 +144,24 @@ These are single runs with TLS from before the last changes, with 40,000 players
 
 Three runs had 1,500 players at 5% loss for 60 s without TLS or faults, on a machine with a load of 130 to 250. None had an election. One of the old code and one with the pool's change dropped nobody, with a p99 of 148 and 239.
 An earlier one with that change had a stall of seconds, which was not traced, and dropped 603 clients. Each had 400 to 500 moves, which we take for the primary giving its third of the players to idle standbys.
+
+## Holding frames while a crowd comes
+
+A profile of the `http` and committed threads was flat again, so we looked at who has the CPUs. A busy session thread spends all that it can get on shorter holds, and the bots spend as much on reading those frames.
+So while 160 clients a second or more come back to a thread, it now holds frames 2.5 times as long as usual, up to 60 ms. Moves do not count, and a thread with time to spare hardly holds at all.
+
+Old and new ran in turn on 8 CPUs, with the faults above and clean audits. The old side is f65294ce. The host withheld 0 to 7 s of CPU time in a run. Each cell has the killed standby, the primary that was cut off and the paused edge, in ms.
+
+| Players; the bots' CPUs | The middle cache, before | After | The last cache, before | After |
+| --- | --- | --- | --- | --- |
+| 10,000; any. Both runs were invalid | 1,196, 1,835, 1,827 | 1,122, 1,155, 1,434 | 2,261, 3,047, 4,227 | 1,819, 2,490, 2,621 |
+| 10,000; three, one with the disk's interrupts | 1,090, 1,892, 1,720 | 627, 1,442, 1,303 | 4,293, 3,867, 5,046 | 1,352, 2,834, 2,441 |
+| | 762, 1,884, 1,565 | 672, 1,036, 1,311 | 3,375, 4,850, 4,047 | 2,294, 4,555, 4,391 |
+| 9,000; three others | 799, 1,212, 1,130 | 463, 901, 819 | 1,597, 2,245, 1,663 | 1,008, 3,162, 1,188 |
+| | 582, 1,081, 1,122 | 463, 889, 795 | 934, 2,261, 1,868 | 1,028, 1,614, 1,393 |
+| | 424, 1,098, 938 | 518, 1,130, 1,081 | 999, 2,933, 1,745 | 1,516, 2,245, 1,958 |
+
+The middle cache was sooner in 15 faults of 18, and the last in 13. With 9,000 players the last gained only 7% on average, and the others' p99 was 121 to 293 before and 169 to 334 after. **The aim of 1.5 s is still missed.**
+
+**What is left is mostly the bots.** A trace of every client showed that the nodes took 30 to 130 ms in the middle from a client's dialling until its cache was live, and at most about 600. The rest was spent in the pool's line, on threads of bots that were full.
+One waited 1.8 s there before it read that its node had closed. Giving that line half of a busy thread's time gained nothing in one run, and made the bots' calls six times as late. Real players each have a processor of their own.

@@ -191,6 +191,12 @@ impl Wire {
         Some((tcp.round_trip, loss.min(1.0)))
     }
 
+    /// By how much TCP's estimate of the round trip is longer than the least. Only Linux tells.
+    pub fn queue_time(&self) -> Option<Duration> {
+        let tcp = self.tcp_figures()?;
+        Some(tcp.round_trip.saturating_sub(tcp.least_round_trip))
+    }
+
     #[cfg(target_os = "linux")]
     pub(crate) fn tcp_figures(&self) -> Option<TcpFigures> {
         use std::os::fd::AsRawFd;

@@ -76,7 +76,7 @@ impl Node {
             cpu_time += own_time;
             groups.push(group);
         }
-        let hold = groups.iter().map(|it| it.hold).max().unwrap_or_default();
+        let hold = groups.iter().map(|it| it.delay).max().unwrap_or_default();
         // The threads share one network, and need not all have found it full.
         let limits = Vec::from_iter(groups.iter().filter_map(|it| it.network_max));
         let scale = groups.len() as f32 / limits.len() as f32;

@@ -52,6 +52,8 @@ pub(crate) struct LinkQuality {
     round_trip_min: Duration,
     /// The least of this period, and when that began.
     recent_min: (Duration, Moment),
+    /// By how much the last round trip was longer than the least.
+    pub queue: Duration,
     queued_since: Option<Moment>,
     is_congested: bool,
     /// The length of the latest pause in the copies, and its end.
@@ -80,6 +82,7 @@ impl LinkQuality {
             deviation: ROUND_TRIP_FIRST / 4,
             round_trip_min: Duration::MAX,
             recent_min: (Duration::MAX, Moment(0)),
+            queue: Duration::ZERO,
             queued_since: None,
             is_congested: false,
             pause: (Duration::ZERO, Moment(0)),
@@ -211,6 +214,7 @@ impl LinkQuality {
         self.recent_min.0 = self.recent_min.0.min(sample);
         self.round_trip_min = self.round_trip_min.min(sample);
         let queue = sample - self.round_trip_min;
+        self.queue = queue;
         let (is_queued, has_grown) = (
             queue > QUEUE_MAX,
             queue > QUEUE_GROWN && self.queued_since.is_some(),

@@ -147,6 +147,16 @@ impl<A: Copy + Eq> Path<A> {
         self.route
     }
 
+    /// By how much the last datagram's round trip was longer than the least.
+    pub fn queue(&self) -> Duration {
+        self.quality.queue
+    }
+
+    /// On a node: whether datagrams have passed once, and now do not.
+    pub fn has_given_datagrams_up(&self) -> bool {
+        self.route.is_none() && matches!(&self.end, End::Node(it) if it.proved.is_some())
+    }
+
     pub fn round_trip(&self) -> Duration {
         self.quality.round_trip()
     }

@@ -159,6 +159,7 @@ impl ConnectionGroup {
         }
         let (now, connection) = (self.clock.now, &mut self.connections[slot as usize]);
         connection.mobility.arrival = MoveArrival::Requested;
+        self.pacer.count_returning(now);
         match self.fallbacks.verdict {
             Some((lost, at)) if lost == node && now.since(at) < VERDICT_LASTS => {
                 self.take_in(now, slot)

@@ -109,6 +109,9 @@ impl ConnectionGroup {
             return Err(drained());
         }
         let signed_in = self.authenticator.sign_in(&hello.token, clock.wall)?;
+        if from.is_some() && hello.presence && arrival != MoveArrival::Accepted {
+            self.pacer.count_returning(clock.now);
+        }
         self.count_player(slot, hello.features.has(Features::MOVES));
         let connection = &mut self.connections[slot as usize];
         connection.phase = Phase::Opening;

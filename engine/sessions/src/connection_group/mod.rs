@@ -135,7 +135,9 @@ pub struct GroupStatus {
     pub outbox_bytes_max: usize,
     /// How long the oldest waiting frame has been held.
     pub hold: Duration,
-    /// By how much that could grow before it is the longest.
+    /// The part of that which another node would spare its clients.
+    pub delay: Duration,
+    /// By how much the hold could grow before it is the longest.
     pub spare_hold: Duration,
     /// The frames a second that its share of the network takes, if that has been found full.
     pub network_max: Option<u32>,
@@ -376,6 +378,7 @@ impl ConnectionGroup {
     pub fn status(&self, now: Moment) -> GroupStatus {
         GroupStatus {
             hold: self.pacer.hold(now),
+            delay: self.pacer.delay(now),
             spare_hold: self.config.hold_max.saturating_sub(self.pacer.hold(now)),
             network_max: self.pacer.network_max().map(|it| it as u32),
             queued_bytes: self.held.bytes,

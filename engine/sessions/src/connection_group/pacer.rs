@@ -3,9 +3,12 @@
 //! Frames queue from their first pending change. While they are few, they leave at once. More than
 //! that wait, and so grow, but only for a time that no player can see. Past that they leave as fast
 //! as the thread can write them, unless the operator's limit or the network's [`ration`] holds
-//! them longer. A caller's own result goes before them all.
+//! them longer. So do a network's [`overrun`] and an [`influx`] of clients. A caller's own result
+//! goes before them all.
 
 mod congestion;
+mod influx;
+mod overrun;
 mod ration;
 mod silence;
 mod unnoticed_hold;
@@ -15,6 +18,8 @@ use super::outbox::OpenFrame;
 use crate::Config;
 pub use congestion::LinkReport;
 use congestion::{Congestion, Load};
+use influx::Influx;
+use overrun::Overrun;
 use ration::Ration;
 use silence::Silence;
 use std::collections::VecDeque;
@@ -56,6 +61,8 @@ pub(super) struct Pacer {
     /// Until then, it counts as used up.
     rationed_until: Moment,
     silence: Silence,
+    overrun: Overrun,
+    influx: Influx,
 }
 
 #[derive(Clone, Copy)]
@@ -117,6 +124,8 @@ impl Pacer {
             network: FrameBudget::default(),
             rationed_until: Moment(0),
             silence: Silence::default(),
+            overrun: Overrun::default(),
+            influx: Influx::default(),
         }
     }
 
@@ -206,6 +215,7 @@ impl Pacer {
     }
 
     pub fn begin_turn(&mut self, now: Moment, status: &GroupStatus) {
+        self.influx.begin_turn(now, self.hold(now));
         self.congestion.begin_turn(now, self.load(now, status));
         (self.network).set(self.congestion.ration().frames_per_second() as u64);
     }
@@ -226,7 +236,16 @@ impl Pacer {
     }
 
     pub fn is_network_full(&self, now: Moment) -> bool {
-        self.congestion.is_full(now)
+        self.congestion.is_full(now) || !self.overrun.hold().is_zero()
+    }
+
+    /// A client has come from a node that it has lost, or suspects.
+    pub fn count_returning(&mut self, now: Moment) {
+        self.influx.count(now);
+    }
+
+    pub fn hear_queue(&mut self, now: Moment, queue: Duration) {
+        self.overrun.hear(now, queue);
     }
 
     pub fn hear_link(&mut self, now: Moment, report: LinkReport, status: &GroupStatus) {
@@ -264,6 +283,7 @@ impl Pacer {
             .min(since + self.hold_max);
         let latest = since + self.congestion.ration().hold_max() + self.silence.paused_since(since);
         let due = due.max(self.network.has_room_at().min(latest));
+        let due = due.max(since + self.overrun.hold().max(self.influx.hold()));
         Some(self.silence.pauses_until(now).map_or(due, |it| it.max(due)))
     }
 
@@ -271,8 +291,15 @@ impl Pacer {
     pub fn processor_hold(&self, now: Moment) -> Duration {
         match self.is_rationed(now) || self.silence.pauses_until(now) > Some(now) {
             true => self.hold(now).min(self.unseen_hold),
-            false => self.hold(now),
+            false => self.hold(now).saturating_sub(self.overrun.hold()),
         }
+    }
+
+    /// The part of [`Pacer::hold`] that shows the node to be slow. A long one that it has chosen does
+    /// not: its clients may be what is slow, and moving them would cost them more.
+    pub fn delay(&self, now: Moment) -> Duration {
+        let unchosen = self.processor_hold(now).saturating_sub(self.influx.hold());
+        self.hold(now).min(self.hold_max).max(unchosen)
     }
 
     /// For how long the oldest frame has been kept past its time, for want of the processor.

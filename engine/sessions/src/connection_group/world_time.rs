@@ -4,7 +4,7 @@
 //!
 //! A client counts on from a time that it was told, at its own steady pace. After two clocks were set
 //! back the world runs slower than that, so the node takes the difference off each expiry. A call
-//! says which time that was. For clients of 39af10a5 and earlier, the node assumes the last.
+//! says which time that was. For clients of 0.3.0 and earlier, the node assumes the last.
 
 use super::ConnectionGroup;
 use std::collections::VecDeque;

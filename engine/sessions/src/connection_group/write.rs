@@ -18,6 +18,8 @@ const JOINED_BYTES_MAX: usize = 8 << 10;
 const SHORT_PART_BYTES: usize = 4 << 10;
 /// Of a longer frame, the processor fetches the rest by itself.
 const PREFETCHED_BYTES_MAX: usize = 512;
+/// A node with fewer does not fill its network, so their queues are their own.
+const CLIENTS_TO_FILL_NETWORK: usize = 400;
 /// See [`Sockets::prefetch`].
 pub const PREFETCH_STEPS: usize = 4;
 
@@ -63,6 +65,13 @@ impl ConnectionGroup {
     /// If many clients' links delay or lose more than they did, frames are held longer.
     pub fn hear_link(&mut self, now: Moment, report: LinkReport) {
         self.pacer.hear_link(now, report, &self.status);
+    }
+
+    /// Takes the queue that the middle client's packets meet, a few times a second. A long one holds frames too.
+    pub fn hear_queue(&mut self, now: Moment, queue: Duration) {
+        let clients = self.status.connections * usize::from(self.config.connection_groups);
+        let queue = queue * u32::from(clients >= CLIENTS_TO_FILL_NETWORK);
+        self.pacer.hear_queue(now, queue);
     }
 
     /// Some of what a blocked socket had buffered is written.

@@ -62,3 +62,76 @@ fn frames_do_not_pause_without_a_ration_or_where_reports_are_rare() {
     let rarely_heard = play(Some(50_000), |ms| ms % 10 == 0);
     assert!(rarely_heard[1500..].iter().all(|&it| it >= 45));
 }
+
+/// Every client always has news, and no budget binds. `each_ms` tells the pacer what else happens.
+/// Returns each millisecond's hold, and the part of it that counts as the node's delay.
+fn holds(frames_per_ms: usize, mut each_ms: impl FnMut(&mut Pacer, Moment)) -> Vec<[u128; 2]> {
+    let mut pacer = Pacer::new(&Config {
+        frames_per_second: u64::MAX,
+        frames_at_once_per_second: u64::MAX,
+        ..Config::default()
+    });
+    let mut frames = Vec::from_iter((0..CLIENTS).map(|_| OpenFrame::default()));
+    let mut play_one = |ms: u64| {
+        let now = Moment(ms * 1000);
+        each_ms(&mut pacer, now);
+        for (slot, frame) in (0..).zip(&mut frames) {
+            pacer.schedule(now, slot, frame);
+        }
+        pacer.begin_turn(now, &GroupStatus::default());
+        let held = [pacer.hold(now), pacer.delay(now)].map(|it| it.as_millis());
+        (0..frames_per_ms).for_each(|_| _ = pacer.next(now, &mut frames));
+        held
+    };
+    (0..20_000).map(&mut play_one).collect()
+}
+
+fn longest(holds: &[[u128; 2]]) -> [u128; 2] {
+    [0, 1].map(|at| holds.iter().map(|it| it[at]).max().unwrap())
+}
+
+fn holds_with_queue(queue_ms: impl Fn(u64) -> u64) -> Vec<[u128; 2]> {
+    holds(CLIENTS, |pacer, now| {
+        if now.0 % 100_000 == 0 {
+            pacer.hear_queue(now, Duration::from_millis(queue_ms(now.0 / 1000)));
+        }
+    })
+}
+
+#[test]
+fn a_long_queue_that_lasts_holds_frames_until_it_is_gone_and_makes_no_node_late() {
+    let holds = holds_with_queue(|ms| 900 * u64::from((2000..8000).contains(&ms)));
+    assert_eq!(longest(&holds[..2400]), [0, 0]);
+    assert_eq!(longest(&holds[3000..3500]), [250, 35]);
+    assert_eq!(longest(&holds[7500..8000]), [250, 35]);
+    assert_eq!(longest(&holds[12_000..]), [0, 0]);
+}
+
+#[test]
+fn a_stall_or_a_short_queue_holds_no_frames_that_way() {
+    let holds = holds_with_queue(|ms| if ms % 2000 < 500 { 900 } else { 140 });
+    assert_eq!(longest(&holds), [0, 0]);
+}
+
+#[test]
+fn a_hold_that_ended_too_soon_lasts_longer_the_next_time() {
+    let holds = holds_with_queue(|ms| 300 * u64::from(ms % 3000 < 1000 && ms < 7000));
+    let [first, third] = [2800, 8800].map(|ms| longest(&holds[ms..ms + 200])[0]);
+    assert!(first < 80 && third > 160, "{first} {third}");
+}
+
+#[test]
+fn only_a_busy_thread_holds_frames_for_a_crowd_and_only_while_it_comes() {
+    let play = |frames_per_ms, every_ms: u64| {
+        holds(frames_per_ms, |pacer, now| {
+            if (10_000_000..11_000_000).contains(&now.0) && now.0 % (1000 * every_ms) == 0 {
+                pacer.count_returning(now);
+            }
+        })
+    };
+    let busy = play(40, 1);
+    assert_eq!(longest(&busy[10_500..11_000]), [60, 35]);
+    assert_eq!(longest(&busy[11_500..]), longest(&busy[5000..10_000]));
+    assert_eq!(longest(&play(40, 10)), [24, 24]);
+    assert_eq!(longest(&play(CLIENTS, 1)), [0, 0]);
+}

@@ -21,8 +21,8 @@ use worldkeep_sessions::{ConnectionGroup, PREFETCH_STEPS, SharedFrame};
 use worldkeep_store::{Burst, CacheLine};
 use worldkeep_transport::datagram::{DATAGRAM_BYTES_MAX, Path, write_address};
 
-use super::datagrams::{self, DatagramPeer, Datagrams, FRAME_BYTES_KEPT, Output};
-use super::link_survey::LinkSurvey;
+use super::datagrams::{self, ClientPath, DatagramPeer, Datagrams, FRAME_BYTES_KEPT, Output};
+use super::link_survey::{LinkSurvey, QUEUE_PERIOD};
 use super::reading::Inbound;
 use super::{InProcessFrame, NewSocket, ToSessions};
 use crate::admission::AdmissionTicket;
@@ -60,6 +60,7 @@ pub(super) struct Clients {
     lingering_bytes: usize,
     linger_check: Moment,
     survey: LinkSurvey,
+    queue_survey_due: Moment,
     /// The unfinished messages of all sockets.
     held_bytes: usize,
     scratch: Scratch,
@@ -85,6 +86,12 @@ struct Socket {
     seat: Option<LiveCount>,
 }
 
+impl Socket {
+    fn link(&self) -> Option<(&Wire, Option<&ClientPath>)> {
+        Some((&self.wire, self.inbound.as_ref()?.path.as_deref()))
+    }
+}
+
 struct Lingering {
     until: Moment,
     bytes: usize,
@@ -106,6 +113,7 @@ impl Clients {
             lingering_bytes_max: 0,
             linger_check: Moment(0),
             survey: LinkSurvey::default(),
+            queue_survey_due: Moment(0),
             held_bytes: 0,
             scratch: Scratch::new(READ_BYTES),
             frame: Vec::new(),
@@ -121,11 +129,8 @@ impl Clients {
                 self.take_datagram(clock, from, &mut queued.datagram, group);
             }
             ToSessions::Survey(metrics) => {
-                self.survey
-                    .record(&metrics, self.sockets.capacity(), |key| {
-                        let socket = self.sockets.get(key)?;
-                        Some((&socket.wire, socket.inbound.as_ref()?.path.as_deref()))
-                    });
+                let link = |key| self.sockets.get(key).and_then(Socket::link);
+                self.survey.record(&metrics, self.sockets.capacity(), link);
             }
             ToSessions::Attach { number, frames } => {
                 let connection = self.connect(clock, End::InProcess(number), group);
@@ -322,6 +327,11 @@ impl Clients {
     /// Gives each path that is due its turn. Returns when the next one is.
     pub fn tend_paths(&mut self, now: Moment, group: &mut ConnectionGroup) -> Option<Moment> {
         let datagrams = self.datagrams.as_mut()?;
+        if now >= self.queue_survey_due {
+            self.queue_survey_due = now + QUEUE_PERIOD;
+            let link = |key| self.sockets.get(key).and_then(Socket::link);
+            group.hear_queue(now, self.survey.middle_queue(self.sockets.capacity(), link));
+        }
         datagrams.has_room = group.has_room(now);
         datagrams.is_busy = !group.hold(now).is_zero();
         datagrams.is_network_full = group.is_network_full(now);
