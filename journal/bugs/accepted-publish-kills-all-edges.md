@@ -29,11 +29,10 @@ which is slower.
 **A publish is measured while it is applied.** A node used to check its size only between batches, so one that was unknown to the writer could run out within a single record.
 A hook that inserted 50,000 small rows more than doubled a small world in one step. A loaded world now knows its node's capacity, and replay measures as it rewrites tables, adds columns,
 builds indexes and applies the hook's changes. The other option was to log the size that the writer found. It lost, since old logs lack it, and an edge's copy need not be as large as the writer's.
-`a_node_that_missed_a_publish_sees_its_size_coming` replays two publishes on edges of sixteen sizes.
+`a_node_that_missed_a_publish_sees_its_size_coming` replays publishes on nodes of sixteen sizes.
 
 **That did not mend voters.** A model that tried it on the real programs found that small edges always waited or served. But a voter that came back with `memory_mib = 96` and a `ulimit -d` of 228 MiB died in a publish whose hook
-inserted 1.5 million rows, in one that added indexes, and in one that widened a column. So did a voter of 512 MiB in larger ones. The same growth by calls made it wait, as it should. The cause has not been traced.
-A voter applies the publish to two copies at once and holds the logged pieces too, and the measure may leave those out.
+inserted 1.5 million rows, in one that added indexes, and in one that widened a column. So did a voter of 512 MiB in larger ones. The same growth by calls made it wait, as it should. That is [mended now](small-voter-dies-in-what-it-missed.md).
 
 **Mended later.** A reader of the fix and a test found four gaps.
 

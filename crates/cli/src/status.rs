@@ -59,6 +59,11 @@ impl Status {
             for line in newest.map(memory_lines).unwrap_or_default() {
                 show!("{line}");
             }
+            if statuses.iter().flatten().any(is_too_small_voter)
+                && let Some(line) = newest.filter(|it| it.serving).and_then(needed_memory)
+            {
+                show!("{line}");
+            }
             let urls = fleet.nodes.iter().map(Api::url);
             let answered = urls
                 .zip(&statuses)
@@ -101,6 +106,20 @@ fn add_places(table: &mut [Vec<String>], statuses: &[Result<worldkeep_admin::Sta
             row.insert(row.len() - 1, place.unwrap_or("-".into()));
         }
     }
+}
+
+fn is_too_small_voter(status: &worldkeep_admin::Status) -> bool {
+    let awaited = status.waiting_for.as_ref().filter(|_| status.id.is_some());
+    awaited.is_some_and(|it| it.starts_with(worldkeep_node::MORE_MEMORY))
+}
+
+fn needed_memory(serving: &worldkeep_admin::Status) -> Option<String> {
+    let limit = worldkeep_state::MemoryLimit::least_for(serving.world_bytes as usize)?;
+    Some(format!(
+        "A voter needs at least {} MiB for this world, and may need more to apply a large publish \
+         or transaction that it missed. Restart it once it has more.",
+        limit.voter_bytes().div_ceil(1 << 20)
+    ))
 }
 
 fn memory_lines(status: &worldkeep_admin::Status) -> Vec<String> {

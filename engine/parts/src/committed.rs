@@ -8,7 +8,7 @@ use std::time::Duration;
 use worldkeep_cluster::{DurableBatch, Effect, Event, ImageId, Restore, Watermark};
 use worldkeep_schema::{Clock, Codec, Moment, Offset};
 use worldkeep_sessions::{CommittedOutput, CommittedState, CommittedStatus};
-use worldkeep_state::{Change, Input, RecordError, World};
+use worldkeep_state::{Change, Input, NoRoom, RecordError, World};
 
 /// How soon to look again whether the connection groups have read what a watermark follows.
 const WATERMARK_RECHECK: Duration = Duration::from_millis(2);
@@ -109,18 +109,10 @@ impl CommittedPart {
         }
     }
 
-    fn give_up_if_too_large(&mut self, mail_out: &mut MailOut) {
-        if let Some(room) = self.memory.as_ref().map(NodeMemory::capacity)
-            && self.world().map(room.size_of) > Some(room.bytes_max)
-        {
-            self.give_up(room.bytes_max, mail_out);
-        }
-    }
-
-    fn give_up(&mut self, bytes_max: usize, mail_out: &mut MailOut) {
+    fn give_up(&mut self, lack: NoRoom, mail_out: &mut MailOut) {
         (self.image, self.is_serving) = (None, false);
         self.committed.unload();
-        mail_out.push(no_room(bytes_max));
+        mail_out.push(no_room(lack));
     }
 
     /// Returns when to do so again.
@@ -157,8 +149,8 @@ impl CommittedPart {
         self.unstaged_bytes = staged_bytes.map(|now| self.unstaged_bytes.unwrap_or(now));
         let records = &batch.records()[self.applied_bytes..];
         let taken = self.committed.apply_while_room(records);
-        if let Err(RecordError::TooLarge(bytes_max)) = taken {
-            self.give_up(bytes_max, mail_out);
+        if let Err(RecordError::TooLarge(lack)) = taken {
+            self.give_up(lack, mail_out);
             return true;
         }
         let taken = taken
@@ -203,7 +195,9 @@ impl CommittedPart {
                 let (index, offset) = (batch.position().index, self.world().map(World::offset));
                 mail_out
                     .extend(offset.map(|offset| Mail::Trace(TraceNote::Applied { index, offset })));
-                self.give_up_if_too_large(mail_out);
+                if let Some(Err(lack)) = self.world().map(World::check_room) {
+                    self.give_up(lack, mail_out);
+                }
             }
             Effect::Watermark(watermark) => self.turns_watermark = Some(watermark),
             Effect::TakeImage(image) => {

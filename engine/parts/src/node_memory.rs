@@ -4,7 +4,7 @@ use crate::{Mail, MailOut, ToReplica};
 use std::time::Duration;
 use worldkeep_cluster::Event;
 use worldkeep_schema::{Codec, Moment};
-use worldkeep_state::{Capacity, Input, World};
+use worldkeep_state::{Capacity, Input, NoRoom, World};
 
 const REPORT_PERIOD: Duration = Duration::from_secs(1);
 
@@ -14,19 +14,18 @@ pub const MORE_MEMORY: &str = "more memory";
 
 #[derive(Clone, Debug)]
 pub enum NodeMemory {
-    /// A limit on [`World::least_voter_bytes`].
-    Voter { bytes_max: usize },
+    /// As in [`Capacity::Voter`].
+    Voter { limit: usize, bytes_max: usize },
     /// A limit on [`World::edge_bytes`], and what the edge's operator calls it.
     Edge { bytes_max: usize, name: String },
 }
 
 impl NodeMemory {
     pub(crate) fn capacity(&self) -> Capacity {
-        let (size_of, bytes_max): (fn(&World) -> usize, _) = match *self {
-            NodeMemory::Voter { bytes_max } => (World::least_voter_bytes, bytes_max),
-            NodeMemory::Edge { bytes_max, .. } => (World::edge_bytes, bytes_max),
-        };
-        Capacity { size_of, bytes_max }
+        match *self {
+            NodeMemory::Voter { limit, bytes_max } => Capacity::Voter { limit, bytes_max },
+            NodeMemory::Edge { bytes_max, .. } => Capacity::Edge(bytes_max),
+        }
     }
 
     /// Tells the writer of an edge that the voters' limit does not protect. Returns when to do so again.
@@ -48,9 +47,10 @@ impl NodeMemory {
     }
 }
 
-pub(crate) fn no_room(bytes_max: usize) -> Mail {
-    Mail::Replica(ToReplica::NoRoom(format!(
-        "{MORE_MEMORY}: the world takes over {} MiB on this node, which has no room for more",
-        bytes_max >> 20
-    )))
+pub(crate) fn no_room(lack: NoRoom) -> Mail {
+    let mut reason = format!("{MORE_MEMORY}: {lack}");
+    if let Some(bytes) = lack.enough_bytes {
+        reason += &format!("; {} MiB are sure to be enough", bytes.div_ceil(1 << 20));
+    }
+    Mail::Replica(ToReplica::NoRoom(reason))
 }

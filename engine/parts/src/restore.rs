@@ -38,9 +38,9 @@ impl Restorer {
     /// Returns the world at the last step.
     pub fn step(&mut self, step: Restore, mail_out: &mut MailOut) -> Option<(WorldId, World)> {
         self.try_step(step, mail_out).unwrap_or_else(|error| {
-            if let ImageError::TooLarge(bytes_max) = error {
+            if let ImageError::TooLarge(lack) = error {
                 self.loading = None;
-                mail_out.push(no_room(bytes_max));
+                mail_out.push(no_room(lack));
                 return None;
             }
             self.failed = true;
@@ -147,7 +147,7 @@ impl WriterInbox {
 pub(crate) fn failure_to_replay(batch: &DurableBatch, error: &RecordError) -> Mail {
     let index = batch.position().index;
     match error {
-        RecordError::TooLarge(bytes_max) => no_room(*bytes_max),
+        RecordError::TooLarge(lack) => no_room(*lack),
         RecordError::NewerFormat(refusal) => Mail::Fatal(refusal.to_string()),
         _ => fatal(&format!("log entry {index} cannot be applied: {error}")),
     }

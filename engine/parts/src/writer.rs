@@ -18,7 +18,7 @@ pub struct WriterPart {
     /// A poll before the next world's module is known would drop the compiled one.
     lacks_module: bool,
     lacks_world: bool,
-    /// Once true, the copy is unusable, and this does nothing while the process ends.
+    /// Once true, the copy is unusable, and this does nothing more.
     has_failed: bool,
     world_clock: WorldClock,
 }
@@ -110,6 +110,8 @@ impl WriterPart {
             Effect::Durable(batch) => {
                 if let Err(error) = self.writer.durable(batch.records(), batch.term()) {
                     self.has_failed = true;
+                    // A voter that has no room for the world goes on running.
+                    self.writer.restore(World::new());
                     mail_out.push(failure_to_replay(&batch, &error));
                 }
                 self.writer.durable_at(clock.now, batch.position().index);

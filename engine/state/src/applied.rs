@@ -152,13 +152,18 @@ impl Applied {
             .map(|it| (it.table, &self.bytes[it.new_start..it.end]))
     }
 
+    #[inline(always)]
+    pub(crate) fn size_bytes(&self) -> usize {
+        let notes = self.changes.len() + self.events.len();
+        self.bytes.len() + notes * size_of::<StoredChange>()
+    }
+
     #[inline]
     pub(crate) fn clear(&mut self) {
-        let notes = self.changes.len() + self.events.len();
         if self.published.is_some() {
             // A migration may have left the buffers very large.
             *self = Applied::default();
-        } else if self.bytes.len() + notes * size_of::<StoredChange>() > KEPT_BYTES_MAX {
+        } else if self.size_bytes() > KEPT_BYTES_MAX {
             (self.changes, self.events, self.bytes) = Default::default();
         }
         (self.offset, self.call, self.receipt, self.tag) = (None, None, None, 0..0);

@@ -104,7 +104,8 @@ impl World {
                 index,
                 steps_left,
             } => {
-                self.build_index(*table, index, *steps_left)?;
+                let room = if is_primary { usize::MAX } else { self.room()? };
+                self.build_index(*table, index, *steps_left, room)?;
                 Ok(RareUndoOp::Indexed(*table))
             }
             Cause::Survey {
@@ -124,6 +125,7 @@ impl World {
         id: TableId,
         index: &IndexDef,
         steps_left: u32,
+        bytes_max: usize,
     ) -> Result<(), RecordError> {
         let table = self
             .table(id)
@@ -134,7 +136,7 @@ impl World {
         self.store
             .table_mut(id)
             .expect("it was found")
-            .build_index(index, steps_left);
+            .build_index(index, steps_left, bytes_max);
         Ok(())
     }
 

@@ -43,9 +43,9 @@ impl World {
         self.copy_bytes() + self.added_bytes() + migration * PIECE_COPIES
     }
 
-    /// The part of [`World::memory_bytes`] that a voter holds even while it writes no checkpoint.
+    /// What a voter holds even while it writes no checkpoint.
     pub fn least_voter_bytes(&self) -> usize {
-        2 * self.copy_bytes() + self.added_bytes()
+        2 * (self.copy_bytes() + self.staged.size_bytes()) + self.added_bytes()
     }
 
     /// The least limit on [`World::edge_bytes`], if an edge has less memory than the voters.

@@ -5,8 +5,9 @@
 
 mod loading;
 
-pub use loading::{Capacity, ImageChecker, ImageError, ImageLoader};
+pub use loading::{ImageChecker, ImageError, ImageLoader};
 
+use crate::system::COUNTERS;
 use crate::{Module, PIECE_BYTES_MAX, World};
 use bytes::Bytes;
 use std::collections::VecDeque;
@@ -165,6 +166,10 @@ impl World {
         for table in self.store.tables_mut().filter(|table| !table.is_empty()) {
             table.begin_capture(id.capture());
             tables.push((table.def().id, Source::Store(table.def().id)));
+        }
+        // The last is read first, and the limits tell a small node early what it may take.
+        if self.memory_limit().is_some() {
+            tables.sort_by_key(|&(id, _)| id == COUNTERS);
         }
         self.streams.slab.begin_capture(id.capture());
         let checksum = self.checksum();

@@ -128,6 +128,16 @@ impl MemoryLimit {
         OTHER_USES_BYTES.clamp(self.full / 7, self.full)
     }
 
+    /// The least under which a world of this size can still grow.
+    pub fn least_for(world_bytes: usize) -> Option<Self> {
+        MemoryLimit::of((world_bytes + world_bytes / (RESERVE_SHARE - 1)) as u64)
+    }
+
+    /// All that the voter with this limit has.
+    pub fn voter_bytes(self) -> usize {
+        self.full.saturating_add(self.kept_back())
+    }
+
     /// For the module and one transaction, in a world of this size. The other half of what the world
     /// leaves is the clients'.
     pub fn room_for_transaction(self, world_bytes: usize) -> usize {

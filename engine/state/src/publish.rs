@@ -11,7 +11,7 @@ use crate::record::mismatch;
 use crate::transaction::{check_row, load_row};
 use crate::undo::RareUndoOp;
 use crate::{
-    Applied, Capacity, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World,
+    Applied, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World,
     memory_of_growth, memory_of_indexes, room_after,
 };
 use bytes::Bytes;
@@ -28,8 +28,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// How much of a module or a migration one record or one chunk of an image carries.
 pub const PIECE_BYTES_MAX: usize = 256 << 10;
-/// A row takes up to some dozens of times its own bytes, with its indexes.
-const UNMEASURED_BYTES_MAX: usize = 4 << 10;
 /// The bytes of rewritten rows were counted when their pieces came, but not their places in a table.
 const UNMEASURED_ROWS_MAX: u64 = 1024;
 
@@ -58,6 +56,12 @@ impl Staged {
     pub(crate) fn push(&mut self, piece: &[u8]) {
         self.pieces_checksum = xxh3_64_with_seed(piece, self.pieces_checksum);
         self.pieces.push(Bytes::copy_from_slice(piece));
+    }
+
+    /// With the room to join its pieces.
+    pub(crate) fn size_bytes(&self) -> usize {
+        let pieces: usize = self.pieces.iter().map(Bytes::len).sum();
+        self.module.as_ref().map_or(0, |it| it.bytes().len()) + 2 * pieces
     }
 
     /// Removes the pieces and joins them.
@@ -258,32 +262,15 @@ impl World {
         let mut reader = Reader::new(&bytes);
         applied.published = Some(self.install(&mut reader, None)?);
         if let Some(capacity) = self.capacity {
-            let room = memory_of_indexes(self.room_beside(0)?);
-            (self.build_indexes_within(room))
-                .map_err(|_| RecordError::TooLarge(capacity.bytes_max))?;
+            // An index that is built in one go first has its keys sorted, which takes as much again.
+            let room = self.room()?.saturating_sub(bytes.len()) >> u8::from(self.has_no_say());
+            (self.build_indexes_within(memory_of_indexes(room)))
+                .map_err(|_| capacity.no_room(self))?;
         }
         self.define_tables()
             .map_or(Ok(()), |problem| Err(mismatch(problem)))?;
         self.apply_operations(&mut reader, applied)?;
         Ok(reader.finish()?)
-    }
-
-    /// What the node has left besides the world and these bytes. One migration can make a world many
-    /// times as large, so it is measured while it is applied, and not only afterwards.
-    fn room_beside(&self, bytes: usize) -> Result<usize, RecordError> {
-        let Some(Capacity { size_of, bytes_max }) = self.capacity else {
-            return Ok(usize::MAX);
-        };
-        (bytes_max.checked_sub(size_of(self) + bytes)).ok_or(RecordError::TooLarge(bytes_max))
-    }
-
-    /// Measures now and then, as the rows that a migration's hook changed grow to `bytes`.
-    #[cold]
-    pub(crate) fn check_growth(&self, before: usize, bytes: usize) -> Result<(), RecordError> {
-        if before / UNMEASURED_BYTES_MAX != bytes / UNMEASURED_BYTES_MAX {
-            self.room_beside(bytes)?;
-        }
-        Ok(())
     }
 
     pub(crate) fn apply_staging(
@@ -314,12 +301,13 @@ impl World {
         reader: &mut Reader<'_>,
         undo: Option<&mut crate::Undo>,
     ) -> Result<Published, RecordError> {
+        let joined_bytes = reader.rest().len();
         let schema = Schema::decode(reader)?;
         schema.validate().map_err(mismatch)?;
         // The writer, which may undo it, has made sure of its room.
         let check_room = |world: &World, bytes| match undo {
             Some(_) => Ok(()),
-            None => world.room_beside(bytes).map(drop),
+            None => Ok(world.check_room_for(joined_bytes + bytes)?),
         };
         let TableChanges {
             built,

@@ -16,9 +16,8 @@ pub enum RecordError {
     Malformed(#[from] DecodeError),
     #[error("a record does not fit the world: {0}")]
     Mismatch(String),
-    /// Unlike the others, this is no fault of the record. It has the [capacity](crate::Capacity).
-    #[error("the world would take over {0} bytes")]
-    TooLarge(usize),
+    #[error(transparent)]
+    TooLarge(#[from] crate::NoRoom),
     #[error(transparent)]
     NewerFormat(#[from] worldkeep_schema::NewerFormat),
 }

@@ -12,6 +12,9 @@ use worldkeep_schema::short::append;
 use worldkeep_schema::{ColumnMask, DecodeError, Outcome, Reader, RequestId, TableId, TableKind};
 use worldkeep_store::{SlotId, Store, Table};
 
+/// A row takes up to some dozens of times its own bytes, with its indexes.
+const UNMEASURED_BYTES_MAX: usize = 8 << 10;
+
 impl World {
     /// Applies the record at the front of `batch`, and describes it in `applied`.
     pub fn apply_next(
@@ -49,7 +52,12 @@ impl World {
         }
         self.apply_operations(batch, applied)?;
         self.describe_cause(&cause, applied)?;
-        self.apply_cause(&cause, None)
+        self.apply_cause(&cause, None)?;
+        // A few bytes of a publish can stand for a large part of an index.
+        if self.has_staged() {
+            self.check_room()?;
+        }
+        Ok(())
     }
 
     /// The cause of the record at the front of `batch`, which must be the next to apply.
@@ -76,7 +84,7 @@ impl World {
         while !reader.is_empty() {
             self.apply_next(&mut reader, applied)?;
         }
-        Ok(())
+        Ok(self.check_room()?)
     }
 
     fn describe_cause(&self, cause: &Cause<'_>, applied: &mut Applied) -> Result<(), RecordError> {
@@ -124,6 +132,7 @@ impl World {
         reader: &mut Reader<'_>,
         applied: &mut Applied,
     ) -> Result<(), RecordError> {
+        let (record_bytes, mut next_measure) = (reader.rest().len(), UNMEASURED_BYTES_MAX);
         loop {
             let operation = reader.rest();
             let (kind, argument) = op::read(reader)?;
@@ -137,12 +146,13 @@ impl World {
                 }
                 kind => {
                     let likely = applied.lookahead.before_change(self, operation);
-                    let bytes_before = applied.bytes.len();
                     self.apply_change(kind, (TableId(argument), likely), reader, applied)?;
-                    if applied.published.is_some() {
-                        self.check_growth(bytes_before, applied.bytes.len())?;
-                    }
                 }
+            }
+            if applied.size_bytes() >= next_measure {
+                next_measure = applied.size_bytes() + UNMEASURED_BYTES_MAX;
+                // Its buffers grow by doubling.
+                self.check_room_for_work(record_bytes + 2 * applied.size_bytes())?;
             }
         }
     }

@@ -529,7 +529,7 @@ fn an_ordered_index_that_is_built_in_steps_beside_writes_matches_the_model() {
         // A node that has missed the last steps builds the rest at the publish.
         let (missed, drained_at) = (rng.u32(..2) * rng.u32(..20), rng.u32(..40));
         for steps_left in (missed + 1..=20).rev() {
-            table.build_index(&wanted, steps_left);
+            table.build_index(&wanted, steps_left, usize::MAX);
             (0..keys / 20 + 1)
                 .for_each(|_| write_at_random(&mut rng, keys, &mut table, &mut model));
             for (key, _) in model.extract_if(.., |key, _| steps_left == drained_at && key % 4 > 0) {

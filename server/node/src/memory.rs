@@ -132,11 +132,13 @@ pub(crate) fn of_node(
 ) -> NodeMemory {
     let size = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX);
     if config.id.is_some() {
-        // The world may need this voter, so it goes by what it really has, and not by its setting.
-        // Where the limits seem to leave it nothing, only the setting has let it start.
-        let budget = MemoryBudget::new(None, session_threads).unwrap_or(budget);
-        let bytes_max = size(budget.usable_bytes - budget.kept_back_bytes() / 2);
-        return NodeMemory::Voter { bytes_max };
+        // A world that keeps to its limit may need this voter, so it then goes by what it really has,
+        // and not by its setting. Where the limits seem to leave it nothing, only the setting has let it start.
+        let real = MemoryBudget::new(None, session_threads).unwrap_or(budget);
+        return NodeMemory::Voter {
+            limit: size(budget.world_bytes_max().min(real.world_bytes_max())),
+            bytes_max: size(real.usable_bytes - real.kept_back_bytes() / 2),
+        };
     }
     let address = config.clients.listen;
     NodeMemory::Edge {

@@ -48,6 +48,8 @@ mod searches;
 mod security;
 mod sign_in;
 mod small_nodes;
+#[cfg(target_os = "linux")]
+mod small_voters;
 mod sockets;
 mod spare;
 mod stopping;

@@ -8,10 +8,10 @@ use super::{
 };
 use crate::memory_of_indexes;
 use crate::streams::whole_checksum;
-use crate::system::is_system;
+use crate::system::{COUNTERS, is_system};
 use crate::terms::Terms;
 use crate::world::WorldPosition;
-use crate::{Module, Stream, TransactionError, World};
+use crate::{Capacity, Module, NoRoom, Stream, TransactionError, World};
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::ops::RangeInclusive;
@@ -36,8 +36,8 @@ pub enum ImageError {
     Incomplete,
     #[error("the image's content does not match its checksum")]
     Checksum,
-    #[error("the world takes more than the {} MiB that this voter has room for", .0 >> 20)]
-    TooLarge(usize),
+    #[error("the world takes more than the {} MiB that this voter has room for", .0.bytes_max >> 20)]
+    TooLarge(#[from] NoRoom),
 }
 
 fn inconsistent(problem: impl ToString) -> ImageError {
@@ -85,7 +85,12 @@ impl Gathered {
             } else {
                 ROW_BYTES_MAX
             };
-            table.load_rows(&tables[&id], row_bytes_max)
+            table.load_rows(&tables[&id], row_bytes_max)?;
+            // A node's capacity depends on the limits among them.
+            match id {
+                COUNTERS => table.index_keys(),
+                _ => Ok(()),
+            }
         })
     }
 
@@ -138,10 +143,7 @@ impl ImageLoader {
     /// One that gives up before it holds more than this, on a world whose
     /// [size](World::memory_bytes) is above it.
     pub fn within(memory_bytes_max: usize) -> Self {
-        ImageLoader::with_capacity(Some(Capacity {
-            size_of: World::memory_bytes,
-            bytes_max: memory_bytes_max,
-        }))
+        ImageLoader::with_capacity(Some(Capacity::Counted(memory_bytes_max)))
     }
 
     /// The same by any measure.
@@ -163,10 +165,7 @@ impl ImageLoader {
     /// After an error the loader must be thrown away.
     pub fn push(&mut self, chunk: &[u8]) -> Result<(), ImageError> {
         let mut reader = Reader::new(chunk);
-        let room = self.capacity.unwrap_or(Capacity {
-            size_of: World::memory_bytes,
-            bytes_max: usize::MAX,
-        });
+        let room = self.capacity.unwrap_or(Capacity::Counted(usize::MAX));
         match (reader.byte()?, &mut self.world) {
             _ if self.complete => return Err(inconsistent("a chunk follows the last")),
             (HEADER, None) => {
@@ -248,20 +247,14 @@ impl ImageLoader {
     }
 }
 
-/// How large a world a node can hold.
-#[derive(Clone, Copy, Debug)]
-pub struct Capacity {
-    pub size_of: fn(&World) -> usize,
-    pub bytes_max: usize,
-}
-
+/// Returns the world's size.
 fn check_room(world: &World, room: Capacity) -> Result<usize, ImageError> {
-    let bytes = Some((room.size_of)(world)).filter(|&bytes| bytes <= room.bytes_max);
-    bytes.ok_or(ImageError::TooLarge(room.bytes_max))
+    room.room(world)?;
+    Ok(room.size_of(world))
 }
 
 fn build_indexes(world: &mut World, room: Capacity, is_for_images: bool) -> Result<(), ImageError> {
-    let bytes = check_room(world, room)?;
+    let (bytes, bytes_max) = (check_room(world, room)?, room.bytes_max(world));
     let has_rows = |table: &&mut Table| !table.is_empty();
     in_each(
         world.store.tables_mut().filter(has_rows),
@@ -275,7 +268,7 @@ fn build_indexes(world: &mut World, room: Capacity, is_for_images: bool) -> Resu
         .map(Table::index_count)
         .max()
         .unwrap_or(0);
-    let sure_to_fit = (room.bytes_max - bytes) / (2 * bytes).max(1);
+    let sure_to_fit = (bytes_max - bytes) / (2 * bytes).max(1);
     if is_for_images && sure_to_fit >= most {
         let tables = world
             .store
@@ -285,7 +278,7 @@ fn build_indexes(world: &mut World, room: Capacity, is_for_images: bool) -> Resu
     }
     let at_once = match is_for_images {
         true => sure_to_fit.min(most),
-        false if sure_to_fit >= most || bytes + index_bytes_max(world) <= room.bytes_max => most,
+        false if sure_to_fit >= most || index_bytes_max(world) <= room.room(world)? => most,
         false => return build_indexes_in_steps(world, room),
     }
     .max(1);
@@ -301,10 +294,7 @@ fn build_indexes(world: &mut World, room: Capacity, is_for_images: bool) -> Resu
 
 /// Slower, for a node that might run out of memory within one large index.
 fn build_indexes_in_steps(world: &mut World, room: Capacity) -> Result<(), ImageError> {
-    let (mut left, schema) = (
-        room.bytes_max - check_room(world, room)?,
-        world.schema().clone(),
-    );
+    let (mut left, schema) = (room.room(world)?, world.schema().clone());
     for table in world.store.tables_mut().filter(|it| !it.is_empty()) {
         left += table.index_bytes();
         if schema.table(table.def().id).is_some() {
@@ -316,7 +306,7 @@ fn build_indexes_in_steps(world: &mut World, room: Capacity) -> Result<(), Image
         left = left.saturating_sub(table.index_bytes());
     }
     let built = world.build_indexes_within(memory_of_indexes(left));
-    built.map_err(|_| ImageError::TooLarge(room.bytes_max))?;
+    built.map_err(|_| room.no_room(world))?;
     match world.define_tables() {
         Some(clash) => Err(inconsistent(clash)),
         None => check_room(world, room).map(drop),

@@ -37,7 +37,8 @@ impl Table {
     }
 
     /// Does one of the `steps_left` that build a spare index, which [`Table::redefine`] will use.
-    pub fn build_index(&mut self, def: &IndexDef, steps_left: u32) {
+    /// It stops as soon as that has added over `bytes_max`.
+    pub fn build_index(&mut self, def: &IndexDef, steps_left: u32, bytes_max: usize) {
         if self.index_progress(def).is_none() {
             self.spares.push(SpareIndex::new(def.clone()));
         }
@@ -46,8 +47,16 @@ impl Table {
             rows: &self.rows,
         };
         if let Some(spare) = self.spares.iter_mut().find(|it| it.index.serves_as(def)) {
-            let slots = spare.slots_left(table).div_ceil(steps_left.max(1));
-            spare.build(table, slots, &mut self.scratch);
+            let mut slots = spare.slots_left(table).div_ceil(steps_left.max(1));
+            let size_max = spare.size_bytes().saturating_add(bytes_max);
+            loop {
+                let run = slots.min(MEASURED_SLOTS);
+                spare.build(table, run, &mut self.scratch);
+                slots -= run;
+                if slots == 0 || spare.size_bytes() > size_max {
+                    break;
+                }
+            }
         }
     }
 
@@ -64,7 +73,7 @@ impl Table {
         let slots = progress.map_or(self.slot_count(), |it| it.slots_left);
         let before = self.index_bytes();
         for steps_left in (1..=slots.div_ceil(MEASURED_SLOTS)).rev() {
-            self.build_index(def, steps_left);
+            self.build_index(def, steps_left, usize::MAX);
             let has_clash = self.index_progress(def).is_some_and(|it| it.has_clash);
             if has_clash || self.index_bytes() - before > bytes_max {
                 break;

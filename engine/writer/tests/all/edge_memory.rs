@@ -5,22 +5,21 @@ use crate::migrations::{MODULES, filled};
 use crate::rig::{ADMIN, Client, Rig, publish};
 use worldkeep_module::Module;
 use worldkeep_protocol::{Action, Edit, EditEffect, Publish, RowEdit, TableShape};
-use worldkeep_schema::{Codec, Outcome, Reader, Refusal};
-use worldkeep_state::{Applied, Capacity, ImageError, ImageLoader, Input, RecordError, World};
+use worldkeep_schema::{Codec, Outcome, Refusal};
+use worldkeep_state::{Capacity, ImageError, ImageLoader, Input, World};
 
 fn report(rig: &mut Rig, name: &str, bytes_max: usize) {
     let (name, bytes_max) = (name.into(), bytes_max as u64);
     rig.send_and_settle(&Input::EdgeLimit { name, bytes_max });
 }
 
-fn load(world: &mut World, bytes_max: usize) -> Result<World, ImageError> {
-    let size_of = World::edge_bytes;
-    let mut loader = ImageLoader::with_capacity(Some(Capacity { size_of, bytes_max }));
+pub fn load(world: &mut World, capacity: Capacity) -> Result<World, ImageError> {
+    let mut loader = ImageLoader::with_capacity(Some(capacity));
     world.image().try_for_each(|chunk| loader.push(&chunk))?;
     loader.finish()
 }
 
-fn publish_fully(rig: &mut Rig, admin: &mut Client, module: &Module) -> Outcome {
+pub fn publish_fully(rig: &mut Rig, admin: &mut Client, module: &Module) -> Outcome {
     let request = rig.start(admin, Action::Publish(publish(module)));
     rig.run_seconds(1);
     rig.outcomes[&request].clone()
@@ -59,12 +58,12 @@ fn nothing_that_is_accepted_takes_the_world_past_an_edges_limit() {
         }
         // An edge that starts now takes the world if it has room, and only then.
         let size = rig.committed.edge_bytes();
-        let loaded = load(&mut rig.committed, size + size / 100).unwrap();
+        let loaded = load(&mut rig.committed, Capacity::Edge(size + size / 100)).unwrap();
         assert_eq!(
             (loaded.checksum(), loaded.edge_bytes()),
             (rig.committed.checksum(), size)
         );
-        let too_small = load(&mut rig.committed, size - size / 100).err();
+        let too_small = load(&mut rig.committed, Capacity::Edge(size - size / 100)).err();
         assert!(
             matches!(too_small, Some(ImageError::TooLarge(_))),
             "seed {seed}"
@@ -160,86 +159,4 @@ fn a_voter_with_less_memory_than_the_others_is_named() {
     fill(rig, player);
     let reason = rig.committed.nodes_that_limit_growth().unwrap();
     assert!(reason.contains("nodes: voter 4 (4 MiB);"), "{reason}");
-}
-
-pub mod before_seeding {
-    use worldkeep_module::prelude::*;
-
-    module! { tables: [], calls: [] }
-}
-
-pub mod seeding {
-    use worldkeep_module::prelude::*;
-
-    #[table]
-    pub struct Tile {
-        #[key]
-        pub id: u32,
-        #[index(ordered)]
-        pub height: u8,
-    }
-
-    fn seed(cx: &Context) -> Result<()> {
-        (0..50_000).for_each(|id| cx.insert(&Tile { id, height: 0 }));
-        Ok(())
-    }
-
-    module! { tables: [Tile], calls: [], migrate: seed }
-}
-
-pub mod indexing {
-    use worldkeep_module::prelude::*;
-
-    #[table]
-    pub struct Tile {
-        #[key]
-        pub id: u32,
-        #[index(ordered)]
-        pub height: u8,
-        #[index]
-        #[default]
-        pub owner: u64,
-    }
-
-    module! { tables: [Tile], calls: [] }
-}
-
-/// Replays a publish on edges of many sizes that the writer did not know. Each has as much again in
-/// reserve. Returns how many gave up.
-fn edges_that_give_up(rig: &mut Rig, admin: &mut Client, module: &Module) -> usize {
-    let (mut before, logged) = (rig.committed.clone(), rig.log.len());
-    let outcome = publish_fully(rig, admin, module);
-    assert!(is_committed(&outcome), "{outcome:?}");
-    let (least, most) = (before.edge_bytes(), 2 * rig.committed.edge_bytes());
-    let gives_up = |step: &usize| {
-        let bytes_max = least + (most.max(2 * least) - least) * step / 16;
-        let mut edge = load(&mut before, bytes_max).unwrap();
-        let (mut records, mut applied) = (Reader::new(&rig.log[logged..]), Applied::default());
-        while !records.is_empty() {
-            let result = edge.apply_next(&mut records, &mut applied);
-            let bytes = edge.edge_bytes();
-            // One piece may always arrive, which the least memory that an edge may have allows for.
-            assert!(
-                bytes <= 2 * bytes_max.max(1 << 20),
-                "{bytes} of {bytes_max}"
-            );
-            if result == Err(RecordError::TooLarge(bytes_max)) || bytes > bytes_max {
-                return true;
-            }
-            result.unwrap();
-        }
-        assert_eq!(edge.checksum(), rig.committed.checksum());
-        false
-    };
-    (1..=16).filter(gives_up).count()
-}
-
-#[test]
-fn a_node_that_missed_a_publish_sees_its_size_coming() {
-    let rig = &mut Rig::without_module(Default::default());
-    let admin = &mut rig.open(ADMIN, false);
-    let empty = publish_fully(rig, admin, &before_seeding::MODULE);
-    assert!(is_committed(&empty));
-    assert!((1..16).contains(&edges_that_give_up(rig, admin, &seeding::MODULE)));
-    assert!((1..16).contains(&edges_that_give_up(rig, admin, &indexing::MODULE)));
 }

@@ -9,6 +9,7 @@ mod intake;
 mod load;
 mod memory;
 mod migrations;
+mod missed_publishes;
 mod module_memory;
 mod moves;
 mod order;
