@@ -19,8 +19,8 @@ A model that ran new seeds of every range read these traces. A change to the cod
 | 6040001592, 6040005461 | A sole voter's founding checkpoint was damaged. While it repaired that on a full disk, it deleted its only copy of committed entries, and never served again. | [Mended](stranded-entries-pruned-too-early.md). |
 | 6040006549, 6040006609, 7040006846 | In the first two, a sole voter had a wrong clock and commits without a pause, and a slow player is about 200 offsets behind. In the last, both standbys hold the whole log, and have 100 of 2,030 entries left to read in pieces of 128 bytes. | Open, as above. They cost only time: every check of rows, caches and outcomes had passed, and all were still advancing. |
 | 9040000129, 9040000545 | After a surge on a narrow writer, the p99 was 10 and 23 ms, where it had been 2. The second also had 81 calls refused. | Open, and [traced below](#the-two-slow-surges). They cost only time. |
-| 906000046 | A voter was cut off for just the 1.1 s after which these runs put it out, and never stopped serving. Its late entries made the run count as recovered, and 15 ms later one of the other two was lost for good. | Open. The two that are left wait for `go-on-without`, as [designed](../absent-voter.md). With the real silence of 30 s the voter would long have stopped serving. |
-| 27040337 | All disks went back, and the operator accepted the loss. An edge kept a commit of the erased history, whose term was later than any of the new one. After more restarts and an emptied disk, the voters asked for consent to that commit again. | Open. The best log still has the new history's 36 entries, and the simulated operator consents only once. The seed is kept as a test that is expected to fail, since a shorter story in the voters' own tests did not show it. |
+| 906000046 | A voter was cut off for just the 1.1 s after which these runs put it out, and never stopped serving. Its late entries made the run count as recovered, and 15 ms later one of the other two was lost for good. | Open. The two that are left wait for `go-on-without`, as [designed](../absent-voter.md). With the real silence of 30 s the voter would long have stopped serving. The seed passes on 75d2ea14 only because its timing has moved. `two_voters_go_on_if_the_third_is_lost_just_as_one_of_them_returns` is expected to fail. |
+| 27040337 | All disks went back, and the operator accepted the loss. An edge kept a commit of the erased history, whose term was later than any of the new one. After more restarts and an emptied disk, the voters asked for consent to that commit again. | Open. The best log still has the new history's 36 entries, and the simulated operator consents only once. The seed is kept as a test that is expected to fail, since a shorter story in the voters' own tests did not show it. It is [traced below](#the-second-consent). |
 | 851, with another timing than the fixed seed's | One voter was cut off for 3.6 s, and the primary's disk then filled for good. A model that looked found that both others refused the returning voter, and that the full disk could not sync the step which lets it back in. | Open. Why it was refused after so short a silence was not traced. Two healthy voters wait, and nothing is lost. `a_returning_voter_is_let_back_in_though_the_primarys_disk_is_full` is expected to fail. |
 
 Seeds 6000020256, 4000000159 and 6000003946 failed on earlier code. All three draw one voter, a wrong clock and a repeating timer too.
@@ -33,6 +33,28 @@ The simulated stopwatch advances whenever it is read, so a refusal costs about a
 The clients began to refuse calls themselves only 1.2 to 2 s into the surge. The calls that they had queued by then, or queued later, were still being answered 3 to 4 s after its end, and the check allows 4 s.
 
 Nothing was changed. A cheaper refusal would be nearer to a real writer, but would ease the test. A mend in the product would have clients give up their backlog sooner, which is part of the design of overload and no small change.
+
+Both pass on 75d2ea14, since their timing has moved, but 9000800106 fails in the same way. It draws 561 µs and a surge of 12 times. From 0.5 s into the surge until its end, 71 calls committed while the writer refused 5,487,
+and the clients refused none themselves for the first 1.5 s. They were still sending twice the usual number of calls 3 s after its end, and the last 24 refusals came after the 4 s.
+`a_narrow_writer_recovers_within_4_s_of_a_surge` runs the three seeds, and is expected to fail.
+
+## The second consent
+
+Seed 27040337 was run with a line of output for each change to a voter's record of lost entries.
+
+| Seconds | What happened |
+| --- | --- |
+| 2.82 | All disks go back to entry 22. An edge holds entry 32 of a later term. |
+| 3.96 | Voter 1 hears of that entry, and records the loss. |
+| 5.00 | The operator consents at voter 1, which clears its record. Consent is passed on in answers, and kept only in memory. |
+| 5.79 | Voter 2, which has heard of the entry but not of the consent, learns that voter 3 lacks it too. It records the loss on its disk. |
+| 5.94 | Voters 1 and 3 begin the new history, in a term below the edge's. Voter 2 gets none of it. |
+| 6.28 | All lose power, and so forget the consent. Voter 1's disk is later emptied. |
+
+Two voters now say that they may have had more than the best log: voter 1 because its disk is empty, and voter 2 by its record, whose higher term puts entry 32 past the new entry 36. The restart rule then waits for an operator.
+
+A mend would drop a record that the best log's commits contradict. That was not tried. The record is all that stands between a voter and the silent loss of confirmed commits, and the same contradiction arises when the best log is the erased one.
+The cost today is one more `accept-loss`, after a rollback of all disks, a power cut within a second or two of the first consent, and an emptied disk.
 
 ## Waits that stay
 

@@ -225,6 +225,15 @@ fn voters_ask_only_once_for_consent_to_a_loss() {
     assert_kept(27_040_337..27_040_338, []);
 }
 
+/// Expected to fail, as docs/known-issues.md says. Which of these seeds do depends on the timing.
+#[test]
+#[should_panic(expected = "with the Writer narrow")]
+fn a_narrow_writer_recovers_within_4_s_of_a_surge() {
+    for seed in [9_000_800_106, 9_040_000_129, 9_040_000_545] {
+        assert_kept(seed..seed + 1, []);
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     run_seeds(0..60, 2, |report| {
