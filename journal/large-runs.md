@@ -160,3 +160,7 @@ audit and no p99.** These figures are from the nodes' metrics and the coordinato
 
 Two parts were late first. The writer had no room. And 18 edges had cut their ration of frames to 80,000 a second or less and kept it there, so they held frames for 55 to 95 ms, while edges like them sent 130,000 with a hold of 17.
 Three of those had lost hardly any time to their hosts. The feed tree was not the limit, so it was not redesigned, though an edge below a starved one waited up to 1.4 s.
+
+## 8. Does 0.4.0 hold five times the peak?
+
+The last run had no audit and no p99, and the ration and the holds have been mended since. What do `capacity.toml` and `capacity-troubles.toml` give with default files, on machines as they come?

@@ -87,3 +87,5 @@ A capture showed why: the message has about 80 bytes, and nearly every client ge
 
 The ration was mended after the runs above, and the mends were tried only in a model. No fault has been timed on separate machines since clients began to leave a lost node on the voters' word.
 One machine can show neither. Does 0.4.0 hold the peak on 96 server cores, in turn with 0.3.0? How soon are the players of a killed, frozen or silent edge live again, when there are twelve edges?
+
+The first runs kept each machine of bots on one edge, and one starved machine of bots then got [its healthy edge relieved](bugs/a-full-network-stays-full.md). So the question is asked again after that mend, with each machine's players spread over all edges, as real players would be.
