@@ -42,8 +42,11 @@ With three indexes on 8 million rows, voters of 1,024, 2,048, 3,072, 4,096 and 5
 
 **What is left.** The measure is cautious. The hook's million rows make a world of 102 MiB and took about 200 to apply, but a voter needed over 590 to go through with it. The writer asks about as much before it accepts that hook.
 A voter that could hold the world as it is now may thus wait for the sake of one old record, since it never skips to a later checkpoint.
-With no limit on data, the allocator takes huge pages, and a voter with `memory_mib = 64` peaked at 85 MiB before it gave up. From 100 MiB on it kept to its setting.
+The log that is on its way takes about 30 MiB whatever the setting, so a voter of 96 MiB peaks at up to 86, and a smaller one may pass its setting.
 
-**Tests.** `crates/cli/tests/all/small_voters.rs` starts each such node with a third more memory each time, until it serves and agrees with the others. All eight tests fail on 75d2ea14, two of them only for the new words in `status`.
+**Huge pages.** With no limit on data the allocator takes huge pages, and each thread begins several. A voter with `memory_mib = 160` alone then peaked at 125 to 153 MiB in seven runs, and one of 64 at 85. I first took that for a small constant.
+A node with less than 512 MiB now turns them off. In six runs a voter of 96 MiB peaked at 60 to 79, and one of 170 at 108 to 121. What that costs such a node in speed was not measured.
+
+**Tests.** `crates/cli/tests/all/small_voters.rs` starts each such node with a third more memory each time, until it serves and agrees with the others. The first eight tests fail on 75d2ea14, two of them only for the new words in `status`. That of a large module came later.
 In `engine/writer/tests/all/missed_publishes.rs`, `a_node_that_missed_a_publish_sees_its_size_coming` had looked at the size after each record, which no node did. It now hands over the whole publish as one batch, to edges and voters, and allows
 an eighth and one piece over the limit, where it allowed as much again. Without the measure after each record it fails with 13.2 MB of 6.7. The other test there shows that a voter whose limit is known gives up nothing that was accepted.

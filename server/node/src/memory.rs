@@ -86,6 +86,11 @@ impl MemoryBudget {
         Ok(MemoryBudget { usable_bytes })
     }
 
+    /// Whether it cannot spare the 40 to 60 MiB that the threads' half-used huge pages take.
+    pub fn is_small(self) -> bool {
+        self.usable_bytes < 512 * MIB
+    }
+
     /// An edge runs no module and keeps no log, so a small one keeps back half as much as a voter.
     fn edge_bytes_max(self) -> u64 {
         let usable = self.usable_bytes;

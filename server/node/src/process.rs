@@ -229,6 +229,37 @@ pub(crate) fn fail(message: &str) -> ! {
     std::process::exit(1)
 }
 
+/// Keeps huge pages from the process while it lives. A restart would inherit that, and may have more memory.
+pub(crate) struct SmallPages {
+    had_huge_pages: bool,
+}
+
+impl SmallPages {
+    pub fn begin() -> Self {
+        let had_huge_pages = allow_huge_pages(false);
+        SmallPages { had_huge_pages }
+    }
+}
+
+impl Drop for SmallPages {
+    fn drop(&mut self) {
+        allow_huge_pages(self.had_huge_pages);
+    }
+}
+
+/// Returns whether they were allowed.
+#[cfg(target_os = "linux")]
+fn allow_huge_pages(allows: bool) -> bool {
+    let were_disabled = rustix::thread::transparent_huge_pages_are_disabled();
+    _ = rustix::thread::disable_transparent_huge_pages(!allows);
+    were_disabled == Ok(false)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allow_huge_pages(_: bool) -> bool {
+    false
+}
+
 /// Raises the limit on open files as far as allowed, and returns it.
 pub(crate) fn raise_open_files_limit() -> usize {
     _ = rlimit::increase_nofile_limit(u64::MAX);

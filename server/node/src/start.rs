@@ -51,6 +51,10 @@ pub fn run(
     process::end_on_any_panic();
     let watch = std::thread::Builder::new().name("memory-use".to_owned());
     watch.spawn(|| memory::keep_watching_use())?;
+    let budget = MemoryBudget::new(config.memory_mib, session_threads(&config));
+    let _small_pages = budget
+        .is_ok_and(MemoryBudget::is_small)
+        .then(process::SmallPages::begin);
     let keys = load_keys(&config)?;
     let certificate = Certificate::watch(&keys, &config.clients)?;
     let listener = listen("clients.listen", config.clients.listen)?;

@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use worldkeep_admin::{LocalOptions, PublishOptions};
+use worldkeep_schema::write_bytes;
 
 use crate::guild::build;
 use crate::world::{PROGRAM, World, eventually};
@@ -69,13 +70,17 @@ impl Field {
     }
 
     fn published(self) -> Self {
+        self.with_module(&build("field-next"))
+    }
+
+    fn with_module(self, module: &[u8]) -> Self {
         let names = "fill read_signs tree";
         let options = PublishOptions {
             consent: names.split(' ').map(|it| format!("clients:{it}")).collect(),
             dry_run: false,
         };
         let admin = self.world.cluster.admin(0);
-        admin.publish(&build("field-next"), options).unwrap();
+        admin.publish(module, options).unwrap();
         self
     }
 
@@ -105,8 +110,7 @@ impl Field {
 
     /// Gives the small node ever more memory. It must wait at first, and in the end have all.
     fn grow_until_it_serves(mut self) {
-        // Without a limit on data the allocator takes huge pages, and so more for an empty world.
-        let mut mib = if self.has_hard_limit { 96 } else { 160 };
+        let mut mib = 96;
         assert!(!self.start(mib));
         let status = self.world.command(&["status"]).output().unwrap().stdout;
         let status = String::from_utf8(status).unwrap();
@@ -165,6 +169,15 @@ fn a_voter_that_missed_a_large_transaction_waits() {
     let field = Field::new(VOTER, "sign", 20_000);
     field.call("read_signs", json!([20_000]));
     field.grow_until_it_serves();
+}
+
+#[test]
+fn a_voter_that_missed_a_large_module_waits() {
+    let mut module = build("field-next");
+    // A custom section with an empty name.
+    module.push(0);
+    write_bytes(&mut module, &vec![0; 24 << 20]);
+    (Field::new(VOTER, "tile", 0).with_module(&module)).grow_until_it_serves();
 }
 
 #[test]
