@@ -39,5 +39,16 @@ namespace Worldkeep.Tests
             Check.Equal($"2 Live 1 {Token}new", $"{node.Client.Node} {node.Client.Status} {node.Link.Decoder.Announced} {node.Client.Token}");
             Check.Equal("", string.Join(" ", heard));
         }
+
+        public static void ANodeThatHasBeenSlowIsGivenUpLaterUntilAMinuteHasPassed()
+        {
+            var (suspicion, added) = (new Suspicion { Node = (7, 300) }, new List<double>());
+            foreach (var (heardAt, silence) in new[] { (0, 300), (1000, 600), (2000, 1200), (4000, 2400), (70_000, 300) })
+            {
+                suspicion.Rings(heardAt + silence, heardAt, 0);
+                added.Add(suspicion.Patience(1500));
+            }
+            Check.Equal("0 1500 4500 4500 0", string.Join(" ", added));
+        }
     }
 }

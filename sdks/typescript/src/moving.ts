@@ -18,6 +18,8 @@ import { Suspicion } from "./suspicion.js";
  */
 const OPENING_ROUND_TRIPS = 4;
 const OPENING_SLACK_MS = 100;
+/** For asking about a silent node. That one is given up sooner, which ends the attempt. */
+const QUESTION_PATIENCE_MS = 60_000;
 
 /** What a mover needs of its session. */
 export interface MovingSession {
@@ -30,7 +32,7 @@ export interface MovingSession {
 }
 
 export class Mover {
-  private readonly suspicion = new Suspicion();
+  readonly suspicion = new Suspicion();
   private attempt: MoveAttempt | null = null;
   /** Whether that attempt asks about a silence, and so ends with it. */
   private isSuspecting = false;
@@ -75,12 +77,12 @@ export class Mover {
   }
 
   /** Asks another node whether the cluster has lost this one, if it is time to. Returns when to look again. */
-  suspectNode(now: number, heardAt: number, patienceMs: number): number {
+  suspectNode(now: number, heardAt: number): number {
     const { suspicion, session } = this;
     if (!session.isLive() || !suspicion.node) return Infinity;
     if (!this.attempt && suspicion.rings(now, heardAt, session.roundTripMs())) {
       const request = { tag: "FallbackRequest", value: suspicion.node.own } as const;
-      this.ask(this.dialer.chooseFallback(), () => request, patienceMs);
+      this.ask(this.dialer.chooseFallback(), () => request, QUESTION_PATIENCE_MS);
       this.isSuspecting = this.attempt !== null;
     }
     // If the node is heard again, its next silence may be due as soon as this.

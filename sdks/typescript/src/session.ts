@@ -362,7 +362,11 @@ export class Session {
         : this.dialer.patience * (phase === "greeting" ? 2 : 1);
     const now = performance.now();
     // Their sum could outlast the grace period.
-    const addedMs = Math.max(this.linkPatience.ms, this.uploads.patienceMs(this.heardAt));
+    const addedMs = Math.max(
+      this.linkPatience.ms,
+      this.uploads.patienceMs(this.heardAt),
+      this.mover.suspicion.patienceMs(silenceMaxMs),
+    );
     const holdMs = phase === "greeting" && this.dialer.mayHoldHello ? wire.HELLO_HOLD_MS : 0;
     const left = this.heardAt + patience * silenceMaxMs + addedMs + holdMs - now;
     if (left <= 0 && secondLook) {
@@ -386,7 +390,7 @@ export class Session {
         ? SECOND_LOOK_MS
         : Math.min(
             left,
-            this.mover.suspectNode(now, this.heardAt, left + SECOND_LOOK_MS) - now,
+            this.mover.suspectNode(now, this.heardAt) - now,
             silenceMaxMs,
             wire.CLIENT_HEARTBEAT_MS,
           );

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import type { ClientOptions } from "worldkeep";
+import { Suspicion } from "../dist/suspicion.js";
 import { type FakeSocket, Frame, Scripted } from "./frames.js";
 
 const accepted = () => new Frame(0).message({ tag: "MoveAccepted" });
@@ -87,4 +88,14 @@ test("it asks about a silent node, and leaves only if that is lost and still sil
   const hello = second.sent[1];
   assert.equal(hello?.tag === "Hello" && hello.value.resume?.offset, 11);
   assert.deepEqual([client.node, client.status, reasons], [2, "connecting", ["silent"]]);
+});
+
+test("a node that has been slow is given up later, until a minute has passed", () => {
+  const suspicion = new Suspicion();
+  suspicion.node = { own: 7n, silenceMs: 300, nodes: [] };
+  const added = [0, 1000, 2000, 4000, 70_000].map((heardAt) => {
+    suspicion.rings(suspicion.due(heardAt, 0), heardAt, 0);
+    return suspicion.patienceMs(1500);
+  });
+  assert.deepEqual(added, [0, 1500, 4500, 4500, 0]);
 });

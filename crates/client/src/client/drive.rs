@@ -259,8 +259,9 @@ impl Client {
     fn give_up_at(&self) -> Option<Moment> {
         let session = &self.session;
         let watching = session.listening || session.phase == Phase::Closing;
-        (watching && session.is_connected())
-            .then(|| session.heard_at + session.patience + session.upload_patience)
+        // Only the largest addition counts, since their sum could outlast the grace period.
+        let added = session.upload_patience.max(session.alarm.patience);
+        (watching && session.is_connected()).then(|| session.heard_at + session.patience + added)
     }
 
     #[cfg(feature = "net")]
@@ -392,6 +393,10 @@ impl Client {
             && let Some(effect) = self.grant(wish, now, handler)
         {
             return Some(effect);
+        }
+        // False alarms are forgiven with time.
+        if !self.session.alarm.patience.is_zero() {
+            self.set_alarm(now);
         }
         if self.is_out_of_patience(now) && self.session.phase != Phase::Closing {
             // The larger of the two counts, since their sum could outlast the grace period.

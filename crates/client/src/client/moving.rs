@@ -129,7 +129,10 @@ impl Client {
     pub(super) fn set_alarm(&mut self, now: Moment) {
         if self.session.phase == Phase::Live && self.rest.allows_moves {
             let round_trip = self.round_trip_estimate();
-            (self.rest.suspicion).set(&mut self.session.alarm, now, round_trip);
+            let (rest, alarm) = (&mut *self.rest, &mut self.session.alarm);
+            rest.suspicion.set(alarm, now, round_trip);
+            alarm.patience =
+                (rest.suspicion.patience(rest.silence_max)).saturating_sub(rest.link_patience.time);
         }
     }
 
@@ -146,15 +149,16 @@ impl Client {
             && let Some((from, _)) = rest.suspicion.node
         {
             rest.suspicion.count_alarm(now);
+            self.set_alarm(now);
+            let (session, rest) = (&mut self.session, &mut *self.rest);
             session.attempt = Some(Box::new(Attempt {
                 node: rest.dialer.choose_fallback(),
                 purpose: Purpose::Fallback { from, heard_at },
                 stage: Stage::Due,
                 // The present node is given up first, which ends the attempt.
-                patience: session.patience,
+                patience: session.patience.saturating_add(session.alarm.patience),
                 handshake: Duration::ZERO,
             }));
-            self.set_alarm(now);
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Asking costs a handshake and nothing else, since the client leaves only if the answer is that the
 //! cluster has lost its node too. Each false alarm doubles the wait, so a bad link or an overloaded
-//! node soon stops causing them.
+//! node soon stops causing them. From the second on, they also put off giving the node up: the
+//! client's return would only add to whatever is slow.
 
 use std::time::Duration;
 use worldkeep_protocol::{Fallback, NodeId};
@@ -11,6 +12,8 @@ use worldkeep_schema::Moment;
 /// A lost packet costs about so many.
 const ROUND_TRIPS: u32 = 2;
 const DOUBLINGS_MAX: u32 = 4;
+/// With more, a player would be logged out before its client tried another node.
+const PATIENCE_DOUBLINGS_MAX: u32 = 2;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(60);
 /// A client that looks this late may have stood still together with its node. It gives that node a moment.
 const LATE_LOOK: Duration = Duration::from_millis(50);
@@ -28,6 +31,8 @@ pub(super) struct Suspicion {
 #[derive(Default)]
 pub(super) struct Alarm {
     silence: Option<Duration>,
+    /// What false alarms add to the time for which the node may be silent.
+    pub patience: Duration,
     /// The start of the last silence that was looked into, and when to look again if ever.
     looked_into: Option<(Moment, Option<Moment>)>,
 }
@@ -77,5 +82,11 @@ impl Suspicion {
         }
         let silence = self.node.map(|it| it.1 + ROUND_TRIPS * round_trip);
         alarm.silence = silence.map(|it| it * (1 << self.false_alarms));
+    }
+
+    /// How much later than after `silence_max` the node is given up.
+    pub fn patience(&self, silence_max: Duration) -> Duration {
+        let doublings = PATIENCE_DOUBLINGS_MAX.min(self.false_alarms.saturating_sub(1));
+        silence_max.saturating_mul((1 << doublings) - 1)
     }
 }

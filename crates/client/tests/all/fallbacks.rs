@@ -86,7 +86,7 @@ fn without_that_word_it_waits_as_long_as_ever() {
 #[test]
 fn it_stays_with_a_node_that_is_heard_again_and_asks_ever_later() {
     let mut harness = live(&[]);
-    for expected in [300, 600, 1200] {
+    for expected in [300, 600, 1200, 2400, 4800, 4800] {
         assert_eq!(await_question(&mut harness).unwrap().1, expected);
         harness.now = harness.now + MS;
         heartbeat(&mut harness);
@@ -100,7 +100,30 @@ fn it_stays_with_a_node_that_is_heard_again_and_asks_ever_later() {
         (harness.client.node(), &harness.seen.endings[..]),
         (0, &[][..])
     );
-    assert_eq!(await_question(&mut harness), None);
+}
+
+#[test]
+fn a_node_that_has_been_slow_is_given_up_later_until_a_minute_has_passed() {
+    for (slow_spells, calm_seconds, expected) in
+        [(1, 0, 3000), (2, 0, 6000), (9, 0, 6000), (9, 76, 1500)]
+    {
+        let mut harness = live(&[]);
+        for _ in 0..slow_spells {
+            await_question(&mut harness).unwrap();
+            harness.now = harness.now + MS;
+            heartbeat(&mut harness);
+            harness.client.poll_move(harness.now);
+        }
+        for _ in 0..4 * calm_seconds {
+            harness.now = harness.now + 250 * MS;
+            heartbeat(&mut harness);
+            harness.effects();
+        }
+        let heard_at = harness.now;
+        await_question(&mut harness).unwrap();
+        harness.dial();
+        assert_eq!(harness.now.since(heard_at), expected * MS);
+    }
 }
 
 #[test]

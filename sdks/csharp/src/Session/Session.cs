@@ -266,8 +266,12 @@ namespace Worldkeep
             bool isPassedOver = now >= link.DialledAt + Dialer.AcceptPatience;
             double due = heardAt + patience * options.SilenceMax.TotalMilliseconds + linkPatience;
             if (phase == Phase.Greeting && Dialer.MayHoldHello) due += Wire.HelloHold;
-            // The larger of the two counts, since their sum could outlast the grace period.
-            if (now >= due && phase != Phase.Closing) due += Math.Max(uploads.Patience(heardAt) - linkPatience, 0);
+            if (now >= due && phase != Phase.Closing)
+            {
+                // Only the largest addition counts, since their sum could outlast the grace period.
+                double added = Math.Max(uploads.Patience(heardAt), suspicion.Patience(options.SilenceMax.TotalMilliseconds));
+                due += Math.Max(added - linkPatience, 0);
+            }
             if (!isPassedOver && now < due)
                 overdueSince = null;
             else if (now >= (overdueSince ??= now) + SecondLook)
