@@ -113,7 +113,8 @@ pub(crate) async fn serve(
     let routes = routes.layer(middleware::from_fn_with_state(directory, directory::check));
     let sweeper = Arc::clone(&gateway);
     tokio::spawn(async move { sweeper.pool.keep_sweeping().await });
-    let (room, mut crowd) = (NodeRoom::new(), Crowd::new(crowd_threads));
+    let room = NodeRoom::new();
+    let mut crowd = Crowd::new(crowd_threads, crate::clock::now);
     loop {
         let (socket, from) = tokio::select! {
             accepted = worldkeep_net::accept(&listener) => accepted,
