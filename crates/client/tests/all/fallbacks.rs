@@ -144,3 +144,24 @@ fn a_broken_connection_is_made_again_where_its_node_had_said() {
         assert_eq!(dialled, expected);
     }
 }
+
+/// Expected to fail, as docs/known-issues.md says. The client cannot tell its own dead path from a slow node.
+#[test]
+#[should_panic(expected = "it stays with a silent node for 6s")]
+fn a_client_leaves_a_silent_node_on_time_though_it_had_been_slow() {
+    let mut harness = live(&[]);
+    for _ in 0..2 {
+        await_question(&mut harness).unwrap();
+        harness.now = harness.now + MS;
+        heartbeat(&mut harness);
+        harness.client.poll_move(harness.now);
+    }
+    let heard_at = harness.now;
+    await_question(&mut harness).unwrap();
+    harness.dial();
+    let stayed = harness.now.since(heard_at);
+    assert!(
+        stayed <= 1500 * MS,
+        "it stays with a silent node for {stayed:?}"
+    );
+}
