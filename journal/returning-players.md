@@ -163,5 +163,8 @@ Old and new ran in turn on 8 CPUs, with the faults above and clean audits. The o
 
 The middle cache was sooner in 15 faults of 18, and the last in 13. With 9,000 players the last gained only 7% on average, and the others' p99 was 121 to 293 before and 169 to 334 after. **The aim of 1.5 s is still missed.**
 
-**What is left is mostly the bots.** A trace of every client showed that the nodes took 30 to 130 ms in the middle from a client's dialling until its cache was live, and at most about 600. The rest was spent in the pool's line, on threads of bots that were full.
+With 40,000 players on 32 cores, the commit ran in turn with its revert, three times each. The last cache took 1,356 to 1,492 ms after the kill, 2,312 to 2,860 after the cut, and 1,882 to 2,032 after the pause.
+In the two pairs with a quiet host it gained 60 to 510 ms, and the others' p99 was up to 27 ms longer. That commit also has [the hold for a full network](bugs/a-full-network-stays-full.md).
+
+**On 8 CPUs, what is left is mostly the bots.** A trace of every client showed that the nodes took 30 to 130 ms in the middle from a client's dialling until its cache was live, and at most about 600. The rest was spent in the pool's line, on threads of bots that were full.
 One waited 1.8 s there before it read that its node had closed. Giving that line half of a busy thread's time gained nothing in one run, and made the bots' calls six times as late. Real players each have a processor of their own.

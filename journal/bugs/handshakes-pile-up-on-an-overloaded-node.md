@@ -23,7 +23,7 @@ With four faults in 60 s, one run each, the bounded line kept the files under 11
 
 The patience alone, behind a link that was suddenly given twice what it passes, gave 1,807 and 1,843 disconnections of 4,000 players, against 1,789, 3,065 and 2,816. **That is no clear gain**, since the first long silence comes before any false alarm.
 
-**What did not collapse.** These had 6,000 players on three edges, and a bad spell of 12 s. They are single runs, and all were back to their usual latency within 3 s of its end.
+**What did not collapse.** These had 6,000 players on three edges, and a bad spell of 12 s. They are single runs, and all were back to their usual latency within 4 s of its end.
 
 | The spell | Disconnections before | With the patience and the holds |
 | --- | --- | --- |
