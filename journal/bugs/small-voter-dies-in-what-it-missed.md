@@ -19,7 +19,7 @@ The measure is strict only on a node that has had *no say*: one whose limit is m
 
 | | The world keeps to its limit | It has had no say |
 | --- | --- | --- |
-| A voter gives up at | Its real memory, less half of the reserve | Its limit and an eighth of the reserve, by its setting or its real memory, whichever is less |
+| A voter gives up at | Its real memory, less half of the reserve | Its limit and an eighth of the reserve, and with a record's work half of the reserve, but never more than in the other case |
 | What a record takes while it is applied | Not counted, since the writer has made room | Counted |
 
 | Option that lost | Why |
@@ -40,7 +40,18 @@ The measure is strict only on a node that has had *no say*: one whose limit is m
 
 With three indexes on 8 million rows, voters of 1,024, 2,048, 3,072, 4,096 and 5,000 MiB waited, with peaks of 570, 1,740, 2,665, 3,743 and 3,944 MiB. One of 5,400 served. That trial was before the eighth of the reserve was lent.
 
-**What is left.** The measure is cautious. The hook's million rows make a world of 102 MiB and took about 200 to apply, but a voter needed over 590 to go through with it. The writer asks about as much before it accepts that hook.
+**The first mend could stop all voters.** A model that read it found two ways, and tests on real voters confirmed both.
+
+| How | Mend |
+| --- | --- |
+| A voter asked the world for the limit of its setting, but judged its say by its real memory. Voters whose setting overstated that never had a say, and all gave up on one accepted call. | Both use the stated limit. |
+| Voters replay a large hook under the limit of its day. After a move to machines of 512 MiB, all three gave up, since they needed over 590 by the measure and about 200 in truth. | A record's work may take half of the reserve, so they pass. |
+| The same at an upgrade, for voters that 0.3.0 had let go on with less memory. | The writer now sets the counter `binding` with the limits, and a node is strict only from there on. |
+
+The format level could not mark that place, since an upgraded world has level 5 from its start. Nor could the voter go easy on the log that it already holds, since it holds the fatal record at its second start.
+In a trial, 0.3.0 ran the hook on voters of 4 GiB, and then went on with `memory_mib = 128`. The upgrade stopped all three before this mend, and none after it.
+
+**What is left.** The measure is cautious: the hook's million rows make a world of 102 MiB, and count as about 290 while they are applied. A log that an earlier release wrote is not measured strictly, so a large call in it can still kill a small voter.
 A voter that could hold the world as it is now may thus wait for the sake of one old record, since it never skips to a later checkpoint.
 The log that is on its way takes about 30 MiB whatever the setting, so a voter of 96 MiB peaks at up to 86, and a smaller one may pass its setting.
 

@@ -13,12 +13,14 @@ const TOLERANCE_SHARE: usize = 16;
 /// A voter that has had no say lends the world one part in this many of its reserve. It needs the rest
 /// for the log that it is fetching, and for the allocator's waste.
 const LENT_SHARE: usize = 8;
+/// With one record's buffers it may be this part, since up to half of those is never touched.
+const LENT_FOR_WORK_SHARE: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Capacity {
     /// Both bound [`World::least_voter_bytes`].
     Voter {
-        /// What it would have the world keep to.
+        /// What it asks the world to keep to.
         limit: usize,
         /// What it can bear of a world that does.
         bytes_max: usize,
@@ -67,17 +69,27 @@ impl Capacity {
         };
         let limits = world.memory_limit().into_iter().chain(of_edges);
         limits.map(|it| it.full).min() > Some(own.saturating_add(own / TOLERANCE_SHARE))
+            && world.are_limits_binding()
     }
 
     pub(crate) fn bytes_max(self, world: &World) -> usize {
         match self {
-            Capacity::Voter { limit, .. } if self.has_no_say(world) => {
-                let kept_back = MemoryLimit::of(limit as u64).map_or(0, MemoryLimit::kept_back);
-                limit + kept_back / LENT_SHARE
+            Capacity::Voter { .. } if self.has_no_say(world) => {
+                self.with_part_of_reserve(LENT_SHARE)
             }
             Capacity::Voter { bytes_max, .. }
             | Capacity::Edge(bytes_max)
             | Capacity::Counted(bytes_max) => bytes_max,
+        }
+    }
+
+    fn with_part_of_reserve(self, share: usize) -> usize {
+        match self {
+            Capacity::Voter { limit, bytes_max } => {
+                let kept_back = MemoryLimit::of(limit as u64).map_or(0, MemoryLimit::kept_back);
+                bytes_max.min(limit.saturating_add(kept_back / share))
+            }
+            Capacity::Edge(bytes_max) | Capacity::Counted(bytes_max) => bytes_max,
         }
     }
 
@@ -122,9 +134,29 @@ impl World {
     /// For what this copy holds only while it applies a record.
     #[cold]
     pub(crate) fn check_room_for_work(&self, bytes: usize) -> Result<(), NoRoom> {
-        match self.has_no_say() {
-            true => self.check_room_for(bytes),
-            false => Ok(()),
+        let Some(capacity) = self.capacity.filter(|it| it.has_no_say(self)) else {
+            return Ok(());
+        };
+        let needed = capacity.size_of(self) + capacity.copies() * bytes;
+        match needed <= capacity.with_part_of_reserve(LENT_FOR_WORK_SHARE) {
+            true => self.check_room(),
+            false => Err(capacity.no_room(self)),
         }
     }
+}
+
+#[test]
+fn a_limit_that_an_earlier_release_recorded_makes_no_voter_strict() {
+    let (limit, bytes_max) = (256 << 20, 384 << 20);
+    let (mut world, mut undo) = (World::new(), crate::Undo::default());
+    world.capacity = Some(Capacity::Voter { limit, bytes_max });
+    let mut earlier = world.begin(&mut undo);
+    (earlier.change_counter(true, b"memory", |_| Some(4 << 30))).unwrap();
+    earlier.record_drafts(&mut Vec::new());
+    assert!(world.memory_limit().is_some());
+    assert_eq!(world.check_room_for_work(limit), Ok(()));
+    assert_eq!(world.check_room_for(160 << 20), Ok(()));
+
+    (world.begin(&mut undo)).set_voter_limits(&[(1, 4 << 30)].into(), &mut Vec::new());
+    assert!(world.check_room_for_work(limit).is_err() && world.check_room_for(160 << 20).is_err());
 }

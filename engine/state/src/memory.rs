@@ -38,6 +38,10 @@ const LIMIT: &[u8] = b"memory";
 /// That counter's key, encoded ahead since the writer asks in every turn.
 const LIMIT_KEY: &[u8] = b"\x01\x06memory";
 
+/// Set with the limits since 0.4.0. See [`World::are_limits_binding`].
+const BINDING: &[u8] = b"binding";
+const BINDING_KEY: &[u8] = b"\x01\x07binding";
+
 /// About what a table takes of a voter's memory.
 pub fn memory_of(table: &Table) -> usize {
     on_a_voter(table.size_bytes(), table.row_bytes()) + table.added_bytes()
@@ -261,6 +265,12 @@ impl World {
         MemoryLimit::of(self.counter_with_key(LIMIT_KEY))
     }
 
+    /// Whether a node that is too small for the limit has to [measure strictly](crate::Capacity).
+    /// Earlier releases did not, so their logs may hold records that all the voters would give up on.
+    pub fn are_limits_binding(&self) -> bool {
+        self.counter_with_key(BINDING_KEY) > 0
+    }
+
     pub(crate) fn taken_of(&self, limit: MemoryLimit) -> usize {
         self.memory_bytes() + self.module_excess(limit).secured
     }
@@ -362,6 +372,7 @@ impl Transaction<'_> {
             (self.change_counter(true, SECURED, |_| Some(0))).expect(fits);
         }
         (self.change_counter(true, LIMIT, |_| Some(least))).expect(fits);
+        (self.change_counter(true, BINDING, |_| Some(1))).expect(fits);
         let time = self.world().time();
         self.record(&Cause::Time(time), out);
     }

@@ -151,6 +151,9 @@ impl World {
             }
             if applied.size_bytes() >= next_measure {
                 next_measure = applied.size_bytes() + UNMEASURED_BYTES_MAX;
+                if applied.published.is_some() {
+                    self.check_room()?;
+                }
                 // Its buffers grow by doubling.
                 self.check_room_for_work(record_bytes + 2 * applied.size_bytes())?;
             }

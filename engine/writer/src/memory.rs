@@ -325,7 +325,7 @@ pub(crate) fn hear_voter_limit(
     let mut limits = known.clone();
     limits.insert(voter, size_bytes_max);
     limits.retain(|voter, _| voters.is_empty() || voters.contains(voter));
-    if limits != known {
+    if limits != known || !ledger.world.are_limits_binding() {
         let (transaction, batch) = ledger.begin();
         transaction.set_voter_limits(&limits, batch);
     }

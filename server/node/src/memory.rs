@@ -141,7 +141,7 @@ pub(crate) fn of_node(
         // and not by its setting. Where the limits seem to leave it nothing, only the setting has let it start.
         let real = MemoryBudget::new(None, session_threads).unwrap_or(budget);
         return NodeMemory::Voter {
-            limit: size(budget.world_bytes_max().min(real.world_bytes_max())),
+            limit: size(budget.world_bytes_max()),
             bytes_max: size(real.usable_bytes - real.kept_back_bytes() / 2),
         };
     }
@@ -249,10 +249,11 @@ impl Node {
                 // The replica serves once it has handed the log over, which may not be applied yet.
                 let world = it.world().filter(|_| it.status().serving)?;
                 (has_seat || !budget.is_outgrown(world.memory_bytes()))
-                    .then(|| world.voter_limits())
+                    .then(|| (world.voter_limits(), world.are_limits_binding()))
             });
-            if let Some(known) = known.await
-                && (known.get(&voter) != Some(&size_bytes_max)
+            if let Some((known, are_binding)) = known.await
+                && (!are_binding
+                    || known.get(&voter) != Some(&size_bytes_max)
                     || !voters.is_empty() && known.keys().any(|id| !voters.contains(id)))
             {
                 self.router.send_to_writer(&Input::MemoryLimit {

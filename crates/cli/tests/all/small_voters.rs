@@ -84,6 +84,25 @@ impl Field {
         self
     }
 
+    /// Stops all voters, and starts them with this setting and this limit on data.
+    fn move_all(&mut self, setting_mib: Option<u64>, data_mib: u64) {
+        let cluster = &mut self.world.cluster;
+        (0..3).for_each(|node| cluster.kill(node));
+        for node in 0..3 {
+            cluster.config_mut(node).memory_mib = setting_mib;
+            let file = cluster.node_directory(node).join("node.toml.kib");
+            fs::write(file, (data_mib << 10).to_string()).unwrap();
+            cluster.restart(node).unwrap();
+        }
+        eventually("the lower limit", || {
+            let status = cluster.admin(0).status().ok()?;
+            (1..512 << 20)
+                .contains(&status.world_bytes_max)
+                .then_some(())
+        });
+        cluster.wait_until_compiled().unwrap();
+    }
+
     /// Starts the small node with this much memory. Returns whether it serves.
     fn start(&mut self, mib: u64) -> bool {
         let (cluster, node) = (&mut self.world.cluster, self.small);
@@ -195,4 +214,21 @@ fn a_voter_keeps_to_its_setting_on_a_larger_machine() {
     let mut field = Field::seeded(VOTER, 1_000_000);
     field.has_hard_limit = false;
     field.grow_until_it_serves();
+}
+
+#[test]
+fn all_voters_move_to_smaller_machines_that_can_replay_a_large_hook() {
+    let mut field = Field::seeded(VOTER, 1_000_000);
+    field.move_all(None, 512 + THREADS_MIB);
+    field.call("order_seeds", json!([0]));
+    field.world.cluster.wait_until_agreed().unwrap();
+}
+
+#[test]
+fn voters_whose_setting_overstates_their_memory_apply_what_the_writer_accepts() {
+    let mut field = Field::new(VOTER, "sign", 20_000);
+    field.move_all(Some(400), 400);
+    field.call("read_signs", json!([20_000]));
+    field.call("order_seeds", json!([0]));
+    field.world.cluster.wait_until_agreed().unwrap();
 }

@@ -15,7 +15,7 @@ const ROWS: u32 = 20_000;
 /// A game of one table. `extra` are the values of the columns that come after the first three.
 macro_rules! game {
     ($name:ident, { $($columns:tt)* }, { $($extra:tt)* }, { $($items:tt)* }, { $($entries:tt)* }) => {
-        mod $name {
+        pub mod $name {
             use worldkeep_module::prelude::*;
 
             #[table(public)]
@@ -169,7 +169,7 @@ macro_rules! slow_game {
 slow_game!(remeshed, 0);
 slow_game!(moved, 1000);
 
-pub static MODULES: [&Module; 16] = [
+pub static MODULES: [&Module; 15] = [
     &spread::MODULE,
     &remeshed::MODULE,
     &moved::MODULE,
@@ -180,7 +180,6 @@ pub static MODULES: [&Module; 16] = [
     &ruled_again::MODULE,
     &ruled_wider::MODULE,
     &rekeyed::MODULE,
-    &reordered::MODULE,
     &plain::MODULE,
     &indexed::MODULE,
     &wider::MODULE,

@@ -91,9 +91,14 @@ fn replay_on_small_nodes(rig: &mut Rig, admin: &mut Client, module: &Module) {
             let mut node = load(&mut before, capacity(limit)).unwrap();
             let result = node.apply_batch(&rig.log[logged..], &mut Applied::default());
             // One piece may always arrive, which the least memory that a node may have allows for.
-            let (bytes, bytes_max) = (size_of(&node), limit + limit / 8);
+            let (bytes, bytes_max) = (size_of(&node), limit + limit / 14);
             assert!(bytes <= bytes_max + (1 << 20), "{bytes} of {limit}");
-            if let Err(RecordError::TooLarge(_)) = result {
+            if let Err(RecordError::TooLarge(lack)) = result {
+                let bound = match capacity(limit) {
+                    Capacity::Voter { bytes_max, .. } => bytes_max,
+                    _ => limit,
+                };
+                assert_eq!(lack.bytes_max, bound);
                 return true;
             }
             result.unwrap();
@@ -106,13 +111,17 @@ fn replay_on_small_nodes(rig: &mut Rig, admin: &mut Client, module: &Module) {
 
 #[test]
 fn a_node_that_missed_a_publish_sees_its_size_coming() {
-    let rig = &mut Rig::without_module(Default::default());
-    let admin = &mut rig.open(ADMIN, false);
-    let empty = publish_fully(rig, admin, &before_seeding::MODULE);
-    assert!(is_committed(&empty));
-    set_limit(rig, 1, 1 << 30, &[]);
-    for module in [&seeding::MODULE, &indexing::MODULE, &more_indexing::MODULE] {
-        replay_on_small_nodes(rig, admin, module);
+    for has_limit in [true, false] {
+        let rig = &mut Rig::without_module(Default::default());
+        let admin = &mut rig.open(ADMIN, false);
+        let empty = publish_fully(rig, admin, &before_seeding::MODULE);
+        assert!(is_committed(&empty));
+        if has_limit {
+            set_limit(rig, 1, 1 << 30, &[]);
+        }
+        for module in [&seeding::MODULE, &indexing::MODULE, &more_indexing::MODULE] {
+            replay_on_small_nodes(rig, admin, module);
+        }
     }
 }
 

@@ -205,6 +205,7 @@ impl Rig {
             .with(&crate::ticks::game::MODULE)
             .with(&crate::outgoing_endings::game::MODULE)
             .with(&crate::waiters::game::MODULE)
+            .with(&crate::migrations::reordered::MODULE)
             .with(&crate::memory::game::MODULE)
             .with(&crate::memory::chores::MODULE);
         let compiler =
