@@ -53,7 +53,7 @@ In a trial, 0.3.0 ran the hook on voters of 4 GiB, and then went on with `memory
 
 **What is left.** The measure is cautious: the hook's million rows make a world of 102 MiB, and count as about 290 while they are applied. A log that an earlier release wrote is not measured strictly, so a large call in it can still kill a small voter.
 A voter that could hold the world as it is now may thus wait for the sake of one old record, since it never skips to a later checkpoint.
-The log that is on its way takes about 30 MiB whatever the setting, so a voter of 96 MiB peaks at up to 86, and a smaller one may pass its setting.
+The log that is on its way takes about 30 MiB whatever the setting, so a very small voter may pass its setting a little. With the setting alone, two of five starts at 96 MiB peaked at 99 and 104, and 17 from 125 MiB on kept to it.
 
 **Huge pages.** With no limit on data the allocator takes huge pages, and each thread begins several. A voter with `memory_mib = 160` alone then peaked at 125 to 153 MiB in seven runs, and one of 64 at 85. I first took that for a small constant.
 A node with less than 512 MiB now turns them off. In six runs a voter of 96 MiB peaked at 60 to 79, and one of 170 at 108 to 121. What that costs such a node in speed was not measured.
