@@ -56,6 +56,12 @@ Two voters now say that they may have had more than the best log: voter 1 becaus
 A mend would drop a record that the best log's commits contradict. That was not tried. The record is all that stands between a voter and the silent loss of confirmed commits, and the same contradiction arises when the best log is the erased one.
 The cost today is one more `accept-loss`, after a rollback of all disks, a power cut within a second or two of the first consent, and an emptied disk.
 
+## A pause between a migration and its commit
+
+Seed 34023674 reported that world time was 1.47 s behind. A line of output for each of the writer's polls showed that the checker was wrong. One poll ran a migration, the process was paused for 1.46 s, and the next poll committed the migration.
+Its record has the time at which it ran, which is also the time that its hook saw. Any call that is paused between its run and its sync is the same. The checker had assumed that whatever a turn proposes has run in that turn.
+It now judges that one proposal by the time at which the migration ran. The limits are unchanged.
+
 ## Waits that stay
 
 | Wait | Why |

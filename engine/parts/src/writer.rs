@@ -71,6 +71,10 @@ impl WriterPart {
         self.writer.publish_progress()
     }
 
+    pub fn has_migrated(&self) -> bool {
+        self.writer.has_migrated()
+    }
+
     pub fn nodes_migrate_until(&self) -> Moment {
         self.writer.nodes_migrate_until()
     }

@@ -123,6 +123,11 @@ impl Writer {
         self.lead.publisher.publish_progress(&self.executor)
     }
 
+    /// Whether a migration has run, and the next poll only commits or undoes it.
+    pub fn has_migrated(&self) -> bool {
+        self.lead.publisher.migrated.is_some()
+    }
+
     /// Until then, a node that seems stuck may only be applying this writer's long migration.
     pub fn nodes_migrate_until(&self) -> Moment {
         self.lead.sessions.grace_from()

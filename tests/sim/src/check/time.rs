@@ -18,6 +18,8 @@ pub(crate) struct TimeCheck {
     vouched_at: Option<Timestamp>,
     /// Nor how long it was paused, if one of the two clocks that it can read is wrong.
     pub was_paused: bool,
+    /// When the writer ran a migration that it has yet to commit. The record will have that time.
+    pub migrated_at: Option<Timestamp>,
 }
 
 impl TimeCheck {
@@ -35,7 +37,8 @@ impl TimeCheck {
         jumps: u32,
         has_wrong_clock: bool,
     ) -> Verdict {
-        let (ahead, behind) = (world_time.since(true_time), true_time.since(world_time));
+        let ran_at = self.migrated_at.unwrap_or(true_time);
+        let (ahead, behind) = (world_time.since(true_time), ran_at.since(world_time));
         check!(
             Time,
             ahead <= ERROR_MAX + JUMP_ERROR_MAX * jumps,

@@ -110,6 +110,14 @@ impl Simulation {
                 .map_err(|violation| violation.at(number))?;
         }
         self.mail_out = mail_out;
+        if thread == Thread::Writer
+            && let Some(process) = &mut self.machines[number].process
+        {
+            let has_migrated = (process.voter.as_ref()).is_some_and(|it| it.writer.has_migrated());
+            let migrated_at = &mut process.time_check.migrated_at;
+            let since = migrated_at.unwrap_or(Timestamp(EPOCH_MICROS + now.0 as i64));
+            *migrated_at = has_migrated.then_some(since);
+        }
         if (number, thread) == (0, Thread::Replica) {
             self.watch_growth();
         }
