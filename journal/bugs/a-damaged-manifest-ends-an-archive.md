@@ -15,8 +15,11 @@ Readers and the next writer fall back on it. `restore --check` names the damaged
 
 **Cost.** One more small write every two seconds, which is a `PUT` in S3 and two syncs in a folder.
 
-**What remains.** In S3 the copy's write is not conditional. A writer that is paused between its two writes, and replaced meanwhile, can leave an older copy until its successor's next write.
-A sound manifest of another archive is still believed, and gives errors for the files that it names.
+**The copy needs a fence too.** At first its write to S3 was not conditional. A second reader found what that allowed. A writer is paused between its two writes, its successor archives and ends, and the first then stores its old copy.
+If the manifest is damaged after that, the next writer deletes all of the successor's files, since the copy names none. A writer now replaces only a copy that it saw while the manifest was its own.
+`an_archive_outlasts_faulty_requests_kills_and_a_second_writer` delivers every earlier write of the copy again at its end.
+
+**What remains.** A sound manifest of another archive is still believed, and gives errors for the files that it names.
 
 **Tests.** `a_writer_goes_on_from_the_copy_of_a_damaged_or_missing_manifest_and_loses_nothing`, and `an_archive_whose_manifest_is_damaged_can_be_restored_and_goes_on` with the real program.
 `an_archive_is_right_wherever_its_writer_is_killed` now also opens each state by its copy alone.

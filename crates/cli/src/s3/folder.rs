@@ -1,5 +1,5 @@
 //! An archive under a prefix of a bucket. Each file is one request, so no upload is ever left
-//! unfinished, and a conditional write of the manifest keeps a second writer out.
+//! unfinished, and conditional writes of the manifest and its copy keep a second writer out.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -16,12 +16,18 @@ pub struct S3Folder {
     prefix: Object,
     /// The entity tag of the manifest that it is to replace, if there is one.
     claimed: Mutex<Option<String>>,
+    /// That of the manifest's copy, as it was last seen.
+    copy_tag: Mutex<Option<String>>,
 }
 
 impl S3Folder {
     pub fn new(prefix: Object) -> Self {
-        let claimed = Mutex::default();
-        S3Folder { prefix, claimed }
+        let (claimed, copy_tag) = Default::default();
+        S3Folder {
+            prefix,
+            claimed,
+            copy_tag,
+        }
     }
 
     fn path(&self, name: &str) -> Path {
@@ -52,6 +58,29 @@ impl S3Folder {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             found => found.map(Some),
         }
+    }
+
+    /// Writes only over the object with that `tag`, or where there is none. The inner error is that refusal.
+    fn put_over(
+        &self,
+        name: &str,
+        tag: &mut Option<String>,
+        bytes: &Bytes,
+    ) -> io::Result<io::Result<()>> {
+        let mode = match tag.clone() {
+            None => PutMode::Create,
+            e_tag => PutMode::Update(UpdateVersion {
+                e_tag,
+                version: None,
+            }),
+        };
+        let (path, store) = (self.path(name), &self.prefix.store);
+        match self.wait_for(store.put_opts(&path, bytes.clone().into(), mode.into())) {
+            Ok(stored) => *tag = Some(stored.e_tag.unwrap_or_default()),
+            Err(refusal) if refusal.kind() == ErrorKind::AlreadyExists => return Ok(Err(refusal)),
+            Err(error) => return Err(error),
+        }
+        Ok(Ok(()))
     }
 }
 
@@ -98,9 +127,22 @@ impl Store for S3Folder {
         Ok(self.get_whole(MANIFEST_COPY)?.map(|(bytes, _)| bytes))
     }
 
-    /// A writer that has just been replaced may store an older one, until its successor's next.
+    /// A writer that has been replaced must not put an older copy over its successor's. So it replaces
+    /// only a copy that it saw while the manifest was still its own.
     fn replace_manifest_copy(&self, bytes: &Bytes) -> io::Result<()> {
-        self.write(MANIFEST_COPY, bytes)
+        let mut tag = self.copy_tag.lock().expect("no holder panics");
+        while let Err(refusal) = self.put_over(MANIFEST_COPY, &mut tag, bytes)? {
+            let seen = self.get_whole(MANIFEST_COPY)?.map(|(_, tag)| tag);
+            if self.read_manifest()?.as_ref() != Some(bytes) {
+                return Err(refusal);
+            }
+            if seen == *tag {
+                // Another write of it is still at work.
+                return Err(io::Error::other(refusal));
+            }
+            *tag = seen;
+        }
+        Ok(())
     }
 
     fn claim_manifest(&self) -> io::Result<Option<Bytes>> {
@@ -111,22 +153,8 @@ impl Store for S3Folder {
 
     fn replace_manifest(&self, bytes: &Bytes) -> io::Result<()> {
         let mut claimed = self.claimed.lock().expect("no holder panics");
-        let mode = match claimed.clone() {
-            None => PutMode::Create,
-            e_tag => PutMode::Update(UpdateVersion {
-                e_tag,
-                version: None,
-            }),
-        };
-        let (path, store) = (self.path(MANIFEST), &self.prefix.store);
-        let refusal = match self.wait_for(store.put_opts(&path, bytes.clone().into(), mode.into()))
-        {
-            Ok(stored) => {
-                *claimed = Some(stored.e_tag.unwrap_or_default());
-                return Ok(());
-            }
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => error,
-            Err(error) => return Err(error),
+        let Err(refusal) = self.put_over(MANIFEST, &mut claimed, bytes)? else {
+            return Ok(());
         };
         // An earlier try, whose answer was lost, may be what has replaced it or is still at work.
         match self.get_whole(MANIFEST)?.unzip() {

@@ -20,6 +20,8 @@ struct Bucket {
     /// Each with its entity tag.
     objects: BTreeMap<String, (Vec<u8>, String)>,
     writes: u64,
+    /// Each request to write the manifest's copy.
+    copies: Vec<Message>,
 }
 
 impl Bucket {
@@ -28,6 +30,9 @@ impl Bucket {
         let words = Vec::from_iter(request.head[0].split(' '));
         let (path, query) = words[1].split_once('?').unwrap_or((words[1], ""));
         let key = path.trim_start_matches("/saves").trim_start_matches('/');
+        if words[0] == "PUT" && key.ends_with("manifest.copy") {
+            self.copies.push(request.clone());
+        }
         let found = self.objects.get(key);
         let (mut answer, tag) = match (words[0], found) {
             ("GET", _) if key.is_empty() => return self.list(query),
@@ -154,6 +159,15 @@ fn an_archive_outlasts_faulty_requests_kills_and_a_second_writer() {
     let last = start(&mut archive(&world));
     load.finish(&mut world, 0);
     stop(last);
+
+    // A writer that was paused and replaced may still deliver its request.
+    let copy = || bucket.lock().unwrap().objects["past/manifest.copy"].clone();
+    let (newest, late) = (copy(), std::mem::take(&mut bucket.lock().unwrap().copies));
+    assert!(late.len() > 1);
+    for request in &late {
+        bucket.lock().unwrap().serve(request);
+        assert!(copy() == newest, "an older copy has replaced the newest");
+    }
 
     let read = |arguments: &[&str]| in_s3(world.command(arguments));
     for filter in [&["busy"][..], &["--after", "1"]] {
