@@ -12,3 +12,6 @@ The test now subtracts them in each sample.
 That alone would fail on a busy machine. With a pause of 5 s put into the last pass, the history fell from 543 to 31 MiB, the node stayed at 792, and the rest seemed to have grown from 275 to 799 MB.
 The allocator keeps freed pages, and the history then grew back into them with no rise. Returning pages at once [was measured and turned down](../server-cpu.md) for real nodes, so only this test's nodes do it.
 With the same pause, a node then fell from 631 to 153 MiB, and the rest took 146 and then 128 MB.
+
+A second reader found that still weaker than the first form, since it allowed the history 552 MiB and hid what the allocator keeps. So that form is back as it was, with the usual allocator, on nodes of 256 MiB, whose history can grow by less than its limit.
+The form that subtracts the history is a second test, for large nodes.

@@ -120,15 +120,31 @@ fn large_snapshots_on_slow_links_disconnect_nobody_and_hold_up_no_call() {
 
 #[test]
 fn memory_and_disk_level_off_while_fifty_players_change_the_same_rows() {
-    const ROUNDS: u8 = 100;
-    const LENGTH: u32 = 40_000;
-    const CHURNED: u64 = ROUNDS as u64 * 50 * LENGTH as u64;
+    // These nodes have little room for more history, so their whole size must be level.
+    let options = LocalOptions::for_tests().configure(|_, it| it.memory_mib = Some(256));
+    assert_levels_off(options, |status| status.rss_bytes);
+}
+
+#[test]
+fn memory_apart_from_the_history_levels_off_on_large_nodes() {
     /// Its usual size, its most growth, and room for its open block.
     const HISTORY_BYTES_MAX: u64 = (32 + 512 + 8) << 20;
     // The nodes' allocator would keep what a shrinking history frees, and that would pass for growth.
     // SAFETY: this test has a process of its own, and has started no thread.
     unsafe { std::env::set_var("MIMALLOC_PURGE_DELAY", "0") };
-    let mut cluster = bank(LocalOptions::for_tests());
+    assert_levels_off(LocalOptions::for_tests(), |status| {
+        // The history holds some seconds of commits, so its size follows the machine's pace.
+        let history = status.history_bytes;
+        assert!(history <= HISTORY_BYTES_MAX, "a history of {history} bytes");
+        status.rss_bytes.saturating_sub(history)
+    });
+}
+
+fn assert_levels_off(options: LocalOptions, memory_of: fn(&worldkeep_admin::Status) -> u64) {
+    const ROUNDS: u8 = 100;
+    const LENGTH: u32 = 40_000;
+    const CHURNED: u64 = ROUNDS as u64 * 50 * LENGTH as u64;
+    let mut cluster = bank(options);
     let mut pool = crowd(&cluster, 0, 50, "SELECT * FROM parcel WHERE id = 0");
     let mut peaks = |pool: &mut Pool| {
         let (mut memory, mut disk) = (0, 0);
@@ -140,11 +156,7 @@ fn memory_and_disk_level_off_while_fifty_players_change_the_same_rows() {
             }
             poll_until_all(pool, |client| client.pending_calls() == 0);
             for node in 0..3 {
-                let status = cluster.admin(node).status().unwrap();
-                // The history holds some seconds of commits, so its size follows the machine's pace.
-                let history = status.history_bytes;
-                assert!(history <= HISTORY_BYTES_MAX, "a history of {history} bytes");
-                memory = memory.max(status.rss_bytes.saturating_sub(history));
+                memory = memory.max(memory_of(&cluster.admin(node).status().unwrap()));
                 disk = disk.max(data_bytes(&cluster, node));
             }
         }
