@@ -164,3 +164,25 @@ Three of those had lost hardly any time to their hosts. The feed tree was not th
 ## 8. Does 0.4.0 hold five times the peak?
 
 The last run had no audit and no p99, and the ration and the holds have been mended since. What do `capacity.toml` and `capacity-troubles.toml` give with default files, on machines as they come?
+
+**It does not.** Commit 408b4770 played each once, on three voters and 59 edges of 8 cores, with 118 workers of 4, TLS and an MTU of 60,000. No machine was chosen. The programs also had an accessor for the simulator and a change to the archive, which no node uses.
+
+| | `capacity.toml` | `capacity-troubles.toml` |
+| --- | --- | --- |
+| Commits a second | 265,000 | 245,000 to 311,000 by phase |
+| Calls refused | 14% | 11% in all, and 0.04% in the market storm |
+| Healthy clients dropped | 9,686 | 44,285 |
+| Changes nearby: median; p99, in ms | 158; 1,122 | 113 to 190; 1,606 or more |
+| Machines of 180 from which the host withheld over 0.9 cores | 69 | 114 |
+| The clocks' error: middle; worst, in ms | 4; 32 | 4; 36 |
+
+Own results have no p99 in most phases, since a refused call counts as never done.
+
+**The writer was the limit.** It was 90% busy at 3.4 µs a commit in the first run, and a call waited 80 ms for it. 0.2.0's writer was 38% busy at this size, but on the quickest of 62 machines and with quiet hosts, so the two cannot be compared.
+In the second run the same set of voters made 307,000 commits a second with hardly a refusal, and 141,000 half a minute later.
+
+An edge was frozen after 87 s, and the primary lost its power 10 s later. Refusals rose for about five seconds, and the world then made 293,000 commits a second again, which 0.2.0 did not manage. But no second of that run had a p99 under 600 ms.
+
+**The first audit was clean. The second reported one violation, which we take to come from the set-up.** Only the frozen edge had been named in `--lose`, so the coordinator waited in vain for the dead primary to agree with the others.
+It then printed its last look, in which the 60 live nodes had one offset and three checksums. A checksum also covers records that take no offset, and 200,000 clients were still connected.
+After the run, all 60 had the same offset and checksum in three looks. The checks of 29,058,455 transactions against the clients found nothing, but the replay's checksum was not compared with the nodes'.

@@ -89,3 +89,49 @@ The ration was mended after the runs above, and the mends were tried only in a m
 One machine can show neither. Does 0.4.0 hold the peak on 96 server cores, in turn with 0.3.0? How soon are the players of a killed, frozen or silent edge live again, when there are twelve edges?
 
 The first runs kept each machine of bots on one edge, and one starved machine of bots then got [its healthy edge relieved](bugs/a-full-network-stays-full.md). So the question is asked again after that mend, with each machine's players spread over all edges, as real players would be.
+
+## What they answered
+
+All runs had TLS, an MTU of 60,000, machines as they came, and clean audits. The old side is 0.3.0 with its own runner. A cell has the p99 of each of the four phases, in ms. They were cut to 15 s, except in the very first run.
+
+| Set-up | 0.4.0 | 0.3.0, in turn |
+| --- | --- | --- |
+| A: 3 voters of 6 cores, 19 edges of 4, and 19 machines of bots, each on one edge. The commit is 6d1d98fa | 207, 2,040, 504, 156 | 373, 159, 111, 74 |
+| | 116, 126, 143, 97 | 235, 266, 258, 379 for changes nearby |
+| The same, with a thread of the lowest priority spinning on every CPU | 111, 133, 127, 156 | |
+| B: 3 voters of 8 cores, 18 edges of 4, and 18 machines of bots, each on all edges. The commit is a5aaf8fe | 138, 159, 522, 1,417 | 134, 159, 180, 176 for changes nearby |
+| | 90, 241, 391, 1,262 for changes nearby | 127, 167, 176, 194 for changes nearby |
+| | 89, 129, 281, 373 for changes nearby | 170, 175, 172, 159 |
+| C: B's servers and commit, and 36 machines of bots, each on two edges | 246, 175, 264, 696 | 45, 315, 96, 65 |
+| | 47, 79, 46, 47 | 82, 121, 81, 118 |
+| | 75, 74, 57, 50 | 140, 75, 87, 91 |
+
+**No run held 50 ms.** We tried the three set-ups in that order, and chose C for the manual after seeing the first two, because only there were the bots not the limit. Both versions got each set-up.
+
+**In A, the choice of primary decided the run.** One voter's host withheld 3 to 3.7 of its 6 cores. It became the primary in the first run of 0.4.0 and the second of 0.3.0, and a call then spent 10 to 42 ms at the writer and 9 to 16 in the sync, where it otherwise spent 1 to 4 and 2 to 5.
+Neither version handed over. [Placement](primary-placement.md) compares syncs and round trips every 100 ms, in a way that favours the primary, and does not count the writer's wait. We left that, since a host that steals time must not cause elections.
+We had guessed that most stolen time was the wait to wake an idle CPU, which spinning would avoid. It was not: the starved voter still lost 3.2 cores.
+
+**In B, 0.4.0 was worse, and grew worse through each run.** Its ration rose from about 1.25 to 1.65 million frames a second, where 0.3.0 stayed near 1.4. The slower machines of bots were full at about 1.45, and their players fell seconds behind.
+Those were a minority on every edge, so no edge saw its middle client queue. Real players do not share a processor, but a group behind one narrow link would meet the same. This is in the known issues.
+
+**In C, three machines of bots had broken links during the first pair,** which gave their players a p99 of over a second in both versions. The middle machine of bots had 36 to 57 ms with 0.4.0, and 38 to 115 with 0.3.0.
+The hosts withheld over 0.9 cores from 1, 6 and 10 of the 57 machines in the runs of 0.4.0, and from 5, 17 and 12 in those of 0.3.0. **That flatters 0.4.0, so a gain is likely but not shown.**
+
+### Faults with twelve edges
+
+These are single runs of `steady.toml` with twelve edges of 4 cores. Times are in ms.
+
+| Set-up and fault | Version | The hit players are live: median, p99, last | Healthy clients dropped |
+| --- | --- | --- | --- |
+| A, an edge is killed | 6d1d98fa | 557, 3,473, 20,316 | 2,581 |
+| | 0.3.0, with the starved primary, which refused 1.7% of calls | The last after 1,260 | 1 |
+| A, frozen | 6d1d98fa | 3,785, 16,056, 18,219 | 85 |
+| A, cut off | 6d1d98fa | 1,286, 2,359, 2,507 | 1,458 |
+| C, killed | a5aaf8fe | 348, 819, 1,335 | 0 |
+| | 0.3.0 | The last after 1,194 | 36 |
+| C, frozen | a5aaf8fe | 586, 1,483, 1,843 | 0 |
+| | 0.3.0 | The last after 3,443 | 0 |
+
+A's runs showed [the relief of a healthy edge](bugs/a-full-network-stays-full.md), which a5aaf8fe mends. C's differ in their machines too, so they do not prove that mend. The aims of 500 and 700 ms for 99% are missed.
+The run with the cut also reported a p99 of 0 for the other players, since no thread of bots that timed it had any. The runner now reports no figure in that case.
