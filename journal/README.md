@@ -9,6 +9,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 ## Logic and the writer
 
 - [Running modules](module-host.md)
+- [Reserving a module's memory](reserved-module-cap.md)
 - [Undoing statics, and derived data](statics.md)
 - [Derived data by key](derived-data-by-key.md)
 - [Game logic in TypeScript](logic-in-typescript.md)
@@ -23,6 +24,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [A name keeps one meaning](reserved-names.md)
 - [An array's type has its element once](arrays-in-types.md)
 - [World time from three clocks](world-time.md)
+- [Calls that name their version and clock reading](call-versions-and-clock-readings.md)
 - [Devices, claims and services](devices-and-services.md)
 - [Outgoing HTTP](outgoing-http.md)
 - [Counts and ranks](counts-and-ranks.md)
@@ -179,6 +181,8 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Checking the promises from outside](outside-check.md)
 - [The last check of 0.2.0's promises](last-check.md)
 - [The last check of the mends since 0.2.0](last-check-of-the-mends.md)
+- [The last check of 0.4.0](last-check-of-0.4.0.md)
+- [A trial of the guides by a model that had not seen the project](a-newcomer-tries-0.4.0.md)
 - [Auditing every client, with bots that stay cheap](emberfall-audit-and-bots.md)
 - [The manual against the code](manual-against-the-code.md)
 - [What we assume of libraries and the kernel](what-we-rely-on.md)

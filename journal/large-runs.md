@@ -179,7 +179,7 @@ The last run had no audit and no p99, and the ration and the holds have been men
 Own results have no p99 in most phases, since a refused call counts as never done.
 
 **The writer was the limit.** It was 90% busy at 3.4 µs a commit in the first run, and a call waited 80 ms for it. 0.2.0's writer was 38% busy at this size, but on the quickest of 62 machines and with quiet hosts, so the two cannot be compared.
-In the second run the same set of voters made 307,000 commits a second with hardly a refusal, and 141,000 half a minute later.
+In the second run one primary made 307,000 commits a second with hardly a refusal, and 141,000 half a minute later.
 
 An edge was frozen after 87 s, and the primary lost its power 10 s later. Refusals rose for about five seconds, and the world then made 293,000 commits a second again, which 0.2.0 did not manage. But no second of that run had a p99 under 600 ms.
 

@@ -21,6 +21,7 @@ struct Field {
     world: World,
     small: usize,
     has_hard_limit: bool,
+    has_true_setting: bool,
     _script: TempDir,
 }
 
@@ -43,6 +44,7 @@ impl Field {
             world,
             small,
             has_hard_limit: true,
+            has_true_setting: true,
             _script: script,
         };
         let step = if table == "sign" { 200 } else { 5000 };
@@ -106,7 +108,9 @@ impl Field {
     /// Starts the small node with this much memory. Returns whether it serves.
     fn start(&mut self, mib: u64) -> bool {
         let (cluster, node) = (&mut self.world.cluster, self.small);
-        cluster.config_mut(node).memory_mib = Some(mib);
+        if self.has_true_setting {
+            cluster.config_mut(node).memory_mib = Some(mib);
+        }
         if self.has_hard_limit {
             let file = cluster.node_directory(node).join("node.toml.kib");
             fs::write(file, ((mib + THREADS_MIB) << 10).to_string()).unwrap();
@@ -231,4 +235,13 @@ fn voters_whose_setting_overstates_their_memory_apply_what_the_writer_accepts() 
     field.call("read_signs", json!([20_000]));
     field.call("order_seeds", json!([0]));
     field.world.cluster.wait_until_agreed().unwrap();
+}
+
+#[test]
+#[should_panic = "with 96 MiB"]
+fn a_voter_whose_setting_overstates_its_memory_outlives_a_large_transaction_that_it_missed() {
+    let mut field = Field::new(VOTER, "sign", 20_000);
+    field.call("read_signs", json!([20_000]));
+    field.has_true_setting = false;
+    field.start(96);
 }
