@@ -168,3 +168,11 @@ In the two pairs with a quiet host it gained 60 to 510 ms, and the others' p99 w
 
 **On 8 CPUs, what is left is mostly the bots.** A trace of every client showed that the nodes took 30 to 130 ms in the middle from a client's dialling until its cache was live, and at most about 600. The rest was spent in the pool's line, on threads of bots that were full.
 One waited 1.8 s there before it read that its node had closed. Giving that line half of a busy thread's time gained nothing in one run, and made the bots' calls six times as late. Real players each have a processor of their own.
+
+## Moves and drops at 5% loss
+
+`scripts/links/play.py --players 1500 --loss 5` ran for 20 s in turn with 0.3.0, on 8 busy CPUs. This version moved 491, 481 and 489 players with a p99 of 26 ms each time, and 0.3.0 moved 469, 489 and 480 with 30, 27 and 26.
+**So the moves are not new.** They are a third of the players, as when the primary gives its own to standbys that have room. Nobody was dropped.
+
+The stall that once dropped 603 clients did not come back, and is still not traced. Seven more runs of this version shared their CPUs with builds and tests, and one of them dropped one client. Six such runs of 0.3.0 dropped none.
+There this version's p99 was the higher in five pairs of six, at 165 to 1,139 ms against 79 to 545. Its bots were later too, and we did not find out why.
