@@ -62,6 +62,12 @@ Seed 34023674 reported that world time was 1.47 s behind. A line of output for e
 Its record has the time at which it ran, which is also the time that its hook saw. Any call that is paused between its run and its sync is the same. The checker had assumed that whatever a turn proposes has run in that turn.
 It now judges that one proposal by the time at which the migration ran. The limits are unchanged.
 
+## A sign-in that a rollback erased
+
+Seed 3035002850 throws out the device that signed in last, on 75d2ea14 too. Device 1 signs in, all disks go back to before that, and device 4 signs in to the world as it then is.
+Device 1 reconnects and is told that this is another world. It gives up its stream and starts afresh, as every client does after a restore, and the hook for one device takes that for the latest sign-in.
+The world has no record by which to order the two. A mend would have the client say when it signed in, by a clock that both histories share, in all three SDKs. That was not built, and the seed is a test that is expected to fail.
+
 ## Waits that stay
 
 | Wait | Why |

@@ -225,6 +225,13 @@ fn voters_ask_only_once_for_consent_to_a_loss() {
     assert_kept(27_040_337..27_040_338, []);
 }
 
+/// Expected to fail, as docs/known-issues.md says. All disks go back to before the older device's sign-in.
+#[test]
+#[should_panic(expected = "the device that signed in last was thrown out")]
+fn a_device_whose_sign_in_was_erased_spares_a_newer_one() {
+    assert_kept(3_035_002_850..3_035_002_851, []);
+}
+
 /// Expected to fail, as docs/known-issues.md says. Which of these seeds do depends on the timing.
 #[test]
 #[should_panic(expected = "with the Writer narrow")]
