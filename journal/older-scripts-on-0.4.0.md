@@ -95,12 +95,13 @@ The command went on after damage to an image or a log, and in the last run, on c
 
 A voter missed a rule's indexes, a new primary key, a grid, a module of 12 MB, a million events, 300,000 timers or 200,000 deletions. It then came back with 100 MiB, and with more each time until it served.
 In twelve such runs on c82fdc5f, with a matching `ulimit -d`, it never died or passed its setting. Five more, on f2bc2890, had the setting alone and began at 96 MiB. No cgroup was tried.
+After 98e5ff62 had changed the measure again, eight runs on 3702dcb7 passed, with the hard limit and from 96 MiB upward.
 
 ## What was found
 
 Neither was mended.
 
 - **A voter with `memory_mib = 96` and no hard limit can pass that setting a little.** It took 104 MiB before it gave up a new key on 500,000 rows, and 99 MiB with the module of 12 MB. All 17 starts with 125 MiB or more kept to their setting.
-- **The four seconds of history take more than they count when rows are large.** An edge that caught up on 20,480 changes to a row of 60 kB peaked at 768 to 872 MiB in seven runs, where 0.3.0 took 134 to 146 in three.
+- **The four seconds of history take more than they count when rows are large.** An edge that caught up on 20,480 changes to a row of 60 kB peaked at 768 to 872 MiB in eight runs, where 0.3.0 took 134 to 146 in three.
   The manual allows 512 MiB for that history, so about 200 are unexplained. The allocator's waste is the likely cause, but it was not traced.
   The growth is bounded, at 909 MiB with three times the calls, and it follows the edge's memory: 237, 362 and 569 MiB with settings of 512, 2,048 and 4,096, and 86 MiB under a limit on data of 600 MB.
