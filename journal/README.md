@@ -192,6 +192,8 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 
 ## Measurements
 
+- [Measuring 0.4.0 on one machine](figures-of-0.4.0.md)
+- [The figures of 0.2.0 and 0.3.0, and those taken on the way to 0.4.0](figures-before-0.4.0.md)
 - [The baseline](baseline.md)
 - [The last runs of 0.2.0's benchmarks](benchmarks-of-0.2.0.md)
 - [Benchmarks of earlier releases](benchmarks-of-earlier-releases.md)
