@@ -68,7 +68,7 @@ Until the soak began, builds and other tests shared the CPUs, at load averages o
 | 75d2ea14 | 9103 | Growth through a pause, a kill and two cuts, with an archive | 139,641 | Passed. |
 | 75d2ea14 | 9104 | Three copies, 8 faults and a promotion | 161,989 | The rig took it for a death that both edges stopped after the promotion, as the manual says they do. It found nothing else. |
 | 75d2ea14 | 9105 | A spare, an archive and 10 faults | 234,420 | Passed. |
-| 75d2ea14 | 9106 | The action pace, ticks of 2,500 rows and 7 faults | 183,047 | Failed on time. Two calls waited 12 and 23 s. In both cases a client came back about 30,000 commits behind, and waited 5.7 s for its Welcome, which is a [known issue](../docs/known-issues.md#recovery-is-slow). The second also sat through the next fault, in which all disks were full. |
+| 75d2ea14 | 9106 | The action pace, ticks of 2,500 rows and 7 faults | 183,047 | Failed on time. Two calls waited 12 and 23 s. In both cases a client came back about 30,000 commits behind, and waited 5.7 s for its Welcome. That was a known issue, and faa7a052 has since mended it. The second also sat through the next fault, in which all disks were full. |
 | f2bc2890 | 9107 | Growth through four faults and a rolling restart, at the action pace | 221,346 | Failed on time, [in an overload](#four-cpus-are-too-few-for-the-action-pace): 1,559 calls were refused after the last fault, and a query was suspended. |
 | f2bc2890 | 9108 | Ticks of 7,000 rows and 4 faults | 106,924 | Failed on time. 41 calls were refused after the last fault, and three rankings were suspended, as the [known issues](../docs/known-issues.md#large-ticks-and-rankings) say. A call waited 21 s, into a fault that drained all nodes but one and killed that. One expired 201 ms early, which its round trip of 854 ms allows. |
 | f2bc2890 | 9109 | One voter and 11 faults | 208,092 | Passed. |
