@@ -68,6 +68,16 @@ Seed 3035002850 throws out the device that signed in last, on 75d2ea14 too. Devi
 Device 1 reconnects and is told that this is another world. It gives up its stream and starts afresh, as every client does after a restore, and the hook for one device takes that for the latest sign-in.
 The world has no record by which to order the two. A mend would have the client say when it signed in, by a clock that both histories share, in all three SDKs. That was not built, and the seed is a test that is expected to fail.
 
+## The last sweeps of 0.4.0
+
+| Commit | New seeds | Failed |
+| --- | --- | --- |
+| 6d1d98fa | 22,000, of ordinary runs, copies and upgrades | None |
+| f2bc2890 | 74,000, without the ranges of swaps, stand-ins and the plain ones of one voter and the spare | 34023674, through the checker's mistake |
+| 3702dcb7, which has the release's engine | 99,500, from all ranges but that of surges | 3035002850, and 35004575 |
+
+Seed 35004575 misses the limit on progress, on 75d2ea14 too. All three voters end as candidates in one term with the same durable log. Two wait for an answer from the third, and it waits for a primary. **It has not been traced.**
+
 ## Waits that stay
 
 | Wait | Why |

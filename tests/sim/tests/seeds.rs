@@ -232,6 +232,13 @@ fn a_device_whose_sign_in_was_erased_spares_a_newer_one() {
     assert_kept(3_035_002_850..3_035_002_851, []);
 }
 
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "Progress: in Outage")]
+fn three_running_voters_elect_a_primary_after_many_faults() {
+    assert_kept(35_004_575..35_004_576, []);
+}
+
 /// Expected to fail, as docs/known-issues.md says. Which of these seeds do depends on the timing.
 #[test]
 #[should_panic(expected = "with the Writer narrow")]
