@@ -73,10 +73,13 @@ The world has no record by which to order the two. A mend would have the client 
 | Commit | New seeds | Failed |
 | --- | --- | --- |
 | 6d1d98fa | 22,000, of ordinary runs, copies and upgrades | None |
-| f2bc2890 | 74,000, without the ranges of swaps, stand-ins and the plain ones of one voter and the spare | 34023674, through the checker's mistake |
-| 3702dcb7, which has the release's engine | 99,500, from all ranges but that of surges | 3035002850, and 35004575 |
+| f2bc2890 | 74,000, without the ranges of swaps, stand-ins and the plain ones of one voter and the spare | 34023674, through the checker's mistake; 2034000104 and 2034000977 |
+| 3702dcb7, which has the release's engine | 100,000, from all ranges | 3035002850, and 35004575 |
 
 Seed 35004575 misses the limit on progress, on 75d2ea14 too. All three voters end as candidates in one term with the same durable log. Two wait for an answer from the third, and it waits for a primary. **It has not been traced.**
+
+The two seeds with cramped memory fail on f2bc2890 only, since 98e5ff62 shifts their timing. So neither is mended, neither has a test, and **neither has been traced.**
+In 2034000104, a sound query was refused in a squall, as taking longer than the node keeps its history. In 2034000977, a call ran while a timer was 1.5 s overdue, with no outage, amid wrong clocks and publishes.
 
 ## Waits that stay
 
