@@ -8,7 +8,7 @@
 pub const FIRST_FORMAT_LEVEL: u32 = 5;
 
 /// It is kept as text, so that a test can make a program of the next level by editing a copy of this one.
-static PROGRAM_LEVEL: [u8; 26] = *b"worldkeep format level 005";
+static PROGRAM_LEVEL: [u8; 26] = *b"worldkeep format level 006";
 
 /// The highest level that this program can run.
 pub fn format_level_max() -> u32 {
