@@ -1,7 +1,9 @@
-//! Compiles QuickJS together with `internals.c`.
+//! Compiles QuickJS, with the changes in `patches/`, together with `internals.c`.
 //!
 //! `rquickjs-sys` supplies the source, the bindings and a C library. It also compiles the source, but
 //! cannot add to a file of it. The linker takes every symbol from this build, and so none from that one.
+
+mod patches;
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -10,24 +12,18 @@ use std::{env, fs};
 /// For locals that have an address, which include every JavaScript function's variables.
 const STACK_BYTES: usize = 1 << 20;
 
-/// QuickJS passes over a write to an immutable array in silence. A game must hear of it.
-const SILENT_WRITE: &str = "ta_immutable:\n                return false;";
-const FAILING_WRITE: &str = "ta_immutable: JS_ThrowTypeErrorImmutableArrayBuffer(ctx); return -1;";
-
 fn main() {
     let bindings = directory_of("rquickjs-sys");
     let quickjs = bindings.join("quickjs");
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo runs this"));
-    let source = fs::read_to_string(quickjs.join("quickjs.c")).expect("the crate has it");
-    assert!(source.contains(SILENT_WRITE), "QuickJS has changed");
-    fs::write(
-        out.join("quickjs.c"),
-        source.replace(SILENT_WRITE, FAILING_WRITE),
-    )
-    .unwrap();
+    for file in ["quickjs.c", "dtoa.c"] {
+        let source = fs::read_to_string(quickjs.join(file)).expect("the crate has it");
+        fs::write(out.join(file), patches::apply(file, source)).unwrap();
+    }
     cc::Build::new()
         .file("internals.c")
-        .files(["libregexp.c", "libunicode.c", "dtoa.c"].map(|it| quickjs.join(it)))
+        .file(out.join("dtoa.c"))
+        .files(["libregexp.c", "libunicode.c"].map(|it| quickjs.join(it)))
         .file(bindings.join("wasm-shim/shim.c"))
         .includes([out, quickjs.clone()])
         .flag(system_headers(bindings.join("vendor/wasi-libc/include")))
@@ -39,7 +35,9 @@ fn main() {
         .link_lib_modifier("+whole-archive")
         .compile("engine");
     println!("cargo::rustc-link-arg=-zstack-size={STACK_BYTES}");
-    println!("cargo::rerun-if-changed=internals.c");
+    for input in ["internals.c", "constants.c", "hooks.h", "patches"] {
+        println!("cargo::rerun-if-changed={input}");
+    }
 }
 
 fn system_headers(directory: PathBuf) -> String {

@@ -1,6 +1,8 @@
 /* What the engine needs of QuickJS beyond its public functions. src/quickjs.rs declares these. */
 
+#include "hooks.h"
 #include "quickjs.c"
+#include "constants.c"
 
 size_t malloc_usable_size(void *block);
 
@@ -61,6 +63,8 @@ bool worldkeep_frame(JSContext *ctx, int depth, char *name, int name_size, int *
     if (!JS_IsObject(frame->cur_func) || !js_class_has_bytecode(function->class_id))
         return true;
     JSFunctionBytecode *code = function->u.func.function_bytecode;
+    if (code->filename != guard.bundle)
+        return true;
     JSProperty *own_name;
     JSShapeProperty *kind = find_own_property(&own_name, function, JS_ATOM_name);
     if (kind && !(kind->flags & JS_PROP_TMASK) && JS_VALUE_GET_TAG(own_name->u.value) == JS_TAG_STRING) {

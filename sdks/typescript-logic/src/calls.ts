@@ -66,6 +66,9 @@ export function call<F extends Fields = Record<never, never>, Value = void, Erro
 ): Call<Struct<F>, Value, Error> {
   const owner = `the call \`${name}\``;
   checkOptions(owner, options, [...SHARED_OPTIONS, "returns", "error", "access"]);
+  if ("access" in options && options.access === undefined) {
+    throw new TypeError(`the \`access\` of ${owner} is undefined; write "anyone" if that is meant`);
+  }
   const { access = "anyone", returns = t.unit, error = t.string } = options;
   const takes = t.struct(options.takes ?? {});
   const values = [name, takes] as const;

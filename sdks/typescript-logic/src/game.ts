@@ -55,6 +55,9 @@ export class Game {
   }
 }
 
+/** All that have been declared. To publish without one would convert its rows in another way. */
+const declaredConversions: { name: string; position: number }[] = [];
+
 const HOOKS = ["init", "migrate", "connect", "startSession", "disconnect"] as const;
 
 /** The game's main file exports this as its default. */
@@ -70,7 +73,9 @@ export function conversion<F extends Fields, Row>(
 ): Conversion {
   checkOptions(`the conversion \`${name}\``, options, ["from", "to"]);
   const parts = { name, from: t.struct(options.from), table: options.to };
-  return { ...parts, ...runnable(name, convert) };
+  const declared = { ...parts, ...runnable(name, convert), position: -1 };
+  declaredConversions.push(declared);
+  return declared;
 }
 
 /** Hands the game to the engine, once all its files have run. */
@@ -80,12 +85,13 @@ export function finish(listed: unknown): void {
   }
   number(listed, "tables", declaredTables);
   number(listed, "calls", declaredCalls);
+  number(listed, "conversions", declaredConversions);
   native.finish(listed);
 }
 
 function number(
   all: Game,
-  list: "tables" | "calls",
+  list: "tables" | "calls" | "conversions",
   declared: { name: string; position: number }[],
 ) {
   const fail = (message: string) => {

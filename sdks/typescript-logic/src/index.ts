@@ -1,7 +1,6 @@
 // What a game's logic imports. docs/guide/typescript-logic.md is the manual.
 
 export { type Access, type Call, type CallOptions, call } from "./calls.js";
-export { scratch } from "./constants.js";
 export { type Context, cx, type Repeat } from "./context.js";
 export { type Conversion, conversion, type Game, type GameOptions, game } from "./game.js";
 export type { Grid, GridOptions } from "./grids.js";
@@ -16,6 +15,7 @@ export {
 export { type JobOptions, job } from "./jobs.js";
 export { ensure, Rejection, reject } from "./rejections.js";
 export type { Bounds, Scan } from "./scans.js";
+export { scratch } from "./scratch.js";
 export {
   type Conflict,
   type Event,

@@ -48,10 +48,20 @@ export function job<Row, F extends Fields = Record<never, never>>(
       place = found?.place ?? null;
       if (!found) break;
       visited++;
-      run(found.row, values);
+      run(found.row, copyOf(values));
     }
     const hasEnded = endStep(pass, visited, place) && place === null;
     if (hasEnded && afterwards) cx.after(0n, afterwards as Call, values);
   });
   return Object.assign(declared, { job: subject });
+}
+
+/** Each row gets the arguments afresh, or the result would depend on where the steps begin. */
+function copyOf(value: Untyped): Untyped {
+  if (typeof value !== "object" || value === null) return value;
+  if (value instanceof Uint8Array) return value.slice();
+  if (Array.isArray(value)) return value.map(copyOf);
+  const copy = { ...value };
+  for (const name in copy) if (typeof copy[name] === "object") copy[name] = copyOf(copy[name]);
+  return copy;
 }

@@ -45,7 +45,7 @@ interface Native {
   setTag(tag: Uint8Array | number): void;
   claim(name: string): string | undefined;
   log(level: number, text: string): void;
-  makeImmutable(buffer: ArrayBufferLike): void;
+  scratch<T>(value: T): T;
   encodeText(text: string): Uint8Array;
   decodeText(bytes: Uint8Array): string;
 }
@@ -58,6 +58,7 @@ function absent(): never {
 const standIn = new Proxy({}, { get: (_, name) => (name === "request" ? () => absent : absent) });
 
 export const native = ((globalThis as Untyped).__worldkeep ?? standIn) as Native;
+export const isInEngine = native !== standIn;
 
 export function runnable(name: string, run: Request): Runnable {
   if (typeof run !== "function") throw new TypeError(`\`${name}\` needs a function`);

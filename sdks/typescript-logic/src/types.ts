@@ -45,7 +45,9 @@ export type Enum<F extends Fields> = {
     ? { tag: Tag }
     : { tag: Tag; value: Infer<F[Tag]> };
 }[keyof F];
-export type Option<T> = (null extends T ? [T] : T) | null;
+export type Option<T> = (null extends T ? [T] : [T] extends [undefined] ? Marker : T) | null;
+/** The value `{}`, of an option that is present and holds nothing. */
+export type Marker = Record<string, never>;
 
 function type<T>(parts: Omit<AnyType, typeof inferred>): Type<T> {
   return Object.assign(Object.create(methods), parts);
@@ -53,6 +55,9 @@ function type<T>(parts: Omit<AnyType, typeof inferred>): Type<T> {
 
 const methods = {
   default(this: AnyType, defaultValue: unknown) {
+    if (defaultValue === undefined && this.fields?.length !== 0) {
+      throw new TypeError("a default cannot be undefined");
+    }
     return type({ ...this, defaultValue });
   },
   was(this: AnyType, formerName: string) {

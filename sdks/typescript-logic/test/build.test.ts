@@ -43,7 +43,14 @@ test("a mistake at the top level fails the build, with its place", async () => {
     'call("ban", { takes: { n: Number } }, () => {})': /game.ts:2: `n` needs a type/,
     'call("ban", { takes: { n: t.u8.default(300) } }, () => {})':
       /game.ts:2: the default of n is 300/,
-    "Promise.resolve().then(() => {})": /cannot be asynchronous/,
+    "Promise.resolve().then(() => {})": /cannot be asynchronous.* at src\/game.ts:2/,
+    'call("ban", { access: {}.admin }, () => {})': /game.ts:2: the `access` .* is undefined/,
+    'call("ban", { access: ADMIN }, () => {}); const ADMIN = "admin"':
+      /ReferenceError at src\/game.ts:2: ADMIN is not initialized/,
+    "t.u8.default(undefined)": /game.ts:2: a default cannot be undefined/,
+    'conversion("up", { from: {}, to: {} }, (it) => it)': /`up` is declared, but is not among/,
+    'const hours = 1; eval("hours")': /direct eval[\s\S]*src\/game.ts:2/,
+    "console.log(import.meta.url)": /import.meta[\s\S]*src\/game.ts:2/,
     "const huge = new Uint8Array(40 << 20).fill(1)": /too much for a module/,
   };
   for (const [source, message] of Object.entries(mistakes)) {
@@ -134,4 +141,15 @@ test("a new game passes its tests, and `dev` publishes each save that is right",
   worldkeep(game, "publish");
   assert.match(worldkeep(game, "query", "SELECT gold FROM miner"), /\b4000\b/);
   assert.match(worldkeep(game, "generate", "typescript"), /interface Miner/);
+
+  // As 0.4.0 built it, a module's engine has no revision.
+  const old = readFileSync(join(game, "target/game.wasm"));
+  old.write("x", old.lastIndexOf("worldkeep_engine_revision"));
+  writeFileSync(join(game, "old.wasm"), old);
+  const faulty = /built with worldkeep-logic 0\.4\.0/;
+  assert.match(worldkeep(game, "publish", "old.wasm"), faulty);
+  assert.match(worldkeep(game, "status"), faulty);
+  assert.match(worldkeep(game, "call", "dig"), /\b2000\b/);
+  assert.doesNotMatch(worldkeep(game, "publish") + worldkeep(game, "status"), faulty);
+  assert.match(worldkeep(game, "rollback", "--dry-run"), faulty);
 });

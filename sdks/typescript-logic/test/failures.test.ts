@@ -2,42 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { call, t } from "worldkeep-logic";
 import { TestWorld } from "worldkeep-logic/testing";
+import { expectFailures, gameOf, run } from "./deeds.js";
 import { writeGame } from "./inline.js";
-
-const run = call("run", { takes: { deed: t.u32 }, returns: t.string }, () => "");
-const FIRST_LINE = 4;
-
-/** Each deed is a line of a call that returns text. The top level takes one line. */
-async function gameOf(topLevel: string, deeds: string[], others: Record<string, string> = {}) {
-  const game = writeGame(
-    `const Row = table("row", { columns: { id: t.u8, big: t.option(t.u64), real: t.option(t.f32), text: t.option(t.string), who: t.option(t.identity), list: t.option(t.list(t.struct({ n: t.i8 }))), pair: t.option(t.array(t.bool, 2)), bytes: t.option(t.bytes), mood: t.option(t.enum("Mood", { Calm: t.unit })) }, key: "id" }); ${topLevel}
-    const run = call("run", { takes: { deed: t.u32 }, returns: t.string }, ({ deed }) => { switch (deed) {
-    ${deeds.map((deed, at) => `case ${at}: { ${deed}; return ""; }`).join("\n")}
-    }});
-    export default game({ tables: [Row], calls: [run] });`,
-    others,
-  );
-  const world = await TestWorld.start({ game });
-  return { world, ada: await world.connect("ada") };
-}
-
-/** Each deed must fail with that text, at its own line. */
-async function expectFailures(topLevel: string, cases: [deed: string, text: string][]) {
-  const { world, ada } = await gameOf(
-    topLevel,
-    cases.map(([deed]) => `Row.insert({ id: 99 }); ${deed}`),
-  );
-  for (const [deed, [source, text]] of cases.entries()) {
-    const outcome = await ada.attempt(run, { deed });
-    assert.ok(outcome.kind === "failed" && outcome.cause, `${source} gave ${outcome.kind}`);
-    const all = outcome.cause.text + outcome.cause.backtrace;
-    assert.ok(all.includes(text), `${source} gave ${all}`);
-    assert.match(all, new RegExp(`in run at src/game.ts:${FIRST_LINE + deed}(;|$)`), source);
-  }
-  assert.deepEqual(await (await world.admin()).query("SELECT * FROM row"), []);
-}
 
 test("a value that does not fit its column fails the call", () => {
   const misfits = {
@@ -136,58 +103,6 @@ test("a backtrace passes through files and libraries", async () => {
   });
 });
 
-test("state that is kept at the top level fails the call", () => {
-  const topLevel =
-    "let count = 0, last; const state = { inner: { n: 1 } }, list = [1], map = new Map([[1, { n: 1 }]]), set = new Set(), " +
-    "grid = new Uint8Array(4), day = new Date(0); class Match { static all = []; score = 0 } const match = new Match();";
-  const deeds = [
-    "count++",
-    "count += 2",
-    "last = cx.caller()",
-    "last ??= 1",
-    "[count] = [1]",
-    "({ last } = { last: 1 })",
-    "state.inner.n = 2",
-    "state.more = 1",
-    "delete state.inner",
-    "list.push(2)",
-    "list[0] = 2",
-    "map.set(2, 2)",
-    "map.get(1).n++",
-    "set.add(1)",
-    "grid[0] = 1",
-    "grid.fill(1)",
-    "day.setTime(5)",
-    "Match.all.push(1)",
-    "match.score++",
-    "globalThis.kept = 1",
-  ];
-  return expectFailures(
-    topLevel,
-    deeds.map((it) => [it, "keep state in a table"]),
-  );
-});
-
-test("every call finds scratch values, closures and libraries as the top level left them", async () => {
-  const topLevel =
-    'import { remember } from "library"; let total = 0; for (const it of [1, 2]) total += it; ' +
-    "const buffer = scratch(new Uint32Array(1)), next = ((n) => () => ++n)(0), pattern = /a/g, bytes = Uint8Array.of(7);";
-  const touch =
-    "let count = total; count++; Array.prototype.seen = ([].seen ?? 0) + 1; Row.upsert({ id: 1, bytes }); " +
-    'const found = [count, ++buffer[0], next(), remember(), pattern.test("a"), [].seen, Row.get(1).bytes].join()';
-  const deeds = ["return found", "reject(found)", "throw found", "for (;;);"].map(
-    (it) => `${touch}; ${it}`,
-  );
-  const library = {
-    "node_modules/library/index.js": "let calls = 0; export const remember = () => ++calls;",
-  };
-  const { ada } = await gameOf(topLevel, deeds, library);
-  for (const deed of [0, 0, 1, 2, 3]) {
-    await ada.attempt(run, { deed });
-    assert.equal(await ada.call(run, { deed: 0 }), "4,1,1,1,true,1,7");
-  }
-});
-
 test("cycles fail no call, however many objects the top level holds", async () => {
   const topLevel = "const many = scratch(Array.from({ length: 300_000 }, (_, n) => ({ n })));";
   const cycles =
@@ -242,11 +157,78 @@ test("a library may read the clock and draw numbers as it loads", async () => {
   assert.equal(await ada.call(run, { deed: 0 }), "0,true");
 });
 
-test("a clone of a constant can be changed", async () => {
-  const topLevel =
-    "const KIT = { list: [{ n: 1n }], map: new Map([[1, new Set([2])]]), bytes: Uint8Array.of(3) }; KIT.self = KIT;";
-  const deed = `const it = structuredClone(KIT); it.list[0].n++; it.map.get(1).add(4); it.self.bytes[0]++;
-    return [it, KIT].flatMap(({ list, map, bytes }) => [list[0].n, map.get(1).size, bytes[0]]).join()`;
-  const { ada } = await gameOf(topLevel, [deed]);
-  assert.equal(await ada.call(run, { deed: 0 }), "2,2,4,1,1,3");
+test("a call that leaves work to a promise does not commit", async () => {
+  const never = "new Promise(() => {})";
+  const deeds = [
+    `(async () => { await ${never}; Row.delete(1) })()`,
+    `(async function* () { await ${never} })().next()`,
+    `${never}.then(() => Row.delete(1))`,
+    "later(() => Row.delete(1))",
+  ];
+  const library = {
+    "node_modules/library/index.js": `export let ready = false; Promise.resolve().then(() => { ready = true });
+      export const later = async (work) => { await ${never}; work() }, idle = () => ${never}.then(() => {});`,
+  };
+  const { world, ada } = await gameOf(
+    'import { idle, later, ready } from "library";',
+    [
+      ...deeds.map((it) => `Row.insert({ id: 1 }); ${it}`),
+      `idle(); ${never}; return String(ready)`,
+    ],
+    library,
+  );
+  for (const deed of deeds.keys()) {
+    const message = new RegExp(`cannot be asynchronous.* the promise at src/game.ts:${4 + deed}`);
+    await assert.rejects(ada.call(run, { deed }), message);
+  }
+  assert.equal(await ada.call(run, { deed: deeds.length }), "true");
+  assert.deepEqual(await (await world.admin()).query("SELECT * FROM row"), []);
 });
+
+test("a library in a conversion gets neither the clock nor random numbers", async () => {
+  const hero = (more: string) =>
+    `const Hero = table("hero", { columns: { id: t.u8, ${more} }, key: "id" });`;
+  const first = `${hero("")} export default game({ tables: [Hero], init() { Hero.insert({ id: 1 }) } });`;
+  const world = await TestWorld.start({ game: writeGame(first) });
+  for (const source of ["Date.now()", "Math.random()"]) {
+    const next = `import { made } from "library"; ${hero("code: t.f64")}
+      const add = conversion("add", { from: { id: t.u8 }, to: Hero }, ({ id }) => ({ id, code: made() }));
+      export default game({ tables: [Hero], conversions: [add] });`;
+    const library = { "node_modules/library/index.js": `export const made = () => ${source};` };
+    await assert.rejects(world.publish(writeGame(next, library)), /depends on its row alone/);
+  }
+});
+
+test("each row of a job, and what follows it, gets the arguments afresh", async () => {
+  const game = writeGame(`
+    const Hero = table("hero", { columns: { id: t.u8, bag: t.string }, key: "id", indexes: { id: { unique: true, ordered: true } } });
+    const takes = { count: t.u8, bytes: t.bytes, gifts: t.list(t.struct({ n: t.u8 })) };
+    const change = (it) => [it.count++, it.bytes[0]++, it.gifts[0].n++, it.gifts.push({ n: 0 })].join();
+    const done = call("done", { takes, access: "timer" }, (it) => Hero.insert({ id: 9, bag: change(it) }));
+    const give = job("give", { index: Hero.by.id, rows: 3, takes, afterwards: done }, ({ id }, it) => Hero.update({ id, bag: change(it) }));
+    export default game({ tables: [Hero], calls: [give, done], init() {
+      for (const id of [1, 2]) Hero.insert({ id, bag: "" });
+      cx.after(0n, give, { count: 1, bytes: Uint8Array.of(1), gifts: [{ n: 1 }] });
+    } });`);
+  const world = await TestWorld.start({ game });
+  await world.advance(1_000_000n);
+  const rows = await (await world.admin()).query("SELECT * FROM hero");
+  assert.deepEqual(
+    rows.map((it) => it.bag),
+    Array(3).fill("1,1,1,2"),
+  );
+});
+
+test("what the engine lacks throws", () =>
+  expectFailures("", [
+    ['/(a)/.test("a") && RegExp.$1', "logic has no `RegExp.$1`"],
+    [
+      'new Date().toLocaleString("en-US", { timeZone: "Pacific/Honolulu" })',
+      "the option `timeZone`",
+    ],
+    ['new Date().toLocaleDateString("de")', "the locale de"],
+    ["[1.5].toLocaleString(undefined, { maximumFractionDigits: 0 })", "has no `Intl`"],
+    ['"a10".localeCompare("a9", "en", { numeric: true })', "the option `numeric`"],
+    ['"i".toLocaleUpperCase("tr")', "the locale tr"],
+    ["structuredClone(1, { transfer: [new ArrayBuffer(1)] })", "no `transfer`"],
+  ]));

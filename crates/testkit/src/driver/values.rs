@@ -49,6 +49,7 @@ fn value_json(value: &Value, ty: &Type) -> Json {
         (Value::Float(float), _) if !float.is_finite() => json!({ "$float": text() }),
         (Value::Option(Some(value)), Type::Option(inner)) => match **inner {
             Type::Option(_) => json!([value_json(value, inner)]),
+            Type::Struct(ref marker) if marker.fields.is_empty() => json!({}),
             _ => value_json(value, inner),
         },
         (Value::List(all) | Value::Struct(all), Type::List(each) | Type::Array(each, _)) => {
@@ -79,6 +80,8 @@ fn plain(json: &Json, ty: &Type) -> Json {
     };
     let mut marks = ["$bigint", "$bytes", "$float"].into_iter();
     match (json, ty) {
+        (_, Type::Option(inner)) if json["$float"] == "-0" => plain(json, inner),
+        _ if json["$float"] == "-0" && !matches!(ty, Type::F32 | Type::F64) => json!(0),
         _ if let Some(text) = marks.find_map(|it| json.get(it)) => text.clone(),
         (Json::Array(all), Type::Option(each)) if matches!(**each, Type::Option(_)) => {
             all.iter().map(|it| plain(it, each)).collect()

@@ -65,9 +65,14 @@ pub fn header() -> Result<Header, Thrown> {
     (HEADER.get()).ok_or_else(|| throw_type_error(&outside("`cx`")))
 }
 
+/// Many libraries read the clock, or draw a number, as they load.
+fn is_library_loading() -> bool {
+    phase() == Phase::TopLevel && failures::is_in_library()
+}
+
 /// Draws as a Rust module does, so that both give the same values for one seed.
 pub fn draw<T>(draw: impl FnOnce(&mut fastrand::Rng) -> T) -> Result<T, Thrown> {
-    if phase() != Phase::Call && !failures::is_in_library() {
+    if phase() != Phase::Call && !is_library_loading() {
         require("random numbers")?;
     }
     let mut random = fastrand::Rng::with_seed(SEED.get());
@@ -98,8 +103,7 @@ pub fn add_tag(reply: &mut Vec<u8>) {
 extern "C" fn __rquickjs_host_now_us() -> f64 {
     match HEADER.get() {
         Some(header) => header.now.0 as f64,
-        // Many libraries read the clock, or draw a number, as they load.
-        None if phase() == Phase::Starting || failures::is_in_library() => 0.0,
+        None if phase() == Phase::Starting || is_library_loading() => 0.0,
         None => failures::fail_here("Error", &outside("the clock")),
     }
 }

@@ -73,23 +73,44 @@ fn is_of_library(file: &str) -> bool {
     file.contains("node_modules/")
 }
 
-/// Whether the innermost function is a library's.
-pub fn is_in_library() -> bool {
+/// `None` unless a line of the game or of a library is running.
+fn is_innermost_of_library() -> Option<bool> {
     let mut answer = None;
     visit_lines(|_, file, _| _ = answer.get_or_insert(is_of_library(file)));
-    answer == Some(true)
+    answer
 }
 
-/// Ends the entry, and names the innermost line that is not a library's.
-#[cold]
-pub fn fail_here(kind: &str, message: &str) -> ! {
-    let mut place = String::new();
+pub fn is_in_library() -> bool {
+    is_innermost_of_library() == Some(true)
+}
+
+pub fn is_in_game() -> bool {
+    is_innermost_of_library() == Some(false)
+}
+
+/// No line of the bundle has code of two files.
+#[unsafe(no_mangle)]
+extern "C" fn worldkeep_is_game_line(line: u32) -> bool {
+    PLACES.with(|places| {
+        let place = places.get().and_then(|it| it.find(line, 0));
+        place.is_some_and(|(file, _)| !is_of_library(file))
+    })
+}
+
+/// Like ` at src/game.ts:5`, for the game's innermost line, or else for a library's. It may be empty.
+pub fn place_here() -> String {
+    let (mut place, mut is_final) = (String::new(), false);
     visit_lines(|_, file, line| {
-        if place.is_empty() && !is_of_library(file) {
-            place = format!(" at {file}:{line}");
+        if place.is_empty() || !is_final && !is_of_library(file) {
+            (place, is_final) = (format!(" at {file}:{line}"), !is_of_library(file));
         }
     });
-    host::fail(&format!("{kind}{place}: {message}"))
+    place
+}
+
+#[cold]
+pub fn fail_here(kind: &str, message: &str) -> ! {
+    host::fail(&format!("{kind}{}: {message}", place_here()))
 }
 
 /// Ends the entry for something that is wrong with what a function has returned or rejected with.
@@ -112,29 +133,22 @@ pub fn fail_with(thrown: Value) -> ! {
     }
 }
 
-/// QuickJS does not know why a value is frozen.
+/// QuickJS does not know why a buffer is immutable.
 fn with_advice(message: String) -> String {
-    let endings = [
-        "is read-only",
-        "is not extensible",
-        "is immutable",
-        "could not delete property",
-    ];
-    match endings.iter().any(|it| message.ends_with(it)) {
+    match message.ends_with("is immutable") {
         true => message + "; what a file's top level holds is constant, so keep state in a table",
         false => message,
     }
 }
 
-/// Each line of a stack is like `    at name (bundle:12:5)`.
+/// Each line of a stack is like `    at name (bundle:12:5)`, or `    at bundle:12:5` for a mistake of syntax.
 fn note_stack(stack: Option<Value>) {
     let stack = stack.and_then(|it| it.to_text().ok()).unwrap_or_default();
     let frame = |line: &str| {
-        let (function, place) = line
-            .trim_start()
-            .strip_prefix("at ")?
-            .rsplit_once(" (bundle:")?;
-        let (line, column) = place.strip_suffix(')')?.split_once(':')?;
+        let line = line.trim_start().strip_prefix("at ")?;
+        let (function, place) =
+            (line.rsplit_once(" (bundle:")).or_else(|| line.split_once("bundle:"))?;
+        let (line, column) = place.trim_end_matches(')').split_once(':')?;
         Some((function.into(), line.parse().ok()?, column.parse().ok()?))
     };
     THROWN_FROM.set(stack.lines().filter_map(frame).collect());

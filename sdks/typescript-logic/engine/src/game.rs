@@ -4,7 +4,7 @@ use crate::declarations::describe;
 use crate::failures::{fail_at, fail_with};
 use crate::quickjs::{self, Name, Thrown, Value};
 use crate::values::Shape;
-use crate::{call, host, requests};
+use crate::{call, host, promises, requests};
 use std::cell::Cell;
 use worldkeep_module::abi::{Entry, Header, Hook, Login, REPLY_ERROR, REPLY_OK};
 use worldkeep_schema::{Codec, Reader, Type};
@@ -118,15 +118,6 @@ pub fn enter(input: &[u8]) -> Vec<u8> {
     }
 }
 
-const NOT_ASYNCHRONOUS: &str =
-    "logic cannot be asynchronous, since a call is one transaction; use a timer or `cx.fetch`";
-
-pub fn refuse_promises() {
-    if quickjs::has_unkept_promise() {
-        host::fail(NOT_ASYNCHRONOUS);
-    }
-}
-
 impl Function {
     fn new(
         declared: &Value,
@@ -164,8 +155,11 @@ impl Function {
                 }
             }
         };
-        if result.is_promise() || quickjs::has_unkept_promise() {
-            fail_at(&self.place, NOT_ASYNCHRONOUS);
+        if result.is_promise() {
+            fail_at(&self.place, promises::NOT_ASYNCHRONOUS);
+        }
+        if let Some(complaint) = promises::complaint() {
+            fail_at(&self.place, &complaint);
         }
         let mut reply = requests::take_buffer();
         reply.push(ending);

@@ -3,11 +3,13 @@
 //! so nothing here cleans up after a call.
 
 mod call;
+mod dates;
 mod declarations;
 mod failures;
 mod game;
 mod host;
 mod natives;
+mod promises;
 mod quickjs;
 mod requests;
 mod values;
@@ -52,10 +54,9 @@ unsafe extern "C" fn worldkeep_start(input: *mut u8, length: usize) {
     quickjs::start();
     natives::install();
     call::begin_top_level();
-    if quickjs::evaluate(bundle, failures::BUNDLE).is_err() {
+    if quickjs::run_top_level(bundle, failures::BUNDLE).is_err() {
         failures::fail_with(quickjs::take_thrown());
     }
-    game::refuse_promises();
     // Zeros take no room in the image.
     input.fill(0);
     drop(std::hint::black_box(input));

@@ -3,12 +3,12 @@
 use crate::call::{self, Phase};
 use crate::quickjs::{self, HasNative, Name, Native, Thrown, Value, throw_type_error};
 use crate::values::identity;
-use crate::{game, host, requests};
+use crate::{game, host, promises, requests};
 use worldkeep_module::abi::{Op, Subject};
 
 type Function = fn(&Value, &Value) -> Result<Value, Thrown>;
 
-const FUNCTIONS: [(&str, Function); 16] = [
+const FUNCTIONS: [(&str, Function); 17] = [
     ("request", |declared, _| requests::declare(declared)),
     ("finish", |game, _| {
         game::finish(game).map(|()| Value::UNDEFINED)
@@ -32,8 +32,15 @@ const FUNCTIONS: [(&str, Function); 16] = [
     ("setTag", set_tag),
     ("claim", claim),
     ("log", log),
-    ("makeImmutable", |buffer, _| {
-        buffer.make_immutable();
+    ("scratch", |value, _| {
+        quickjs::add_scratch(value);
+        Ok(value.clone())
+    }),
+    ("endTopLevel", |variables, _| {
+        if call::phase() == Phase::TopLevel {
+            promises::end_top_level();
+            quickjs::make_constants(variables);
+        }
         Ok(Value::UNDEFINED)
     }),
     ("encodeText", |text, _| text.with_text(Value::bytes)),

@@ -2,7 +2,7 @@
 
 use rquickjs_sys::*;
 use std::cell::Cell;
-use std::ffi::{CStr, CString, c_void};
+use std::ffi::{CStr, CString, c_char, c_void};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::{ptr, slice};
 
@@ -11,7 +11,7 @@ const STACK_BYTES_MAX: usize = 768 << 10;
 /// An object with more fields is made the slow way.
 const QUICK_FIELDS_MAX: usize = 32;
 
-// From internals.c.
+// From internals.c and constants.c.
 unsafe extern "C" {
     fn worldkeep_new_runtime() -> *mut JSRuntime;
     fn worldkeep_new_like(cx: *mut JSContext, model: JSValue, values: *const JSValue) -> JSValue;
@@ -19,6 +19,9 @@ unsafe extern "C" {
     fn worldkeep_throw_without_stack(cx: *mut JSContext, value: JSValue) -> JSValue;
     fn worldkeep_thrown_stack(cx: *mut JSContext) -> JSValue;
     fn worldkeep_settle(cx: *mut JSContext, uncollected_bytes: usize);
+    fn worldkeep_begin_top_level(cx: *mut JSContext, bundle: *const c_char);
+    fn worldkeep_add_scratch(cx: *mut JSContext, value: JSValue);
+    fn worldkeep_end_top_level(cx: *mut JSContext, variables: JSValue);
     fn worldkeep_frame(
         cx: *mut JSContext,
         depth: i32,
@@ -31,7 +34,6 @@ unsafe extern "C" {
 
 thread_local! {
     static CONTEXT: Cell<*mut JSContext> = const { Cell::new(ptr::null_mut()) };
-    static HAS_BROKEN_PROMISE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Calls a function of QuickJS that takes the context first.
@@ -69,10 +71,10 @@ pub fn start() {
         _: *mut JSContext,
         _: JSValue,
         _: JSValue,
-        _: bool,
+        is_handled_late: bool,
         _: *mut c_void,
     ) {
-        HAS_BROKEN_PROMISE.set(true);
+        crate::promises::note_rejection(is_handled_late);
     }
     // SAFETY: none needs anything set up.
     unsafe {
@@ -83,7 +85,8 @@ pub fn start() {
     }
 }
 
-pub fn evaluate(source: &CStr, file: &CStr) -> Result<Value, Thrown> {
+pub fn run_top_level(source: &CStr, file: &CStr) -> Result<Value, Thrown> {
+    js!(worldkeep_begin_top_level(file.as_ptr()));
     let (text, length, flags) = (source.as_ptr(), source.count_bytes(), JS_EVAL_FLAG_STRICT);
     Value::checked(js!(JS_Eval(text, length as _, file.as_ptr(), flags as i32)))
 }
@@ -93,11 +96,26 @@ pub fn settle(uncollected_bytes: usize) {
     js!(worldkeep_settle(uncollected_bytes));
 }
 
-/// Whether a promise has work left, or has swallowed an exception, as an `async` callback's does.
-pub fn has_unkept_promise() -> bool {
+pub fn add_scratch(value: &Value) {
+    js!(worldkeep_add_scratch(value.0));
+}
+
+/// `variables` is a function that captures each top-level variable of the game's own files.
+pub fn make_constants(variables: &Value) {
+    js!(worldkeep_end_top_level(variables.0));
+}
+
+/// Runs all the work that promises have queued.
+pub fn run_jobs() -> Result<(), Thrown> {
     let runtime = js!(JS_GetRuntime());
-    // SAFETY: it is the context's.
-    HAS_BROKEN_PROMISE.get() || unsafe { JS_IsJobPending(runtime) }
+    loop {
+        // SAFETY: it is the context's.
+        match unsafe { JS_ExecutePendingJob(runtime, &mut CONTEXT.get()) } {
+            0 => return Ok(()),
+            1.. => {}
+            _ => return Err(Thrown),
+        }
+    }
 }
 
 pub fn take_thrown() -> Value {
@@ -291,6 +309,10 @@ impl Value {
         self.tag() == JS_TAG_UNDEFINED
     }
 
+    pub fn is_null(&self) -> bool {
+        self.tag() == JS_TAG_NULL
+    }
+
     pub fn is_null_or_undefined(&self) -> bool {
         matches!(self.tag(), JS_TAG_NULL | JS_TAG_UNDEFINED)
     }
@@ -389,12 +411,6 @@ impl Value {
         let bytes = js!(JS_GetUint8Array(&mut length, self.0));
         // SAFETY: the array has that many bytes, and `write` runs no JavaScript.
         (!bytes.is_null()).then(|| write(out, unsafe { slice::from_raw_parts(bytes, length as _) }))
-    }
-
-    /// It does nothing unless this is an `ArrayBuffer`.
-    pub fn make_immutable(&self) {
-        // SAFETY: it checks the value's class.
-        unsafe { JS_SetImmutableArrayBuffer(self.0, true) };
     }
 
     pub fn get(&self, name: Name) -> Result<Value, Thrown> {

@@ -142,6 +142,8 @@ impl Shape {
             Shape::Option(inner) => match (next(reader), &**inner) {
                 (false, _) => Value::NULL,
                 (true, Shape::Option(_)) => inner.read_many(1, reader),
+                // `undefined` would be written back as none, and is what `row?.marker` gives for no row.
+                (true, Shape::Unit) => Value::object(),
                 (true, _) => inner.read_other(reader),
             },
             Shape::List(inner, length) => inner.read_many(
@@ -179,6 +181,11 @@ impl Shape {
         match self {
             Shape::Scalar(ty) => write_scalar(ty, value, out)?.ok_or_else(|| self.misfit(value)),
             Shape::Unit => Ok(()),
+            Shape::Option(inner) if matches!(**inner, Shape::Unit) => {
+                let fits = value.is_null() || value.is_object();
+                (fits.then(|| value.is_object().encode(out)))
+                    .ok_or_else(|| misfit(value, "`{}` or null"))
+            }
             Shape::Option(inner) => {
                 (!value.is_null_or_undefined()).encode(out);
                 match **inner {

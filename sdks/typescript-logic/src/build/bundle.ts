@@ -1,5 +1,6 @@
 // Joins a game's files, its libraries and this package into one script.
 
+import { readFile } from "node:fs/promises";
 import { SourceMap, type SourceMapping } from "node:module";
 import { dirname, join, relative, resolve, sep } from "node:path";
 import { fileURLToPath } from "node:url";
@@ -8,45 +9,50 @@ import { BuildError } from "./error.js";
 
 const PACKAGE = dirname(dirname(fileURLToPath(import.meta.url)));
 const ENTRY = "worldkeep-entry";
-/** The functions of constants.ts are left in these globals, where no renaming reaches them. */
-export const [BEFORE_ASSIGNMENT, FREEZE] = ["__worldkeepBeforeAssignment", "__worldkeepFreeze"];
+const LINE_END = /\r\n?|[\n\u2028\u2029]/;
+/** A file's own map would hide which file was loaded, and what it said. */
+const MAP_COMMENT = /^(\/[/*][#@] *source)MappingURL(?==)|(?<=;\s*)(\/\/# source)MappingURL(?==)/gm;
+/** The bundler only warns of these, and then gives the program another meaning. */
+const CHANGES_OF_MEANING = ["direct-eval"];
+
+/** In the bundle. Lines count from 1, and columns from 0. */
+export interface Position {
+  readonly line: number;
+  readonly column: number;
+}
 
 export interface Place {
-  /** From the game's directory. It is empty for this package's own code. */
+  /** From the game's directory. It is empty for this package's own code, and for the bundler's. */
   readonly file: string;
   readonly line: number;
 }
 
 export interface Bundle {
   readonly code: string;
-  /** Lines count from 1, and columns from 0. */
-  placeOf(line: number, column: number): Place;
+  placeOf(position: Position | undefined): Place;
+  /** The start of the file's own text for the code at that position. It is empty if the bundler added that. */
+  sourceAt(position: Position | undefined): string;
 }
 
 export async function bundle(root: string, main: string, inputs: Set<string>): Promise<Bundle> {
   const own = (file: string) => JSON.stringify(join(PACKAGE, file));
   const contents = `
-    import ${own("globals.js")};
+    import ${own("globals/index.js")};
     import { finish } from ${own("game.js")};
-    import { freezeTopLevel } from ${own("constants.js")};
-    import "${ENTRY}";
     import * as main from ${JSON.stringify(main)};
-    finish(main.default);
-    globalThis.${FREEZE} = freezeTopLevel;`;
-  const prelude = `
-    import { beforeAssignment } from ${own("constants.js")};
-    globalThis.${BEFORE_ASSIGNMENT} = beforeAssignment;`;
+    finish(main.default);`;
   const plugin: esbuild.Plugin = {
     name: "worldkeep",
     setup(build) {
       // A library with a copy of its own must declare its tables in this one.
       build.onResolve({ filter: /^worldkeep-logic$/ }, () => ({ path: join(PACKAGE, "index.js") }));
-      build.onResolve({ filter: /^worldkeep-entry$/ }, () => ({ path: ENTRY, namespace: ENTRY }));
-      build.onLoad({ filter: /./, namespace: ENTRY }, () => ({
-        contents: prelude,
-        resolveDir: root,
-      }));
-      build.onLoad({ filter: /./, namespace: "file" }, ({ path }) => void inputs.add(path));
+      build.onLoad({ filter: /./, namespace: "file" }, async ({ path }) => {
+        inputs.add(path);
+        if (!/\.[cm]?[jt]sx?$/.test(path)) return undefined;
+        const text = await readFile(path, "utf8");
+        const contents = text.replace(MAP_COMMENT, "$1$2MapIgnored");
+        return contents === text ? undefined : { contents, loader: "default" };
+      });
     },
   };
   const result = await esbuild
@@ -56,40 +62,82 @@ export async function bundle(root: string, main: string, inputs: Set<string>): P
       outfile: "bundle.js",
       bundle: true,
       write: false,
-      format: "esm",
+      metafile: true,
+      // Only this format lets each CommonJS file keep its mode.
+      format: "cjs",
       platform: "neutral",
       mainFields: ["module", "main"],
       define: { "process.env.NODE_ENV": '"production"' },
       target: "es2023",
-      supported: { "top-level-await": false },
+      keepNames: true,
       sourcemap: "external",
-      sourcesContent: false,
       legalComments: "none",
       logLevel: "silent",
+      logOverride: { "empty-import-meta": "error" },
       plugins: [plugin],
     })
-    .catch(async (failure: esbuild.BuildFailure) => {
+    .catch((failure: esbuild.BuildFailure) => {
       if (!failure.errors) throw failure;
-      const messages = await esbuild.formatMessages(failure.errors, { kind: "error" });
-      throw new BuildError(messages.join("").trimEnd());
+      return refuse(failure.errors);
     });
+  const changes = result.warnings.filter((it) => CHANGES_OF_MEANING.includes(it.id));
+  if (changes.length > 0) await refuse(changes);
   const output = (ending: string) =>
-    result.outputFiles.find((it) => it.path.endsWith(ending))?.text;
-  const map = new SourceMap(JSON.parse(output(".map") ?? ""));
-  const names = new Map([["", ""]]);
+    result.outputFiles.find((it) => it.path.endsWith(ending))?.text ?? "";
+  return withPlaces(root, output(".js"), output(".map"), Object.keys(result.metafile.inputs));
+}
+
+async function refuse(errors: esbuild.Message[]): Promise<never> {
+  // The bundler's advice is for its own settings, which a game cannot change.
+  const advice =
+    "Logic has none of Node's modules. Many libraries have a version for browsers that needs none.";
+  const plain = errors.map((error) => ({
+    ...error,
+    notes: error.notes.map((it) => (it.text.includes("built into node") ? { text: advice } : it)),
+  }));
+  throw new BuildError((await esbuild.formatMessages(plain, { kind: "error" })).join("").trimEnd());
+}
+
+function withPlaces(root: string, code: string, mapText: string, loaded: string[]): Bundle {
+  const payload = JSON.parse(mapText);
+  const map = new SourceMap(payload);
+  const entryAt = (at: Position): Partial<SourceMapping> => map.findEntry(at.line - 1, at.column);
   const nameOf = (source: string) => {
-    const path = resolve(root, decodeURIComponent(source));
+    const path = resolve(root, source);
     const isOurs = path.startsWith(PACKAGE + sep) || path.endsWith(ENTRY);
-    const name = isOurs ? "" : relative(root, path).replaceAll(sep, "/");
-    names.set(source, name);
-    return name;
+    return isOurs ? "" : relative(root, path).replaceAll(sep, "/");
   };
+  // The map leaves out the code that the bundler adds, but a comment heads all that is of one file.
+  const headings = new Map(loaded.map((it) => [`// ${it}`, nameOf(it)]));
+  let heading = "";
+  const files = code.split("\n").map((line) => {
+    heading = headings.get(line) ?? heading;
+    return heading;
+  });
+  const sources = new Map<string, string[]>();
+  const linesOf = (source: string) => {
+    const text = () => payload.sourcesContent[payload.sources.indexOf(source)] ?? "";
+    const lines = sources.get(source) ?? text().split(LINE_END);
+    sources.set(source, lines);
+    return lines;
+  };
+  const start = { line: 1, column: 0 };
   return {
-    code: output(".js") ?? "",
-    placeOf(line, column) {
-      const entry: Partial<SourceMapping> = map.findEntry(line - 1, column);
-      const { originalSource: source = "", originalLine = 0 } = entry;
-      return { file: names.get(source) ?? nameOf(source), line: originalLine + 1 };
+    code,
+    placeOf: (position = start) => ({
+      file: files[position.line - 1] ?? "",
+      line: (entryAt(position).originalLine ?? 0) + 1,
+    }),
+    sourceAt(position = start) {
+      const {
+        originalSource = "",
+        originalLine = 0,
+        originalColumn = 0,
+        ...entry
+      } = entryAt(position);
+      if (entry.generatedLine !== position.line - 1) return "";
+      const [line = "", next = ""] = linesOf(originalSource).slice(originalLine, originalLine + 2);
+      return `${line.slice(originalColumn, originalColumn + 80)}\n${next.slice(0, 80)}`;
     },
   };
 }

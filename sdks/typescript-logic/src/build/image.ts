@@ -4,9 +4,11 @@
 import { readFileSync } from "node:fs";
 import { runInNewContext } from "node:vm";
 import { BuildError } from "./error.js";
-import type { Script } from "./top-level.js";
+import type { Script } from "./script.js";
 
-const SECTION = "worldkeep_image";
+const [SECTION, REVISION_SECTION] = ["worldkeep_image", "worldkeep_engine_revision"];
+/** Raise it with each release that mends a wrong result, so that nodes can name the modules that need it. */
+const REVISION = 1;
 /** The codes of Rust's `Op::Log` and `Op::Panic`. The engine makes no other request at the top level. */
 const [LOG, PANIC] = [16, 17];
 /** The engine's stack comes first in its memory, and holds nothing between calls. */
@@ -32,9 +34,11 @@ export function withImage(script: Script): Uint8Array {
     compiled = { bytes, module: new WebAssembly.Module(bytes) };
   }
   const { before, after } = runTopLevel(compiled.module, script);
-  const contents = [Buffer.from([SECTION.length]), Buffer.from(SECTION), ...changes(before, after)];
-  const section = Buffer.concat(contents);
-  const module = Buffer.concat([compiled.bytes, Buffer.from([0, ...leb(section.length)]), section]);
+  const module = Buffer.concat([
+    compiled.bytes,
+    section(REVISION_SECTION, [Buffer.from([REVISION])]),
+    section(SECTION, changes(before, after)),
+  ]);
   if (module.length > MODULE_BYTES_MAX || after.length > MEMORY_BYTES_MAX) {
     throw new BuildError(
       `the game's top level takes ${after.length >> 20} MiB, which is too much for a module; ` +
@@ -84,6 +88,11 @@ function* changes(before: Buffer, after: Buffer): Generator<Buffer> {
     while (differs(at)) at += BLOCK_BYTES;
     if (at > start) yield* [numbers(start, at - start), after.subarray(start, at)];
   }
+}
+
+function section(name: string, contents: Iterable<Buffer>): Buffer {
+  const body = Buffer.concat([Buffer.from([name.length]), Buffer.from(name), ...contents]);
+  return Buffer.concat([Buffer.from([0, ...leb(body.length)]), body]);
 }
 
 function leb(value: number): number[] {

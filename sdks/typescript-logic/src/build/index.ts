@@ -5,7 +5,7 @@ import { join, resolve } from "node:path";
 import { bundle } from "./bundle.js";
 import { BuildError } from "./error.js";
 import { withImage } from "./image.js";
-import { withGuards } from "./top-level.js";
+import { scriptOf } from "./script.js";
 import { checkTypes } from "./type-check.js";
 
 export { BuildError };
@@ -33,7 +33,7 @@ export async function build(directory: string, options: BuildOptions = {}): Prom
     );
   }
   const typeErrorsIn = options.checkTypes === false ? undefined : checkTypes(root);
-  const module = withImage(withGuards(await bundle(root, main, inputs)));
+  const module = withImage(scriptOf(await bundle(root, main, inputs)));
   const errors = await typeErrorsIn?.(inputs);
   if (errors) throw new BuildError(errors);
   return module;

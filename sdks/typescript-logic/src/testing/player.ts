@@ -41,6 +41,8 @@ export class CallError extends Error {
 export type Parameters = Readonly<Record<string, unknown>>;
 
 function parameter(value: unknown): unknown {
+  // A query does not tell -0 from 0.
+  if (value === 0) return 0;
   if (typeof value === "bigint") return { [value < 0n ? "i64" : "u64"]: String(value) };
   if (value instanceof Uint8Array) return { bytes: hex(value) };
   if (Array.isArray(value)) return value.map(parameter);

@@ -72,13 +72,21 @@ export function program(): Program {
 export const hex = (bytes: Uint8Array | string) => Buffer.from(bytes).toString("hex");
 export const bytesOf = (hex: string) => new Uint8Array(Buffer.from(hex, "hex"));
 
-const FLOATS: Record<string, number> = { NaN: Number.NaN, inf: Infinity, "-inf": -Infinity };
+const FLOATS: Record<string, number> = {
+  NaN: Number.NaN,
+  inf: Infinity,
+  "-inf": -Infinity,
+  "-0": -0,
+};
 
 function replace(this: Untyped, name: string, value: unknown): unknown {
   // A Buffer has turned itself into JSON already.
   if (this[name] instanceof Uint8Array) return { $bytes: hex(this[name]) };
   if (typeof value === "bigint") return { $bigint: String(value) };
-  if (typeof value !== "number" || Number.isFinite(value)) return value;
+  if (typeof value === "string" && /\p{Surrogate}/u.test(value)) {
+    throw new TypeError(`\`${name}\` has half of a surrogate pair, which no client can send`);
+  }
+  if (typeof value !== "number" || (Number.isFinite(value) && !Object.is(value, -0))) return value;
   return { $float: Object.keys(FLOATS).find((it) => Object.is(FLOATS[it], value)) };
 }
 

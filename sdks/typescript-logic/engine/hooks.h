@@ -1,0 +1,17 @@
+/* What the patches of QuickJS call. */
+
+#include "quickjs.h"
+
+struct JSObject;
+
+/* From constants.c. Those that return a number return -1 once they have thrown. */
+static int worldkeep_refuse_change(JSContext *ctx, JSAtom name);
+static int worldkeep_guard(JSContext *ctx, struct JSObject *constant, JSAtom name);
+static inline int worldkeep_guard_entry(JSContext *ctx, JSValueConst collection, JSValueConst key);
+static inline bool worldkeep_is_constant(JSValueConst value);
+static bool worldkeep_is_game_function(JSValueConst value);
+
+/* From Rust. */
+double worldkeep_parse_date(const char *text, size_t length);
+void worldkeep_note_work_left(void);
+bool worldkeep_is_game_line(int line);

@@ -1,0 +1,72 @@
+// Turns a bundle into the script that the engine runs.
+
+import * as acorn from "acorn";
+import type { Bundle } from "./bundle.js";
+import { BuildError } from "./error.js";
+import { keepModuleRules } from "./modules.js";
+import { keepNames } from "./names.js";
+import { topLevelOf } from "./top-level.js";
+
+export interface Script {
+  readonly code: string;
+  /** The file and line of each stretch of the code, as the engine's `load_places` reads them. */
+  readonly places: string;
+}
+
+/** Replaces the bundle's code from `start` to `end`. It must neither add nor remove a line. */
+export type Edit = readonly [start: number, end: number, text: string];
+
+/** In a function, variables are quicker to reach than as globals. It takes a line. */
+const OPENING = "(function topLevel() {\n";
+
+export function scriptOf(bundle: Bundle): Script {
+  const tokens: acorn.Token[] = [];
+  const program = parse(bundle, tokens);
+  const topLevel = topLevelOf(program, bundle);
+  const edits = [...keepModuleRules(program, topLevel, bundle), ...keepNames(program, bundle.code)];
+  edits.sort((left, right) => left[0] - right[0] || left[1] - right[1]);
+
+  const pieces = edits.map(
+    ([at, , text], n) => bundle.code.slice(edits[n - 1]?.[1] ?? 0, at) + text,
+  );
+  const rest = bundle.code.slice(edits.at(-1)?.[1]);
+  const closing = `__worldkeep.endTopLevel(() => [${[...topLevel.ofGame]}]);\n})();`;
+  // The closing lines are no file's.
+  const end = `${(program.loc?.end.line ?? 0) + 2} 0 0 0`;
+  const { stretches, files } = placesOf(tokens, edits, bundle);
+  return {
+    code: `${OPENING}${pieces.join("")}${rest}\n${closing}`,
+    places: [`${stretches.join(" ")} ${end}`, ...files].join("\n"),
+  };
+}
+
+function parse(bundle: Bundle, onToken: acorn.Token[]): acorn.Program {
+  try {
+    return acorn.parse(bundle.code, { ecmaVersion: "latest", locations: true, onToken });
+  } catch (error) {
+    const { loc, message } = error as SyntaxError & { loc?: acorn.Position };
+    if (!loc) throw error;
+    const { file, line } = bundle.placeOf(loc);
+    throw new BuildError(`SyntaxError at ${file}:${line}: ${message.replace(/ \(\d+:\d+\)$/, "")}`);
+  }
+}
+
+function placesOf(tokens: acorn.Token[], edits: Edit[], bundle: Bundle) {
+  const [files, stretches] = [new Map([["", 0]]), [] as number[]];
+  let [edited, shift, lastLine] = [0, 0, 0];
+  for (const { start, loc } of tokens) {
+    const { line, column } = loc?.start ?? { line: 0, column: 0 };
+    const isFirst = line !== lastLine;
+    if (isFirst) [shift, lastLine] = [0, line];
+    // Text that is inserted just before a token belongs to that token.
+    for (let next = edits[edited]; next && next[0] < start; next = edits[++edited]) {
+      if (!isFirst) shift += next[2].length - (next[1] - next[0]);
+    }
+    const place = bundle.placeOf({ line, column });
+    const file = files.get(place.file) ?? files.size;
+    files.set(place.file, file);
+    if (file === stretches.at(-2) && (file === 0 || place.line === stretches.at(-1))) continue;
+    stretches.push(line + 1, isFirst ? 0 : column + shift + 1, file, place.line);
+  }
+  return { stretches, files: files.keys() };
+}
