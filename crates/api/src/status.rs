@@ -85,6 +85,8 @@ pub struct Status {
     pub module_reserved_bytes: u64,
     /// How much of that all growth leaves to it. It is less while the world has no room for the cap.
     pub module_secured_bytes: u64,
+    /// The module is in TypeScript, and was built with an engine that computes some wrong values.
+    pub has_faulty_engine: bool,
     /// About what the world takes of an edge's memory, and the least that an edge allows, of those
     /// with less memory than the voters.
     pub edge_bytes: u64,
@@ -207,6 +209,10 @@ pub struct TracedCalls {
 }
 
 impl Status {
+    pub const FAULTY_ENGINE: &str = "This module was built with worldkeep-logic 0.4.0, whose engine \
+        computes some wrong values and may have opened an administrator's call to every player. \
+        Build the game with a later worldkeep-logic, publish it, and check each call's access.";
+
     /// What an operator is told of a world with one voter.
     pub const ONE_VOTER: &str =
         "This world has one voter. It survives a crash, but not a lost disk, so keep backups.";

@@ -55,6 +55,9 @@ impl Publish {
 impl Publishing {
     /// `after` is as in [`Api::publish_after`]. `advice` is shown if the outcome is unknown.
     pub fn send(&self, node: &Api, module: &[u8], after: Option<u64>, advice: &str) -> Result<()> {
+        if worldkeep_logic::has_faulty_engine(module) {
+            show!("{}", worldkeep_admin::Status::FAULTY_ENGINE);
+        }
         progress(&format!(
             "sending {} bytes to {}, for the voters to compile",
             module.len(),

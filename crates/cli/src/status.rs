@@ -59,6 +59,9 @@ impl Status {
             for line in newest.map(memory_lines).unwrap_or_default() {
                 show!("{line}");
             }
+            if newest.is_some_and(|it| it.has_faulty_engine) {
+                show!("{}", worldkeep_admin::Status::FAULTY_ENGINE);
+            }
             if statuses.iter().flatten().any(is_too_small_voter)
                 && let Some(line) = newest.filter(|it| it.serving).and_then(needed_memory)
             {

@@ -9,6 +9,10 @@
 
 pub const SECTION: &str = "worldkeep_image";
 
+/// A custom section before the image, with one byte that counts the engine's revisions. The engine of
+/// 0.4.0 has none. A digest could not tell that engine, since each studio compiled its own.
+pub const REVISION_SECTION: &str = "worldkeep_engine_revision";
+
 /// An optional export, `() -> address << 32 | length`, which the host calls after an entry has failed.
 /// Its text has a line for each of the game's functions that were running, the innermost first: the
 /// function, its file and a line number, with tabs between them.

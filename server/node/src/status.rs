@@ -65,7 +65,7 @@ impl Node {
         let call_errors =
             (self.config.id).map(|_| visit(&router.voter.writer, |it| it.call_errors()));
         let module = visit(&router.committed, |committed| {
-            Some(committed.world()?.module()?.digest())
+            committed.world()?.module().cloned()
         });
         let growth = (self.config.id).map(|_| {
             visit(&router.voter.writer, |it| {
@@ -176,10 +176,13 @@ impl Node {
                 status.publish_progress,
             ) = growth.await;
         }
+        let module = module.await;
+        status.has_faulty_engine =
+            (module.as_ref()).is_some_and(|it| worldkeep_logic::has_faulty_engine(it.bytes()));
         if let Some(writer) = writer {
             let writer = writer.await;
             let ready = writer.0.ready_module;
-            status.lacks_logic = module.await.is_some_and(|digest| ready != Some(digest));
+            status.lacks_logic = module.is_some_and(|it| ready != Some(it.digest()));
             add_writer(&mut status, writer);
         }
         status

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use wasm_encoder::{CustomSection, Section};
 use wasmparser::{Parser, Payload};
 use wasmtime::{Memory, Store};
-use worldkeep_module::image::SECTION;
+use worldkeep_module::image::{REVISION_SECTION, SECTION};
 use worldkeep_schema::{DecodeError, Reader};
 
 const TRACE_BYTES_MAX: u32 = 64 << 10;
@@ -91,6 +91,17 @@ pub(super) fn split(module: &[u8]) -> Option<(&[u8], &[u8])> {
         engine_bytes = (payload.as_section()).map_or(engine_bytes, |(_, range)| range.end);
     }
     None
+}
+
+/// Whether the module has the TypeScript engine of 0.4.0, which computes some wrong values. It keeps
+/// running, since an image fits no other engine than its own.
+pub fn has_faulty_engine(module: &[u8]) -> bool {
+    let is_revision =
+        |it: Payload<'_>| matches!(it, Payload::CustomSection(it) if it.name() == REVISION_SECTION);
+    split(module).is_some_and(|(engine, _)| {
+        let payloads = Parser::new(0).parse_all(engine);
+        !payloads.map_while(Result::ok).any(is_revision)
+    })
 }
 
 impl Image {

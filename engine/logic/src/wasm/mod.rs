@@ -12,6 +12,8 @@ mod meter;
 mod rewrite;
 mod ticker;
 
+pub use image::has_faulty_engine;
+
 use crate::bridge::Bridge;
 use crate::fault::Fault;
 use crate::hosted::{self, Runtime};

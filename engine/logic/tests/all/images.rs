@@ -3,8 +3,8 @@
 use crate::rig::{Rig, WASM, assert_mentions};
 use probe::CountCalls;
 use std::cell::Cell;
-use worldkeep_logic::{CompileError, Compiler, Entry, Failure, WasmCompiler};
-use worldkeep_module::image::SECTION;
+use worldkeep_logic::{CompileError, Compiler, Entry, Failure, WasmCompiler, has_faulty_engine};
+use worldkeep_module::image::{REVISION_SECTION, SECTION};
 use worldkeep_schema::{Call, Codec, write_bytes};
 
 const PAGES: u32 = 5;
@@ -89,6 +89,18 @@ fn call(rig: &mut Rig, seed: u32, writes: u32, grows: bool, ending: u8) -> Resul
     let arguments = [&arguments[..], &[grows.into(), ending]].concat();
     let (result, value) = rig.invoke(Entry::Call(rig.call_id(CountCalls::NAME)), &arguments);
     result.map(|()| value[0])
+}
+
+#[test]
+fn only_an_engine_without_a_revision_is_faulty() {
+    let old = with_section(&image(7));
+    let mut revised = [engine(), vec![0]].concat();
+    let revision = [REVISION_SECTION.to_string().to_bytes(), vec![1]].concat();
+    write_bytes(&mut revised, &revision);
+    revised.extend(&old[engine().len()..]);
+    assert!(has_faulty_engine(&old));
+    assert!(!has_faulty_engine(&revised) && !has_faulty_engine(&engine()));
+    assert!(WASM.compile(&old).is_ok() && WASM.compile(&revised).is_ok());
 }
 
 #[test]
