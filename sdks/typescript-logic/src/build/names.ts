@@ -31,7 +31,7 @@ export function keepNames(program: acorn.Program, code: string): Edit[] {
         edits.push([start, start, `${code.slice(call.start, call.end)};`]);
       } else if (((named as acorn.Function).id?.name ?? nameFrom(parent, call)) === text.value) {
         blank(call.start, call.callee.end);
-        blank(named.end, call.end - 1);
+        blank(code.lastIndexOf(",", text.start), call.end - 1);
       }
     },
   });

@@ -160,6 +160,7 @@ export function classes(dice: Dice): string {
   const child = dice.pick(`class ${name}`, `const ${name} = class`, `const ${name} = class Inner`);
   const made = dice.pick(
     `function ${inner}() {}`,
+    `const ${inner} = (function () {});`,
     `const ${inner} = () => {};`,
     `let ${inner}; ${inner} ??= function () {};`,
     `const { ${inner} = class {} } = {};`,
