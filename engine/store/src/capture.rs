@@ -21,7 +21,7 @@ pub trait Captured {
     fn write_captured(&self, out: &mut Vec<u8>);
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub(crate) struct Capture<T> {
     pub(crate) id: CaptureId,
     cursor: u32,
@@ -36,11 +36,26 @@ pub(crate) struct Capture<T> {
 type Direction<T> = fn(&dyn Revision<T>, &T) -> T;
 
 /// How an item that has not changed is written as it was, though all were revised since.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 struct Form<T> {
     /// The last comes first.
     conversions: Vec<(Arc<dyn Revision<T>>, Direction<T>)>,
     write: fn(&T, &mut Vec<u8>),
+}
+
+// Deriving it would ask the same of the items.
+impl<T> Clone for Capture<T> {
+    fn clone(&self) -> Self {
+        Capture {
+            changed: self.changed.clone(),
+            early: self.early.clone(),
+            form: Form {
+                conversions: self.form.conversions.clone(),
+                ..self.form
+            },
+            ..*self
+        }
+    }
 }
 
 impl<T> Form<T> {

@@ -6,9 +6,11 @@
 
 mod bulk;
 
+use crate::heap::Filler;
+use crate::packed_slab::{Packed, PackedSlab};
 use crate::paged::Paged;
 use crate::small_bytes::SmallBytes;
-use crate::{CacheLine, KeyHash, Slab, SlotId, SlotIndex};
+use crate::{CacheLine, KeyHash, SlotId, SlotIndex};
 use smallvec::SmallVec;
 use worldkeep_schema::short::same;
 
@@ -18,7 +20,7 @@ const POSTPONED_MAX: usize = 64;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Groups {
     by_key: SlotIndex,
-    groups: Slab<Group>,
+    groups: PackedSlab<Group>,
     /// By the row's slot: its group, and its position there.
     places: Paged<(SlotId, u32)>,
     postponed: Vec<Change>,
@@ -27,7 +29,7 @@ pub(crate) struct Groups {
 }
 
 /// One cache line. It has its own copy of the key, because reading a member's took two more misses.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 #[repr(align(64))]
 struct Group {
     key: SmallBytes,
@@ -35,6 +37,20 @@ struct Group {
 }
 
 const _: () = assert!(size_of::<Option<Group>>() == 64);
+
+impl Packed for Group {
+    #[inline]
+    fn bytes_mut(&mut self) -> &mut SmallBytes {
+        &mut self.key
+    }
+
+    fn copy_with(&self, filler: &mut Filler<'_>) -> Self {
+        Group {
+            key: self.key.copy_with(filler),
+            members: self.members.clone(),
+        }
+    }
+}
 
 #[derive(Clone, Debug)]
 enum Change {
@@ -110,10 +126,11 @@ impl Groups {
 
     fn insert_hashed(&mut self, key: &[u8], hash: KeyHash, slot: SlotId) {
         let group = self.find(key, hash).unwrap_or_else(|| {
-            let group = self.groups.insert(Group {
-                key: SmallBytes::new(key),
+            let group = Group {
+                key: SmallBytes::new_in(key, self.groups.heap()),
                 members: SmallVec::new(),
-            });
+            };
+            let group = self.groups.insert(group);
             self.by_key.insert(key, group);
             self.size_bytes += group_bytes(key);
             group
@@ -152,6 +169,8 @@ impl Groups {
         let key = self.groups.remove(group).key;
         self.by_key.remove(&key, group);
         self.size_bytes -= group_bytes(&key);
+        drop(key);
+        self.groups.pack();
         while self.groups.is_sparse() {
             if let Some((from, to)) = self.groups.last_occupied().zip(self.groups.shorten()) {
                 let Group { key, members } = &self.groups[to];
@@ -172,7 +191,7 @@ impl Groups {
     }
 
     pub(crate) fn insert_later(&mut self, key: &[u8], slot: SlotId) {
-        self.postpone(Change::Insert(slot, self.hash(key), SmallBytes::new(key)));
+        self.postpone(Change::Insert(slot, self.hash(key), SmallBytes::loose(key)));
     }
 
     pub(crate) fn remove_later(&mut self, slot: SlotId) {

@@ -67,12 +67,18 @@ impl<T> Paged<T> {
     }
 }
 
-impl<T: Clone + Send + Sync> Clone for Paged<T> {
-    fn clone(&self) -> Self {
+impl<T: Send + Sync> Paged<T> {
+    pub(crate) fn copy(&self, copy_page: impl Fn(&[T]) -> Vec<T> + Sync) -> Self {
         Paged {
-            pages: parallel::map(&self.pages, self.size_bytes(), Vec::clone),
+            pages: parallel::map(&self.pages, self.size_bytes(), |page| copy_page(page)),
             length: self.length,
         }
+    }
+}
+
+impl<T: Clone + Send + Sync> Clone for Paged<T> {
+    fn clone(&self) -> Self {
+        self.copy(<[T]>::to_vec)
     }
 }
 

@@ -2,6 +2,7 @@
 //! the slab's owner moves it, to give memory back.
 
 use crate::capture::{Capture, CaptureId, Captured};
+use crate::heap::{Filler, Heap};
 use crate::paged::{PAGE_LENGTH, SlotId};
 use crate::slots::{Revision, Slots};
 use crate::{CacheLine, parallel};
@@ -38,16 +39,24 @@ impl<T> Default for Slab<T> {
 
 impl<T: Clone + Send + Sync> Clone for Slab<T> {
     fn clone(&self) -> Self {
+        self.copy_into(&Heap::default(), |item, _| item.clone())
+    }
+}
+
+impl<T: Send + Sync> Slab<T> {
+    pub(crate) fn copy_into(
+        &self,
+        heap: &Heap,
+        copy_item: impl Fn(&T, &mut Filler<'_>) -> T + Sync,
+    ) -> Self {
         Slab {
-            slots: self.slots.clone(),
+            slots: self.slots.copy_into(heap, copy_item),
             vacant: self.vacant.clone(),
             vacant_count: self.vacant_count,
             captures: self.captures.clone(),
         }
     }
-}
 
-impl<T: Send + Sync> Slab<T> {
     /// Puts the items of each run, which comes with their number, into new slots at the end.
     /// `bytes` is what they hold outside those.
     pub(crate) fn append(
@@ -61,22 +70,23 @@ impl<T: Send + Sync> Slab<T> {
     }
 
     /// Makes an entry for some items, and deals the entries out to `count` parts, which can then be
-    /// worked on side by side. `deal` gets a buffer, and returns the entry with its part's number.
+    /// worked on side by side. `deal` gets its thread's `tools`, and returns the entry with its part's number.
     /// A part comes in pieces, and is in the order of the slots.
-    pub(crate) fn deal<E: Send>(
+    pub(crate) fn deal<E: Send, S>(
         &self,
         count: usize,
-        deal: impl Fn(SlotId, &T, &mut Vec<u8>) -> Option<(usize, E)> + Sync,
+        tools: impl Fn() -> S + Sync,
+        deal: impl Fn(SlotId, &T, &mut S) -> Option<(usize, E)> + Sync,
     ) -> Vec<Vec<Vec<E>>> {
         let pages = (self.slots.len() as usize).div_ceil(PAGE_LENGTH);
         let run_pages = pages.div_ceil(RUNS_MAX).max(1);
         let even_share = (run_pages * PAGE_LENGTH).min(self.len()) / count;
         let firsts = (0..pages).step_by(run_pages);
         let runs = parallel::map(firsts, self.slots.size_bytes(), |first| {
-            let (mut pieces, mut buffer) = (Vec::<Vec<E>>::new(), Vec::new());
+            let (mut pieces, mut tools) = (Vec::<Vec<E>>::new(), tools());
             pieces.resize_with(count, Vec::new);
             self.iter_pages(first, run_pages).for_each(|(slot, item)| {
-                if let Some((part, entry)) = deal(slot, item, &mut buffer) {
+                if let Some((part, entry)) = deal(slot, item, &mut tools) {
                     let piece = &mut pieces[part];
                     if piece.is_empty() {
                         // Four standard deviations, if the parts go by a hash.
@@ -196,17 +206,23 @@ impl<T> Slab<T> {
     }
 
     /// Changes every item, though not for the captures that are open.
-    pub(crate) fn revise(&mut self, revision: Arc<dyn Revision<T>>) {
+    pub(crate) fn revise(&mut self, revision: Arc<dyn Revision<T>>, heap: &Heap) {
         (self.captures.iter_mut())
-            .for_each(|it| it.convert_first(revision.clone(), |it, item| it.revert(item)));
-        self.slots.revise(revision);
+            .for_each(|it| it.convert_first(revision.clone(), |it, item| it.revert(item, None)));
+        self.slots.revise(revision, heap);
     }
 
     /// Takes back the last revision, once every item is as that left it.
-    pub(crate) fn revert(&mut self, revision: Arc<dyn Revision<T>>) {
+    pub(crate) fn revert(&mut self, revision: Arc<dyn Revision<T>>, heap: &Heap) {
         (self.captures.iter_mut())
-            .for_each(|it| it.convert_first(revision.clone(), |it, item| it.apply(item)));
-        self.slots.revert(&*revision);
+            .for_each(|it| it.convert_first(revision.clone(), |it, item| it.apply(item, None)));
+        self.slots.revert(&*revision, heap);
+    }
+
+    /// As [`Slots::as_stored`].
+    #[inline]
+    pub(crate) fn as_stored(&mut self, slot: SlotId) -> Option<&mut T> {
+        self.slots.as_stored(slot)
     }
 
     /// As [`Slots::sweep`].

@@ -4,6 +4,7 @@
 //! there. Every way to an item leads through this file, so nothing else can meet an outdated one.
 //! That includes reads, which is why the slots are cells.
 
+use crate::heap::{Filler, Heap};
 use crate::paged::Paged;
 use crate::{CacheLine, SlotId};
 use std::cell::UnsafeCell;
@@ -11,11 +12,11 @@ use std::fmt::Debug;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-/// A change to an item that can be taken back.
+/// A change to an item that can be taken back. With no heap, the result is only for a moment.
 pub(crate) trait Revision<T>: Debug + Send + Sync {
-    fn apply(&self, item: &T) -> T;
+    fn apply(&self, item: &T, heap: Option<&Heap>) -> T;
 
-    fn revert(&self, item: &T) -> T;
+    fn revert(&self, item: &T, heap: Option<&Heap>) -> T;
 }
 
 /// Through `&self`, a cell is written only under the lock and while it is outdated, and lent out
@@ -42,17 +43,10 @@ impl<T> Default for Cell<T> {
     }
 }
 
-impl<T: Clone> Clone for Cell<T> {
-    #[inline]
-    fn clone(&self) -> Self {
-        // SAFETY: only `Slots::clone` gets here, and it holds the lock.
-        Cell(UnsafeCell::new(unsafe { &*self.0.get() }.clone()))
-    }
-}
-
 #[derive(Debug)]
 struct Pending<T> {
     revision: Arc<dyn Revision<T>>,
+    heap: Heap,
     /// The slots from here on have had it.
     end: u32,
     /// A bit for each of the others that has.
@@ -78,17 +72,29 @@ impl<T> Default for Slots<T> {
     }
 }
 
-impl<T: Clone + Send + Sync> Clone for Slots<T> {
-    fn clone(&self) -> Self {
+impl<T: Send + Sync> Slots<T> {
+    pub(crate) fn copy_into(
+        &self,
+        heap: &Heap,
+        copy_item: impl Fn(&T, &mut Filler<'_>) -> T + Sync,
+    ) -> Self {
         let _lock = self.lock();
+        let copy_page = |cells: &[Cell<T>]| {
+            let mut filler = Filler::new(heap);
+            // SAFETY: the lock is held, so no cell is written.
+            let items = cells.iter().map(|cell| unsafe { &*cell.0.get() }.as_ref());
+            let copies = items.map(|item| item.map(|it| copy_item(it, &mut filler)));
+            copies.map(|it| Cell(UnsafeCell::new(it))).collect()
+        };
         let copy = |word: &AtomicU64| AtomicU64::new(word.load(Ordering::Relaxed));
         let pending = self.pending.iter().map(|it| Pending {
             revision: it.revision.clone(),
+            heap: heap.clone(),
             end: it.end,
             done: it.done.iter().map(copy).collect(),
         });
         Slots {
-            cells: self.cells.clone(),
+            cells: self.cells.copy(copy_page),
             outdated_end: self.outdated_end,
             pending: pending.collect(),
             lock: Mutex::new(()),
@@ -136,6 +142,12 @@ impl<T> Slots<T> {
         self.cells[slot].0.get_mut()
     }
 
+    /// It may be outdated, so this is only for a change that shows in nothing. Panics past the last slot.
+    #[inline]
+    pub(crate) fn as_stored(&mut self, slot: SlotId) -> Option<&mut T> {
+        self.cells[slot].0.get_mut().as_mut()
+    }
+
     #[inline]
     pub(crate) fn iter_from_page(&self, page: usize) -> impl Iterator<Item = (SlotId, Option<&T>)> {
         (self.cells.iter_from_page(page)).map(|(slot, cell)| (slot, self.lend(slot, cell)))
@@ -176,7 +188,7 @@ impl<T> Slots<T> {
         for pending in self.pending.iter().filter(|it| it.lacks(slot)) {
             // SAFETY: this holds the lock, and the cell is outdated until the last bit is set.
             if let Some(item) = unsafe { &mut *self.cells[slot].0.get() } {
-                *item = pending.revision.apply(item);
+                *item = pending.revision.apply(item, Some(&pending.heap));
             }
             pending.done[slot.0 as usize / 64].fetch_or(1 << (slot.0 % 64), Ordering::Release);
         }
@@ -186,11 +198,12 @@ impl<T> Slots<T> {
         self.lock.lock().expect("no revision panics")
     }
 
-    pub(crate) fn revise(&mut self, revision: Arc<dyn Revision<T>>) {
+    pub(crate) fn revise(&mut self, revision: Arc<dyn Revision<T>>, heap: &Heap) {
         let end = self.len();
         let done = (0..end.div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
         self.pending.push(Pending {
             revision,
+            heap: heap.clone(),
             end,
             done,
         });
@@ -198,7 +211,7 @@ impl<T> Slots<T> {
     }
 
     /// Takes back the last revision. That takes about as long as has been spent on it so far.
-    pub(crate) fn revert(&mut self, revision: &dyn Revision<T>) {
+    pub(crate) fn revert(&mut self, revision: &dyn Revision<T>, heap: &Heap) {
         let (end, done) = (self.pending.pop()).map_or((0, Vec::new()), |it| (it.end, it.done));
         self.outdated_end = self.pending.last().map_or(0, |it| it.end);
         let words = (done.into_iter().map(AtomicU64::into_inner)).zip((0..end).step_by(64));
@@ -211,7 +224,7 @@ impl<T> Slots<T> {
             });
         for slot in reached.chain(end..self.len()) {
             if let Some(item) = self.cells[SlotId(slot)].0.get_mut() {
-                *item = revision.revert(item);
+                *item = revision.revert(item, Some(heap));
             }
         }
     }

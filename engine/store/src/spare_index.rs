@@ -80,7 +80,7 @@ impl SpareIndex {
             (self.end, steps) = (self.end + 1, steps - 1);
             match (&mut self.waiting, table.rows.get(slot)) {
                 (Some(waiting), Some(_)) => {
-                    waiting.add(self.index.entry(table, slot, key).0, slot);
+                    waiting.add(self.index.key_to_merge(table, slot, key), slot);
                     self.rows += 1;
                 }
                 (None, Some(_)) => self.insert(table, slot, key),

@@ -3,7 +3,10 @@
 //! So a key's rank, and the row at a rank, take one descent. A range is just two ranks, which is
 //! why leaves need no links to their neighbours.
 
+mod packing;
+
 use crate::SlotId;
+use crate::heap::{Heap, PackedVec};
 use crate::small_bytes::{INLINE_BYTES_MAX, SmallBytes, compare};
 use std::cmp::Ordering;
 use std::{mem, ops, slice, vec};
@@ -14,20 +17,24 @@ const ENTRIES_MIN: usize = 10;
 /// A node's room changes by this many entries, so memory follows the rows in whatever order they come.
 const ROOM_STEP: usize = 8;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Tree {
     root: Node,
     len: u32,
+    /// Of the nodes and the long keys.
+    heap: Heap,
+    /// The heap's pass has yet to visit the keys from this one on.
+    unvisited: Vec<u8>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 enum Node {
-    Leaf(Vec<Entry<SlotId>>),
+    Leaf(PackedVec<Entry<SlotId>>),
     /// It has at least two entries.
-    Branch(Vec<Entry<Node>>),
+    Branch(PackedVec<Entry<Node>>),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 struct Entry<T> {
     /// In a branch, no key under it is lower, except on the tree's left edge.
     key: SmallBytes,
@@ -40,70 +47,90 @@ pub(crate) struct Leaves(Vec<Entry<Node>>);
 
 impl Leaves {
     /// The keys must ascend.
-    pub(crate) fn of(rows: impl ExactSizeIterator<Item = (SmallBytes, SlotId)>) -> Self {
+    pub(crate) fn of(
+        rows: impl ExactSizeIterator<Item = (SmallBytes, SlotId)>,
+        heap: &Heap,
+    ) -> Self {
         let entries = rows.map(|(key, slot)| Entry::of_row(key, slot));
-        Leaves(into_nodes(entries, Node::Leaf))
+        Leaves(into_nodes(entries, Node::Leaf, heap))
     }
 }
 
 /// Deals the entries evenly into as few nodes as hold them.
 fn into_nodes<T>(
     mut entries: impl ExactSizeIterator<Item = Entry<T>>,
-    node: fn(Vec<Entry<T>>) -> Node,
+    node: fn(PackedVec<Entry<T>>) -> Node,
+    heap: &Heap,
 ) -> Vec<Entry<Node>> {
     let nodes_left = (1..=entries.len().div_ceil(ENTRIES_MAX)).rev();
     Vec::from_iter(nodes_left.map(|nodes| {
         let share = entries.len() / nodes;
-        Entry::over(entries.by_ref().take(share).collect(), node)
+        Entry::over(
+            PackedVec::of(entries.by_ref().take(share), heap),
+            node,
+            heap,
+        )
     }))
 }
 
 impl Tree {
     /// The parts must be in order.
-    pub(crate) fn of(parts: Vec<Leaves>) -> Self {
-        Tree::over(parts.into_iter().flat_map(|part| part.0).collect())
+    pub(crate) fn of(parts: Vec<Leaves>, heap: Heap) -> Self {
+        let mut tree = Tree {
+            heap,
+            ..Tree::default()
+        };
+        tree.set_root_over(parts.into_iter().flat_map(|part| part.0).collect());
+        tree
     }
 
     /// The nodes must be in order, and equally deep.
-    fn over(mut level: Vec<Entry<Node>>) -> Self {
+    fn set_root_over(&mut self, mut level: Vec<Entry<Node>>) {
         while level.len() > 1 {
-            level = into_nodes(level.into_iter(), Node::Branch);
+            level = into_nodes(level.into_iter(), Node::Branch, &self.heap);
         }
-        level.pop().map_or_else(Tree::default, |top| Tree {
-            root: top.value,
-            len: top.rows,
-        })
+        (self.root, self.len) =
+            (level.pop()).map_or_else(Default::default, |it| (it.value, it.rows));
+    }
+
+    pub(crate) fn heap(&self) -> &Heap {
+        &self.heap
     }
 
     /// Adds ascending keys that it lacks. Where they lie close together, that takes a fraction of
     /// the time of inserting each, and leaves the nodes nearly full.
     pub(crate) fn merge(&mut self, run: Vec<(SmallBytes, SlotId)>) {
         let count = run.len();
-        *self = Tree::over(mem::take(&mut self.root).merged(&mut run.into_iter(), count));
+        let level = mem::take(&mut self.root).merged(&mut run.into_iter(), count, &self.heap);
+        self.set_root_over(level);
+        self.pack();
     }
 
     pub(crate) fn insert(&mut self, key: &[u8], slot: SlotId) {
-        self.len += self.root.insert(key, slot);
+        self.len += self.root.insert(key, slot, &self.heap);
         if self.root.len() > ENTRIES_MAX {
-            let mut children = vec![Entry {
-                key: SmallBytes::new(&[]),
+            let only = Entry {
+                key: SmallBytes::loose(&[]),
                 rows: self.len,
                 value: mem::take(&mut self.root),
-            }];
-            split_if_full(&mut children, 0);
+            };
+            let mut children = PackedVec::of([only].into_iter(), &self.heap);
+            split_if_full(&mut children, 0, &self.heap);
             self.root = Node::Branch(children);
         }
+        self.pack();
     }
 
     /// Panics if it lacks the key.
     pub(crate) fn remove(&mut self, key: &[u8]) {
-        self.root.remove(key);
+        self.root.remove(key, &self.heap);
         self.len -= 1;
         if let Node::Branch(children) = &mut self.root
             && let [only] = &mut children[..]
         {
             self.root = mem::take(&mut only.value);
         }
+        self.pack();
     }
 
     /// From `start` up to, but without, `end`, which must not be lower.
@@ -167,7 +194,7 @@ impl Tree {
 
 impl Default for Node {
     fn default() -> Self {
-        Node::Leaf(Vec::new())
+        Node::Leaf(PackedVec::default())
     }
 }
 
@@ -184,21 +211,22 @@ impl Node {
         self,
         run: &mut vec::IntoIter<(SmallBytes, SlotId)>,
         mut count: usize,
+        heap: &Heap,
     ) -> Vec<Entry<Node>> {
         match self {
             Node::Leaf(entries) => {
                 let mut all = Vec::with_capacity(entries.len() + count);
-                let mut entries = entries.into_iter().peekable();
+                let mut entries = entries.into_items().peekable();
                 for (key, slot) in run.take(count) {
                     all.extend(std::iter::from_fn(|| entries.next_if(|it| it.key < key)));
                     all.push(Entry::of_row(key, slot));
                 }
                 all.extend(entries);
-                into_nodes(all.into_iter(), Node::Leaf)
+                into_nodes(all.into_iter(), Node::Leaf, heap)
             }
             Node::Branch(children) => {
                 let mut all = Vec::with_capacity(2 * ENTRIES_MAX);
-                let mut children = children.into_iter().peekable();
+                let mut children = children.into_items().peekable();
                 while let Some(child) = children.next() {
                     let share = children.peek().map_or(count, |next| {
                         run.as_slice()[..count].partition_point(|(key, _)| *key < next.key)
@@ -206,16 +234,16 @@ impl Node {
                     count -= share;
                     match share {
                         0 => all.push(child),
-                        _ => all.extend(child.value.merged(run, share)),
+                        _ => all.extend(child.value.merged(run, share, heap)),
                     }
                 }
-                into_nodes(all.into_iter(), Node::Branch)
+                into_nodes(all.into_iter(), Node::Branch, heap)
             }
         }
     }
 
     /// Returns the rows that it gained: none if it had the key.
-    fn insert(&mut self, key: &[u8], slot: SlotId) -> u32 {
+    fn insert(&mut self, key: &[u8], slot: SlotId, heap: &Heap) -> u32 {
         match self {
             Node::Leaf(entries) => {
                 let position = count_below(entries, key);
@@ -223,31 +251,35 @@ impl Node {
                     same.value = slot;
                     return 0;
                 }
-                insert_at(entries, position, Entry::of_row(SmallBytes::new(key), slot));
+                let entry = Entry::of_row(SmallBytes::new_in(key, heap), slot);
+                insert_at(entries, position, entry, heap);
                 1
             }
             Node::Branch(children) => {
                 let position = child_for(children, key);
-                let gained = children[position].value.insert(key, slot);
+                let gained = children[position].value.insert(key, slot, heap);
                 children[position].rows += gained;
-                split_if_full(children, position);
+                split_if_full(children, position, heap);
                 gained
             }
         }
     }
 
-    fn remove(&mut self, key: &[u8]) {
+    fn remove(&mut self, key: &[u8], heap: &Heap) {
         match self {
             Node::Leaf(entries) => {
                 let position = count_below(entries, key);
-                assert!(remove_at(entries, position).has(key), "an indexed row");
+                assert!(
+                    remove_at(entries, position, heap).has(key),
+                    "an indexed row"
+                );
             }
             Node::Branch(children) => {
                 let position = child_for(children, key);
-                children[position].value.remove(key);
+                children[position].value.remove(key, heap);
                 children[position].rows -= 1;
                 if children[position].value.len() < ENTRIES_MIN {
-                    join_next(children, position.saturating_sub(1));
+                    join_next(children, position.saturating_sub(1), heap);
                 }
             }
         }
@@ -266,9 +298,13 @@ impl Entry<SlotId> {
 }
 
 impl Entry<Node> {
-    fn over<T>(entries: Vec<Entry<T>>, node: fn(Vec<Entry<T>>) -> Node) -> Self {
+    fn over<T>(
+        entries: PackedVec<Entry<T>>,
+        node: fn(PackedVec<Entry<T>>) -> Node,
+        heap: &Heap,
+    ) -> Self {
         Entry {
-            key: entries[0].key.clone(),
+            key: SmallBytes::new_in(&entries[0].key, heap),
             rows: rows_under(&entries),
             value: node(entries),
         }
@@ -298,7 +334,7 @@ fn count_while<T>(entries: &[Entry<T>], key: &[u8], passes: impl Fn(Ordering) ->
     let head = match key.first_chunk() {
         Some(_) if key.len() > INLINE_BYTES_MAX => return entries.partition_point(passes),
         Some(&head) => u64::from_be_bytes(head),
-        None => SmallBytes::new(key).head(),
+        None => SmallBytes::loose(key).head(),
     };
     let lower = entries.iter().take_while(|it| it.key.head() < head).count();
     match &entries[lower..] {
@@ -308,55 +344,64 @@ fn count_while<T>(entries: &[Entry<T>], key: &[u8], passes: impl Fn(Ordering) ->
     }
 }
 
-fn insert_at<T>(entries: &mut Vec<T>, position: usize, entry: T) {
-    if entries.len() == entries.capacity() {
-        entries.reserve_exact(ROOM_STEP);
+fn insert_at<T>(entries: &mut PackedVec<T>, position: usize, entry: T, heap: &Heap) {
+    if entries.room() == 0 {
+        *entries = take_from(entries, 0, ROOM_STEP, heap);
     }
     entries.insert(position, entry);
 }
 
-fn remove_at<T>(entries: &mut Vec<T>, position: usize) -> T {
-    if entries.capacity() - entries.len() >= 2 * ROOM_STEP {
-        *entries = take_from(entries, 0);
+fn remove_at<T>(entries: &mut PackedVec<T>, position: usize, heap: &Heap) -> T {
+    if entries.room() >= 2 * ROOM_STEP {
+        *entries = take_from(entries, 0, 0, heap);
     }
     entries.remove(position)
 }
 
-/// Into a new block, since an allocator may leave one that shrinks by half or less as it is.
-fn take_from<T>(entries: &mut Vec<T>, position: usize) -> Vec<T> {
-    entries.drain(position..).collect()
+/// Into a new block, which has `room` for more.
+fn take_from<T>(
+    entries: &mut PackedVec<T>,
+    position: usize,
+    room: usize,
+    heap: &Heap,
+) -> PackedVec<T> {
+    let mut taken = PackedVec::with_capacity(entries.len() - position + room, heap);
+    entries.move_to(position, &mut taken);
+    taken
 }
 
 #[inline]
-fn split_if_full(children: &mut Vec<Entry<Node>>, position: usize) {
-    fn upper_half<T>(entries: &mut Vec<T>) -> Vec<T> {
-        let upper = take_from(entries, entries.len() / 2);
-        *entries = take_from(entries, 0);
+fn split_if_full(children: &mut PackedVec<Entry<Node>>, position: usize, heap: &Heap) {
+    fn upper_half<T>(entries: &mut PackedVec<T>, heap: &Heap) -> PackedVec<T> {
+        let upper = take_from(entries, entries.len() / 2, 0, heap);
+        *entries = take_from(entries, 0, 0, heap);
         upper
     }
     let child = &mut children[position];
     let upper = match &mut child.value {
         node if node.len() <= ENTRIES_MAX => return,
-        Node::Leaf(entries) => Entry::over(upper_half(entries), Node::Leaf),
-        Node::Branch(entries) => Entry::over(upper_half(entries), Node::Branch),
+        Node::Leaf(entries) => Entry::over(upper_half(entries, heap), Node::Leaf, heap),
+        Node::Branch(entries) => Entry::over(upper_half(entries, heap), Node::Branch, heap),
     };
     child.rows -= upper.rows;
-    insert_at(children, position + 1, upper);
+    insert_at(children, position + 1, upper, heap);
 }
 
-fn join_next(children: &mut Vec<Entry<Node>>, position: usize) {
-    fn append<T>(entries: &mut Vec<T>, more: Vec<T>) {
-        entries.reserve_exact(more.len());
-        entries.extend(more);
+fn join_next(children: &mut PackedVec<Entry<Node>>, position: usize, heap: &Heap) {
+    fn append<T>(entries: &mut PackedVec<T>, mut more: PackedVec<T>, heap: &Heap) {
+        if entries.room() < more.len() {
+            *entries = take_from(entries, 0, more.len(), heap);
+        }
+        more.move_to(0, entries);
     }
-    let next = remove_at(children, position + 1);
+    let next = remove_at(children, position + 1, heap);
     children[position].rows += next.rows;
     match (&mut children[position].value, next.value) {
-        (Node::Leaf(entries), Node::Leaf(more)) => append(entries, more),
-        (Node::Branch(entries), Node::Branch(more)) => append(entries, more),
+        (Node::Leaf(entries), Node::Leaf(more)) => append(entries, more, heap),
+        (Node::Branch(entries), Node::Branch(more)) => append(entries, more, heap),
         _ => unreachable!("all leaves are equally deep"),
     }
-    split_if_full(children, position);
+    split_if_full(children, position, heap);
 }
 
 /// Some rows' slots, in order. Skipping any number of them takes one descent.

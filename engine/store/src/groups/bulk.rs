@@ -1,6 +1,8 @@
 //! Builds all groups at once, on many cores.
 
 use super::{Group, Groups, group_bytes};
+use crate::heap::{Filler, Heap};
+use crate::packed_slab::PackedSlab;
 use crate::paged::Paged;
 use crate::small_bytes::SmallBytes;
 use crate::{KeyHash, Slab, SlotId, SlotIndex, parallel};
@@ -26,7 +28,7 @@ impl Groups {
     ) -> Self {
         let seeded = SlotIndex::default();
         let part_count = (rows.len() / PART_ROWS).next_power_of_two().min(PARTS_MAX);
-        let parts = rows.deal(part_count, |slot, row, key| {
+        let parts = rows.deal(part_count, Vec::new, |slot, row, key| {
             has(slot).then(|| {
                 write_key(row, key);
                 (seeded.hash(key).leading(part_count.ilog2()), slot)
@@ -37,7 +39,8 @@ impl Groups {
         let mut places = Paged::<(AtomicU32, AtomicU32)>::default();
         places.grow(slot_count.unwrap_or(0));
         let bytes = 8 * places.size_bytes();
-        let parts = parallel::map(parts, bytes, |part| gather(rows, part, write_key));
+        let heap = Heap::default();
+        let parts = parallel::map(parts, bytes, |part| gather(rows, part, write_key, &heap));
 
         let (mut first, mut size_bytes) = (0, 0);
         let runs = parts.into_iter().map(|(groups, groups_bytes)| {
@@ -63,7 +66,7 @@ impl Groups {
         };
         Groups {
             by_key: (seeded.with_items(&groups, hash, &|_, _| false)).expect("no two agree"),
-            groups,
+            groups: PackedSlab::of(groups, heap),
             places: places
                 .map(|(group, position)| (SlotId(group.into_inner()), position.into_inner())),
             postponed: Vec::new(),
@@ -77,7 +80,9 @@ fn gather(
     rows: &Slab<SmallBytes>,
     part: Vec<Vec<SlotId>>,
     write_key: WriteKey<'_>,
+    heap: &Heap,
 ) -> (Vec<Group>, usize) {
+    let mut filler = Filler::new(heap);
     let (mut groups, mut size_bytes) = (Vec::<Group>::new(), 0);
     let (mut by_key, mut key) = (SlotIndex::default(), Vec::new());
     for slots in part {
@@ -92,7 +97,7 @@ fn gather(
                 by_key.insert(&key, group);
                 size_bytes += group_bytes(&key);
                 groups.push(Group {
-                    key: SmallBytes::new(&key),
+                    key: SmallBytes::new_with(&key, &mut filler),
                     members: SmallVec::new(),
                 });
             }

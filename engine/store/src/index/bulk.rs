@@ -2,6 +2,7 @@
 
 use super::{Entries, Index, Indexed, TREE_ENTRY_BYTES};
 use crate::groups::Groups;
+use crate::heap::{Filler, Heap};
 use crate::small_bytes::SmallBytes;
 use crate::tree::{Leaves, Tree};
 use crate::{SlotId, SlotIndex, parallel};
@@ -62,8 +63,11 @@ impl Index {
     fn build_tree(&self, table: Indexed<'_>, has: Has<'_>) -> Option<(Tree, usize)> {
         let Indexed { layout, rows } = table;
         let bounds = self.bounds_of_parts(table, has, (PARTS_MAX, SAMPLES_PER_PART));
-        let parts = rows.deal(bounds.len() + 1, |slot, _, key| {
-            let entry = has(slot).then(|| self.entry(table, slot, key))?;
+        let heap = Heap::default();
+        let tools = || (Vec::new(), Filler::new(&heap));
+        let parts = rows.deal(bounds.len() + 1, tools, |slot, _, (key, filler)| {
+            let indexed_bytes = has(slot).then(|| self.write_sort_key(table, slot, key))?;
+            let entry = (SmallBytes::new_with(key, filler), slot, indexed_bytes);
             Some((bounds.partition_point(|bound| *bound < entry.0), entry))
         });
         let sorted = parallel::map(parts, rows.len() * TREE_ENTRY_BYTES, |pieces| {
@@ -83,9 +87,9 @@ impl Index {
         }
         let long_key_bytes = sorted.iter().map(|(bytes, _)| bytes).sum();
         let leaves = parallel::map(sorted, rows.len() * TREE_ENTRY_BYTES, |(_, part)| {
-            Leaves::of(part.into_iter().map(|(key, slot, _)| (key, slot)))
+            Leaves::of(part.into_iter().map(|(key, slot, _)| (key, slot)), &heap)
         });
-        Some((Tree::of(leaves), long_key_bytes))
+        Some((Tree::of(leaves, heap), long_key_bytes))
     }
 
     /// Adds ascending keys that an ordered index lacks.
@@ -98,13 +102,29 @@ impl Index {
         tree.merge(run);
     }
 
+    /// A row's key, made to be [merged](Index::merge) into this ordered index.
     #[inline]
-    pub(crate) fn entry(&self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) -> Entry {
+    pub(crate) fn key_to_merge(
+        &self,
+        table: Indexed<'_>,
+        slot: SlotId,
+        key: &mut Vec<u8>,
+    ) -> SmallBytes {
+        let Entries::Ordered(tree) = &self.entries else {
+            panic!("index `{}` is not ordered", self.def.name);
+        };
+        self.write_sort_key(table, slot, key);
+        SmallBytes::new_in(key, tree.heap())
+    }
+
+    /// Returns how much of the key is the index's own columns.
+    #[inline]
+    fn write_sort_key(&self, table: Indexed<'_>, slot: SlotId, key: &mut Vec<u8>) -> u32 {
         let row = &table.rows[slot];
         self.write_key(table.layout, row, key);
         let indexed_bytes = key.len() as u32;
         (table.layout).write_ordered(row, table.layout.key_columns(), key);
-        (SmallBytes::new(key), slot, indexed_bytes)
+        indexed_bytes
     }
 
     /// Keys that cut the index into parts of about equal size.
@@ -118,7 +138,10 @@ impl Index {
         let stride = PART_ROWS.max(slot_count as usize / parts_max) / samples_per_part;
         let (slots, mut key) = ((0..slot_count).step_by(stride | 1).map(SlotId), Vec::new());
         let slots = slots.filter(|&slot| table.rows.get(slot).is_some() && has(slot));
-        let mut sample = Vec::from_iter(slots.map(|slot| self.entry(table, slot, &mut key).0));
+        let mut sample = Vec::from_iter(slots.map(|slot| {
+            self.write_sort_key(table, slot, &mut key);
+            SmallBytes::loose(&key)
+        }));
         sample.sort_unstable();
         let bounds = sample.into_iter().step_by(samples_per_part);
         bounds.skip(1).collect()

@@ -29,7 +29,7 @@ impl SlotIndex {
         agree: &(dyn Fn(SlotId, SlotId) -> bool + Sync),
     ) -> Option<SlotIndex> {
         let part_bits = (depth_for(items.len()).saturating_sub(PART_DEPTH)).min(PART_BITS_MAX);
-        let parts = items.deal(1 << part_bits, |slot, item, buffer| {
+        let parts = items.deal(1 << part_bits, Vec::new, |slot, item, buffer| {
             hash(slot, item, buffer).map(|hash| (hash.leading(part_bits), (hash, slot)))
         });
         self.with_parts(parts, agree)

@@ -6,6 +6,7 @@
 
 use super::Table;
 use super::lengths::Lengths;
+use crate::heap::Heap;
 use crate::index::Index;
 use crate::slots::Revision;
 use crate::small_bytes::SmallBytes;
@@ -136,7 +137,12 @@ struct Insertion {
 
 impl Insertion {
     /// Copies the earlier columns, and calls `meet` at the place of each added one.
-    fn copy(&self, row: &[u8], meet: impl Fn(&[u8], &mut &[u8], &mut RowBuffer)) -> SmallBytes {
+    fn copy(
+        &self,
+        row: &[u8],
+        heap: Option<&Heap>,
+        meet: impl Fn(&[u8], &mut &[u8], &mut RowBuffer),
+    ) -> SmallBytes {
         let (mut rest, mut out, mut copied) = (row, RowBuffer::new(), 0);
         for (added, fill) in self.fills.iter().enumerate() {
             let (mut reader, before) = (Reader::new(rest), usize::from(fill.column) - added);
@@ -148,17 +154,17 @@ impl Insertion {
             meet(&fill.value, &mut rest, &mut out);
         }
         out.extend_from_slice(rest);
-        SmallBytes::new(&out)
+        SmallBytes::loose_or_in(&out, heap)
     }
 }
 
 impl Revision<SmallBytes> for Insertion {
-    fn apply(&self, row: &SmallBytes) -> SmallBytes {
-        self.copy(row, |fill, _, out| out.extend_from_slice(fill))
+    fn apply(&self, row: &SmallBytes, heap: Option<&Heap>) -> SmallBytes {
+        self.copy(row, heap, |fill, _, out| out.extend_from_slice(fill))
     }
 
-    fn revert(&self, row: &SmallBytes) -> SmallBytes {
-        self.copy(row, |fill, rest, _| {
+    fn revert(&self, row: &SmallBytes, heap: Option<&Heap>) -> SmallBytes {
+        self.copy(row, heap, |fill, rest, _| {
             *rest = rest
                 .strip_prefix(fill)
                 .expect("a row that is as it was filled")
@@ -270,6 +276,7 @@ impl Table {
     /// Fills in about this many bytes of the rows that nothing has reached yet, since every read is
     /// a little slower while there are any. Returns whether some are left.
     pub fn fill_rows(&mut self, mut bytes: usize) -> bool {
+        self.rows.pack();
         self.rows.sweep(|row| {
             bytes = bytes.saturating_sub(size_of::<SmallBytes>() + row.map_or(0, |it| it.len()));
             bytes > 0

@@ -86,13 +86,17 @@ impl Table {
             .step_by(64)
             .map(|_| AtomicU64::new(0));
         let picked = Vec::from_iter(words);
-        self.rows.deal(1, |SlotId(slot), row, _| {
-            let word = &picked[slot as usize / 64];
-            // A page has whole words, and only one thread works on it.
-            let bit = u64::from(is_picked(row)) << (slot % 64);
-            word.store(word.load(Relaxed) | bit, Relaxed);
-            None::<(usize, ())>
-        });
+        self.rows.deal(
+            1,
+            || (),
+            |SlotId(slot), row, _| {
+                let word = &picked[slot as usize / 64];
+                // A page has whole words, and only one thread works on it.
+                let bit = u64::from(is_picked(row)) << (slot % 64);
+                word.store(word.load(Relaxed) | bit, Relaxed);
+                None::<(usize, ())>
+            },
+        );
         let mut added = AddedIndex {
             index: Index::new(self.index(index).def.clone()),
             picked: picked.into_iter().map(AtomicU64::into_inner).collect(),

@@ -2,6 +2,7 @@
 
 use super::Table;
 use super::lengths::Lengths;
+use crate::heap::Filler;
 use crate::index::Index;
 use crate::small_bytes::SmallBytes;
 use crate::{SlotId, parallel};
@@ -33,12 +34,15 @@ impl Table {
     pub fn load_rows(&mut self, chunks: &[Vec<u8>], row_bytes_max: usize) -> Result<(), LoadError> {
         let bytes = chunks.iter().map(Vec::len).sum();
         let checked = parallel::map(chunks, bytes, |chunk| self.check_rows(chunk, row_bytes_max));
-        let mut runs = Vec::with_capacity(chunks.len());
+        let (mut runs, heap) = (Vec::with_capacity(chunks.len()), self.rows.heap().clone());
         for (chunk, totals) in chunks.iter().zip(checked) {
             let (totals, mut reader) = (totals?, Reader::new(chunk));
             self.row_sum = self.row_sum.wrapping_add(totals.row_sum);
             self.lengths.add_all(&totals.lengths);
-            let rows = std::iter::from_fn(move || reader.bytes().ok().map(SmallBytes::new));
+            let mut filler = Filler::new(&heap);
+            let rows = std::iter::from_fn(move || {
+                Some(SmallBytes::new_with(reader.bytes().ok()?, &mut filler))
+            });
             runs.push((totals.count, rows));
         }
         self.rows.append(runs, bytes);

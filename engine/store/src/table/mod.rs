@@ -16,10 +16,11 @@ pub use wider_columns::{WidenedColumns, WiderColumn};
 
 use crate::groups::{Passage, Refilings};
 use crate::index::{Index, Indexed};
+use crate::packed_slab::PackedSlab;
 use crate::paged::PAGE_LENGTH;
 use crate::small_bytes::SmallBytes;
 use crate::spare_index::SpareIndex;
-use crate::{CacheLine, CaptureId, KeyHash, Rows, Slab, SlotId, SlotIndex};
+use crate::{CacheLine, CaptureId, KeyHash, Rows, SlotId, SlotIndex};
 use added_columns::Fills;
 use added_indexes::AddedIndex;
 use added_sizes::AddedSizes;
@@ -43,7 +44,7 @@ pub struct Table {
     key_mask: ColumnMask,
     indexed_mask: ColumnMask,
     unique_mask: ColumnMask,
-    rows: Slab<SmallBytes>,
+    rows: PackedSlab<SmallBytes>,
     by_key: SlotIndex,
     indexes: Vec<Index>,
     unfiled: Unfiled,
@@ -71,7 +72,7 @@ impl Table {
             key_mask: ColumnMask::of(&def.key),
             indexed_mask: columns_of(def.indexes.iter()),
             unique_mask: columns_of(def.indexes.iter().filter(|index| index.unique)),
-            rows: Slab::default(),
+            rows: PackedSlab::default(),
             by_key: SlotIndex::default(),
             indexes: def.indexes.iter().cloned().map(Index::new).collect(),
             unfiled: Unfiled::default(),
@@ -360,7 +361,8 @@ impl Table {
     /// The caller has checked that no row has this one's primary key.
     #[inline]
     pub fn insert(&mut self, row: &[u8]) -> SlotId {
-        let slot = self.rows.insert(SmallBytes::new(row));
+        let stored = SmallBytes::new_in(row, self.rows.heap());
+        let slot = self.rows.insert(stored);
         self.note_write(row);
         self.row_sum = self
             .row_sum
@@ -428,7 +430,9 @@ impl Table {
             self.lengths.remove(stored.len());
             self.lengths.add(row.len());
         }
-        stored.set(row);
+        if !stored.overwrite_short(row) {
+            self.rows.set_long(slot, row);
+        }
     }
 
     /// Other rows may move to lower slots.
@@ -444,6 +448,8 @@ impl Table {
         self.by_key
             .remove(self.layout.key(&row, &mut self.scratch), slot);
         self.lengths.remove(row.len());
+        drop(row);
+        self.rows.pack();
         while self.rows.is_sparse() {
             self.shorten();
         }
@@ -498,6 +504,8 @@ impl Table {
 
     /// As [`Slab::read_capture`]. Each row is preceded by its length.
     pub fn read_capture(&mut self, id: CaptureId, bytes_max: usize, out: &mut Vec<u8>) -> bool {
+        // Reading revises rows, and so may have left holes.
+        self.rows.pack();
         self.rows.read_capture(id, bytes_max, out)
     }
 

@@ -6,6 +6,7 @@
 use super::Table;
 use super::added_columns::Fills;
 use super::lengths::Lengths;
+use crate::heap::Heap;
 use crate::slots::Revision;
 use crate::small_bytes::SmallBytes;
 use crate::{SlotId, Widening};
@@ -105,12 +106,14 @@ impl RowWidening {
 }
 
 impl Revision<SmallBytes> for RowWidening {
-    fn apply(&self, row: &SmallBytes) -> SmallBytes {
-        self.with_wider(row, SmallBytes::new)
+    fn apply(&self, row: &SmallBytes, heap: Option<&Heap>) -> SmallBytes {
+        self.with_wider(row, |it| SmallBytes::loose_or_in(it, heap))
     }
 
-    fn revert(&self, row: &SmallBytes) -> SmallBytes {
-        self.copy((&self.new, row), Widening::revert, SmallBytes::new)
+    fn revert(&self, row: &SmallBytes, heap: Option<&Heap>) -> SmallBytes {
+        self.copy((&self.new, row), Widening::revert, |it| {
+            SmallBytes::loose_or_in(it, heap)
+        })
     }
 }
 

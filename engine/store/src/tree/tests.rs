@@ -57,9 +57,11 @@ fn ranges_ranks_and_counts_match_a_plain_map_as_the_tree_grows_and_drains() {
     for (seed, keys) in (0..).zip([1, 33, 70, 1100, 2100, 5000, 60_000]) {
         let mut rng = Rng::with_seed(seed);
         let mut model = Model::from_iter((0..keys).step_by(2).map(|it| (key(it), SlotId(it))));
-        let rows = Vec::from_iter(model.iter().map(|(key, &it)| (SmallBytes::new(key), it)));
+        let rows = Vec::from_iter(model.iter().map(|(key, &it)| (SmallBytes::loose(key), it)));
         let parts = rows.chunks(rng.usize(1..100)).chain([&[][..]]);
-        let mut tree = Tree::of(parts.map(|it| Leaves::of(it.iter().cloned())).collect());
+        let heap = Heap::default();
+        let parts = parts.map(|it| Leaves::of(it.iter().cloned(), &heap));
+        let mut tree = Tree::of(parts.collect(), heap);
         for round in 0..6 {
             let mut numbers = Vec::from_iter(0..keys);
             match round % 3 {
@@ -75,7 +77,7 @@ fn ranges_ranks_and_counts_match_a_plain_map_as_the_tree_grows_and_drains() {
                     let mut run = Vec::from_iter(near.map(self::key));
                     run.retain(|key| !model.contains_key(key));
                     model.extend(run.iter().map(|key| (key.clone(), slot)));
-                    tree.merge(run.iter().map(|it| (SmallBytes::new(it), slot)).collect());
+                    tree.merge(run.iter().map(|it| (SmallBytes::loose(it), slot)).collect());
                 } else if round % 2 == 0 {
                     tree.insert(&key, slot);
                     model.insert(key, slot);
