@@ -5,7 +5,7 @@
 //! gathered, the emptiest pages are marked as leaving, and a pass over the owner moves their blocks out.
 //!
 //! Each freed byte pays for a little of that pass. So it needs no thread and makes no pause, and holes
-//! never come to much more than an eighth of the owner's size.
+//! never come to much more than a sixth of the owner's size.
 
 mod long_bytes;
 mod packed_vec;
@@ -14,18 +14,20 @@ mod pages;
 pub(crate) use long_bytes::{Filler, LongBytes};
 pub(crate) use packed_vec::PackedVec;
 
-use pages::{Pages, Place};
+use pages::{Class, Home, Pages, Place};
 use std::ptr::NonNull;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-/// A pass begins when holes are one part in this many of the owner, and ends before they are two.
+/// A pass begins when holes are one part in this many of the owner. A freed byte pays for moving as many.
 const HOLE_SHARE: usize = 16;
-/// More than the part-filled pages of all sizes in a small heap, which no pass could free.
-const HOLE_BYTES_MIN: usize = 64 << 10;
-/// How many freed bytes one step answers for. The most takes about 100 µs.
+/// Reading this many bytes in order takes as long as moving one.
+const READS_PER_MOVE: usize = 4;
+/// So that a small heap is left alone.
+const HOLE_BYTES_MIN: usize = 16 << 10;
+/// How many freed bytes one step answers for. The most takes a few hundred microseconds.
 const STEP_BYTES_MIN: usize = 4 << 10;
-const STEP_BYTES_MAX: usize = 64 << 10;
+const STEP_BYTES_MAX: usize = 80 << 10;
 
 /// A handle. The pages last as long as any handle or block does.
 #[derive(Clone, Debug, Default)]
@@ -35,7 +37,9 @@ pub(crate) struct Heap(Arc<Shared>);
 struct Shared {
     /// Only loading, copying and a read that revises its row come from several threads at once.
     pages: Mutex<Pages>,
-    /// What has been freed, and has not paid for a step yet. It is written under the lock.
+    /// Written only under the lock, as is the next.
+    is_in_pass: AtomicBool,
+    /// What has been freed, and has not paid for a step yet.
     owed_bytes: AtomicUsize,
 }
 
@@ -45,7 +49,7 @@ pub(crate) struct Block<N> {
     data: NonNull<u8>,
     /// Without one, the memory is its wrapper's to free.
     heap: Option<Heap>,
-    page: u32,
+    home: Home,
     note: N,
 }
 
@@ -58,7 +62,7 @@ impl<N> Block<N> {
     fn place(&self) -> Place {
         Place {
             data: self.data,
-            page: self.page,
+            home: self.home,
         }
     }
 }
@@ -68,7 +72,9 @@ impl<N> Drop for Block<N> {
     fn drop(&mut self) {
         if let Some(heap) = &self.heap {
             let mut pages = heap.lock();
-            let owed = heap.0.owed_bytes.load(Relaxed) + pages.free(self.place());
+            // SAFETY: it is this heap's, and this is its end.
+            unsafe { pages.free(self.place()) };
+            let owed = heap.0.owed_bytes.load(Relaxed) + self.home.class().bytes();
             heap.0.owed_bytes.store(owed, Relaxed);
         }
     }
@@ -80,16 +86,16 @@ impl Heap {
     }
 
     fn allocate<N>(&self, bytes: usize, note: N) -> Block<N> {
-        let place = self.lock().allocate(bytes);
+        let place = self.lock().allocate(Class::of(bytes));
         self.block_at(place, note)
     }
 
-    fn block_at<N>(&self, Place { data, page }: Place, note: N) -> Block<N> {
+    fn block_at<N>(&self, Place { data, home }: Place, note: N) -> Block<N> {
         let heap = Some(self.clone());
         Block {
             data,
             heap,
-            page,
+            home,
             note,
         }
     }
@@ -105,10 +111,16 @@ impl Heap {
     #[cold]
     pub(crate) fn step(&self, other_bytes: usize, visit: impl FnOnce(&mut Mover<'_>) -> bool) {
         let mut pages = self.lock();
-        let (owed, is_first) = (self.0.owed_bytes.load(Relaxed), !pages.is_in_pass());
+        let (owed, is_first) = (
+            self.0.owed_bytes.load(Relaxed),
+            !self.0.is_in_pass.load(Relaxed),
+        );
         let holes_max = HOLE_BYTES_MIN + (pages.used_bytes() + other_bytes) / HOLE_SHARE;
-        if is_first && (pages.hole_bytes() <= holes_max || !pages.begin_pass()) {
-            return self.0.owed_bytes.store(0, Relaxed);
+        if is_first {
+            if pages.hole_bytes() <= holes_max {
+                return self.0.owed_bytes.store(0, Relaxed);
+            }
+            pages.pick_leaving(holes_max);
         }
         let paid = owed.min(STEP_BYTES_MAX);
         self.0.owed_bytes.store(owed - paid, Relaxed);
@@ -118,9 +130,7 @@ impl Heap {
             budget_bytes: paid * HOLE_SHARE,
             is_first,
         };
-        if visit(&mut mover) {
-            pages.end_pass();
-        }
+        self.0.is_in_pass.store(!visit(&mut mover), Relaxed);
     }
 }
 
@@ -142,19 +152,22 @@ impl Mover<'_> {
     /// For memory that the owner has read on its way.
     #[inline]
     pub(crate) fn spend(&mut self, bytes: usize) {
-        self.budget_bytes = self.budget_bytes.saturating_sub(bytes);
+        self.budget_bytes = self.budget_bytes.saturating_sub(bytes / READS_PER_MOVE);
     }
 
     #[inline]
     fn visit<N>(&mut self, block: &mut Block<N>) {
         let is_own = (block.heap.as_ref()).is_some_and(|it| Arc::ptr_eq(&it.0, &self.heap.0));
-        if is_own && let Some(bytes) = self.pages.size_if_leaving(block.page) {
-            let to = self.pages.allocate(bytes);
-            // SAFETY: both blocks have this size, and nothing else reaches either.
-            unsafe { to.data.copy_from_nonoverlapping(block.data, bytes) };
-            self.pages.free(block.place());
-            (block.data, block.page) = (to.data, to.page);
-            self.spend(bytes);
+        if is_own && self.pages.is_leaving(block.home) {
+            let class = block.home.class();
+            let (to, bytes) = (self.pages.allocate(class), class.bytes());
+            // SAFETY: both have this size, nothing else reaches either, and the old one is not used again.
+            unsafe {
+                to.data.copy_from_nonoverlapping(block.data, bytes);
+                self.pages.free(block.place());
+            }
+            (block.data, block.home) = (to.data, to.home);
+            self.budget_bytes = self.budget_bytes.saturating_sub(bytes);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A byte string in a heap, or a passing copy of one outside any.
 
-use super::pages::class_of;
+use super::pages::{Class, Home};
 use super::{Block, Heap, Mover};
 use std::ops::Deref;
 use std::ptr::{self, NonNull};
@@ -23,7 +23,7 @@ impl LongBytes {
             note: length_of(bytes),
             data: NonNull::from(Box::leak(Box::<[u8]>::from(bytes))).cast(),
             heap: None,
-            page: 0,
+            home: Home::default(),
         })
     }
 
@@ -52,8 +52,7 @@ impl LongBytes {
     /// Returns whether its block is of the size that they need. If not, nothing has changed.
     #[inline]
     pub(crate) fn overwrite(&mut self, bytes: &[u8]) -> bool {
-        let fits = self.0.heap.is_some()
-            && (bytes.len() == self.len() || class_of(bytes.len()) == class_of(self.len()));
+        let fits = self.0.heap.is_some() && Class::of(bytes.len()) == self.0.home.class();
         if fits {
             // SAFETY: its block has the size of that class.
             unsafe { self.write(bytes) };
@@ -107,15 +106,15 @@ impl<'a> Filler<'a> {
     }
 
     pub(crate) fn keep(&mut self, bytes: &[u8]) -> LongBytes {
-        let (class, _) = class_of(bytes.len());
-        if self.classes.len() <= class {
-            self.classes.resize_with(class + 1, Default::default);
+        let class = Class::of(bytes.len());
+        if self.classes.len() <= class.0 {
+            self.classes.resize_with(class.0 + 1, Default::default);
         }
-        let (taken, spare) = &mut self.classes[class];
+        let (taken, spare) = &mut self.classes[class.0];
         if spare.is_empty() {
             // It takes few at first, since what it does not use becomes holes.
             let (count, mut pages) = ((1 + *taken / 8).min(BATCH_MAX), self.heap.lock());
-            spare.extend((0..count).map(|_| self.heap.block_at(pages.allocate(bytes.len()), 0)));
+            spare.extend((0..count).map(|_| self.heap.block_at(pages.allocate(class), 0)));
             spare.reverse();
             *taken += count;
         }

@@ -1,6 +1,6 @@
 //! A short vector in a heap. Its capacity changes only when its owner moves the items to another.
 
-use super::pages::ALIGNMENT;
+use super::pages::{ALIGNMENT, Home};
 use super::{Block, Heap, Mover};
 use std::fmt;
 use std::marker::PhantomData;
@@ -21,7 +21,7 @@ impl<T> Default for PackedVec<T> {
         let block = Block {
             data: NonNull::<T>::dangling().cast(),
             heap: None,
-            page: 0,
+            home: Home::default(),
             note: Counts::default(),
         };
         PackedVec(block, PhantomData)

@@ -1,4 +1,8 @@
-//! The pages of a heap. Each holds blocks of one size, and goes back to the allocator with its last.
+//! The pages of a heap. Blocks of all sizes are cut from the newest, and a freed one serves the next
+//! block of its size. A page goes back to the allocator with its last block.
+//!
+//! Sizes share pages so that a large heap needs only large pages. An allocator puts small ones side
+//! by side in pages of its own, which would have holes in turn.
 
 use std::alloc::{self, Layout};
 use std::ptr::NonNull;
@@ -6,114 +10,161 @@ use std::ptr::NonNull;
 pub(super) const ALIGNMENT: usize = 8;
 /// Each doubling has two to the power of this many sizes, so a block wastes a sixteenth at most.
 const SIZE_BITS: u32 = 4;
-/// A new page takes at most one part in this many of what its class holds.
-const PAGE_SHARE: usize = 32;
+/// Enough for blocks of 4 GiB.
+const CLASS_BITS: u32 = 9;
+/// A new page takes at most one part in this many of what the heap holds.
+const PAGE_SHARE: usize = 8;
 const PAGE_BYTES_MIN: usize = 256;
 /// Allocators give a block of this size pages of its own, which then serve any other use.
 const PAGE_BYTES_MAX: usize = 1 << 20;
 /// For an allocator's own header, which would otherwise take it to its next size.
 const PAGE_SLACK_SHARE: usize = 128;
 
-/// The number of the class for a block of this length, and the size of that class's blocks.
-#[inline]
-pub(super) fn class_of(bytes: usize) -> (usize, usize) {
-    let last_word = bytes.saturating_sub(1) / ALIGNMENT;
-    let shift = (last_word | 1 << SIZE_BITS).ilog2() - SIZE_BITS;
-    let steps = (last_word >> shift) + 1;
-    let class = ((shift as usize) << SIZE_BITS) + steps - 1;
-    (class, (steps << shift) * ALIGNMENT)
+/// Blocks of one size.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) struct Class(pub(super) usize);
+
+impl Class {
+    #[inline]
+    pub(super) fn of(bytes: usize) -> Self {
+        let last_word = bytes.saturating_sub(1) / ALIGNMENT;
+        let shift = (last_word | 1 << SIZE_BITS).ilog2() - SIZE_BITS;
+        Class(((shift as usize) << SIZE_BITS) + (last_word >> shift))
+    }
+
+    #[inline]
+    pub(super) fn bytes(self) -> usize {
+        let shift = (self.0 >> SIZE_BITS).saturating_sub(1);
+        ((self.0 - (shift << SIZE_BITS) + 1) << shift) * ALIGNMENT
+    }
+}
+
+/// A block's page and its class, in one word.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Home(u32);
+
+impl Home {
+    fn page(self) -> u32 {
+        self.0 >> CLASS_BITS
+    }
+
+    #[inline]
+    pub(super) fn class(self) -> Class {
+        Class(self.0 as usize & ((1 << CLASS_BITS) - 1))
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Place {
     pub(super) data: NonNull<u8>,
-    pub(super) page: u32,
+    pub(super) home: Home,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Pages {
     pages: Vec<Option<Page>>,
     vacant: Vec<u32>,
-    classes: Vec<Class>,
-    page_bytes: usize,
+    /// The page from which new blocks are cut.
+    newest: Option<u32>,
+    classes: Vec<ClassTotals>,
     used_bytes: usize,
-    /// The pages that the running pass began with. A number may have gone to another page since.
-    leaving: Vec<u32>,
+    hole_bytes: usize,
 }
 
 #[derive(Debug, Default)]
-struct Class {
-    /// The pages that have room and are not leaving. New blocks go to the last.
-    open: Vec<u32>,
-    used_bytes: usize,
+struct ClassTotals {
+    /// Every page that has a hole of this size. Some may have gone, or begun to leave.
+    with_holes: Vec<u32>,
+    used: usize,
+    holes: usize,
 }
 
 #[derive(Debug)]
 struct Page {
     data: NonNull<u8>,
-    block_bytes: u32,
-    capacity: u16,
-    /// The blocks from this one on have never been used.
-    fresh: u16,
-    holes: Vec<u16>,
-    /// Its position among the open ones, while it is there.
-    open_at: u32,
+    bytes: usize,
+    /// Nothing has been cut from here on.
+    cut_bytes: usize,
+    used_bytes: usize,
+    /// By class.
+    holes: Vec<Holes>,
+    /// Its holes are not used again.
     is_leaving: bool,
 }
 
-// SAFETY: it owns its memory, and never reads or writes it.
+/// A list. Each hole begins with the offset of the next.
+#[derive(Clone, Copy, Debug, Default)]
+struct Holes {
+    first: u32,
+    count: u32,
+}
+
+// SAFETY: it owns its memory, and touches only its holes.
 unsafe impl Send for Page {}
 
 impl Page {
-    fn new(block_bytes: usize, class_bytes: usize) -> Self {
-        let wanted = (class_bytes / PAGE_SHARE).clamp(PAGE_BYTES_MIN, PAGE_BYTES_MAX);
-        let bytes = 1 << wanted.ilog2();
-        let capacity = (bytes - bytes / PAGE_SLACK_SHARE) / block_bytes;
-        let capacity = capacity.clamp(1, u16::MAX.into());
-        let layout = layout_of(capacity * block_bytes);
-        // SAFETY: no block is empty.
-        let data = NonNull::new(unsafe { alloc::alloc(layout) });
+    fn new(bytes: usize) -> Self {
+        // SAFETY: a page holds a block, and no block is empty.
+        let data = NonNull::new(unsafe { alloc::alloc(layout_of(bytes)) });
         Page {
-            data: data.unwrap_or_else(|| alloc::handle_alloc_error(layout)),
-            block_bytes: block_bytes.try_into().expect("a block under 4 GiB"),
-            capacity: capacity as u16,
-            fresh: 0,
+            data: data.unwrap_or_else(|| alloc::handle_alloc_error(layout_of(bytes))),
+            bytes,
+            cut_bytes: 0,
+            used_bytes: 0,
             holes: Vec::new(),
-            open_at: 0,
             is_leaving: false,
         }
     }
 
-    fn bytes(&self) -> usize {
-        usize::from(self.capacity) * self.block_bytes as usize
+    #[inline]
+    fn take_hole(&mut self, class: Class) -> Option<NonNull<u8>> {
+        let holes = self.holes.get_mut(class.0);
+        let holes = holes.filter(|it| it.count > 0 && !self.is_leaving)?;
+        // SAFETY: `add_hole` has put it on the list, and nothing has written it since.
+        let hole = unsafe { self.data.add(holes.first as usize) };
+        // SAFETY: likewise.
+        (holes.first, holes.count) = (unsafe { hole.cast().read() }, holes.count - 1);
+        self.used_bytes += class.bytes();
+        Some(hole)
     }
 
-    fn used(&self) -> usize {
-        usize::from(self.fresh) - self.holes.len()
+    #[inline]
+    fn cut(&mut self, bytes: usize) -> Option<NonNull<u8>> {
+        (bytes <= self.bytes - self.cut_bytes).then(|| {
+            (self.cut_bytes, self.used_bytes) = (self.cut_bytes + bytes, self.used_bytes + bytes);
+            // SAFETY: it lies inside the page.
+            unsafe { self.data.add(self.cut_bytes - bytes) }
+        })
     }
 
-    fn is_full(&self) -> bool {
-        self.used() == self.capacity.into()
-    }
-
-    fn hole_bytes(&self) -> usize {
-        self.bytes() - self.used() * self.block_bytes as usize
+    /// Returns whether it is the page's only one of this class.
+    ///
+    /// # Safety
+    /// It must be a block of this page and this class, which nothing uses any more.
+    #[inline]
+    unsafe fn add_hole(&mut self, block: NonNull<u8>, class: Class) -> bool {
+        if self.holes.len() <= class.0 {
+            self.holes.resize(class.0 + 1, Holes::default());
+        }
+        let holes = &mut self.holes[class.0];
+        // SAFETY: every block has room for an offset, and is aligned for one.
+        unsafe { block.cast().write(holes.first) };
+        holes.first = (block.addr().get() - self.data.addr().get()) as u32;
+        holes.count += 1;
+        self.used_bytes -= class.bytes();
+        holes.count == 1
     }
 }
 
 impl Drop for Page {
     fn drop(&mut self) {
         // SAFETY: it was allocated so. A page is dropped only when it has no block left.
-        unsafe { alloc::dealloc(self.data.as_ptr(), layout_of(self.bytes())) }
+        unsafe { alloc::dealloc(self.data.as_ptr(), layout_of(self.bytes)) }
     }
 }
 
 fn layout_of(bytes: usize) -> Layout {
     Layout::from_size_align(bytes, ALIGNMENT).expect("a page under 4 GiB")
-}
-
-fn page_at(pages: &mut [Option<Page>], number: u32) -> &mut Page {
-    pages[number as usize].as_mut().expect("a page in use")
 }
 
 impl Pages {
@@ -122,144 +173,141 @@ impl Pages {
     }
 
     pub(super) fn hole_bytes(&self) -> usize {
-        self.page_bytes - self.used_bytes
+        self.hole_bytes
     }
 
-    pub(super) fn allocate(&mut self, bytes: usize) -> Place {
-        let (class, block_bytes) = class_of(bytes);
-        if self.classes.len() <= class {
-            self.classes.resize_with(class + 1, Class::default);
+    pub(super) fn allocate(&mut self, class: Class) -> Place {
+        if self.classes.len() <= class.0 {
+            assert!(class.bytes() <= u32::MAX as usize, "a block under 4 GiB");
+            self.classes.resize_with(class.0 + 1, ClassTotals::default);
         }
-        let open = self.classes[class].open.last().copied();
-        let number = open.unwrap_or_else(|| self.add_page(class, block_bytes));
-        let (page, class) = (page_at(&mut self.pages, number), &mut self.classes[class]);
-        let position = page.holes.pop().unwrap_or_else(|| {
-            page.fresh += 1;
-            page.fresh - 1
-        });
-        if page.is_full() {
-            class.open.pop();
-            page.holes.shrink_to(ALIGNMENT);
-        }
-        class.used_bytes += block_bytes;
-        self.used_bytes += block_bytes;
-        Place {
-            // SAFETY: an open page is not full, so the block lies inside it.
-            data: unsafe { page.data.add(usize::from(position) * block_bytes) },
-            page: number,
-        }
+        let (data, page) = (self.take_hole(class)).unwrap_or_else(|| self.cut(class.bytes()));
+        self.classes[class.0].used += 1;
+        self.used_bytes += class.bytes();
+        let home = Home(page << CLASS_BITS | class.0 as u32);
+        Place { data, home }
     }
 
-    /// Returns the size of the block, which must be in use.
-    pub(super) fn free(&mut self, place: Place) -> usize {
-        let page = page_at(&mut self.pages, place.page);
-        let (class, block_bytes) = class_of(page.block_bytes as usize);
-        let (was_full, is_leaving) = (page.is_full(), page.is_leaving);
-        let offset = place.data.addr().get() - page.data.addr().get();
-        page.holes.push((offset as u32 / page.block_bytes) as u16);
-        let is_empty = page.used() == 0;
-        self.classes[class].used_bytes -= block_bytes;
-        self.used_bytes -= block_bytes;
-        if was_full {
-            self.open(class, place.page);
-        }
-        // The last open page stays, or one row that comes and goes would take a new one each time.
-        if is_empty && (is_leaving || self.classes[class].open.len() > 1) {
-            if !is_leaving {
-                self.close(class, place.page);
+    #[inline]
+    fn take_hole(&mut self, class: Class) -> Option<(NonNull<u8>, u32)> {
+        let totals = &mut self.classes[class.0];
+        loop {
+            let number = *totals.with_holes.last()?;
+            let page = self.pages[number as usize].as_mut();
+            let taken = page.and_then(|it| Some((it.take_hole(class)?, it.holes[class.0].count)));
+            if taken.is_none_or(|(_, left)| left == 0) {
+                totals.with_holes.pop();
             }
-            self.remove_page(place.page);
+            if let Some((hole, _)) = taken {
+                totals.holes -= 1;
+                self.hole_bytes -= class.bytes();
+                return Some((hole, number));
+            }
         }
-        block_bytes
     }
 
+    #[inline]
+    fn cut(&mut self, bytes: usize) -> (NonNull<u8>, u32) {
+        loop {
+            if let Some(number) = self.newest
+                && let Some(block) = self.page(number).cut(bytes)
+            {
+                return (block, number);
+            }
+            self.add_page(bytes);
+        }
+    }
+
+    #[inline]
+    fn page(&mut self, number: u32) -> &mut Page {
+        self.pages[number as usize].as_mut().expect("a page in use")
+    }
+
+    /// The next blocks are likely to be of this one's size.
     #[cold]
-    fn add_page(&mut self, class: usize, block_bytes: usize) -> u32 {
-        let page = Page::new(block_bytes, self.classes[class].used_bytes);
-        self.page_bytes += page.bytes();
+    fn add_page(&mut self, block_bytes: usize) {
+        let wanted = (self.used_bytes / PAGE_SHARE).clamp(PAGE_BYTES_MIN, PAGE_BYTES_MAX);
+        let bytes = 1 << wanted.ilog2();
+        let blocks = ((bytes - bytes / PAGE_SLACK_SHARE) / block_bytes).max(1);
         let number = self.vacant.pop().unwrap_or_else(|| {
             self.pages.push(None);
             self.pages.len() as u32 - 1
         });
-        self.pages[number as usize] = Some(page);
-        self.open(class, number);
-        number
-    }
-
-    fn remove_page(&mut self, number: u32) {
-        let page = self.pages[number as usize].take().expect("a page in use");
-        self.page_bytes -= page.bytes();
-        self.vacant.push(number);
-    }
-
-    fn open(&mut self, class: usize, number: u32) {
-        let open = &mut self.classes[class].open;
-        page_at(&mut self.pages, number).open_at = open.len() as u32;
-        open.push(number);
-    }
-
-    fn close(&mut self, class: usize, number: u32) {
-        let (open, at) = (
-            &mut self.classes[class].open,
-            page_at(&mut self.pages, number).open_at,
-        );
-        assert_eq!(open.swap_remove(at as usize), number);
-        if let Some(&moved) = open.get(at as usize) {
-            page_at(&mut self.pages, moved).open_at = at;
+        assert!(number <= u32::MAX >> CLASS_BITS, "a heap under 8 TiB");
+        self.pages[number as usize] = Some(Page::new(blocks * block_bytes));
+        if let Some(earlier) = self.newest.replace(number) {
+            self.remove_if_empty(earlier);
         }
     }
 
-    pub(super) fn is_in_pass(&self) -> bool {
-        !self.leaving.is_empty()
+    /// # Safety
+    /// It must come from [`Pages::allocate`] of these pages, and never be used or freed again.
+    pub(super) unsafe fn free(&mut self, Place { data, home }: Place) {
+        let (number, class) = (home.page(), home.class());
+        let page = self.page(number);
+        // SAFETY: the caller has made sure.
+        let is_to_list = unsafe { page.add_hole(data, class) } && !page.is_leaving;
+        let totals = &mut self.classes[class.0];
+        (totals.used, totals.holes) = (totals.used - 1, totals.holes + 1);
+        if is_to_list {
+            totals.with_holes.push(number);
+        }
+        self.used_bytes -= class.bytes();
+        self.hole_bytes += class.bytes();
+        // The newest stays, or one row that comes and goes would take a new page each time.
+        if self.newest != Some(number) {
+            self.remove_if_empty(number);
+        }
     }
 
-    /// Picks the pages that are to leave, and returns whether any has blocks to move.
-    pub(super) fn begin_pass(&mut self) -> bool {
-        (0..self.classes.len()).for_each(|class| self.pick_leaving(class));
-        self.is_in_pass()
+    #[inline]
+    fn remove_if_empty(&mut self, number: u32) {
+        if let Some(page) = self.pages[number as usize].take_if(|it| it.used_bytes == 0) {
+            let classes = self.classes.iter_mut().zip(&page.holes);
+            classes.for_each(|(totals, holes)| totals.holes -= holes.count as usize);
+            self.hole_bytes -= page.cut_bytes;
+            self.vacant.push(number);
+        }
     }
 
-    /// The emptiest go, until their blocks would leave the others with the room of one new page.
-    fn pick_leaving(&mut self, class: usize) {
-        let rank = |&number: &u32| {
-            let page = page_at(&mut self.pages, number);
-            let fullness = (page.used() << u16::BITS) / usize::from(page.capacity);
-            (fullness, number, page.bytes(), page.hole_bytes())
+    /// Marks the emptiest pages as leaving, as many as should halve holes of this size.
+    ///
+    /// They may all stay until the pass ends, so what it moves to new pages must not come to more either.
+    pub(super) fn pick_leaving(&mut self, hole_bytes_max: usize) {
+        let rank = |(page, number): (&Option<Page>, u32)| {
+            let page = page.as_ref()?;
+            let fullness = page.used_bytes as u64 * u64::from(u16::MAX) / page.cut_bytes as u64;
+            Some((!page.is_leaving, fullness as u16, number))
         };
-        let mut ranked = Vec::from_iter(self.classes[class].open.iter().map(rank));
+        let mut ranked = Vec::from_iter(self.pages.iter().zip(0..).filter_map(rank));
         ranked.sort_unstable();
-        let mut hole_bytes: usize = ranked.iter().map(|it| it.3).sum();
-        let hole_bytes_max = self.classes[class].used_bytes / PAGE_SHARE + PAGE_BYTES_MIN;
-        for (fullness, number, bytes, _) in ranked {
-            if hole_bytes <= hole_bytes_max {
+        let fitting = self.share_that_fits_holes();
+        let (mut hole_bytes, mut new_bytes) = (self.hole_bytes, 0);
+        for (.., number) in ranked {
+            let page = self.page(number);
+            let filled = (page.used_bytes as f32 * fitting) as usize;
+            hole_bytes = hole_bytes.saturating_sub(page.cut_bytes - page.used_bytes + filled);
+            new_bytes += page.used_bytes.saturating_sub(filled);
+            page.is_leaving = true;
+            self.newest.take_if(|it| *it == number);
+            self.remove_if_empty(number);
+            if hole_bytes <= hole_bytes_max / 2 || new_bytes >= hole_bytes_max {
                 break;
             }
-            hole_bytes = hole_bytes.saturating_sub(bytes);
-            self.close(class, number);
-            if fullness == 0 {
-                self.remove_page(number);
-            } else {
-                page_at(&mut self.pages, number).is_leaving = true;
-                self.leaving.push(number);
-            }
         }
     }
 
-    /// The size of its blocks.
+    /// Of the blocks that are about to move, if they are like the others. The rest need new pages.
+    fn share_that_fits_holes(&self) -> f32 {
+        let moved = self.hole_bytes as f32 / self.used_bytes.max(1) as f32;
+        let fitting = self.classes.iter().enumerate().map(|(class, totals)| {
+            (totals.holes as f32).min(totals.used as f32 * moved) * Class(class).bytes() as f32
+        });
+        fitting.sum::<f32>() / self.hole_bytes.max(1) as f32
+    }
+
     #[inline]
-    pub(super) fn size_if_leaving(&mut self, number: u32) -> Option<usize> {
-        let page = page_at(&mut self.pages, number);
-        page.is_leaving.then_some(page.block_bytes as usize)
-    }
-
-    /// A page with blocks that the pass did not meet is used again.
-    pub(super) fn end_pass(&mut self) {
-        for number in std::mem::take(&mut self.leaving) {
-            if let Some(page) = (self.pages[number as usize].as_mut()).filter(|it| it.is_leaving) {
-                page.is_leaving = false;
-                let (class, _) = class_of(page.block_bytes as usize);
-                self.open(class, number);
-            }
-        }
+    pub(super) fn is_leaving(&mut self, home: Home) -> bool {
+        self.page(home.page()).is_leaving
     }
 }
