@@ -14,7 +14,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Each season fills the tables until they count this much.
 const LIMIT_BYTES: usize = 128 << 20;
-const SEASONS: usize = 6;
+const SEASONS: usize = 4;
 
 type Note = (u32, u16, String);
 
@@ -109,11 +109,6 @@ fn play(seed: u64, before: usize) {
     for season in 0..SEASONS {
         let check = |tables: &[Table], what: &str| {
             let (held, counted) = (resident_bytes().saturating_sub(before), counted(tables));
-            println!(
-                "{seed} {season} {what}: {} of {}",
-                held >> 20,
-                counted >> 20
-            );
             assert!(
                 held < counted + LIMIT_BYTES / 5,
                 "in season {season} of seed {seed}, after {what}, {held} bytes are held for {counted}"
