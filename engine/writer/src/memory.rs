@@ -197,10 +197,15 @@ impl Memory {
 
     /// For a disconnect hook, whose player stays online if it is refused.
     pub(crate) fn admit_logout(&mut self, transaction: &Transaction<'_>) -> Result<(), Refusal> {
-        match self.level {
-            Level::Overfull => self.admit_growth(transaction),
-            _ => Ok(()),
+        match self.refuses_logouts() {
+            true => self.admit_growth(transaction),
+            false => Ok(()),
         }
+    }
+
+    /// If their hooks add to the world.
+    pub(crate) fn refuses_logouts(&self) -> bool {
+        self.level == Level::Overfull
     }
 
     /// Every request leaves an outcome, if only a refusal. So one for which there is no room at

@@ -18,6 +18,7 @@ use crate::timer_backlog::TimerBacklog;
 use crate::unread_inputs::UnreadInputs;
 use claims::{have_passed, session_attached_as};
 pub(crate) use endings::sessions_to_end;
+use endings::{owes_logout, sessions_that_owe_logouts};
 use hooks::{Arrival, When};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -214,6 +215,9 @@ impl SessionChanges<'_> {
                 seen,
                 ref claims,
             } => {
+                if presence {
+                    self.make_owed_logouts(identity, when)?;
+                }
                 match self.session_to_open(
                     attachment,
                     Principal { identity, admin },
@@ -330,6 +334,14 @@ impl SessionChanges<'_> {
             return Err(CloseReason::Denied(reason));
         }
         let world = &self.executor.ledger.world;
+        // To resume its session would be to get past the connect hook.
+        if presence
+            && !may_mend
+            && (sessions_that_owe_logouts(world, principal.identity).next()).is_some()
+        {
+            let reason = "the game has ended this player's last session, and its disconnect hook has yet to run";
+            return Err(CloseReason::Unavailable(reason.into()));
+        }
         if let Some(repeated) = world.stream_attached_as(attachment) {
             // Recording it again changes nothing, and repeats a receipt that may have been missed.
             return Ok(*repeated.session());
@@ -397,7 +409,11 @@ impl SessionChanges<'_> {
                 is_over(sessions.silence(session.attachment.node_boot))
                     || self.executor.owes_hook(session)
             }
-            SessionStatus::Lingering(since) => is_over(sessions.time_to_return(since)),
+            SessionStatus::Lingering(since) => {
+                is_over(sessions.time_to_return(since))
+                    || (!self.executor.memory.refuses_logouts()
+                        && owes_logout(self.executor.world(), session))
+            }
             SessionStatus::Ended(since) => {
                 self.executor.ledger.time.since(since) >= self.executor.config.retention
             }
@@ -412,18 +428,17 @@ impl SessionChanges<'_> {
                 this.executor.ledger.record(&Cause::Forget(session.stream));
             });
         }
-        let status = SessionStatus::Ended(self.executor.ledger.time);
+        let has_timed_out = session.presence && !owes_logout(self.executor.world(), &session);
         let ended = self.in_one_batch(|this| {
             this.executor.ledger.change_details(session.stream, |it| {
                 it.absence = match it.absence {
                     Absence::AwaitsHook => Absence::SentForHook,
-                    _ if session.presence => Absence::TimedOut,
+                    _ if has_timed_out => Absence::TimedOut,
                     _ => Absence::None,
                 };
                 it.passed_claims = None;
             });
-            let session = Session { status, ..session };
-            this.change_session(session, Arrival::default(), When::IfThereIsRoom)
+            this.log_out(session, When::IfThereIsRoom)
         });
         assert!(ended.is_ok(), "a hook may run");
     }

@@ -1,8 +1,12 @@
 //! Ends the sessions that game logic has asked to end.
+//!
+//! The client is cut off at once, whatever room there is. If the disconnect hook cannot run then, the
+//! session lingers with its ending noted, and so owes a logout. The sweep makes up for that, or the
+//! player's next login does. Nobody can resume such a session.
 
-use super::SessionChanges;
 use super::details::add_sign_in;
 use super::hooks::{Arrival, When};
+use super::{NotYet, SessionChanges};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, StreamId};
 use worldkeep_state::{
@@ -74,9 +78,9 @@ impl SessionChanges<'_> {
         });
     }
 
-    /// Returns whether it was not over yet.
+    /// Returns whether it was not over yet. Unless it `may_hook`, a hook is left to the sweep.
     #[cold]
-    pub(crate) fn end_session(&mut self, session: Session, reason: &str) -> bool {
+    pub(crate) fn end_session(&mut self, session: Session, reason: &str, may_hook: bool) -> bool {
         let ledger = &mut self.executor.ledger;
         if let SessionStatus::Ended(_) = session.status {
             if ledger.world.session_details(session.stream).absence == Absence::SentForHook {
@@ -87,12 +91,42 @@ impl SessionChanges<'_> {
         let denial = CloseReason::Denied(reason.into());
         ledger.record(&Cause::OpenRefused(session.attachment, denial));
         self.keep_reason(&session, reason);
-        let status = SessionStatus::Ended(self.executor.ledger.time);
-        let ended =
-            self.change_session(Session { status, ..session }, Arrival::default(), When::Now);
-        assert!(ended.is_ok(), "a hook may run");
+        let when = match may_hook {
+            true => When::BeforeOverdueTimers,
+            false => When::Later,
+        };
+        if self.log_out(session, when).is_err() {
+            self.linger(session);
+        }
         true
     }
+
+    pub(super) fn log_out(&mut self, session: Session, when: When) -> Result<(), NotYet> {
+        let status = SessionStatus::Ended(self.executor.ledger.time);
+        self.change_session(Session { status, ..session }, Arrival::default(), when)
+    }
+
+    /// Comes before a login, so that the game sees its player leave before they come back.
+    pub(super) fn make_owed_logouts(&mut self, player: Identity, when: When) -> Result<(), NotYet> {
+        let world = self.executor.world();
+        let owing = sessions_that_owe_logouts(world, player).filter(|it| !self.logout_waits(it));
+        (Vec::from_iter(owing).into_iter()).try_for_each(|session| self.log_out(session, when))
+    }
+}
+
+/// Whether game logic has ended it, and its disconnect hook has yet to run.
+pub(super) fn owes_logout(world: &World, session: &Session) -> bool {
+    matches!(session.status, SessionStatus::Lingering(_))
+        && (world.session_details(session.stream).ending).is_some_and(|it| it.is_latest)
+}
+
+pub(super) fn sessions_that_owe_logouts(
+    world: &World,
+    player: Identity,
+) -> impl Iterator<Item = Session> {
+    let is_online = world.presences(player) > 0;
+    let streams = (world.streams_of(player, StreamId(0))).take_while(move |_| is_online);
+    (streams.map(|it| *it.session())).filter(|it| owes_logout(world, it))
 }
 
 #[cold]

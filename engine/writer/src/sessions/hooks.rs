@@ -32,8 +32,8 @@ struct Needed {
 pub(super) enum When {
     Later,
     IfThereIsRoom,
-    /// A ban cannot wait.
-    Now,
+    /// For a session that game logic ends, perhaps in one of those.
+    BeforeOverdueTimers,
 }
 
 /// What a client brings to a session that it opens.
@@ -81,7 +81,8 @@ impl SessionChanges<'_> {
             return Ok(());
         }
         // An administrator must be able to get in, and mend what keeps the timers waiting.
-        let timers_go_first = self.timers_wait() && when != When::Now && !session.admin;
+        let timers_go_first =
+            self.timers_wait() && when != When::BeforeOverdueTimers && !session.admin;
         let (needed, also_connects) = self.needed_of_module(&session);
         if needed == Needed::default() {
             self.executor.ledger.record(&Cause::Session(session));
@@ -105,7 +106,7 @@ impl SessionChanges<'_> {
                 self.put_off_hook(session, TIMERS_WAIT)
             }
             (Some(Err(failure)), _) => self.deny(&session, failure),
-            (_, Some(hook)) => self.run_hook(hook, session, arrival, &login, when),
+            (_, Some(hook)) => self.run_hook(hook, session, arrival, &login),
             (_, None) => self.executor.ledger.record(&Cause::Session(session)),
         }
         Ok(())
@@ -189,20 +190,13 @@ impl SessionChanges<'_> {
         }
     }
 
-    /// Leaves the session for a sweep to end, a grace period from now.
-    fn linger(&mut self, session: Session) {
+    /// Leaves the session for a sweep to end. None of its calls runs from now on.
+    pub(super) fn linger(&mut self, session: Session) {
         let status = SessionStatus::Lingering(self.executor.ledger.time);
         (self.executor.ledger).record(&Cause::Session(Session { status, ..session }));
     }
 
-    fn run_hook(
-        &mut self,
-        hook: Hook,
-        session: Session,
-        arrival: Arrival,
-        login: &[u8],
-        when: When,
-    ) {
+    fn run_hook(&mut self, hook: Hook, session: Session, arrival: Arrival, login: &[u8]) {
         self.executor.stats.hooks_run += 1;
         let context = self.executor.context(owner_of(&session));
         let entry = Entry::Hook(hook);
@@ -223,7 +217,6 @@ impl SessionChanges<'_> {
             // Without its changes, the game would take the player to be online for good.
             Ok(())
                 if hook == Hook::Disconnect
-                    && when != When::Now
                     && self.executor.memory.admit_logout(&transaction).is_err() =>
             {
                 drop(transaction);
@@ -263,7 +256,7 @@ impl SessionChanges<'_> {
         match (hook, &failure) {
             (_, Failure::Restart) => {
                 self.executor.stats.hooks_run -= 1;
-                self.run_hook(hook, session, arrival, login, when);
+                self.run_hook(hook, session, arrival, login);
             }
             (Hook::Connect | Hook::StartSession, _) | (_, Failure::Host(_)) => {
                 self.deny(&session, failure)

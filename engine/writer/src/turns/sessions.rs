@@ -2,6 +2,7 @@
 
 use super::Turn;
 use crate::Writer;
+use crate::executor::Executor;
 use crate::sessions::{NotYet, SessionChanges, payer_of_hook, sessions_to_end};
 use crate::shares::WorkKind;
 use worldkeep_state::{Attachment, Input};
@@ -63,17 +64,35 @@ impl Writer {
     /// player gets no further call in, and a failover cannot part a ban from its effect.
     #[inline]
     pub(crate) fn carry_out_endings(&mut self) {
+        if self.world().has_endings() {
+            self.end_sessions();
+        }
+    }
+
+    #[cold]
+    fn end_sessions(&mut self) {
+        let Executor {
+            ledger,
+            memory,
+            config,
+            ..
+        } = &mut self.executor;
+        // No slice can end here, so the hooks of very many sessions would all be in one batch.
+        let written_max =
+            ledger.written_bytes() + memory.ahead_bytes_max(config.run_ahead_bytes_max) as u64;
+        ledger.keeps_batch_open = true;
         // A disconnect hook may end further sessions.
         while self.world().has_endings() {
-            self.executor.ledger.keeps_batch_open = true;
             for ending in self.executor.ledger.world.take_endings() {
                 for session in sessions_to_end(self.world(), &ending) {
-                    if self.session_changes().end_session(session, &ending.reason) {
+                    self.executor.measure_memory(false);
+                    let may_hook = self.executor.ledger.written_bytes() < written_max;
+                    if (self.session_changes()).end_session(session, &ending.reason, may_hook) {
                         self.count_work(WorkKind::Logins);
                     }
                 }
             }
-            self.executor.ledger.keeps_batch_open = false;
         }
+        self.executor.ledger.keeps_batch_open = false;
     }
 }

@@ -2,6 +2,7 @@ mod admission;
 mod claims;
 mod devices;
 mod edge_memory;
+mod ended_sessions;
 mod failover;
 mod games;
 mod hold;

@@ -99,14 +99,9 @@ pub mod game {
         Ok(())
     }
 
-    #[call]
-    pub fn ban(cx: &Context, player: Identity) {
-        cx.end_sessions(player, "banned");
-    }
-
     module! {
         tables: [Upload, Visit],
-        calls: [Put, Remove, Echo, PutSoon, Breed, Ban, Collect, StartCollecting, PutMany, PutManySoon, Clear],
+        calls: [Put, Remove, Echo, PutSoon, Breed, Collect, StartCollecting, PutMany, PutManySoon, Clear],
         connect: visit,
         disconnect: visit,
     }
@@ -228,15 +223,6 @@ fn a_logout_that_would_add_to_a_world_well_past_its_limit_waits_for_room() {
     set_limit(&mut rig, 1, LIMIT, &[]);
     rig.run_seconds(25);
     assert_eq!(state(&rig), (0, rows + 1));
-}
-
-#[test]
-fn a_ban_ends_a_session_with_its_hook_however_full_the_world_is() {
-    let (mut rig, _player, rows) = well_past_its_limit();
-    let mut admin = rig.open(ADMIN, false);
-    rig.ask(&mut admin, rig.call("ban", identity(1)));
-    assert_eq!(rig.committed.presences(identity(1)), 0);
-    assert_eq!(rig.committed.row_count(), rows + 1);
 }
 
 #[test]

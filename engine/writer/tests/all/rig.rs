@@ -194,6 +194,7 @@ impl Rig {
             .with(&worldkeep_bench_mailer::MODULE)
             .with(&crate::claims::game::MODULE)
             .with(&crate::devices::game::MODULE)
+            .with(&crate::ended_sessions::game::MODULE)
             .with(&crate::missed_publishes::before_seeding::MODULE)
             .with(&crate::missed_publishes::seeding::MODULE)
             .with(&crate::missed_publishes::indexing::MODULE)
