@@ -1,5 +1,9 @@
 //! How much memory this node has, and what it tells the cluster and its operator of that.
 
+pub(crate) mod watch;
+
+pub(crate) use watch::keep_watching_use;
+
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -26,7 +30,6 @@ const THREAD_DATA_BYTES: u64 = WasmCompiler::THREAD_STACK_BYTES as u64 + 3 * MIB
 const THREAD_ADDRESS_BYTES: u64 = 64 * MIB;
 /// For the program, the heaps of small threads, and the instances of modules.
 const OTHER_ADDRESS_BYTES: u64 = 1024 * MIB;
-const GROWTH_BYTES_PER_MILLISECOND_MAX: u64 = 4 * MIB;
 const CHECK_PERIOD: Duration = Duration::from_millis(200);
 const TABLES_SHOWN_MAX: usize = 10;
 
@@ -52,27 +55,49 @@ pub(crate) fn unused_bytes() -> u64 {
     })
 }
 
+/// What limits on the process count for its threads, though little of it is ever touched.
+#[derive(Clone, Copy, Default)]
+struct Reserves {
+    data_bytes: u64,
+    address_bytes: u64,
+}
+
+impl Reserves {
+    fn of(session_threads: usize) -> Self {
+        // Each session thread has a second one for its tunnels.
+        let threads = 2 * session_threads as u64 + OTHER_THREADS;
+        let data_bytes = threads * THREAD_DATA_BYTES;
+        Reserves {
+            data_bytes,
+            address_bytes: data_bytes + threads * THREAD_ADDRESS_BYTES + OTHER_ADDRESS_BYTES,
+        }
+    }
+}
+
 /// The memory that a node may use, and how it is shared out.
 #[derive(Clone, Copy)]
 pub(crate) struct MemoryBudget {
+    reserves: Reserves,
     usable_bytes: u64,
 }
 
 impl MemoryBudget {
     pub fn new(setting_mib: Option<u64>, session_threads: usize) -> Result<Self, NodeError> {
+        let reserves = Reserves::of(session_threads);
         if let Some(mib) = setting_mib {
             return Ok(MemoryBudget {
+                reserves,
                 usable_bytes: mib.saturating_mul(MIB),
             });
         }
-        // Each session thread has a second one for its tunnels.
-        let threads = 2 * session_threads as u64 + OTHER_THREADS;
-        let data = threads * THREAD_DATA_BYTES;
-        let addresses = data + threads * THREAD_ADDRESS_BYTES + OTHER_ADDRESS_BYTES;
         let mut usable_bytes = machine_bytes().unwrap_or(u64::MAX);
         for (name, resource, overhead) in [
-            ("data (ulimit -d)", Limit::DataBytes, data),
-            ("addresses (ulimit -v)", Limit::AddressBytes, addresses),
+            ("data (ulimit -d)", Limit::DataBytes, reserves.data_bytes),
+            (
+                "addresses (ulimit -v)",
+                Limit::AddressBytes,
+                reserves.address_bytes,
+            ),
         ] {
             let Some(limit) = resource.get() else {
                 continue;
@@ -83,7 +108,10 @@ impl MemoryBudget {
             }
             usable_bytes = usable_bytes.min(limit - overhead);
         }
-        Ok(MemoryBudget { usable_bytes })
+        Ok(MemoryBudget {
+            reserves,
+            usable_bytes,
+        })
     }
 
     /// Whether it cannot spare the 40 to 60 MiB that the threads' half-used huge pages take.
@@ -145,60 +173,18 @@ pub(crate) fn of_node(
             bytes_max: size(real.usable_bytes - real.kept_back_bytes() / 2),
         };
     }
-    let address = config.clients.listen;
     NodeMemory::Edge {
         bytes_max: size(budget.edge_bytes_max()),
-        name: match System::host_name() {
-            Ok(host) if address.ip().is_unspecified() => format!("{host}:{}", address.port()),
-            _ => address.to_string(),
-        },
+        name: edge_name(config),
     }
 }
 
-/// Warns when the process nears any limit on its memory. Ends it just short of the machine's or
-/// the cgroup's, where the kernel would end it without a word. At the others an allocation fails.
-pub(crate) fn keep_watching_use() -> ! {
-    let (mut machine, mut has_warned) = (machine_bytes(), false);
-    loop {
-        let used = process::memory_use();
-        let held = used.held();
-        if machine.is_some_and(|machine| is_exhausted(held, machine)) {
-            // A cgroup's limit can be raised while the node runs.
-            machine = machine_bytes();
-            if let Some(machine) = machine.filter(|&machine| is_exhausted(held, machine)) {
-                process::fail(&format!(
-                    "this node has run out of memory, with {} of {} MiB in use; give it more",
-                    held / MIB,
-                    machine / MIB
-                ));
-            }
-        }
-        let limits = [
-            (held, machine),
-            (used.data, Limit::DataBytes.get()),
-            (used.addresses, Limit::AddressBytes.get()),
-        ];
-        let limits = limits
-            .into_iter()
-            .filter_map(|(used, limit)| Some((used, limit?)));
-        let tightest = limits.min_by_key(|&(used, limit)| limit.saturating_sub(used));
-        let (used, limit) = tightest.unwrap_or((0, u64::MAX));
-        let is_near = used > limit - limit / if has_warned { 3 } else { 4 };
-        if is_near && !has_warned {
-            tracing::warn!(
-                used_mib = used / MIB,
-                limit_mib = limit / MIB,
-                "this node nears the end of its memory, where it would stop"
-            );
-        }
-        has_warned = is_near;
-        let room_millis = limit.saturating_sub(used) / GROWTH_BYTES_PER_MILLISECOND_MAX;
-        std::thread::sleep(Duration::from_millis(room_millis.clamp(10, 1000)));
+fn edge_name(config: &NodeConfig) -> String {
+    let address = config.clients.listen;
+    match System::host_name() {
+        Ok(host) if address.ip().is_unspecified() => format!("{host}:{}", address.port()),
+        _ => address.to_string(),
     }
-}
-
-fn is_exhausted(held_bytes: u64, machine_bytes: u64) -> bool {
-    held_bytes > machine_bytes - (machine_bytes / 32).min(256 * MIB)
 }
 
 /// The largest first.
@@ -225,13 +211,14 @@ pub(crate) fn table_sizes(world: &World) -> Vec<TableSize> {
 impl Node {
     /// Has the world record this voter's limit, and forget those of voters that were replaced.
     pub async fn keep_memory_limit_known(self: Arc<Self>) {
-        let Some((voter, budget)) = self.config.id.zip(BUDGET.get()) else {
-            return;
+        let budget = BUDGET.get().expect("the node has started");
+        let Some(voter) = self.config.id else {
+            return self.keep_lowered_edge_limit_known(budget).await;
         };
-        let size_bytes_max = budget.world_bytes_max();
+        let usual = budget.world_bytes_max();
         tracing::info!(
             memory_mib = budget.usable_bytes / MIB,
-            world_mib_max = size_bytes_max / MIB,
+            world_mib_max = usual / MIB,
             "found this voter's memory"
         );
         loop {
@@ -248,10 +235,11 @@ impl Node {
             let known = visit(&self.router.committed, move |it| {
                 // The replica serves once it has handed the log over, which may not be applied yet.
                 let world = it.world().filter(|_| it.status().serving)?;
+                let own = watch::world_limit(usual, world.memory_bytes() as u64);
                 (has_seat || !budget.is_outgrown(world.memory_bytes()))
-                    .then(|| (world.voter_limits(), world.are_limits_binding()))
+                    .then(|| (own, world.voter_limits(), world.are_limits_binding()))
             });
-            if let Some((known, are_binding)) = known.await
+            if let Some((size_bytes_max, known, are_binding)) = known.await
                 && (!are_binding
                     || known.get(&voter) != Some(&size_bytes_max)
                     || !voters.is_empty() && known.keys().any(|id| !voters.contains(id)))
@@ -294,6 +282,22 @@ impl Node {
             sleep(CHECK_PERIOD).await;
             let size = visit(&self.router.committed, move |it| it.world().map(size_of));
             world_bytes = size.await.map_or(world_bytes, |it| size_max.min(it as u64));
+        }
+    }
+
+    /// The committed state reports an edge's usual limit. Of two under one name, the writer takes the lower.
+    async fn keep_lowered_edge_limit_known(&self, budget: &MemoryBudget) {
+        let (name, usual) = (edge_name(&self.config), budget.edge_bytes_max());
+        loop {
+            let size = visit(&self.router.committed, |it| {
+                it.world().map(World::edge_bytes)
+            });
+            let limit = size.await.map(|it| watch::world_limit(usual, it as u64));
+            if let Some(bytes_max) = limit.filter(|&it| it < usual) {
+                let name = name.clone();
+                (self.router).send_to_writer(&Input::EdgeLimit { name, bytes_max });
+            }
+            sleep(CHECK_PERIOD).await;
         }
     }
 

@@ -288,14 +288,54 @@ fn an_edge_whose_limit_leaves_it_no_memory_does_not_start() {
     fails(check.arg("node").arg(file).arg("--check"), "ulimit -d");
 }
 
+/// The edge has 300 MiB by `ulimit -d`.
+fn with_an_edge_that_overstates_its_memory() -> (TempDir, World) {
+    let (script, options) = after(r#"grep -qs -- '^data =' "$@" || ulimit -d 307200"#);
+    let options =
+        (options.edges(1)).configure(|node, it| it.memory_mib = (node == 3).then_some(1 << 20));
+    (script, World::start(options))
+}
+
+#[cfg(target_os = "linux")]
 #[test]
-fn an_edge_with_less_memory_than_its_file_says_warns_and_stops_with_the_reason() {
-    let (_script, options) = after(r#"grep -qs -- '^data =' "$@" || ulimit -d 307200"#);
-    let mut world = World::start(
-        options
-            .edges(1)
-            .configure(|node, it| it.memory_mib = (node == 3).then_some(1 << 20)),
-    );
+fn the_world_stops_growing_for_a_node_that_really_runs_short() {
+    let (_script, mut world) = with_an_edge_that_overstates_its_memory();
+    // The edge must have applied each step, since it cannot speak of what it has not seen.
+    let goes_on = |world: &mut World| world.cluster.wait_until_agreed().is_ok();
+    assert_eq!(grow(&mut world, goes_on).unwrap(), "memory_full");
+    assert!(kib_of(&world, 3, "VmData:") > 225 << 10);
+    world.cluster.check_running().unwrap();
+    buy(&world);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_voter_whose_memory_is_taken_away_lowers_its_limit_until_it_is_given_back() {
+    let (_script, options) = after("ulimit -S -d 921600");
+    let mut world = World::start(options);
+    let limit = |world: &World| world.cluster.admin(0).status().unwrap().world_bytes_max;
+    let usual = eventually("the limit", || Some(limit(&world)).filter(|&it| it > 0));
+    grow(&mut world, |it| kib_of(it, 2, "RssAnon:") < 200 << 10);
+    world.cluster.wait_until_agreed().unwrap();
+    leave_room(&world, 2, "VmData:", 64 << 20);
+    eventually("a lower limit", || (limit(&world) < usual).then_some(()));
+    leave_room(&world, 2, "VmData:", 400 << 20);
+    eventually("the usual limit", || (limit(&world) == usual).then_some(()));
+    world.cluster.check_running().unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn an_edge_that_is_left_no_memory_warns_and_stops_with_the_reason() {
+    let (_script, mut world) = with_an_edge_that_overstates_its_memory();
+    let log = world.cluster.node_directory(3).join("node.log");
+    leave_room(&world, 3, "VmData:", 2 << 20);
+    eventually("the warning", || {
+        (fs::read_to_string(&log)
+            .ok()?
+            .contains("nears the end of its memory"))
+        .then_some(())
+    });
     let mut ended = None;
     grow(&mut world, |world| {
         ended = world.cluster.check_running().err();
@@ -303,11 +343,8 @@ fn an_edge_with_less_memory_than_its_file_says_warns_and_stops_with_the_reason()
     });
     let ended = ended.unwrap().to_string();
     assert!(ended.contains("exit status: 1"), "{ended}");
-    let log = fs::read_to_string(world.cluster.node_directory(3).join("node.log")).unwrap();
-    assert!(
-        log.contains("nears the end of its memory") && log.contains("run out of memory"),
-        "{log}"
-    );
+    let log = fs::read_to_string(log).unwrap();
+    assert!(log.contains("run out of memory"), "{log}");
 }
 
 #[test]
@@ -400,12 +437,15 @@ fn kib_of(world: &World, node: usize, line: &str) -> u64 {
 fn leave_room(world: &World, node: usize, line: &str, bytes: u64) {
     let pid = world.cluster.pid(node).unwrap();
     let kib = kib_of(world, node, line);
-    let (rlim_cur, rlim_max) = ((kib << 10) + bytes, (kib << 10) + bytes);
-    let limit = libc::rlimit { rlim_cur, rlim_max };
     let resource = match line {
         "VmSize:" => libc::RLIMIT_AS,
         _ => libc::RLIMIT_DATA,
     };
+    let (rlim_cur, rlim_max) = (0, 0);
+    let mut limit = libc::rlimit { rlim_cur, rlim_max };
+    // SAFETY: it only writes `limit`.
+    unsafe { libc::prlimit(pid as _, resource, std::ptr::null(), &mut limit) };
+    limit.rlim_cur = (kib << 10) + bytes;
     // SAFETY: it only reads `limit`.
     let set = unsafe { libc::prlimit(pid as _, resource, &limit, std::ptr::null_mut()) };
     assert_eq!(set, 0);
