@@ -176,7 +176,8 @@ impl History {
     #[cold]
     fn open_block(&mut self, first: Offset, time: Timestamp) {
         let (mut bytes, mut block) = (self.bytes(), Block::default());
-        let expected = self.blocks.back().map_or(0, Block::size);
+        let is_usual = |it: &&Block| it.has_usual_buffers(self.bytes_max);
+        let expected = self.blocks.iter().rfind(is_usual).map_or(0, Block::size);
         let wanted = self.wanted.take();
         while bytes + expected > self.bytes_max
             && let Some(oldest) = self.blocks.pop_front_if(|oldest| {
@@ -191,7 +192,10 @@ impl History {
         {
             bytes -= oldest.size();
             self.start = Offset(oldest.end().0 - 1);
-            block = oldest;
+            // A large commit's buffers would count in full for as long as they were used again.
+            if oldest.has_usual_buffers(self.bytes_max) {
+                block = oldest;
+            }
         }
         (block.first, block.is_closed) = (first, false);
         block.commits.clear();
@@ -345,7 +349,17 @@ impl Block {
     fn is_full(&self, history_bytes_max: usize) -> bool {
         self.is_closed
             || self.commits.len().max(self.entries.len()) >= BLOCK_ENTRIES
-            || self.bytes.len() >= BLOCK_BYTES.min(history_bytes_max / 16)
+            || self.bytes.len() >= Block::full_bytes(history_bytes_max)
+    }
+
+    #[inline]
+    fn full_bytes(history_bytes_max: usize) -> usize {
+        BLOCK_BYTES.min(history_bytes_max / 16)
+    }
+
+    fn has_usual_buffers(&self, history_bytes_max: usize) -> bool {
+        self.bytes.capacity() <= 2 * Block::full_bytes(history_bytes_max)
+            && self.entries.capacity() <= 2 * BLOCK_ENTRIES
     }
 
     fn size(&self) -> usize {
