@@ -22,7 +22,7 @@ use crate::error::Result;
 use crate::rule::Rule;
 use crate::scalar::{is_float, present_type};
 use crate::tree::{Atom, Body, Condition, Parameter, Set, Statement, Term};
-use crate::{Catalog, Order, Test};
+use crate::{Catalog, ColumnsRead, Order, Test};
 use planner::Planner;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -36,6 +36,7 @@ pub struct Plan {
     table: TableId,
     columns: ColumnMask,
     tables_read: Vec<TableId>,
+    columns_read: ColumnsRead,
     order: Option<Order>,
     count: Option<String>,
     bytes: usize,
@@ -119,9 +120,11 @@ impl Plan {
         let named = std::iter::once(&statement.body).chain(bodies);
         let named = BTreeSet::from_iter(named.flat_map(|body| body.sources.iter().copied()));
         let (mut rules, mut tables_read) = (Vec::new(), Vec::from_iter(named.clone()));
+        let mut columns_read = statement.read;
         for id in named.into_iter().filter(|_| reader == Reader::Player) {
             if let Some(rule) = catalog.table(id).rule()? {
                 tables_read.extend(rule.plan.tables_read());
+                columns_read.add_rule(&rule.plan.columns_read);
                 rules.push((id, rule));
             }
         }
@@ -173,7 +176,8 @@ impl Plan {
             table,
             columns: statement.columns,
             tables_read,
-            bytes: bytes.count,
+            bytes: bytes.count + columns_read.bytes(),
+            columns_read,
             reader,
             hides_rows: false,
             rules,
@@ -281,6 +285,10 @@ impl Plan {
     /// Every table that the result depends on, through rules too. May repeat.
     pub fn tables_read(&self) -> &[TableId] {
         &self.tables_read
+    }
+
+    pub fn columns_read(&self) -> &ColumnsRead {
+        &self.columns_read
     }
 
     pub fn order(&self) -> Option<&Order> {

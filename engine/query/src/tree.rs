@@ -4,7 +4,7 @@ use crate::field_path::{FieldPath, TypeAt};
 use crate::grid::GridFunction;
 use crate::plan::PlanBytes;
 use crate::scalar::{Operator, is_float, present_type};
-use crate::{Comparison, Scalar, SortColumn};
+use crate::{ColumnsRead, Comparison, Scalar, SortColumn};
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
@@ -24,6 +24,7 @@ pub(crate) struct Statement {
     pub parameters: Vec<Parameter>,
     /// The names that follow a colon inside a string, and are not parameters elsewhere.
     pub quoted_names: BTreeSet<String>,
+    pub read: ColumnsRead,
     pub bytes: PlanBytes,
 }
 

@@ -3,18 +3,25 @@
 use crate::plans::Prepared;
 use hashbrown::HashMap;
 use std::collections::BTreeSet;
-use worldkeep_query::{Catalog, NEAR, Table};
-use worldkeep_schema::{ColumnMask, Field, Grid, TableDef, TableId, Visibility, former_orders};
+use worldkeep_query::{Catalog, Plan, Table};
+use worldkeep_schema::{ColumnMask, Field, Grid, TableDef, TableId, former_orders};
 use worldkeep_state::Published;
 
 /// The tables that queries cannot go on reading as they were planned.
 pub(crate) struct Alterations<'c> {
     old: &'c Catalog,
     new: &'c Catalog,
-    /// With the names of the columns that have come, gone or changed, and `NEAR` if its grid has. `None` if more than that has.
-    tables: HashMap<TableId, Option<Vec<&'c str>>>,
+    /// `None` if more has changed than columns and indexes.
+    tables: HashMap<TableId, Option<ChangedColumns<'c>>>,
     /// Those whose rules are planned in another way. The world keeps indexes and logs only for the new one.
     planned_anew: Vec<TableId>,
+}
+
+/// A column that has changed in any way is both among the old and among the new.
+struct ChangedColumns<'c> {
+    old: ColumnMask,
+    new: Vec<&'c Field>,
+    has_other_grid: bool,
 }
 
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
@@ -65,8 +72,7 @@ impl<'c> Alterations<'c> {
 
     pub fn effect_on(&self, Prepared { text, plan, .. }: &Prepared, columns: ColumnMask) -> Effect {
         let read = plan.tables_read().iter();
-        let altered = Vec::from_iter(read.clone().filter_map(|table| self.tables.get(table)));
-        if altered.is_empty() {
+        if !read.clone().any(|table| self.tables.contains_key(table)) {
             // Cells decide the order of rows, and one who is left behind is bound with the new indexes.
             let has_other_order = !plan.has_rules()
                 && self.old.table(plan.table()).is_public()
@@ -76,38 +82,45 @@ impl<'c> Alterations<'c> {
                 false => Effect::None,
             };
         }
-        // A column that no text names cannot matter, even by hiding one of another table.
-        let rules =
-            read.filter_map(
-                |&table| match &self.old.table(table).definition().visibility {
-                    Visibility::Rule(rule) => Some(&rule[..]),
-                    _ => None,
-                },
-            );
-        let is_in_name = |letter: char| letter.is_ascii_alphanumeric() || letter == '_';
-        let words = (rules.chain([&text[..]])).flat_map(|text| text.split(|it| !is_in_name(it)));
-        let is_named = |name: &&str| words.clone().any(|word| word.eq_ignore_ascii_case(name));
-        if (altered.iter()).any(|changed| changed.as_ref().is_none_or(|it| it.iter().any(is_named)))
-        {
-            return Effect::OtherRows;
-        }
-        let (old, new) = (self.old.table(plan.table()), self.new.table(plan.table()));
-        let chosen = old.shape(columns).columns;
-        let takes_all =
-            plan.columns() == old.all_columns() && text.contains('*') && plan.count().is_none();
-        let changed = self
-            .tables
-            .get(&plan.table())
-            .into_iter()
-            .flatten()
-            .flatten();
-        let is_chosen = |name: &&str| takes_all || chosen.iter().any(|it| it.name == *name);
-        let columns = (new.definition().columns.iter()).filter(|it| is_chosen(&&it.name[..]));
-        match columns.eq(&chosen) && !changed.clone().any(is_chosen) {
+        let keeps_rows = |&table: &TableId| match self.tables.get(&table) {
+            Some(Some(changed)) => self.keeps_rows(plan, table, changed),
+            altered => altered.is_none(),
+        };
+        match read.clone().all(keeps_rows) && self.keeps_shape(plan, columns) {
             true => Effect::SameRows,
             false => Effect::OtherRows,
         }
     }
+
+    fn keeps_rows(&self, plan: &Plan, table: TableId, changed: &ChangedColumns) -> bool {
+        let read = plan.columns_read();
+        let named = (plan.tables_read().iter()).flat_map(|&table| {
+            let columns = (0..).zip(&self.old.table(table).definition().columns);
+            columns.filter_map(move |(at, it)| read.of(table).contains(at).then_some(it))
+        });
+        // The query is planned again from its text, in which a name could then mean a new column.
+        let takes_a_name = |new: &&Field| named.clone().any(|old| share_a_name(old, new));
+        !(changed.old.intersects(read.of(table))
+            || changed.has_other_grid && read.uses_near
+            || changed.new.iter().any(takes_a_name))
+    }
+
+    /// The table of `plan` must still be there.
+    fn keeps_shape(&self, plan: &Plan, columns: ColumnMask) -> bool {
+        let Some(Some(changed)) = self.tables.get(&plan.table()) else {
+            return true;
+        };
+        let chosen = self.old.table(plan.table()).shape(columns).columns;
+        let new = self.new.table(plan.table()).definition().columns.iter();
+        let selects_all = plan.columns_read().selects_all;
+        !changed.old.intersects(columns)
+            && (new.filter(|it| selects_all || chosen.contains(it))).eq(&chosen)
+    }
+}
+
+fn share_a_name(one: &Field, other: &Field) -> bool {
+    let [own, others] = [one, other].map(|it| it.was.iter().chain([&it.name]));
+    (own.into_iter()).any(|name| others.clone().any(|it| it.eq_ignore_ascii_case(name)))
 }
 
 /// Bindings and searches of the past rely on what is unique.
@@ -147,7 +160,7 @@ fn changed_columns<'c>(
     old: &'c TableDef,
     new: &'c TableDef,
     published: &Published,
-) -> Option<Vec<&'c str>> {
+) -> Option<ChangedColumns<'c>> {
     let copied = (published.kept_columns.iter()).find(|(table, _)| *table == old.id);
     let is_kept = |column: &Field| match published.rewritten.contains(&old.id) {
         true => {
@@ -156,8 +169,10 @@ fn changed_columns<'c>(
         }
         false => (old.columns.iter().zip(&new.columns)).any(|both| both == (column, column)),
     };
-    let changed = (old.columns.iter().chain(&new.columns)).filter(|column| !is_kept(column));
-    let near = (grid_of(old) != grid_of(new)).then_some(NEAR);
-    (is_same_but_for_columns(old, new) && key_of(old).all(is_kept))
-        .then(|| changed.map(|column| &column.name[..]).chain(near).collect())
+    let changed = (0..).zip(&old.columns).filter(|(_, it)| !is_kept(it));
+    (is_same_but_for_columns(old, new) && key_of(old).all(is_kept)).then(|| ChangedColumns {
+        old: changed.map(|(at, _)| ColumnMask(1 << at)).collect(),
+        new: new.columns.iter().filter(|it| !is_kept(it)).collect(),
+        has_other_grid: grid_of(old) != grid_of(new),
+    })
 }

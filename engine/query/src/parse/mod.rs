@@ -8,7 +8,7 @@ mod scope;
 mod term;
 mod tokens;
 
-pub use near::NEAR;
+pub(crate) use near::NEAR;
 pub use tokens::{has_engine_name, named_tables, possible_event_sources};
 
 pub(crate) use clauses::{Clause, tokens_of};
@@ -73,6 +73,7 @@ pub(crate) fn query(catalog: &Catalog, text: &str, admin: bool) -> Result<Statem
         subqueries: resolver.subqueries,
         parameters: resolver.parameters,
         quoted_names: resolver.quoted_names,
+        read: scope.read.take(),
         bytes: resolver.bytes,
     })
 }
@@ -119,6 +120,7 @@ pub(crate) fn rule(
         subqueries: resolver.subqueries,
         parameters: Vec::new(),
         quoted_names: BTreeSet::new(),
+        read: scope.read.take(),
         bytes: resolver.bytes,
     };
     Ok((statement, revealed))

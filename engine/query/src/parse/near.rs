@@ -15,7 +15,7 @@ use std::sync::Arc;
 use worldkeep_schema::Grid;
 use worldkeep_schema::limits::FIRST_CELL_COLUMN;
 
-pub const NEAR: &str = "NEAR";
+pub(crate) const NEAR: &str = "NEAR";
 
 /// The terms that one axis adds at most, besides its own.
 const TERMS_PER_AXIS: usize = 16;
@@ -77,6 +77,7 @@ impl<'c> Resolver<'c> {
                  as in `NEAR((m.x, m.y), (me.x, me.y), 100)`",
             )
         })?;
+        scope.read.borrow_mut().uses_near = true;
         let mut numbers = |all: &[Expr]| {
             Result::<Vec<_>>::from_iter(
                 all.iter()

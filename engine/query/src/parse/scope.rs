@@ -6,8 +6,10 @@ use crate::error::{Result, invalid, too_large, unsupported};
 use crate::field_path::{FieldPath, fields_of};
 use crate::scalar::present_type;
 use crate::tree::{Column, Term};
-use crate::{Catalog, SortColumn, Table};
+use crate::{Catalog, ColumnsRead, SortColumn, Table};
 use sqlparser::ast::{self, Expr, Ident, SelectItem};
+use std::cell::RefCell;
+use std::rc::Rc;
 use worldkeep_schema::{ColumnMask, Field, TableId, Visibility};
 
 const SOURCES_MAX: usize = 16;
@@ -22,6 +24,8 @@ pub(super) struct Scope<'c> {
     pub outer: Option<Box<Scope<'c>>>,
     /// After `IN` or `NOT EXISTS`, the aliases of the tables around the subquery, which it cannot name.
     pub unreachable: Vec<String>,
+    /// All scopes of one text share it.
+    pub read: Rc<RefCell<ColumnsRead>>,
 }
 
 #[derive(Clone)]
@@ -106,6 +110,7 @@ impl<'c> Scope<'c> {
             author,
             outer: None,
             unreachable: Vec::new(),
+            read: Rc::default(),
         }
     }
 
@@ -113,6 +118,7 @@ impl<'c> Scope<'c> {
     pub fn nested(&self) -> Self {
         Scope {
             outer: Some(Box::new(self.clone())),
+            read: self.read.clone(),
             ..Scope::new(self.author)
         }
     }
@@ -125,6 +131,7 @@ impl<'c> Scope<'c> {
                 .chain(self.outward().flat_map(|it| &it.unreachable))
                 .cloned()
                 .collect(),
+            read: self.read.clone(),
             ..Scope::new(self.author)
         }
     }
@@ -215,6 +222,8 @@ impl<'c> Scope<'c> {
         let fields = &names[1 + usize::from(qualifier.is_some())..];
         let missing = || invalid(format!("there is no column `{expression}`"));
         let (column, mut path) = found.ok_or_else(missing)??;
+        let table = self.table_of(column).id();
+        (self.read.borrow_mut()).add(table, ColumnMask(1 << column.position));
         if aliased.is_none() || names.len() == 1 {
             self.check_has_one_meaning(&names[0], column)?;
         }
@@ -320,7 +329,10 @@ impl<'c> Scope<'c> {
     }
 
     fn chosen(&self, item: &SelectItem) -> Result<(usize, ColumnMask)> {
-        let whole = |source: &Source| (source.position, source.table.all_columns());
+        let whole = |source: &Source| {
+            self.read.borrow_mut().selects_all = true;
+            (source.position, source.table.all_columns())
+        };
         let not_a_column = || unsupported("SELECT takes only columns, under their own names");
         match item {
             SelectItem::Wildcard(_) => match &self.sources[..] {

@@ -10,7 +10,7 @@ pub type Rows = BTreeSet<(TableId, Vec<u8>)>;
 
 #[derive(Clone, Default)]
 pub struct Cache {
-    shapes: Vec<TableShape>,
+    pub shapes: Vec<TableShape>,
     by_key: BTreeMap<(TableId, Vec<u8>), Vec<u8>>,
     /// Those of the latest transaction.
     pub events: Vec<(TableId, Vec<u8>)>,

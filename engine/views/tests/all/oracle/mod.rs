@@ -13,6 +13,7 @@ mod odd_schemas;
 mod onlookers;
 mod probes;
 mod proportion;
+mod renames;
 pub mod sqlite;
 mod two_histories;
 mod two_subscriber_sets;
