@@ -1,7 +1,9 @@
 //! What [`crate::Views`] tells the connection groups: encoded operations, and who is to get them.
 
 use crate::delta_router::{CellCopy, Instruction, Instructions};
+use smallvec::SmallVec;
 use std::ops::{BitOr, Range};
+use worldkeep_schema::TableId;
 use worldkeep_store::SlotId;
 
 /// One connection. A slot may be used again once its connection is removed; keep slots dense.
@@ -40,11 +42,15 @@ pub struct DeltaSteps {
 
 const KEYED: u32 = u32::MAX;
 
+pub(crate) type CopiedByShape = SmallVec<[(TableId, usize); 3]>;
+
 /// The operations of a snapshot or a change of queries.
 #[derive(Debug, Default)]
 pub struct RequestOps {
     /// The position and the length of those that come first, while they wait in a [`Deltas`].
     waiting: Option<(u32, usize)>,
+    /// How many of those bytes the router is to copy from cell tables, by shape.
+    copied: CopiedByShape,
     bytes: Vec<u8>,
 }
 
@@ -95,7 +101,7 @@ impl Deltas {
         !self.instructions.list.is_empty()
     }
 
-    /// With about what the router will add.
+    /// With what the router will add. Once that has been here, it is at most twice as much.
     #[inline]
     pub fn bytes(&self) -> usize {
         size_of_val(&self.steps[..])
@@ -168,9 +174,9 @@ impl Deltas {
 
     /// Leaves the changes that have just been added to the instructions to the router, as one commit.
     #[inline]
-    pub(crate) fn end_keyed_commit(&mut self) -> DeltaSteps {
+    pub(crate) fn end_keyed_commit(&mut self, repeated_bytes: usize) -> DeltaSteps {
         let start = (self.keyed_steps.len() + self.instructions.commit_ends.len()) as u32;
-        self.instructions.end_commit();
+        self.instructions.end_commit(repeated_bytes);
         DeltaSteps {
             steps: Span { start, end: KEYED },
             ..DeltaSteps::default()
@@ -218,6 +224,7 @@ impl Deltas {
         &mut self,
         mut ops: Vec<u8>,
         (copies, bytes): (&[CellCopy], usize),
+        copied: CopiedByShape,
     ) -> RequestOps {
         if copies.is_empty() {
             return ops.into();
@@ -231,6 +238,7 @@ impl Deltas {
         self.request_ops.push(std::mem::take(&mut ops));
         RequestOps {
             waiting,
+            copied,
             bytes: ops,
         }
     }
@@ -324,6 +332,12 @@ impl RequestOps {
         &self.bytes
     }
 
+    /// Before they are finished: those that are written, and the sizes of those that the router will add.
+    pub(crate) fn parts<'a>(&'a self, deltas: &'a Deltas) -> ([&'a [u8]; 2], &'a CopiedByShape) {
+        let first = (self.waiting).map_or(&[][..], |it| &deltas.request_ops[it.0 as usize]);
+        ([first, &self.bytes], &self.copied)
+    }
+
     pub(crate) fn append(&mut self, ops: &[u8]) {
         self.bytes.extend_from_slice(ops);
     }
@@ -331,8 +345,10 @@ impl RequestOps {
 
 impl From<Vec<u8>> for RequestOps {
     fn from(bytes: Vec<u8>) -> RequestOps {
-        let waiting = None;
-        RequestOps { waiting, bytes }
+        RequestOps {
+            bytes,
+            ..RequestOps::default()
+        }
     }
 }
 

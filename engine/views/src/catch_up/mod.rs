@@ -160,9 +160,12 @@ impl CatchUp {
         self.progress.as_ref().expect("it is bound").0.subscriber()
     }
 
+    pub fn bound_subscriber(&self) -> Option<&Subscriber> {
+        self.progress.as_ref()?.0.subscriber_set.get(CONNECTION)
+    }
+
     /// The one that is bound, and the one that is being bound.
     pub fn subscribers(&self) -> impl Iterator<Item = &Subscriber> {
-        let bound = (self.progress.as_ref()).and_then(|it| it.0.subscriber_set.get(CONNECTION));
         let coming = self.stage().and_then(|stage| match stage {
             Stage::Binding(binding) => Some(&binding.subscriber),
             Stage::ReadingCommit(read) | Stage::ReadingRequest(read) => {
@@ -170,7 +173,7 @@ impl CatchUp {
             }
             Stage::HistoryWalk(_) => None,
         });
-        bound.into_iter().chain(coming)
+        self.bound_subscriber().into_iter().chain(coming)
     }
 
     /// It shares no topic.

@@ -1,7 +1,8 @@
 //! What [`Views`](crate::Views) leaves for the [`DeltaRouter`](super::DeltaRouter) to do.
 
-use crate::deltas::{ConnectionId, Span, TopicId, capacity_of};
+use crate::deltas::{ConnectionId, DeltaStep, Span, TopicId, capacity_of};
 use crate::encoder::CacheOutput;
+use crate::subscriber_set::Hit;
 use crate::topics::TopicGroupId;
 use std::sync::Arc;
 use worldkeep_query::Table;
@@ -12,6 +13,8 @@ use worldkeep_store::Burst;
 
 /// Of each buffer.
 const PREFETCHED_BYTES_MAX: usize = 32 << 10;
+/// What the router needs besides a change's rows to write it for one group: a step, and a hit for each side.
+const BYTES_PER_WRITING: usize = size_of::<DeltaStep>() + 2 * size_of::<Hit>();
 
 /// The name of a cell table. It is used again once that table is closed.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -98,6 +101,8 @@ pub(crate) struct Instructions {
     pub copies: Vec<CellCopy>,
     /// Of the operations that `copies` stand for.
     pub copied_bytes: usize,
+    /// What the router will write or take in besides those, and beyond the size of `changes` and `rows`.
+    pub other_bytes: usize,
 }
 
 impl Instructions {
@@ -107,7 +112,7 @@ impl Instructions {
         self.commit_ends.clear();
         self.rows.clear();
         self.copies.clear();
-        self.copied_bytes = 0;
+        (self.copied_bytes, self.other_bytes) = (0, 0);
     }
 
     pub fn capacity(&self) -> usize {
@@ -144,10 +149,24 @@ impl Instructions {
             + size_of_val(&self.changes[..])
             + self.rows.len()
             + self.copied_bytes
+            + self.other_bytes
     }
 
+    /// Takes them out of `list`.
+    pub fn append(&mut self, list: &mut Vec<Instruction>) {
+        for instruction in &*list {
+            if let Instruction::OpenTable(.., inserts) = instruction {
+                self.other_bytes += inserts.len();
+            }
+        }
+        self.list.append(list);
+    }
+
+    /// The router may write it once for each of so many `groups`, which are at least one. Returns the most that all but
+    /// the first can take, which must be counted when the commit [ends](Instructions::end_commit).
     #[inline(always)]
-    pub fn add_change(&mut self, change: RowPair) {
+    #[must_use]
+    pub fn add_change(&mut self, change: RowPair, groups: usize) -> usize {
         self.changes.push(PassedChange {
             columns: change.columns,
             start: self.rows.len() as u32,
@@ -155,6 +174,7 @@ impl Instructions {
             table: change.table,
         });
         append(&mut self.rows, change.bytes);
+        (groups - 1) * (change.bytes.len() + BYTES_PER_WRITING)
     }
 
     /// Whether any change has been added since the last keyed commit.
@@ -177,7 +197,8 @@ impl Instructions {
 
     /// Makes a keyed commit of the changes since the last.
     #[inline]
-    pub fn end_commit(&mut self) {
+    pub fn end_commit(&mut self, repeated_bytes: usize) {
+        self.other_bytes += repeated_bytes;
         self.commit_ends.push(self.changes.len() as u32);
         let until = self.commit_ends.len() as u32;
         match self.list.last_mut() {

@@ -71,7 +71,10 @@ impl<'a> MovedCell<'a, '_> {
     fn copy(&self, topics: &Topics, out: &mut OwnOps) -> bool {
         let table = topics.cell_table(self.topic, self.is_added);
         let table = table.filter(|_| !self.is_touched);
-        table.map(|it| out.copy_cell(it, self.is_added)).is_some()
+        let shape = || topics.group_of(self.topic).encoder().output().shape;
+        table
+            .map(|it| out.copy_cell(it, self.is_added, shape))
+            .is_some()
     }
 
     fn read(

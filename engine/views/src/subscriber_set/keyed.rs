@@ -27,6 +27,8 @@ pub(super) struct KeyedCommit {
     look_ups: Vec<LookUp>,
     anchors: Vec<LookUp>,
     slide: Option<Slide>,
+    /// What the router may write because several groups get the same rows.
+    repeated_bytes: usize,
 }
 
 /// One that a keyed commit has found, and that is yet to be made.
@@ -62,13 +64,18 @@ impl SubscriberSet {
     ) -> bool {
         let (
             KeyedCommit {
-                look_ups, anchors, ..
+                look_ups,
+                anchors,
+                repeated_bytes,
+                ..
             },
             mut bytes,
         ) = (&mut self.keyed, 0);
         let bytes_max = SNAPSHOT_BYTES_MAX.min(self.limits.deltas_bytes_max) / 2;
+        let repeated_max = self.limits.deltas_bytes_max / 2;
         look_ups.clear();
         anchors.clear();
+        *repeated_bytes = 0;
         for row in 0..applied.changes_and_events().len() as u32 {
             let rows = applied.row_pair(row as usize);
             if let Some(updates) = self.topics.plain_updates(rows.table)
@@ -76,9 +83,9 @@ impl SubscriberSet {
             {
                 if updates.groups > 0 {
                     bytes += updates.groups * rows.bytes.len() / 2;
-                    deltas.instructions.add_change(rows);
+                    *repeated_bytes += deltas.instructions.add_change(rows, updates.groups);
                 }
-                if bytes > bytes_max {
+                if bytes > bytes_max || *repeated_bytes > repeated_max {
                     return false;
                 }
                 continue;
@@ -93,11 +100,11 @@ impl SubscriberSet {
             {
                 return false;
             }
-            let mut is_passed = false;
+            let mut groups = 0;
             for &id in &interest.selecting {
                 let (group, mut is_keyed) = (&self.topics[id], false);
                 if let Some(columns) = group.key_columns {
-                    (is_keyed, is_passed) = (true, true);
+                    (is_keyed, groups) = (true, groups + 1);
                     bytes += change.new.or(change.old).map_or(0, <[u8]>::len);
                     if group.long_keys > 0 || may_resize((group, columns), table, &change) {
                         let are_short =
@@ -117,11 +124,11 @@ impl SubscriberSet {
                     return false;
                 }
             }
-            if bytes > bytes_max {
-                return false;
+            if groups > 0 {
+                *repeated_bytes += deltas.instructions.add_change(rows, groups);
             }
-            if is_passed {
-                deltas.instructions.add_change(rows);
+            if bytes > bytes_max || *repeated_bytes > repeated_max {
+                return false;
             }
             for &id in &interest.anchors {
                 let group = &self.topics[id];
@@ -171,7 +178,7 @@ impl SubscriberSet {
             return Some(DeltaSteps::default());
         }
         self.topics.pass_instructions(deltas);
-        Some(deltas.end_keyed_commit())
+        Some(deltas.end_keyed_commit(self.keyed.repeated_bytes))
     }
 
     #[inline]

@@ -148,13 +148,14 @@ impl SubscriberSet {
             &[],
             &mut own,
         );
+        let by_shape = std::mem::take(&mut own.copied_by_shape);
         let (bytes, (copies, copied_bytes)) = (own.len(), own.finish());
         budget.spend(bytes / work::BYTES_PER_ROW);
         row_counts::complete(world_at, &mut self.topics, subscriber, &self.limits);
         budget.check()?;
         self.check_size(subscriber, bytes)?;
         self.topics.pass_instructions(deltas);
-        Ok(deltas.add_request(ops, (&copies, copied_bytes)))
+        Ok(deltas.add_request(ops, (&copies, copied_bytes), by_shape))
     }
 
     /// For a connection that goes from its present queries, if any, to those of `subscriber`.

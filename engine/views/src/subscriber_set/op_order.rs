@@ -5,6 +5,7 @@
 
 use super::routing::Hit;
 use crate::delta_router::{CellCopy, CellTableId};
+use crate::deltas::CopiedByShape;
 use crate::topics::TopicGroup;
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -110,6 +111,8 @@ pub(super) struct OwnOps<'o> {
     copies: SmallVec<[CellCopy; 32]>,
     copied_bytes: usize,
     noted_copies: usize,
+    /// Kept only for a request.
+    pub copied_by_shape: CopiedByShape,
     /// The sort key of each operation or cell, where its bytes are, and its position among the copies.
     noted: Vec<(Key, Range<usize>, Option<u32>)>,
 }
@@ -125,6 +128,7 @@ impl<'o> OwnOps<'o> {
             copies: SmallVec::new(),
             copied_bytes: 0,
             noted_copies: 0,
+            copied_by_shape: CopiedByShape::new(),
             noted,
         }
     }
@@ -137,7 +141,12 @@ impl<'o> OwnOps<'o> {
 
     /// Takes a table with the size of its operations.
     #[inline]
-    pub fn copy_cell(&mut self, (table, bytes): (CellTableId, usize), is_added: bool) {
+    pub fn copy_cell(
+        &mut self,
+        (table, bytes): (CellTableId, usize),
+        is_added: bool,
+        shape: impl Fn() -> TableId,
+    ) {
         let after = (self.bytes.len() - self.start) as u32;
         self.copies.extend((bytes > 0).then_some(CellCopy {
             table,
@@ -145,6 +154,11 @@ impl<'o> OwnOps<'o> {
             after,
         }));
         self.copied_bytes += bytes;
+        match self.copied_by_shape.last_mut() {
+            _ if self.order != OpOrder::OfRequest => {}
+            Some(last) if last.0 == shape() => last.1 += bytes,
+            _ => self.copied_by_shape.push((shape(), bytes)),
+        }
     }
 
     /// Must follow the rows of each cell, whether they are written or copied.

@@ -61,7 +61,7 @@ impl Topics {
     #[inline]
     pub fn pass_instructions(&mut self, deltas: &mut Deltas) {
         if let Some(link) = (self.router.as_mut()).filter(|it| !it.instructions.is_empty()) {
-            deltas.instructions.list.append(&mut link.instructions);
+            deltas.instructions.append(&mut link.instructions);
         }
     }
 

@@ -4,12 +4,15 @@
 //! before. So in a crowd each costs more than the last, and the wait grows exponentially. A snapshot
 //! costs the same at any time. Filing the history counts for neither, since the next client need not repeat it.
 //!
-//! A snapshot is *preferred* before any replay. That goes by offsets and by the bytes that clients were
-//! sent, so no hidden row has a part in it, and the snapshot seeks its events as any other does.
+//! A snapshot is *preferred* before any replay. That goes by offsets and by the [public bytes](PublicBytes) that
+//! clients were sent, since each player sees the choice. The snapshot seeks its events as any other does.
 //! One is *forced* when resumes pile up all the same. It has little time for events, and says if it lacks some.
 
-use super::behind::{Behind, Cache};
+use super::behind::{Behind, Cache, Resume};
+use super::public_bytes::PublicBytes;
 use super::requests::Update;
+use crate::Deltas;
+use crate::subscriber_set::Subscriber;
 use worldkeep_schema::{Offset, Principal};
 
 /// So many resumes may be unfinished. Each holds its transactions.
@@ -25,6 +28,8 @@ const BYTES_PER_TRANSACTION: usize = 4;
 const RESUMING_WORK_MAX: usize = 5_000_000;
 /// A resume keeps every transaction, so it is worth this many snapshots.
 const SNAPSHOTS_PER_RESUME: usize = 2;
+/// About so many of a snapshot's bytes take the work of reading a row.
+const SNAPSHOT_BYTES_PER_WORK: usize = 4;
 /// Those who keep tables through a publish must follow the commits since. All together may follow so many,
 /// which takes about a second and a half.
 const COMMITS_AFTER_PUBLISH_MAX: u64 = 50_000_000;
@@ -37,28 +42,11 @@ pub(super) struct Arrivals {
     replayed_commits: usize,
     replayed_bytes: usize,
     snapshot_bytes: usize,
-    snapshot_work: usize,
     /// The latest offset from which one of a crowd could not resume. Those who left no later, and come after the
     /// crowd has thinned, would have the longest resumes of all.
     crowd_left_at: Option<Offset>,
     /// The latest publish that replaced only some tables of any cache, and of how many caches.
     outdated: (Offset, u64),
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Awaited {
-    is_resume: bool,
-    work: usize,
-}
-
-impl Awaited {
-    pub fn by(behind: &Behind) -> Option<Awaited> {
-        let (is_resume, work) = (
-            matches!(behind.cache, Cache::Resuming(_)),
-            behind.awaited_work,
-        );
-        (!matches!(behind.cache, Cache::Kept)).then_some(Awaited { is_resume, work })
-    }
 }
 
 impl Arrivals {
@@ -96,42 +84,41 @@ impl Arrivals {
         resuming: impl Iterator<Item = &'a Principal>,
     ) -> bool {
         let others = resuming.filter(|&&it| it.admin || it != behind.catch_up.principal);
-        matches!(behind.cache, Cache::Resuming(_))
-            && behind.awaited_work > SNAPSHOTS_PER_RESUME * self.snapshot_work / REMEMBERED
-            && behind.awaited_work * others.count() > RESUMING_WORK_MAX
-    }
-
-    /// Takes what a connection `awaited` before a slice, that slice's work, and the connection after it.
-    pub fn count(&mut self, awaited: Option<Awaited>, slice: usize, behind: Option<&mut Behind>) {
-        let Some(Awaited { is_resume, work }) = awaited else {
-            return;
-        };
-        let next = behind.as_deref().and_then(Awaited::by);
-        let goes_on = next.is_some_and(|it| it.is_resume == is_resume);
-        if let Some(behind) = behind {
-            behind.awaited_work = if goes_on { work + slice } else { 0 };
-        }
-        if !goes_on && !is_resume {
-            remember(&mut self.snapshot_work, work + slice);
-        }
+        let snapshot_work = self.snapshot_bytes / REMEMBERED / SNAPSHOT_BYTES_PER_WORK;
+        matches!(&behind.cache, Cache::Resuming(Resume { work, .. })
+            if *work > SNAPSHOTS_PER_RESUME * snapshot_work && work * others.count() > RESUMING_WORK_MAX)
     }
 
     /// Takes what a slice has made for a connection that was `resuming` from an offset, or any other.
-    pub fn count_sent(&mut self, resuming: Option<Offset>, latest: Offset, updates: &[Update]) {
-        let bytes = |update: &Update| match update {
-            Update::Transaction(it) => BYTES_PER_TRANSACTION + it.tag.len() + it.ops.len(),
-            _ => 0,
-        };
-        match (updates, resuming) {
-            ([Update::Resumed(_), missed @ ..], Some(from)) => {
+    pub fn count_sent(
+        &mut self,
+        (resuming, latest): (Option<Offset>, Offset),
+        (subscriber, updates): (&Subscriber, &[Update]),
+        deltas: &Deltas,
+    ) -> Option<()> {
+        let (first, later) = updates.split_first()?;
+        // After any other update, `subscriber` may have other queries than the first was for.
+        let missed = Option::<Vec<_>>::from_iter(later.iter().map(|update| match update {
+            Update::Transaction(it) => Some(it),
+            _ => None,
+        }))?;
+        match (first, resuming) {
+            (Update::Resumed(shapes), Some(from)) => {
+                let public = PublicBytes::new(subscriber, shapes)?;
+                let bytes = missed.iter().map(|it| match public.of(&it.ops) {
+                    0 => 0,
+                    bytes => BYTES_PER_TRANSACTION + it.tag.len() + bytes,
+                });
                 remember(&mut self.replayed_commits, (latest.0 - from.0) as usize);
-                remember(&mut self.replayed_bytes, missed.iter().map(bytes).sum());
+                remember(&mut self.replayed_bytes, bytes.sum());
             }
-            ([Update::Snapshot { rows, kept, .. }, ..], _) if kept.is_empty() => {
-                remember(&mut self.snapshot_bytes, rows.ops.len())
+            (Update::Snapshot { rows, kept, .. }, _) if kept.is_empty() => {
+                let public = PublicBytes::new(subscriber, &rows.shapes)?;
+                remember(&mut self.snapshot_bytes, public.of_snapshot(rows, deltas))
             }
             _ => {}
         }
+        Some(())
     }
 }
 

@@ -19,8 +19,6 @@ pub(super) struct Behind {
     pub cache: Cache,
     /// Otherwise a query that cannot be served refuses the connection.
     pub may_suspend: bool,
-    /// So far, on the resume or the snapshot that it waits for.
-    pub awaited_work: usize,
 }
 
 pub(super) enum Cache {
@@ -36,6 +34,8 @@ pub(super) struct Resume {
     pub from: Offset,
     pub transactions: Vec<MissedTransaction>,
     pub bytes: usize,
+    /// So far, without the filing of the history.
+    pub work: usize,
 }
 
 pub(super) struct Replacement {
@@ -67,7 +67,6 @@ impl Behind {
             catch_up,
             cache: Cache::Kept,
             may_suspend: true,
-            awaited_work: 0,
         })
     }
 

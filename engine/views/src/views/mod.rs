@@ -6,6 +6,7 @@ mod behind;
 mod edits;
 mod holdings;
 mod missed_events;
+mod public_bytes;
 mod read_room;
 mod requests;
 mod turn;

@@ -4,7 +4,7 @@
 //! connection needs next.
 
 use super::Views;
-use super::arrivals::{Arrivals, Awaited};
+use super::arrivals::Arrivals;
 use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX, Resume};
 use super::read_room::Reader;
 use super::turn::Turn;
@@ -144,6 +144,7 @@ impl Views {
                     from,
                     transactions,
                     bytes,
+                    work: 0,
                 });
             }
         }
@@ -205,7 +206,6 @@ impl Views {
         budget.spend(usize::from(waits) * self.limits.slice_work());
         let filed_before = self.past.history.filing_work();
         let behind = self.take_behind(connection);
-        let awaited = behind.as_deref().and_then(Awaited::by).filter(|_| !waits);
         let (resuming, updates_before) = (
             behind.as_deref().and_then(Behind::resumes_from),
             updates.len(),
@@ -245,10 +245,17 @@ impl Views {
             behind.lose_cache_in_crowd(self.limits.brief_work);
         }
         let filed = self.past.history.filing_work() - filed_before;
-        let own_work = budget.spent().saturating_sub(filed);
-        self.arrivals
-            .count(awaited, own_work, behind.as_deref_mut());
-        (self.arrivals).count_sent(resuming, world.offset(), &updates[updates_before..]);
+        if let Some(Cache::Resuming(resume)) = behind.as_mut().map(|it| &mut it.cache) {
+            resume.work += usize::from(!waits) * budget.spent().saturating_sub(filed);
+        }
+        let subscriber = match &behind {
+            Some(behind) => behind.catch_up.bound_subscriber(),
+            None => self.subscriber_set.get(connection),
+        };
+        if let Some(subscriber) = subscriber {
+            let sent = (subscriber, &updates[updates_before..]);
+            (self.arrivals).count_sent((resuming, world.offset()), sent, deltas);
+        }
         self.changes
             .extend((!changes.is_empty()).then_some((connection, changes)));
         match behind {

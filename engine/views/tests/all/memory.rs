@@ -164,3 +164,33 @@ fn the_count_of_memory_does_not_show_how_many_keys_hidden_rows_lead_to() {
     });
     assert_eq!(small, large, "a larger hand counts for more");
 }
+
+/// The stage compares what each commit was counted as with what the router made of it.
+#[test]
+fn a_keyed_commit_is_counted_once_for_each_list_that_may_get_it() {
+    for (rows, length) in [(10, 1000), (10, 12_000), (5000, 0)] {
+        let columns = [
+            ("id", Type::U32),
+            ("zone", Type::U32),
+            ("tiles", Type::String),
+        ];
+        let limits = Limits {
+            deltas_bytes_max: 4 << 20,
+            hits_max: 1 << 17,
+            ..Limits::default()
+        };
+        let chunk = table("chunk", &columns).hashed("zone");
+        let mut stage = Stage::limited(schema([chunk]), limits);
+        let lists = (0..60).map(|number| Query {
+            list: Some(number),
+            ..Query::new("SELECT * FROM chunk WHERE zone = 1")
+        });
+        stage.connect(1, &Vec::from_iter((0..).map(QueryId).zip(lists)));
+        for (zone, letter) in [(1, "a"), (1, "b"), (0, "b")] {
+            let chunk = |id| row![id, zone, letter.repeat(length)];
+            stage.commit(|it| (0..rows).for_each(|id| it.put("chunk", chunk(id))));
+            assert!(stage.most_delta_bytes <= 2 * limits.deltas_bytes_max);
+            stage.settle(1, |_| {});
+        }
+    }
+}

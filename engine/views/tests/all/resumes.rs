@@ -2,8 +2,8 @@
 
 use crate::hidden::with_remainder;
 use crate::row;
-use crate::stage::{Stage, connection, identity};
-use crate::tables::{numbers, schema, table};
+use crate::stage::{ADMIN, Stage, connection, identity};
+use crate::tables::{Table, numbers, schema, table};
 use worldkeep_protocol::{Query, QueryError, QueryId};
 use worldkeep_schema::{Offset, Type};
 use worldkeep_state::Migration;
@@ -389,4 +389,81 @@ fn thousands_of_ranges_are_not_sought_again_for_each_commit_elsewhere() {
         })
     });
     assert!(many < 2 * few, "{many} against {few}");
+}
+
+/// For each of Eve's resumes after a crowd, whether she got a snapshot. Others have come and gone meanwhile,
+/// who hold so many cards that she cannot see, and have missed so many changes to those.
+fn snapshots_beside_others(text: &str, (other, cards, changes): (u32, u32, u32)) -> Vec<bool> {
+    const EVE: u32 = 1;
+    let columns = [
+        ("id", Type::U32),
+        ("owner", Type::Identity),
+        ("turn", Type::U32),
+    ];
+    let card = table("card", &columns).hashed("owner");
+    let mut stage = Stage::new(schema([
+        numbers("orc", "id step"),
+        numbers("face", "id"),
+        card.rule("owner = :viewer"),
+    ]));
+    stage.fill("orc", 500, |n| row![n, 0]);
+    stage.fill("face", 1000, |n| row![n]);
+    stage.commit(|it| (0..cards).for_each(|n| it.put("card", row![n, identity(other), 0])));
+    let texts = ["SELECT * FROM orc", text].map(Query::new);
+    let set = Vec::from_iter((0..).map(QueryId).zip(texts));
+    let from = stage.world.offset();
+    for step in 1..=100 {
+        stage.commit(|writes| {
+            writes.put("orc", row![0, step]);
+            (0..changes).for_each(|n| writes.put("card", row![n, identity(other), step]));
+        });
+    }
+    for _ in 0..40 {
+        stage.connect(other, &set);
+        stage.disconnect(other);
+        stage.resume(other, &set, from).unwrap().unwrap();
+        stage.disconnect(other);
+    }
+    stage.waiting = 1000;
+    let gets_snapshot = |missed| {
+        let from = Offset(stage.world.offset().0 - missed);
+        let resumed = stage.resume(EVE, &set[..1], from).unwrap();
+        stage.disconnect(EVE);
+        resumed.is_none()
+    };
+    (1..=100).map(gets_snapshot).collect()
+}
+
+#[test]
+fn what_others_were_sent_of_hidden_rows_decides_nobodys_snapshot() {
+    for (other, text) in [
+        (2, "SELECT * FROM card"),
+        (2, "SELECT * FROM face WHERE id IN (SELECT id FROM card)"),
+        (ADMIN, "SELECT * FROM card"),
+    ] {
+        let choices = snapshots_beside_others(text, (other, 0, 0));
+        assert!(!choices[0] && choices[99], "{text}: {choices:?}");
+        for (cards, changes) in [(900, 0), (20, 20)] {
+            let beside_cards = snapshots_beside_others(text, (other, cards, changes));
+            assert_eq!(choices, beside_cards, "{text}, with {cards} cards");
+        }
+    }
+}
+
+#[test]
+fn one_large_commit_does_not_shrink_the_history() {
+    let note = table("note", &[("id", Type::U32), ("text", Type::String)]);
+    let limits = Limits {
+        history_bytes_max: 256 << 10,
+        ..Limits::default()
+    };
+    for rows in [0, 100, 250, 480] {
+        let mut stage = Stage::limited(schema([Table(note.0.clone())]), limits);
+        stage.commit(|it| (0..rows).for_each(|id| it.put("note", row![id, "x".repeat(500)])));
+        for step in 0..1000u64 {
+            stage.put("note", row![0, format!("{step:0>500}")]);
+            let kept = stage.world.offset().0 - stage.views.history_start().0;
+            assert!(step < 500 || kept > 100, "{kept} commits after {rows} rows");
+        }
+    }
 }

@@ -46,6 +46,8 @@ pub struct Stage {
     trailing: BTreeSet<u32>,
     /// The work of the longest slice so far.
     pub longest_slice: usize,
+    /// The most that has waited for the connection groups at once.
+    pub most_delta_bytes: usize,
 }
 
 pub struct Resumed {
@@ -124,6 +126,7 @@ impl Stage {
             evicted: Vec::new(),
             trailing: BTreeSet::new(),
             longest_slice: 0,
+            most_delta_bytes: 0,
         }
     }
 
@@ -227,7 +230,11 @@ impl Stage {
     }
 
     fn run(&mut self, steps: DeltaSteps, updates: &mut [Update]) -> BTreeMap<u32, Vec<u8>> {
+        let counted = self.deltas.bytes();
         self.router.finish(&mut self.deltas);
+        let written = self.deltas.bytes();
+        assert!(written <= 2 * counted, "{counted} bytes became {written}");
+        self.most_delta_bytes = self.most_delta_bytes.max(written);
         for update in updates {
             if let Update::Snapshot { rows, .. }
             | Update::Changed(Ok(rows))
