@@ -13,11 +13,16 @@ use crate::module_log::line_text;
 use std::time::Duration;
 use worldkeep_schema::{TableId, Timestamp};
 use worldkeep_state::{Table, Transaction, World};
+use worldkeep_system::thread_cpu_time;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub(crate) const KINDS_MAX: u32 = 256;
 /// Bounds how often one call starts again. It builds any further values on its own time.
 const BUILDS_FOR_CALL_MAX: usize = KINDS_MAX as usize;
+/// So do these: the CPU time since its first build, and how much of that went to runs that were stopped. All of it is
+/// one turn of the writer, whose node gives up the lead after 10 s. The next primary would have to begin from nothing.
+const WAIT_MAX: Duration = Duration::from_secs(4);
+const LOST_TIME_MAX: Duration = Duration::from_secs(2);
 /// Players may choose the keys.
 const FAILURES_MAX: usize = 1024;
 
@@ -72,6 +77,10 @@ pub(crate) struct Derivations {
     built_for_call: Vec<ValueId>,
     /// How many of those went with an instance that was given up.
     lost_for_call: usize,
+    /// The thread's CPU time when the first of those began, and when the last did, and how long they all took.
+    first_build_at: Duration,
+    last_build_at: Duration,
+    build_time: Duration,
     /// The kinds that the instance has built, or is building.
     held: Vec<u32>,
     /// How many of those it had before the build under way.
@@ -103,8 +112,16 @@ impl Derivations {
         }
     }
 
-    pub fn builds_for_call(&self) -> u32 {
-        self.built_for_call.len() as u32
+    /// The longest that the call may have waited, if one build may take `build_time`.
+    pub fn wait_allowed(&self, build_time: Duration) -> Duration {
+        (build_time * self.built_for_call.len() as u32).min(WAIT_MAX + build_time)
+    }
+
+    fn has_waited_enough(&self) -> bool {
+        let waited = thread_cpu_time().saturating_sub(self.first_build_at);
+        self.built_for_call.len() - self.lost_for_call >= BUILDS_FOR_CALL_MAX
+            || !self.built_for_call.is_empty()
+                && waited > WAIT_MAX.min(self.build_time + LOST_TIME_MAX)
     }
 
     /// Returns the table's checksum.
@@ -134,8 +151,7 @@ impl Derivations {
             return Err(failed.fault.clone());
         }
         let built = &self.built_for_call[self.lost_for_call..];
-        if self.builds_freely || built.contains(&wanted.id()) || built.len() >= BUILDS_FOR_CALL_MAX
-        {
+        if self.builds_freely || built.contains(&wanted.id()) || self.has_waited_enough() {
             match self.held.iter().position(|&it| it == wanted.position) {
                 Some(place) => self.is_rebuild |= place < self.held_before_build,
                 None => self.held.push(wanted.position),
@@ -147,6 +163,10 @@ impl Derivations {
     }
 
     pub fn begin_build(&mut self, wanted: &Wanted) {
+        self.last_build_at = thread_cpu_time();
+        if self.built_for_call.is_empty() {
+            (self.first_build_at, self.build_time) = (self.last_build_at, Duration::ZERO);
+        }
         self.built_for_call.push(wanted.id());
         self.failed.retain(|it| it.id != wanted.id());
         (self.builds_freely, self.sources) = (true, Some(Vec::new()));
@@ -177,6 +197,7 @@ impl Derivations {
         built: Result<(), Fault>,
         transaction: &Transaction<'_>,
     ) -> Result<(), Fault> {
+        self.build_time += thread_cpu_time().saturating_sub(self.last_build_at);
         let sources = self.sources.take().unwrap_or_default();
         let mut until = self.inner_failure_ends.take();
         if built.is_err() {

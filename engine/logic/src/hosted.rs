@@ -63,6 +63,8 @@ pub(crate) struct Hosted<R> {
     /// By position. They are only for operators, so reading the clock for them changes no outcome.
     derived_costs: BTreeMap<u32, DerivedCost>,
     has_derived_data: bool,
+    /// Whether the last entry is to run again.
+    starts_again: bool,
     /// Whether the call under way has had a new instance for want of memory.
     has_started_anew: bool,
     /// Kept while a call starts again.
@@ -95,6 +97,7 @@ pub(crate) fn load<R: Runtime>(mut runtime: R) -> Result<Box<dyn Logic>, Compile
         last_deadline: limits::CALL.time,
         description,
         has_derived_data: R::CAPS_MEMORY && has_derived_data(&mut runtime)?,
+        starts_again: false,
         has_started_anew: false,
         runtime,
         binding,
@@ -218,6 +221,14 @@ impl<R: Runtime> Hosted<R> {
         self.runtime.keep();
         self.derivations.begin_call();
     }
+
+    /// Entries that run apart are one try together. If each forgot what the other had shown, they would start again for ever.
+    #[inline]
+    fn end_try(&mut self) {
+        if !self.starts_again {
+            (self.has_started_anew, self.doubts) = (false, None);
+        }
+    }
 }
 
 impl<R: Runtime> Logic for Hosted<R> {
@@ -253,7 +264,7 @@ impl<R: Runtime> Logic for Hosted<R> {
     }
 
     fn time_allowed(&self) -> Duration {
-        self.last_deadline + self.limits.deriving.time * self.derivations.builds_for_call()
+        self.last_deadline + self.derivations.wait_allowed(self.limits.deriving.time)
     }
 
     fn derived_costs(&self) -> Vec<DerivedCost> {
@@ -369,7 +380,10 @@ impl<R: Runtime> Logic for Hosted<R> {
                 result = Err(Failure::Restart);
             }
         }
-        self.has_started_anew &= matches!(result, Err(Failure::Restart));
+        self.starts_again = matches!(result, Err(Failure::Restart));
+        if !self.is_apart {
+            self.end_try();
+        }
         self.log.end_entry(|| name_of(&self.description, entry));
         result
     }
@@ -407,7 +421,10 @@ impl<R: Runtime> Logic for Hosted<R> {
         self.is_apart = apart;
         match apart {
             true => self.begin_call(),
-            false => self.runtime.undo(),
+            false => {
+                self.runtime.undo();
+                self.end_try();
+            }
         }
     }
 

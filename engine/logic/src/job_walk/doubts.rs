@@ -123,9 +123,6 @@ impl Doubts {
             self.own_scans = Some(self.own_scans.map_or(0, |own| own + 1));
         }
         if !doubts_scans && !this_try.has_erred {
-            if self.seed.is_some() && !restarts {
-                *self = Doubts::default();
-            }
             return this_try.overflow.filter(|_| !restarts).map_or(Ok(()), Err);
         }
         if self.finds.len() + self.own_scans.unwrap_or(0) as usize > RESTARTS_MAX {

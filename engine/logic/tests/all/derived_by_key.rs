@@ -221,3 +221,20 @@ fn a_key_whose_build_fails_harms_no_other() {
 fn the_world_reserves_the_cap_of_a_module_whose_first_kind_has_keys() {
     assert_eq!(wasm().reserved_bytes(), 64 << 20);
 }
+
+/// It goes by CPU time, so a busy machine does not matter.
+#[test]
+fn a_long_call_that_lacks_many_values_does_not_start_again_for_each() {
+    let rig = &mut Rig::new(native(&tiles::MODULE));
+    let mut time_for = |keys: u32, work: u32| {
+        let steps = (0..keys).flat_map(|key| [Step::Work(work), Step::Touch(Way::Get(key))]);
+        let began = worldkeep_system::thread_cpu_time();
+        play(rig, steps).0.unwrap();
+        (worldkeep_system::thread_cpu_time() - began).as_secs_f64()
+    };
+    time_for(1, 0);
+    let per_second = 1e8 / time_for(1, 100_000_000);
+    // A run takes 0.3 s, and 250 starts would take 37.
+    let took = time_for(250, (per_second * 0.3 / 250.0) as u32);
+    assert!(took < 8.0, "{took} s");
+}

@@ -1,9 +1,10 @@
 //! A module of release 0.1.2 asks for `find` as for `filter`, and panics if it gets several rows.
 
 use crate::rig::{Rig, WASM, assert_mentions, native};
-use worldkeep_logic::{Compiler, Logic};
-use worldkeep_module::abi::Op;
+use worldkeep_logic::{Compiler, Entry, Failure, Logic};
+use worldkeep_module::abi::{Hook, Op};
 use worldkeep_schema::Codec;
+use worldkeep_state::Undo;
 
 mod game {
     use worldkeep_module::prelude::*;
@@ -84,4 +85,27 @@ fn it_finds_none_among_more_rows_than_a_filter_may_list() {
     rig.publish(stored_module(Some(100))).unwrap();
     let failure = rig.attempt(game::Muster {}).unwrap_err();
     assert_mentions(&failure, "a scan returns more than 4 MiB");
+}
+
+/// As in the check of a second session. What the hooks have shown is kept until that ends, and no longer.
+#[test]
+fn entries_that_run_apart_do_not_make_each_other_start_again() {
+    let mut rig = with_heroes(3);
+    rig.publish(stored_module(Some(3))).unwrap();
+    let (mut undo, mut reply) = (Undo::default(), Vec::new());
+    let hooks = [Hook::Disconnect, Hook::Connect].map(Entry::Hook);
+    let mut check = || {
+        rig.logic.set_apart(true);
+        let mut transaction = rig.world.begin(&mut undo);
+        let result = hooks.into_iter().try_for_each(|entry| {
+            (rig.logic).invoke(entry, &rig.context, &[], &mut transaction, &mut reply)
+        });
+        rig.logic.set_apart(false);
+        result
+    };
+    let results = [check(), check(), check()];
+    assert_eq!(
+        results,
+        [Err(Failure::Restart), Ok(()), Err(Failure::Restart)]
+    );
 }

@@ -133,6 +133,8 @@ pub enum Step {
     Allocate(u32),
     Reject,
     Panic,
+    /// Counts up to this.
+    Work(u32),
 }
 
 #[call]
@@ -157,6 +159,7 @@ pub fn play(cx: &Context, steps: Vec<Step>) -> Result<Vec<Tile>> {
             }
             Step::Touch(way) => _ = cx.derived_for::<Tile>(&way),
             Step::Allocate(mib) => drop(black_box(Vec::<u8>::with_capacity((mib as usize) << 20))),
+            Step::Work(count) => (0..count).for_each(|step| _ = black_box(step)),
             Step::Reject => reject!("as asked"),
             Step::Panic => panic!("as asked"),
         }
