@@ -4,7 +4,8 @@
 //! Under mere load, timers and calls keep [their shares](crate::shares).
 //!
 //! Repeating timers are left out, since those that are too much for the disks are always overdue. So
-//! are one-shot timers that keep setting more, once they have shown that they will not end.
+//! are one-shot timers that keep setting more, once they have shown that they will not end, and those that
+//! have had their turn and were put off for want of memory.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -32,6 +33,7 @@ pub(crate) struct OverdueTimers {
 
 /// The timers that an overdue one is about to set.
 pub(crate) struct Successors {
+    own_id: u64,
     first_id: u64,
     generation: u32,
 }
@@ -84,12 +86,16 @@ impl OverdueTimers {
     pub(crate) fn before_firing(&mut self, timer: &Timer, world: &World) -> Option<Successors> {
         let generation = self.generations.remove(&timer.id).unwrap_or(0);
         (Some(timer.due) <= self.listed_until).then(|| Successors {
+            own_id: timer.id,
             first_id: world.last_timer_id() + 1,
             generation: GENERATIONS_MAX.min(generation + 1),
         })
     }
 
     pub(crate) fn add_successors(&mut self, successors: Successors, world: &World) {
+        if (world.timer(successors.own_id)).is_some_and(|it| it.repeat.is_none()) {
+            self.generations.insert(successors.own_id, GENERATIONS_MAX);
+        }
         let ids = successors.first_id..=world.last_timer_id();
         for Timer {
             id, due, repeat, ..

@@ -224,3 +224,19 @@ fn a_tick_that_has_waited_for_memory_and_panics_is_used_up_as_any_other() {
     );
     assert_eq!(game.rig.primary.timer_errors()[0].failed, 5);
 }
+
+#[test]
+fn timers_that_keep_being_put_off_for_memory_hold_calls_for_only_one_round() {
+    let mut game = Game::nearly_full_with("timers", WAITERS);
+    // A round of them takes 3 s, and each is due again after 1.
+    game.plan("timers", 1500);
+    game.rig.pass(millis(200));
+    game.rig.work_for(Duration::from_secs(5));
+    game.rig.pass(Duration::from_secs(2));
+    game.rig.fail_over(0);
+    let nothing = game.rig.call("plan", (String::new(), 0u32));
+    let request = game.rig.start(&mut game.admin, nothing);
+    game.rig.work_for(Duration::from_secs(10));
+    assert!(game.rig.committed.timer_count() > 1400);
+    assert!(game.rig.outcomes.contains_key(&request), "it still waits");
+}
