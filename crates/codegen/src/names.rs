@@ -92,7 +92,11 @@ impl<'a> Names<'a> {
             _ if let Some((element, _)) = ty.as_array() => return self.visit(element, place),
             Type::Struct(inner) => {
                 self.visit_fields(&inner.fields);
-                let is_plain_tuple = is_tuple(&inner.fields) && inner.fields.len() <= TUPLE_MAX;
+                // A language's own tuples have no place for a default or a former name.
+                let is_plain = |it: &Field| it.default.is_none() && it.was.is_none();
+                let is_plain_tuple = is_tuple(&inner.fields)
+                    && inner.fields.len() <= TUPLE_MAX
+                    && inner.fields.iter().all(is_plain);
                 if inner.name.is_empty() && is_plain_tuple {
                     return;
                 }

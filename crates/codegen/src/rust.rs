@@ -2,7 +2,7 @@
 
 use crate::names::{Names, inline_payload, is_tuple};
 use crate::{HEADER, numbers_fit, quoted};
-use worldkeep_schema::{CallDef, Field, Orders, Schema, SchemaError, TableDef, Type};
+use worldkeep_schema::{CallDef, Field, Orders, Schema, TableDef, Type};
 
 const KEYWORDS: &str = "abstract as async await become box break const continue do dyn else enum \
     extern false final fn for gen if impl in let loop macro match mod move mut override priv pub \
@@ -10,9 +10,7 @@ const KEYWORDS: &str = "abstract as async await become box break const continue 
 /// Not even a raw identifier can be one of these.
 const FORBIDDEN: [&str; 5] = ["_", "crate", "self", "Self", "super"];
 
-type Written = Result<String, SchemaError>;
-
-pub fn write(schema: &Schema) -> Written {
+pub fn write(schema: &Schema) -> String {
     let names = Names::new(schema);
     let mut items = vec![format!(
         "// {HEADER}\n\n\
@@ -28,29 +26,27 @@ pub fn write(schema: &Schema) -> Written {
         names.tables.iter().map(register).collect::<String>()
     ));
     for (name, table) in &names.tables {
-        items.push(row(&names, name, table)?);
+        items.push(row(&names, name, table));
     }
     for (name, definition) in &names.calls {
-        items.push(call(&names, schema, name, definition)?);
+        items.push(call(&names, schema, name, definition));
     }
     for named in names.types.iter().filter(|named| !named.is_row) {
-        items.push(declaration(&names, &named.name, named.ty)?);
+        items.push(declaration(&names, &named.name, named.ty));
     }
-    Ok(items.join("\n"))
+    items.join("\n")
 }
 
-fn row(names: &Names, name: &str, table: &TableDef) -> Written {
+fn row(names: &Names, name: &str, table: &TableDef) -> String {
     let attributes = derives(&table.row_type(), ", schema::Row");
-    let body = named_fields(names, &table.columns, "    ", "pub ", &table.key)?;
+    let body = named_fields(names, &table.columns, "    ", "pub ", &table.key);
     let orders = quoted(Orders::Defined(&table.gone).in_columns(&table.name, &table.columns));
     let orders = String::from_iter(orders.map(|it| format!(", orders = [{it}]")));
     let table = &table.name;
-    Ok(format!(
-        "{attributes}#[row(table = \"{table}\"{orders})]\npub struct {name} {body}\n"
-    ))
+    format!("{attributes}#[row(table = \"{table}\"{orders})]\npub struct {name} {body}\n")
 }
 
-fn call(names: &Names, schema: &Schema, name: &str, call: &CallDef) -> Written {
+fn call(names: &Names, schema: &Schema, name: &str, call: &CallDef) -> String {
     let was = (call.was.iter())
         .map(|it| format!("    const WAS: Option<&'static str> = Some({it:?});\n"));
     let reuse = (schema.former_bearer(call))
@@ -59,18 +55,18 @@ fn call(names: &Names, schema: &Schema, name: &str, call: &CallDef) -> Written {
         .map(|it| format!("    const ORDERS: &'static [&'static str] = &[{it}];\n"));
     let history = String::from_iter(was.chain(reuse).chain(orders));
     let attributes = derives(&call.arguments_type(), "");
-    let body = named_fields(names, &call.parameters, "    ", "pub ", &[])?;
-    Ok(format!(
+    let body = named_fields(names, &call.parameters, "    ", "pub ", &[]);
+    format!(
         "{attributes}pub struct {name} {body}\n\n\
          impl schema::Call for {name} {{\n    \
          const NAME: &'static str = \"{}\";\n{history}    type Value = {};\n    type Error = {};\n}}\n",
         call.name,
         spell(names, &call.value),
         spell(names, &call.error),
-    ))
+    )
 }
 
-fn declaration(names: &Names, name: &str, ty: &Type) -> Written {
+fn declaration(names: &Names, name: &str, ty: &Type) -> String {
     let item = match ty {
         Type::Struct(inner) if inner.fields.len() > 1 && is_tuple(&inner.fields) => {
             format!(
@@ -81,16 +77,19 @@ fn declaration(names: &Names, name: &str, ty: &Type) -> Written {
         Type::Struct(inner) => {
             format!(
                 "struct {name} {}",
-                named_fields(names, &inner.fields, "    ", "pub ", &[])?
+                named_fields(names, &inner.fields, "    ", "pub ", &[])
             )
         }
         Type::Enum(inner) => {
-            let variants = inner.fields.iter().map(|field| variant(names, field));
-            format!("enum {name} {{\n{}}}", variants.collect::<Written>()?)
+            let variants = inner
+                .fields
+                .iter()
+                .map(|field| variant(names, field, &inner.fields));
+            format!("enum {name} {{\n{}}}", variants.collect::<String>())
         }
         _ => unreachable!("only structs and enums have names"),
     };
-    Ok(format!("{}{}pub {item}\n", derives(ty, ""), repr(ty)))
+    format!("{}{}pub {item}\n", derives(ty, ""), repr(ty))
 }
 
 /// Numbered variants need one if they have payloads, or pass a small target's `isize`.
@@ -105,24 +104,22 @@ fn repr(ty: &Type) -> &'static str {
     }
 }
 
-fn variant(names: &Names, variant: &Field) -> Written {
+fn variant(names: &Names, variant: &Field, all: &[Field]) -> String {
     let payload = match inline_payload(&variant.ty) {
         Some([]) => String::new(),
         Some(fields) if is_tuple(fields) => format!("({})", positional(names, fields, "")),
-        Some(fields) => format!(" {}", named_fields(names, fields, "        ", "", &[])?),
+        Some(fields) => format!(" {}", named_fields(names, fields, "        ", "", &[])),
         None => format!("({})", spell(names, &variant.ty)),
     };
     let number = (variant.number).map_or(String::new(), |number| format!(" = {number}"));
-    Ok(format!(
-        "    {}{}{payload}{number},\n",
-        versions_attribute(variant, "\n    "),
-        identifier(&variant.name)?
-    ))
+    let (attribute, name) = spell_name(variant, all, "\n    ");
+    format!("    {attribute}{name}{payload}{number},\n")
 }
 
 /// What lets the field meet other versions of its type, followed by `space`.
-fn versions_attribute(field: &Field, space: &str) -> String {
+fn attribute(field: &Field, is_respelt: bool, space: &str) -> String {
     let options = [
+        is_respelt.then(|| format!("name = {:?}", field.name)),
         (field.default.as_ref()).map(|it| format!("encoded_default = b\"{}\"", it.escape_ascii())),
         field.was.as_ref().map(|name| format!("was = {name:?}")),
         field.is_unknown.then(|| "unknown".into()),
@@ -150,27 +147,27 @@ fn named_fields(
     indent: &str,
     access: &str,
     key: &[u16],
-) -> Written {
+) -> String {
     if fields.is_empty() {
-        return Ok("{}".into());
+        return "{}".into();
     }
     let mut body = String::from("{\n");
     for (position, field) in (0..).zip(fields) {
         if key.contains(&position) {
             body += &format!("{indent}#[key]\n");
         }
-        let (name, ty) = (identifier(&field.name)?, spell(names, &field.ty));
-        let attribute = versions_attribute(field, &format!("\n{indent}"));
+        let (attribute, name) = spell_name(field, fields, &format!("\n{indent}"));
+        let ty = spell(names, &field.ty);
         body += &format!("{indent}{attribute}{access}{name}: {ty},\n");
     }
-    Ok(format!("{body}{}}}", &indent[4..]))
+    format!("{body}{}}}", &indent[4..])
 }
 
 fn positional(names: &Names, fields: &[Field], access: &str) -> String {
     let types = fields.iter().map(|field| {
         format!(
             "{}{access}{}",
-            versions_attribute(field, " "),
+            attribute(field, false, " "),
             spell(names, &field.ty)
         )
     });
@@ -200,14 +197,17 @@ fn spell(names: &Names, ty: &Type) -> String {
     }
 }
 
-fn identifier(name: &str) -> Written {
-    if FORBIDDEN.contains(&name) || name.starts_with(|first: char| first.is_ascii_digit()) {
-        return Err(SchemaError(format!("`{name}` cannot be a name in Rust")));
+/// A field's attribute and its identifier. A name that Rust cannot spell, such as `1v1`, gets as many
+/// underscores before it as make it differ from `all`.
+fn spell_name(field: &Field, all: &[Field], space: &str) -> (String, String) {
+    let mut name = field.name.clone();
+    let is_respelt =
+        FORBIDDEN.contains(&&*name) || name.starts_with(|it: char| it.is_ascii_digit());
+    while is_respelt && all.iter().any(|it| it.name == name) {
+        name.insert(0, '_');
     }
-    let is_keyword = KEYWORDS.split_whitespace().any(|keyword| keyword == name);
-    Ok(if is_keyword {
-        format!("r#{name}")
-    } else {
-        name.into()
-    })
+    if KEYWORDS.split_whitespace().any(|keyword| keyword == name) {
+        name.insert_str(0, "r#");
+    }
+    (attribute(field, is_respelt, space), name)
 }

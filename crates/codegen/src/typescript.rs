@@ -1,6 +1,6 @@
 //! TypeScript bindings: a static type for everything, and the descriptions that the SDK decodes by.
 
-use crate::names::{NamedType, Names, TUPLE_MAX};
+use crate::names::{NamedType, Names, TUPLE_MAX, inline_payload};
 use crate::{HEADER, column_orders, quoted};
 use worldkeep_schema::{CallDef, Field, Schema, TableDef, Type};
 
@@ -236,7 +236,14 @@ fn describe_anew(names: &Names, ty: &Type) -> String {
             format!("worldkeep.array({}, {length})", describe(names, element))
         }
         Type::Struct(inner) => format!("{{ struct: {} }}", describe_fields(names, &inner.fields)),
-        Type::Enum(inner) => format!("{{ enum: {} }}", describe_fields(names, &inner.fields)),
+        Type::Enum(inner) => {
+            // A struct that equals a variant's own fields may be declared only after the enum.
+            let variants = inner.fields.iter().map(|it| match inline_payload(&it.ty) {
+                Some(_) => describe_field(it, describe_anew(names, &it.ty), None),
+                None => describe_field(it, describe(names, &it.ty), None),
+            });
+            format!("{{ enum: [{}] }}", join(variants, ", "))
+        }
         scalar => format!("\"{scalar}\""),
     }
 }
@@ -250,17 +257,19 @@ fn describe_with_orders(
     fields: &[Field],
     orders: impl Fn(&Field) -> Option<String>,
 ) -> String {
-    let pair = |field: &Field| {
-        let pair = format!("{:?}, {}", field.name, describe(names, &field.ty));
-        let default = (field.default.as_ref()).map(|bytes| format!("default: {bytes:?}"));
-        let was = field.was.as_ref().map(|name| format!("was: {name:?}"));
-        let orders = orders(field).map(|it| format!("orders: [{it}]"));
-        match join(default.into_iter().chain(was).chain(orders), ", ") {
-            attributes if attributes.is_empty() => format!("[{pair}]"),
-            attributes => format!("worldkeep.field({pair}, {{ {attributes} }})"),
-        }
-    };
-    format!("[{}]", join(fields.iter().map(pair), ", "))
+    let each = |it: &Field| describe_field(it, describe(names, &it.ty), orders(it));
+    format!("[{}]", join(fields.iter().map(each), ", "))
+}
+
+fn describe_field(field: &Field, ty: String, orders: Option<String>) -> String {
+    let pair = format!("{:?}, {ty}", field.name);
+    let default = (field.default.as_ref()).map(|bytes| format!("default: {bytes:?}"));
+    let was = field.was.as_ref().map(|name| format!("was: {name:?}"));
+    let orders = orders.map(|it| format!("orders: [{it}]"));
+    match join(default.into_iter().chain(was).chain(orders), ", ") {
+        attributes if attributes.is_empty() => format!("[{pair}]"),
+        attributes => format!("worldkeep.field({pair}, {{ {attributes} }})"),
+    }
 }
 
 fn join(parts: impl Iterator<Item = String>, separator: &str) -> String {

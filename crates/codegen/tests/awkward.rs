@@ -104,12 +104,28 @@ fn schema() -> Schema {
         ("flag", numbered("Flag", [u64::MAX.into(), 1, 2])),
         ("debt", numbered("Debt", [0, -(1 << 40), 5])),
     ]);
+    // Only a game in TypeScript can declare these.
+    let place = || Type::structure("", fields([("x", Type::F32), ("y", Type::F32)]));
+    let modes = fields([
+        ("1v1", Type::unit()),
+        ("_1v1", Type::unit()),
+        ("self", place()),
+    ]);
+    let pair = vec![Field::new("0", Type::U32), later("1", &[0])];
+    let lobby = fields([
+        ("self", Type::U32),
+        ("mode", Type::enumeration("Mode", modes)),
+        ("to", place()),
+        ("loot", Type::structure("", pair)),
+        ("only", Type::structure("Only", fields([("0", Type::U8)]))),
+    ]);
     Schema {
         tables: vec![
             table(0, "trade", trade.clone(), &[0, 1]),
             table(1, "option", odd, &[0]),
             table(2, "3d_ping", fields([("who", Type::Identity)]), &[]),
             table(3, "constructor", fields([("constructor", Type::U32)]), &[0]),
+            table(4, "lobby", lobby, &[0]),
         ],
         calls: vec![
             call(
@@ -251,6 +267,7 @@ fn rust_bindings_describe_the_schema_that_they_came_from() {
     check_table::<bindings::Trade>();
     check_table::<bindings::OptionRow>();
     check_table::<bindings::Row3dPing>();
+    check_table::<bindings::Lobby>();
     check_call::<bindings::TradeCall>();
     check_call::<bindings::Reset>();
 }
@@ -288,8 +305,7 @@ fn a_name_that_cannot_be_written_is_an_error() {
         tables: vec![table(0, "t", fields([(name, Type::U8)]), &[0])],
         calls: Vec::new(),
     };
-    let error = worldkeep_codegen::rust(&with_column("self")).unwrap_err();
-    assert_eq!(error.to_string(), "`self` cannot be a name in Rust");
+    assert!(worldkeep_codegen::rust(&with_column("a\"; evil()")).is_err());
     assert!(worldkeep_codegen::typescript(&with_column("a\"; evil()")).is_err());
 }
 

@@ -12,6 +12,7 @@ pub fn with_tables(config: worldkeep_client::Config) -> worldkeep_client::Config
         .table::<OptionRow>()
         .table::<Row3dPing>()
         .table::<Constructor>()
+        .table::<Lobby>()
 }
 
 #[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed, schema::Row)]
@@ -52,6 +53,18 @@ pub struct Row3dPing {
 pub struct Constructor {
     #[key]
     pub constructor: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed, schema::Row)]
+#[row(table = "lobby")]
+pub struct Lobby {
+    #[key]
+    #[worldkeep(name = "self")]
+    pub _self: u32,
+    pub mode: Mode,
+    pub to: To,
+    pub loot: Loot,
+    pub only: Only,
 }
 
 #[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
@@ -140,4 +153,31 @@ pub enum Debt {
     First,
     Number = -1099511627776,
     __proto__ = 5,
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+pub enum Mode {
+    #[worldkeep(name = "1v1")]
+    __1v1,
+    _1v1,
+    #[worldkeep(name = "self")]
+    _self {
+        x: f32,
+        y: f32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, schema::Codec, schema::Typed)]
+pub struct To {
+    pub x: f32,
+    pub y: f32,
+}
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Loot(pub u32, #[worldkeep(encoded_default = b"\x00", was = "old")] pub Vec<u8>);
+
+#[derive(Clone, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, schema::Codec, schema::Typed)]
+pub struct Only {
+    #[worldkeep(name = "0")]
+    pub _0: u8,
 }

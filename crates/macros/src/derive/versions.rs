@@ -1,5 +1,6 @@
 //! What a field or a variant says about other versions of its type: `#[worldkeep(default = 1)]`,
-//! `#[worldkeep(was = "name")]` and `#[worldkeep(unknown)]`. Bindings use `encoded_default`.
+//! `#[worldkeep(was = "name")]` and `#[worldkeep(unknown)]`. Bindings use `encoded_default`,
+//! and `name` for a name that Rust cannot spell.
 
 use crate::take_attributes::{default_value, take_one};
 use proc_macro2::TokenStream as Tokens;
@@ -26,6 +27,7 @@ pub fn describe(
                     value().map(|it| quote!(default: #some(#it.to_vec())))?
                 }
                 ("was", _) => value().map(|it| quote!(was: #some(#it.into())))?,
+                ("name", _) => value().map(|it| quote!(name: #it.into()))?,
                 ("unknown", None) => quote!(is_unknown: true),
                 (_, Some(_)) => return Err(meta.error("expected `default` or `was`")),
                 (_, None) => return Err(meta.error("expected `was` or `unknown`")),

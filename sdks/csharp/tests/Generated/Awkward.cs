@@ -37,6 +37,15 @@ namespace Bindings
         public uint ConstructorItem;
     }
 
+    public partial struct Lobby
+    {
+        public uint Self;
+        public Game::Mode Mode;
+        public Game::To To;
+        public Game::Loot Loot;
+        public Game::Only Only;
+    }
+
     public partial struct Worldkeep
     {
         public uint Value;
@@ -368,6 +377,49 @@ namespace Bindings
         Proto = 5,
     }
 
+    public abstract partial class Mode
+    {
+        private Mode() { }
+        public sealed partial class Item1v1 : Game::Mode { }
+        public sealed partial class Item1v1Item : Game::Mode { }
+        public sealed partial class Self : Game::Mode
+        {
+            public float X;
+            public float Y;
+        }
+        public sealed partial class Unknown : Game::Mode
+        {
+            public string Name;
+        }
+    }
+
+    public partial struct To
+    {
+        public float X;
+        public float Y;
+    }
+
+    public partial struct Loot
+    {
+        public uint Item0;
+        public byte[] Item1
+        {
+            get => givenItem1.Read();
+            set => givenItem1 = new(value);
+        }
+        internal Sdk::Defaulted<byte[], defaultItem1> givenItem1;
+        internal struct defaultItem1 : Sdk::IDefault<byte[]>
+        {
+            public Sdk::Codec<byte[]> Codec => Sdk::Codec.Bytes;
+            public byte[] Encoded => new byte[] { 0 };
+        }
+    }
+
+    public partial struct Only
+    {
+        public byte Item0;
+    }
+
     public enum CodecsData : int
     {
         Value = 0,
@@ -555,6 +607,28 @@ namespace Bindings
                 >= (Game::Debt)6 and < (Game::Debt)65542 => (int)value - 6 + 3,
                 _ => throw new global::System.ArgumentException($"{value} is no variant of Debt"),
             });
+        public static readonly Sdk::Codec<Game::Mode> Mode = Sdk::Codec.Union(
+            "Mode",
+            Sdk::Codec.Record(
+                "", () => new Game::Mode.Item1v1()).Variant<Game::Mode>("1v1"),
+            Sdk::Codec.Record(
+                "", () => new Game::Mode.Item1v1Item()).Variant<Game::Mode>("_1v1"),
+            Sdk::Codec.Record(
+                "", () => new Game::Mode.Self(),
+                Sdk::Codec.F32.Field("x", (ref Game::Mode.Self it) => ref it.X),
+                Sdk::Codec.F32.Field("y", (ref Game::Mode.Self it) => ref it.Y)).Variant<Game::Mode>("self"),
+            Sdk::Codec.Unknown<Game::Mode>(name => new Game::Mode.Unknown { Name = name }, it => (it as Game::Mode.Unknown)?.Name));
+        public static readonly Sdk::Codec<Game::To> To = Sdk::Codec.Struct<Game::To>(
+            "",
+            Sdk::Codec.F32.Field("x", (ref Game::To it) => ref it.X),
+            Sdk::Codec.F32.Field("y", (ref Game::To it) => ref it.Y));
+        public static readonly Sdk::Codec<Game::Loot> Loot = Sdk::Codec.Struct<Game::Loot>(
+            "",
+            Sdk::Codec.U32.Field("0", (ref Game::Loot it) => ref it.Item0),
+            Sdk::Codec.Bytes.WithDefault<Game::Loot.defaultItem1>().Field("1", (ref Game::Loot it) => ref it.givenItem1, encodedDefault: new byte[] { 0 }, was: "old"));
+        public static readonly Sdk::Codec<Game::Only> Only = Sdk::Codec.Struct<Game::Only>(
+            "Only",
+            Sdk::Codec.U8.Field("0", (ref Game::Only it) => ref it.Item0));
         public static readonly Sdk::Codec<Game::CodecsData> CodecsData = Sdk::Codec.Enum("Codecs", "value", "Value", "to_string", "_", "0", "item0", "class", "system", "tables", "all", "calls", "game", "sdk", "value__").Map(position => (Game::CodecsData)position, value => (int)value);
         public static readonly Sdk::Codec<Game::ValueData> ValueData = Sdk::Codec.Union(
             "Value",
@@ -634,6 +708,15 @@ namespace Bindings
             Sdk::Codec.U32,
             new string[] { "constructor" },
             Sdk::Codec.U32.Field("constructor", (ref Game::Constructor it) => ref it.ConstructorItem));
+        public static readonly Sdk::TableDef<Game::Lobby, uint> Lobby = new(
+            "lobby",
+            Sdk::Codec.U32,
+            new string[] { "self" },
+            Sdk::Codec.U32.Field("self", (ref Game::Lobby it) => ref it.Self),
+            Game::Codecs.Mode.Field("mode", (ref Game::Lobby it) => ref it.Mode),
+            Game::Codecs.To.Field("to", (ref Game::Lobby it) => ref it.To),
+            Game::Codecs.Loot.Field("loot", (ref Game::Lobby it) => ref it.Loot),
+            Game::Codecs.Only.Field("only", (ref Game::Lobby it) => ref it.Only));
         public static readonly Sdk::TableDef<Game::Worldkeep, (uint, uint, uint, uint, uint, uint, uint, uint, uint, uint, uint, uint, uint, uint)> Worldkeep = new(
             "worldkeep",
             Sdk::Codec.Struct(
@@ -739,7 +822,7 @@ namespace Bindings
             Sdk::Codec.Bool,
             new string[] { "value__" },
             Sdk::Codec.Bool.Field("value__", (ref Game::ValueRow2 it) => ref it.Value));
-        public static readonly Sdk::TableDef[] All = { Trade, Option, Item3dPing, Constructor, Worldkeep, Value, ValueItem, ToStringItem, Item, Item0, Item0Item, Class, System, TablesItem, AllItem, Calls, Game, Sdk, ValueItem2 };
+        public static readonly Sdk::TableDef[] All = { Trade, Option, Item3dPing, Constructor, Lobby, Worldkeep, Value, ValueItem, ToStringItem, Item, Item0, Item0Item, Class, System, TablesItem, AllItem, Calls, Game, Sdk, ValueItem2 };
     }
 
     public static class Calls

@@ -30,6 +30,14 @@ export interface Constructor {
   readonly constructor: number;
 }
 
+export interface Lobby {
+  readonly self: number;
+  readonly mode: Mode;
+  readonly to: To;
+  readonly loot: Loot;
+  readonly only: Only;
+}
+
 export interface TradeCall {
   readonly in: number;
 }
@@ -106,6 +114,33 @@ export type Debt =
 
 const typeDebt: worldkeep.Type = { enum: [["First", { struct: [] }], ["Number", { struct: [] }], ["__proto__", { struct: [] }]] };
 
+export type Mode =
+  | { readonly tag: "1v1" }
+  | { readonly tag: "_1v1" }
+  | { readonly tag: "self"; readonly value: To };
+
+const typeMode: worldkeep.Type = { enum: [["1v1", { struct: [] }], ["_1v1", { struct: [] }], ["self", { struct: [["x", "f32"], ["y", "f32"]] }]] };
+
+export interface To {
+  readonly x: number;
+  readonly y: number;
+}
+
+const typeTo: worldkeep.Type = { struct: [["x", "f32"], ["y", "f32"]] };
+
+export interface Loot {
+  readonly "0": number;
+  readonly "1": Uint8Array;
+}
+
+const typeLoot: worldkeep.Type = { struct: [["0", "u32"], worldkeep.field("1", "bytes", { default: [0], was: "old" })] };
+
+export interface Only {
+  readonly "0": number;
+}
+
+const typeOnly: worldkeep.Type = { struct: [["0", "u8"]] };
+
 const typeTrade: worldkeep.Type = { struct: [["at", typePoint], ["match", "u64"], ["shape", typeShape]] };
 
 export const tables = {
@@ -132,6 +167,12 @@ export const tables = {
     ["constructor"],
     function (row: Constructor) { this.constructor = row.constructor; },
   ),
+  lobby: new worldkeep.TableDef<Lobby, number>(
+    "lobby",
+    [["self", "u32"], ["mode", typeMode], ["to", typeTo], ["loot", typeLoot], ["only", typeOnly]],
+    ["self"],
+    function (row: Lobby) { this.self = row.self; this.mode = row.mode; this.to = row.to; this.loot = row.loot; this.only = row.only; },
+  ),
 };
 
 export const calls = {
@@ -157,4 +198,5 @@ export const numbers = {
   Deed: { Unknown: 0 },
   Flag: { First: 18446744073709551615n, Number: 1n, ["__proto__"]: 2n },
   Debt: { First: 0, Number: -1099511627776, ["__proto__"]: 5 },
+  Mode: { "1v1": 0, _1v1: 1, self: 2 },
 } as const;
