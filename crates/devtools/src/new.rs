@@ -12,6 +12,8 @@ const FILES: [(&str, &str); 5] = [
     ("src/tests.rs", include_str!("../template/tests.rs")),
 ];
 
+/// A game keeps its own copy of the package, so that it installs on other machines too.
+const PACKED_FILE: &str = "worldkeep-logic.tgz";
 const TYPESCRIPT_FILES: [(&str, &str); 6] = [
     (
         "package.json",
@@ -69,9 +71,12 @@ pub fn new_typescript_game(
     sdk: &Sdk,
     package: Option<&Path>,
 ) -> Result<(), NewError> {
-    let local = |path: &Path| Ok(format!("file:{}", dunce::canonicalize(path)?.display()));
-    let package = match (package, sdk) {
-        (Some(file), _) => local(file).map_err(|error| NewError::NoPackage(file.into(), error))?,
+    let local = |path: &Path| dunce::canonicalize(path).map(|it| format!("file:{}", it.display()));
+    let read =
+        |file: &Path| fs::read(file).map_err(|error| NewError::NoPackage(file.into(), error));
+    let packed = package.map(read).transpose()?;
+    let package = match (&packed, sdk) {
+        (Some(_), _) => format!("file:{PACKED_FILE}"),
         (None, Sdk::Path(root)) => {
             let package = root.join("sdks").join("typescript-logic");
             let is_built = package.join("dist/build/engine.wasm").exists();
@@ -82,7 +87,10 @@ pub fn new_typescript_game(
     let package = serde_json::Value::from(package).to_string();
     write_files(directory, &TYPESCRIPT_FILES, |text| {
         text.replace("\"$PACKAGE\"", &package)
-    })
+    })?;
+    let path = directory.join(PACKED_FILE);
+    let written = packed.map_or(Ok(()), |bytes| fs::write(&path, bytes));
+    written.map_err(|source| NewError::Write { path, source })
 }
 
 fn write_files(

@@ -89,6 +89,14 @@ test("clients get the same bindings from both languages", async () => {
   }
 });
 
+test("a new game keeps its own copy of a packed package", () => {
+  const directory = writeGame("", { "packed.tgz": "packed" });
+  worldkeep(directory, "new", "mines", "--typescript", "--package", "packed.tgz");
+  const read = (file: string) => readFileSync(join(directory, "mines", file), "utf8");
+  const file = /"worldkeep-logic": "file:([\w.-]+)"/.exec(read("package.json"))?.[1];
+  assert.equal(read(file ?? "no relative path"), "packed");
+});
+
 test("a new game passes its tests, and `dev` publishes each save that is right", async (context) => {
   const game = join(writeGame(""), "mines");
   worldkeep(PACKAGE, "new", game, "--typescript", "--sdk", join(PACKAGE, "../.."));
