@@ -232,3 +232,24 @@ test("what the engine lacks throws", () =>
     ['"i".toLocaleUpperCase("tr")', "the locale tr"],
     ["structuredClone(1, { transfer: [new ArrayBuffer(1)] })", "no `transfer`"],
   ]));
+
+test("a conversion that differs inside an enum is told which column differs", async () => {
+  const mood = (variants: string) => `{ id: t.u8, mood: t.enum("Mood", { ${variants} }) }`;
+  const hero = (columns: string) =>
+    `const Hero = table("hero", { columns: ${columns}, key: "id" });`;
+  const first = `${hero(mood("Calm: t.u8"))} export default game({ tables: [Hero], init() { Hero.insert({ id: 1, mood: { tag: "Calm", value: 1 } }) } });`;
+  const next = `${hero("{ id: t.u8, mood: t.u8 }")}
+    const up = conversion("up", { from: ${mood("Calm: t.string")}, to: Hero }, ({ id }) => ({ id, mood: 0 }));
+    export default game({ tables: [Hero], conversions: [up] });`;
+  const world = await TestWorld.start({ game: writeGame(first) });
+  await assert.rejects(world.publish(writeGame(next)), /they differ within `mood`/);
+});
+
+test("TypeScript's own declarations keep their meaning", async () => {
+  const topLevel = `enum A { X = 1 } export const enum B { Y = 2 } enum A { Z = 3 } export namespace C { export const n = A.Z }
+    export enum D { W = "w".length } var /* old */ e = e ?? 4, f = f ?? 5; abstract class G { static n = G.name }`;
+  const { ada } = await gameOf(topLevel.replace("\n", ""), [
+    "return [A[1], B.Y, C.n, D.W, e, f, G.n].join()",
+  ]);
+  assert.equal(await ada.call(run, { deed: 0 }), "X,2,3,1,4,5,G");
+});

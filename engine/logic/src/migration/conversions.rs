@@ -208,8 +208,20 @@ impl<'a> Choice<'a> {
     fn may_skip_in_a_change(&self, conversion: &Conversion) -> Result<(), String> {
         let (function, stored) = (&conversion.function, &self.stored);
         if self.is_new(conversion) {
+            // A named type is printed as its name, so the two lists may look the same.
+            let differs = |it: &&Field| {
+                let column = self
+                    .old
+                    .columns
+                    .iter()
+                    .find(|column| column.name == it.name);
+                column.is_some_and(|column| !it.ty.reads(&column.ty))
+            };
+            let column = conversion.from.iter().find(differs);
+            let column = column.map(|it| format!(" (they differ within `{}`)", it.name));
+            let column = column.unwrap_or_default();
             return Err(format!(
-                "the new conversion `{function}` takes {}, but the stored columns are {stored}; \
+                "the new conversion `{function}` takes {}, but the stored columns are {stored}{column}; \
                  make its parameter match them, inner types included, or remove it",
                 takes(conversion),
             ));

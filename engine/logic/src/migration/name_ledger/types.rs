@@ -185,8 +185,9 @@ impl Surveyor<'_> {
         };
         if was_tuple && is_unseen {
             let problem = format!(
-                "Only wrappers tell the fields of the tuple `{path}` apart, and a module built with \
-                 Worldkeep 0.2.0 or earlier does not show their order. If the order differs, name the \
+                "Only wrappers tell the fields of the tuple `{path}` apart, and a module in \
+                 TypeScript, or one built with Worldkeep 0.2.0 or earlier, \
+                 does not show their order. If the order differs, name the \
                  fields, each with its former position, as in #[was(\"0\")]."
             );
             self.find(member.owner, path, Remedy::Statement, problem);
