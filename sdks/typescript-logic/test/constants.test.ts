@@ -93,6 +93,7 @@ test("state fails the call wherever it is hidden", () => {
     "const w = [].push.bind([]);": "w(1)",
     "const x = {};": "Object.setPrototypeOf(x, null)",
     "for (var y = 0; y < 1; y++);": "y++",
+    "using resource = null; let afterUsing = 0;": "afterUsing++",
     "const z = [2, 1];": "z.sort()",
     "const traced = (it) => it; class Z { @traced accessor n = 0 } const zed = new Z();": "zed.n++",
   };

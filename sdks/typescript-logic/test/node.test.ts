@@ -5,13 +5,30 @@ import { expectAsInNode, expectBodiesAsInNode } from "./programs/compare.js";
 import { Dice, seeds } from "./programs/dice.js";
 import { files } from "./programs/files.js";
 import { scopes } from "./programs/scopes.js";
-import { classes, dates, globals, numbers, texts, typedArrays } from "./programs/values.js";
+import {
+  classes,
+  collections,
+  dates,
+  globals,
+  numbers,
+  texts,
+  typedArrays,
+} from "./programs/values.js";
 
 const CASES_OF_A_SEED = 400;
 const PROGRAMS_OF_A_SEED = 20;
 
 for (const seed of seeds(1)) {
-  for (const generate of [scopes, texts, numbers, dates, typedArrays, classes, globals]) {
+  for (const generate of [
+    scopes,
+    texts,
+    numbers,
+    dates,
+    typedArrays,
+    classes,
+    collections,
+    globals,
+  ]) {
     test(`${generate.name} are as in Node, with seed ${seed}`, () => {
       const dice = new Dice(seed);
       return expectBodiesAsInNode(dice.many(CASES_OF_A_SEED, () => generate(dice)));

@@ -3,10 +3,14 @@
 
 import type * as acorn from "acorn";
 import * as walk from "acorn-walk";
+import type { Bundle } from "./bundle.js";
 import type { Edit } from "./script.js";
 import { isCallOf, namesIn } from "./top-level.js";
 
-export function keepNames(program: acorn.Program, code: string): Edit[] {
+/** The rest of `(name) = function () {}`, which names nothing. The bundler drops the brackets. */
+const BRACKETED = /^[\w$]+\s*\)\s*=[^=>]/;
+
+export function keepNames(program: acorn.Program, { code, sourceAt }: Bundle): Edit[] {
   const edits: Edit[] = [];
   const blank = (start: number, end: number) =>
     edits.push([start, end, code.slice(start, end).replace(/[^\n]/g, " ")]);
@@ -29,6 +33,12 @@ export function keepNames(program: acorn.Program, code: string): Edit[] {
         // A function can be used before its declaration.
         const start = startOf(block as acorn.BlockStatement);
         edits.push([start, start, `${code.slice(call.start, call.end)};`]);
+      } else if (
+        parent.type === "AssignmentExpression" &&
+        !(named as acorn.Function).id &&
+        BRACKETED.test(sourceAt(parent.loc?.start))
+      ) {
+        edits.push([text.start, text.end, '""']);
       } else if (((named as acorn.Function).id?.name ?? nameFrom(parent, call)) === text.value) {
         blank(call.start, call.callee.end);
         blank(code.lastIndexOf(",", text.start), call.end - 1);
@@ -36,6 +46,22 @@ export function keepNames(program: acorn.Program, code: string): Edit[] {
     },
   });
   return edits;
+}
+
+/** The bundler also renames a private method that shadows another, and does not give that its name back. */
+export function keepPrivateNames(tokens: acorn.Token[], bundle: Bundle): Edit[] {
+  const uses = new Map<string, Edit[]>();
+  for (const { type, start, end, loc } of tokens) {
+    if (type.label !== "privateId") continue;
+    const [name, source] = [bundle.code.slice(start, end), bundle.sourceAt(loc?.start)];
+    const all = uses.get(name) ?? [];
+    all.push([start, end, /^#[\p{ID_Continue}$]+/u.exec(source)?.[0] ?? name]);
+    uses.set(name, all);
+  }
+  // A use that the map does not place would keep the new name, so all must agree.
+  const isRenamed = (name: string, all: Edit[]) =>
+    all.every(([, , own]) => own !== name && own === all[0]?.[2] && name.startsWith(own));
+  return [...uses].flatMap(([name, all]) => (isRenamed(name, all) ? all : []));
 }
 
 /** The name that JavaScript gives to an unnamed function or class in this place. */

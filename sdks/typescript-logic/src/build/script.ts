@@ -4,7 +4,7 @@ import * as acorn from "acorn";
 import type { Bundle } from "./bundle.js";
 import { BuildError } from "./error.js";
 import { keepModuleRules } from "./modules.js";
-import { keepNames } from "./names.js";
+import { keepNames, keepPrivateNames } from "./names.js";
 import { topLevelOf } from "./top-level.js";
 
 export interface Script {
@@ -23,7 +23,11 @@ export function scriptOf(bundle: Bundle): Script {
   const tokens: acorn.Token[] = [];
   const program = parse(bundle, tokens);
   const topLevel = topLevelOf(program, bundle);
-  const edits = [...keepModuleRules(program, topLevel, bundle), ...keepNames(program, bundle.code)];
+  const edits = [
+    ...keepModuleRules(program, topLevel, bundle),
+    ...keepNames(program, bundle),
+    ...keepPrivateNames(tokens, bundle),
+  ];
   edits.sort((left, right) => left[0] - right[0] || left[1] - right[1]);
 
   const pieces = edits.map(

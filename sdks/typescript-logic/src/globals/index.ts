@@ -33,6 +33,6 @@ for (const name of [...OF_LAST_MATCH, ...Array.from("123456789_&+`'", (it) => `$
   });
 }
 installLocale();
-Math.random = native.randomFraction;
+Math.random = Object.defineProperty(native.randomFraction, "name", { value: "random" });
 // This package's own frames count, and are not shown.
 Error.stackTraceLimit = 32;

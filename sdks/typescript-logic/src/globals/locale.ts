@@ -17,12 +17,17 @@ function refuseOthers(name: string, locales: unknown, options: object | undefine
 }
 
 function replace(
-  owner: object,
+  owner: Untyped,
   name: string,
-  method: (this: Untyped, ...rest: Untyped[]) => unknown,
+  body: (this: Untyped, ...rest: Untyped[]) => unknown,
 ) {
-  Object.defineProperty(method, "name", { value: name });
-  Object.defineProperty(owner, name, { value: method, writable: true, configurable: true });
+  // Like a built-in function, a method is no constructor.
+  const { [name]: method } = {
+    [name](...rest: unknown[]) {
+      return body.apply(this, rest);
+    },
+  };
+  owner[name] = Object.defineProperty(method, "length", { value: owner[name].length });
 }
 
 function format(owner: object, name: string, write: (value: Untyped) => string): void {

@@ -34,6 +34,8 @@ export function files(dice: Dice): Program {
       "const item = () => {};",
       `const [item, { more = 1 }] = [${own}, {}];`,
       "let item;",
+      "var first = item, item = item || 2, /* more */ last = last;",
+      "const first = 1, item = first;",
     );
     const early = dice.pick(
       "0",

@@ -160,6 +160,9 @@ export function classes(dice: Dice): string {
   const child = dice.pick(`class ${name}`, `const ${name} = class`, `const ${name} = class Inner`);
   const made = dice.pick(
     `function ${inner}() {}`,
+    `let ${inner}; (${inner}) = function () {};`,
+    `let ${inner}; (${inner}) = function own() {};`,
+    `class Outer { #same() {} inner = class { #same() {} own = this.#same } } const ${inner} = new (new Outer().inner)().own;`,
     `const ${inner} = (function () {});`,
     `const ${inner} = () => {};`,
     `let ${inner}; ${inner} ??= function () {};`,
@@ -211,4 +214,28 @@ export function globals(dice: Dice): string {
     `const it = structuredClone(${cloned}); return [it, it.constructor.name, String(it), it.cause, it.byteOffset];`,
     "const bytes = new Uint8Array(2), [a, b] = structuredClone([bytes, bytes.subarray(1)]); b[0] = 1; return [a, bytes];",
   );
+}
+
+/** Random changes, which take an array, an object and a map through the engine's inner forms. */
+export function collections(dice: Dice): string {
+  const [at, far] = [() => dice.below(14) - 2, () => dice.pick(3, 10, 25, 40, 1000)];
+  const key = () => dice.pick(`${dice.below(20)}`, `"k${dice.below(12)}"`, "-0", "NaN");
+  const step = () =>
+    dice.pick(
+      `list[${far()}] = ++n`,
+      `list.length = ${dice.below(12)}`,
+      `delete list[${at()}]`,
+      `list.${dice.pick("push", "unshift")}(++n, ++n, ++n)`,
+      `list.${dice.pick("pop()", "shift()", "reverse()", "sort()", `fill(++n, ${at()}, ${at()})`)}`,
+      `list.splice(${at()}, ${at()}, ++n)`,
+      `list.copyWithin(${at()}, ${at()})`,
+      `list = list.${dice.pick(`slice(${at()})`, "concat(list)", "flat()", "map((it) => it)")}`,
+      `object[${key()}] = ++n, map.set(${key()}, n)`,
+      `delete object[${key()}], map.delete(${key()})`,
+      `for (const it in object) if (++n % ${1 + dice.below(3)} === 0) delete object[it]`,
+      `for (const [it] of map) if (++n % 2 && map.delete(it) && n < 40) map.set(n, it)`,
+    );
+  return `let n = 0, list = Array.from({ length: ${dice.below(20)} }, () => ++n);
+    const object = { ...list }, map = new Map(list.entries()); ${dice.many(8, step).join("; ")};
+    return [list.length, ...[list, object].map((it) => Object.entries(it).join(" ").match(/.{0,80}/g)), map];`;
 }
