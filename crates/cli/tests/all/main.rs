@@ -16,6 +16,8 @@ mod dev;
 mod edits;
 mod format_levels;
 mod guild;
+#[cfg(target_os = "linux")]
+mod hard_limits;
 mod host_limits;
 mod http;
 mod imports;
