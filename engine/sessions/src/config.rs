@@ -1,9 +1,9 @@
 //! The sizes and periods of sessions. Tests shrink them.
 
-use crate::Loans;
 use std::time::Duration;
+use worldkeep_budget::Share;
 use worldkeep_metrics::Metrics;
-use worldkeep_schema::limits::{OUTBOX_BYTES_MAX, SNAPSHOT_BYTES_MAX};
+use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -16,8 +16,13 @@ pub struct Config {
     /// Its part of the node's memory for clients. Queues may take half and pending arguments an
     /// eighth, where that is less than their own bounds. The rest is for whoever owns the sockets.
     pub memory_bytes: usize,
-    /// For the node: what large readers hold beyond that.
-    pub loans: Loans,
+    /// For the node: long snapshots and answers until they have left, and loans to the readers of large transactions.
+    pub downloads: Share,
+    /// A read that finds no more than about this never waits for that share.
+    pub short_read_bytes_max: usize,
+    /// A download whose socket takes nothing for this long makes no progress. A full socket asks for
+    /// more only once half of its buffer has left, which takes seconds on a narrow link.
+    pub download_stall_max: Duration,
     /// So many frames leave at once. More wait for a few milliseconds, and grow.
     pub frames_at_once_per_second: u64,
     /// The packet budget. Above it frames wait for as long as it takes.
@@ -34,7 +39,7 @@ pub struct Config {
     pub burst_bytes_max: usize,
     /// A socket that needs longer for one frame is not reading a burst.
     pub burst_stall_max: Duration,
-    /// All clients' frames, snapshots and waiting queries. Past it, those furthest behind go.
+    /// All clients' frames, short answers and waiting queries. Past it, those furthest behind go.
     pub queued_bytes_max: usize,
     /// A client whose socket takes nothing for this long is dropped.
     pub stall_max: Duration,
@@ -63,7 +68,9 @@ impl Default for Config {
         Config {
             connection_groups: 1,
             memory_bytes: usize::MAX,
-            loans: Loans::default(),
+            downloads: Share::default(),
+            short_read_bytes_max: 128 * KIB,
+            download_stall_max: Duration::from_secs(10),
             frames_at_once_per_second: 100_000,
             frames_per_second: 100_000,
             first_ration: None,
@@ -107,11 +114,14 @@ impl Config {
         self.queued_bytes_max.min(self.memory_bytes / 2)
     }
 
-    /// For the node. A snapshot with its events always fits.
-    pub(crate) fn loan_room(&self) -> usize {
-        (self.memory_bytes / 4)
-            .saturating_mul(self.connection_groups.into())
-            .max(2 * SNAPSHOT_BYTES_MAX)
+    /// Frames that wait for a full socket are sealed once they have so many bytes of their own, so that no large buffer is half empty.
+    pub(crate) fn blocked_frame_bytes(&self) -> usize {
+        self.frame_bytes().min(7 * KIB)
+    }
+
+    /// Whether the next read might not fit, even if it is brief enough to be done at once.
+    pub(crate) fn lacks_room_for_downloads(&self) -> bool {
+        self.downloads.free_bytes() < 16 * self.short_read_bytes_max
     }
 
     pub(crate) fn request_room(&self) -> usize {

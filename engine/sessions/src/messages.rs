@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
+use worldkeep_budget::Reservation;
 use worldkeep_protocol::{
     Block, CloseReason, Features, Hello, Millis, Query, QueryChange, Welcome,
 };
@@ -90,6 +91,12 @@ pub(crate) enum Read {
 /// this node, without the first of each. Most connections have only that one, and never touch this.
 pub(crate) type CallWindow = Arc<AtomicU32>;
 
+/// Each of a player's downloads keeps a copy until it has left.
+pub(crate) type DownloadTicket = Arc<()>;
+
+/// Set if some rows count as a download. The reservation is for their copy in the delta batch.
+pub(crate) type DownloadRoom = Option<(DownloadTicket, Reservation)>;
+
 /// What some consecutive commits and reads mean for clients. Every connection group reads each, in order.
 #[derive(Default)]
 pub struct DeltaBatch {
@@ -146,10 +153,11 @@ pub(crate) enum ToConnection {
     /// Encoded items that announce no offset.
     Items(Bytes),
     /// The start and the rest of one item, which is large enough to be counted as a snapshot is.
-    Bulk(Vec<u8>, Bytes),
+    Bulk(Vec<u8>, Bytes, DownloadRoom),
     Block {
         block: Block,
         ops: RequestOps,
+        room: DownloadRoom,
     },
     /// A missed transaction.
     Replay {
@@ -193,9 +201,9 @@ impl DeltaBatch {
     pub(crate) fn tell(&mut self, connection: ConnectionId, message: ToConnection) {
         self.owned_bytes += size_of::<ToConnection>()
             + match &message {
-                ToConnection::Items(bytes) | ToConnection::Bulk(_, bytes) => bytes.len(),
+                ToConnection::Items(bytes) | ToConnection::Bulk(_, bytes, _) => bytes.len(),
                 ToConnection::Block { ops, .. } => ops.len(),
-                ToConnection::Replay { ops, .. } => ops.len(),
+                ToConnection::Replay { ops, tag, .. } => ops.capacity() + tag.capacity(),
                 _ => 0,
             };
         self.entries

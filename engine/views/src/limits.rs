@@ -29,6 +29,8 @@ pub struct Limits {
     pub subscription_bytes_max: usize,
     /// A request that needs more is read in slices.
     pub brief_work: usize,
+    /// And so is one that finds more bytes than this, if it is set.
+    pub bytes_at_once_max: Option<usize>,
     /// For one search in a commit. Past it, those who need the search are left behind.
     pub commit_work_max: usize,
     /// The same for all of a commit's searches together, short ones included.
@@ -60,6 +62,7 @@ impl Default for Limits {
             held_bytes_max: 4 << 20,
             subscription_bytes_max: usize::MAX,
             brief_work: 20_000,
+            bytes_at_once_max: None,
             commit_work_max: 100_000,
             searches_work_max: usize::MAX,
             hits_max: 1 << 21,
@@ -75,6 +78,12 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// What a snapshot, a change or an answer may take if it is to be made in one go.
+    pub(crate) fn work_at_once(&self) -> usize {
+        let for_bytes = |bytes| bytes / worldkeep_search::work::BYTES_PER_ROW;
+        (self.brief_work).min(self.bytes_at_once_max.map_or(usize::MAX, for_bytes))
+    }
+
     /// A slice ends with the step that passes this.
     pub(crate) fn slice_work(&self) -> usize {
         self.brief_work.div_ceil(SLICES_PER_BRIEF_WORK)

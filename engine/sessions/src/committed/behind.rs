@@ -5,7 +5,7 @@
 
 use super::CommittedState;
 use super::players::Task;
-use crate::messages::{DeltaBatch, Greeting, RequestOutcome, ToConnection};
+use crate::messages::{DeltaBatch, DownloadRoom, Greeting, RequestOutcome, ToConnection};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -64,9 +64,15 @@ impl Behind {
         }
     }
 
-    pub fn send_block(&mut self, delta_batch: &mut DeltaBatch, block: Block, ops: RequestOps) {
+    pub fn send_block(
+        &mut self,
+        delta_batch: &mut DeltaBatch,
+        block: Block,
+        ops: RequestOps,
+        room: DownloadRoom,
+    ) {
         (self.announced, self.is_held) = (block.offset, false);
-        delta_batch.tell(self.connection, ToConnection::Block { block, ops });
+        delta_batch.tell(self.connection, ToConnection::Block { block, ops, room });
     }
 
     pub fn send_transaction(

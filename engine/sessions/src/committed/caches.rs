@@ -111,6 +111,12 @@ impl CommittedState {
             self.count_welcome(connection);
             behind.outcomes = self.welcome(connection, &greeting)?;
         }
+        let room = match &update {
+            Update::Snapshot { rows, .. }
+            | Update::Changed(Ok(rows))
+            | Update::Restored(_, rows) => self.room_for(connection, rows.ops.len()),
+            _ => None,
+        };
         let delta_batch = &mut self.delta_batches.open;
         match update {
             Update::Refused(error) => return Err(CloseReason::BadQuery(error)),
@@ -149,13 +155,14 @@ impl CommittedState {
                         ..block
                     },
                     ops,
+                    room,
                 );
                 behind.deadline = self.now + CATCHING_UP_MAX;
             }
             Update::Changed(rows) => {
                 let sent = rows
                     .map(block_of)
-                    .map(|(block, ops)| behind.send_block(delta_batch, block, ops));
+                    .map(|(block, ops)| behind.send_block(delta_batch, block, ops, room));
                 self.end_change(connection, sent);
             }
             Update::Restored(id, rows) => {
@@ -164,7 +171,7 @@ impl CommittedState {
                     ToConnection::Items(item(&ServerMessage::QueryRestored(id))),
                 );
                 let (block, ops) = block_of(rows);
-                behind.send_block(delta_batch, block, ops);
+                behind.send_block(delta_batch, block, ops, room);
             }
             Update::NotRestored(id, work) => self.retries.failed(self.now, connection, id, work),
         }

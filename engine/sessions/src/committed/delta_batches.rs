@@ -3,19 +3,20 @@
 use crate::batch_router::{BatchReceipt, UnfinishedBatch};
 use crate::messages::DeltaBatch;
 use std::collections::VecDeque;
+use worldkeep_budget::{Reservation, Share};
 use worldkeep_schema::Offset;
 use worldkeep_state::World;
 
 /// A finished delta batch's buffers are used again unless they are larger than this.
 const REUSED_BYTES_MAX: usize = 1 << 20;
-/// Connection groups that rest, or work off a backlog, hand many delta batches back at once.
-const SPARE_BYTES_MAX: usize = 16 << 20;
+/// Connection groups that rest, or work off a backlog, hand many delta batches back at once. Those that
+/// are kept for reuse may take this part of the share, on top of it.
+const SPARES_PART: usize = 4;
 
-#[derive(Default)]
 pub(super) struct DeltaBatches {
     pub open: DeltaBatch,
-    unread: VecDeque<(BatchReceipt, usize)>,
-    unread_bytes: usize,
+    unread: VecDeque<(BatchReceipt, Reservation)>,
+    share: Share,
     spares: Vec<DeltaBatch>,
     spare_bytes: usize,
     last_offset: Offset,
@@ -23,8 +24,25 @@ pub(super) struct DeltaBatches {
 }
 
 impl DeltaBatches {
+    pub fn new(bytes_max: usize) -> Self {
+        DeltaBatches {
+            open: DeltaBatch::default(),
+            unread: VecDeque::new(),
+            share: Share::new(bytes_max),
+            spares: Vec::new(),
+            spare_bytes: 0,
+            last_offset: Offset(0),
+            closed: 0,
+        }
+    }
+
     pub fn unread_bytes(&self) -> usize {
-        self.unread_bytes
+        self.share.held_bytes()
+    }
+
+    /// With those that are kept for reuse.
+    pub fn held_bytes(&self) -> usize {
+        self.unread_bytes() + self.spare_bytes
     }
 
     /// How many have been closed, and how many of those taken back.
@@ -34,12 +52,12 @@ impl DeltaBatches {
 
     /// Takes back the delta batches that every connection group has dropped.
     pub fn reclaim(&mut self) {
-        while let Some((receipt, size)) = self.unread.pop_front_if(|it| it.0.is_read()) {
-            self.unread_bytes -= size;
-            if size <= REUSED_BYTES_MAX
-                && let Some(batch) = receipt.into_batch()
-                && self.spare_bytes + batch.capacity() <= SPARE_BYTES_MAX
+        while let Some((receipt, room)) = self.unread.pop_front_if(|it| it.0.is_read()) {
+            if room.bytes() <= REUSED_BYTES_MAX
+                && let Some(mut batch) = receipt.into_batch()
+                && self.spare_bytes + batch.capacity() <= self.share.bytes_max() / SPARES_PART
             {
+                batch.clear();
                 self.spare_bytes += batch.capacity();
                 self.spares.push(batch);
             }
@@ -61,13 +79,13 @@ impl DeltaBatches {
         self.open.memory_limit = world.and_then(World::memory_limit);
         let spare = self.spares.pop();
         self.spare_bytes -= spare.as_ref().map_or(0, DeltaBatch::capacity);
-        let mut next = spare.unwrap_or_default();
-        next.clear();
-        let size = self.open.size();
+        let (next, room) = (
+            spare.unwrap_or_default(),
+            self.share.reserve(self.open.size()),
+        );
         let (delta_batch, receipt) = UnfinishedBatch::new(std::mem::replace(&mut self.open, next));
-        self.unread_bytes += size;
         self.closed += 1;
-        self.unread.push_back((receipt, size));
+        self.unread.push_back((receipt, room));
         Some(delta_batch)
     }
 }

@@ -4,6 +4,7 @@ mod apply;
 mod behind;
 mod caches;
 mod delta_batches;
+mod download_line;
 mod held_hellos;
 mod history;
 mod job_queues;
@@ -26,6 +27,7 @@ use crate::{Config, ViewsConfig};
 use behind::Behind;
 use bytes::Bytes;
 use delta_batches::DeltaBatches;
+use download_line::DownloadLine;
 use job_queues::JobQueues;
 use late_hellos::RecentLogins;
 use logins::Logins;
@@ -41,6 +43,8 @@ use worldkeep_views::{ConnectionId, QueryCost, Views};
 
 /// How soon to look again whether the connection groups have caught up.
 const BACKLOG_RECHECK: Duration = Duration::from_millis(1);
+/// And whether downloads have left.
+const DOWNLOADS_RECHECK: Duration = Duration::from_millis(5);
 /// Of rows in the indexes that rules add. It takes about half a millisecond.
 const FILINGS_PER_TURN: usize = 512;
 /// Reads that need those indexes are slow until they are complete, so most turns go to that.
@@ -58,6 +62,7 @@ pub struct CommittedState {
     /// With their snapshots and queries, which take turns with live traffic.
     players: Players,
     queues: JobQueues,
+    download_line: DownloadLine,
     /// When the last turn was, if it left jobs in those.
     jobs_left_at: Option<Moment>,
     behind: BTreeMap<ConnectionId, Behind>,
@@ -122,12 +127,14 @@ impl CommittedState {
             movers: Default::default(),
             held_hellos: Default::default(),
             recent_logins: RecentLogins::new(config.greeting_max),
+            delta_batches: DeltaBatches::new(config.delta_batch_bytes_max),
             config,
             views_config,
             loaded: None,
             serving: false,
             players: Players::new(views_config.paced),
             queues: JobQueues::default(),
+            download_line: DownloadLine::default(),
             jobs_left_at: None,
             behind: BTreeMap::new(),
             check_behind_at: Moment(0),
@@ -137,7 +144,6 @@ impl CommittedState {
             retries: Retries::default(),
             now: Moment(0),
             world_time: (Timestamp(0), Moment(0)),
-            delta_batches: DeltaBatches::default(),
             applied: Applied::default(),
             bytes_since_turn: 0,
             is_amid_backlog: false,
@@ -231,6 +237,11 @@ impl CommittedState {
         self.delta_batches.unread_bytes() > self.config.delta_batch_bytes_max
     }
 
+    /// The memory of the delta batches that are on their way, or kept for reuse.
+    pub fn delta_batch_bytes(&self) -> usize {
+        self.delta_batches.held_bytes()
+    }
+
     /// How many delta batches there have been, and how many of them every connection group has read.
     pub fn delta_batch_counts(&self) -> (u64, u64) {
         self.delta_batches.counts()
@@ -271,6 +282,7 @@ impl CommittedState {
             self.filing_turns > 0 || self.players.waiting() > 0 || !self.queues.is_empty();
         let work_at = [
             has_work.then_some(now),
+            (!self.download_line.is_empty()).then_some(now + DOWNLOADS_RECHECK),
             check_at,
             release_at,
             self.retries.next_due(),
@@ -368,6 +380,7 @@ impl CommittedState {
         };
         self.players.leave(connection, &login);
         self.queues.remove(connection, login.principal);
+        self.download_line.remove(connection, login.principal);
         self.retries.forget(connection);
         if let Some(loaded) = &mut self.loaded {
             let delta_batch = &mut self.delta_batches.open;

@@ -7,7 +7,7 @@
 //! which gets every other turn.
 
 use super::logins::Login;
-use crate::messages::{CallWindow, Greeting, Read};
+use crate::messages::{CallWindow, DownloadTicket, Greeting, Read};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use worldkeep_protocol::QueryId;
@@ -44,6 +44,7 @@ struct Player {
     connections: u32,
     watching: u32,
     window: CallWindow,
+    ticket: DownloadTicket,
     queue: VecDeque<(ConnectionId, Task)>,
     share: Allowance,
     logins: Allowance,
@@ -56,6 +57,7 @@ impl Default for Player {
             connections: 0,
             watching: 0,
             window: CallWindow::default(),
+            ticket: DownloadTicket::default(),
             queue: VecDeque::new(),
             share: SHARE,
             // The last one overdraws it.
@@ -121,6 +123,14 @@ impl Players {
     /// `None` for an administrator.
     pub fn window(&mut self, principal: Principal) -> Option<CallWindow> {
         (!principal.admin).then(|| self.player(principal).window.clone())
+    }
+
+    pub fn ticket(&self, player: PlayerKey) -> DownloadTicket {
+        self.players[&player].ticket.clone()
+    }
+
+    pub fn has_download(&self, player: PlayerKey) -> bool {
+        DownloadTicket::strong_count(&self.players[&player].ticket) > 1
     }
 
     pub fn may_watch_on_another(&mut self, principal: Principal) -> bool {

@@ -86,9 +86,11 @@ impl CommittedState {
             let progress = ToConnection::Progress(self.offset());
             self.delta_batches.open.tell(connection, progress);
         }
+        let body = body.unwrap_or_default();
+        let room = self.room_for(connection, body.capacity());
         self.end_read(
             connection,
-            Some(ToConnection::Bulk(start, body.unwrap_or_default().into())),
+            Some(ToConnection::Bulk(start, body.into(), room)),
         );
         true
     }

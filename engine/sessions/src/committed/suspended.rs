@@ -54,7 +54,11 @@ impl Retries {
         }
         delta_batch.tell(
             connection,
-            ToConnection::Bulk(Vec::new(), item(&ServerMessage::QueriesSuspended(left_out))),
+            ToConnection::Bulk(
+                Vec::new(),
+                item(&ServerMessage::QueriesSuspended(left_out)),
+                None,
+            ),
         );
     }
 

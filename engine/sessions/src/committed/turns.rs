@@ -27,6 +27,7 @@ const TIME_PER_WELCOMING: u32 = 8;
 
 impl CommittedState {
     pub(super) fn work_one_turn(&mut self) {
+        self.admit_downloads();
         let start = self.stopwatch();
         let waited = self.now.since(self.jobs_left_at.unwrap_or(self.now));
         let for_welcome =
@@ -84,6 +85,7 @@ impl CommittedState {
         let (principal, start) = (self.principal_of(connection), self.stopwatch());
         let end = start + FIRST_TRY * u32::from(self.players.has_share(self.now, principal));
         let next = loop {
+            self.check_room(principal, None);
             let next = self.work_a_slice(connection, &mut task, false);
             if next.is_none_or(|kind| kind == JobKind::Rows) || !self.has_room(end) {
                 break next;
@@ -101,6 +103,11 @@ impl CommittedState {
             start,
         ) = (&job, self.stopwatch());
         let (connection, kind) = (*connection, *kind);
+        if self.check_room(job.principal, Some(&job)) {
+            self.queues.end(&job);
+            self.download_line.join(job);
+            return self.rest_if_waiting_and_catch_up(connection, kind);
+        }
         let (latest, reached) = (self.offset(), self.views().offset_of(connection));
         let lag = |reached: Option<Offset>| reached.map(|it| latest.0 - it.0);
         job.lag = job.lag.or(lag(reached));
@@ -115,6 +122,7 @@ impl CommittedState {
         let stays =
             next == Some(kind) || kind == JobKind::Rows && self.views().awaits_rows(connection);
         if !stays {
+            self.download_line.end_turn(&job);
             self.queues.end(&job);
             next.inspect(|&kind| self.enqueue(connection, kind, job.task));
             return;
@@ -129,6 +137,10 @@ impl CommittedState {
         } else {
             self.queues.put_back(job, queue);
         }
+        self.rest_if_waiting_and_catch_up(connection, kind);
+    }
+
+    fn rest_if_waiting_and_catch_up(&mut self, connection: ConnectionId, kind: JobKind) {
         if self.rest_if_waiting(connection, kind) && kind == JobKind::Rows {
             self.queue_catching_up(connection);
         }
@@ -174,14 +186,16 @@ impl CommittedState {
             (JobKind::CatchUp, Some(behind)) => behind.used,
             _ => Duration::ZERO,
         };
-        self.queues.add(Job {
-            connection,
-            principal,
-            kind,
-            task,
-            used,
-            lag: None,
-        });
+        if !self.download_line.contains(connection, kind) {
+            self.queues.add(Job {
+                connection,
+                principal,
+                kind,
+                task,
+                used,
+                lag: None,
+            });
+        }
         self.rest_if_waiting(connection, kind);
     }
 

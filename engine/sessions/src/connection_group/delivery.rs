@@ -9,7 +9,7 @@ use super::shared_bytes::Portion;
 use super::world_time::ToldTimes;
 use super::{ConnectionGroup, ConnectionSlot, LiveState, Phase};
 use crate::event_tables::EventTables;
-use crate::messages::{BatchEntry, DeltaBatch, RequestOutcome, ToConnection};
+use crate::messages::{BatchEntry, DeltaBatch, DownloadRoom, RequestOutcome, ToConnection};
 use bytes::Bytes;
 use worldkeep_protocol::{ServerMessage, Welcome, ops};
 use worldkeep_schema::{CallId, Clock, Moment, Offset, Outcome, Refusal};
@@ -263,11 +263,12 @@ impl ConnectionGroup {
             let sealed = &group.connections[slot as usize].sealed;
             group.frames[slot as usize].own_bytes() + sealed.own_bytes() + group.shared.bytes()
         };
-        let before = held(self);
+        let downloaded = |group: &Self| group.connections[slot as usize].sealed.download_bytes();
+        let (before, downloaded_before) = (held(self), downloaded(self));
         if !write(self) {
             return;
         }
-        let added = held(self) - before;
+        let (added, downloaded) = (held(self) - before, downloaded(self) - downloaded_before);
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
         // What a client asked for, or missed, is bounded by other limits, and must not count as
@@ -277,13 +278,21 @@ impl ConnectionGroup {
         }
         self.send_soon(slot);
         self.seal_if_overflowed(now, slot);
-        self.backlog.turn_cost += added + DELIVERY_COST;
+        self.backlog.turn_cost += added + downloaded + DELIVERY_COST;
         self.count_held(now, added);
     }
 
     fn write_message(&mut self, now: Moment, slot: u32, message: &ToConnection) -> bool {
         let connection = &mut self.connections[slot as usize];
         let frame = &mut self.frames[slot as usize];
+        let mut answer =
+            |frame: &mut OpenFrame, sealed: &mut _, room: &DownloadRoom, item: (&[u8], &[u8])| {
+                let holder = match room {
+                    Some((ticket, _)) => (&mut self.downloads, Some(ticket.clone())),
+                    None => (&mut self.shared, None),
+                };
+                frame.answer(sealed, holder, &self.config, item)
+            };
         match (message, &mut connection.phase) {
             (ToConnection::Admitted, Phase::Opening) => {
                 (connection.phase, connection.written_at) = (Phase::Admitted, now);
@@ -339,24 +348,14 @@ impl ConnectionGroup {
                     .notice_resume(items, &mut self.known_layouts);
                 frame.items().extend_from_slice(items);
             }
-            (ToConnection::Bulk(start, rest), Phase::Live(_)) => {
-                frame.answer(
-                    &mut connection.sealed,
-                    &mut self.shared,
-                    &self.config,
-                    (start, rest),
-                );
+            (ToConnection::Bulk(start, rest, room), Phase::Live(_)) => {
+                answer(frame, &mut connection.sealed, room, (start, rest));
             }
-            (ToConnection::Block { block, ops }, Phase::Live(_)) => {
+            (ToConnection::Block { block, ops, room }, Phase::Live(_)) => {
                 (connection.packing).use_shapes(&block.shapes, &mut self.known_layouts);
                 let mut start = Vec::new();
                 ops::write_block_start(&mut start, block, ops.len());
-                frame.answer(
-                    &mut connection.sealed,
-                    &mut self.shared,
-                    &self.config,
-                    (&start, ops.bytes()),
-                );
+                answer(frame, &mut connection.sealed, room, (&start, ops.bytes()));
                 frame.announce(block.offset);
             }
             (

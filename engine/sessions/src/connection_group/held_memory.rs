@@ -3,11 +3,15 @@
 //! Whatever is added is summed at once, and every so many bytes all connections are counted anew.
 //! While too much waits only for its turn to be written, the group reads no further transaction.
 //! So the bound itself is reached only by clients that do not take what they are sent.
+//!
+//! Downloads are not part of it. They had room in the node's share before they were built.
 
+use super::sealed::FRAME_OVERHEAD_BYTES;
 use super::{Connection, ConnectionGroup, ConnectionSlot, Phase};
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Moment;
+use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 
 /// Any link may be this far behind for a moment.
 const BEHIND_MIN: Duration = Duration::from_millis(500);
@@ -32,6 +36,10 @@ pub(super) struct HeldMemory {
 }
 
 impl HeldMemory {
+    pub fn note_sealed(&mut self) {
+        self.uncounted += FRAME_OVERHEAD_BYTES;
+    }
+
     pub fn note_written(&mut self, bytes: usize) {
         self.unwritten = self.unwritten.saturating_sub(bytes);
     }
@@ -81,35 +89,50 @@ impl ConnectionGroup {
         self.held = self.measure();
         let mut bytes_max = self.room() + self.held.asked.min(ASKED_BYTES_FREE);
         if self.held.bytes > bytes_max || self.held.has_loans {
-            bytes_max += self.lend_to_large_readers(now);
+            bytes_max += self.lend_to_large_readers();
         }
         if self.held.bytes > bytes_max {
-            self.frames.iter_mut().for_each(|frame| frame.shrink());
-            let largest_reader = self.close_furthest_behind(now, &mut bytes_max);
+            let frames = self.frames.iter_mut().zip(&self.connections);
+            (frames.filter(|it| it.1.blocked.is_none())).for_each(|it| it.0.shrink());
+            let largest_reader = self.close_furthest_behind(now, bytes_max);
             self.held = self.measure();
             // The others must not wait for a reader that alone is more than the bound.
             self.held.is_over =
                 self.held.bytes > bytes_max + largest_reader.saturating_sub(self.room() / 8 * 7);
         }
+        self.shed_a_download();
         self.shared.forget_unused();
+        self.downloads.forget_unused();
         self.known_layouts.forget_unused();
     }
 
+    /// Only a share that has shrunk is passed by more than the download that was admitted last, with its copy.
+    fn shed_a_download(&mut self) {
+        let share = &self.config.downloads;
+        if share.held_bytes().saturating_sub(share.bytes_max()) <= 4 * SNAPSHOT_BYTES_MAX {
+            return;
+        }
+        let unsent =
+            (self.connections.iter().zip(0..)).map(|(it, slot)| (it.sealed.download_bytes(), slot));
+        if let Some((1.., slot)) = unsent.max() {
+            self.close(ConnectionSlot(slot), CloseReason::Lagging);
+        }
+    }
+
     /// Makes each loan what its connection holds, if that is more than live traffic can come to. Returns their sum.
-    fn lend_to_large_readers(&mut self, now: Moment) -> usize {
+    fn lend_to_large_readers(&mut self) -> usize {
         let (config, mut lent) = (&self.config, 0);
         let lent_max = config.queued_bytes_max - config.queue_room();
         for slot in 0..self.connections.len() {
             let held = self.own_bytes(slot) + self.share_of_buffers(slot)
                 - self.connections[slot].asked_bytes();
-            let Connection { loan, sealed, .. } = &mut self.connections[slot];
+            let loan = &mut self.connections[slot].loan;
             if held <= 2 * config.outbox_bytes_max {
                 *loan = None;
                 continue;
             }
-            let loan = loan.get_or_insert_with(|| config.loans.begin());
-            loan.note_download(now, sealed.bytes() - sealed.live_bytes());
-            loan.resize(held.min(lent_max - lent), config.loan_room());
+            let loan = loan.get_or_insert_with(|| config.downloads.reserve(0));
+            _ = loan.try_resize(held.min(lent_max - lent));
             lent += loan.bytes();
         }
         lent
@@ -157,6 +180,13 @@ impl ConnectionGroup {
     fn time_behind(&self, now: Moment, slot: usize) -> Duration {
         let connection = &self.connections[slot];
         let since = match &connection.blocked {
+            Some(blocked)
+                if blocked.live_since.is_none()
+                    && connection.sealed.is_at_long_answer()
+                    && now.since(blocked.since) <= self.config.download_stall_max =>
+            {
+                None
+            }
             Some(blocked) => Some(blocked.live_since.unwrap_or(blocked.since)),
             None => connection.sealed.next_live_since(),
         };
@@ -165,8 +195,8 @@ impl ConnectionGroup {
 
     /// Outboxes that wait only for their turn to be written are spared, and the others make room.
     /// Among those that are not behind, or whose end would free little, the largest holders go first.
-    /// Returns what the largest reader holds, and adds new loans to `bytes_max`.
-    fn close_furthest_behind(&mut self, now: Moment, bytes_max: &mut usize) -> usize {
+    /// Returns what the largest reader holds.
+    fn close_furthest_behind(&mut self, now: Moment, bytes_max: usize) -> usize {
         let little = self.room() / self.status.connections.max(1) / 2;
         let (mut holders, mut spared, mut largest_reader) = (Vec::new(), 0, 0);
         for (slot, connection) in self.connections.iter().enumerate() {
@@ -182,7 +212,10 @@ impl ConnectionGroup {
             } else if behind.is_none() {
                 largest_reader = largest_reader.max(bytes - connection.asked_bytes());
             }
-            let rank = Some((behind, is_stalled)).filter(|_| bytes > little);
+            // It would come back for all its rows again, so it goes after the others whose sockets are full.
+            let is_downloading = connection.sealed.download_bytes() > 0
+                && connection.sealed.live_bytes() <= self.config.outbox_bytes_max;
+            let rank = Some((behind, is_stalled && !is_downloading)).filter(|_| bytes > little);
             holders.extend((bytes > 0).then_some((rank, bytes, slot)));
         }
         holders.sort_unstable();
@@ -192,15 +225,9 @@ impl ConnectionGroup {
         let mut own_bytes: usize = (0..self.frames.len())
             .map(|slot| self.own_bytes(slot))
             .sum();
-        while own_bytes + self.shared.bytes() > *bytes_max + excess
+        while own_bytes + self.shared.bytes() > bytes_max + excess
             && let Some((.., slot)) = holders.pop()
         {
-            if let Some(loan) = &mut self.connections[slot].loan
-                && let gained @ 1.. = loan.take_from_slower(self.config.loan_room())
-            {
-                *bytes_max += gained;
-                continue;
-            }
             own_bytes -= self.own_bytes(slot);
             self.close(ConnectionSlot(slot as u32), CloseReason::Lagging);
         }

@@ -3,6 +3,7 @@
 //! The world can write more in a moment than any link carries, so the size of a backlog alone says
 //! little. A client may pass its outbox's bound for a while, as long as its socket takes bytes.
 
+use super::outbox::OpenFrame;
 use super::{ConnectionGroup, ConnectionSlot, Phase};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Moment;
@@ -26,11 +27,17 @@ impl ConnectionGroup {
         if !matches!(connection.phase, Phase::Live(_)) {
             return;
         }
-        frame.limit = self.config.frame_bytes();
+        let limit = |frame: &OpenFrame| match connection.blocked {
+            Some(_) => self.config.blocked_frame_bytes() + frame.len() - frame.bytes().len(),
+            None => usize::MAX,
+        };
+        frame.limit = limit(frame).min(self.config.frame_bytes());
         if !frame.has_overflowed() {
             return;
         }
         frame.seal_live(now, &mut connection.sealed);
+        frame.limit = limit(frame).min(self.config.frame_bytes());
+        self.held.note_sealed();
         if let Err(reason) = self.check_lag(now, slot as usize) {
             self.close(ConnectionSlot(slot), reason);
         }
@@ -59,7 +66,11 @@ impl ConnectionGroup {
         let is_lagging = connection.burst_since.is_some_and(|since| {
             stalled_for > config.burst_stall_max || now.since(since) > config.stall_max
         });
+        let keeps_others_waiting = stalled_for > config.download_stall_max
+            && connection.sealed.download_bytes() > 0
+            && config.lacks_room_for_downloads();
         if is_lagging
+            || keeps_others_waiting
             || stalled_for > config.stall_max
             || by_next_check > config.burst_bytes_max.max(config.outbox_bytes_max)
         {

@@ -8,7 +8,6 @@ mod fallback;
 mod held_memory;
 mod inbound;
 mod lag;
-mod loans;
 mod moves;
 mod outbox;
 mod overdue;
@@ -41,7 +40,6 @@ use backlog::Backlog;
 use bytes::Bytes;
 use fallback::{Fallbacks, Vigil};
 use held_memory::HeldMemory;
-pub use loans::Loans;
 use moves::{Mobility, Moves};
 use outbox::OpenFrame;
 use pacer::Pacer;
@@ -57,6 +55,7 @@ use sweep::Sweep;
 use trace::Traces;
 use uplink::GroupUplink;
 use world_time::{ToldTimes, WorldTime};
+use worldkeep_budget::Reservation;
 use worldkeep_protocol::{
     ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX, ServerMessage, ops,
 };
@@ -162,6 +161,8 @@ pub struct ConnectionGroup {
     backlog: Backlog,
     held: HeldMemory,
     shared: SharedBytes,
+    /// The same for downloads, which count in the node's share and not in this group's bound.
+    downloads: SharedBytes,
     known_layouts: KnownLayouts,
     packing_time: PackingTime,
     fanout: Fanout,
@@ -199,7 +200,8 @@ struct Connection {
     blocked: Option<Blocked>,
     is_in_long_writes: bool,
     is_in_thinned: bool,
-    loan: Option<loans::Loan>,
+    /// Of the node's share for downloads, while it holds more than live traffic usually comes to.
+    loan: Option<Reservation>,
     /// Since when more live traffic has waited than an outbox holds.
     burst_since: Option<Moment>,
     heard_at: Moment,
@@ -260,6 +262,7 @@ impl ConnectionGroup {
             backlog: Backlog::default(),
             held: HeldMemory::default(),
             shared: SharedBytes::default(),
+            downloads: SharedBytes::of_downloads(config.downloads.clone()),
             known_layouts: KnownLayouts::default(),
             packing_time: PackingTime::default(),
             fanout: Fanout::new(number),

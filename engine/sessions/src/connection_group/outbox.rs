@@ -7,12 +7,15 @@
 use super::sealed::{SealedFrame, SealedFrames};
 use super::shared_bytes::{Portion, SharedBytes};
 use crate::Config;
+use crate::messages::DownloadTicket;
 use worldkeep_protocol::{CloseReason, Millis, ServerMessage, ops};
 use worldkeep_schema::{Codec, Moment, Offset, Reader, write_varint};
 use worldkeep_store::CacheLine;
 
 /// An open frame's buffer is kept for the next one unless it grew past this.
 const KEPT_CAPACITY_MAX: usize = 2048;
+/// A longer frame's buffer is cut to size where it is.
+const COPIED_BYTES_MAX: usize = 128 << 10;
 /// A shorter piece of an answer is not worth a search for its like.
 const SHARED_PIECE_BYTES_MIN: usize = 4 << 10;
 /// What a portion takes of a frame's own memory.
@@ -95,7 +98,9 @@ impl OpenFrame {
     }
 
     pub fn shrink(&mut self) {
-        self.bytes.shrink_to(KEPT_CAPACITY_MAX);
+        if self.spare_bytes() > 0 {
+            self.bytes = self.bytes.as_slice().into();
+        }
     }
 
     /// Appends it to the item that is being written.
@@ -187,7 +192,7 @@ impl OpenFrame {
     pub fn answer(
         &mut self,
         sealed: &mut SealedFrames,
-        shared: &mut SharedBytes,
+        (shared, ticket): (&mut SharedBytes, Option<DownloadTicket>),
         config: &Config,
         (start, body): (&[u8], &[u8]),
     ) {
@@ -204,7 +209,7 @@ impl OpenFrame {
         }
         if is_long {
             let mut frame = self.take(None);
-            frame.part_bytes = config.asked_frame_bytes();
+            (frame.part_bytes, frame.ticket) = (config.asked_frame_bytes(), ticket);
             sealed.push(frame);
         }
     }
@@ -213,7 +218,11 @@ impl OpenFrame {
     pub fn take(&mut self, live_since: Option<Moment>) -> SealedFrame {
         let mut bytes = std::mem::take(&mut self.bytes);
         let mut portions = self.portions.take().unwrap_or_default().all;
-        bytes.shrink_to_fit();
+        // An allocator that shrinks a small buffer keeps all of it, or leaves a hole that fits no other.
+        match bytes.len() {
+            ..=COPIED_BYTES_MAX => bytes = bytes.as_slice().into(),
+            _ => bytes.shrink_to_fit(),
+        }
         portions.shrink_to_fit();
         SealedFrame::new(bytes, portions, live_since)
     }

@@ -1,9 +1,13 @@
 //! The frames that are complete and wait for their socket, and how a long one is cut into parts.
 
 use super::shared_bytes::Portion;
+use crate::messages::DownloadTicket;
 use std::collections::VecDeque;
 use worldkeep_protocol::Parts;
 use worldkeep_schema::Moment;
+
+/// A frame's place in a list that doubles, and its allocations' headers. Of a frame that shares its rows, this is most.
+pub(super) const FRAME_OVERHEAD_BYTES: usize = 2 * size_of::<SealedFrame>() + 32;
 
 pub(super) struct SealedFrame {
     pub bytes: Vec<u8>,
@@ -15,6 +19,8 @@ pub(super) struct SealedFrame {
     pub live_since: Option<Moment>,
     /// No more than this leaves at once, whatever its client could take.
     pub part_bytes: usize,
+    /// Set if it is a download.
+    pub ticket: Option<DownloadTicket>,
     /// How much has left in parts: of `bytes`, and of the first portion.
     cut: (usize, usize),
 }
@@ -25,6 +31,7 @@ pub(super) struct SealedFrames {
     bytes: usize,
     own_bytes: usize,
     live_bytes: usize,
+    download_bytes: usize,
     /// How much must leave before the latest answer has. That may include the open frame.
     pub until_answer_bytes: usize,
 }
@@ -40,6 +47,10 @@ impl SealedFrames {
 
     pub fn live_bytes(&self) -> usize {
         self.live_bytes
+    }
+
+    pub fn download_bytes(&self) -> usize {
+        self.download_bytes
     }
 
     pub fn live_sizes(&self) -> impl Iterator<Item = usize> {
@@ -59,6 +70,11 @@ impl SealedFrames {
         self.frames.front()
     }
 
+    /// Whether a snapshot or an answer is next, which is of no use to its client until all of it has left.
+    pub fn is_at_long_answer(&self) -> bool {
+        self.oldest().is_some_and(|it| it.part_bytes < usize::MAX)
+    }
+
     pub fn next_live_since(&self) -> Option<Moment> {
         self.oldest()?.live_since
     }
@@ -71,9 +87,13 @@ impl SealedFrames {
     /// The next message to write: the oldest frame, or at most `part_bytes` of it.
     pub fn pop(&mut self, part_bytes: usize) -> Option<SealedFrame> {
         let mut frame = self.frames.pop_front()?;
+        if self.frames.capacity() > 4 * (self.frames.len() + 2) {
+            self.frames.shrink_to(2 * (self.frames.len() + 2));
+        }
         self.bytes -= frame.len;
         self.own_bytes -= frame.own_bytes();
         self.live_bytes -= frame.live_bytes();
+        self.download_bytes -= frame.download_bytes();
         let bytes_max = part_bytes.min(frame.part_bytes);
         self.until_answer_bytes =
             (self.until_answer_bytes).saturating_sub(bytes_max.min(frame.len));
@@ -92,6 +112,7 @@ impl SealedFrames {
         self.bytes += frame.len;
         self.own_bytes += frame.own_bytes();
         self.live_bytes += frame.live_bytes();
+        self.download_bytes += frame.download_bytes();
     }
 }
 
@@ -107,16 +128,21 @@ impl SealedFrame {
             portions,
             live_since,
             part_bytes: usize::MAX,
+            ticket: None,
             cut: (0, 0),
         }
     }
 
     pub fn own_bytes(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.portions[..])
+        FRAME_OVERHEAD_BYTES + self.bytes.len() + size_of_val(&self.portions[..])
     }
 
     pub fn live_bytes(&self) -> usize {
         self.live_since.map_or(0, |_| self.len)
+    }
+
+    fn download_bytes(&self) -> usize {
+        self.ticket.as_ref().map_or(0, |_| self.len)
     }
 
     fn cut_part(&mut self, count: usize) -> SealedFrame {

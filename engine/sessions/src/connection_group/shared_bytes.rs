@@ -4,8 +4,8 @@ use bytes::{Buf, Bytes};
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::io::IoSlice;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use worldkeep_budget::{Reservation, Share};
 use worldkeep_views::{DeltaSteps, Deltas, Fanout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,7 +15,8 @@ const STRETCHES: usize = 32;
 /// All that one group shares.
 #[derive(Default)]
 pub(super) struct SharedBytes {
-    bytes: Arc<AtomicUsize>,
+    share: Share,
+    is_for_downloads: bool,
     by_hash: HashMap<u64, Weak<Buffer>>,
 }
 
@@ -23,8 +24,8 @@ pub(super) struct SharedBytes {
 struct Buffer {
     bytes: Bytes,
     /// With the lists of its portions.
-    held_bytes: usize,
-    total: Arc<AtomicUsize>,
+    room: Reservation,
+    is_download: bool,
 }
 
 /// Some of a shared buffer.
@@ -51,8 +52,16 @@ pub struct SharedFrame {
 }
 
 impl SharedBytes {
+    pub fn of_downloads(share: Share) -> Self {
+        SharedBytes {
+            share,
+            is_for_downloads: true,
+            by_hash: HashMap::new(),
+        }
+    }
+
     pub fn bytes(&self) -> usize {
-        self.bytes.load(Relaxed)
+        self.share.held_bytes()
     }
 
     /// All of `bytes`, from the buffer that has them already if there is one.
@@ -110,12 +119,10 @@ impl SharedBytes {
     }
 
     fn hold(&self, bytes: &[u8], list_bytes: usize) -> Arc<Buffer> {
-        let held_bytes = bytes.len() + list_bytes;
-        self.bytes.fetch_add(held_bytes, Relaxed);
         Arc::new(Buffer {
+            room: self.share.reserve(bytes.len() + list_bytes),
             bytes: Bytes::copy_from_slice(bytes),
-            held_bytes,
-            total: self.bytes.clone(),
+            is_download: self.is_for_downloads,
         })
     }
 }
@@ -143,12 +150,6 @@ impl Lists {
     }
 }
 
-impl Drop for Buffer {
-    fn drop(&mut self) {
-        self.total.fetch_sub(self.held_bytes, Relaxed);
-    }
-}
-
 impl Portion {
     fn new(buffer: Arc<Buffer>, spans: Spans) -> Self {
         let len = spans.all().iter().map(|span| span.len()).sum();
@@ -171,9 +172,12 @@ impl Portion {
         self.len
     }
 
-    /// Its buffer's size, divided among all that refer to it.
+    /// Its buffer's size, divided among all that refer to it, if that counts in the group's bound.
     pub fn share_of_buffer(&self) -> usize {
-        self.buffer.held_bytes / Arc::strong_count(&self.buffer)
+        match self.buffer.is_download {
+            true => 0,
+            false => self.buffer.room.bytes() / Arc::strong_count(&self.buffer),
+        }
     }
 }
 

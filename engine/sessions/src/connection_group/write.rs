@@ -300,6 +300,8 @@ impl ConnectionGroup {
                 let frame = &mut self.frames[slot as usize];
                 (self.held).note_written(frame.own_bytes() + connection.sealed.own_bytes());
                 (connection.blocked, frame.scheduled) = (Some(blocked()), true);
+                frame.limit = frame.limit.min(self.config.blocked_frame_bytes());
+                frame.shrink();
             }
             Sent::Done => {}
         }

@@ -272,7 +272,13 @@ fn a_starved_group_sends_a_bystanders_heartbeat_before_a_crowds_frames() {
 
 #[test]
 fn those_furthest_behind_make_room_for_a_snapshot() {
-    let mut rig = rig_with_room(ROOM);
+    // The share for downloads has no room, and the snapshot is too short to wait for that.
+    let mut rig = Rig::new(Config {
+        queued_bytes_max: ROOM,
+        downloads: worldkeep_budget::Share::new(1),
+        short_read_bytes_max: ROOM,
+        ..Config::default()
+    });
     let author = rig.join(hello(1, &[]));
     (10..20).for_each(|id| rig.write(author, id, 40_000));
     let slow = crowd(&mut rig, 9, |_| format!("{NOTES} WHERE id = 1"));
@@ -288,7 +294,7 @@ fn those_furthest_behind_make_room_for_a_snapshot() {
         slow.iter()
             .filter_map(|&it| rig.heard(it).close_reason().cloned()),
     );
-    assert_eq!(reasons, vec![CloseReason::Lagging; 3]);
+    assert_eq!(reasons, vec![CloseReason::Lagging; 4]);
 }
 
 #[test]

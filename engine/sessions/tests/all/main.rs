@@ -5,6 +5,7 @@ mod armoury;
 mod bad_input;
 mod behind;
 mod crowds;
+mod downloads;
 mod endings;
 mod events;
 mod fallbacks;

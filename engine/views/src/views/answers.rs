@@ -70,7 +70,7 @@ impl Views {
             .plans
             .get(latest.catalog, (&query.text, principal.admin), budget)?;
         if !prepared.plan.has_rules() {
-            let brief = Budget::new(self.limits.brief_work);
+            let brief = Budget::new(self.limits.work_at_once());
             let rows = brief_answer::answer(
                 latest.spending(&brief),
                 (&prepared.plan, query),

@@ -31,6 +31,21 @@ pub(super) struct ReadRoom {
 }
 
 impl Views {
+    /// Changes [`Limits::bytes_at_once_max`](crate::Limits::bytes_at_once_max).
+    pub fn limit_bytes_at_once(&mut self, bytes: Option<usize>) {
+        self.limits.bytes_at_once_max = bytes;
+    }
+
+    /// What an unfinished one-off query holds.
+    pub fn gathered_for_answer(&self, connection: ConnectionId) -> usize {
+        (self.answers.get(&connection)).map_or(0, |it| it.held_bytes())
+    }
+
+    /// The same for a snapshot, or a change of queries.
+    pub fn gathered_for_cache(&self, connection: ConnectionId) -> usize {
+        (self.behind.get(&connection)).map_or(0, |it| it.catch_up.read_bytes())
+    }
+
     pub(super) fn may_go_on(&mut self, reader: Reader) -> bool {
         let room = &mut self.read_room;
         let of_favoured = room.favoured.map_or(0, |it| room.held[&it]);

@@ -124,7 +124,7 @@ impl Turn<'_> {
         set: &[SubscribedQuery],
     ) -> Option<Result<CacheRows, QueryError>> {
         let (limits, principal) = (self.slice.limits, subscriber.principal);
-        let budget = Budget::new(limits.brief_work);
+        let budget = Budget::new(limits.work_at_once());
         let latest = self.slice.latest.spending(&budget);
         let bound = set.iter().try_for_each(|query| {
             let mut subscription = query.plan(latest, self.slice.plans, principal)?;

@@ -1,0 +1,200 @@
+//! Long snapshots and answers wait for room, and keep it while they make progress.
+
+use crate::rig::{NOTES, Peer, Rig, hello};
+use worldkeep_budget::Share;
+use worldkeep_protocol::{ClientMessage, CloseReason, Query, QueryChange, QueryId, ServerMessage};
+use worldkeep_sessions::Config;
+
+const NOTE_BYTES: usize = 50_000;
+const SHARE_BYTES: usize = 8 << 20;
+
+struct Scene {
+    rig: Rig,
+    share: Share,
+    author: Peer,
+    /// Each with the parts that it takes in a step.
+    readers: Vec<(Peer, usize)>,
+    peak_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Way {
+    Login,
+    Change,
+    Answer,
+}
+
+impl Scene {
+    /// Its table has 12 MB. The group's own bound is 1 MiB.
+    fn new() -> Self {
+        let share = Share::new(SHARE_BYTES);
+        let mut rig = Rig::new(Config {
+            downloads: share.clone(),
+            memory_bytes: 2 << 20,
+            ..Config::default()
+        });
+        let author = rig.join(hello(0, &[]));
+        for id in 0..240u32 {
+            // Equal bytes would be held once.
+            let words = NOTE_BYTES as u32 / 4;
+            let text = (id * words..(id + 1) * words).flat_map(u32::to_le_bytes);
+            rig.request(author, rig.writing(id, text.collect()));
+            rig.write(author, 0xffff, 1);
+        }
+        Scene {
+            rig,
+            share,
+            author,
+            readers: Vec::new(),
+            peak_bytes: 0,
+        }
+    }
+
+    fn ask(&mut self, way: Way, player: u32, notes: u32, pace: usize) -> Peer {
+        let first = self.readers.len() as u32;
+        let text = format!("{NOTES} WHERE id >= {first} AND id < {}", first + notes);
+        let (rig, query) = (&mut self.rig, Query::new(&text));
+        let (reader, message) = match way {
+            Way::Login => (rig.connect(), ClientMessage::Hello(hello(player, &[&text]))),
+            Way::Change => {
+                let (drop, set) = (Vec::new(), vec![(QueryId(0), query)]);
+                let change = ClientMessage::Change(QueryChange { drop, set });
+                (rig.join(hello(player, &[])), change)
+            }
+            Way::Answer => {
+                let question = ClientMessage::Query { ticket: 0, query };
+                (rig.join(hello(player, &[])), question)
+            }
+        };
+        rig.wire(reader).stalled = true;
+        rig.send(reader, &message);
+        self.readers.push((reader, pace));
+        reader
+    }
+
+    /// In each, 650 ms pass, as between two wake-ups of a socket at 400 kbit/s. A call must not wait meanwhile.
+    fn steps(&mut self, count: usize) {
+        let rig = &mut self.rig;
+        for _ in 0..count {
+            let offset = rig.world().offset();
+            rig.write(self.author, 0xffff, 8);
+            assert!(rig.world().offset() > offset);
+            rig.run_ms(650);
+            self.peak_bytes = self.peak_bytes.max(self.share.held_bytes());
+            for &(reader, pace) in &self.readers {
+                if !rig.wire(reader).closed && !rig.wire(reader).frames.is_empty() {
+                    rig.send_part_of_a_message(reader);
+                }
+                for _ in 0..if rig.wire(reader).closed { 0 } else { pace } {
+                    rig.unstall(reader);
+                    rig.wire(reader).stalled = true;
+                    rig.turn();
+                }
+            }
+        }
+    }
+
+    fn has_notes(&mut self, reader: Peer, notes: usize) -> bool {
+        let bytes: usize = self
+            .rig
+            .wire(reader)
+            .frames
+            .iter()
+            .map(|it| it.1.len())
+            .sum();
+        let is_rows = |it: &_| matches!(it, ServerMessage::Block(..) | ServerMessage::Rows { .. });
+        (notes * NOTE_BYTES..(notes + 1) * NOTE_BYTES).contains(&bytes)
+            && self.rig.heard(reader).messages.iter().any(is_rows)
+    }
+
+    fn closed(&mut self) -> usize {
+        let readers = self.readers.iter();
+        readers.filter(|it| self.rig.wire(it.0).closed).count()
+    }
+}
+
+#[test]
+fn a_crowd_of_slow_downloads_takes_turns_and_none_is_closed() {
+    // The shorter ones are brief enough to be read at once.
+    for (way, notes) in [
+        (Way::Login, 18),
+        (Way::Change, 18),
+        (Way::Answer, 18),
+        (Way::Login, 40),
+    ] {
+        let mut scene = Scene::new();
+        let readers = Vec::from_iter((1..=40).map(|player| scene.ask(way, player, notes, 16)));
+        scene.steps(4 * notes as usize);
+        assert_eq!(scene.closed(), 0, "{way:?}");
+        assert!(
+            readers
+                .iter()
+                .all(|&it| scene.has_notes(it, notes as usize))
+        );
+        let peak_max = SHARE_BYTES + 2 * notes as usize * NOTE_BYTES;
+        assert!((SHARE_BYTES / 2..peak_max).contains(&scene.peak_bytes));
+        assert_eq!(scene.share.held_bytes(), 0);
+    }
+}
+
+#[test]
+fn short_reads_pass_the_line_and_one_download_may_be_longer_than_the_share() {
+    let mut scene = Scene::new();
+    let [first, second] = [1, 2].map(|player| scene.ask(Way::Login, player, 230, 1));
+    scene.steps(20);
+    assert!(
+        scene
+            .rig
+            .wire(second)
+            .frames
+            .iter()
+            .all(|it| it.1.len() < 100)
+    );
+    for way in [Way::Login, Way::Change, Way::Answer] {
+        let newcomer = scene.ask(way, 3, 1, 10);
+        scene.steps(1);
+        assert!(scene.has_notes(newcomer, 1), "{way:?}");
+    }
+    (scene.readers.iter_mut()).for_each(|it| it.1 = 500);
+    scene.steps(8);
+    assert!(scene.has_notes(first, 230) && scene.has_notes(second, 230));
+}
+
+#[test]
+fn a_download_that_makes_no_progress_gives_way() {
+    let mut scene = Scene::new();
+    let [stalled, next] = [(1, 0), (2, 500)].map(|it| scene.ask(Way::Login, it.0, 230, it.1));
+    scene.steps(12);
+    assert_eq!(scene.closed(), 0);
+    scene.steps(8);
+    let heard = scene.rig.heard(stalled);
+    assert_eq!(heard.close_reason(), Some(&CloseReason::Lagging));
+    assert!(scene.has_notes(next, 230));
+}
+
+#[test]
+fn one_players_slow_downloads_keep_nobody_else_waiting() {
+    let mut scene = Scene::new();
+    (0..50).for_each(|_| _ = scene.ask(Way::Answer, 1, 18, 1));
+    scene.steps(2);
+    let other = scene.ask(Way::Login, 2, 18, 200);
+    scene.steps(1);
+    assert!(scene.has_notes(other, 18));
+    assert_eq!(scene.closed(), 0);
+}
+
+#[test]
+fn those_who_leave_the_line_free_their_places() {
+    let mut scene = Scene::new();
+    let ways = [Way::Login, Way::Change, Way::Answer].into_iter().cycle();
+    (1..20)
+        .zip(ways)
+        .for_each(|(player, way)| _ = scene.ask(way, player, 100, 0));
+    scene.steps(1);
+    for (reader, _) in std::mem::take(&mut scene.readers) {
+        scene.rig.hang_up(reader);
+    }
+    let last = scene.ask(Way::Login, 1, 100, 1000);
+    scene.steps(1);
+    assert!(scene.has_notes(last, 100));
+}
