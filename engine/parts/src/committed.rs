@@ -85,9 +85,9 @@ impl CommittedPart {
         self.committed.status()
     }
 
-    /// See [`CommittedState::limit_subscriptions`].
+    /// See [`CommittedState::limit_subscriptions`]. What it returns includes the delta batches.
     pub fn limit_subscriptions(&mut self, bytes: usize) -> usize {
-        self.committed.limit_subscriptions(bytes)
+        self.committed.limit_subscriptions(bytes) + self.committed.delta_batch_bytes()
     }
 
     pub fn costliest_queries(&mut self) -> Vec<worldkeep_sessions::QueryCost> {

@@ -1,6 +1,7 @@
 //! What the parts of a node send each other, and what they ask of the process around them.
 
 use std::sync::Arc;
+use worldkeep_budget::Reservation;
 use worldkeep_cluster::{CommandError, Effect, Event, LinkOp, Watermark};
 use worldkeep_log::{Job, Position};
 use worldkeep_logic::{CompileError, LogLine, Logic};
@@ -70,8 +71,8 @@ pub enum ToIntake {
 }
 
 pub enum ToWriter {
-    /// From the intake.
-    Inputs(Inputs),
+    /// From the intake, with their room in this mailbox.
+    Inputs(Inputs, Reservation),
     /// From the replica. Of an image the writer gets only the beginning and the end. Later effects
     /// go on from the world that committed state loads from it.
     Effect(Effect),

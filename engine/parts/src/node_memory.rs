@@ -1,12 +1,18 @@
-//! How large a world this node can hold, and what it says of that.
+//! How large a world this node can hold, what it says of that, and how it divides the rest of its memory.
 
-use crate::{Mail, MailOut, ToReplica};
+use crate::{Config, Mail, MailOut, ToReplica};
 use std::time::Duration;
+use worldkeep_budget::Share;
 use worldkeep_cluster::Event;
 use worldkeep_schema::{Codec, Moment};
 use worldkeep_state::{Capacity, Input, NoRoom, World};
 
 const REPORT_PERIOD: Duration = Duration::from_secs(1);
+/// A node that is told of less memory gets the queues of this size.
+const NODE_BYTES_MIN: usize = 64 << 20;
+const PROGRAM_BYTES: usize = 16 << 20;
+/// What a commit takes for each pair of a row and a topic.
+const HIT_BYTES: usize = 50;
 
 /// How [`Status::waiting_for`](worldkeep_cluster::Status::waiting_for) begins on a node that has
 /// given up a world which it cannot hold.
@@ -44,6 +50,70 @@ impl NodeMemory {
             mail_out.push(Event::Inputs(input.to_bytes().into()).into());
         }
         Some(now + REPORT_PERIOD)
+    }
+}
+
+/// The shares from which all that grows with load reserves its bytes.
+#[derive(Clone, Debug)]
+pub struct LoadBudget {
+    /// Inputs in the writer's mailbox.
+    pub inputs: Share,
+    /// As [`worldkeep_sessions::Config::downloads`].
+    pub downloads: Share,
+    /// The bodies, summaries and answers of HTTP requests.
+    pub http: Share,
+    /// What a busy node holds whatever its clients do: the program's own data, the history and the log's tail.
+    standing_bytes: usize,
+}
+
+impl LoadBudget {
+    /// Sizes the parts' queues and caches, for a node that has so much memory in all.
+    pub fn fit(config: &mut Config, node_bytes: usize) -> LoadBudget {
+        let (views, tuning) = (&mut config.views, &mut config.cluster.tuning);
+        // Each with the part of the memory that it may take. The defaults are as large as is of use.
+        for (most, part) in [
+            (&mut config.writer.queue_bytes_max, 32),
+            (&mut config.sessions.delta_batch_bytes_max, 32),
+            (&mut views.deltas_bytes_max, 32),
+            (&mut views.hits_max, 32 * HIT_BYTES),
+            (&mut views.history_bytes_max, 8),
+            (&mut views.cell_table_bytes_max, 32),
+            (&mut tuning.tail_bytes, 32),
+            (&mut tuning.window_bytes, 32),
+        ] {
+            *most = (node_bytes.max(NODE_BYTES_MIN) / part).min(*most);
+        }
+        (config.inputs).set_bytes_max(config.writer.queue_bytes_max);
+        LoadBudget {
+            inputs: config.inputs.clone(),
+            downloads: config.sessions.downloads.clone(),
+            http: Share::default(),
+            standing_bytes: PROGRAM_BYTES
+                + config.views.history_bytes_max
+                + config.cluster.tuning.tail_bytes,
+        }
+    }
+
+    /// The clients' part of what the world leaves. The rest is for the module, the links and the allocator's waste.
+    pub fn client_bytes(&self, left_bytes: usize) -> usize {
+        (left_bytes.saturating_sub(self.standing_bytes) / 2).max(left_bytes / 4)
+    }
+
+    /// What subscriptions may take of the clients' memory.
+    pub fn subscription_bytes_max(client_bytes: usize) -> usize {
+        client_bytes / 2
+    }
+
+    /// Divides what committed state has left of the clients' memory. Returns the session threads' part.
+    pub fn divide(&self, client_bytes: usize, committed_bytes: usize) -> usize {
+        let quarter = client_bytes / 4;
+        let left = client_bytes.saturating_sub(committed_bytes + self.inputs.held_bytes());
+        self.http
+            .set_bytes_max(left.saturating_sub(quarter).max(quarter));
+        let left = left.saturating_sub(self.http.held_bytes()).max(quarter);
+        self.downloads.set_bytes_max((left / 4).max(1));
+        // An allocator rounds a frame up by as much as a quarter.
+        (left - left / 4) / 5 * 4
     }
 }
 

@@ -87,7 +87,7 @@ impl WriterPart {
         let clock = self.with_world_time(clock.now);
         match message {
             _ if self.has_failed => {}
-            ToWriter::Inputs(inputs) => self.writer.take_batch(clock, inputs),
+            ToWriter::Inputs(inputs, _room) => self.writer.take_batch(clock, inputs),
             ToWriter::Effect(effect) => self.perform(clock, effect, mail_out),
             // Its module is compiled while the rows are loaded.
             ToWriter::Outline(world) if self.lacks_world => {

@@ -2,26 +2,22 @@
 //!
 //! That query is the asker's own, so its rules, limits and slices hold for the summary too.
 
+mod fold;
 mod set_aside;
+
+pub(crate) use fold::Fold;
 
 use crate::Scalar;
 use crate::error::{Result, invalid, too_large, unsupported};
 use crate::parse::{Clause, find_column, find_named, tokens_of};
 use crate::scalar::{Operator, integer_limits, is_float, present_type};
-use set_aside::{SetAside, read_row};
 use sqlparser::ast::Ident;
 use sqlparser::tokenizer::Token;
-use std::collections::btree_map::{BTreeMap, Entry};
-use std::sync::Arc;
+use worldkeep_budget::Share;
 use worldkeep_protocol::{Rows, TableShape};
-use worldkeep_schema::limits::{QUERY_BYTES_MAX, SNAPSHOT_BYTES_MAX};
-use worldkeep_schema::{Codec, Field, Offset, Reader, RowLayout, Schema, Type};
+use worldkeep_schema::limits::QUERY_BYTES_MAX;
+use worldkeep_schema::{Codec, Field, Reader, Schema, Type};
 
-const GROUPS_MAX: usize = 100_000;
-/// Of all groups together, so that many columns cannot multiply the memory or the time.
-const CELLS_MAX: usize = 1_000_000;
-/// Of the values in those cells. No answer to a plain query makes as many.
-const KEPT_BYTES_MAX: usize = 4 * SNAPSHOT_BYTES_MAX;
 const OUTPUTS_MAX: usize = 32;
 const ORDER_FORM: &str = "a summary's ORDER BY takes what it selects, with ASC or DESC";
 
@@ -215,10 +211,6 @@ impl Output {
 }
 
 impl Summary {
-    /// A fold may hold this many times its rows' bytes: a value and its sort key, for a group's key,
-    /// its output, its least and its greatest.
-    pub const MEMORY_FACTOR: usize = 8;
-
     /// `None` if the text asks for no summary.
     pub fn parse(text: &str) -> Option<Result<Summary>> {
         let tokens = tokens_of(text)?;
@@ -337,13 +329,16 @@ impl Summary {
     }
 
     pub fn fold(&self, rows: &Rows) -> Result<Rows> {
-        let (mut fold, mut reader) = (self.begin_fold(&rows.shape)?, Reader::new(&rows.rows));
+        self.fold_within(rows, &Share::default())
+    }
+
+    /// Reserves its memory as it goes, and fails if there is none.
+    pub fn fold_within(&self, rows: &Rows, share: &Share) -> Result<Rows> {
+        let (mut fold, layout) = (self.begin_fold(&rows.shape)?, rows.shape.layout());
+        fold.reserve_from(share);
+        let mut reader = Reader::new(&rows.rows);
         for _ in 0..rows.count {
-            fold.add(
-                fold.layout
-                    .read_row(&mut reader)
-                    .expect("a query's own rows"),
-            )?;
+            fold.add(layout.read_row(&mut reader).expect("a query's own rows"))?;
         }
         fold.finish(rows.offset)
     }
@@ -393,154 +388,18 @@ impl Summary {
             order.push((position, *descends));
         }
 
-        let cells = self.outputs.iter().map(Output::start);
-        Ok(Fold {
-            summary: self.clone(),
-            layout: Arc::new(layout),
-            set_aside: None,
-            groups: BTreeMap::from_iter(grouped.is_empty().then(|| (Vec::new(), cells.collect()))),
-            groups_max: GROUPS_MAX.min(CELLS_MAX / (inputs.len() + grouped.len())),
-            kept_bytes: 0,
+        let shape = TableShape {
+            columns,
+            key: Vec::new(),
+            ..shape.clone()
+        };
+        Ok(Fold::new(
+            self.clone(),
+            layout,
             grouped,
             inputs,
             order,
-            shape: TableShape {
-                columns,
-                key: Vec::new(),
-                ..shape.clone()
-            },
-        })
-    }
-}
-
-/// A summary of the rows so far.
-pub(crate) struct Fold {
-    summary: Summary,
-    layout: Arc<RowLayout>,
-    /// The columns that are grouped by, and the one that each output reads.
-    grouped: Vec<usize>,
-    inputs: Vec<Option<usize>>,
-    /// Outputs, and whether each descends.
-    order: Vec<(usize, bool)>,
-    groups: BTreeMap<Vec<Scalar>, Vec<Cell>>,
-    groups_max: usize,
-    kept_bytes: usize,
-    set_aside: Option<SetAside>,
-    /// The result's.
-    shape: TableShape,
-}
-
-/// Its values of the columns that are grouped by, and its outputs.
-type Group = (Vec<Scalar>, Vec<Cell>);
-
-impl Fold {
-    /// Lets a summary whose `LIMIT` is within the usual number of groups have any number, for which it
-    /// may take this much more memory.
-    pub(crate) fn allow_bytes(&mut self, room_bytes: usize) {
-        let columns = self
-            .grouped
-            .iter()
-            .chain(self.inputs.iter().flatten())
-            .copied();
-        let is_short = self.summary.limit <= self.groups_max;
-        self.set_aside = is_short.then(|| SetAside::new(columns, room_bytes));
-    }
-
-    pub(crate) fn add(&mut self, row: &[u8]) -> Result<()> {
-        let layout = Arc::clone(&self.layout);
-        self.add_values(|column| layout.column(row, column))
-    }
-
-    fn add_values<'r>(&mut self, bytes_of: impl Fn(usize) -> &'r [u8]) -> Result<()> {
-        let (layout, outputs) = (&self.layout, &self.summary.outputs);
-        let value = |column: usize| (layout.column_type(column), bytes_of(column));
-        let values = self.grouped.iter().map(|&column| value(column));
-        let key = Vec::from_iter(values.clone().map(|(ty, bytes)| Scalar::read(ty, bytes)));
-        let is_full = self.groups.len() >= self.groups_max || self.kept_bytes > KEPT_BYTES_MAX / 2;
-        let cells = match (self.groups.entry(key), &mut self.set_aside) {
-            (Entry::Occupied(cells), _) => cells.into_mut(),
-            (Entry::Vacant(place), Some(aside)) if is_full || aside.has_begun() => {
-                return aside.add(place.key(), &bytes_of);
-            }
-            (Entry::Vacant(place), _) => {
-                self.kept_bytes += values.map(|(_, bytes)| bytes.len()).sum::<usize>();
-                place.insert(outputs.iter().map(Output::start).collect())
-            }
-        };
-        for ((output, cell), &input) in outputs.iter().zip(cells).zip(&self.inputs) {
-            self.kept_bytes -= cell.1.len();
-            output.add(cell, input.map_or(ROW_MARK, value))?;
-            self.kept_bytes += cell.1.len();
-        }
-        if self.groups.len() > self.groups_max {
-            return Err(too_large(format!(
-                "the summary has over {} groups",
-                self.groups_max
-            )));
-        }
-        if self.kept_bytes > KEPT_BYTES_MAX {
-            return Err(too_large(format!(
-                "the summary's groups have over {KEPT_BYTES_MAX} bytes"
-            )));
-        }
-        Ok(())
-    }
-
-    /// Moves its groups into `best`, and then those of the rows that it has set aside.
-    fn choose(&mut self, best: &mut Vec<Group>) -> Result<()> {
-        best.extend(std::mem::take(&mut self.groups));
-        best.sort_by(|(left_key, left), (right_key, right)| {
-            let orderings = self.order.iter().map(|&(output, descends)| match descends {
-                true => right[output].0.cmp(&left[output].0),
-                false => left[output].0.cmp(&right[output].0),
-            });
-            (orderings.fold(std::cmp::Ordering::Equal, std::cmp::Ordering::then))
-                .then_with(|| left_key.cmp(right_key))
-        });
-        best.truncate(self.summary.limit);
-        let (layout, parts) = (Arc::clone(&self.layout), self.set_aside.take());
-        for (part, aside) in parts.into_iter().flat_map(SetAside::into_parts) {
-            // The best groups so far count toward the limit too.
-            self.kept_bytes = best
-                .iter()
-                .flat_map(|(_, cells)| cells)
-                .map(|it| it.1.len())
-                .sum();
-            if self.kept_bytes > KEPT_BYTES_MAX / 2 {
-                return Err(too_large(format!(
-                    "the summary's result has over {} bytes",
-                    KEPT_BYTES_MAX / 2
-                )));
-            }
-            let (columns, mut rows) = (aside.columns.clone(), Reader::new(&part));
-            let mut values = vec![&[][..]; layout.column_count()];
-            self.set_aside = Some(aside);
-            while !rows.is_empty() {
-                read_row(&mut rows, (&layout, &columns), &mut values);
-                self.add_values(|column| values[column])?;
-            }
-            self.choose(best)?;
-        }
-        Ok(())
-    }
-
-    pub(crate) fn finish(mut self, offset: Offset) -> Result<Rows> {
-        let mut groups = Vec::new();
-        self.choose(&mut groups)?;
-        let summary = self.summary;
-        let mut bytes = Vec::new();
-        for (_, cells) in &groups {
-            for ((output, cell), column) in
-                summary.outputs.iter().zip(cells).zip(&self.shape.columns)
-            {
-                output.write(cell, &column.ty, &mut bytes)?;
-            }
-        }
-        Ok(Rows {
-            offset,
-            shape: self.shape,
-            count: groups.len() as u64,
-            rows: bytes,
-        })
+            shape,
+        ))
     }
 }

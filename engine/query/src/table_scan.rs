@@ -5,6 +5,7 @@ use crate::error::Result;
 use crate::summary::Fold;
 use crate::{Catalog, Filter, Summary, Table};
 use std::sync::Arc;
+use worldkeep_budget::Share;
 use worldkeep_protocol::Rows;
 use worldkeep_schema::{Identity, Offset, Reader, Schema, TableId, Value};
 
@@ -48,11 +49,12 @@ impl TableScan {
         self.table.id()
     }
 
-    /// With a `LIMIT`, it may then have as many groups as their rows fit in this memory.
-    pub fn allow_bytes(&mut self, room_bytes: usize) {
-        self.fold
-            .iter_mut()
-            .for_each(|it| it.allow_bytes(room_bytes));
+    /// Goes before the first row. With a `LIMIT`, it may have as many groups as their rows fit in this share.
+    pub fn reserve_from(&mut self, share: &Share) {
+        if let Ok(fold) = &mut self.fold {
+            fold.reserve_from(share);
+            fold.allow_any_number_of_groups();
+        }
     }
 
     /// Takes more of the table's rows, each behind its length.

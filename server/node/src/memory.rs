@@ -78,7 +78,7 @@ impl Reserves {
 #[derive(Clone, Copy)]
 pub(crate) struct MemoryBudget {
     reserves: Reserves,
-    usable_bytes: u64,
+    pub usable_bytes: u64,
 }
 
 impl MemoryBudget {
@@ -120,7 +120,7 @@ impl MemoryBudget {
     }
 
     /// An edge runs no module and keeps no log, so a small one keeps back half as much as a voter.
-    fn edge_bytes_max(self) -> u64 {
+    pub fn edge_bytes_max(self) -> u64 {
         let usable = self.usable_bytes;
         usable - (OTHER_USES_BYTES as u64 / 2).clamp(usable / 8, usable / 2)
     }
@@ -129,19 +129,13 @@ impl MemoryBudget {
         (OTHER_USES_BYTES as u64).clamp(self.usable_bytes / 8, self.usable_bytes / 2)
     }
 
-    fn world_bytes_max(self) -> u64 {
+    pub fn world_bytes_max(self) -> u64 {
         self.usable_bytes - self.kept_back_bytes()
     }
 
     /// Whether a world of this size would have less than half of the last eighth left.
     pub fn is_outgrown(self, world_bytes: usize) -> bool {
         world_bytes as u64 > self.world_bytes_max() / 16 * 15
-    }
-
-    /// For subscriptions and session threads together: half of what the world leaves. The other half
-    /// is for the program, the log, the links and the allocator's waste.
-    fn client_bytes(self, world_bytes: u64) -> u64 {
-        (self.usable_bytes - world_bytes) / 2
     }
 
     /// Logouts and outcomes can each take a world 1/16 past its limit, and its backup must fit the
@@ -251,37 +245,6 @@ impl Node {
                 });
             }
             sleep(CHECK_PERIOD).await;
-        }
-    }
-
-    /// Divides the memory for clients, as the world grows and shrinks. Subscriptions may take half and HTTP answers
-    /// a quarter. The session threads have what those leave.
-    pub async fn keep_sharing_memory(self: Arc<Self>) {
-        let groups = &self.router.connection_groups;
-        let budget = *BUDGET.get().expect("the node has started");
-        let (size_of, size_max): (fn(&World) -> usize, _) = match self.config.id {
-            Some(_) => (World::memory_bytes, budget.world_bytes_max()),
-            None => (World::edge_bytes, budget.edge_bytes_max()),
-        };
-        let (mut world_bytes, mut told) = (0, None);
-        loop {
-            let client_bytes = budget.client_bytes(world_bytes);
-            let half = usize::try_from(client_bytes / 2).unwrap_or(usize::MAX);
-            let taken = visit(&self.router.committed, move |it| {
-                it.limit_subscriptions(half)
-            });
-            let mib = client_bytes
-                .saturating_sub((taken.await + self.large_answers.limit(half / 2)) as u64)
-                / MIB;
-            if told.replace(mib) != Some(mib) {
-                let each = usize::try_from(mib * MIB).unwrap_or(usize::MAX) / groups.len();
-                for group in groups {
-                    visit(group, move |it| it.sessions.set_memory_bytes(each)).await;
-                }
-            }
-            sleep(CHECK_PERIOD).await;
-            let size = visit(&self.router.committed, move |it| it.world().map(size_of));
-            world_bytes = size.await.map_or(world_bytes, |it| size_max.min(it as u64));
         }
     }
 

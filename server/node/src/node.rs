@@ -58,6 +58,7 @@ pub(crate) struct Node {
     pub headroom: Mutex<Option<worldkeep_api::Headroom>>,
     pub restart: Notify,
     pub http_closing: http::Closing,
+    pub load_budget: worldkeep_parts::LoadBudget,
     pub large_answers: http::LargeAnswers,
     draining: Mutex<bool>,
     leaving: AtomicBool,
@@ -73,6 +74,7 @@ impl Node {
         doorkeeper: Arc<Doorkeeper>,
         admission: Arc<Admission>,
         certificate: Option<Certificate>,
+        load_budget: worldkeep_parts::LoadBudget,
     ) -> Arc<Self> {
         let seats = router
             .connection_groups
@@ -94,7 +96,8 @@ impl Node {
             headroom: Mutex::default(),
             restart,
             http_closing: Default::default(),
-            large_answers: Default::default(),
+            large_answers: http::LargeAnswers::new(&load_budget.http),
+            load_budget,
             draining,
             leaving,
             starting_turn: Mutex::new(Some(Instant::now())),

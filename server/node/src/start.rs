@@ -13,7 +13,7 @@ use worldkeep_config::{NodeConfig, NodeKind, Peers};
 use worldkeep_log::RealDisk;
 use worldkeep_metrics::Metrics;
 use worldkeep_net::{FileUse, LinkSettings, Mailbox, Offers, XdpDevice, XdpSender};
-use worldkeep_parts::{Authenticator, Parts, VoterParts};
+use worldkeep_parts::{Authenticator, LoadBudget, Parts, VoterParts};
 
 use crate::admission::Admission;
 use crate::certificate::Certificate;
@@ -52,15 +52,20 @@ pub fn run(
     let watch = std::thread::Builder::new().name("memory-use".to_owned());
     watch.spawn(|| memory::keep_watching_use())?;
     let budget = MemoryBudget::new(config.memory_mib, session_threads(&config));
-    let _small_pages = budget
-        .is_ok_and(MemoryBudget::is_small)
+    let _small_pages = (budget.as_ref())
+        .is_ok_and(|it| it.is_small())
         .then(process::SmallPages::begin);
     let keys = load_keys(&config)?;
     let certificate = Certificate::watch(&keys, &config.clients)?;
     let listener = listen("clients.listen", config.clients.listen)?;
     outgoing::start(&config)?;
     let admission = admission(&config)?;
-    let engine = engine_config(&config);
+    let (mut engine, budget) = (engine_config(&config), budget?);
+    if budget.is_small() {
+        crate::freed_memory::stop_keeping();
+    }
+    let node_bytes = usize::try_from(budget.usable_bytes).unwrap_or(usize::MAX);
+    let load_budget = LoadBudget::fit(&mut engine, node_bytes);
     let metrics = engine.sessions.metrics.clone();
     let doorkeeper = Arc::new(Doorkeeper::new(&keys, &config.sign_in, metrics));
     let udp = listen_for_datagrams(&config, listener.local_addr()?);
@@ -77,7 +82,15 @@ pub fn run(
         commit,
         "started"
     );
-    let node = Node::new(config, commit, router, doorkeeper, admission, certificate);
+    let node = Node::new(
+        config,
+        commit,
+        router,
+        doorkeeper,
+        admission,
+        certificate,
+        load_budget,
+    );
     let http_threads = (process::cpu_count() / 2).clamp(1, HTTP_THREADS_MAX);
     let crowd_threads = http::start_crowd_threads(http_threads)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()

@@ -139,7 +139,8 @@ fn send_query(world: &World, token: &str, query: &str) -> TcpStream {
 #[test]
 fn answers_that_nobody_reads_keep_their_room_until_their_callers_leave() {
     const SECRETS: &str = "SELECT * FROM secret";
-    let world = World::start(options());
+    // Answers then have about 256 MiB.
+    let world = World::start(options().configure(|_, it| it.memory_mib = Some(2048)));
     hide_secrets(&world, 64);
     let (token, mut unread) = (world.cluster.admin_token(), Vec::new());
     let is_refused = |_: &u32| {

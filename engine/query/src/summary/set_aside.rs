@@ -4,7 +4,6 @@
 //! go into one part, so each part can be summed up by itself, and only the best groups of each stay.
 
 use crate::Scalar;
-use crate::error::{Result, too_large};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use worldkeep_schema::{Reader, RowLayout};
 
@@ -17,11 +16,10 @@ pub(super) struct SetAside {
     parts: Vec<Vec<u8>>,
     /// A part that has too many groups itself is dealt anew, by another hash.
     round: u64,
-    room_bytes: usize,
 }
 
 impl SetAside {
-    pub fn new(columns: impl Iterator<Item = usize>, room_bytes: usize) -> Self {
+    pub fn new(columns: impl Iterator<Item = usize>) -> Self {
         let mut columns = Vec::from_iter(columns);
         columns.sort_unstable();
         columns.dedup();
@@ -29,7 +27,6 @@ impl SetAside {
             columns,
             parts: Vec::new(),
             round: 0,
-            room_bytes,
         }
     }
 
@@ -37,27 +34,25 @@ impl SetAside {
         !self.parts.is_empty()
     }
 
-    pub fn add<'r>(&mut self, group: &[Scalar], value: impl Fn(usize) -> &'r [u8]) -> Result<()> {
+    /// Returns how much more memory it takes now.
+    pub fn add<'r>(&mut self, group: &[Scalar], value: impl Fn(usize) -> &'r [u8]) -> usize {
         self.parts.resize_with(PARTS, Vec::new);
         let mut hasher = DefaultHasher::new();
         (self.round, group).hash(&mut hasher);
         let part = &mut self.parts[hasher.finish() as usize % PARTS];
+        let before = part.capacity();
         for bytes in self.columns.iter().map(|&column| value(column)) {
             if part.capacity() - part.len() < bytes.len() {
-                let more = bytes.len().max(part.len() / 4);
-                self.room_bytes = (self.room_bytes.checked_sub(more)).ok_or_else(|| {
-                    too_large("the summary has more groups than this node has free memory for")
-                })?;
-                part.reserve_exact(more);
+                part.reserve_exact(bytes.len().max(part.len() / 4));
             }
             part.extend_from_slice(bytes);
         }
-        Ok(())
+        part.capacity() - before
     }
 
     /// Takes each part, with a place for what is set aside of it in turn.
     pub fn into_parts(self) -> impl Iterator<Item = (Vec<u8>, SetAside)> {
-        let (columns, round, room_bytes) = (self.columns, self.round + 1, self.room_bytes);
+        let (columns, round) = (self.columns, self.round + 1);
         let parts = self.parts.into_iter().filter(|part| !part.is_empty());
         parts.map(move |part| {
             let (columns, parts) = (columns.clone(), Vec::new());
@@ -67,7 +62,6 @@ impl SetAside {
                     columns,
                     parts,
                     round,
-                    room_bytes,
                 },
             )
         })

@@ -276,7 +276,7 @@ fn the_best_of_any_number_of_groups_are_found_if_their_rows_fit_in_memory() {
         let text = format!("SELECT owner, SUM(gold) AS total FROM purse GROUP BY owner {end}");
         let (summary, parameters) = (Summary::parse(&text).unwrap()?, Query::new("").parameters);
         let mut scan = TableScan::plan(&summary, &schema, &parameters, identity(ADMIN)).unwrap();
-        scan.allow_bytes(room_bytes);
+        scan.reserve_from(&worldkeep_budget::Share::new(room_bytes));
         scan.add(&rows)?;
         scan.finish(Default::default()).map(|it| it.rows)
     };
@@ -289,9 +289,9 @@ fn the_best_of_any_number_of_groups_are_found_if_their_rows_fit_in_memory() {
     expected.sort_by_key(|(_, total)| std::cmp::Reverse(*total));
     for limit in [10, 3000] {
         let expected = Vec::from_iter(expected[..limit].iter().flat_map(Codec::to_bytes));
-        assert!(run(&format!("ORDER BY total DESC LIMIT {limit}"), 4 << 20).unwrap() == expected);
+        assert!(run(&format!("ORDER BY total DESC LIMIT {limit}"), 16 << 20).unwrap() == expected);
     }
     let refusal = |end, room_bytes| run(end, room_bytes).unwrap_err().reason;
     assert!(refusal("ORDER BY total DESC LIMIT 10", 1 << 19).contains("free memory"));
-    assert!(refusal("ORDER BY total DESC", 4 << 20).contains("over 100000 groups"));
+    assert!(refusal("ORDER BY total DESC", 64 << 20).contains("over 100000 groups"));
 }

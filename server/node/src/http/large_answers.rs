@@ -11,11 +11,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
+use worldkeep_budget::{Reservation, Share};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, Principal};
 
-const LARGE_ANSWERS_BYTES_MAX: usize = 256 << 20;
-/// Players leave this much, however many they are.
+/// All answers but the largest may take this part of the share for HTTP.
+const USUAL_PART: usize = 3;
+/// Players leave this much, however many they are, or half of the answers' part if that is less.
 const ADMINISTRATORS_BYTES: usize = 16 << 20;
 /// A player's other answers may hold as much as is left for everybody else, and an administrator's
 /// this many times as much. So one caller who does not read cannot take all the room.
@@ -25,16 +27,13 @@ const PIECE_BYTES: usize = 32 << 10;
 /// An answer is sure of its room for so long after it was written.
 const SURE_TIME: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct LargeAnswers(Arc<Mutex<Taken>>);
 
-#[derive(Default)]
 struct Taken {
-    /// Their share of the node's memory, once that is known.
-    share: Option<usize>,
     /// Each answer's, with its address.
     sizes: BTreeSet<(usize, usize)>,
-    by_all: usize,
+    by_all: Reservation,
     by_caller: HashMap<Identity, usize>,
     sending: HashMap<u64, Sending>,
     last_number: u64,
@@ -48,11 +47,17 @@ struct Sending {
 }
 
 impl Taken {
-    /// By how much all that is `wanted` passes the share, if one answer comes to `own` bytes. The largest comes on
-    /// top of the share, so that none is too long for a small node.
-    fn past_share(&self, own: usize, wanted: usize) -> usize {
+    fn usual_bytes_max(&self) -> usize {
+        self.by_all.share().bytes_max() / USUAL_PART
+    }
+
+    /// What is missing for so many `more` bytes, if one answer comes to `own`. The largest may take the
+    /// rest of the share, so that few are too long for a small node.
+    fn lacking(&self, own: usize, more: usize) -> usize {
         let largest = self.sizes.last().map_or(own, |it| own.max(it.0));
-        (wanted - largest).saturating_sub(self.share.unwrap_or(usize::MAX))
+        let past_part =
+            (self.by_all.bytes() + more - largest).saturating_sub(self.usual_bytes_max());
+        past_part.max(more.saturating_sub(self.by_all.share().free_bytes()))
     }
 
     fn resize(&mut self, answer: &LargeAnswer, bytes: usize) {
@@ -93,19 +98,22 @@ impl Taken {
 }
 
 impl LargeAnswers {
+    pub fn new(share: &Share) -> Self {
+        LargeAnswers(Arc::new(Mutex::new(Taken {
+            sizes: BTreeSet::new(),
+            by_all: share.reserve(0),
+            by_caller: HashMap::new(),
+            sending: HashMap::new(),
+            last_number: 0,
+        })))
+    }
+
     pub(super) fn begin(&self, caller: Principal) -> Arc<LargeAnswer> {
         Arc::new(LargeAnswer {
             answers: self.clone(),
             caller,
             bytes: AtomicUsize::new(0),
         })
-    }
-
-    /// Gives them their share of the node's memory. Returns how much of it they take.
-    pub fn limit(&self, share: usize) -> usize {
-        let mut taken = self.taken();
-        taken.share = Some(share.max(2 * ADMINISTRATORS_BYTES));
-        taken.by_all.min(share)
     }
 
     fn taken(&self) -> MutexGuard<'_, Taken> {
@@ -127,12 +135,10 @@ impl LargeAnswer {
         let of_others = held - self.bytes.load(Relaxed);
         let to_leave = match admin {
             true => of_others / ADMINISTRATORS_FACTOR,
-            false => of_others + ADMINISTRATORS_BYTES,
+            false => of_others + ADMINISTRATORS_BYTES.min(taken.usual_bytes_max() / 2),
         };
         let own = self.bytes.load(Relaxed) + bytes;
-        let wanted = taken.by_all + bytes + to_leave;
-        let lacking =
-            (wanted.saturating_sub(LARGE_ANSWERS_BYTES_MAX)).max(taken.past_share(own, wanted));
+        let lacking = taken.lacking(own, bytes + to_leave);
         if lacking > 0 {
             let given_up = taken.give_up_slow(lacking, (self.caller, held + bytes));
             // Giving their rooms back takes the lock.
@@ -144,7 +150,8 @@ impl LargeAnswer {
             let problem = "too many large answers are under way";
             return Err(CloseReason::OverLimit(problem.into()));
         }
-        taken.by_all += bytes;
+        let all = taken.by_all.bytes() + bytes;
+        taken.by_all.resize(all);
         *taken.by_caller.entry(identity).or_default() += bytes;
         taken.resize(self, own);
         Ok(Room(Arc::clone(self), bytes))
@@ -167,7 +174,8 @@ impl Drop for Room {
         let Room(answer, bytes) = &*self;
         let (mut taken, identity) = (answer.answers.taken(), answer.caller.identity);
         taken.resize(answer, answer.bytes.load(Relaxed) - bytes);
-        taken.by_all -= bytes;
+        let all = taken.by_all.bytes() - bytes;
+        taken.by_all.resize(all);
         if let Some(held) = taken
             .by_caller
             .remove(&identity)
@@ -276,9 +284,8 @@ impl Drop for LargeBody {
 }
 
 #[test]
-fn answers_keep_to_a_small_nodes_share_but_one_alone_may_be_as_long_as_ever() {
-    let answers = LargeAnswers::default();
-    answers.limit(48 << 20);
+fn answers_keep_to_their_part_but_one_alone_may_take_the_rest_of_the_share() {
+    let answers = LargeAnswers::new(&Share::new(144 << 20));
     let answer = |number: u8, mib: usize| {
         let (identity, admin) = (Identity([number; 16]), false);
         let mut text = answers.begin(Principal { identity, admin }).text();
@@ -291,11 +298,13 @@ fn answers_keep_to_a_small_nodes_share_but_one_alone_may_be_as_long_as_ever() {
     let _unread = answer(3, 15).unwrap();
     let longest = answer(1, 64);
     assert!(longest.is_some() && answer(2, 1).is_some());
+    drop(longest);
+    assert!(answer(1, 130).is_none());
 }
 
 #[test]
 fn no_caller_takes_all_the_room_and_no_crowd_takes_the_administrators() {
-    let answers = LargeAnswers::default();
+    let answers = LargeAnswers::new(&Share::new(768 << 20));
     let take = |number: u8, bytes: usize| {
         let (identity, admin) = (Identity([number; 16]), number == 0);
         (answers.begin(Principal { identity, admin }).reserve(bytes)).ok()
@@ -311,7 +320,7 @@ fn no_caller_takes_all_the_room_and_no_crowd_takes_the_administrators() {
     let unread = Vec::from_iter((1..100).map(hoard));
     assert!(take(100, 1 << 20).is_none() && take(0, ADMINISTRATORS_BYTES).is_some());
     drop(unread);
-    assert!(take(1, LARGE_ANSWERS_BYTES_MAX - ADMINISTRATORS_BYTES).is_some());
+    assert!(take(1, (768 << 20) - ADMINISTRATORS_BYTES).is_some());
     assert!(answers.taken().by_caller.is_empty());
 }
 
@@ -324,7 +333,7 @@ async fn a_crowds_unread_answers_give_way_to_a_smaller_one() {
         (now + Duration::from_secs(3600), false),
         (now - SURE_TIME, true),
     ] {
-        let answers = LargeAnswers::default();
+        let answers = LargeAnswers::new(&Share::new(768 << 20));
         let answer = |number: u16, bytes: usize| {
             let (identity, admin) = (Identity(u128::from(number).to_le_bytes()), false);
             let mut text = answers.begin(Principal { identity, admin }).text();
@@ -341,6 +350,6 @@ async fn a_crowds_unread_answers_give_way_to_a_smaller_one() {
             }
         }
         drop(unread);
-        assert_eq!(answers.taken().by_all, 0);
+        assert_eq!(answers.taken().by_all.bytes(), 0);
     }
 }

@@ -58,7 +58,7 @@ use worldkeep_protocol::CloseReason;
 use crate::admission::AdmissionTicket;
 use crate::node::Node;
 use crate::{FileReader, SuccessorCheck};
-use body_room::NodeRoom;
+use body_room::BodyRoom;
 pub(crate) use closing::Closing;
 pub(crate) use crowd::start_crowd_threads;
 use crowd::{Crowd, WayOut};
@@ -113,7 +113,6 @@ pub(crate) async fn serve(
     let routes = routes.layer(middleware::from_fn_with_state(directory, directory::check));
     let sweeper = Arc::clone(&gateway);
     tokio::spawn(async move { sweeper.pool.keep_sweeping().await });
-    let room = NodeRoom::new();
     let mut crowd = Crowd::new(crowd_threads, crate::clock::now);
     loop {
         let (socket, from) = tokio::select! {
@@ -129,10 +128,10 @@ pub(crate) async fn serve(
             from.ip()
         };
         if let Some(ticket) = node.admission.admit_socket(&socket, counted_as) {
-            let (node, routes, room) = (Arc::clone(node), routes.clone(), room.clone());
+            let (node, routes) = (Arc::clone(node), routes.clone());
             crowd.spawn(crate::clock::now(), socket, move |socket, way_out| {
                 let client = (socket, Arc::new(ticket), is_proxy);
-                serve_connection(node, client, routes, room, way_out)
+                serve_connection(node, client, routes, way_out)
             });
         }
     }
@@ -200,7 +199,6 @@ async fn serve_connection(
     node: Arc<Node>,
     (mut socket, mut ticket, is_proxy): (TcpStream, Arc<AdmissionTicket>, bool),
     routes: Router,
-    room: NodeRoom,
     way_out: WayOut,
 ) {
     let (node, closing, admission) = (&node, &node.http_closing, &node.admission);
@@ -236,7 +234,7 @@ async fn serve_connection(
     let service =
         hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
             let client = proxy.and_then(|it| proxies::client_in_header(it, request.headers()));
-            let room = room.for_request();
+            let room = BodyRoom::new(&node.load_budget.http);
             let way_out =
                 (request.uri().path() != worldkeep_protocol::PATH).then(|| way_out.clone());
             let admitted = ticket_for(client, &ticket).map(|ticket| {

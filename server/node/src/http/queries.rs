@@ -1,5 +1,6 @@
 //! One-off queries and the schema, as far as the caller may see them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -72,16 +73,23 @@ pub(super) async fn query(
             message,
         ));
     }
-    let bytes = rows.rows.len() * summary.as_ref().map_or(1, |_| Summary::MEMORY_FACTOR);
+    let (bytes, share) = (rows.rows.len(), gateway.node.load_budget.http.clone());
     let answer = gateway.node.large_answers.begin(caller.principal);
-    let text = answer.text();
+    let (text, own_answer) = (answer.text(), Arc::clone(&answer));
+    // A summary's text can be many times as long as its rows.
+    let is_inline = bytes * summary.as_ref().map_or(1, |_| 8) <= INLINE_BYTES_MAX;
     let write = move || {
         contain_panic(|| match summary {
-            Some(summary) => rows_json(&summary.fold(&rows)?, text),
+            Some(summary) if is_inline => rows_json(&summary.fold(&rows)?, text),
+            Some(summary) => {
+                let folded = summary.fold_within(&rows, &share)?;
+                let _room = own_answer.reserve(folded.rows.capacity())?;
+                rows_json(&folded, text)
+            }
             None => rows_json(&rows, text),
         })
     };
-    let text = match bytes <= INLINE_BYTES_MAX {
+    let text = match is_inline {
         true => write()?,
         false => {
             let room = answer.reserve(bytes)?;

@@ -45,15 +45,6 @@ fn reloaded() -> HttpError {
     HttpError::unavailable("this node is loading the world anew")
 }
 
-/// What the world may still grow by, on the voters and on the smallest edge.
-async fn free_bytes(node: &Node) -> usize {
-    let status = node.status().await;
-    let on_edges = status
-        .edge_bytes_max
-        .map_or(u64::MAX, |max| max.saturating_sub(status.edge_bytes));
-    on_edges.min(status.world_bytes_max.saturating_sub(status.world_bytes)) as usize
-}
-
 pub(super) struct Planned {
     scan: TableScan,
     schema: Arc<Schema>,
@@ -77,7 +68,7 @@ impl Planned {
     pub async fn run(self, node: &Node) -> Result<Option<Rows>, HttpError> {
         let _turn = TURN.lock().await;
         let (Planned { mut scan, schema }, id) = (self, ImageId::unused());
-        scan.allow_bytes(free_bytes(node).await / 2);
+        scan.reserve_from(&node.load_budget.http);
         let (table, _image) = (scan.table(), OpenImage(node, id));
         let begin = move |world: &mut World| {
             (world.schema().tables == schema.tables).then(|| {

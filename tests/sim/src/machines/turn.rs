@@ -182,7 +182,9 @@ impl Simulation {
             Mail::Replica(ToReplica::Event(ReplicaEvent::Inputs(inputs))) => {
                 self.oracle.leases.sent(inputs)
             }
-            Mail::Writer(ToWriter::Inputs(inputs)) => self.oracle.leases.arrived(inputs.bytes())?,
+            Mail::Writer(ToWriter::Inputs(inputs, _)) => {
+                self.oracle.leases.arrived(inputs.bytes())?
+            }
             Mail::Disk(job) => {
                 if let Job::Append(entries) = job
                     && let Some(last) = entries.last()

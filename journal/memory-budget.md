@@ -1,0 +1,49 @@
+# One budget for all that grows with load
+
+## The problem
+
+Models that tested 0.4.0 killed small voters in four ways: with slow readers, with summaries, with lists, and with calls that waited for a migration. It was the third round with such finds.
+Each queue had a limit, but those were counted in four ways, three of them were fixed at 64, 96 or 256 MiB, and two stood behind the queue that they should have protected.
+
+## The design
+
+`engine/budget` has a `Share`, which is two atomic numbers, and a `Reservation`, which gives its bytes back when it is dropped. A reservation travels with its bytes, through mailboxes too.
+`LoadBudget` in `engine/parts/src/node_memory.rs` is the one place that sizes things. At the start it cuts every queue and cache to a part of the node's memory. Five times a second it divides what the world leaves.
+
+| Use | Reserves | When its share is full |
+| --- | --- | --- |
+| The writer's mailbox | In the intake | Calls and logins are dropped, and their nodes repeat them |
+| Delta batches | When one is closed | Committed state waits |
+| Snapshots and answers | When they are built | [Long ones wait before they are built](bugs/slow-players-evict-each-others-downloads.md) |
+| HTTP bodies, summaries and answers | As they grow | They are refused |
+| Live frames | Shared rows reserve. A connection's own bytes are summed by its thread. | Those furthest behind are closed |
+
+Live frames do not reserve one by one. That would be an atomic operation for each delivery, and a thread can close only its own clients anyway.
+
+The receipt was meant to live in `engine/parts`. That crate depends on those that need it, so it has a crate of its own.
+
+## The test
+
+`crates/cli/tests/all/hard_limits` plays mixes of loads on three real voters whose world is three quarters full, and samples their anonymous resident memory every 10 ms.
+All figures are from one machine that others kept very busy, with one run each unless it says otherwise, and are the highest voter's, in MiB. The mended program is a debug build.
+
+| Step | Slow readers, 256 MiB | All loads, 256 MiB | All loads, 192 MiB |
+| --- | --- | --- | --- |
+| 0.4.0 | 299 | 658 | 537 |
+| Reservations, and queues of 1/32 | 246 | 292 | |
+| Frames count their overhead, and the history and the log's tail are taken off first | 217 | 295 | 225 |
+| mimalloc gives memory back at once | | 197 to 206 in three runs | 182 |
+
+## Wrong guesses
+
+- **That counting requested bytes would be enough.** With all loads on 192 MiB, heaptrack showed at most 129 MiB in use, while the process held 225. mimalloc keeps freed memory for four seconds, and each HTTP thread churns its own.
+  Nodes of under 512 MiB now have it give memory back at once. An earlier round rejected that for all nodes, since every large buffer is a page fault again.
+- **That slow readers' frames need blocks of one size.** They need buffers of their own length, and a smaller size while the socket is full. Then the waste is an allocator's rounding, which the budget takes off.
+- **That small frames are always cheaper.** Sealing at 7 KiB made one frame of each transaction whose rows were shared, and heaptrack found 76 MiB of list entries that nothing counted. Now only a frame's own bytes seal it early, and each frame counts its entry.
+- **That the fixed sizes were the three that the reports named.** The history of 32 MiB, the log's tail of 16 and the cell tables of 32 are half of a node of 160 MiB.
+
+## Not chosen
+
+- One counter for everything. Uses that can only be refused would crowd out those that can wait, and the reverse.
+- Following only the resident size. The allocator gives pages back late, so clients would be closed after enough had gone.
+- A history of 1/16 of the memory. Nodes of 256 MiB would then lose the promise of 32 MiB, so it is an eighth.

@@ -1,0 +1,9 @@
+//! Has the allocators give back memory that has been freed.
+//!
+//! mimalloc keeps it for four seconds, and glibc for good. That spares page faults, but under mixed loads it
+//! comes to as much as all clients may hold. See journal/memory-budget.md.
+
+/// It holds from then on, since a node that has been short of memory is likely to be so again.
+pub(crate) fn stop_keeping() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+}
