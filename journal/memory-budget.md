@@ -22,6 +22,8 @@ Live frames do not reserve one by one. That would be an atomic operation for eac
 
 The receipt was meant to live in `engine/parts`. That crate depends on those that need it, so it has a crate of its own.
 
+A node that is past 7/8 of its memory all the same first has its allocators give back what is free. An excess that outlasts that comes off the clients' part, down to a quarter of it.
+
 ## The test
 
 `crates/cli/tests/all/hard_limits` plays mixes of loads on three real voters whose world is three quarters full, and samples their anonymous resident memory every 10 ms.

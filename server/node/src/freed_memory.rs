@@ -7,3 +7,13 @@
 pub(crate) fn stop_keeping() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
 }
+
+/// What they have kept so far. It may take milliseconds.
+pub(crate) fn give_back() {
+    mimalloc::collect(true);
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it touches only memory that is free.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}

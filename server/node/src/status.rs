@@ -151,6 +151,7 @@ impl Node {
         for group in connection_groups {
             add_group(&mut status, group.await);
         }
+        status.outbox_bytes += self.load_budget.downloads.held_bytes() as u64;
         if let Some((size, limit, reservation, tables)) = memory.await {
             status.module_reserved_bytes = reservation.wanted as u64;
             status.module_secured_bytes = reservation.secured as u64;

@@ -33,10 +33,6 @@ static EXCESS_BYTES: AtomicU64 = AtomicU64::new(0);
 static NEAR_LIMIT: Mutex<Option<Gauge>> = Mutex::new(None);
 
 /// By how much the process is past 7/8 of its setting, or of any limit on its memory.
-#[cfg_attr(
-    not(test),
-    expect(dead_code, reason = "the clients' budget is to follow it")
-)]
 pub(crate) fn excess_bytes() -> u64 {
     EXCESS_BYTES.load(Relaxed)
 }
