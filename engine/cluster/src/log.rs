@@ -3,6 +3,7 @@
 //! Memory is bounded by the tail and a few runs that were read back from disk. Only entries that
 //! are safe elsewhere leave the tail: synced ones on a voter, released ones on an edge.
 
+use std::borrow::Borrow;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
@@ -59,9 +60,9 @@ impl ReplicaLog {
     }
 
     /// A log whose entries are all on disk.
-    pub fn of(base: Position, entries: &[Position]) -> Self {
+    pub fn of(base: Position, entries: impl IntoIterator<Item = impl Borrow<Position>>) -> Self {
         let mut log = Self::starting_after(base);
-        entries.iter().for_each(|entry| log.extend_to(*entry));
+        (entries.into_iter()).for_each(|entry| log.extend_to(*entry.borrow()));
         log
     }
 

@@ -2,45 +2,30 @@
 //!
 //! Segments are only ever appended to: an entry is dropped by a later record, not erased. Writing
 //! and recovery both go through [`EntryIndex::apply`], so they cannot disagree on what records mean.
+//!
+//! A log may grow as large as its disk, as when an archive is stuck. So only the newest entries are
+//! listed one by one, and older ones by the stretch.
 
 use std::collections::VecDeque;
 
-use crate::Position;
 use crate::record::Record;
 use crate::segment::Located;
+use crate::stretch::Stretch;
+use crate::{Config, Position, Positions};
 
-#[derive(Clone, Copy)]
-pub(crate) struct Slot {
-    pub position: Position,
-    pub segment: u64,
-    pub offset: u64,
-    pub record_bytes: u32,
-    /// Tells this record from another that was put in its place, with a good checksum of its own.
-    pub checksum: u32,
-}
-
-impl Slot {
-    /// `None` unless the record is an entry.
-    pub fn of(segment: u64, located: &Located) -> Option<Self> {
-        let Record::Entry { position, .. } = located.record else {
-            return None;
-        };
-        Some(Slot {
-            position,
-            segment,
-            offset: located.offset,
-            record_bytes: located.bytes,
-            checksum: located.checksum,
-        })
-    }
-}
+/// With segments of the usual size, an old stretch has up to 1 MiB, and 16,384 entries are listed.
+const STRETCHES_PER_SEGMENT: u64 = 32;
+const SEGMENT_BYTES_PER_RECENT_ENTRY: u64 = 2048;
 
 #[derive(Clone, Default)]
 pub(crate) struct EntryIndex {
     base: Position,
     /// The entry before the first was lost, and may have been of an earlier term.
     is_base_presumed: bool,
-    slots: VecDeque<Slot>,
+    /// The first may begin at `base`.
+    old: VecDeque<Stretch>,
+    /// Each has one entry.
+    recent: VecDeque<Stretch>,
 }
 
 impl EntryIndex {
@@ -61,8 +46,10 @@ impl EntryIndex {
     /// Gives up the first entry for a true base, unless the checkpoint shows that the base is true.
     pub fn prove_base(&mut self, checkpoint: Position) {
         if std::mem::take(&mut self.is_base_presumed) && self.base != checkpoint {
-            let first = self.slots.pop_front().expect("it holds the checkpoint");
-            self.base = first.position;
+            let first = self.position(self.base.index + 1);
+            let first = first.expect("it holds the checkpoint");
+            self.forget_while(|stretch| stretch.last() == first);
+            self.base = first;
         }
     }
 
@@ -71,36 +58,51 @@ impl EntryIndex {
     }
 
     pub fn last(&self) -> Position {
-        self.slots.back().map_or(self.base, |slot| slot.position)
+        let last = self.recent.back().or(self.old.back());
+        last.map_or(self.base, Stretch::last)
     }
 
-    pub fn get(&self, index: u64) -> Option<&Slot> {
-        self.slots
-            .get(usize::try_from(index.checked_sub(self.base.index + 1)?).ok()?)
+    /// The stretch that has this entry, and all that follow it.
+    pub fn stretches_from(&self, index: u64) -> impl Iterator<Item = &Stretch> {
+        let is_passed = move |it: &Stretch| index <= self.base.index || it.last().index < index;
+        [&self.old, &self.recent]
+            .into_iter()
+            .flat_map(move |all| all.range(all.partition_point(is_passed)..))
+    }
+
+    /// `None` unless it has an entry at this index.
+    pub fn position(&self, index: u64) -> Option<Position> {
+        let first = self.stretches_from(index).next()?.first;
+        Some(Position { index, ..first })
     }
 
     /// Whether this position is the base or that of an entry.
     pub fn holds(&self, position: Position) -> bool {
-        position == self.base
-            || self
-                .get(position.index)
-                .is_some_and(|slot| slot.position == position)
+        position == self.base || self.position(position.index) == Some(position)
     }
 
-    pub fn positions(&self) -> Vec<Position> {
-        self.slots.iter().map(|slot| slot.position).collect()
+    pub fn positions(&self) -> Positions {
+        let (mut positions, least) = (Positions::default(), self.base.index + 1);
+        for stretch in self.stretches_from(least) {
+            let mut first = stretch.first;
+            first.index = first.index.max(least);
+            positions.extend(first, stretch.last().index);
+        }
+        positions
     }
 
-    pub fn sizes(&self) -> Vec<u32> {
-        self.slots.iter().map(|slot| slot.record_bytes).collect()
+    /// The last index and the size of each stretch that has entries after this index.
+    pub fn sizes_after(&self, index: u64) -> Vec<(u64, u64)> {
+        let size = |stretch: &Stretch| (stretch.last().index, stretch.bytes.into());
+        self.stretches_from(index + 1).map(size).collect()
     }
 
     /// Returns false, and changes nothing, for a record that cannot come next.
     #[must_use]
-    pub fn apply(&mut self, segment: u64, located: &Located) -> bool {
+    pub fn apply(&mut self, segment: u64, located: &Located, follows_damage: bool) -> bool {
         match located.record {
             Record::Entry { position, .. } if position.index == self.last().index + 1 => {
-                self.slots.extend(Slot::of(segment, located));
+                (self.recent).extend(Stretch::of(segment, located, follows_damage));
             }
             Record::EndAt(last) | Record::SegmentStart { last, .. } => self.end_at(last),
             Record::Metadata(_) | Record::LostThrough(_) | Record::Prepared { .. } => {}
@@ -109,28 +111,51 @@ impl EntryIndex {
         true
     }
 
-    pub fn push(&mut self, slot: Slot) {
-        self.slots.push_back(slot);
+    pub fn push(&mut self, entry: Stretch) {
+        self.recent.push_back(entry);
+    }
+
+    /// Joins all but the newest entries into stretches. Every entry must be in its file by now.
+    pub fn thin(&mut self, config: &Config) {
+        let bytes_max = config.segment_bytes_max / STRETCHES_PER_SEGMENT;
+        let bytes_max = u32::try_from(bytes_max).unwrap_or(u32::MAX);
+        let listed = (config.segment_bytes_max / SEGMENT_BYTES_PER_RECENT_ENTRY) as usize;
+        let surplus = self.recent.len().saturating_sub(listed);
+        for entry in self.recent.drain(..surplus) {
+            if !(self.old.back_mut()).is_some_and(|last| last.absorb(&entry, bytes_max)) {
+                self.old.push_back(entry);
+            }
+        }
     }
 
     /// The first segment that holds an entry after this index.
     pub fn first_segment_after(&self, index: u64) -> Option<u64> {
-        let first = self.get(index.max(self.base.index) + 1);
-        first.map(|slot| slot.segment)
+        let first = self.stretches_from(index.max(self.base.index) + 1).next();
+        first.map(|stretch| stretch.segment)
     }
 
     pub fn end_at(&mut self, last: Position) {
-        if self.holds(last) {
-            self.slots.truncate((last.index - self.base.index) as usize);
-        } else {
-            *self = EntryIndex::starting_after(last);
+        if !self.holds(last) {
+            return *self = EntryIndex::starting_after(last);
+        }
+        let is_dropped = |it: &mut Stretch| last == self.base || it.first.index > last.index;
+        while self.recent.pop_back_if(is_dropped).is_some() {}
+        while self.old.pop_back_if(is_dropped).is_some() {}
+        if let Some(cut) = (self.old.back_mut()).filter(|it| it.last().index > last.index) {
+            cut.kept = (last.index - cut.first.index + 1) as u32;
         }
     }
 
     /// Forgets the entries that lie in segments before this one.
     pub fn forget_before(&mut self, segment: u64) {
-        while let Some(slot) = self.slots.pop_front_if(|slot| slot.segment < segment) {
-            self.base = slot.position;
+        self.forget_while(|stretch| stretch.segment < segment);
+    }
+
+    fn forget_while(&mut self, is_forgotten: impl Fn(&Stretch) -> bool) {
+        for stretches in [&mut self.old, &mut self.recent] {
+            while let Some(stretch) = stretches.pop_front_if(|it| is_forgotten(it)) {
+                self.base = stretch.last();
+            }
         }
     }
 }

@@ -5,6 +5,8 @@
 
 use bytes::Bytes;
 
+use crate::Positions;
+
 /// A place in the log. Positions compare by term, then index, as Raft compares log ends.
 ///
 /// The default, (0, 0), is the end of an empty log. The first entry has index 1.
@@ -60,7 +62,7 @@ pub struct Piece {
     /// The position that they follow, or if that was lost, the [presumed](Position::presumed_predecessor) one.
     pub base: Position,
     /// At least one.
-    pub entries: Vec<Position>,
+    pub entries: Positions,
 }
 
 /// What a directory held when it was opened. All of it is synced.
@@ -79,9 +81,9 @@ pub struct Recovered {
     /// The position just before the first of `entries`.
     pub base: Position,
     /// Without their data, which [`Job::Read`] fetches.
-    pub entries: Vec<Position>,
-    /// What each of them takes of the disk.
-    pub entry_bytes: Vec<u32>,
+    pub entries: Positions,
+    /// About what those after the checkpoint take of the disk: each stretch's last index and size.
+    pub unsaved_bytes: Vec<(u64, u64)>,
     /// How far the log once went, if that is known to be past its end. [`Position::UNKNOWN`] if the
     /// directory was empty, or the end was lost too. It lasts until a [`Job::LostThrough`].
     pub lost_through: Position,
@@ -98,7 +100,7 @@ pub struct Recovered {
 impl Recovered {
     /// The end of the log.
     pub fn last(&self) -> Position {
-        self.entries.last().copied().unwrap_or(self.base)
+        self.entries.last().unwrap_or(self.base)
     }
 }
 

@@ -20,11 +20,13 @@ mod job;
 mod log;
 mod pace;
 mod peek;
+mod positions;
 mod record;
 mod recovery;
 mod scan;
 mod scrub;
 mod segment;
+mod stretch;
 mod synced_end;
 
 pub use background::Background;
@@ -34,6 +36,7 @@ pub use error::Error;
 pub use job::{Checkpoint, Done, Entry, Job, Lane, Output, Piece, Position, Recovered, Upkeep};
 pub use log::Log;
 pub use peek::peek_at_metadata;
+pub use positions::Positions;
 
 /// Sizes of the files, and when the disk counts as nearly full.
 #[derive(Clone, Copy, Debug)]

@@ -27,7 +27,7 @@ pub(crate) fn recover<D: Disk>(
     let directory = Directory(disk);
     // If only the process died, some of what is about to be read is still in the kernel's cache.
     directory.sync()?;
-    let (mut scan, mut worlds) = (SegmentScan::default(), Worlds::new(checks));
+    let (mut scan, mut worlds) = (SegmentScan::new(config), Worlds::new(checks));
     scan.synced_end = synced_end::read(&directory);
     let numbers = directory.numbered(segment::PREFIX)?;
     // The last segment may only have been prepared, so either of two was being written.
@@ -37,7 +37,7 @@ pub(crate) fn recover<D: Disk>(
     for number in numbers {
         scan.read_segment(&directory, number, &mut worlds)?;
     }
-    scan.finish(&directory, config, &mut worlds);
+    scan.finish(&directory, &mut worlds);
     let found = scan.metadata.as_deref().map_or(0, checks.level_of_log);
     if found > checks.level_max {
         let (path, supported) = (directory.0.path(""), checks.level_max);
@@ -100,7 +100,7 @@ pub(crate) fn recover<D: Disk>(
         older_checkpoint: older.as_ref().map(|saved| saved.checkpoint.clone()),
         base: index.base(),
         entries: index.positions(),
-        entry_bytes: index.sizes(),
+        unsaved_bytes: index.sizes_after(position.index),
         lost_through,
         stranded: stranded.iter().map(as_piece).collect(),
         torn_bytes: if is_sound { scan.tail.torn_bytes } else { 0 },
@@ -264,9 +264,7 @@ fn is_given_up(checkpoint: Position, scan: &SegmentScan, checks: Checks) -> bool
     let committed = scan.committed.or_else(in_metadata).unwrap_or_default();
     let replaces_it = |piece: &EntryIndex| {
         piece.holds(committed)
-            && piece
-                .get(checkpoint.index)
-                .is_some_and(|it| it.position != checkpoint)
+            && (piece.position(checkpoint.index)).is_some_and(|it| it != checkpoint)
     };
     committed.term > checkpoint.term
         && (committed.index <= checkpoint.index

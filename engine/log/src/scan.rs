@@ -9,15 +9,17 @@ use std::collections::VecDeque;
 use crate::checks::Worlds;
 use crate::disk::Directory;
 use crate::error::damaged_at;
-use crate::index::{EntryIndex, Slot};
+use crate::index::EntryIndex;
 use crate::job::SegmentExtent;
 use crate::log::SegmentStart;
 use crate::record::Record;
 use crate::segment::{self, GROUP_HEADER_BYTES, Located, Scanner};
+use crate::stretch::Stretch;
 use crate::{Config, Disk, Error, Position};
 
 #[derive(Default)]
 pub(crate) struct SegmentScan {
+    config: Config,
     /// The log had been synced at least this far.
     pub synced_end: Option<SegmentExtent>,
     /// The piece that was written last.
@@ -58,6 +60,13 @@ pub(crate) struct Tail {
 }
 
 impl SegmentScan {
+    pub fn new(config: Config) -> Self {
+        SegmentScan {
+            config,
+            ..SegmentScan::default()
+        }
+    }
+
     pub fn read_segment<D: Disk>(
         &mut self,
         directory: &Directory<D>,
@@ -149,18 +158,13 @@ impl SegmentScan {
     }
 
     /// Looks for signs that the log went on after the last whole group.
-    pub fn finish<D: Disk>(
-        &mut self,
-        directory: &Directory<D>,
-        config: Config,
-        worlds: &mut Worlds,
-    ) {
+    pub fn finish<D: Disk>(&mut self, directory: &Directory<D>, worlds: &mut Worlds) {
         let Some(last) = self.segments.back().map(|start| start.number) else {
             return;
         };
         let path = |number| directory.0.path(&segment::name(number));
         let bytes = self.tail.content.len() as u64;
-        let is_short = bytes < (self.tail.prepared_bytes).unwrap_or(config.segment_bytes_min);
+        let is_short = bytes < (self.tail.prepared_bytes).unwrap_or(self.config.segment_bytes_min);
         let lacks_synced = self.tail.used_bytes < self.synced_bytes(last);
         // A torn write can be read back, so garbage that cannot may have been synced.
         if self.tail.is_unreadable || self.tail.is_overlong || lacks_synced && !is_short {
@@ -212,15 +216,16 @@ impl SegmentScan {
                 self.is_in_gap = true;
             }
         }
+        self.current.thin(&self.config);
     }
 
-    fn add_after_gap(&mut self, slot: Slot) {
-        if self.current.last() != slot.position.presumed_predecessor() {
-            let next = EntryIndex::presumed_before(slot.position);
+    fn add_after_gap(&mut self, entry: Stretch) {
+        if self.current.last() != entry.first.presumed_predecessor() {
+            let next = EntryIndex::presumed_before(entry.first);
             self.earlier
                 .push(std::mem::replace(&mut self.current, next));
         }
-        self.current.push(slot);
+        self.current.push(entry);
     }
 
     /// Returns false for a record that cannot come next.
@@ -236,7 +241,7 @@ impl SegmentScan {
                 self.committed = committed.or(self.committed);
             }
             Record::Entry { .. } if self.is_in_gap => {
-                self.add_after_gap(Slot::of(segment, located).expect("it is an entry"));
+                self.add_after_gap(Stretch::of(segment, located, true).expect("it is an entry"));
                 self.is_in_gap = false;
             }
             Record::SegmentStart {
@@ -251,7 +256,7 @@ impl SegmentScan {
             Record::EndAt(last) if self.is_in_gap || !self.current.holds(last) => {
                 self.go_on_from(last)
             }
-            _ => return self.current.apply(segment, located),
+            _ => return self.current.apply(segment, located, self.tail.is_damaged),
         }
         true
     }

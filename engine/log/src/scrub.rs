@@ -1,7 +1,7 @@
 //! Reads the files again, a little at a time, so that damage is found while the world is still in
 //! memory and the other disks are still whole.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::checkpoint::{self, Saved};
@@ -52,7 +52,7 @@ impl<D: Disk> Files<'_, D> {
 
     /// An open file takes writes and syncs even when it has been deleted.
     pub fn missing(&self) -> Result<Vec<(Target, String)>, Error> {
-        let names = self.directory.list()?;
+        let names = BTreeSet::from_iter(self.directory.list()?);
         let find = |target| {
             let name = match target {
                 Target::Checkpoint(position) => checkpoint::name(position.index),

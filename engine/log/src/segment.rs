@@ -153,6 +153,27 @@ impl<'a> Scanner<'a> {
         Some(group)
     }
 
+    /// The next record that is `sought`, whichever group it is in. `None` at damage, or at the end.
+    pub fn find_record(&mut self, sought: impl Fn(&Record) -> bool) -> Option<Located<'a>> {
+        loop {
+            // A player's data could make an entry's first bytes pass for a header, so it goes first.
+            let located = self.record_in(self.at..self.content.len());
+            let located = match located {
+                Some(located) if sought(&located.record) => located,
+                _ if self.records_bytes_at(self.at).is_some() => {
+                    self.at += GROUP_HEADER_BYTES;
+                    continue;
+                }
+                other => {
+                    self.at += other?.bytes as usize;
+                    continue;
+                }
+            };
+            self.at += located.bytes as usize;
+            return Some(located);
+        }
+    }
+
     fn record_in(&self, range: Range<usize>) -> Option<Located<'a>> {
         let encoded = self.content.get(range.clone())?;
         let mut rest = encoded;

@@ -111,7 +111,7 @@ impl VoterStore {
         cx.incarnations = Some(metadata.incarnations);
         cx.format_level = metadata.format_level;
         let mut store = Self {
-            log: ReplicaLog::of(disk.base, &disk.entries),
+            log: ReplicaLog::of(disk.base, disk.entries.iter()),
             remembered_commits,
             remembering_due: None,
             lost_commits: Vec::new(),
@@ -143,11 +143,8 @@ impl VoterStore {
             gap: SyncGap::default(),
             next_sync: cx.now,
         };
-        let saved = disk.checkpoint.as_ref().map_or(0, |it| it.position.index);
-        for (entry, bytes) in disk.entries.iter().zip(&disk.entry_bytes) {
-            if entry.index > saved {
-                store.unsaved.append(cx, entry.index, u64::from(*bytes));
-            }
+        for &(index, bytes) in &disk.unsaved_bytes {
+            store.unsaved.append(cx, index, bytes);
         }
         store.lost_commits = store.remembered_commits.forget_lost(&store.log);
         // After damage, or a crash just behind a checkpoint, the metadata can be the older.

@@ -1,8 +1,8 @@
 //! Damage that is aimed at one entry, so that a test can harm every disk and still lose nothing.
 
 use super::{Directory, MemoryDisk};
-use crate::index::Slot;
 use crate::segment::{self, Scanner};
+use crate::stretch::Stretch;
 
 impl MemoryDisk {
     /// Flips a bit in an entry whose index is `allowed`, if there is one. It spares entries whose
@@ -15,18 +15,17 @@ impl MemoryDisk {
         let mut scanner = Scanner::new(number, 0, &content);
         let mut groups = Vec::from_iter(std::iter::from_fn(|| scanner.next_group()));
         groups.pop();
-        let slots = groups
+        let entries = groups
             .iter()
             .flatten()
-            .filter_map(|it| Slot::of(number, it));
-        let slots = Vec::from_iter(slots);
-        let pairs = slots.windows(2).filter(|pair| {
-            pair[0].position == pair[1].position.presumed_predecessor()
-                && allowed(pair[0].position.index)
+            .filter_map(|it| Stretch::of(number, it, false));
+        let entries = Vec::from_iter(entries);
+        let pairs = entries.windows(2).filter(|pair| {
+            pair[0].first == pair[1].first.presumed_predecessor() && allowed(pair[0].first.index)
         });
-        let slot = random.choice(Vec::from_iter(pairs))?[0];
+        let entry = random.choice(Vec::from_iter(pairs))?[0];
         // A bad length would cost the rest of the group.
-        let place = slot.offset + random.u64(8..u64::from(slot.record_bytes));
+        let place = entry.offset + random.u64(8..u64::from(entry.bytes));
         self.tamper(&name, |content| content[place as usize] ^= 4);
         Some(())
     }

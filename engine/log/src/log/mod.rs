@@ -256,11 +256,7 @@ impl<D: Disk> Log<D> {
                 first > base.index,
                 "entry {first} would replace one that was pruned"
             );
-            let kept = self
-                .content
-                .index
-                .get(first - 1)
-                .map_or(base, |slot| slot.position);
+            let kept = self.content.index.position(first - 1).unwrap_or(base);
             self.stage(Record::EndAt(kept));
         }
         for Entry {
@@ -290,7 +286,10 @@ impl<D: Disk> Log<D> {
             bytes: (self.group.len() - start) as u32,
             checksum: Record::checksum(&self.group[start..]),
         };
-        let follows = self.content.index.apply(self.active.number, &located);
+        let follows = self
+            .content
+            .index
+            .apply(self.active.number, &located, false);
         assert!(
             follows,
             "an appended entry does not follow {:?}",
@@ -409,6 +408,7 @@ impl<D: Disk> Log<D> {
     fn sync_group(&mut self) -> Result<(), Error> {
         self.active.file.sync()?;
         self.last_synced = self.content.index.last();
+        self.content.index.thin(&self.config);
         self.active.used_bytes += self.group.len() as u64;
         self.pace.note_group(self.group.len() as u64);
         self.group.clear();

@@ -1,12 +1,14 @@
-//! Reads entries back. A read stops at the first that is damaged.
+//! Reads entries back. A read stops at the first stretch that is damaged.
 
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 
 use super::Log;
-use crate::index::{EntryIndex, Slot};
+use crate::index::EntryIndex;
 use crate::record::Record;
+use crate::segment::Located;
+use crate::stretch::Stretch;
 use crate::{Disk, Entry, Error, Output, Position, segment};
 
 /// The entries before the first bad one, and that one's segment with what is wrong.
@@ -39,46 +41,58 @@ impl<D: Disk> Log<D> {
         }
     }
 
-    /// Entries that lie side by side in one segment are fetched with a single read.
+    /// Stretches that lie side by side in one segment are fetched with a single read.
     fn read_piece(
         &self,
         piece: &EntryIndex,
         indexes: RangeInclusive<u64>,
         bytes_max: usize,
     ) -> Result<Found, Error> {
-        let mut slots = Vec::new();
-        let mut bytes = 0;
-        for slot in indexes.map_while(|index| piece.get(index)) {
-            slots.push(*slot);
-            bytes += slot.record_bytes as usize;
-            if bytes >= bytes_max {
-                break;
-            }
-        }
-        let mut entries = Vec::with_capacity(slots.len());
-        let together = |a: &Slot, b: &Slot| {
-            a.segment == b.segment
-                && self.is_staged(a) == self.is_staged(b)
-                && b.offset - a.offset <= u64::from(a.record_bytes) + 4096
+        let mut wanted = Wanted {
+            indexes,
+            bytes_left: bytes_max.max(1),
+            entries: Vec::new(),
         };
-        for run in slots.chunk_by(together) {
-            match self.read_run(run, &mut entries) {
+        while !wanted.is_complete() {
+            let run = self.next_run(piece, &wanted);
+            let Some(first) = run.first() else { break };
+            match self.read_run(&run, &mut wanted) {
                 Err(error) if error.is_damage() => {
-                    return Ok((entries, Some((run[0].segment, error.finding()))));
+                    return Ok((wanted.entries, Some((first.segment, error.finding()))));
                 }
                 result => result?,
             }
         }
-        Ok((entries, None))
+        Ok((wanted.entries, None))
     }
 
-    fn is_staged(&self, slot: &Slot) -> bool {
-        slot.segment == self.active.number && slot.offset >= self.active.used_bytes
+    fn next_run(&self, piece: &EntryIndex, wanted: &Wanted) -> Vec<Stretch> {
+        let together = |a: &Stretch, b: &Stretch| {
+            a.segment == b.segment
+                && self.is_staged(a) == self.is_staged(b)
+                && b.offset - a.end() <= 4096
+        };
+        let (mut run, mut bytes) = (Vec::new(), 0);
+        for stretch in piece.stretches_from(*wanted.indexes.start()) {
+            if bytes >= wanted.bytes_left
+                || stretch.first.index > *wanted.indexes.end()
+                || run.last().is_some_and(|last| !together(last, stretch))
+            {
+                break;
+            }
+            run.push(*stretch);
+            bytes += stretch.bytes as usize;
+        }
+        run
     }
 
-    fn read_run(&self, run: &[Slot], entries: &mut Vec<Entry>) -> Result<(), Error> {
-        let (first, last) = (&run[0], &run[run.len() - 1]);
-        let bytes = last.offset + u64::from(last.record_bytes) - first.offset;
+    fn is_staged(&self, stretch: &Stretch) -> bool {
+        stretch.segment == self.active.number && stretch.offset >= self.active.used_bytes
+    }
+
+    fn read_run(&self, run: &[Stretch], wanted: &mut Wanted) -> Result<(), Error> {
+        let first = &run[0];
+        let bytes = run[run.len() - 1].end() - first.offset;
         let opened;
         let file = if first.segment == self.active.number {
             &self.active.file
@@ -92,23 +106,52 @@ impl<D: Disk> Log<D> {
         } else {
             file.read(first.offset, bytes)?.into()
         };
-        for slot in run {
-            let encoded = &content[(slot.offset - first.offset) as usize..];
-            match Record::decode(&mut &encoded[..]) {
-                Some(Record::Entry {
-                    position,
-                    kind,
-                    data,
-                }) if Record::checksum(encoded) == slot.checksum => {
-                    entries.push(Entry {
-                        position,
-                        kind,
-                        data: content.slice_ref(data),
-                    });
-                }
-                _ => return Err(file.damaged(slot.offset)),
+        // A few entries must not keep a whole stretch in memory.
+        let is_all_wanted = run.iter().all(|stretch| stretch.count == 1);
+        let take = |data: &[u8]| match is_all_wanted {
+            true => content.slice_ref(data),
+            false => Bytes::copy_from_slice(data),
+        };
+        for stretch in run {
+            let own = &content[(stretch.offset - first.offset) as usize..];
+            let entries = stretch.entries(&own[..stretch.bytes as usize]);
+            for located in entries.map_err(|offset| file.damaged(offset))? {
+                wanted.offer(&located, take);
             }
         }
         Ok(())
+    }
+}
+
+/// A read under way.
+struct Wanted {
+    /// Those that it still lacks.
+    indexes: RangeInclusive<u64>,
+    bytes_left: usize,
+    entries: Vec<Entry>,
+}
+
+impl Wanted {
+    fn is_complete(&self) -> bool {
+        self.indexes.is_empty() || self.bytes_left == 0
+    }
+
+    fn offer(&mut self, located: &Located, take: impl Fn(&[u8]) -> Bytes) {
+        if let Record::Entry {
+            position,
+            kind,
+            data,
+        } = located.record
+            && position.index == *self.indexes.start()
+            && !self.is_complete()
+        {
+            self.indexes.next();
+            self.bytes_left = self.bytes_left.saturating_sub(located.bytes as usize);
+            self.entries.push(Entry {
+                position,
+                kind,
+                data: take(data),
+            });
+        }
     }
 }

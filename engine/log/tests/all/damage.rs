@@ -1,7 +1,7 @@
 //! Disks that return something other than what was written.
 
 use worldkeep_log::{
-    Checks, Config, Disk, Done, Error, Job, MemoryDisk, Position, Recovered, Storage,
+    Checks, Config, Disk, Done, Error, Job, MemoryDisk, Position, Positions, Recovered, Storage,
 };
 
 use crate::harness::{
@@ -19,14 +19,14 @@ fn open(disk: &MemoryDisk) -> Storage<MemoryDisk> {
     storage
 }
 
-fn pieces(recovered: &Recovered) -> impl Iterator<Item = &Vec<Position>> {
+fn pieces(recovered: &Recovered) -> impl Iterator<Item = &Positions> {
     let stranded = recovered.stranded.iter().map(|piece| &piece.entries);
     stranded.chain([&recovered.entries])
 }
 
 /// Of entries 1 to 30.
 fn lost(recovered: &Recovered) -> Vec<u64> {
-    let is_kept = |entry| pieces(recovered).any(|piece| piece.contains(&entry));
+    let is_kept = |entry| pieces(recovered).any(|piece| piece.contains(entry));
     (1..=30).filter(|&index| !is_kept(at(index))).collect()
 }
 
@@ -101,7 +101,7 @@ fn a_missing_segment_is_named_and_later_ones_are_kept() {
     let recovered = open(&disk).recovered;
     assert_eq!(recovered.damage, ["memory/log-000000000002 is missing"]);
     assert_eq!(recovered.metadata.unwrap(), "vote");
-    assert_eq!(recovered.stranded[0].entries.last(), Some(&at(30)));
+    assert_eq!(recovered.stranded[0].entries.last(), Some(at(30)));
     assert_eq!(recovered.lost_through, at(30));
 }
 
@@ -315,7 +315,10 @@ fn a_checkpoint_that_reads_back_wrong_is_never_saved() {
         [Done::CheckpointFailed { .. }]
     ));
     let recovered = Storage::open(disk, SMALL).unwrap().recovered;
-    assert_eq!((recovered.entries.len(), recovered.checkpoint), (30, None));
+    assert_eq!(
+        (recovered.entries.iter().count(), recovered.checkpoint),
+        (30, None)
+    );
 }
 
 #[test]
@@ -367,7 +370,7 @@ fn any_mangling_recovers_pieces_of_logs_that_the_disk_once_held() {
     }
 }
 
-fn mangle(disk: &MemoryDisk, name: &str, random: &mut fastrand::Rng) {
+pub fn mangle(disk: &MemoryDisk, name: &str, random: &mut fastrand::Rng) {
     if random.u8(..8) == 0 {
         return disk.remove(name).unwrap();
     }

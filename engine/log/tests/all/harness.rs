@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use worldkeep_log::{
-    Config, Disk, Done, Entry, Error, Job, Lane, MemoryDisk, Output, Position, Recovered, Storage,
+    Config, Disk, Done, Entry, Error, Job, Lane, MemoryDisk, Output, Position, Positions,
+    Recovered, Storage,
 };
 
 pub const SMALL: Config = Config {
@@ -106,7 +107,7 @@ pub fn check_readable<D: Disk>(storage: &mut Storage<D>) -> Result<(), Error> {
         .checkpoint
         .as_ref()
         .map_or(Position::default(), |saved| saved.position);
-    assert!(position == recovered.base || recovered.entries.contains(&position));
+    assert!(position == recovered.base || recovered.entries.contains(position));
     let expected: Vec<_> = recovered
         .entries
         .iter()
@@ -119,13 +120,13 @@ pub fn check_readable<D: Disk>(storage: &mut Storage<D>) -> Result<(), Error> {
     for piece in recovered.stranded.iter().map(|piece| &piece.entries) {
         let job = Job::ReadStranded {
             token: 0,
-            first: piece[0],
+            first: piece.first().unwrap(),
             bytes_max: usize::MAX,
         };
         let Some(Done::Read { entries, .. }) = run(storage, vec![job])?.pop() else {
             panic!("a read was not answered");
         };
-        assert!(entries.last().unwrap().position >= *piece.last().unwrap());
+        assert!(entries.last().unwrap().position >= piece.last().unwrap());
         for found in entries {
             assert_eq!(found, entry(found.position.term, found.position.index));
         }
@@ -160,19 +161,19 @@ pub struct Model {
 }
 
 impl Model {
-    fn position(&self, index: u64) -> Position {
+    pub fn position(&self, index: u64) -> Position {
         Position {
             term: self.terms[index as usize],
             index,
         }
     }
 
-    fn last(&self) -> Position {
+    pub fn last(&self) -> Position {
         self.position(self.terms.len() as u64 - 1)
     }
 
-    pub fn holds(&self, entries: &[Position]) -> bool {
-        let term = |entry: &Position| self.terms.get(entry.index as usize);
+    pub fn holds(&self, entries: &Positions) -> bool {
+        let term = |entry: Position| self.terms.get(entry.index as usize);
         entries.iter().all(|entry| term(entry) == Some(&entry.term))
     }
 

@@ -7,3 +7,4 @@ mod power;
 mod real;
 mod scrub;
 mod space;
+mod stretches;

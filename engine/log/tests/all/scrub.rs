@@ -75,7 +75,7 @@ fn an_ended_segment_is_deleted_by_a_checkpoint_at_its_end() {
     assert_eq!(disk.list().unwrap(), kept);
     append(&mut storage, END.index + 1);
     let recovered = Storage::open(disk, SMALL).unwrap().recovered;
-    assert_eq!((recovered.base, recovered.entries.len()), (END, 1));
+    assert_eq!((recovered.base, recovered.entries.iter().count()), (END, 1));
 }
 
 #[test]

@@ -30,7 +30,7 @@ impl Syncs {
         recovered
             .entries
             .iter()
-            .for_each(|entry| self.add(machine, *entry));
+            .for_each(|entry| self.add(machine, entry));
     }
 
     pub fn asked(&mut self, machine: usize, unsynced: &mut Unsynced, job: &Job) {

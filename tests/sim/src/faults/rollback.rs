@@ -76,7 +76,7 @@ impl Simulation {
         let kept = logs.max_by_key(|log| log.last()).expect("three disks");
         let offset_before = self.oracle.offset();
         (self.oracle).roll_back(kept.last(), asks, |batch| {
-            batch.index <= kept.base.index || kept.entries.contains(&batch)
+            batch.index <= kept.base.index || kept.entries.contains(batch)
         });
         let has_erased = self.oracle.offset() < offset_before;
         self.agenda

@@ -275,8 +275,8 @@ impl Cluster {
                 recovered,
             } = Storage::open_checked(self.machine(name).disk.clone(), sizes, checks).unwrap();
             // Opening syncs whatever survived, even if the last run never heard that it had.
-            for entry in &recovered.entries {
-                self.referee.synced(name % TWIN, *entry);
+            for entry in recovered.entries.iter() {
+                self.referee.synced(name % TWIN, entry);
             }
             let replica = Replica::voter(VoterId(name % TWIN), config, recovered).unwrap();
             Process::new(boot, replica, Some((log, background)))
