@@ -5,6 +5,7 @@ mod direct;
 mod extent_poll;
 mod history;
 mod lateness;
+mod log_hold;
 mod no_room;
 mod past;
 mod report;
@@ -37,6 +38,8 @@ use crate::{
 use direct::Direct;
 use extent_poll::ExtentPoll;
 use history::{Match, compare};
+pub use log_hold::HoldReceipts;
+use log_hold::LogHold;
 use past::PastSearch;
 use upstream::Upstream;
 
@@ -53,8 +56,9 @@ pub(crate) struct Edge {
     no_room: Option<no_room::NoRoom>,
     /// Whether it is to skip as little of the world's history as it can.
     wants_past: bool,
-    /// What it asks the voters to keep, and when it is to ask again.
-    log_hold: Option<(Message, Moment)>,
+    log_hold: Option<LogHold>,
+    /// Whether it only keeps up that hold.
+    follows_nothing: bool,
     past_search: Option<PastSearch>,
     /// The token to reply with.
     catching_up: Option<(u64, ExtentPoll)>,
@@ -93,6 +97,7 @@ impl Edge {
             no_room: None,
             wants_past: false,
             log_hold: None,
+            follows_nothing: false,
             past_search: None,
             catching_up: None,
             log: ReplicaLog::default(),
@@ -136,12 +141,17 @@ impl Edge {
         self.gate.boundary()
     }
 
-    pub fn hold_log(&mut self, archive: u64, stored: u64) {
-        let due = self.log_hold.take().map(|(_, due)| due);
-        self.log_hold = Some((
-            Message::HoldLog { archive, stored },
-            due.unwrap_or_default(),
-        ));
+    pub fn hold_log(&mut self, cx: &mut Context, run: u64, stored: u64) {
+        self.log_hold = Some(LogHold::new(cx, run, stored));
+    }
+
+    pub fn hold_receipts(&self) -> HoldReceipts {
+        let receipts = |hold: &LogHold| hold.receipts(&self.contacts, self.majority());
+        (self.log_hold.as_ref()).map_or(HoldReceipts::TooFew, receipts)
+    }
+
+    pub fn follow_nothing(&mut self, cx: &mut Context, world: Option<WorldId>) {
+        (self.follows_nothing, cx.world) = (true, world);
     }
 
     pub fn lacks_answers(&self) -> bool {
@@ -154,7 +164,11 @@ impl Edge {
     }
 
     pub fn handle(&mut self, cx: &mut Context, event: Event) {
+        if let (Event::LinkUp(Peer::Voter(voter)), Some(hold)) = (&event, &mut self.log_hold) {
+            hold.link_up(cx, *voter);
+        }
         match event {
+            _ if self.follows_nothing => {}
             Event::LinkUp(peer) => {
                 self.upstream.link_up(cx, peer, &self.remembered_commits);
                 // It can be back, with an old disk, before this edge has begun to search.
@@ -200,7 +214,7 @@ impl Edge {
         let abandoned = cx.now.since(self.voter_heard_at) > cx.tuning.contact_timeout;
         if matches!(from, Peer::Voter(id) if !self.contacts.is_follower(id))
             && abandoned
-            && !self.gate.is_serving()
+            && !(self.gate.is_serving() || self.follows_nothing)
         {
             cx.stop(Fatal::WorldChanged);
         }
@@ -331,6 +345,7 @@ impl Edge {
             for extent_poll in searching.into_iter().chain(catching_up) {
                 extent_poll.answered(voter, extent);
             }
+            (self.log_hold.iter_mut()).for_each(|hold| hold.answered(voter, extent));
         }
     }
 
@@ -482,6 +497,12 @@ impl Edge {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        if let Some(hold) = &mut self.log_hold {
+            hold.advance(cx, &self.contacts);
+        }
+        if self.follows_nothing {
+            return;
+        }
         self.look_for_successor(cx);
         self.load_image(cx);
         if let Some(earlier) = self.earlier.take_if(|_| self.bootstrap.is_none()) {
@@ -524,11 +545,6 @@ impl Edge {
         if let Some(released) = self.gate.released() {
             self.log.evict(released, cx.tuning.tail_bytes);
             self.log.prune(self.log.evicted_through());
-        }
-        if let Some((hold, due)) = &mut self.log_hold
-            && cx.tick(due, cx.tuning.election_timeout)
-        {
-            (self.contacts.members().iter()).for_each(|voter| cx.send(voter.id, hold.clone()));
         }
         self.advance_past_search(cx);
         self.advance_catching_up(cx);

@@ -36,8 +36,8 @@ pub(super) struct Unproved;
 
 pub(super) struct Checkpoints {
     newest: Option<Checkpoint>,
-    /// The one before, unless that is damaged. It may be pruned.
-    previous: Option<Checkpoint>,
+    /// Those before it that are not damaged, oldest first. There are several while an archive is behind.
+    older: Vec<Checkpoint>,
     is_newest_damaged: bool,
     /// How often that has happened.
     withdrawn: u64,
@@ -89,7 +89,7 @@ impl Checkpoints {
     pub fn new(newest: Option<Checkpoint>, previous: Option<Checkpoint>) -> Self {
         Self {
             newest,
-            previous,
+            older: Vec::from_iter(previous),
             is_newest_damaged: false,
             withdrawn: 0,
             writing: None,
@@ -114,9 +114,19 @@ impl Checkpoints {
 
     /// The oldest readable checkpoint that a log which starts after `base` goes on from.
     pub fn oldest_manifest(&self, cx: &Context, base: Position) -> Option<Manifest> {
-        let previous = (self.previous.as_ref()).filter(|previous| previous.position >= base);
-        let previous = previous.map(|checkpoint| Manifest::new(self.edition(cx), checkpoint));
-        previous.or_else(|| self.manifest(cx))
+        let oldest = self.older.iter().find(|it| it.position >= base);
+        let oldest = oldest.map(|checkpoint| Manifest::new(self.edition(cx), checkpoint));
+        oldest.or_else(|| self.manifest(cx))
+    }
+
+    /// Forgets those that a log which starts after `base` does not go on from.
+    pub fn forget_before(&mut self, base: Position) {
+        self.older.retain(|it| it.position >= base);
+    }
+
+    /// The index of the last of the older checkpoints that is not past `index`.
+    pub fn older_up_to(&self, index: u64) -> Option<u64> {
+        (self.older.iter().map(|it| it.position.index)).rfind(|it| *it <= index)
     }
 
     /// A checkpoint that is written again may be cut differently, so it must not pass for the old.
@@ -125,8 +135,7 @@ impl Checkpoints {
     }
 
     pub fn damaged(&mut self, position: Position) {
-        self.previous
-            .take_if(|previous| previous.position == position);
+        self.older.retain(|it| it.position != position);
         if self.position() == Some(position) {
             self.is_newest_damaged = true;
             self.withdrawn += 1;
@@ -340,8 +349,8 @@ impl Checkpoints {
         self.has_failed = false;
         let was_damaged = std::mem::take(&mut self.is_newest_damaged);
         // One at the same position has just been overwritten.
-        self.previous =
-            (self.newest.clone()).filter(|old| !was_damaged && old.position < checkpoint.position);
+        (self.older).extend(self.newest.clone().filter(|_| !was_damaged));
+        (self.older).retain(|old| old.position.index < checkpoint.position.index);
         self.writing.take_if(|w| {
             w.position == checkpoint.position && matches!(w.source, CheckpointSource::Finishing)
         });

@@ -77,6 +77,7 @@ impl Voter {
         self.learn(cx, lineage);
         let is_loaded = self.checkpoints.has_loaded(position);
         let previous = self.checkpoints.saved(cx, checkpoint);
+        self.checkpoints.forget_before(self.store.log.base());
         self.store.unsaved.forget_through(position.index);
         if self.store.log.covers(position) {
             return self.prune(cx, previous);
@@ -113,7 +114,11 @@ impl Voter {
                 true => self.log_holds.prunable_through(cx),
                 false => u64::MAX,
             };
-            previous.map(|previous| previous.index.min(held_after))
+            // An archive that finds its own files damaged needs an image from before its end.
+            previous.map(|previous| match held_after < previous.index {
+                true => (self.checkpoints.older_up_to(held_after)).unwrap_or(held_after),
+                false => previous.index,
+            })
         };
         if let Some((through, released)) = through.zip(self.gate.released()) {
             self.store

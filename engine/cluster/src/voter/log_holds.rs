@@ -12,7 +12,7 @@ use crate::context::Context;
 
 const HOLD_TIME: Duration = Duration::from_secs(15 * 60);
 
-/// For each archive: the last entry that it has stored, and when it said so.
+/// For each run of an archive's command: the last entry that it has stored, and when it said so.
 #[derive(Default)]
 pub(super) struct LogHolds(BTreeMap<u64, (u64, Moment)>);
 

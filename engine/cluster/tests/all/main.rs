@@ -17,6 +17,7 @@ mod interrupted_swaps;
 mod joining;
 mod known_issues;
 mod links;
+mod log_holds;
 mod losses;
 mod measurements;
 mod model;
