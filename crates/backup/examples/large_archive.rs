@@ -119,7 +119,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     let [rows, commits, players]: [u64; 3] = [1, 2, 3].map(|it| arguments[it].parse().unwrap());
     let folder = Arc::new(Folder::new(arguments[0].as_ref()));
-    let mut keeper = Keeper::open(folder, Sizes::default(), None, 1)?;
+    let mut keeper = Keeper::open(folder, Sizes::default(), None, 1, || Timestamp(i64::MAX))?;
     let (jobs, taken) = mpsc::sync_channel(2);
     let keeping = std::thread::spawn(move || taken.iter().try_for_each(|it| keeper.perform(it)));
     let send = move |job| {

@@ -9,9 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use worldkeep_backup::{BackupError, Recorder, Recording};
 use worldkeep_cluster::Restore as ImageStep;
-use worldkeep_config::Log;
+use worldkeep_config::{Log, NodeConfig};
 use worldkeep_node::{LogTail, TailItem};
-use worldkeep_schema::Timestamp;
 
 use crate::node::{load_config, start_logging};
 use crate::target::NodeFile;
@@ -21,7 +20,7 @@ use crate::{files, s3};
 const FLUSH_PERIOD: Duration = Duration::from_millis(50);
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
 /// How long a command that must catch up waits without getting nearer.
-const STALL_MAX: Duration = Duration::from_secs(30);
+pub const STALL_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct Backup {
@@ -52,14 +51,19 @@ struct Transfer {
     synced_at: Instant,
 }
 
-/// Follows the world of the node whose file this is.
-pub fn follow(config: &Path, is_past_wanted: bool) -> Result<LogTail> {
+/// For a command that joins the cluster of the node whose file this is.
+pub fn follower_config(config: &Path) -> Result<NodeConfig> {
     let config = load_config(config).context("--config must name a node's file")?;
     start_logging(&Log {
         level: "warn".to_owned(),
         ..Log::default()
     })?;
-    let mut tail = worldkeep_node::follow(&config)?;
+    Ok(config)
+}
+
+/// Follows the world of the node whose file this is.
+pub fn follow(config: &Path, is_past_wanted: bool) -> Result<LogTail> {
+    let mut tail = worldkeep_node::follow(&follower_config(config)?)?;
     if is_past_wanted {
         tail.want_past();
     }
@@ -195,7 +199,6 @@ impl Backup {
 impl Transfer {
     /// Takes in all that was confirmed before this call.
     fn catch_up(&mut self, stop: Option<&AtomicBool>) -> Result<()> {
-        let began = Timestamp(jiff::Timestamp::now().as_microsecond());
         self.tail.catch_up();
         self.is_caught_up = false;
         while !self.is_caught_up {
@@ -206,7 +209,9 @@ impl Transfer {
             );
             self.turn()?;
         }
-        self.recording.recorder().cover_until(began);
+        if let Some(time) = self.tail.asked_at() {
+            self.recording.recorder().cover_until(time);
+        }
         Ok(())
     }
 

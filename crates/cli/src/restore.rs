@@ -5,7 +5,7 @@ use std::io::{self, BufReader, Read};
 use std::path::PathBuf;
 use std::sync::mpsc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use serde_json::json;
 use worldkeep_admin::{ApiError, Fleet, FleetError, Founding};
@@ -55,8 +55,9 @@ impl Restore {
         let fleet = (!self.check).then(|| self.target.fleet()).transpose()?;
         let is_growing = origin.may_grow();
         progress(&format!("reading {name}"));
-        let restored =
-            worldkeep_backup::restore(BufReader::new(input), self.point()).context(name.clone())?;
+        let restored = worldkeep_backup::restore(BufReader::new(input), self.point());
+        let restored = restored.map_err(|it| self.with_other_faults(it.into(), &origin));
+        let restored = restored.context(name.clone())?;
         origin.finish_reading().context(name.clone())?;
         let summary = format!(
             "offset {}, {} rows, checksum {:016x}, as of {}",
@@ -118,6 +119,22 @@ impl Restore {
             (_, Some(time)) => Point::Time(Timestamp(time.as_microsecond())),
             _ => Point::End,
         }
+    }
+
+    /// A restore stops at the first file that it cannot read, and a check is to name them all.
+    fn with_other_faults(&self, error: anyhow::Error, origin: &Origin) -> anyhow::Error {
+        let (Origin::Archive(archive), true, Point::End) = (origin, self.check, self.point())
+        else {
+            return error;
+        };
+        progress("checking every file of the archive");
+        let told = format!("{error:#}");
+        let faults = archive.check_files().unwrap_or_default();
+        let others = faults
+            .iter()
+            .map(ToString::to_string)
+            .filter(|it| !told.contains(it));
+        anyhow!(others.fold(told.clone(), |all, fault| format!("{all}; {fault}")))
     }
 
     /// One point may be sound in a backup that is not whole.

@@ -51,6 +51,15 @@ pub struct Upload {
 impl Object {
     /// `None` unless the name is a URL such as `s3://BUCKET/KEY`.
     pub fn named(name: &Path) -> Result<Option<Self>> {
+        Object::reached_by(name, Connector::default())
+    }
+
+    /// The same, for a caller that repeats failed requests itself.
+    pub fn without_retries(name: &Path) -> Result<Option<Self>> {
+        Object::reached_by(name, Connector::without_retries())
+    }
+
+    fn reached_by(name: &Path, connector: Connector) -> Result<Option<Self>> {
         let Some(name) = name.to_str().and_then(|it| it.strip_prefix("s3://")) else {
             return Ok(None);
         };
@@ -59,12 +68,11 @@ impl Object {
         };
         let (bucket, key) = (name.split_once('/').filter(is_whole))
             .context("an object is named as s3://BUCKET/KEY")?;
-        let (connector, max_retries) = (Connector::default(), 0);
         let store = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
             .with_config(AmazonS3ConfigKey::DisableBulkDelete, "true")
             .with_retry(RetryConfig {
-                max_retries,
+                max_retries: 0,
                 ..RetryConfig::default()
             });
         Ok(Some(Object {

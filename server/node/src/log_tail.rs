@@ -9,7 +9,7 @@ use worldkeep_auth::WorldKeys;
 use worldkeep_cluster::{DurableBatch, Effect, Event, Position, Replica, Restore};
 use worldkeep_config::NodeConfig;
 use worldkeep_net::{Established, LinkSettings, Links, Mailbox};
-use worldkeep_schema::WorldId;
+use worldkeep_schema::{Clock, Timestamp, WorldId};
 
 use crate::start::cluster_config;
 use crate::{NodeError, clock};
@@ -45,6 +45,8 @@ pub struct LogTail {
     turned_at: Instant,
     has_new_route: bool,
     position: Position,
+    /// The number of the latest [`LogTail::catch_up`], and when it came.
+    question: (u64, Clock),
 }
 
 /// Starts to follow the voters in `config`, which may be any node's. It listens on nothing.
@@ -73,6 +75,7 @@ pub fn follow(config: &NodeConfig) -> Result<LogTail, NodeError> {
         turned_at: Instant::now(),
         has_new_route: false,
         position: Position::default(),
+        question: (0, clock::read()),
     })
 }
 
@@ -93,15 +96,25 @@ impl LogTail {
         self.position
     }
 
-    /// See [`Replica::hold_log`].
-    pub fn hold_log(&mut self, archive: u64, stored: u64) {
-        self.replica.hold_log(archive, stored);
+    pub(crate) fn replica(&mut self) -> &mut Replica {
+        &mut self.replica
     }
 
     /// [`TailItem::CaughtUp`] will come after every commit that was confirmed before this call.
+    /// An earlier call that has yet to be answered gets no answer.
     pub fn catch_up(&mut self) {
-        self.replica.catch_up(0);
+        self.question = (self.question.0 + 1, clock::read());
+        self.replica.catch_up(self.question.0);
         self.stalled_for = Some(Duration::ZERO);
+    }
+
+    /// A time that both this machine's clock and the voters' had reached at the latest
+    /// [`LogTail::catch_up`]. `None` if no voter has told the time.
+    pub fn asked_at(&self) -> Option<Timestamp> {
+        let (agreed, asked) = (self.replica.agreed_time()?, self.question.1);
+        let later = agreed.at.since(asked.now).as_micros() as i64;
+        let earliest = agreed.earliest + asked.now.since(agreed.at);
+        Some(asked.wall.min(Timestamp(earliest.0.saturating_sub(later))))
     }
 
     /// Passes encoded inputs toward the writer, as an edge does for its clients. They leave during
@@ -131,7 +144,9 @@ impl LogTail {
                     return Ok(Some(self.note(TailItem::Image(step))));
                 }
                 Some(Effect::Durable(batch)) => return Ok(Some(self.note(TailItem::Batch(batch)))),
-                Some(Effect::Reply { .. }) => return Ok(Some(self.note(TailItem::CaughtUp))),
+                Some(Effect::Reply { token, .. }) if token == self.question.0 => {
+                    return Ok(Some(self.note(TailItem::CaughtUp)));
+                }
                 Some(Effect::Watermark(watermark)) => {
                     self.replica.handle(clock::now(), Event::Reached(watermark))
                 }
@@ -179,6 +194,7 @@ impl LogTail {
     }
 
     fn turn(&mut self, deadline: Instant) {
+        self.replica.set_wall_clock(clock::read());
         let wake = self.replica.advance(clock::now());
         while let Some(effect) = self.replica.poll_effect() {
             match effect {

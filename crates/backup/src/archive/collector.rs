@@ -67,7 +67,7 @@ pub(super) struct Piece {
     pub epochs: Vec<Epoch>,
     pub after: Mark,
     pub position: LogPosition,
-    pub covered_until: Timestamp,
+    pub covered_until: Option<Timestamp>,
 }
 
 pub struct Collector<S> {
@@ -316,7 +316,7 @@ impl<S: FnMut(Job) -> Result<()>> Collector<S> {
         (self.send)(Job(Work::Log(Piece {
             after: Mark::of(&self.world),
             position: self.position,
-            covered_until: covered_until.unwrap_or_default(),
+            covered_until,
             ..std::mem::take(&mut self.piece)
         })))
     }

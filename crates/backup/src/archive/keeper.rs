@@ -1,18 +1,21 @@
 //! The one writer of an archive's files. It compresses, merges and deletes them.
 
-use std::collections::HashSet;
-use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use worldkeep_schema::Timestamp;
+use worldkeep_schema::{Offset, Timestamp};
 
 use super::collector::{Piece, Work};
 use super::manifest::LogFile;
 use super::part::{Part, PartFile, compress};
-use super::{Archive, ArchiveError, Epoch, Image, Job, Manifest, Mark, Result, Sizes, Store};
+use super::takeover::take_over;
+use super::{
+    Archive, ArchiveError, Epoch, Image, Job, Manifest, Mark, Result, Sizes, Store, StoreError,
+};
+
+const ERASE_TRIES_MAX: u32 = 5;
 
 /// After an error it must be thrown away. The archive is then as of its last manifest.
 pub struct Keeper {
@@ -21,54 +24,65 @@ pub struct Keeper {
     sizes: Sizes,
     /// How far back the archive must reach, unless it keeps all.
     keep: Option<Duration>,
+    /// Where the archive ended when it was taken over.
+    end_at_start: Offset,
     files_named: u64,
     /// The one whose files are being written.
     image: Option<Image>,
     /// Files to delete once the stored manifest no longer names them.
     dropped: Vec<String>,
+    /// Files that the manifest does not name, and that may hold what its missing files did.
+    spared: Vec<String>,
+    /// Others that it does not name, and that may hold commits which it lacks.
+    unproved: Vec<String>,
+    /// The numbers of those for whose sake the files before them must stay.
+    damaged_images: Vec<u64>,
     damage: Option<ArchiveError>,
     mended: Option<ArchiveError>,
 }
 
 impl Keeper {
     /// Founds an archive in an empty place, or takes one over and deletes what a killed writer
-    /// left. `run` must be random.
+    /// left. `run` must be random, and `clock` is this machine's.
     pub fn open(
         store: Arc<dyn Store>,
         sizes: Sizes,
         keep: Option<Duration>,
         run: u64,
+        clock: impl FnOnce() -> Timestamp,
     ) -> Result<Keeper> {
-        let stored = store.claim_manifest()?;
-        // Once the manifest is replaced, a later writer may add files. So they are listed first.
-        let mut names = store.list()?;
-        let (manifest, mended) = match (Manifest::recover(stored, &*store), names.first()) {
-            (Err(ArchiveError::NoManifest), Some(name)) => {
-                return Err(ArchiveError::NotEmpty(name.clone()));
-            }
-            (Err(ArchiveError::NoManifest), None) => {
-                let manifest = Manifest {
-                    id: run,
-                    ..Manifest::default()
-                };
-                (manifest, None)
-            }
-            (recovered, _) => recovered?,
-        };
-        let mut named = HashSet::<&str>::from_iter(manifest.files().map(|it| it.name.as_str()));
-        names.retain(|name| !named.remove(name.as_str()) && PartFile::is_name(name));
+        let takeover = take_over(&*store, run)?;
         let mut keeper = Keeper {
             store,
-            manifest: Manifest { run, ..manifest },
+            end_at_start: takeover.manifest.end.offset,
+            manifest: takeover.manifest,
             sizes,
             keep,
             files_named: 0,
             image: None,
-            dropped: names,
+            dropped: Vec::new(),
+            spared: Vec::new(),
+            unproved: Vec::new(),
+            damaged_images: Vec::new(),
             damage: None,
-            mended,
+            mended: takeover.mended,
         };
-        keeper.commit()?;
+        match takeover.lacks_files {
+            true => keeper.spared = takeover.strays,
+            false => keeper.unproved = takeover.strays,
+        }
+        keeper.drop_needless_strays(false);
+        keeper.finish_commit(&keeper.manifest.seal())?;
+        let now = clock();
+        // A clock that was fast wrote that, so it does not tell how far the archive reaches.
+        let is_in_future = keeper.manifest.covered_until > now;
+        if is_in_future {
+            keeper.manifest.covered_until = Timestamp::default();
+        }
+        // On a full disk, nothing can be added until this is done.
+        if keeper.expire(now)? || is_in_future {
+            keeper.commit()?;
+        }
         Ok(keeper)
     }
 
@@ -88,11 +102,6 @@ impl Keeper {
             store: Arc::clone(&self.store),
             manifest: Arc::new(self.manifest.clone()),
         })
-    }
-
-    /// Goes on in the same place, reached another way.
-    pub fn set_store(&mut self, store: Arc<dyn Store>) {
-        self.store = store;
     }
 
     /// A file that it has found damaged since this was last asked. No later point can be restored
@@ -122,13 +131,29 @@ impl Keeper {
                 (manifest.world, manifest.end, manifest.position) = (world, at, position);
                 self.commit()
             }
-            Work::ErasePast => {
-                self.start_at(self.manifest.images.len() - 1);
-                // The second makes the deletions of the first outlast a power cut.
-                self.commit()?;
-                self.commit()
+            Work::ErasePast => self.erase_past(),
+        }
+    }
+
+    /// It ends only when a listing shows that no other data is left.
+    fn erase_past(&mut self) -> Result<()> {
+        self.start_at(self.manifest.images.len() - 1);
+        self.commit()?;
+        for tries in 1.. {
+            self.dropped = self.manifest.strays(&self.store.list()?);
+            let left = self.dropped.first().cloned();
+            // This shows that no later writer's files were listed. It also makes the deletions
+            // so far outlast a power cut.
+            self.commit()?;
+            match left {
+                None => break,
+                Some(name) if tries == ERASE_TRIES_MAX => {
+                    return Err(ArchiveError::NotDeleted(name));
+                }
+                Some(_) => {}
             }
         }
+        Ok(())
     }
 
     fn add_log(&mut self, piece: Piece) -> Result<()> {
@@ -153,8 +178,11 @@ impl Keeper {
         }
         piece.epochs.into_iter().for_each(|it| self.add_epoch(it));
         (self.manifest.end, self.manifest.position) = (piece.after, piece.position);
-        self.manifest.covered_until = self.manifest.covered_until.max(piece.covered_until);
-        self.expire(piece.covered_until);
+        if let Some(time) = piece.covered_until {
+            self.manifest.covered_until = time;
+            self.drop_needless_strays(true);
+            self.expire(time)?;
+        }
         self.commit()?;
         let pieces = &self.manifest.logs[self.first_piece()..];
         let bytes: u64 = pieces.iter().map(|it| it.file.size_bytes()).sum();
@@ -255,13 +283,45 @@ impl Keeper {
     }
 
     /// Both the world's clock and this machine's must have passed, so that one wrong clock deletes nothing.
-    fn expire(&mut self, now: Timestamp) {
-        let Some(keep) = self.keep else { return };
+    /// Returns whether it has dropped anything.
+    fn expire(&mut self, now: Timestamp) -> Result<bool> {
+        let Some(keep) = self.keep else {
+            return Ok(false);
+        };
         let keep = i64::try_from(keep.as_micros()).unwrap_or(i64::MAX);
         let oldest = now.min(self.manifest.end.time).0.saturating_sub(keep);
-        if let Some(first) = (self.manifest.images.iter()).rposition(|it| it.at.time.0 <= oldest) {
-            self.start_at(first);
+        let may_be_first =
+            |it: &Image| it.at.time.0 <= oldest && !self.damaged_images.contains(&it.number);
+        let Some(first @ 1..) = self.manifest.images.iter().rposition(may_be_first) else {
+            return Ok(false);
+        };
+        // If this image is damaged, only the files before it lead to the points after it.
+        let image = &self.manifest.images[first];
+        match (image.files.iter()).try_for_each(|it| it.read_blocks(&*self.store).map(drop)) {
+            Err(error) if error.is_damage() => {
+                self.damaged_images.push(image.number);
+                self.damage = Some(error);
+                self.expire(now)
+            }
+            read => read.map(|()| self.start_at(first)).map(|()| true),
         }
+    }
+
+    /// Drops the files that the manifest does not name, as soon as it has all that they can hold.
+    fn drop_needless_strays(&mut self, has_caught_up: bool) {
+        let manifest = &self.manifest;
+        // A file from before the archive's start stands in for nothing, and may hold erased rows.
+        let start = manifest.images.first().map(|it| it.at.offset);
+        let is_past = |name: &mut String| PartFile::offset_in(name) < start;
+        // A killed writer's last file looks just like one that only a later manifest names.
+        let is_covered = |name: &mut String| {
+            let offset = PartFile::offset_in(name);
+            (has_caught_up || offset < Some(self.end_at_start))
+                && manifest.gaps().all(|(gap, _)| offset != Some(gap.after))
+        };
+        self.dropped.extend(self.spared.extract_if(.., is_past));
+        self.dropped
+            .extend(self.unproved.extract_if(.., is_covered));
     }
 
     /// Drops all before this image.
@@ -282,31 +342,36 @@ impl Keeper {
                 .partition_point(|it| it.first <= offset)
                 .saturating_sub(1),
         );
+        self.drop_needless_strays(false);
     }
 
     fn write(&mut self, part: &Part, after: Mark, kind: &str) -> Result<PartFile> {
         self.files_named += 1;
         let (run, number) = (self.manifest.run, self.files_named);
-        let (file, bytes) =
-            part.encode(format!("{:016}-{run:016x}-{number}.{kind}", after.offset.0));
+        let (file, bytes) = part.encode(PartFile::name_of(after.offset, run, number, kind));
         self.store.write(&file.name, &bytes)?;
         Ok(file)
     }
 
     fn commit(&mut self) -> Result<()> {
         let sealed = self.manifest.seal();
-        // The copy comes before any deletion, so that it too names only files that exist.
-        let replaced = (self.store.replace_manifest(&sealed))
-            .and_then(|()| self.store.replace_manifest_copy(&sealed));
-        match replaced {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                return Err(ArchiveError::TakenOver);
-            }
-            replaced => replaced?,
-        }
+        self.store.replace_manifest(&sealed).map_err(of_replacing)?;
+        self.finish_commit(&sealed)
+    }
+
+    /// The copy comes before any deletion, so that it too names only files that exist.
+    fn finish_commit(&mut self, sealed: &Bytes) -> Result<()> {
+        (self.store.replace_manifest_copy(sealed)).map_err(of_replacing)?;
         let dropped = std::mem::take(&mut self.dropped);
         Ok(dropped
             .par_iter()
             .try_for_each(|name| self.store.delete(name))?)
+    }
+}
+
+fn of_replacing(error: StoreError) -> ArchiveError {
+    match error {
+        StoreError::Conflict => ArchiveError::TakenOver,
+        error => error.into(),
     }
 }

@@ -1,12 +1,14 @@
 //! The file that says what an archive holds.
 
+use std::collections::HashSet;
+
 use bytes::Bytes;
 use worldkeep_schema::{Codec, Offset, Schema, TableId, Timestamp, WorldId};
 use worldkeep_state::World;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::part::{PartFile, compress, decompress};
-use super::{ArchiveError, Result, Store};
+use super::{ArchiveError, Result};
 use crate::Gap;
 
 pub const MANIFEST: &str = "manifest";
@@ -140,25 +142,12 @@ impl Manifest {
         self.logs.last().map_or_else(of_image, LogFile::next_block)
     }
 
-    /// From the bytes of its file, or else from its copy. It then also tells what was wrong with the file.
-    pub(super) fn recover(
-        stored: Option<Bytes>,
-        store: &dyn Store,
-    ) -> Result<(Manifest, Option<ArchiveError>)> {
-        let error = match stored.map(|it| Manifest::unseal(&it)) {
-            Some(Ok(manifest)) => return Ok((manifest, None)),
-            Some(Err(newer @ ArchiveError::Version(_))) => return Err(newer),
-            Some(Err(error)) => error,
-            None => ArchiveError::NoManifest,
-        };
-        let fault = match error {
-            ArchiveError::NoManifest => ArchiveError::Missing(MANIFEST.into()),
-            _ => ArchiveError::Damaged(MANIFEST.into()),
-        };
-        match store.read_manifest_copy()?.map(|it| Manifest::unseal(&it)) {
-            Some(Ok(copy)) => Ok((copy, Some(fault))),
-            _ => Err(error),
-        }
+    /// Those of the `listed` files that are named as a writer names its data, and that it lacks.
+    pub(super) fn strays(&self, listed: &[String]) -> Vec<String> {
+        let named = HashSet::<&String>::from_iter(self.files().map(|it| &it.name));
+        let is_stray =
+            |name: &&String| !named.contains(name) && PartFile::offset_in(name).is_some();
+        listed.iter().filter(is_stray).cloned().collect()
     }
 
     pub(super) fn seal(&self) -> Bytes {
@@ -210,7 +199,9 @@ impl Manifest {
         self.logs.iter().all(follows)
             && self.images.iter().all(begins_a_file)
             && self.images.is_sorted_by(are_in_order)
-            && self.files().all(|it| PartFile::is_name(&it.name))
+            && self
+                .files()
+                .all(|it| PartFile::offset_in(&it.name).is_some())
             && (self.epochs.first())
                 .is_some_and(|it| it.first.0.saturating_sub(1) <= first.at.offset.0)
             && self.epochs.is_sorted_by(|a, b| a.first < b.first)

@@ -5,75 +5,68 @@
 //! Those are written before it names them and deleted after it has ceased to, so a writer may be
 //! killed at any step. A [`Collector`] turns a world's log into [`Job`]s, which a [`Keeper`] stores.
 
+mod bucket;
+mod choice;
 mod collector;
 mod folder;
 mod history;
 mod keeper;
 mod manifest;
 mod part;
+mod patient;
 mod search;
+mod store;
 mod stream;
+mod takeover;
 #[cfg(test)]
 mod tests;
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use rayon::prelude::*;
 use worldkeep_schema::Offset;
 
+pub use bucket::{Bucket, Objects, Over};
 pub use collector::{Collector, Job, Sizes};
 pub use folder::Folder;
 pub use history::Term;
 pub use keeper::Keeper;
 pub use manifest::{Epoch, Image, LogPosition, MANIFEST, MANIFEST_COPY, Manifest, Mark};
+pub use patient::{Patience, Patient};
 pub use search::Search;
+pub use store::{Store, StoreError, StoreResult};
 pub use stream::Stream;
 
 use crate::BackupError;
+use choice::Choice;
 use part::{Part, PartFile};
-
-/// Where an archive's files lie. What a method has done when it returns survives a power cut.
-pub trait Store: Send + Sync {
-    /// The names of all files.
-    fn list(&self) -> io::Result<Vec<String>>;
-
-    /// Gives fewer bytes if the file is shorter, and fails with `NotFound` if it is missing.
-    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
-
-    /// No two files get the same name, so this may be repeated.
-    fn write(&self, name: &str, bytes: &Bytes) -> io::Result<()>;
-
-    /// A missing file is no error.
-    fn delete(&self, name: &str) -> io::Result<()>;
-
-    fn read_manifest(&self) -> io::Result<Option<Bytes>>;
-
-    /// Reads the manifest as the one that [`Store::replace_manifest`] is to replace.
-    fn claim_manifest(&self) -> io::Result<Option<Bytes>>;
-
-    /// All or nothing. It fails with `AlreadyExists` if another writer has replaced the manifest
-    /// since this one claimed or replaced it. After any other error it may be repeated.
-    fn replace_manifest(&self, bytes: &Bytes) -> io::Result<()>;
-
-    fn read_manifest_copy(&self) -> io::Result<Option<Bytes>>;
-
-    /// All or nothing, and it may be repeated.
-    fn replace_manifest_copy(&self, bytes: &Bytes) -> io::Result<()>;
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
     #[error(transparent)]
     Io(#[from] io::Error),
+    #[error(transparent)]
+    Store(#[from] StoreError),
     #[error("there is no archive here, since the file `manifest` is missing")]
     NoManifest,
     #[error("it holds `{0}` but no manifest; a new archive needs an empty place")]
     NotEmpty(String),
     #[error("its file `manifest` is not that of a Worldkeep archive")]
     Foreign,
+    #[error("the archive's file `{0}` is an older one, or that of another archive")]
+    Misplaced(String),
+    #[error(
+        "its files `manifest` and `manifest.copy` are of two archives; delete the one that does not belong here"
+    )]
+    TwoArchives,
+    #[error(
+        "its manifest is an older one or another archive's, since it does not account for `{0}`; nothing was \
+         changed. Put the right `manifest` back, or move away the files that do not belong here"
+    )]
+    Unexplained(String),
+    #[error("the store still lists `{0}`, though it says that it has deleted it")]
+    NotDeleted(String),
     #[error("the archive is in format {0}, which this program cannot read")]
     Version(u8),
     #[error("the archive has no complete image of the world yet")]
@@ -119,7 +112,7 @@ pub struct Archive {
 
 impl Archive {
     pub fn open(store: Arc<dyn Store>) -> Result<Archive> {
-        let manifest = Arc::new(Manifest::recover(store.read_manifest()?, &*store)?.0);
+        let manifest = Arc::new(Choice::for_reader(&*store)?.manifest);
         match manifest.images.is_empty() {
             true => Err(ArchiveError::NoImage),
             false => Ok(Archive { store, manifest }),
@@ -138,14 +131,8 @@ impl Archive {
     /// Reads every byte, and returns what is wrong with each file.
     pub fn check_files(&self) -> Result<Vec<ArchiveError>> {
         let (mut archive, mut checked) = (self.clone(), std::collections::HashSet::new());
-        let (_, fault) = Manifest::recover(self.store.read_manifest()?, &*self.store)?;
-        let mut faults = Vec::from_iter(fault);
-        // A missing copy is no fault, since the first writers of this format made none.
-        if let Some(copy) = self.store.read_manifest_copy()?
-            && !Manifest::unseal(&copy).is_ok_and(|it| it.id == self.manifest.id)
-        {
-            faults.push(ArchiveError::Damaged(MANIFEST_COPY.into()));
-        }
+        let choice = Choice::for_reader(&*self.store)?;
+        let mut faults = Vec::from_iter(choice.manifest_fault.into_iter().chain(choice.copy_fault));
         loop {
             let files = Vec::from_iter(
                 archive

@@ -1,17 +1,17 @@
 //! The one kind of data file: compressed blocks of log or image, then blocks of history, the pages
 //! of their filters, and a directory.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use flate2::Compression;
 use flate2::bufread::DeflateDecoder;
 use flate2::write::DeflateEncoder;
-use worldkeep_schema::Codec;
+use worldkeep_schema::{Codec, Offset};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::history::{BlockFilter, FILTER_LINES, LINE_BYTES};
-use super::{ArchiveError, Mark, Result, Store};
+use super::{ArchiveError, Mark, Result, Store, StoreError};
 
 /// Where some compressed bytes lie in a file.
 #[derive(Clone, Copy, Debug, Codec, Eq, PartialEq)]
@@ -83,11 +83,28 @@ impl Span {
 }
 
 impl PartFile {
-    /// No other file is ever deleted, whatever a manifest says.
-    pub fn is_name(name: &str) -> bool {
-        let stem = (name.strip_suffix(".log")).or(name.strip_suffix(".image"));
-        let is_number = |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_hexdigit());
-        stem.is_some_and(|it| it.split('-').count() == 3 && it.split('-').all(is_number))
+    pub fn name_of(after: Offset, run: u64, number: u64, kind: &str) -> String {
+        format!("{:016}-{run:016x}-{number}.{kind}", after.0)
+    }
+
+    /// The offset after which a file begins, if a writer would name a file just so. No other file is
+    /// ever deleted, whatever a manifest says.
+    pub fn offset_in(name: &str) -> Option<Offset> {
+        let (stem, kind) = name
+            .split_once('.')
+            .filter(|(_, it)| ["log", "image"].contains(it))?;
+        let mut numbers = stem.split('-');
+        let mut next = |radix| u64::from_str_radix(numbers.next()?, radix).ok();
+        let after = Offset(next(10)?);
+        (PartFile::name_of(after, next(16)?, next(10)?, kind) == name).then_some(after)
+    }
+
+    pub fn exists(&self, store: &dyn Store) -> Result<bool> {
+        match self.read_range(store, 0, 1) {
+            Err(ArchiveError::Missing(_)) => Ok(false),
+            Ok(_) | Err(ArchiveError::Damaged(_)) => Ok(true),
+            Err(error) => Err(error),
+        }
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -101,11 +118,10 @@ impl PartFile {
     fn read_range(&self, store: &dyn Store, start: u64, end: u64) -> Result<Bytes> {
         store
             .read(&self.name, start..end)
-            .map_err(|error| match error.kind() {
-                ErrorKind::NotFound => ArchiveError::Missing(self.name.clone()),
-                kind => {
-                    io::Error::new(kind, format!("cannot read `{}`: {error}", self.name)).into()
-                }
+            .map_err(|error| match error {
+                StoreError::Absent => ArchiveError::Missing(self.name.clone()),
+                StoreError::Damaged(_) => self.damaged(),
+                error => io::Error::other(format!("cannot read `{}`: {error}", self.name)).into(),
             })
     }
 

@@ -2,9 +2,11 @@
 //! reader against a plain record of those histories. `ARCHIVE_SEEDS=100..5000` plays other seeds.
 
 mod damage;
+mod faults;
 mod format;
 mod kills;
 mod memory_store;
+mod misplaced;
 mod source;
 
 use std::ops::Range;
@@ -49,12 +51,14 @@ struct Writer {
 
 impl Writer {
     fn start(
-        store: MemoryStore,
+        store: impl Store + 'static,
         source: &mut Source,
         keep: Option<Duration>,
         left_out: &[&str],
     ) -> Result<Writer> {
-        let mut keeper = Keeper::open(Arc::new(store), TINY, keep, source.rng.u64(..))?;
+        let mut keeper = Keeper::open(Arc::new(store), TINY, keep, source.rng.u64(..), || {
+            source.world.time()
+        })?;
         let archive = keeper.archive();
         let wants_image = Arc::new(AtomicBool::new(false));
         let wanted = Arc::clone(&wants_image);

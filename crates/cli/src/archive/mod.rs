@@ -2,6 +2,7 @@
 
 pub mod place;
 mod stored;
+mod waits;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -12,18 +13,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use worldkeep_backup::archive::{
-    self, ArchiveError, Collector, Job, Keeper, LogPosition, Manifest, Sizes,
+    self, ArchiveError, Collector, Job, Keeper, LogPosition, Manifest, Patient, Sizes,
 };
 use worldkeep_backup::{BackupError, Gap, utc};
 use worldkeep_cluster::{Fatal, Position, Restore as ImageStep};
-use worldkeep_node::{LogTail, NodeError, TailItem};
+use worldkeep_node::{LogHold, LogTail, NeededLog, NodeError, TailItem};
 use worldkeep_schema::{Offset, Timestamp};
 
-use crate::backup::{follow, next_item, obstacle};
+use crate::backup::{STALL_MAX, follower_config, next_item, obstacle};
 use crate::target::NodeFile;
 use crate::terminal::{progress, stop_flag};
-use place::Patient;
 use stored::Progress;
+use waits::Waits;
 
 /// How often it stores what has come. Each time costs two requests to S3.
 const STORE_PERIOD: Duration = Duration::from_secs(2);
@@ -31,6 +32,9 @@ const TURN: Duration = Duration::from_millis(50);
 const REPORT_PERIOD: Duration = Duration::from_secs(10);
 /// Each may hold 32 MiB.
 const JOBS_AHEAD: usize = 2;
+/// The voters may be stopped together with the command.
+const LAST_HOLD_WAIT: Duration = Duration::from_secs(5);
+const UNHELD: &str = "the voters have not confirmed that they keep their log for its next run";
 const NEW_PLACE: &str = "keep it, and begin a new archive in another place";
 
 #[derive(Args)]
@@ -83,23 +87,60 @@ impl Archive {
                 utc(start.time)
             );
         }
-        let (stop, tail) = (stop_flag()?, follow(&self.node_file.path()?, false)?);
-        self.keep(tail, &stop).context(name)
+        let (stop, config) = (stop_flag()?, follower_config(&self.node_file.path()?)?);
+        let stored = Progress::default();
+        let held = stored.clone();
+        let hold = LogHold::start(&config, move || held.lock().needed)?;
+        let tail = worldkeep_node::follow(&config)?;
+        self.keep(tail, hold, stored, &stop).context(name)
     }
 
-    fn keep(&self, tail: LogTail, stop: &AtomicBool) -> Result<()> {
-        let store = place::store(&self.place)?;
+    fn is_brief(&self) -> bool {
+        self.once || self.erase_past
+    }
+
+    fn open_keeper(&self, stored: &Progress, stop: &Arc<AtomicBool>) -> Result<Keeper> {
+        let waits = Waits::watch(self.is_brief(), Arc::clone(stop), stored.clone())?;
+        let store = Arc::new(Patient {
+            store: place::store_for_writer(&self.place)?,
+            patience: Arc::<Waits>::clone(&waits),
+        });
         let keep = (self.keep_days).map(|days| Duration::from_hours(24 * u64::from(days)));
         let run = u64::from_le_bytes(worldkeep_auth::random_bytes());
-        let mut keeper = Keeper::open(Arc::clone(&store), Sizes::default(), keep, run)?;
+        let keeper = Keeper::open(store, Sizes::default(), keep, run, now)?;
+        waits.end_start();
         if let Some(fault) = keeper.mended() {
             progress(&format!(
                 "warning: {fault}, so it has been written again from its copy"
             ));
         }
-        keeper.set_store(Arc::new(Patient(store)));
-        let (archive, id) = (keeper.archive(), keeper.manifest().id);
-        let stored = Progress::of(keeper.manifest());
+        stored.begin(keeper.manifest());
+        Ok(keeper)
+    }
+
+    /// A command that ends at once might otherwise never have been heard.
+    fn end_hold(&self, hold: LogHold) -> Result<()> {
+        let patience = if self.is_brief() {
+            STALL_MAX
+        } else {
+            LAST_HOLD_WAIT
+        };
+        if !hold.end(patience).unwrap_or(false) {
+            ensure!(!self.is_brief(), "it has stored all, but {UNHELD}");
+            progress(&format!("warning: {UNHELD}"));
+        }
+        Ok(())
+    }
+
+    fn keep(
+        &self,
+        tail: LogTail,
+        hold: LogHold,
+        stored: Progress,
+        stop: &Arc<AtomicBool>,
+    ) -> Result<()> {
+        let keeper = self.open_keeper(&stored, stop)?;
+        let archive = keeper.archive();
         self.metrics.map(|it| stored.serve(it)).transpose()?;
 
         let (jobs, taken) = mpsc::sync_channel(JOBS_AHEAD);
@@ -107,13 +148,13 @@ impl Archive {
         let keeping = std::thread::Builder::new().spawn(move || store_all(keeper, taken, &done))?;
         let send = move |job| {
             sent.lock().jobs_left += 1;
+            let covers = sent.lock().next_job_covers.take();
             // The keeper's own error is told instead.
-            jobs.send(job).map_err(|_| ArchiveError::TakenOver)
+            (jobs.send((job, covers))).map_err(|_| ArchiveError::TakenOver)
         };
         let mut archiving = Archiving {
             collector: Collector::new(send, Sizes::default(), self.unindexed.clone()),
             tail,
-            id,
             stored,
             gap: None,
             stored_at: Instant::now(),
@@ -124,6 +165,7 @@ impl Archive {
         archiving.collector.end();
         let manifest = keeping.join().expect("the keeper does not panic")?;
         result.map_err(explain)?;
+        self.end_hold(hold)?;
         let (first, last) = (manifest.images[0].at.offset, manifest.end.offset);
         match gap.filter(|it| it.resumes > first) {
             Some(gap) => bail!("it reaches offset {last}, but {}", lacks(gap)),
@@ -140,10 +182,10 @@ impl Archive {
         archiving: &mut Archiving<impl FnMut(Job) -> archive::Result<()>>,
         stop: &AtomicBool,
     ) -> Result<()> {
-        let is_brief = self.once || self.erase_past;
+        let is_brief = self.is_brief();
         let mut is_first_round = true;
         loop {
-            let (began, next_round) = (now(), Instant::now() + STORE_PERIOD);
+            let began = Instant::now();
             let is_stopped = stop.load(Ordering::Relaxed);
             ensure!(
                 !(is_stopped && is_brief),
@@ -164,7 +206,8 @@ impl Archive {
                 archiving.collector.start()?;
                 archiving.tail.want_past();
             }
-            archiving.store(Some(began))?;
+            archiving.stored.lock().next_job_covers = Some(began);
+            archiving.store(archiving.tail.asked_at())?;
             if std::mem::take(&mut is_first_round) {
                 let schema = archiving.collector.world().schema();
                 for name in (self.unindexed.iter())
@@ -185,15 +228,19 @@ impl Archive {
                 while is_brief && archiving.collector.advance_image()? {}
                 return Ok(());
             }
-            while Instant::now() < next_round && !stop.load(Ordering::Relaxed) {
+            while began.elapsed() < STORE_PERIOD && !stop.load(Ordering::Relaxed) {
                 archiving.turn(false)?;
             }
         }
     }
 }
 
-fn store_all(mut keeper: Keeper, jobs: mpsc::Receiver<Job>, stored: &Progress) -> Result<Manifest> {
-    for job in jobs {
+fn store_all(
+    mut keeper: Keeper,
+    jobs: mpsc::Receiver<(Job, Option<Instant>)>,
+    stored: &Progress,
+) -> Result<Manifest> {
+    for (job, covers) in jobs {
         keeper
             .perform(job)
             .inspect_err(|_| stored.lock().has_failed = true)?;
@@ -201,7 +248,7 @@ fn store_all(mut keeper: Keeper, jobs: mpsc::Receiver<Job>, stored: &Progress) -
             stored.note_damage(&damage);
             stored.lock().wants_image = true;
         }
-        stored.note(keeper.manifest());
+        stored.note(keeper.manifest(), covers);
         stored.lock().jobs_left -= 1;
     }
     Ok(keeper.manifest().clone())
@@ -210,8 +257,6 @@ fn store_all(mut keeper: Keeper, jobs: mpsc::Receiver<Job>, stored: &Progress) -
 struct Archiving<S> {
     tail: LogTail,
     collector: Collector<S>,
-    /// The archive's own.
-    id: u64,
     stored: Progress,
     /// The latest that this run has left.
     gap: Option<Gap>,
@@ -268,7 +313,7 @@ impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
             let stored = *self.stored.lock();
             ensure!(!stored.has_failed, "the archive cannot be written");
             match stored.end {
-                Some((offset, _)) if stored.jobs_left == 0 => return Ok(offset),
+                Some(offset) if stored.jobs_left == 0 => return Ok(offset),
                 _ => std::thread::sleep(TURN / 5),
             }
         }
@@ -277,14 +322,6 @@ impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
     /// Returns whether it has just caught up.
     fn turn(&mut self, may_give_up: bool) -> Result<bool> {
         let stored = *self.stored.lock();
-        // Until its first image is stored, it needs only what it has not been given.
-        let needed_after = match stored.end {
-            Some((_, index)) => index,
-            None => self.tail.position().index,
-        };
-        if needed_after > 0 {
-            self.tail.hold_log(self.id, needed_after);
-        }
         if std::mem::take(&mut self.stored.lock().wants_image) {
             self.collector.want_image();
         }
@@ -311,6 +348,11 @@ impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
     fn take(&mut self, item: TailItem) -> Result<()> {
         let Position { term, index } = self.tail.position();
         let position = LogPosition { term, index };
+        // Until its first image is begun, it needs only what it has not been given.
+        if index > 0 && !self.collector.has_started() && self.stored.lock().end.is_none() {
+            let (world, after) = (None, index);
+            self.stored.lock().needed = Some(NeededLog { world, after });
+        }
         match item {
             TailItem::Image(ImageStep::Begin { world }) => self.collector.begin_loading(world),
             TailItem::Image(ImageStep::Chunk(chunk)) => self.collector.load(&chunk)?,

@@ -2,10 +2,12 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::routing::get;
 use worldkeep_backup::archive::{ArchiveError, Manifest};
+use worldkeep_node::NeededLog;
 use worldkeep_schema::{Offset, Timestamp};
 
 use super::now;
@@ -13,8 +15,10 @@ use crate::terminal::progress;
 
 #[derive(Clone, Copy, Default)]
 pub struct Stored {
-    /// The latest commit, and the index in the voters' log. `None` until there is an image.
-    pub end: Option<(Offset, u64)>,
+    /// The latest commit. `None` until there is an image.
+    pub end: Option<Offset>,
+    /// What the voters are to keep.
+    pub needed: Option<NeededLog>,
     /// The keeper has yet to finish so many jobs.
     pub jobs_left: usize,
     pub has_failed: bool,
@@ -22,48 +26,58 @@ pub struct Stored {
     pub wants_image: bool,
     /// When this run last met one, or 0.
     pub damage_found_at: Timestamp,
-    covered_until: Timestamp,
+    /// The next job completes the answer to the question that was put to the voters then.
+    pub next_job_covers: Option<Instant>,
+    /// How far behind it was at some moment. No wall clock can change what has been added since.
+    lag: Option<(Duration, Instant)>,
     bytes: u64,
     last_gap_end: Timestamp,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Progress(Arc<Mutex<Stored>>);
 
 impl Progress {
-    pub fn of(manifest: &Manifest) -> Progress {
-        let progress = Progress(Arc::default());
-        // A new archive is behind from the moment at which it was begun.
-        if manifest.covered_until == Timestamp::default() {
-            progress.lock().covered_until = now();
-        }
-        progress.note(manifest);
-        progress
-    }
-
     pub fn lock(&self) -> MutexGuard<'_, Stored> {
         self.0.lock().expect("no holder panics")
     }
 
-    pub fn note(&self, manifest: &Manifest) {
+    /// For a start that waits for its store, and so cannot tell where the archive ends.
+    pub fn hold_all_until_known(&self) {
         let mut stored = self.lock();
-        *stored = Stored {
-            end: (!manifest.images.is_empty())
-                .then_some((manifest.end.offset, manifest.position.index)),
-            covered_until: stored.covered_until.max(manifest.covered_until),
-            bytes: manifest.size_bytes(),
-            last_gap_end: manifest
-                .gaps()
-                .last()
-                .map_or(Timestamp(0), |(_, [_, end])| end),
-            ..*stored
-        };
+        if stored.lag.is_none() {
+            stored.needed.get_or_insert_default();
+        }
+    }
+
+    pub fn begin(&self, manifest: &Manifest) {
+        // A new archive is behind from the moment at which it was begun.
+        let reached =
+            (!manifest.images.is_empty()).then(|| manifest.covered_until.max(manifest.end.time));
+        let micros = reached.map_or(0, |it| now().0.saturating_sub(it.0).max(0));
+        self.lock().lag = Some((Duration::from_micros(micros as u64), Instant::now()));
+        self.note(manifest, None);
+    }
+
+    /// The manifest has all that was confirmed before `covered`.
+    pub fn note(&self, manifest: &Manifest, covered: Option<Instant>) {
+        let mut stored = self.lock();
+        if !manifest.images.is_empty() {
+            stored.end = Some(manifest.end.offset);
+            stored.needed = Some(NeededLog {
+                world: Some(manifest.world),
+                after: manifest.position.index,
+            });
+        }
+        stored.lag = covered.map(|it| (Duration::ZERO, it)).or(stored.lag);
+        stored.bytes = manifest.size_bytes();
+        stored.last_gap_end = (manifest.gaps().last()).map_or(Timestamp(0), |(_, [_, end])| end);
     }
 
     pub fn note_damage(&self, damage: &ArchiveError) {
         progress(&format!(
             "warning: {damage}, so the archive goes on from a new image; \
-             the points between that file and the image cannot be restored"
+             a restore or a search that needs that file will fail"
         ));
         self.lock().damage_found_at = now();
     }
@@ -92,12 +106,12 @@ impl Stored {
             (
                 "lag_seconds",
                 "How long ago the oldest commit that the archive may lack was confirmed.",
-                (seconds(now()) - seconds(self.covered_until)).max(0.0),
+                (self.lag).map_or(0.0, |(lag, at)| (lag + at.elapsed()).as_secs_f64()),
             ),
             (
                 "offset",
                 "The archive's latest commit.",
-                self.end.unwrap_or_default().0.0 as f64,
+                self.end.unwrap_or_default().0 as f64,
             ),
             (
                 "bytes",

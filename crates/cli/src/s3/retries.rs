@@ -23,8 +23,13 @@ const WAIT_SECONDS: [f32; 10] = [0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 10.0, 10.0, 10.0
 const SHORT_WAITS: usize = 2;
 /// A repeat has the first try's signature, which S3 takes for 15 minutes.
 const LAST_TRY_AFTER: Duration = Duration::from_secs(700);
-const PASSING_CODES: [&str; 4] = [
+/// An answer is given up if it has not begun after this long, and the time to send the request at 1 Mbit/s.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(20);
+const BYTES_PER_SECOND_MIN: u32 = 125_000;
+const PASSING_CODES: [&str; 6] = [
+    "ConditionalRequestConflict",
     "InternalError",
+    "OperationAborted",
     "RequestTimeout",
     "ServiceUnavailable",
     "SlowDown",
@@ -34,6 +39,7 @@ const PASSING_CODES: [&str; 4] = [
 pub(super) struct Connector {
     history: Arc<History>,
     headers: HeaderMap,
+    tries_once: bool,
 }
 
 #[derive(Debug, Default)]
@@ -45,6 +51,13 @@ struct History {
 }
 
 impl Connector {
+    pub fn without_retries() -> Self {
+        Connector {
+            tries_once: true,
+            ..Connector::default()
+        }
+    }
+
     /// Its requests fail if the object exists.
     pub fn only_if_absent(&self) -> Self {
         let mut connector = self.clone();
@@ -73,8 +86,11 @@ impl HttpConnector for Connector {
                 store: "S3",
                 source: error.into(),
             })?;
-        let history = Arc::clone(&self.history);
-        Ok(HttpClient::new(Sender { client, history }))
+        Ok(HttpClient::new(Sender {
+            client,
+            history: Arc::clone(&self.history),
+            tries_once: self.tries_once,
+        }))
     }
 }
 
@@ -82,19 +98,41 @@ impl HttpConnector for Connector {
 struct Sender {
     client: reqwest::Client,
     history: Arc<History>,
+    tries_once: bool,
+}
+
+pub(super) fn has_code(body: &str, code: &str) -> bool {
+    body.contains(&format!("<Code>{code}</Code>"))
+}
+
+/// Whether an answer that may be an error tells of a passing fault.
+pub(super) fn may_pass(status: u16, body: &str) -> bool {
+    matches!(status, 408 | 429 | 500 | 502..) || PASSING_CODES.iter().any(|it| has_code(body, it))
 }
 
 impl Sender {
     /// Gives the whole answer, and whether it tells of a passing fault.
     async fn try_once(&self, request: &HttpRequest) -> Result<(HttpResponse, bool), HttpError> {
-        let (head, body) = self.client.call(request.clone()).await?.into_parts();
+        let time_max = match *request.method() {
+            // Completing an upload can take minutes.
+            Method::POST => REQUEST_TIME_MAX,
+            _ => {
+                let bytes = request.body().content_length() as u64;
+                ANSWER_TIME_MAX + Duration::from_secs(bytes) / BYTES_PER_SECOND_MIN
+            }
+        };
+        let answer = tokio::time::timeout(time_max, self.client.call(request.clone())).await;
+        let answer = answer.map_err(|_| {
+            let error =
+                std::io::Error::other(format!("no answer came in {} s", time_max.as_secs()));
+            HttpError::new(HttpErrorKind::Timeout, error)
+        });
+        let (head, body) = answer??.into_parts();
         let body = body.bytes().await?;
         // The POST that completes an upload can fail after its status has been sent.
         let may_be_error = !head.status.is_success() || request.method() == Method::POST;
-        let has_code =
-            |code| String::from_utf8_lossy(&body).contains(&format!("<Code>{code}</Code>"));
-        let may_pass = matches!(head.status.as_u16(), 408 | 429 | 500 | 502..)
-            || (may_be_error && PASSING_CODES.into_iter().any(has_code));
+        let may_pass =
+            may_be_error && may_pass(head.status.as_u16(), &String::from_utf8_lossy(&body));
         Ok((HttpResponse::from_parts(head, body.into()), may_pass))
     }
 }
@@ -102,6 +140,9 @@ impl Sender {
 #[async_trait::async_trait]
 impl HttpService for Sender {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if self.tries_once {
+            return Ok(self.try_once(&request).await?.0);
+        }
         let History {
             has_connected,
             has_given_up,

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use crate::archives::{assert_all_sales, start, stop};
 use crate::backups::EndOnDrop;
@@ -59,6 +61,9 @@ impl Bucket {
                 let range = header("range: bytes=").and_then(|it| it.split_once('-'));
                 let range =
                     range.map(|(first, last)| [first, last].map(|it| it.parse::<usize>().unwrap()));
+                if range.is_some_and(|[first, _]| first >= bytes.len()) {
+                    return error(416, "InvalidRange");
+                }
                 let [first, last] = range
                     .unwrap_or([0, usize::MAX])
                     .map(|it| it.min(bytes.len() - 1));
@@ -119,6 +124,10 @@ fn start_bucket(world: &World, bucket: Arc<Mutex<Bucket>>) -> impl Fn(Command) -
             _ => Some(serve()),
         }
     });
+    pointing_at(address)
+}
+
+fn pointing_at(address: String) -> impl Fn(Command) -> Command {
     move |mut command| {
         command
             .env("AWS_ENDPOINT", format!("http://{address}"))
@@ -185,5 +194,78 @@ fn an_archive_outlasts_faulty_requests_kills_and_a_second_writer() {
     fails(
         &mut read(&["restore", "--check", PLACE]),
         ".image` is missing",
+    );
+}
+
+#[test]
+fn an_archive_believes_only_those_answers_of_s3_that_prove_something() {
+    let (world, bucket) = (
+        World::start(options().voters(1)),
+        Arc::<Mutex<Bucket>>::default(),
+    );
+    let (served, requests) = (
+        Arc::clone(&bucket),
+        Mutex::new(BTreeMap::<String, u32>::new()),
+    );
+    let calm = Arc::new(AtomicBool::new(false));
+    let is_calm = Arc::clone(&calm);
+    // Of each kind of request, the first and every sixteenth get an error that is no answer.
+    let address = meddler::start(&world.cluster.admin(0), move |request, _| {
+        let method = &request.head[0][..3];
+        let kind = format!("{method} {}", request.head[0].contains("manifest"));
+        let count = *(requests.lock().unwrap().entry(kind))
+            .and_modify(|it| *it += 1)
+            .or_default();
+        let is_faulty = !is_calm.load(Relaxed);
+        Some(match (method, count % 16) {
+            (_, 0) if is_faulty => Message::answer(404, "no route"),
+            ("PUT", 1) if is_faulty => error(409, "ConditionalRequestConflict"),
+            _ => served.lock().unwrap().serve(&request),
+        })
+    });
+    let in_s3 = pointing_at(address);
+    let once = || in_s3(following(&world, &["archive", PLACE, "--once"]));
+    for till in ["a", "b", "c"] {
+        world
+            .cluster
+            .admin(0)
+            .call("buy", serde_json::json!([till]))
+            .unwrap();
+        succeeds(&mut once());
+    }
+    for (name, (bytes, _)) in &mut bucket.lock().unwrap().objects {
+        bytes.truncate(if name.ends_with(".log") {
+            5
+        } else {
+            usize::MAX
+        });
+    }
+    fails(&mut once(), "has met a damaged file");
+    calm.store(true, Relaxed);
+    succeeds(once().args(["--erase-past", "--allow-data-loss"]));
+    assert!(
+        succeeds(&mut in_s3(world.command(&["restore", "--check", PLACE]))).contains("is intact")
+    );
+}
+
+#[test]
+fn an_archive_speaks_of_a_write_that_gets_no_answer_and_repeats_it() {
+    let (world, bucket) = (
+        World::start(options().voters(1)),
+        Mutex::<Bucket>::default(),
+    );
+    let has_hung = AtomicBool::new(false);
+    let address = meddler::start(&world.cluster.admin(0), move |request, _| {
+        if request.head[0].contains(".image") && !has_hung.swap(true, Relaxed) {
+            std::thread::sleep(Duration::from_secs(3600));
+        }
+        Some(bucket.lock().unwrap().serve(&request))
+    });
+    let once = following(&world, &["archive", PLACE, "--once"]);
+    let output = pointing_at(address)(once).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() && said.contains("it has waited"),
+        "{said}"
     );
 }

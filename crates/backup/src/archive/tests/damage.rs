@@ -6,7 +6,7 @@ use super::*;
 use crate::archive::part::{compress, decompress};
 
 /// An archive with three images or more, merged files and pieces.
-fn sample(seed: u64) -> (Source, Files) {
+pub fn sample(seed: u64) -> (Source, Files) {
     let (mut source, store) = (Source::new(seed), MemoryStore::default());
     let mut writer = Writer::start(store.for_process(None), &mut source, None, &[]).unwrap();
     for _ in 0..40 {
@@ -19,7 +19,7 @@ fn sample(seed: u64) -> (Source, Files) {
     (source, store.copy())
 }
 
-fn open(files: Files) -> Result<Archive> {
+pub fn open(files: Files) -> Result<Archive> {
     Archive::open(Arc::new(MemoryStore::of(files)))
 }
 
@@ -41,18 +41,14 @@ fn a_damaged_missing_or_foreign_file_is_named_and_gives_no_wrong_answer() {
         for (name, bytes) in &files {
             let others = (files.values().chain(foreign.values())).filter(|it| *it != bytes);
             let other = source.rng.choice(Vec::from_iter(others)).cloned();
-            for replacement in [None, other, Some(garbled(&mut source.rng, bytes).into())] {
-                let is_manifest = replacement.as_ref() == foreign.get(MANIFEST);
+            let garbled = Some(garbled(&mut source.rng, bytes).into());
+            for replacement in [None, other, garbled, foreign.get(name).cloned()] {
                 let is_missing = replacement.is_none();
                 let mut files = files.clone();
                 files.remove(name);
                 files.extend(replacement.map(|it| (name.clone(), it)));
                 let archive = open(files).unwrap();
                 let faults = archive.check_files().unwrap();
-                if name == MANIFEST && is_manifest {
-                    assert!(!faults.is_empty() && checksum_at(&archive, Point::End).is_err());
-                    continue;
-                }
                 if name == MANIFEST_COPY && is_missing {
                     assert!(faults.is_empty());
                     continue;

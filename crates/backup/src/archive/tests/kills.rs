@@ -43,7 +43,7 @@ fn expected_history(archive: &Archive, source: &Source) -> Vec<Recorded> {
     commits
 }
 
-fn check(archive: &Archive, source: &mut Source) {
+pub fn check(archive: &Archive, source: &mut Source) {
     let (first, last) = (archive.start().offset, archive.manifest().end.offset);
     let at = |offset: Offset| (offset, source.checksums[offset.0 as usize]);
     assert!(archive.check_files().unwrap().is_empty());
@@ -95,14 +95,14 @@ fn check(archive: &Archive, source: &mut Source) {
 
 /// What a writer has been told is stored, and what it has been allowed to lose.
 #[derive(Default)]
-struct Promises {
-    stored: Offset,
-    erased: Offset,
+pub struct Promises {
+    pub stored: Offset,
+    pub erased: Offset,
     /// The offsets of the images that it was sent.
     images: Vec<Offset>,
 }
 
-fn act(
+pub fn act(
     writer: &mut Writer,
     source: &mut Source,
     promises: &mut Promises,

@@ -1,13 +1,12 @@
 //! A store whose writer can be killed before or after any of its steps.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 
-use crate::archive::{MANIFEST, MANIFEST_COPY, Store};
+use crate::archive::{MANIFEST, MANIFEST_COPY, Store, StoreError, StoreResult};
 
 pub type Files = BTreeMap<String, Bytes>;
 
@@ -42,14 +41,16 @@ impl MemoryStore {
         self.files.lock().unwrap().clone()
     }
 
-    fn step(&self) -> io::Result<()> {
+    fn step(&self) -> StoreResult<()> {
         if let Some(left) = &mut *self.steps_left.lock().unwrap() {
-            *left = left.checked_sub(1).ok_or(io::Error::other("killed"))?;
+            *left = left
+                .checked_sub(1)
+                .ok_or(StoreError::Passing("killed".into()))?;
         }
         Ok(())
     }
 
-    fn change(&self, change: impl FnOnce(&mut Files) -> io::Result<()>) -> io::Result<()> {
+    fn change(&self, change: impl FnOnce(&mut Files) -> StoreResult<()>) -> StoreResult<()> {
         self.step()?;
         change(&mut self.files.lock().unwrap())?;
         self.step()
@@ -57,19 +58,23 @@ impl MemoryStore {
 }
 
 impl Store for MemoryStore {
-    fn list(&self) -> io::Result<Vec<String>> {
+    fn prepare(&self) -> StoreResult<()> {
+        Ok(())
+    }
+
+    fn list(&self) -> StoreResult<Vec<String>> {
         Ok(self.copy().into_keys().collect())
     }
 
-    fn read(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+    fn read(&self, name: &str, range: Range<u64>) -> StoreResult<Bytes> {
         self.before_read.as_ref().inspect(|it| it());
         let files = self.files.lock().unwrap();
-        let file = files.get(name).ok_or(ErrorKind::NotFound)?;
+        let file = files.get(name).ok_or(StoreError::Absent)?;
         let [start, end] = [range.start, range.end].map(|it| file.len().min(it as usize));
         Ok(file.slice(start..end))
     }
 
-    fn write(&self, name: &str, bytes: &Bytes) -> io::Result<()> {
+    fn write(&self, name: &str, bytes: &Bytes) -> StoreResult<()> {
         self.change(|files| {
             // Until the write has returned, any part of the file may be there.
             let earlier = files.insert(name.into(), bytes.slice(..bytes.len() / 2));
@@ -83,33 +88,30 @@ impl Store for MemoryStore {
         Ok(())
     }
 
-    fn delete(&self, name: &str) -> io::Result<()> {
+    fn delete(&self, name: &str) -> StoreResult<()> {
         self.change(|files| Ok(_ = files.remove(name)))
     }
 
-    fn read_manifest(&self) -> io::Result<Option<Bytes>> {
-        Ok(self.files.lock().unwrap().get(MANIFEST).cloned())
+    fn read_whole(&self, name: &str) -> StoreResult<Bytes> {
+        let files = self.files.lock().unwrap();
+        files.get(name).cloned().ok_or(StoreError::Absent)
     }
 
-    fn read_manifest_copy(&self) -> io::Result<Option<Bytes>> {
-        Ok(self.files.lock().unwrap().get(MANIFEST_COPY).cloned())
-    }
-
-    fn replace_manifest_copy(&self, bytes: &Bytes) -> io::Result<()> {
+    fn replace_manifest_copy(&self, bytes: &Bytes) -> StoreResult<()> {
         self.change(|files| Ok(_ = files.insert(MANIFEST_COPY.into(), bytes.clone())))
     }
 
-    fn claim_manifest(&self) -> io::Result<Option<Bytes>> {
+    fn claim_manifest(&self) -> StoreResult<Bytes> {
         let mut claimed = self.claimed.lock().unwrap();
-        *claimed = self.read_manifest()?;
-        Ok(claimed.clone())
+        *claimed = self.read_whole(MANIFEST).ok();
+        claimed.clone().ok_or(StoreError::Absent)
     }
 
-    fn replace_manifest(&self, bytes: &Bytes) -> io::Result<()> {
+    fn replace_manifest(&self, bytes: &Bytes) -> StoreResult<()> {
         let mut claimed = self.claimed.lock().unwrap();
         self.change(|files| {
             if files.get(MANIFEST) != claimed.as_ref() {
-                return Err(ErrorKind::AlreadyExists.into());
+                return Err(StoreError::Conflict);
             }
             files.insert(MANIFEST.into(), claimed.insert(bytes.clone()).clone());
             Ok(())

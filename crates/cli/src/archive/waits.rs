@@ -1,0 +1,112 @@
+//! How long the command waits for its store, and what it says meanwhile.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use worldkeep_backup::archive::{Patience, StoreError};
+
+use super::stored::Progress;
+use crate::terminal::progress;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const PAUSE_MAX: Duration = Duration::from_secs(8);
+const TURN: Duration = Duration::from_millis(250);
+/// It speaks of a step that takes this long, unless an error has spoken for it.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// A command that is to end by itself tries a step of its start for this long.
+const BRIEF_START_MAX: Duration = Duration::from_secs(60);
+
+pub struct Waits {
+    /// The steps under way, and when each began. The first is the oldest.
+    steps: Mutex<Vec<(String, Instant)>>,
+    spoke_at: Mutex<Instant>,
+    /// Until it has taken the archive over, it has nothing to lose by ending.
+    is_starting: AtomicBool,
+    is_brief: bool,
+    stop: Arc<AtomicBool>,
+    stored: Progress,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}
+
+impl Waits {
+    pub fn watch(
+        is_brief: bool,
+        stop: Arc<AtomicBool>,
+        stored: Progress,
+    ) -> std::io::Result<Arc<Waits>> {
+        let waits = Arc::new(Waits {
+            steps: Mutex::default(),
+            spoke_at: Mutex::new(Instant::now()),
+            is_starting: AtomicBool::new(true),
+            is_brief,
+            stop,
+            stored,
+        });
+        let watched = Arc::downgrade(&waits);
+        std::thread::Builder::new().spawn(move || {
+            while let Some(waits) = watched.upgrade() {
+                waits.tell_of_silence();
+                std::thread::sleep(TURN);
+            }
+        })?;
+        Ok(waits)
+    }
+
+    pub fn end_start(&self) {
+        self.is_starting.store(false, Relaxed);
+    }
+
+    fn tell_of_silence(&self) {
+        let oldest = lock(&self.steps).first().cloned();
+        if let Some((step, began)) = oldest
+            && began.max(*lock(&self.spoke_at)).elapsed() > SILENCE_MAX
+        {
+            let seconds = began.elapsed().as_secs();
+            self.warn(&format!(
+                "it has waited {seconds} s to {step}, so the archive is falling behind"
+            ));
+        }
+    }
+
+    fn warn(&self, text: &str) {
+        *lock(&self.spoke_at) = Instant::now();
+        self.stored.hold_all_until_known();
+        progress(&format!("warning: {text}"));
+    }
+
+    fn gives_up(&self, step: &str, error: &StoreError) -> bool {
+        let is_long =
+            |(it, began): &(String, Instant)| it == step && began.elapsed() > BRIEF_START_MAX;
+        self.is_starting.load(Relaxed)
+            && (matches!(error, StoreError::Refused(_))
+                || self.stop.load(Relaxed)
+                || self.is_brief && lock(&self.steps).iter().any(is_long))
+    }
+}
+
+impl Patience for Waits {
+    fn begins(&self, step: &str) {
+        lock(&self.steps).push((step.into(), Instant::now()));
+    }
+
+    fn ends(&self, step: &str) {
+        let mut steps = lock(&self.steps);
+        let place = steps.iter().position(|(it, _)| it == step);
+        steps.remove(place.expect("it has begun"));
+    }
+
+    fn waits_after(&self, step: &str, error: &StoreError, failures: u32) -> bool {
+        if self.gives_up(step, error) {
+            return false;
+        }
+        self.warn(&format!(
+            "cannot {step}, so the archive is falling behind: {error}"
+        ));
+        std::thread::sleep(PAUSE_MAX.min(FIRST_PAUSE * (1 << (failures - 1).min(8))));
+        true
+    }
+}
