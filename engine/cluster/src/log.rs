@@ -3,7 +3,6 @@
 //! Memory is bounded by the tail and a few runs that were read back from disk. Only entries that
 //! are safe elsewhere leave the tail: synced ones on a voter, released ones on an edge.
 
-use std::borrow::Borrow;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
@@ -60,10 +59,15 @@ impl ReplicaLog {
     }
 
     /// A log whose entries are all on disk.
-    pub fn of(base: Position, entries: impl IntoIterator<Item = impl Borrow<Position>>) -> Self {
+    pub fn on_disk(base: Position, entries: impl Iterator<Item = Position>) -> Self {
         let mut log = Self::starting_after(base);
-        (entries.into_iter()).for_each(|entry| log.extend_to(*entry.borrow()));
+        entries.for_each(|entry| log.extend_to(entry));
         log
+    }
+
+    #[cfg(test)]
+    pub fn of(base: Position, entries: &[Position]) -> Self {
+        Self::on_disk(base, entries.iter().copied())
     }
 
     pub fn base(&self) -> Position {

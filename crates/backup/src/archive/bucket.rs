@@ -11,10 +11,33 @@ use super::{MANIFEST, MANIFEST_COPY, Store, StoreError, StoreResult};
 
 /// Begins the name of the object with which a writer tests the store.
 const PROBE: &str = "probe-";
-/// A request whose answer was lost may yet take effect, and spoil a test.
-const PROBES_MAX: u32 = 3;
+/// A late request of its own, or another writer's deletion, may spoil one.
+const TRIES_OF_A_TEST: u32 = 3;
 const NO_TAG: &str = "\"00000000000000000000000000000000\"";
 const UNFIT: &str = "this store does not honour conditional writes, which an archive needs to keep a second writer out";
+
+#[derive(Clone, Copy)]
+enum Test {
+    OwnTag,
+    OtherTag,
+    Absence,
+}
+
+/// Each with what it means to fail it.
+const TESTS: &[(Test, &str)] = &[
+    (
+        Test::OwnTag,
+        "it refused an If-Match that had the object's entity tag",
+    ),
+    (
+        Test::OtherTag,
+        "it took an If-Match that had another entity tag",
+    ),
+    (
+        Test::Absence,
+        "it took an If-None-Match although the object exists",
+    ),
+];
 
 /// What must be there for a write to take effect.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +68,7 @@ pub trait Objects: Send + Sync {
 pub struct Bucket<O> {
     objects: O,
     probe: String,
+    untried: Mutex<&'static [(Test, &'static str)]>,
     /// The entity tag of the manifest that it is to replace, if there is one.
     claimed: Mutex<Option<String>>,
     /// That of the manifest's copy, as it was last seen.
@@ -59,6 +83,7 @@ impl<O: Objects> Bucket<O> {
         Bucket {
             objects,
             probe: format!("{PROBE}{random:016x}"),
+            untried: Mutex::new(TESTS),
             claimed: Mutex::default(),
             copy_tag: Mutex::default(),
             stored: Mutex::default(),
@@ -79,21 +104,28 @@ impl<O: Objects> Bucket<O> {
         Ok(if_present(self.objects.get(name))?.unzip())
     }
 
-    /// Which conditional write the store got wrong, if any.
-    fn failed_condition(&self) -> StoreResult<Option<&'static str>> {
+    /// Whether the store treats a write with this condition as it should.
+    fn passes(&self, test: Test) -> StoreResult<bool> {
         let bytes = Bytes::from_static(b"A test of conditional writes. It may be deleted.\n");
-        let takes = |mut tag| self.put_over(&self.probe, &mut tag, &bytes);
-        let tag = self.objects.put(&self.probe, &bytes, Over::Anything)?;
-        Ok(if !takes(Some(tag))? {
-            Some("it refused an If-Match that had the object's entity tag")
-        } else if takes(Some(NO_TAG.into()))? {
-            Some("it took an If-Match that had another entity tag")
-        } else if takes(None)? {
-            Some("it took an If-None-Match although the object exists")
-        } else {
-            None
-        })
+        for _ in 0..TRIES_OF_A_TEST {
+            let own = self.objects.put(&self.probe, &bytes, Over::Anything)?;
+            let mut tag = match test {
+                Test::OwnTag => Some(own),
+                Test::OtherTag => Some(NO_TAG.into()),
+                Test::Absence => None,
+            };
+            if self.put_over(&self.probe, &mut tag, &bytes)? == matches!(test, Test::OwnTag) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
+}
+
+/// A killed writer may have left one behind.
+pub(super) fn is_probe(name: &str) -> bool {
+    let random = name.strip_prefix(PROBE);
+    random.is_some_and(|it| it.len() == 16 && it.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 fn still_at_work() -> StoreError {
@@ -104,25 +136,25 @@ fn still_at_work() -> StoreError {
 
 impl<O: Objects> Store for Bucket<O> {
     fn prepare(&self) -> StoreResult<()> {
-        let mut failed = self.failed_condition()?;
-        for _ in 1..PROBES_MAX {
-            if failed.is_some() {
-                failed = self.failed_condition()?;
+        let mut untried = self.untried.lock().expect("no holder panics");
+        let mut result = Ok(());
+        while let [(test, fault), rest @ ..] = *untried {
+            if !self.passes(*test)? {
+                result = Err(StoreError::Refused(format!("{UNFIT}: {fault}")));
+                break;
             }
+            *untried = rest;
         }
         match self.objects.delete(&self.probe) {
             // Until something is to be deleted, a key may do without that right.
-            Err(StoreError::Refused(_)) => {}
-            deleted => deleted?,
+            Ok(()) | Err(StoreError::Refused(_)) => result,
+            Err(error) => Err(error),
         }
-        failed.map_or(Ok(()), |it| {
-            Err(StoreError::Refused(format!("{UNFIT}: {it}")))
-        })
     }
 
     fn list(&self) -> StoreResult<Vec<String>> {
         let mut names = self.objects.list()?;
-        names.retain(|name| !name.starts_with(PROBE));
+        names.retain(|name| *name != self.probe);
         Ok(names)
     }
 

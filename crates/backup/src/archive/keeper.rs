@@ -60,7 +60,7 @@ impl Keeper {
             keep,
             files_named: 0,
             image: None,
-            dropped: Vec::new(),
+            dropped: takeover.probes,
             spared: Vec::new(),
             unproved: Vec::new(),
             damaged_images: Vec::new(),

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use super::bucket::is_probe;
 use super::choice::{Choice, has_any};
 use super::part::PartFile;
 use super::{ArchiveError, Manifest, Result, Store, StoreError};
@@ -16,13 +17,15 @@ pub(super) struct Takeover {
     /// The data files that it does not name.
     pub strays: Vec<String>,
     pub lacks_files: bool,
+    /// What killed writers have left of their tests of the store.
+    pub probes: Vec<String>,
 }
 
 /// After an error it has changed nothing, unless the store failed.
 pub(super) fn take_over(store: &dyn Store, run: u64) -> Result<Takeover> {
     store.prepare()?;
     // Once the manifest is replaced, a later writer may add files. So they are listed first.
-    let listed = store.list()?;
+    let (probes, listed): (Vec<_>, Vec<_>) = store.list()?.into_iter().partition(|it| is_probe(it));
     for _ in 0..TRIES_MAX {
         let (manifest, mended) = match (Choice::for_writer(store), listed.first()) {
             (Err(ArchiveError::NoManifest), Some(name)) => {
@@ -49,6 +52,7 @@ pub(super) fn take_over(store: &dyn Store, run: u64) -> Result<Takeover> {
             manifest,
             mended,
             strays,
+            probes,
         });
     }
     Err(ArchiveError::TakenOver)

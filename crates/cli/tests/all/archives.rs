@@ -1,7 +1,5 @@
 //! `worldkeep archive`, and restoring what it keeps.
 
-mod claims;
-
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 

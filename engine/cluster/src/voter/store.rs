@@ -111,7 +111,7 @@ impl VoterStore {
         cx.incarnations = Some(metadata.incarnations);
         cx.format_level = metadata.format_level;
         let mut store = Self {
-            log: ReplicaLog::of(disk.base, disk.entries.iter()),
+            log: ReplicaLog::on_disk(disk.base, disk.entries.iter()),
             remembered_commits,
             remembering_due: None,
             lost_commits: Vec::new(),

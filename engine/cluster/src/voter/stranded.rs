@@ -18,7 +18,7 @@ pub(super) struct Stranded {
 
 impl Stranded {
     pub fn new(pieces: &[Piece]) -> Self {
-        let as_log = |piece: &Piece| ReplicaLog::of(piece.base, piece.entries.iter());
+        let as_log = |piece: &Piece| ReplicaLog::on_disk(piece.base, piece.entries.iter());
         Self {
             pieces: pieces.iter().map(as_log).collect(),
             reading: None,

@@ -30,6 +30,7 @@ struct Server {
     rng: fastrand::Rng,
     conditions: Conditions,
     ignores_deletions: bool,
+    bad_reads_of_logs: u32,
     /// Writes of a manifest that are still on their way.
     late: Vec<Request>,
 }
@@ -93,6 +94,10 @@ impl Objects for Faulty {
     }
 
     fn get_range(&self, name: &str, range: Range<u64>) -> StoreResult<Bytes> {
+        if name.ends_with(".log") && self.server().bad_reads_of_logs > 0 {
+            self.server().bad_reads_of_logs -= 1;
+            return Err(StoreError::Damaged("a bad sector".into()));
+        }
         let (file, _) = self.get(name)?;
         let [start, end] = [range.start, range.end].map(|it| file.len().min(it as usize));
         Ok(file.slice(start..end))
@@ -135,7 +140,7 @@ impl Objects for Faulty {
 
     fn delete(&self, name: &str) -> StoreResult<()> {
         let is_ignored = self.server().ignores_deletions;
-        self.request(|files| Ok(files.retain(|it, _| is_ignored || it != name)))
+        self.request(|files| Ok(_ = (!is_ignored).then(|| files.remove(name))))
     }
 }
 
@@ -298,4 +303,28 @@ fn an_erasure_fails_if_its_files_stay() {
         writer.collector.erase_past(),
         Err(ArchiveError::NotDeleted(_))
     ));
+}
+
+#[test]
+fn a_file_that_cannot_be_read_is_damaged_only_after_several_tries() {
+    let (mut source, files) = super::damage::sample(1);
+    let last = open(files.clone())
+        .unwrap()
+        .manifest()
+        .images
+        .last()
+        .unwrap()
+        .number;
+    for (failures, new_images) in [(2, 0), (u32::MAX, 1)] {
+        let bucket = Faulty::new(1);
+        bucket.server().files = files.clone();
+        bucket.server().bad_reads_of_logs = failures;
+        Writer::start(bucket.store(), &mut source, None, &[]).unwrap();
+        let archive = open(bucket.server().files.clone()).unwrap();
+        assert_eq!(
+            archive.manifest().images.last().unwrap().number,
+            last + new_images
+        );
+        assert!(archive.check_files().unwrap().is_empty());
+    }
 }
