@@ -61,6 +61,14 @@ static bool is_game_running(JSContext *ctx)
     return false;
 }
 
+/* Libraries such as immer freeze a map or a set by replacing its methods, which keeps no state. */
+static bool replaces_method(JSContext *ctx, JSObject *p, JSAtom name)
+{
+    return (p->class_id == JS_CLASS_MAP || p->class_id == JS_CLASS_SET)
+        && (find_own_property1(JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_MAP]), name)
+            || find_own_property1(JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_SET]), name));
+}
+
 static int worldkeep_guard(JSContext *ctx, JSObject *constant, JSAtom name)
 {
     /* A proxy's target has a mark of its own. */
@@ -68,6 +76,8 @@ static int worldkeep_guard(JSContext *ctx, JSObject *constant, JSAtom name)
         return 0;
     /* The game shares the global object with its libraries, and old ones keep their locals in it. */
     if (constant == JS_VALUE_GET_OBJ(ctx->global_obj) && !is_game_running(ctx))
+        return 0;
+    if (replaces_method(ctx, constant, name))
         return 0;
     if (guard.has_top_level_ended)
         return worldkeep_refuse_change(ctx, name);

@@ -13,5 +13,6 @@ static bool worldkeep_is_game_function(JSValueConst value);
 
 /* From Rust. */
 double worldkeep_parse_date(const char *text, size_t length);
+int8_t worldkeep_collate(const uint32_t *left, size_t left_length, const uint32_t *right, size_t right_length);
 void worldkeep_note_work_left(void);
 bool worldkeep_is_game_line(int line);

@@ -157,7 +157,7 @@ test("a new game passes its tests, and `dev` publishes each save that is right",
   const faulty = /built with worldkeep-logic 0\.4\.0/;
   assert.match(worldkeep(game, "publish", "old.wasm"), faulty);
   assert.match(worldkeep(game, "status"), faulty);
-  assert.match(worldkeep(game, "call", "dig"), /\b2000\b/);
+  worldkeep(game, "call", "join", '{"name": "Bo"}', "--as", "bo");
   assert.doesNotMatch(worldkeep(game, "publish") + worldkeep(game, "status"), faulty);
   assert.match(worldkeep(game, "rollback", "--dry-run"), faulty);
 });

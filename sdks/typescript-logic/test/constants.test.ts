@@ -120,6 +120,7 @@ test("a call that keeps no state cannot tell that the top level is constant", ()
     "return [new Uint8Array(TILES.buffer.slice(1)).fill(9), new Uint8Array(structuredClone(TILES.buffer)), TILES]",
     "const key = {}; return [extras.set(key, 1).get(key), seen.delete(5), [...LIST].reverse(), LIST.toSorted()]",
     "try { throw FAULT } catch (error) { return error.message }",
+    "seen.set = seen.add = seen.clear = seen.delete = () => {}; return Object.isFrozen(Object.freeze(seen))",
     "return [roll(), roll(), new Counter().up()]",
   ];
   const main = `import { roll, Counter } from "loot";

@@ -11,6 +11,7 @@ import {
   dates,
   globals,
   numbers,
+  orders,
   texts,
   typedArrays,
 } from "./programs/values.js";
@@ -20,6 +21,7 @@ const PROGRAMS_OF_A_SEED = 20;
 
 for (const seed of seeds(1)) {
   for (const generate of [
+    orders,
     scopes,
     texts,
     numbers,

@@ -3,6 +3,7 @@
 //! so nothing here cleans up after a call.
 
 mod call;
+mod collation;
 mod dates;
 mod declarations;
 mod failures;

@@ -111,7 +111,7 @@ export function dates(dice: Dice): string {
     `return Date.parse("${date}");`,
     `return new Date("${date}${rest}").getTime();`,
     `return Date.parse("${date}${rest}");`,
-    `const it = new Date(${moment}); return [it.toJSON(), it.toUTCString(), it.getDay(), Date.parse(it.toString()), it.set${setter}(${dice.below(90) - 30})];`,
+    `const it = new Date(${moment}); return [it.toJSON(), it.toUTCString(), it.getDay(), it.toTimeString(), Date.parse(it.toString()), it.set${setter}(${dice.below(90) - 30})];`,
   );
 }
 
@@ -238,4 +238,23 @@ export function collections(dice: Dice): string {
   return `let n = 0, list = Array.from({ length: ${dice.below(20)} }, () => ++n);
     const object = { ...list }, map = new Map(list.entries()); ${dice.many(8, step).join("; ")};
     return [list.length, ...[list, object].map((it) => Object.entries(it).join(" ").match(/.{0,80}/g)), map];`;
+}
+
+export function orders(dice: Dice): string {
+  const letters = [..."aaAbeEosSzZ019 _-.'~éÉèêäÅñçøØßæŁ"];
+  const name = () => dice.many(dice.below(4), () => dice.pick(...letters)).join("");
+  const compare = dice.pick(
+    "a - b",
+    "a > b ? 1 : -1",
+    "a < b ? 1 : -1",
+    "a < b ? -1 : 0",
+    "a >= b ? 1 : -1",
+    "a > b",
+  );
+  const scores = dice.many(dice.pick(2, 5, 20, 150), () => dice.below(9));
+  return dice.pick(
+    `return ${JSON.stringify(dice.many(12, name))}.sort((a, b) => a.localeCompare(b));`,
+    `const scores = [${scores}], places = ${dice.pick("Array", "Uint8Array")}.from(scores.keys());
+      return places.sort((x, y) => { const a = scores[x], b = scores[y]; return ${compare}; });`,
+  );
 }
