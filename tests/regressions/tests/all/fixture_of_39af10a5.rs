@@ -19,7 +19,7 @@ fn the_disks_of_the_voters_and_the_spare_open() {
 
 #[test]
 fn the_backup_restores_to_its_end() {
-    restore_to_the_end(RELEASE);
+    restore_to_the_end(RELEASE, "world.backup");
 }
 
 #[test]

@@ -34,7 +34,7 @@ fn the_disks_of_the_voters_and_the_spare_open() {
 
 #[test]
 fn the_backup_restores_to_its_end() {
-    restore_to_the_end(RELEASE);
+    restore_to_the_end(RELEASE, "world.backup");
 }
 
 #[test]
@@ -42,7 +42,7 @@ fn the_backup_restores_to_before_its_last_migration_which_then_runs_as_it_did() 
     repeat_the_last_migration(RELEASE, BEFORE_LAST_MIGRATION);
 }
 
-/// Release 0.3.0's world has all that this one has, so its tests call these functions too.
+/// Later releases' worlds have all that this one has, so their tests call these functions too.
 pub fn open_the_disks(release: &str) {
     let directory = unpack_release(release);
     let secret = format!("key-of-the-disks-of-{release}");
@@ -67,13 +67,13 @@ pub fn open_the_disks(release: &str) {
     check(cluster, directory.path(), &secret);
 }
 
-pub fn restore_to_the_end(release: &str) {
+pub fn restore_to_the_end(release: &str, name: &str) {
     let directory = unpack_release(release);
-    let secret = format!("key-of-the-backup-of-{release}");
+    let secret = format!("key-of-{name}-of-{release}");
     let store = store(directory.path(), &secret);
     let options =
         LocalOptions::for_tests().configure(move |_, config| config.outgoing = vec![store.clone()]);
-    let cluster = restore_with(options, &directory.path().join("world.backup"), &[]);
+    let cluster = restore_with(options, &directory.path().join(name), &[]);
     check(cluster, directory.path(), &secret);
 }
 

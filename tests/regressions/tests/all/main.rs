@@ -3,6 +3,7 @@
 mod caches;
 mod changes;
 mod fixture;
+mod fixture_of_0cc837cd;
 mod fixture_of_39af10a5;
 mod fixture_of_a7d56ffb;
 mod fixture_of_afed090d;
