@@ -1,12 +1,11 @@
 //! How much of an edge's memory a world takes, and what edges with less memory than the voters allow.
 //!
 //! Their limits are among the engine's counters, so that they outlast a failover. They hold back
-//! publishes and large tables, but never the rest of the game: the world does not depend on any edge.
+//! publishes, large tables and very large transactions, but never the rest of the game: the world does not depend on any edge.
 
-use crate::memory::SCHEMA_COPIES;
 use crate::system::COUNTERS;
 use crate::timers::stored;
-use crate::{Cause, MemoryLimit, Table, Transaction, World, memory_of};
+use crate::{Cause, Footprint, MemoryLimit, Table, Transaction, World};
 use std::collections::BTreeMap;
 use worldkeep_schema::Codec;
 use worldkeep_schema::limits::NAME_BYTES_MAX;
@@ -18,6 +17,8 @@ const LIMIT_KEY: &[u8] = b"\x01\x05edge ";
 /// The pieces of a migration are joined, and then become a table beside the old one.
 const PIECE_COPIES: usize = 3;
 const EDGES_NAMED_MAX: usize = 8;
+/// An edge runs no module and keeps no log, so a small one keeps back half as much as a voter.
+pub const EDGE_OTHER_USES_BYTES: usize = crate::OTHER_USES_BYTES / 2;
 
 /// As much of an edge's name as a counter holds. The end is kept, since it has the port.
 pub fn edge_name_as_kept(name: &str) -> &str {
@@ -25,13 +26,16 @@ pub fn edge_name_as_kept(name: &str) -> &str {
     &name[name.ceil_char_boundary(start)..]
 }
 
-impl World {
-    fn copy_bytes(&self) -> usize {
-        let tables: usize = self.store.tables().map(|it| it.size_bytes()).sum();
-        let schema = self.catalog.schema_bytes * SCHEMA_COPIES / 2;
-        tables + schema + self.streams.size_bytes() + self.module_bytes()
+impl MemoryLimit {
+    /// What the edge with this limit has for applying one transaction, in a world of this size. The
+    /// other half of what the world leaves is the clients'.
+    pub(crate) fn edge_room_for_transaction(self, world_bytes: usize) -> usize {
+        let kept_back = EDGE_OTHER_USES_BYTES.clamp(self.full / 7, self.full);
+        self.full.saturating_sub(world_bytes) / 2 + kept_back / 4
     }
+}
 
+impl World {
     /// About what it takes of an edge's memory.
     pub fn edge_bytes(&self) -> usize {
         let pieces = self
@@ -40,12 +44,12 @@ impl World {
             .iter()
             .filter(|_| self.staged.module.is_some());
         let migration: usize = pieces.map(|it| it.len()).sum();
-        self.copy_bytes() + self.added_bytes() + migration * PIECE_COPIES
+        self.footprint().edge + migration * PIECE_COPIES
     }
 
     /// What a voter holds even while it writes no checkpoint.
     pub fn least_voter_bytes(&self) -> usize {
-        2 * (self.copy_bytes() + self.staged.size_bytes()) + self.added_bytes()
+        2 * (self.footprint().edge + self.staged.size_bytes()) - self.added_bytes()
     }
 
     /// The least limit on [`World::edge_bytes`], if an edge has less memory than the voters.
@@ -66,35 +70,45 @@ impl World {
         limits.collect()
     }
 
-    /// What a publish may take for the sake of such an edge. Like all room, it is counted for a
-    /// voter, on which rows and indexes take twice as much or more.
-    pub fn room_for_publish_on(&self, edge: MemoryLimit) -> usize {
+    pub(crate) fn room_for_publish_on(&self, edge: MemoryLimit) -> usize {
         let left_until = |size: usize| size.saturating_sub(self.edge_bytes());
-        2 * edge.room_for_publish(left_until(edge.nearly_full), left_until(edge.full))
+        edge.room_for_publish(left_until(edge.nearly_full), left_until(edge.full))
     }
 
-    /// Names the edges that leave a publish less room than the voters do.
+    /// Names the edges that may refuse a publish which the voters have room for.
     pub fn edges_that_limit_publishes(&self) -> Option<String> {
-        let rooms = self.edge_limits().into_iter().filter_map(|(name, limit)| {
-            Some((self.room_for_publish_on(MemoryLimit::of(limit)?), name))
-        });
-        let of_voters = self.voters_room_for_publish();
-        listed(rooms.filter(|it| it.0 < of_voters))
+        self.tightest_edges(self.voters_room_for_publish(), |it| {
+            self.room_for_publish_on(it)
+        })
     }
 
-    /// Like all room, it is counted for a voter.
     pub(crate) fn room_for_table_on(&self, edge: MemoryLimit, table: &Table) -> usize {
-        let for_large = 2 * edge.nearly_full.saturating_sub(self.edge_bytes());
-        for_large.max((2 * edge.large).saturating_sub(memory_of(table)))
+        let for_large = edge.nearly_full.saturating_sub(self.edge_bytes());
+        for_large.max(edge.large.saturating_sub(Footprint::of_table(table).edge))
     }
 
-    /// Names the edges that leave this table less room than the voters do.
+    /// Names the edges that may refuse this table rows which the voters have room for.
     pub fn edges_that_limit_table(&self, table: &Table) -> Option<String> {
-        let rooms = self.edge_limits().into_iter().filter_map(|(name, limit)| {
-            Some((self.room_for_table_on(MemoryLimit::of(limit)?, table), name))
-        });
-        let of_voters = self.voters_room_for_table(table);
-        listed(rooms.filter(|it| it.0 < of_voters))
+        self.tightest_edges(self.voters_room_for_table(table), |it| {
+            self.room_for_table_on(it, table)
+        })
+    }
+
+    /// An edge needs half as much as a voter for most things, and as much for some.
+    fn tightest_edges(
+        &self,
+        of_voters: usize,
+        room_on: impl Fn(MemoryLimit) -> usize,
+    ) -> Option<String> {
+        let least = room_on(self.edge_limit()?);
+        let rooms = (self.edge_limits().into_iter())
+            .filter_map(|(name, limit)| Some((room_on(MemoryLimit::of(limit)?), name)));
+        listed(rooms.filter(|it| it.0 < of_voters / 2 || (it.0 == least && least < of_voters)))
+    }
+
+    /// The name of the one whose limit is [`World::edge_limit`].
+    pub fn smallest_edge(&self) -> Option<String> {
+        Some(self.edge_limits().into_iter().min_by_key(|it| it.1)?.0)
     }
 
     /// Says which nodes keep large tables from growing, unless all the voters do.

@@ -8,10 +8,10 @@ use crate::stream::KEPT_ROOM_FACTOR;
 use crate::streams::STREAM_BYTES;
 use crate::system::{COUNTERS, RUNS, TIMERS};
 use crate::timers::stored;
-use crate::{Cause, Stream, Timer, Transaction, World};
+use crate::{Cause, Footprint, Stream, Timer, Transaction, World};
 use std::collections::BTreeMap;
 use worldkeep_schema::{CallDef, CallId, Codec, Field, Identity, Schema, TableId, Type};
-use worldkeep_store::{Fill, Table, WiderColumn};
+use worldkeep_store::Table;
 
 /// The world is nearly full when less than one part in this many of its limit is left.
 const RESERVE_SHARE: usize = 8;
@@ -26,9 +26,6 @@ pub const OTHER_USES_BYTES: usize = 512 << 20;
 /// A module that is being published is in the request, the links, the log, both worlds and the
 /// compiler, beside the modules before it. Publishes in a row took up to 25 times its length.
 const MODULE_COPIES: usize = 32;
-/// Each world has its schema, its tables' definitions and their layouts. With the module's
-/// description and what queries keep, random schemas took over nine times their size.
-pub(crate) const SCHEMA_COPIES: usize = 10;
 
 /// Under a [`Ration`], the streams of one identity share room for this many outcomes.
 const HELD_OUTCOMES_MAX: u64 = 4096;
@@ -44,18 +41,7 @@ const BINDING_KEY: &[u8] = b"\x01\x07binding";
 
 /// About what a table takes of a voter's memory.
 pub fn memory_of(table: &Table) -> usize {
-    on_a_voter(table.size_bytes(), table.row_bytes()) + table.added_bytes()
-}
-
-/// What it takes besides once it has these wider columns, and these added ones.
-pub fn memory_of_growth(table: &Table, wider: &[WiderColumn], fills: &[Fill]) -> usize {
-    let (size_bytes, row_bytes) = table.growth_bytes(wider, Fill::bytes_of(fills));
-    on_a_voter(size_bytes, row_bytes)
-}
-
-/// What indexes of this size in one copy of the world take of a voter's memory.
-pub fn memory_of_indexes(index_bytes: usize) -> usize {
-    on_a_voter(index_bytes, 0)
+    Footprint::of_table(table).voter
 }
 
 /// One copy that is encoded, and one that is not.
@@ -78,26 +64,17 @@ fn memory_of_outcomes(kept_bytes: usize) -> usize {
     on_a_voter(KEPT_ROOM_FACTOR * kept_bytes, kept_bytes)
 }
 
-/// What is left of a publish's `room` once `what` has taken its part, or the words of the refusal.
-pub fn room_after(
+fn on_a_voter(copy_bytes: usize, encoded_bytes: usize) -> usize {
+    Footprint::of_rows(copy_bytes, encoded_bytes).voter
+}
+
+/// For what only voters hold.
+fn check_on_voters(
     room: usize,
     needed: usize,
     what: impl FnOnce() -> String,
-) -> Result<usize, String> {
-    room.checked_sub(needed).ok_or_else(|| {
-        format!(
-            "{} needs {} MiB of each voter's memory or more, and {} MiB are left",
-            what(),
-            needed.div_ceil(1 << 20),
-            room >> 20
-        )
-    })
-}
-
-/// A voter keeps two copies of the world. Its checkpoints also hold on to what changes while they
-/// are written, which may be everything.
-fn on_a_voter(copy_bytes: usize, encoded_bytes: usize) -> usize {
-    2 * copy_bytes + encoded_bytes
+) -> Result<(), String> {
+    (Footprint::once(room).after(Footprint::once(needed), what)).map(drop)
 }
 
 /// The sizes of a world, in a voter's memory, at which it is treated differently.
@@ -153,7 +130,7 @@ impl MemoryLimit {
     pub fn check_module(self, module_bytes: usize, data_bytes: usize) -> Result<(), String> {
         let room = (self.full.saturating_sub(data_bytes)).saturating_add(self.kept_back() / 2);
         let what = || format!("passing on a module of {} KiB", module_bytes >> 10);
-        room_after(room, module_bytes * MODULE_COPIES, what).map(drop)
+        check_on_voters(room, module_bytes * MODULE_COPIES, what)
     }
 }
 
@@ -220,11 +197,9 @@ impl TableSizes {
 }
 
 impl World {
-    /// About what it takes of a voter's memory. It takes a pass over the tables, but not the rows.
+    /// About what it takes of a voter's memory.
     pub fn memory_bytes(&self) -> usize {
-        let tables: usize = self.store.tables().map(memory_of).sum();
-        let schema = self.catalog.schema_bytes * SCHEMA_COPIES;
-        tables + schema + self.stream_memory_bytes() + on_a_voter(self.module_bytes(), 0)
+        self.footprint().voter
     }
 
     /// The part of that which is streams, with the outcomes that they keep.
@@ -292,13 +267,13 @@ impl World {
     }
 
     /// How much memory a publish may take, even for a moment, besides a module of this length.
-    pub fn room_for_publish(&self, module_bytes: usize) -> Result<usize, String> {
-        let of_edges = self.edge_limit().map(|it| self.room_for_publish_on(it));
-        let room = self
-            .voters_room_for_publish()
-            .min(of_edges.unwrap_or(usize::MAX));
-        let growth = on_a_voter(module_bytes.saturating_sub(self.module_bytes()), 0);
-        room_after(room, growth, || "the larger module".into())
+    pub fn room_for_publish(&self, module_bytes: usize) -> Result<Footprint, String> {
+        let room = Footprint {
+            voter: self.voters_room_for_publish(),
+            edge: (self.edge_limit()).map_or(usize::MAX, |it| self.room_for_publish_on(it)),
+        };
+        let growth = Footprint::per_copy(module_bytes.saturating_sub(self.module_bytes()));
+        room.after(growth, || "the larger module".into())
     }
 
     /// Whether a publish of a module of this length may begin.
@@ -320,8 +295,11 @@ impl World {
                 let left = limit.full.saturating_sub(self.taken_of(limit));
                 let room = left.saturating_add(limit.kept_back() / 2);
                 let what = || format!("a schema of {} KiB", schema_bytes >> 10);
-                room_after(room, schema_bytes * MODULE_COPIES, what)?;
-                room_after(self.room_for_publish(0)?, growth * SCHEMA_COPIES, what).map(drop)
+                check_on_voters(room, schema_bytes * MODULE_COPIES, what)?;
+                (self
+                    .room_for_publish(0)?
+                    .after(Footprint::of_schema(growth), what))
+                .map(drop)
             })
     }
 
@@ -337,9 +315,11 @@ impl World {
     }
 
     /// How much more memory a table may take before it is refused new rows.
-    pub fn room_for_table(&self, table: &Table) -> usize {
-        let of_edges = (self.edge_limit()).map(|it| self.room_for_table_on(it, table));
-        (self.voters_room_for_table(table)).min(of_edges.unwrap_or(usize::MAX))
+    pub fn room_for_table(&self, table: &Table) -> Footprint {
+        Footprint {
+            voter: self.voters_room_for_table(table),
+            edge: (self.edge_limit()).map_or(usize::MAX, |it| self.room_for_table_on(it, table)),
+        }
     }
 
     /// By the voter's number.

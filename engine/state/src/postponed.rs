@@ -4,7 +4,7 @@
 //! groups may be [left unfiled](Table::replace_unfiled) until somebody reads the index.
 
 use crate::system::is_system;
-use crate::{Table, Transaction, TransactionError, World, memory_of_indexes};
+use crate::{Footprint, Table, Transaction, TransactionError, World};
 use worldkeep_schema::{ColumnMask, TableId};
 use worldkeep_store::SlotId;
 
@@ -50,7 +50,8 @@ impl Postponed {
         row: &[u8],
         changed: ColumnMask,
     ) {
-        let unfiled_bytes = self.unfiled_bytes + memory_of_indexes(table.unfiled_row_bytes());
+        let unfiled_bytes =
+            self.unfiled_bytes + Footprint::per_copy(table.unfiled_row_bytes()).voter;
         let may_add = unfiled_bytes <= self.unfiled_bytes_max && !is_system(table.def().id);
         if table.may_leave_unfiled(slot, row, changed, may_add) {
             if table.replace_unfiled(slot, row) {

@@ -11,8 +11,7 @@ use crate::record::mismatch;
 use crate::transaction::{check_row, load_row};
 use crate::undo::RareUndoOp;
 use crate::{
-    Applied, Cause, Published, RecordError, RuleIndexes, Transaction, Undo, World,
-    memory_of_growth, memory_of_indexes, room_after,
+    Applied, Cause, Footprint, Published, RecordError, RuleIndexes, Transaction, Undo, World,
 };
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -30,13 +29,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub const PIECE_BYTES_MAX: usize = 256 << 10;
 /// The bytes of rewritten rows were counted when their pieces came, but not their places in a table.
 const UNMEASURED_ROWS_MAX: u64 = 1024;
-
-/// About the memory that a voter needs to write rows in one go: the rows in both copies of the
-/// world, the means to undo them, and their logged form, of which it holds up to five copies.
-/// Their indexes come on top.
-pub fn memory_to_write(rows: usize, row_bytes: usize) -> usize {
-    rows * 256 + row_bytes * 8
-}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Staged {
@@ -151,8 +143,8 @@ const WIDER_COLUMNS: TableId = TableId(u16::MAX - 2);
 pub struct Migration {
     bytes: Vec<u8>,
     rows: usize,
-    /// What the added and the wider columns take of a voter's memory.
-    growth_bytes: usize,
+    /// What the added and the wider columns take.
+    growth: Footprint,
 }
 
 impl Migration {
@@ -161,7 +153,7 @@ impl Migration {
         Migration {
             bytes: schema.to_bytes(),
             rows: 0,
-            growth_bytes: 0,
+            growth: Footprint::default(),
         }
     }
 
@@ -173,7 +165,7 @@ impl Migration {
     /// Widens some of a table's columns, and then gives all its rows these values for its new ones. The
     /// others must keep their order and their bytes. To readers of the log, the table is rewritten.
     pub fn change_in_place(&mut self, table: &Table, wider: Vec<WiderColumn>, fills: Vec<Fill>) {
-        self.growth_bytes += memory_of_growth(table, &wider, &fills);
+        self.growth += Footprint::of_growth(table, &wider, &fills);
         if !wider.is_empty() {
             (Some(WIDER_COLUMNS), (table.def().id, wider)).encode(&mut self.bytes);
         }
@@ -228,10 +220,9 @@ impl World {
         None::<TableId>.encode(&mut bytes);
         let module = self.staged.module.as_ref();
         let room = self.room_for_publish(module.map_or(0, |it| it.bytes().len()))?;
-        let room = room
-            .saturating_sub(memory_to_write(migration.rows, bytes.len()) + migration.growth_bytes);
-        let (added_before, size_max) =
-            (self.added_bytes(), self.memory_bytes().saturating_add(room));
+        let (size_max, added_before) = (self.footprint() + room, self.added_bytes());
+        let room = room.after(migration.growth, || "adding or widening the columns".into())?
+            - Footprint::to_write(migration.rows, bytes.len());
         let mut transaction = self.begin(undo);
         transaction.world.pending.size_bytes_max = usize::MAX;
         let installed = transaction
@@ -243,11 +234,11 @@ impl World {
         })?;
         let room = transaction.world.build_indexes_within(room)?;
         transaction.world.define_tables().map_or(Ok(()), Err)?;
-        let added = transaction.world.added_bytes().saturating_sub(added_before);
-        // They are built only once the tables that were replaced are gone.
-        let left = size_max.saturating_sub(transaction.world.memory_bytes() - added);
-        let room = room.min(room_after(left, added, || "indexing for the rules".into())?);
-        transaction.world.pending.room_bytes = Some(room);
+        // The rules' indexes are built only once the tables that were replaced are gone.
+        let added = Footprint::once(transaction.world.added_bytes().saturating_sub(added_before));
+        let left = size_max - (transaction.world.footprint() - added);
+        let left = left.after(added, || "indexing for the rules".into())?;
+        transaction.world.pending.room_bytes = Some(room.combine(left, usize::min));
         hook(&mut transaction)?;
         transaction.keep_changes(&mut bytes);
         Ok(bytes)
@@ -264,7 +255,7 @@ impl World {
         if let Some(capacity) = self.capacity {
             // An index that is built in one go first has its keys sorted, which takes as much again.
             let room = self.room()?.saturating_sub(bytes.len()) >> u8::from(self.has_no_say());
-            (self.build_indexes_within(memory_of_indexes(room)))
+            (self.build_indexes_within(Footprint::per_copy(room)))
                 .map_err(|_| capacity.no_room(self))?;
         }
         self.define_tables()
@@ -409,16 +400,17 @@ impl World {
 
     /// Counts each index that the schema lacks as it grows, since no plan knows what a conversion
     /// makes, or what its sample has missed. Returns the room that is left.
-    pub(crate) fn build_indexes_within(&mut self, room: usize) -> Result<usize, String> {
-        let (rule_indexes, mut needed) = (RuleIndexes::of(self.schema()), 0);
+    pub(crate) fn build_indexes_within(&mut self, room: Footprint) -> Result<Footprint, String> {
+        let (rule_indexes, mut needed) = (RuleIndexes::of(self.schema()), Footprint::default());
         for def in &self.catalog.schema.tables {
             let Some(table) = self.store.table_mut(def.id).filter(|it| !it.is_empty()) else {
                 continue;
             };
             for index in &rule_indexes.declared_in(def).indexes {
-                let bytes_max = (room - needed) / memory_of_indexes(1);
-                needed += memory_of_indexes(table.build_index_within(index, bytes_max));
-                room_after(room, needed, || format!("indexing `{}`", def.name))?;
+                let left = room - needed;
+                let bytes_max = left.edge.min(left.voter / Footprint::per_copy(1).voter);
+                needed += Footprint::per_copy(table.build_index_within(index, bytes_max));
+                room.after(needed, || format!("indexing `{}`", def.name))?;
             }
         }
         Ok(room - needed)

@@ -49,9 +49,15 @@ impl RuleIndexes {
         columns.map(index_on).collect()
     }
 
-    /// How much more of a voter's memory they take once `table` has the definition `new`.
-    pub fn added_growth(&self, table: &Table, new: &TableDef) -> usize {
-        let bytes = table.added_bytes_under(new, self.added_to(new));
+    /// How much more memory they take once `table` has the definition `new`, whose columns have
+    /// [`Table::estimated_key_bytes`] of these sizes.
+    pub fn added_growth(
+        &self,
+        table: &Table,
+        new: &TableDef,
+        of_column: impl Fn(u16) -> usize,
+    ) -> usize {
+        let bytes = table.added_bytes_under(new, self.added_to(new), of_column);
         bytes.saturating_sub(table.added_bytes())
     }
 

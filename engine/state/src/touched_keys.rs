@@ -4,7 +4,7 @@ use crate::memory::TableSizes;
 use crate::record::{op, write_op};
 use crate::system::is_system;
 use crate::transaction_room::TransactionRoom;
-use crate::{RowFinder, SessionEnding, TransactionError, Undo, memory_of_indexes, memory_to_write};
+use crate::{Footprint, RowFinder, SessionEnding, TransactionError, Undo};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hasher};
@@ -54,11 +54,19 @@ pub(crate) struct PendingWrites {
     /// Of [`Size::changed`].
     pub(crate) size_bytes_max: usize,
     /// For a migration, whose size is bounded by memory alone: how much it may take.
-    pub(crate) room_bytes: Option<usize>,
-    /// For a migration: how far its writes have made the indexes grow, and the most that was.
-    index_growth: (isize, usize),
+    pub(crate) room_bytes: Option<Footprint>,
+    index_growth: IndexGrowth,
     pub(crate) index_key: Vec<u8>,
     pub(crate) buffer: Vec<u8>,
+}
+
+/// What a migration's writes have done to the indexes.
+#[derive(Debug, Default)]
+struct IndexGrowth {
+    added: Footprint,
+    freed: Footprint,
+    /// The most that the difference has been.
+    most: Footprint,
 }
 
 #[derive(Debug)]
@@ -130,7 +138,9 @@ impl PendingWrites {
         self.tag.clear();
         self.found.clear();
         self.sizes.is_watching = false;
-        (self.room_bytes, self.index_growth) = (None, (0, 0));
+        if self.room_bytes.take().is_some() {
+            self.index_growth = IndexGrowth::default();
+        }
         self.endings.clear();
         (self.size, self.size_bytes_max) = (Size::default(), size_bytes_max);
     }
@@ -353,13 +363,15 @@ impl PendingWrites {
     /// migration is known only afterwards, and so counts against the next write.
     #[inline(always)]
     pub(crate) fn write(&mut self, table: &mut Table, write: impl FnOnce(&mut Table)) {
-        let of_indexes = |it: &Table| memory_of_indexes(it.index_bytes()) + it.added_bytes();
+        let of_indexes =
+            |it: &Table| Footprint::per_copy(it.index_bytes()) + Footprint::once(it.added_bytes());
         let before = self.room_bytes.map(|_| of_indexes(table));
         write(table);
         if let Some(before) = before {
-            let (now, most) = &mut self.index_growth;
-            *now += of_indexes(table) as isize - before as isize;
-            *most = (*most as isize).max(*now) as usize;
+            let (after, growth) = (of_indexes(table), &mut self.index_growth);
+            growth.added += after - before;
+            growth.freed += before - after;
+            growth.most = growth.most.combine(growth.added - growth.freed, usize::max);
         }
     }
 
@@ -376,15 +388,19 @@ impl PendingWrites {
             let limit = whole_rows_bytes_max(limit);
             return Err(TransactionError::TooManyWholeRows { limit });
         }
-        if let Some(room) = self.room_bytes
-            && memory_to_write(self.touched.len(), size.whole) + self.index_growth.1 > room
-        {
-            return Err(TransactionError::NoMemory {
-                room_mib: room >> 20,
-            });
+        if let Some(room) = self.room_bytes {
+            self.check_migration(size, room)?;
         }
         self.size = size;
         Ok(())
+    }
+
+    #[cold]
+    fn check_migration(&self, size: Size, room: Footprint) -> Result<(), TransactionError> {
+        let needed = Footprint::to_write(self.touched.len(), size.whole) + self.index_growth.most;
+        (needed.shortfall(room)).map_or(Ok(()), |(kind, _, room)| {
+            Err(TransactionError::no_memory(kind, room))
+        })
     }
 
     /// Appends the net changes, the events, the tag and the closing zero.

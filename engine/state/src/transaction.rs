@@ -8,7 +8,7 @@ use crate::kept_outcome::write_committed;
 use crate::postponed::Postponed;
 use crate::session_endings::ENDINGS_MAX;
 use crate::system::is_system;
-use crate::{Cause, PERIOD_MIN, PlaceHints, RowFinder, Undo, World};
+use crate::{Cause, NodeKind, PERIOD_MIN, PlaceHints, RowFinder, Undo, World};
 use std::mem;
 use worldkeep_protocol::Origin;
 use worldkeep_schema::limits::{ROW_BYTES_MAX, TAG_BYTES_MAX, TRANSACTION_BYTES_MAX};
@@ -44,6 +44,11 @@ pub enum TransactionError {
     TooManyWholeRows { limit: usize },
     #[error("it writes more than fits in the {room_mib} MiB of memory that the voters have left")]
     NoMemory { room_mib: usize },
+    #[error(
+        "it writes more than fits in the {room_mib} MiB of memory that {} has left",
+        NodeKind::AN_EDGE
+    )]
+    NoMemoryOnEdge { room_mib: usize },
     #[error("a tag has at most {TAG_BYTES_MAX} bytes")]
     TagTooLong,
     #[error("one call may end the sessions of at most {ENDINGS_MAX} players")]
@@ -56,6 +61,17 @@ pub enum TransactionError {
     BadTimer(Refusal),
     #[error("a timer's period must be at least {PERIOD_MIN:?}")]
     PeriodTooShort,
+}
+
+impl TransactionError {
+    #[cold]
+    pub(crate) fn no_memory(kind: NodeKind, room_bytes: usize) -> Self {
+        let room_mib = room_bytes >> 20;
+        match kind {
+            NodeKind::Voter => TransactionError::NoMemory { room_mib },
+            NodeKind::Edge => TransactionError::NoMemoryOnEdge { room_mib },
+        }
+    }
 }
 
 #[derive(Debug)]

@@ -1,20 +1,21 @@
-//! Stops a transaction before it takes more memory than every voter has for it.
+//! Stops a transaction before it takes more memory than every voter and edge has for it.
 //!
 //! It takes what it adds to the world, and for a while also the means to undo it, its record, and
 //! each row before and after. Most transactions end before they are measured for the first time.
 
 use crate::touched_keys::PendingWrites;
-use crate::{Table, Transaction, TransactionError};
+use crate::{Footprint, NodeKind, Table, Transaction, TransactionError};
 use worldkeep_schema::limits::{TRANSACTION_BYTES_MAX, whole_rows_bytes_max};
 
 /// A transaction is measured whenever it has written this many more bytes of rows.
 const STEP_BYTES: usize = 8 << 10;
-/// The note of a change or an event in the transaction, in its undo and in both copies' replay.
-const CHANGE_BYTES: usize = 256;
-/// Both copies of a standby's world hold a changed row as it was and as it is.
+/// The note of a change or an event in the transaction, in its undo and in each copy's replay.
+const CHANGE_BYTES: Footprint = Footprint::per_copy(128);
+/// A changed row is held as it was and as it is: by both copies of a standby's world, and by an edge's
+/// one copy and its recent commits.
 const ROW_COPIES: usize = 4;
-/// In the transaction, its batch, its proposal, the log and the links.
-const RECORD_COPIES: usize = 6;
+/// In the transaction, its batch, its proposal, the log and the links. An edge has it in half as many.
+const RECORD_COPIES: Footprint = Footprint::per_copy(3);
 
 /// Why a transaction must not commit.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +23,7 @@ pub enum Shortage<'a> {
     /// It would make the world too large. This is the table that it wrote most.
     ForGrowth(&'a Table),
     /// It needs more than this many bytes while it runs and is applied.
-    ForWork(usize),
+    ForWork(NodeKind, usize),
     /// The module would hold this many bytes.
     ForModule(usize),
 }
@@ -35,7 +36,7 @@ pub(crate) struct TransactionRoom {
     /// By its caller.
     held_bytes: usize,
     /// The world's size at the first measure.
-    world_bytes: Option<usize>,
+    world_size: Option<Footprint>,
     pub(crate) denied: Option<Shortage<'static>>,
 }
 
@@ -46,7 +47,7 @@ impl Default for TransactionRoom {
             next_measure: usize::MAX,
             module_bytes: 0,
             held_bytes: 0,
-            world_bytes: None,
+            world_size: None,
             denied: None,
         }
     }
@@ -94,12 +95,12 @@ impl Transaction<'_> {
         let Some(limit) = self.world.memory_limit().filter(|_| !is_migration) else {
             return true;
         };
-        let (size, room) = (self.world.memory_bytes(), &mut self.world.pending.room);
+        let (size, room) = (self.world.footprint(), &mut self.world.pending.room);
         // A world passes its limit a little before it stops growing.
-        let left = (limit.full + limit.large / 2).saturating_sub(size);
+        let left = (limit.full + limit.large / 2).saturating_sub(size.voter);
         let has_room = limit.excess_of_module(room.module_bytes) <= left;
         if !has_room {
-            room.world_bytes = Some(size);
+            room.world_size = Some(size);
             room.denied = Some(Shortage::ForModule(room.module_bytes));
         }
         has_room
@@ -124,22 +125,28 @@ impl Transaction<'_> {
         let Some(limit) = self.world.memory_limit() else {
             return Ok(());
         };
-        let (now, pending) = (self.world.memory_bytes(), &mut self.world.pending);
-        let before = *pending.room.world_bytes.get_or_insert(now);
+        let (now, edge) = (self.world.footprint(), self.world.edge_limit());
+        let pending = &mut self.world.pending;
+        let before = *pending.room.world_size.get_or_insert(now);
         let excess = limit.excess_of_module(pending.room.module_bytes);
-        let work = (pending.room.module_bytes - excess)
-            + pending.room.held_bytes
-            + pending.change_count() * CHANGE_BYTES
-            + size.whole * ROW_COPIES
-            + size.changed * RECORD_COPIES;
-        let room = limit.room_for_transaction(before + excess);
-        if now.saturating_sub(before) + if counts_work { work } else { 0 } <= room {
-            return Ok(());
+        let mut needed = now - before;
+        if counts_work {
+            needed += CHANGE_BYTES.map(|it| it * pending.change_count())
+                + Footprint::once(size.whole * ROW_COPIES)
+                + RECORD_COPIES.map(|it| it * size.changed);
+            needed.voter += (pending.room.module_bytes - excess) + pending.room.held_bytes;
         }
-        pending.room.denied = Some(Shortage::ForWork(room));
-        Err(TransactionError::NoMemory {
-            room_mib: room >> 20,
-        })
+        let room = Footprint {
+            voter: limit.room_for_transaction(before.voter + excess),
+            // No edge stops the ordinary calls of a game.
+            edge: (edge.filter(|_| counts_work))
+                .map_or(usize::MAX, |it| it.edge_room_for_transaction(before.edge)),
+        };
+        let Some((kind, _, room)) = needed.shortfall(room) else {
+            return Ok(());
+        };
+        pending.room.denied = Some(Shortage::ForWork(kind, room));
+        Err(TransactionError::no_memory(kind, room))
     }
 
     /// Whether a write or the module has been denied memory. Whatever failed then is no verdict
@@ -151,13 +158,17 @@ impl Transaction<'_> {
 
     /// It may have grown the world to `size_max` at most.
     #[inline]
-    pub fn shortage(&self, size_max: usize) -> Option<Shortage<'_>> {
+    pub fn shortage(&self, size_max: &Footprint) -> Option<Shortage<'_>> {
         let room = &self.world.pending.room;
-        let before = room.world_bytes?;
+        let before = room.world_size?;
         if room.denied.is_some() {
             return room.denied;
         }
-        let has_outgrown = self.world.memory_bytes() > size_max.max(before);
+        let has_outgrown = (self
+            .world
+            .footprint()
+            .shortfall(size_max.combine(before, usize::max)))
+        .is_some();
         let table = has_outgrown.then(|| self.world.pending.most_written_table());
         Some(Shortage::ForGrowth(self.world.known_table(table??)))
     }

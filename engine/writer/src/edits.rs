@@ -7,7 +7,7 @@ use std::borrow::Borrow;
 use worldkeep_logic::migration::TableConversions;
 use worldkeep_protocol::{Edit, EditEffect, EditError, Query, RowEdit, TableShape};
 use worldkeep_schema::{Codec, Outcome, Refusal, RowLayout, TableId, TableKind};
-use worldkeep_state::{Transaction, TransactionError};
+use worldkeep_state::{Footprint, Transaction, TransactionError};
 
 type Problem = Box<dyn std::error::Error>;
 
@@ -93,7 +93,10 @@ impl Executor {
             .map_err(Outcome::Refused)?;
         self.ledger.world.catch_up_indexes();
         let table = self.world().table(edit.shape.table);
-        let room_bytes = table.map_or(0, |table| self.world().room_for_table(table)) as i64;
+        let room = table
+            .map(|it| self.world().room_for_table(it))
+            .unwrap_or_default();
+        let size = edit.dry_run.then(|| self.world().footprint());
         let (mut transaction, batch) = self.ledger.begin();
         transaction.watch_growth();
         self.memory.limit(&mut transaction);
@@ -101,12 +104,12 @@ impl Executor {
         (self.memory.admit_failure(&transaction)).map_err(Outcome::Refused)?;
         let highest_new_id = applied.map_err(|error| Outcome::Rejected(error.to_bytes()))?;
         self.memory.admit(&transaction).map_err(Outcome::Refused)?;
-        if edit.dry_run {
+        if let Some(size) = size {
             let added_bytes = transaction.growth().map(|each| each.bytes as i64).sum();
             let effect = EditEffect {
                 highest_new_id,
                 added_bytes,
-                room_bytes,
+                room_bytes: room_on_a_voter(room, transaction.world().footprint() - size),
             };
             return Err(Outcome::Refused(Refusal::DryRun(effect.to_string())));
         }
@@ -254,4 +257,16 @@ fn reads_the_same(layout: &RowLayout, left: &[u8], right: &[u8]) -> bool {
         let text = |value| layout.column_type(column).json_of(value).to_string();
         left == right || text(left) == text(right)
     })
+}
+
+/// An import adds up what its rows take of a voter. So an edge's room is stated as what a voter would
+/// need for the rows like those `added` that fit there.
+fn room_on_a_voter(room: Footprint, added: Footprint) -> i64 {
+    let added = if added.edge > 0 {
+        added
+    } else {
+        Footprint::per_copy(1)
+    };
+    let of_edge = room.edge as u128 * added.voter as u128 / added.edge as u128;
+    of_edge.min(room.voter as u128) as i64
 }

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use worldkeep_logic::Failure;
 use worldkeep_schema::{CallId, Principal, Refusal};
 use worldkeep_state::{
-    Growth, MemoryLimit, Ration, Reservation, Stream, Timer, Transaction, World, memory_of,
+    Footprint, Growth, MemoryLimit, Ration, Reservation, Stream, Table, Timer, Transaction, World,
 };
 
 /// Rows grow by less than this in the course of play, as when a number gains a digit.
@@ -54,8 +54,10 @@ pub(crate) struct Memory {
     large_bytes: usize,
     /// How much the world's size may be too low by, for [unfiled rows](World::postpone_indexing).
     pub(crate) unfiled_bytes_max: usize,
-    /// The size to which one transaction may take the world, if an edge sets one.
-    size_max_for_edges: Option<usize>,
+    /// What makes a table large for an edge, if the world nearly fills one.
+    large_edge_bytes: Option<usize>,
+    /// The size to which one transaction may take the world, if there is a limit.
+    size_max: Option<Footprint>,
     /// The world is short of room, and its streams are large.
     streams_are_crowded: bool,
     refuses_streams: bool,
@@ -77,10 +79,11 @@ impl Memory {
         (self.limit, self.module_bytes) = (world.memory_limit(), module_bytes);
         let Some(limit) = self.limit else {
             (self.level, self.streams_are_crowded, self.ration) = (Level::Roomy, false, None);
-            (self.refuses_streams, self.outcomes, self.size_max_for_edges) = (false, None, None);
+            (self.refuses_streams, self.outcomes, self.size_max) = (false, None, None);
             return (self.streams_that_fit, self.unfiled_bytes_max) = (None, usize::MAX);
         };
-        let (size, of_streams) = (world.memory_bytes(), world.stream_memory_bytes());
+        let (footprint, of_streams) = (world.footprint(), world.stream_memory_bytes());
+        let (size, edge) = (footprint.voter, world.edge_limit());
         self.large_bytes = limit.large;
         self.streams_are_crowded = size >= limit.nearly_full && of_streams > limit.large;
         self.ration = self.streams_are_crowded.then(|| world.ration()).flatten();
@@ -93,8 +96,12 @@ impl Memory {
         self.streams_that_fit = Some(world.stream_count() + World::streams_in(room));
         let excess = self.outcomes.map_or(0, |it| it.excess);
         self.module_excess = world.module_excess(limit);
-        let is_nearly_full = self.measure_edges(world, size)
-            || size + self.module_excess.wanted >= limit.nearly_full + excess;
+        let left_on_edge = edge.map_or(usize::MAX, |it| {
+            it.nearly_full.saturating_sub(footprint.edge)
+        });
+        self.large_edge_bytes = edge.filter(|_| left_on_edge == 0).map(|it| it.large);
+        let is_nearly_full =
+            left_on_edge == 0 || size + self.module_excess.wanted >= limit.nearly_full + excess;
         self.level = match size + self.module_excess.secured {
             size if size >= limit.full + limit.large => Level::Overfull,
             size if size >= limit.full => Level::Full,
@@ -104,25 +111,27 @@ impl Memory {
                 Level::Roomy
             }
         };
+        self.size_max = Some(Footprint {
+            voter: self.size_max_on_voters(limit),
+            edge: edge.map_or(usize::MAX, |it| {
+                footprint.edge + left_on_edge + it.large / 2
+            }),
+        });
         // Near any limit the size must be exact.
-        let slack = (world.edge_limit()).map_or(limit.large, |it| it.large.min(limit.large)) / 2;
-        let size_max = (limit.nearly_full.saturating_sub(self.module_excess.wanted))
-            .min(self.size_max_for_edges.unwrap_or(usize::MAX));
-        self.unfiled_bytes_max = slack * usize::from(size + 4 * slack < size_max);
+        let slack = edge.map_or(limit.large, |it| it.large.min(limit.large)) / 2;
+        let left = (limit.nearly_full).saturating_sub(size + self.module_excess.wanted);
+        self.unfiled_bytes_max =
+            slack * usize::from(4 * slack < left.min(left_on_edge.saturating_mul(2)));
     }
 
-    /// Returns whether the world nearly fills an edge. A voter's `size` grows twice as much, or more.
-    #[inline]
-    fn measure_edges(&mut self, world: &World, size: usize) -> bool {
-        self.size_max_for_edges = None;
-        world.edge_limit().is_some_and(|edge| {
-            let left = edge.nearly_full.saturating_sub(world.edge_bytes());
-            self.size_max_for_edges = Some(size + 2 * left + edge.large);
-            if left == 0 {
-                self.large_bytes = self.large_bytes.min(2 * edge.large);
-            }
-            left == 0
-        })
+    fn is_large(&self, table: &Table) -> bool {
+        let size = Footprint::of_table(table);
+        size.voter > self.large_bytes || self.large_edge_bytes.is_some_and(|it| size.edge > it)
+    }
+
+    /// For the engine's own tables, whose rows take twice as much of a voter as of an edge, or more.
+    fn large_bytes_anywhere(&self) -> usize {
+        (self.large_edge_bytes).map_or(self.large_bytes, |it| self.large_bytes.min(2 * it))
     }
 
     #[inline]
@@ -144,7 +153,7 @@ impl Memory {
 
     #[inline(always)]
     pub(crate) fn admit(&mut self, transaction: &Transaction<'_>) -> Result<(), Refusal> {
-        self.admit_size(transaction, self.size_max())?;
+        self.admit_size(transaction, true)?;
         match self.is_short() {
             true => self.admit_growth(transaction),
             false => Ok(()),
@@ -187,7 +196,7 @@ impl Memory {
         }
         let barred = growth.filter(|each| {
             let is_slight = each.rows <= 0 && each.bytes < SLIGHT_BYTES;
-            self.level >= Level::Full || (memory_of(each.table) > self.large_bytes && !is_slight)
+            self.level >= Level::Full || (self.is_large(each.table) && !is_slight)
         });
         match barred.max_by_key(|each| each.bytes) {
             Some(most) => self.refuse(name_of(most, transaction.world())),
@@ -273,12 +282,12 @@ impl Memory {
 
     /// So few that they take little of the room that is left, or of the time for jobs.
     pub(crate) fn waiting_runs_max(&self) -> usize {
-        (self.large_bytes / 2048).clamp(1, 10_000)
+        (self.large_bytes_anywhere() / 2048).clamp(1, 10_000)
     }
 
     /// The failures may have half of what makes a table large, however short the world is.
     pub(crate) fn has_room_for_failure(&self, world: &World) -> bool {
-        !self.is_short() || world.failure_memory_bytes() <= self.large_bytes / 2
+        !self.is_short() || world.failure_memory_bytes() <= self.large_bytes_anywhere() / 2
     }
 
     fn refuse(&mut self, name: String) -> Result<(), Refusal> {

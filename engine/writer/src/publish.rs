@@ -22,7 +22,7 @@ use worldkeep_protocol::{Origin, Publish, QueryError, consent};
 use worldkeep_query::contain_panic;
 use worldkeep_schema::limits::{MODULE_BYTES_MAX, PLAN_BYTES_MAX};
 use worldkeep_schema::{Codec, Outcome, Principal, Refusal, StreamId};
-use worldkeep_state::{Cause, Module, PIECE_BYTES_MAX, Undo, write_kept};
+use worldkeep_state::{Cause, Module, NodeKind, PIECE_BYTES_MAX, Undo, write_kept};
 
 const PARKED_BYTES_MAX: usize = 2 * MODULE_BYTES_MAX;
 
@@ -80,6 +80,9 @@ impl Publishing {
 
     /// Returns the plan in words, if it is to be carried out.
     fn approve(&self, plan: &Plan) -> Result<String, Refusal> {
+        if let Some(problem) = plan.likely_shortage.as_ref().filter(|_| self.dry_run) {
+            return Err(bad_module(problem.clone()));
+        }
         let needed = plan.consent_needed();
         let report = plan.report(PLAN_BYTES_MAX).ok_or_else(|| {
             Refusal::BadModule(format!(
@@ -359,7 +362,9 @@ impl Executor {
     /// A publish can run short of memory at any of its steps, and none knows who set its room.
     fn naming_edges(&self, refusal: Refusal) -> Refusal {
         match (refusal, self.world().edges_that_limit_publishes()) {
-            (Refusal::BadModule(problem), Some(edges)) if problem.contains("memory") => {
+            (Refusal::BadModule(problem), Some(edges))
+                if problem.contains(NodeKind::AN_EDGE) && problem.contains("memory") =>
+            {
                 bad_module(format!(
                     "{problem}; these edges leave a publish less room than the voters do: {edges}; \
                      give them more memory, or stop them"

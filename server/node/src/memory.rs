@@ -14,7 +14,9 @@ use worldkeep_cluster::Role;
 use worldkeep_config::NodeConfig;
 use worldkeep_logic::WasmCompiler;
 use worldkeep_parts::{MORE_MEMORY, NodeMemory};
-use worldkeep_state::{Input, OTHER_USES_BYTES, World, drafted_table, memory_of};
+use worldkeep_state::{
+    EDGE_OTHER_USES_BYTES, Input, OTHER_USES_BYTES, World, drafted_table, memory_of,
+};
 use worldkeep_system::Limit;
 
 use crate::node::Node;
@@ -119,10 +121,9 @@ impl MemoryBudget {
         self.usable_bytes < 512 * MIB
     }
 
-    /// An edge runs no module and keeps no log, so a small one keeps back half as much as a voter.
     pub fn edge_bytes_max(self) -> u64 {
         let usable = self.usable_bytes;
-        usable - (OTHER_USES_BYTES as u64 / 2).clamp(usable / 8, usable / 2)
+        usable - (EDGE_OTHER_USES_BYTES as u64).clamp(usable / 8, usable / 2)
     }
 
     fn kept_back_bytes(self) -> u64 {

@@ -3,28 +3,30 @@
 
 use std::collections::BTreeMap;
 use worldkeep_schema::TableId;
-use worldkeep_state::memory_to_write;
+use worldkeep_state::Footprint;
 
 #[derive(Debug, Default)]
 pub(super) struct ConvertedRows {
     /// By their old keys.
     rows: BTreeMap<(TableId, Box<[u8]>), Vec<u8>>,
-    /// What writing them takes of a voter's memory, which is more than keeping them until then.
-    needed_bytes: usize,
+    /// What writing them takes, which is more than keeping them until then.
+    needed: Footprint,
 }
 
 impl ConvertedRows {
     /// Returns the memory that writing all of them takes.
-    pub fn keep(&mut self, table: TableId, old_key: &[u8], row: &[u8]) -> usize {
+    pub fn keep(&mut self, table: TableId, old_key: &[u8], row: &[u8]) -> Footprint {
         let earlier = self.rows.insert((table, old_key.into()), row.into());
-        self.needed_bytes -= earlier.map_or(0, |row| memory_to_write(1, row.len()));
-        self.needed_bytes += memory_to_write(1, row.len());
-        self.needed_bytes
+        if let Some(row) = earlier {
+            self.needed = self.needed - Footprint::to_write(1, row.len());
+        }
+        self.needed += Footprint::to_write(1, row.len());
+        self.needed
     }
 
     pub fn take(&mut self, table: TableId, old_key: &[u8]) -> Option<Vec<u8>> {
         let row = self.rows.remove(&(table, old_key.into()))?;
-        self.needed_bytes -= memory_to_write(1, row.len());
+        self.needed = self.needed - Footprint::to_write(1, row.len());
         Some(row)
     }
 

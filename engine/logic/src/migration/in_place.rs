@@ -19,7 +19,7 @@ pub(super) struct InPlace {
     pub wider: Vec<WiderColumn>,
     pub fills: Vec<Fill>,
     /// The one that this stands for.
-    rewrite: Rewrite,
+    pub rewrite: Rewrite,
 }
 
 /// Takes them out of the plan's rewrites.

@@ -1,31 +1,65 @@
-//! Refuses a plan for which the voters or the edges lack the memory, before any of it is carried out.
+//! Estimates what a plan takes of the voters' and the edges' memory, before any of it is carried out.
+//!
+//! A publish is measured exactly as it goes, so an estimate refuses only one that is far too large.
+//! A dry run has nothing else to go by.
 
 use super::Plan;
+use super::recode::Source;
 use worldkeep_schema::limits::SCHEMA_BYTES_MAX;
 use worldkeep_schema::{Codec, Grid, IndexDef, Schema, TableDef};
-use worldkeep_state::{SlotId, Table, World, memory_of, memory_of_growth, room_after};
+use worldkeep_state::{Footprint, Table, World};
 
-/// A sample is this many runs of as many neighbours, since neighbours often share an index's keys.
-const SAMPLE_RUNS: u32 = 32;
+#[derive(Clone, Copy, Default)]
+struct Estimate {
+    likely: Footprint,
+    /// Without what a sample cannot tell: how many rows agree in an index, and what code makes of them.
+    least: Footprint,
+}
 
-pub(super) fn check(world: &World, plan: &Plan) -> Result<(), String> {
-    let (mut needed, mut for_rules) = (0, 0);
-    let of_edges = world.edge_limit().map(|it| world.room_for_publish_on(it));
+/// Returns what a dry run is to say, if the plan probably does not fit.
+pub(super) fn check(world: &World, plan: &Plan) -> Result<Option<String>, String> {
+    let (mut all, mut doubt) = (Estimate::default(), None);
     for new in &plan.schema.tables {
         if let Some(table) = world.table(new.id).filter(|table| !table.is_empty())
             && world.draft(new.id).is_none()
         {
-            needed += memory_for(table, &plan.as_prepared(new), plan);
+            let built = memory_for(table, &plan.as_prepared(new), plan);
             let in_place = plan.in_place.get(&new.id);
-            needed += in_place.map_or(0, |it| memory_of_growth(table, &it.wider, &it.fills));
-            for_rules += plan.rule_indexes.added_growth(table, new);
+            let growth = in_place.map(|it| Footprint::of_growth(table, &it.wider, &it.fills));
+            let growth = growth.unwrap_or_default();
+            let of_column = |column| key_bytes_of(table, new, column, plan);
+            let for_rules = Footprint::once(plan.rule_indexes.added_growth(table, new, of_column));
+            all.likely += built.likely + growth + for_rules;
+            all.least += built.least + growth;
             let what = || format!("changing `{}`", new.name);
-            plan.check_room(needed + for_rules, what)?;
-            // Room is counted for a voter, which has two of all else, but only one of these indexes.
-            room_after(of_edges.unwrap_or(usize::MAX), needed + 2 * for_rules, what)?;
+            if let Err(problem) = plan.check_room(all.likely, what) {
+                // The rest is for the sample's error.
+                plan.check_room(all.least.map(|it| it / 4 * 3), what)
+                    .map_err(|_| problem.clone())?;
+                doubt.get_or_insert(format!("{problem}, going by a sample of its rows"));
+            }
         }
     }
-    Ok(())
+    Ok(doubt)
+}
+
+/// For a column of `new`, under whatever name and in whatever place the table has it.
+fn key_bytes_of(table: &Table, new: &TableDef, column: u16, plan: &Plan) -> usize {
+    let in_place = plan.in_place.get(&new.id).map(|it| &it.rewrite);
+    let Some(rewrite) = in_place.or(plan.rewrites.get(&new.id)) else {
+        return table.estimated_key_bytes(column);
+    };
+    let old = match rewrite.source(column.into()) {
+        Some(Source::Constant(value)) => return value.len() * table.len(),
+        Some(Source::Old(old, _)) => Some(*old as u16),
+        None => namesake(table.def(), new, column),
+    };
+    old.map_or(0, |old| table.estimated_key_bytes(old))
+}
+
+fn namesake(old: &TableDef, new: &TableDef, column: u16) -> Option<u16> {
+    let name = &new.columns[usize::from(column)].name;
+    (old.columns.iter().zip(0..)).find_map(|(it, place)| (it.name == *name).then_some(place))
 }
 
 /// One that is no larger than the running one always passes, so that any world can be patched.
@@ -41,44 +75,52 @@ pub(super) fn check_schema(world: &World, schema: &Schema) -> Result<(), String>
 }
 
 /// The old table and indexes stay until the new ones take over.
-fn memory_for(table: &Table, new: &TableDef, plan: &Plan) -> usize {
+fn memory_for(table: &Table, new: &TableDef, plan: &Plan) -> Estimate {
     let old = &mut table.def().clone();
     (old.indexes).extend(table.extra_indexes().map(|(_, index)| index.clone()));
     let rewrite = plan.rewrites.get(&new.id);
     let added = (new.indexes.iter()).filter(|index| table.index_progress(index).is_none());
     if rewrite.is_none() && added.clone().next().is_none() {
-        return 0;
+        return Estimate::default();
     }
-    let sample = sample_of(table);
+    let sample = Vec::from_iter(table.sample().into_iter().map(<[u8]>::to_vec));
     let scaled = |def: &TableDef, rows: &[Vec<u8>]| {
         let mut small = Table::new(def.clone());
         rows.iter().for_each(|row| _ = small.insert(row));
-        memory_of(&small) * table.len() / rows.len().max(1)
+        let all = Footprint::of_table(&small);
+        let [likely, least] = [all, all - Footprint::per_copy(small.group_bytes())]
+            .map(|it| it.map(|bytes| table.scale_up(bytes, rows.len())));
+        Estimate { likely, least }
     };
+    let before = scaled(old, &sample);
     let Some(rewrite) = rewrite else {
         let mut both = old.clone();
         both.indexes.extend(added.cloned());
-        // Rows that clash in a new unique index are left out, so the difference may be negative.
-        return scaled(&both, &sample).saturating_sub(scaled(old, &sample));
+        let after = scaled(&both, &sample);
+        return Estimate {
+            likely: after.likely - before.likely,
+            least: after.least - before.least,
+        };
     };
     let recoded = sample.iter().map(|row| rewrite.recoded(row));
-    match recoded.collect::<Option<Vec<_>>>() {
+    let after = match recoded.collect::<Option<Vec<_>>>() {
+        Some(rows) => scaled(new, &rows),
+        None => Estimate {
+            least: Footprint::default(),
+            ..scaled(&with_indexes_like(table.def(), new), &sample)
+        },
+    };
+    Estimate {
         // The sample overrates an index's groups, but does so for the old and the new alike.
-        Some(rows) => (memory_of(table) + scaled(new, &rows)).saturating_sub(scaled(old, &sample)),
-        None => {
-            let guess = scaled(&with_indexes_like(table.def(), new), &sample);
-            (memory_of(table) + guess).saturating_sub(scaled(old, &sample))
-        }
+        likely: Footprint::of_table(table) + after.likely - before.likely,
+        least: after.least,
     }
 }
 
 /// Only running a conversion shows what it makes. This takes a column that keeps its name to keep
 /// its values too, and leaves out the others.
 fn with_indexes_like(old: &TableDef, new: &TableDef) -> TableDef {
-    let in_old = |&column: &u16| {
-        let name = &new.columns[usize::from(column)].name;
-        (old.columns.iter().zip(0..)).find_map(|(it, place)| (it.name == *name).then_some(place))
-    };
+    let in_old = |&column: &u16| namesake(old, new, column);
     let is_old_axis =
         |it| in_old(it).is_some_and(|at: u16| Grid::takes(&old.columns[usize::from(at)].ty));
     let indexes = new.indexes.iter().map(|index| IndexDef {
@@ -94,31 +136,24 @@ fn with_indexes_like(old: &TableDef, new: &TableDef) -> TableDef {
     }
 }
 
-fn sample_of(table: &Table) -> Vec<Vec<u8>> {
-    let stride = (table.slot_count() / SAMPLE_RUNS).max(SAMPLE_RUNS);
-    let slots = (0..SAMPLE_RUNS).flat_map(|run| run * stride..run * stride + SAMPLE_RUNS);
-    let rows = slots.filter_map(|slot| table.row_if_any(SlotId(slot)));
-    rows.map(<[u8]>::to_vec).collect()
-}
-
 impl Plan {
     /// What a dry run must say of the tables that the module's own code converts.
     pub fn unchecked_memory(&self) -> Option<String> {
         let runs_code = self.rewrites.values().any(|it| it.runs_code());
-        (runs_code && self.room_bytes < isize::MAX as usize).then(|| {
+        (runs_code && self.room.voter < isize::MAX as usize).then(|| {
             format!(
                 "A dry run executes no conversion, so it has only estimated the size of the converted \
-                 rows and their indexes. The publish is refused if it needs over {} MiB.",
-                self.room_bytes >> 20
+                 rows and their indexes. The publish is refused if it needs over {} MiB of each voter's memory.",
+                self.room.voter >> 20
             )
         })
     }
 
     pub(super) fn check_room(
         &self,
-        needed: usize,
+        needed: Footprint,
         what: impl FnOnce() -> String,
     ) -> Result<(), String> {
-        room_after(self.room_bytes, needed, what).map(drop)
+        self.room.after(needed, what).map(drop)
     }
 }

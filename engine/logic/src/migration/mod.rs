@@ -43,10 +43,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
 use worldkeep_schema::{Codec, Schema, TableId};
-use worldkeep_state::{
-    Migration, RuleIndexes, Run, Table, Transaction, Undo, World, memory_of_indexes,
-    memory_to_write,
-};
+use worldkeep_state::{Footprint, Migration, RuleIndexes, Run, Table, Transaction, Undo, World};
 
 /// Counters of how many ids were ever given out. A late request or an old timer must never reach
 /// another call under its id. Tables' own counters have two-byte names, so these do not clash.
@@ -83,8 +80,10 @@ pub struct Plan {
     /// The timers, runs and failures that change, as they are to be.
     timers: Vec<(timers::State, Run)>,
     rule_indexes: RuleIndexes,
-    /// How much of a voter's memory it may take.
-    room_bytes: usize,
+    /// How much memory it may take.
+    room: Footprint,
+    /// Why a dry run fails, if an estimate says that this is too little.
+    pub likely_shortage: Option<String>,
     /// Any other table that has a draft is replaced by it.
     drafts_given_up: Vec<TableId>,
     /// Applying the plan frees each as it goes.
@@ -122,7 +121,8 @@ pub fn plan(
         drafts_given_up: Vec::new(),
         converted_ahead: RefCell::default(),
         rule_indexes: RuleIndexes::default(),
-        room_bytes: world.room_for_publish(module_bytes)?,
+        room: world.room_for_publish(module_bytes)?,
+        likely_shortage: None,
     };
     let ledger = NameLedger::new(world, (&old_schema, running), module, submission);
     ledger.admit(submission, &mut plan)?;
@@ -143,7 +143,7 @@ pub fn plan(
     visibility::note_searches(world.schema(), &mut plan);
     in_place::plan(world, &mut plan);
     memory::check_schema(world, &plan.schema)?;
-    memory::check(world, &plan)?;
+    plan.likely_shortage = memory::check(world, &plan)?;
     Ok(plan)
 }
 
@@ -181,7 +181,7 @@ impl Plan {
     ) -> Result<Vec<u8>, String> {
         // The module may have run before, and if this fails it may be the one that carries on.
         logic.reset();
-        logic.limit_migrations(limits::for_migration(self.room_bytes));
+        logic.limit_migrations(limits::for_migration(self.room.voter));
         loop {
             let migrated = self.migrate(world, undo, logic, context);
             // The hook's heap must be gone before the voter's second copy of the world grows too.
@@ -226,7 +226,11 @@ impl Plan {
 
     fn convert_rows(&self, world: &World, logic: &mut dyn Logic) -> Result<Migration, String> {
         let mut migration = Migration::new(&self.schema);
-        let (mut row, mut needed, mut ahead) = (Vec::new(), 0, self.converted_ahead.take());
+        let (mut row, mut needed, mut ahead) = (
+            Vec::new(),
+            Footprint::default(),
+            self.converted_ahead.take(),
+        );
         // A table that has been emptied since may need no rewriting, but must not get such a draft.
         for &id in self
             .drafts_given_up
@@ -262,10 +266,10 @@ impl Plan {
                 }
                 migration.push_row(&row);
                 // Only code can make a row larger than the plan foresaw.
-                needed += memory_to_write(1, row.len());
+                needed += Footprint::to_write(1, row.len());
                 // A row that is not valid fails the migration before any index is built.
                 if converted.layout().check(&row).is_ok() {
-                    needed += memory_of_indexes(converted.index_bytes_for(&row, &mut key));
+                    needed += Footprint::per_copy(converted.index_bytes_for(&row, &mut key));
                 }
                 self.check_room(needed, || format!("rewriting `{}`", table.def().name))?;
             }

@@ -5,7 +5,9 @@ use super::Plan;
 use super::tables::Rewrite;
 use crate::{Logic, limits};
 use worldkeep_schema::{IndexDef, TableId};
-use worldkeep_state::{Cause, SlotId, Table, Transaction, TransactionError, World, check_index};
+use worldkeep_state::{
+    Cause, Footprint, SlotId, Table, Transaction, TransactionError, World, check_index,
+};
 
 /// A record of a draft's rows ends once it has this size.
 const RECORD_BYTES: usize = 64 << 10;
@@ -38,8 +40,10 @@ pub struct Preparation {
     /// lower slots, so a walk downward misses none.
     drafts: Vec<(TableId, u32)>,
     slots_in_all: u64,
-    /// The size of the world at which the plan's room is used up.
-    memory_bytes_max: usize,
+    /// The world's when it began. What calls add meanwhile takes the plan's room too.
+    size_before: Footprint,
+    /// The table on which it last worked.
+    current: TableId,
 }
 
 /// Why a draft cannot go on.
@@ -97,17 +101,20 @@ impl Preparation {
                 None => surveys.push(id),
             }
         }
-        if indexes.is_empty() && drafts.is_empty() && surveys.is_empty() {
+        let mut tables = (drafts.iter().map(|it| it.0))
+            .chain(surveys.iter().copied())
+            .chain(indexes.iter().map(|it| it.0));
+        let Some(current) = tables.next() else {
             return Err(Box::new(plan));
-        }
-        let memory_bytes_max = world.memory_bytes().saturating_add(plan.room_bytes);
+        };
+        let size_before = world.footprint();
         for &(id, _) in &drafts {
             let def = plan.schema.table(id).expect("a table of the plan").clone();
             let (transaction, batch) = records.begin();
             transaction.record(&Cause::Draft(Box::new(def)), batch);
         }
         logic.reset();
-        logic.limit_migrations(limits::for_migration(plan.room_bytes));
+        logic.limit_migrations(limits::for_migration(plan.room.voter));
         let mut preparation = Preparation {
             plan,
             step_rows,
@@ -115,7 +122,8 @@ impl Preparation {
             surveys,
             drafts,
             slots_in_all: 0,
-            memory_bytes_max,
+            size_before,
+            current,
         };
         preparation.slots_in_all = preparation.slots_left(records.world());
         Ok(preparation)
@@ -177,10 +185,12 @@ impl Preparation {
             self.plan.converted_ahead.get_mut().forget(id, &keys);
             remove_from_draft(id, &keys, records);
         }
-        match records.world().memory_bytes() <= self.memory_bytes_max {
-            true => Ok(()),
-            false => Err("the voters' memory ran short while it was prepared".into()),
-        }
+        self.check_room(records.world())
+    }
+
+    fn check_room(&self, world: &World) -> Result<(), String> {
+        let what = || format!("changing `{}`", self.name_of(self.current));
+        (self.plan).check_room(world.footprint() - self.size_before, what)
     }
 
     /// `is_late` is asked between rows that go through the module's code.
@@ -188,10 +198,21 @@ impl Preparation {
         &mut self,
         records: &mut impl Records,
         logic: &mut dyn Logic,
+        is_late: impl FnMut() -> bool,
+    ) -> Result<(), String> {
+        self.take_step(records, logic, is_late)?;
+        self.check_room(records.world())
+    }
+
+    fn take_step(
+        &mut self,
+        records: &mut impl Records,
+        logic: &mut dyn Logic,
         mut is_late: impl FnMut() -> bool,
     ) -> Result<(), String> {
         if let Some(position) = self.drafts.iter().position(|&(_, slots)| slots > 0) {
             let (id, slot) = &mut self.drafts[position];
+            self.current = *id;
             let (table, mut keys, mut bytes) = (table(records.world(), *id), Vec::new(), 0);
             let (mut slots, runs_code) = (Vec::new(), self.plan.rewrites[id].runs_code());
             *slot = table.slot_count().min(*slot);
@@ -240,6 +261,7 @@ impl Preparation {
         let Some(&(id, ref index)) = self.indexes.last() else {
             return Ok(());
         };
+        self.current = id;
         let slots = slots_to_index(table(records.world(), id), index);
         let cause = Cause::Index {
             table: id,
@@ -345,13 +367,17 @@ impl Preparation {
         Ok(clashed)
     }
 
-    fn clash(&self, id: TableId, index: &str) -> String {
-        let table = &self
+    fn name_of(&self, id: TableId) -> &str {
+        &self
             .plan
             .schema
             .table(id)
             .expect("a table of the plan")
-            .name;
+            .name
+    }
+
+    fn clash(&self, id: TableId, index: &str) -> String {
+        let table = self.name_of(id);
         format!("rows of `{table}` clash in the unique index `{index}`")
     }
 }

@@ -7,7 +7,7 @@ use crate::chained_step::own_parameters;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_module::abi::Subject;
 use worldkeep_schema::{CallDef, CallId, Codec, Reader, Schema};
-use worldkeep_state::{JobCursor, Run, Transaction, TransactionError, World, memory_to_write};
+use worldkeep_state::{Footprint, JobCursor, Run, Transaction, TransactionError, World};
 
 /// What an old call becomes.
 pub(super) struct Successor<'a> {
@@ -57,7 +57,7 @@ pub(super) fn plan(
         .chain(world.runs().map(|run| (State::UnderWay, run)))
         .chain(world.failures().map(|run| (State::Failed, run)));
 
-    let (mut counts, mut needed) = (BTreeMap::<CallId, Counts>::new(), 0);
+    let (mut counts, mut needed) = (BTreeMap::<CallId, Counts>::new(), Footprint::default());
     for (mut state, mut run) in all {
         let (old, before) = (run.timer.call, run.clone());
         let counts = counts.entry(old).or_default();
@@ -85,7 +85,8 @@ pub(super) fn plan(
             _ => state = State::Cancelled,
         }
         if matches!(state, State::Ended | State::Cancelled) || before != run {
-            needed += 2 * size_of::<Run>() + memory_to_write(1, run.timer.arguments.len());
+            needed += Footprint::per_copy(size_of::<Run>())
+                + Footprint::to_write(1, run.timer.arguments.len());
             plan.check_room(needed, || {
                 let name = world.call(old).map_or("", |call| &call.name);
                 format!("changing all the timers of `{name}` at once")

@@ -6,7 +6,7 @@
 use super::{
     DRAFT, END, FILLS, FORMAT_VERSION, HEADER, MODULE, PIECE, ROWS, STAGED_MODULE, STREAMS, TERMS,
 };
-use crate::memory_of_indexes;
+use crate::Footprint;
 use crate::streams::whole_checksum;
 use crate::system::{COUNTERS, is_system};
 use crate::terms::Terms;
@@ -305,7 +305,7 @@ fn build_indexes_in_steps(world: &mut World, room: Capacity) -> Result<(), Image
         })?;
         left = left.saturating_sub(table.index_bytes());
     }
-    let built = world.build_indexes_within(memory_of_indexes(left));
+    let built = world.build_indexes_within(Footprint::per_copy(left));
     built.map_err(|_| room.no_room(world))?;
     match world.define_tables() {
         Some(clash) => Err(inconsistent(clash)),

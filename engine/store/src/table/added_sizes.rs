@@ -8,8 +8,6 @@ use crate::index::Index;
 use crate::small_bytes::SmallBytes;
 use worldkeep_schema::{ColumnMask, IndexDef, IndexKind, RowLayout, TableDef, Type};
 
-const SAMPLE_ROWS: usize = 1024;
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct AddedSizes {
     indexes: Vec<IndexSize>,
@@ -138,7 +136,7 @@ impl Table {
             let mut known = self.added_sizes.measured.iter();
             let bytes = match known.find(|it| it.position == position && it.ty == ty) {
                 Some(known) => known.bytes,
-                None => self.column_bytes(position, usize::MAX),
+                None => self.column_bytes(position, self.rows()),
             };
             MeasuredColumn {
                 position,
@@ -154,7 +152,7 @@ impl Table {
     pub(super) fn measure_loaded_rows(&mut self) {
         for at in 0..self.added_sizes.measured.len() {
             let position = self.added_sizes.measured[at].position;
-            self.added_sizes.measured[at].bytes = self.column_bytes(position, usize::MAX);
+            self.added_sizes.measured[at].bytes = self.column_bytes(position, self.rows());
         }
     }
 
@@ -182,19 +180,27 @@ impl Table {
         of_indexes.chain(of_tallies).sum()
     }
 
-    /// About what [`Table::added_bytes`] would be under the definition `new`, going by a sample.
-    pub fn added_bytes_under(&self, new: &TableDef, defs: impl Iterator<Item = IndexDef>) -> usize {
-        let of_column = |position: u16| {
-            let name = &new.columns[usize::from(position)].name;
-            let old = self.def.columns.iter().position(|it| it.name == *name);
-            let sampled = old.map_or(0, |old| self.column_bytes(old as u16, SAMPLE_ROWS));
-            sampled * self.len() / self.len().clamp(1, SAMPLE_ROWS)
-        };
-        (defs.map(|index| IndexSize::of(&index, new).bytes(self.len(), of_column))).sum()
+    /// What [`Table::added_bytes`] would be under the definition `new`, whose columns take this much as sort keys.
+    pub fn added_bytes_under(
+        &self,
+        new: &TableDef,
+        defs: impl Iterator<Item = IndexDef>,
+        of_column: impl Fn(u16) -> usize,
+    ) -> usize {
+        (defs.map(|index| IndexSize::of(&index, new).bytes(self.len(), &of_column))).sum()
     }
 
-    fn column_bytes(&self, column: u16, rows_max: usize) -> usize {
-        let (rows, mut key) = (self.rows().take(rows_max), Vec::new());
+    /// About what all values of a column take as sort keys.
+    pub fn estimated_key_bytes(&self, column: u16) -> usize {
+        let sample = self.sample();
+        self.scale_up(
+            self.column_bytes(column, sample.iter().copied()),
+            sample.len(),
+        )
+    }
+
+    fn column_bytes<'a>(&self, column: u16, rows: impl Iterator<Item = &'a [u8]>) -> usize {
+        let mut key = Vec::new();
         (rows.map(|row| key_bytes(&self.layout, row, column, &mut key))).sum()
     }
 }

@@ -6,6 +6,7 @@ mod added_sizes;
 mod lengths;
 mod loading;
 mod redefinition;
+mod sample;
 mod unfiled;
 mod wider_columns;
 
@@ -131,6 +132,12 @@ impl Table {
     pub fn index_bytes(&self) -> usize {
         let indexes = (self.indexes.iter()).map(|index| index.size_bytes(self.len()));
         (indexes.chain(self.spares.iter().map(SpareIndex::size_bytes))).sum()
+    }
+
+    /// The part of that which depends on how many rows agree.
+    pub fn group_bytes(&self) -> usize {
+        let groups = self.indexes.iter().filter_map(Index::groups);
+        groups.map(|it| it.size_bytes()).sum()
     }
 
     /// The most that inserting this row adds to [`Table::index_bytes`].

@@ -18,9 +18,6 @@ use worldkeep_schema::short::append;
 use worldkeep_schema::{Codec, RowLayout, TableDef, TableId, Type};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Until a survey is complete, growth is estimated from this many rows.
-const SAMPLE_ROWS: u32 = 1024;
-
 thread_local! {
     /// Any thread that reads a row may have to widen it.
     static ROW: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
@@ -242,16 +239,12 @@ impl Table {
             return growth(&self.lengths, &survey.lengths);
         }
         let widening = RowWidening::new(wider, &self.def).expect("they were checked");
-        let stride = (self.slot_count() / SAMPLE_ROWS) as usize | 1;
-        let (mut old, mut new, mut sampled) = (Lengths::default(), Lengths::default(), 0);
-        for slot in (0..self.slot_count()).step_by(stride).map(SlotId) {
-            if let Some(row) = self.row_if_any(slot) {
-                old.add(row.len());
-                new.add(widening.with_wider(row, <[u8]>::len));
-                sampled += 1;
-            }
+        let (mut old, mut new, sample) = (Lengths::default(), Lengths::default(), self.sample());
+        for row in &sample {
+            old.add(row.len());
+            new.add(widening.with_wider(row, <[u8]>::len));
         }
-        let scaled = |bytes: usize| bytes * self.len() / sampled.max(1);
+        let scaled = |bytes| self.scale_up(bytes, sample.len());
         let (heap_bytes, bytes) = growth(&old, &new);
         (scaled(heap_bytes), scaled(bytes))
     }

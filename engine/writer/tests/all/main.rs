@@ -13,6 +13,7 @@ mod migrations;
 mod missed_publishes;
 mod module_memory;
 mod moves;
+mod near_the_limit;
 mod order;
 mod outages;
 mod outgoing;

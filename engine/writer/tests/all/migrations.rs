@@ -348,7 +348,7 @@ fn a_dry_run_counts_a_rules_index_on_a_converted_table() {
     };
     for publish in [dry_run, publish(&ruled_converted::MODULE)] {
         let problem = refusal(&mut rig, &mut admin, publish);
-        assert!(problem.contains("changing `item` needs"), "{problem}");
+        assert!(problem.contains("`item` needs"), "{problem}");
     }
     set_limit(&mut rig, 1, size * 4, &[]);
     let outcome = rig.ask(
@@ -372,7 +372,7 @@ fn what_a_module_grows_by_counts_against_its_publish() {
         let problem = refusal(&mut rig, &mut admin, large);
         assert!(problem.contains("the larger module needs"), "{problem}");
     }
-    let room = |module_bytes| rig.committed.room_for_publish(module_bytes).unwrap();
+    let room = |module_bytes| rig.committed.room_for_publish(module_bytes).unwrap().voter;
     assert_eq!(room(1000) - room(6000), 10_000);
 }
 

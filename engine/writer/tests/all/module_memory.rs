@@ -84,7 +84,7 @@ fn a_publish_has_none_of_the_running_modules_room() {
     let (rig, _) = &mut with_map();
     FREED_MIB.set(69);
     rig.settle();
-    let room = rig.primary.world().room_for_publish(0).unwrap();
+    let room = rig.primary.world().room_for_publish(0).unwrap().voter;
     assert!((1 << 20..2 << 20).contains(&room), "{room}");
 }
 

@@ -54,7 +54,7 @@ pub fn identity(player: u16) -> Identity {
 
 /// The games here have no shipped clients, so it consents to stopping those.
 pub fn publish(module: &worldkeep_module::Module) -> Publish {
-    let names = "item note put remove say work work_forever be_starved kick".split(' ');
+    let names = "item note put remove say work work_forever be_starved kick offer".split(' ');
     Publish {
         consent: names.map(|name| format!("clients:{name}")).collect(),
         ..Publish::new(native_module(module))
@@ -209,8 +209,8 @@ impl Rig {
             .with(&crate::migrations::reordered::MODULE)
             .with(&crate::memory::game::MODULE)
             .with(&crate::memory::chores::MODULE);
-        let compiler =
-            (crate::migrations::MODULES.iter()).fold(compiler, |all, module| all.with(module));
+        let modules = (crate::migrations::MODULES.iter()).chain(&crate::near_the_limit::MODULES);
+        let compiler = modules.fold(compiler, |all, module| all.with(module));
         for (writer, term) in [
             (&mut self.primary, self.term),
             (&mut self.standby, self.term + 1),
