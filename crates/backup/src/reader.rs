@@ -102,6 +102,11 @@ impl<R: Read> Reader<R> {
         self.finished && self.loading.is_none()
     }
 
+    /// The end mark's time, before which the backup has all that was confirmed.
+    pub fn covered_until(&self) -> Option<Timestamp> {
+        self.covered_until
+    }
+
     /// Applies the next record. Returns false if the file has no more; it may be called again
     /// when the file has grown.
     #[inline]

@@ -1,28 +1,31 @@
 //! `worldkeep changes`: one line of JSON for each commit.
 
+mod call_name;
+mod caller;
+mod cursor;
+mod filters;
+mod index;
 mod key_change;
+mod log;
 mod matcher;
-mod search;
+mod range;
 mod selection;
-mod start;
 
 use std::io::{self, BufWriter, Write};
-use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::{Map, Value as Json, json};
 use worldkeep_auth::admin_identity;
-use worldkeep_backup::archive::Mark;
-use worldkeep_backup::{Commit, Point};
-use worldkeep_protocol::HistoryMark;
-use worldkeep_schema::{Offset, Schema, TableId};
+use worldkeep_backup::Commit;
+use worldkeep_schema::{Schema, TableId};
 
-use super::replay::{Replayed, Source, WorldReplay};
-use crate::files::Origin;
-use crate::terminal::{printable_line, progress, stop_flag, unless_unread};
-use search::Filters;
-use selection::{Request, Selection};
+use super::replay::Source;
+use crate::terminal::{printable_line, unless_unread};
+use caller::Caller;
+use filters::Filters;
+use index::Index;
+use selection::Request;
 
 #[derive(Args)]
 pub struct Changes {
@@ -49,13 +52,7 @@ pub struct Changes {
 impl Changes {
     pub fn run(self) -> Result<()> {
         let mut out = BufWriter::new(io::stdout().lock());
-        // A feed must list the rows that a publish converted, which no index has.
-        let is_feed = self.follow || self.after.is_some();
-        let is_one_rows_past = self.key.is_some() && self.source.is_archive() && !is_feed;
-        let printed = match is_one_rows_past || !self.filters.is_empty() {
-            true => self.search(&mut out),
-            false => self.print(&mut out),
-        };
+        let printed = self.print(&mut out);
         unless_unread(printed.and(out.flush().map_err(Into::into)))
     }
 
@@ -63,138 +60,36 @@ impl Changes {
         Request {
             table: self.table.as_deref(),
             key: self.key.as_deref(),
+            condition: self.filters.condition.as_deref(),
         }
     }
 
     fn print(&self, out: &mut impl Write) -> Result<()> {
-        let start = Point::Offset(Offset(self.after.unwrap_or(0)));
-        let replay = &mut self.source.open(start, self.follow)?;
-        let start = match replay {
-            WorldReplay::Backup(_, Origin::Archive(archive)) => archive.start(),
-            _ => Mark::of(replay.world()),
-        };
-        let (oldest, time) = (start.offset, worldkeep_backup::utc(start.time));
-        let after = self.after.map_or(oldest, Offset);
-        let start = match self.source.is_live() && oldest > Offset(0) {
-            true => format!(
-                "the oldest start is --after {oldest}, as of {time}; for earlier changes, read an archive with --backup"
-            ),
-            false => format!("the oldest start is --after {oldest}"),
-        };
+        let Filters { since, until, .. } = self.filters;
         ensure!(
-            after >= oldest,
-            "the changes up to offset {oldest} are no longer here; {start}"
+            until.is_none() || since <= until,
+            "--since is later than --until"
         );
-        progress(&start);
-        let stop = stop_flag()?;
-        let request = self.request();
-        let mut selection = Selection::new(request, replay.world());
-        let mut unproven = (self.term).map(|term| HistoryMark {
-            term,
-            offset: after,
-        });
-        let (mut is_abandoned, mut is_cut_short) = (false, false);
-        let may_wait_at_any_step = self.follow && replay.is_piped();
-        loop {
-            if may_wait_at_any_step {
-                out.flush()?;
-            }
-            let offset = replay.world().offset();
-            if offset == after {
-                unproven.take_if(|mark| start::check(replay.world(), *mark).is_ok());
-            }
-            if stop.load(Ordering::Relaxed) {
-                ensure!(self.follow, "stopped after offset {offset}");
-                break;
-            }
-            let mut old_rows = None;
-            let step = replay.step_with(|world| {
-                old_rows = (offset >= after).then(|| selection.copy_rows(world, offset == after));
-            })?;
-            let (world, applied) = (replay.world(), replay.applied());
-            match step {
-                Replayed::Record => {
-                    let is_shown = applied.offset > Some(after);
-                    // Its term may have begun after its commit, but not after the next one.
-                    if is_shown && let Some(mark) = unproven.take() {
-                        start::check(world, mark)?;
-                    }
-                    if let Some(published) = &applied.published {
-                        let next = selection.after_publish(world, published, old_rows.as_ref())?;
-                        if let Some(old_rows) = &old_rows {
-                            let line = publish_json(
-                                &Commit::of(world, applied),
-                                [selection.schema(), world.schema()],
-                                &published.dropped,
-                            );
-                            let changes = next.changes_since(
-                                (&selection, old_rows),
-                                world,
-                                applied,
-                                published,
-                            );
-                            write_line(out, &line, changes)?;
-                        }
-                        selection = next;
-                    } else if is_shown {
-                        let mut changes = selection.changes(applied).peekable();
-                        if changes.peek().is_some() {
-                            write_line(out, &commit_json(&Commit::of(world, applied)), changes)?;
-                        }
-                    }
-                }
-                Replayed::Gap(gap) => {
-                    let (last, resumes) = (gap.after.max(after), gap.resumes);
-                    ensure!(
-                        resumes <= last,
-                        "the changes after offset {last} are missing; the next start is --after {resumes}"
-                    );
-                    if gap.after < after {
-                        selection = Selection::new(request, world);
-                    }
-                }
-                Replayed::Current if !is_abandoned && replay.is_abandoned() => is_abandoned = true,
-                Replayed::Current | Replayed::End => {
-                    is_cut_short = is_abandoned && matches!(step, Replayed::Current);
-                    let is_end = is_cut_short || matches!(step, Replayed::End) || !self.follow;
-                    // A backup that is still being written may not have got that far yet.
-                    if is_end || matches!(replay, WorldReplay::Live(_)) {
-                        ensure!(
-                            offset >= after,
-                            "there is no offset {after}; the latest is {offset}"
-                        );
-                        if let Some(mark) = unproven.take() {
-                            start::check(world, mark)?;
-                        }
-                    }
-                    selection.check()?;
-                    out.flush()?;
-                    if is_end {
-                        break;
-                    }
-                }
+        let caller = Caller::of(self)?;
+        let is_search = !self.filters.is_empty() || self.key.is_some() && self.after.is_none();
+        // Only a copy of the world knows its terms.
+        if is_search
+            && !self.follow
+            && self.term.is_none()
+            && let Some(archive) = self.source.archive()?
+        {
+            let index = Index::new(self, &archive)?;
+            if index.can_answer()? {
+                return index.print(caller, out);
             }
         }
-        let mark = replay.world().history_mark();
-        if mark.offset >= after && unproven.is_none() {
-            out.flush()?;
-            progress(&format!(
-                "to go on: --after {} --term {}",
-                mark.offset, mark.term
-            ));
-        }
-        ensure!(
-            !is_cut_short,
-            "nothing writes the backup any more, and it was cut short after offset {}",
-            mark.offset
-        );
-        Ok(())
+        log::print(self, caller, out)
     }
 }
 
 /// Adds `changes` to the object `commit` one at a time, since a publish may have millions.
 fn write_line(
-    out: &mut impl Write,
+    out: &mut dyn Write,
     commit: &Json,
     changes: impl Iterator<Item = Json>,
 ) -> io::Result<()> {

@@ -10,12 +10,13 @@ use worldkeep_backup::archive::Archive;
 use worldkeep_backup::{BackupError, Gap, Point, Reader};
 use worldkeep_cluster::{DurableBatch, Restore as ImageStep};
 use worldkeep_node::{LogTail, TailItem};
-use worldkeep_schema::WorldId;
+use worldkeep_schema::{Timestamp, WorldId};
 use worldkeep_state::{Applied, Cause, ImageLoader, World};
 
 use crate::archive::place;
 use crate::backup::{follow, next_item};
 use crate::files::{self, Origin};
+use crate::node::load_config;
 use crate::target::NodeFile;
 
 const POLL_PERIOD: Duration = Duration::from_millis(50);
@@ -70,8 +71,13 @@ impl Source {
         self.backup.is_none()
     }
 
-    pub fn is_archive(&self) -> bool {
-        self.backup.as_deref().is_some_and(place::is_archive)
+    /// The issuers of the OpenID Connect providers that the world trusts. A backup does not have them.
+    pub fn providers(&self) -> Result<Option<Vec<String>>> {
+        if !self.is_live() {
+            return Ok(None);
+        }
+        let providers = load_config(&self.node_file.path()?)?.sign_in.oidc;
+        Ok(Some(providers.into_iter().map(|it| it.issuer).collect()))
     }
 
     pub fn archive(&self) -> Result<Option<Archive>> {
@@ -81,7 +87,7 @@ impl Source {
         (self
             .backup
             .as_deref()
-            .filter(|_| self.is_archive())
+            .filter(|it| place::is_archive(it))
             .map(open))
         .transpose()
     }
@@ -138,6 +144,14 @@ impl WorldReplay {
             WorldReplay::Live(live) => &live.applied,
             WorldReplay::Backup(reader, _) => reader.applied(),
         }
+    }
+
+    /// A backup has all that was confirmed until this time. A running world has no such end.
+    pub fn covered_until(&self) -> Option<Timestamp> {
+        let WorldReplay::Backup(reader, _) = self else {
+            return None;
+        };
+        reader.covered_until().max(Some(reader.world().time()))
     }
 
     /// Whether it is of a backup whose recorder has gone without marking its end. One more step may

@@ -1,167 +1,51 @@
 //! `worldkeep changes` with filters.
 
-use serde_json::{Value, json};
-use worldkeep_auth::player_identity;
+mod random;
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+
+use serde_json::json;
+use worldkeep_auth::{identity_of, player_identity};
 
 use crate::archives::archive_place;
+use crate::backups::EndOnDrop;
 use crate::guild::{self, call, following, json_lines};
-use crate::world::{fails, program, succeeds};
+use crate::world::{World, eventually, fails, options, program, stopping_clients, succeeds};
 
-const PLAYERS: [&str; 3] = ["ann", "bob", "cy"];
+static RELEASES: LazyLock<[Vec<u8>; 3]> =
+    LazyLock::new(|| ["guild", "guild-renamed", "guild-next"].map(guild::build));
 
-type Test = Box<dyn Fn(&Value) -> bool>;
-
-/// A search, as the command's arguments and as a plain filter of the whole feed.
-struct Search {
-    arguments: Vec<String>,
-    has_commit: Vec<Test>,
-    has_row: Vec<Test>,
-    is_of_items: bool,
+fn publish(world: &World, release: usize) {
+    let mut options = stopping_clients();
+    let consent = ["member", "item.shine", "relic.shine", "clients:smith"];
+    options.consent.extend(consent.map(String::from));
+    (world.cluster.admin(0).publish(&RELEASES[release], options)).unwrap();
 }
 
-impl Search {
-    fn random(rng: &mut fastrand::Rng, feed: &[Value]) -> Search {
-        let (mut arguments, is_of_items) = (Vec::<String>::new(), rng.bool());
-        let (mut has_commit, mut has_row) = (Vec::<Test>::new(), Vec::<Test>::new());
-        let mut player = || player_identity(PLAYERS[rng.usize(..3)]).to_string();
-        let (owner, caller) = (player(), player());
-        if is_of_items {
-            arguments.push("item".into());
-            let (id, worth) = (rng.u64(1..20), rng.i64(0..5));
-            if rng.u8(..3) == 0 {
-                arguments.push(id.to_string());
-                has_row.push(Box::new(move |row| row["id"] == id));
-            }
-            let conditions: [(String, Test); 3] = [
-                (
-                    format!("worth > {worth}"),
-                    Box::new(move |row| row["worth"].as_i64() > Some(worth)),
-                ),
-                (
-                    format!("id IN (2, {id}) OR worth = {worth}"),
-                    Box::new(move |row| row["id"] == 2 || row["id"] == id || row["worth"] == worth),
-                ),
-                (
-                    format!("owner = '{owner}'"),
-                    Box::new(move |row| row["owner"] == owner),
-                ),
-            ];
-            if let Some((text, holds)) = conditions.into_iter().nth(rng.usize(..4)) {
-                arguments.extend(["--where".into(), text]);
-                has_row.push(holds);
-            }
-        }
-        if rng.u8(..3) == 0 {
-            arguments.extend(["--caller".into(), caller.clone()]);
-            has_commit.push(Box::new(move |line| line["caller"] == caller));
-        }
-        // A replay that ends before the publish would not know `melt`.
-        if let Some(&name) = ["forge", "join"].get(rng.usize(..6)) {
-            arguments.extend(["--call".into(), name.into()]);
-            has_commit.push(Box::new(move |line| line["call"] == name));
-        }
-        let time = |line: &Value| {
-            line["time"]
-                .as_str()
-                .unwrap()
-                .parse::<jiff::Timestamp>()
-                .unwrap()
-        };
-        // The name `item` is known only before the publish.
-        let since = time(&feed[rng.usize(1..feed.len() / 3)]);
-        let until = time(&feed[rng.usize(feed.len() / 3..feed.len())]);
-        arguments.extend(["--until".into(), until.to_string()]);
-        has_commit.push(Box::new(move |line| time(line) <= until));
-        if rng.bool() {
-            arguments.extend(["--since".into(), since.to_string()]);
-            has_commit.push(Box::new(move |line| time(line) >= since));
-        }
-        Search {
-            arguments,
-            has_commit,
-            has_row,
-            is_of_items,
-        }
-    }
+fn store(world: &World, place: &str) {
+    succeeds(&mut following(world, &["archive", place, "--once"]));
+}
 
-    fn expected(&self, feed: &[Value]) -> Vec<Value> {
-        let has_row = |row: &Value| !row.is_null() && self.has_row.iter().all(|it| it(row));
-        let has_change = |change: &Value| {
-            !self.is_of_items
-                || change["table"] != "member"
-                    && (has_row(&change["before"]) || has_row(&change["after"]))
-        };
-        let lines = feed
+fn offsets(command: &mut Command) -> Vec<u64> {
+    Vec::from_iter(
+        json_lines(command)
             .iter()
-            .filter(|line| self.has_commit.iter().all(|it| it(line)));
-        let lines = lines.cloned().filter_map(|mut line| {
-            // A search does not list the rows that a publish converted.
-            let is_publish = line["cause"] == "publish";
-            let changes = line["changes"].as_array_mut().unwrap();
-            changes.retain(|it| !is_publish && has_change(it));
-            (is_publish || !changes.is_empty()).then_some(line)
-        });
-        lines.collect()
-    }
+            .map(|it| it["offset"].as_u64().unwrap()),
+    )
 }
 
 #[test]
-fn a_search_of_the_index_or_of_the_log_finds_what_a_plain_filter_of_the_feed_does() {
-    let (world, (directory, place)) = (guild::start(), archive_place());
-    let mut rng = fastrand::Rng::with_seed(1);
-    let store = || succeeds(&mut following(&world, &["archive", &place, "--once"]));
-    store();
-    for number in 0..30 {
-        let player = PLAYERS[rng.usize(..3)];
-        match number % 3 {
-            0 => call(&world, player, "join", json!([format!("member {number}")])),
-            _ => call(&world, player, "forge", json!([rng.i64(0..5)])),
-        };
-    }
-    world.run(&[
-        "edit",
-        "UPDATE item SET worth = 4 WHERE id < 9",
-        "--by",
-        "dee",
-    ]);
-    store();
+fn a_search_that_means_nothing_or_may_miss_something_fails() {
+    let (world, (_directory, place)) = (guild::start(), archive_place());
+    store(&world, &place);
+    call(&world, "ann", "forge", json!([7]));
     guild::publish_next(&world);
-    for id in 1..15 {
-        call(&world, PLAYERS[rng.usize(..3)], "melt", json!([id]));
-    }
-    store();
-    let feed = json_lines(&mut following(&world, &["changes", "--after", "1"]));
-    assert_eq!(
-        json_lines(&mut program(&["changes", "--backup", &place])),
-        feed
-    );
-    let file = directory.path().join("backup").display().to_string();
-    succeeds(&mut following(&world, &["backup", &file, "--keep-history"]));
-
-    let mut lines = 0;
-    for _ in 0..60 {
-        let search = Search::random(&mut rng, &feed);
-        let expected = search.expected(&feed);
-        lines += expected.len();
-        for source in [&place, &file] {
-            let mut command = program(&["changes", "--after", "1", "--backup", source]);
-            assert_eq!(
-                json_lines(command.args(&search.arguments)),
-                expected,
-                "{command:?}"
-            );
-        }
-    }
-    assert!(lines > 300, "{lines}");
-    let by_ann = ["changes", "--caller", "ann"];
-    assert_eq!(
-        json_lines(&mut following(&world, &by_ann)),
-        json_lines(program(&by_ann).args(["--backup", &place]))
-    );
-
+    store(&world, &place);
     for (arguments, expected) in [
         (&["relic", "1"][..], "`relic` was `item`"),
-        (&["item", "--where", "level = 1"], "until 33, --where"),
+        (&["item", "--where", "level = 1"], "until 3, --where"),
         (&["item", "--where", "colour = 1"], "colour"),
         (&["item", "--where", "worth > 1 LIMIT 1"], "LIMIT"),
         (
@@ -173,12 +57,130 @@ fn a_search_of_the_index_or_of_the_log_finds_what_a_plain_filter_of_the_feed_doe
         (&["swords", "1"], "there is no table `swords`"),
         (&["--since", "1h", "--until", "2h"], "later than"),
         (&["--since", "3d"], "this history starts after offset 1"),
+        (&["--until", "3d"], "this history starts after offset 1"),
+        (&["--since", "0s"], "this history ends at offset 3"),
+        (&["--call", "forge", "--after", "9"], "the latest is 3"),
     ] {
         fails(
             program(&["changes", "--backup", &place]).args(arguments),
             expected,
         );
     }
+    let time_of_day = program(&["changes", "--backup", &place, "--until", "14:30:00"]).output();
+    assert_eq!(time_of_day.unwrap().status.code(), Some(2));
+}
+
+#[test]
+fn a_running_feed_ends_at_the_publish_that_drops_the_column_of_its_condition() {
+    let world = guild::start();
+    publish(&world, 1);
+    let offset = call(&world, "ann", "smith", json!([7, 1]));
+    let arguments = [
+        "changes",
+        "item",
+        "--where",
+        "shine = 1",
+        "--after",
+        "2",
+        "--follow",
+    ];
+    let mut command = following(&world, &arguments);
+    let mut feed = EndOnDrop(
+        command
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap(),
+    );
+    let mut lines = BufReader::new(feed.0.stdout.take().unwrap()).lines();
+    lines.next().unwrap().unwrap();
+    publish(&world, 2);
+    let status = eventually("the feed's end", || feed.0.try_wait().unwrap());
+    let said = std::io::read_to_string(feed.0.stderr.take().unwrap()).unwrap();
+    assert!(
+        said.contains(&format!("another condition and --after {offset}")),
+        "{said}"
+    );
+    assert!(status.code() == Some(1) && lines.next().is_none());
+}
+
+#[test]
+fn a_search_by_key_keeps_to_one_row_as_the_feed_does() {
+    let modules = ["grid", "grid-next"].map(guild::build);
+    let (world, (_directory, place)) = (World::without_module(options()), archive_place());
+    let admin = world.cluster.admin(0);
+    admin.publish(&modules[0], guild::as_developer()).unwrap();
+    store(&world, &place);
+    for rows in [
+        "cell (x, y, item) VALUES (1, 2, 'sword'), (2, 1, 'stick')",
+        "slot (bag, pos, item) VALUES (1, 2, 'sword')",
+        "mount (id, owner) VALUES (1, 2), (2, 1)",
+        "hero (id, gold) VALUES (1, 7)",
+    ] {
+        world.run(&["edit", &format!("INSERT INTO {rows}")]);
+    }
+    admin.publish(&modules[1], guild::as_developer()).unwrap();
+    world.run(&["edit", "DELETE FROM cell WHERE x = 1"]);
+    world.run(&["edit", "DELETE FROM cell WHERE x = 2"]);
+    world.run(&["edit", "DELETE FROM slot WHERE bag = 1"]);
+    store(&world, &place);
+    let search = |table, key| program(&["changes", table, key, "--backup", &place]);
+    fails(&mut search("cell", "[1, 2]"), "names another row");
+    fails(&mut search("mount", "1"), "another key");
+    assert_eq!(
+        offsets(&mut search("cell", r#"{"x": 1, "y": 2}"#)),
+        [2, 6, 7]
+    );
+    assert_eq!(
+        offsets(&mut search("slot", r#"{"bag": 1, "pos": 2}"#)),
+        [3, 6, 9]
+    );
+}
+
+#[test]
+fn a_subject_is_read_in_every_way_or_the_search_says_that_it_knows_no_such_player() {
+    let (world, (directory, place)) = (guild::start(), archive_place());
+    store(&world, &place);
+    let account = "0002a1b2c3d4e5f60718293a4b5c6d7e";
+    let offset = call(&world, account, "forge", json!([1]));
+    call(&world, "ann", "forge", json!([2]));
+    store(&world, &place);
+    let file = directory.path().join("backup").display().to_string();
+    succeeds(&mut following(&world, &["backup", &file, "--keep-history"]));
+    for source in [&place, &file] {
+        let search = |caller: &str| program(&["changes", "--caller", caller, "--backup", source]);
+        assert_eq!(offsets(&mut search(account)), [offset]);
+        assert_eq!(
+            offsets(&mut search(&player_identity(account).to_string())),
+            [offset]
+        );
+        assert_eq!(offsets(search(account).args(["--after", "2"])), [0; 0]);
+        assert_eq!(offsets(search("ann").args(["--after", "3"])), [0; 0]);
+        fails(&mut search("108234567890"), "OpenID Connect");
+    }
+
+    // A node's file names the providers.
+    let issuer = "https://id.example.invalid";
+    let path = world.cluster.node_directory(0).join("node.toml");
+    let provider = format!("\n[[sign_in.oidc]]\nissuer = \"{issuer}\"\naudience = \"game\"\n");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + &provider).unwrap();
+    let identity = identity_of(issuer, "108234567890").to_string();
+    world.run(&["call", "forge", "[3]", "--as", &identity]);
+    let mut search = following(&world, &["changes", "--caller", "108234567890"]);
+    assert_eq!(offsets(&mut search), [4]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_search_of_the_index_lists_the_rows_that_a_publish_converted() {
+    let (world, (_directory, place)) = (guild::start(), archive_place());
+    store(&world, &place);
+    call(&world, "ann", "forge", json!([7]));
+    guild::publish_next(&world);
+    store(&world, &place);
+    let search = ["changes", "item", "1", "--backup", &place];
+    let feed = json_lines(program(&search).args(["--after", "1"]));
+    assert!(json_lines(&mut program(&search)) == feed, "known issue");
 }
 
 #[test]

@@ -8,6 +8,9 @@ use worldkeep_logic::{Compiler, Logic, WasmCompiler};
 use worldkeep_schema::{Field, RowLayout, TableDef, Type};
 use worldkeep_state::{Module, Published, World};
 
+/// Says what a publish did to the key of a table, given as it was and as it is.
+pub type KeyChanges<'a> = dyn FnMut(&TableDef, &TableDef) -> Result<Option<KeyChange>> + 'a;
+
 /// One publish of the log.
 pub struct LoggedPublish<'a> {
     /// As the publish left it.
@@ -62,17 +65,8 @@ impl<'a> LoggedPublish<'a> {
             };
             new.key.iter().map(place).collect()
         };
-        let retype = |(column, place): (&Field, usize)| {
-            Some((Retype::between(&old_key[place].ty, &column.ty)?, place))
-        };
-        let columns = places.and_then(|places| new_key.iter().zip(places).map(retype).collect());
-        let Some(columns) = columns else {
+        let Some(mut change) = places.and_then(|it| KeyChange::new(&old_key, &new_key, it)) else {
             return Ok(None);
-        };
-        let mut change = KeyChange {
-            old: RowLayout::new(&old_key, &[]),
-            new: columns,
-            moved: HashSet::new(),
         };
         if !is_copied {
             let [_, module] = self.compiled()?;
@@ -115,6 +109,39 @@ pub struct KeyChange {
 }
 
 impl KeyChange {
+    /// `places` has that of each new column in the old key.
+    fn new(old_key: &[Field], new_key: &[Field], places: Vec<usize>) -> Option<Self> {
+        let retype = |(column, place): (&Field, usize)| {
+            Some((Retype::between(&old_key[place].ty, &column.ty)?, place))
+        };
+        Some(KeyChange {
+            old: RowLayout::new(old_key, &[]),
+            new: new_key
+                .iter()
+                .zip(places)
+                .map(retype)
+                .collect::<Option<_>>()?,
+            moved: HashSet::new(),
+        })
+    }
+
+    /// As far as the two definitions show it, which is not what a conversion did to the values.
+    pub fn by_names(old: &TableDef, new: &TableDef) -> Option<Self> {
+        let place = |column: &Field| {
+            let same = old.column_named(&column.name);
+            // A `was` stays in the source, and renames only once.
+            let is_fresh = same.is_none_or(|it| old.columns[it].was != column.was);
+            let was = column.was.as_ref().filter(|_| is_fresh);
+            let undone =
+                || (old.columns.iter()).position(|it| it.was.as_ref() == Some(&column.name));
+            let former = (was.and_then(|it| old.column_named(it)).or(same)).or_else(undone)?;
+            old.key.iter().position(|&it| usize::from(it) == former)
+        };
+        let (old_key, new_key) = (key_columns(old), key_columns(new));
+        let places = new_key.iter().map(place).collect::<Option<_>>()?;
+        (old_key.len() == new_key.len()).then(|| KeyChange::new(&old_key, &new_key, places))?
+    }
+
     /// `None` if the row has another key now, or the new types have no such value.
     pub fn apply(&self, old_key: &[u8]) -> Option<Vec<u8>> {
         if self.moved.contains(old_key) {

@@ -5,10 +5,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value as Json, json};
-use worldkeep_schema::{Field, Offset, Reader, RowLayout, Schema, TableDef, TableId, Type, Value};
-use worldkeep_state::{Applied, Module, Published, World};
+use worldkeep_backup::RowChange;
+use worldkeep_backup::archive::{Epoch, Term};
+use worldkeep_query::RowCondition;
+use worldkeep_schema::{
+    Field, Offset, Reader, RowLayout, Schema, TableDef, TableId, TableKind, Type, Value,
+};
+use worldkeep_state::{Applied, Published, World};
 
-use super::key_change::{KeyChange, LoggedPublish, key_columns};
+use super::key_change::{KeyChange, KeyChanges, key_columns};
+use super::range::Place;
 use crate::data::table_named;
 use crate::terminal::{printable_line, progress};
 
@@ -17,13 +23,13 @@ use crate::terminal::{printable_line, progress};
 pub struct Request<'a> {
     pub table: Option<&'a str>,
     pub key: Option<&'a str>,
+    pub condition: Option<&'a str>,
 }
 
 /// What is shown under one schema.
 pub struct Selection<'a> {
     request: Request<'a>,
     schema: Arc<Schema>,
-    module: Option<Module>,
     tables: BTreeMap<TableId, Shown>,
     /// Why nothing is, unless an earlier schema had it.
     problem: Option<anyhow::Error>,
@@ -34,6 +40,8 @@ struct Shown {
     row_type: Type,
     layout: RowLayout,
     key: Option<Vec<u8>>,
+    /// Or why it cannot be read for this table.
+    condition: Option<Result<RowCondition, String>>,
     /// From the selection before, if that showed this table with a key of the same columns.
     key_change: Option<KeyChange>,
 }
@@ -42,32 +50,35 @@ struct Shown {
 pub struct OldRows {
     /// End to end for each table.
     tables: BTreeMap<TableId, Vec<u8>>,
-    /// Whether that publish is the feed's first commit.
-    is_at_start: bool,
 }
 
 impl<'a> Selection<'a> {
-    pub fn new(request: Request<'a>, world: &World) -> Self {
-        let schema = world.schema();
+    pub fn new(request: Request<'a>, schema: &Arc<Schema>) -> Self {
         let chosen = match request.table {
             None => Ok(Vec::from_iter(&schema.tables)),
             Some(name) => table_named(schema, name).map(|table| vec![table]),
         };
         let show = |table| Ok(Shown::new(table, request.key_in(table)?));
         let shown = chosen.and_then(|chosen| chosen.into_iter().map(show).collect());
-        Self::of(request, world, shown)
+        Self::of(request, schema, shown)
     }
 
-    fn of(request: Request<'a>, world: &World, shown: Result<Vec<Shown>>) -> Self {
+    pub fn of_nothing(request: Request<'a>, schema: &Arc<Schema>) -> Self {
+        Self::of(request, schema, Ok(Vec::new()))
+    }
+
+    fn of(request: Request<'a>, schema: &Arc<Schema>, shown: Result<Vec<Shown>>) -> Self {
         let (shown, problem) = match shown {
             Ok(shown) => (shown, None),
             Err(problem) => (Vec::new(), Some(problem)),
         };
         Self {
             request,
-            schema: Arc::clone(world.schema()),
-            module: world.module().cloned(),
-            tables: shown.into_iter().map(|it| (it.def.id, it)).collect(),
+            schema: Arc::clone(schema),
+            tables: (shown
+                .into_iter()
+                .map(|it| (it.def.id, it.narrowed(request, schema))))
+            .collect(),
             problem,
         }
     }
@@ -76,39 +87,54 @@ impl<'a> Selection<'a> {
         &self.schema
     }
 
+    pub fn tables(&self) -> impl Iterator<Item = &TableDef> {
+        self.tables.values().map(|it| &it.def)
+    }
+
+    pub fn is_of_one_row(&self) -> bool {
+        self.request.key.is_some()
+    }
+
+    /// Whether any schema so far has had the table and the key.
+    pub fn is_known(&self) -> bool {
+        self.problem.is_none()
+    }
+
+    pub fn condition_problem(&self) -> Option<&str> {
+        let table = self.tables.values().next()?;
+        Some(table.condition.as_ref()?.as_ref().err()?)
+    }
+
+    pub fn check_condition(&self) -> Result<()> {
+        (self.condition_problem()).map_or(Ok(()), |problem| bail!("{problem}"))
+    }
+
     /// Fails if no schema so far has had what was asked for.
     pub fn check(&mut self) -> Result<()> {
         self.problem.take().map_or(Ok(()), Err)
     }
 
-    /// Follows the table to a new name, and the row to a new form of its key. `old_rows` are
-    /// given if the publish is in the feed, so that the request has been read for good.
+    /// Follows the table to a new name, and the row to a new form of its key.
     ///
     /// Within the feed it must mean one table and one row. Otherwise what it shows would depend on
     /// how much history is kept, and would change when a follower restarts.
     pub fn after_publish(
         &mut self,
-        world: &World,
-        published: &Published,
-        old_rows: Option<&OldRows>,
+        schema: &Arc<Schema>,
+        offset: Offset,
+        place: Place,
+        key_changes: &mut KeyChanges<'_>,
     ) -> Result<Self> {
-        let has_begun = old_rows.is_some();
-        let (request, schema, offset) = (self.request, world.schema(), world.offset());
-        if let Some(old_rows) = old_rows.filter(|_| self.tables.is_empty()) {
-            self.trace_back(world, old_rows)?;
+        let (request, has_begun) = (self.request, place != Place::Before);
+        if has_begun && self.tables.is_empty() {
+            self.trace_back(schema, offset, place)?;
         }
-        let modules = self.module.as_ref().zip(world.module());
-        let mut publish =
-            modules.map(|modules| LoggedPublish::new(world, published, modules.into()));
-        let mut key_change = |old: Option<&Shown>, new: &TableDef| match (old, &mut publish) {
-            (Some(old), Some(publish)) if has_begun || old.key.is_some() => {
-                let rows = old_rows.into_iter().flat_map(|rows| rows.of(old));
-                publish.key_change(&old.def, new, &Vec::from_iter(rows))
-            }
+        let mut key_change = |old: Option<&Shown>, new: &TableDef| match old {
+            Some(old) if has_begun || old.key.is_some() => key_changes(&old.def, new),
             _ => Ok(None),
         };
         let Some(name) = request.table else {
-            let mut next = Self::new(request, world);
+            let mut next = Self::new(request, schema);
             for (id, shown) in &mut next.tables {
                 shown.key_change = key_change(self.tables.get(id), &shown.def)?;
             }
@@ -117,7 +143,7 @@ impl<'a> Selection<'a> {
         let old = self.tables.values().next();
         let renamed = old.and_then(|old| schema.table(old.def.id));
         let Some(table) = table_named(schema, name).ok().or(renamed) else {
-            let mut next = Self::of(request, world, Ok(Vec::new()));
+            let mut next = Self::of_nothing(request, schema);
             next.problem = self.problem.take();
             return Ok(next);
         };
@@ -174,14 +200,14 @@ impl<'a> Selection<'a> {
                 ..Shown::new(table, key)
             }]
         });
-        Ok(Self::of(request, world, shown))
+        Ok(Self::of(request, schema, shown))
     }
 
     /// For a request that means nothing now. If it names what the publish has only renamed, this
     /// selects that, or fails since the feed has passed over its commits.
-    fn trace_back(&mut self, world: &World, old_rows: &OldRows) -> Result<()> {
-        let (request, offset) = (self.request, world.offset());
-        let table = (request.table).and_then(|name| table_named(world.schema(), name).ok());
+    fn trace_back(&mut self, schema: &Schema, offset: Offset, place: Place) -> Result<()> {
+        let request = self.request;
+        let table = (request.table).and_then(|name| table_named(schema, name).ok());
         let table = table.filter(|table| request.key_in(table).is_ok());
         let Some((table, former)) = table.and_then(|it| Some((it, self.schema.table(it.id)?)))
         else {
@@ -205,24 +231,25 @@ impl<'a> Selection<'a> {
             return Ok(());
         };
         ensure!(
-            old_rows.is_at_start,
+            place == Place::First,
             "before offset {offset}, `{}` was `{}`; ask for that name, which is followed through \
              the rename, or start with --after {offset}",
             table.name,
             former.name
         );
-        self.tables.insert(former.id, Shown::new(former, key));
+        let shown = Shown::new(former, key).narrowed(request, &self.schema);
+        self.tables.insert(former.id, shown);
         self.problem = None;
         Ok(())
     }
 
-    pub fn copy_rows(&self, world: &World, is_at_start: bool) -> OldRows {
+    pub fn copy_rows(&self, world: &World, place: Place) -> OldRows {
         let copy = |shown: &Shown| {
             let mut bytes = Vec::new();
             (shown.rows(world)).for_each(|row| bytes.extend_from_slice(row));
             (shown.def.id, bytes)
         };
-        let tables = match is_at_start && self.tables.is_empty() {
+        let tables = match place == Place::First && self.tables.is_empty() {
             // Any of them may get the name that is asked for.
             true => (self.schema.tables.iter())
                 .filter_map(|table| {
@@ -231,35 +258,34 @@ impl<'a> Selection<'a> {
                 .collect(),
             false => self.tables.values().map(copy).collect(),
         };
-        OldRows {
-            tables,
-            is_at_start,
+        OldRows { tables }
+    }
+
+    /// In an archive's index, each commit that is shown has all the terms of one of these lists.
+    pub fn terms(&self, epoch: &Epoch) -> Vec<Vec<Term>> {
+        if self.request.table.is_none() {
+            return vec![Vec::new()];
         }
+        let of_rows = self.tables.values().flat_map(|table| table.terms(epoch));
+        of_rows.chain([vec![Term::PUBLISH]]).collect()
     }
 
-    /// A commit's changes, and then its events.
-    pub fn changes(&self, applied: &Applied) -> impl Iterator<Item = Json> {
-        self.logged_changes(applied, |_| true)
-    }
-
-    /// The same, with the changes of only some tables.
-    fn logged_changes(
+    /// Those of a commit's changes and events that are shown.
+    pub fn changes<'r>(
         &self,
-        applied: &Applied,
-        is_listed: impl Fn(&Shown) -> bool,
+        all: impl Iterator<Item = RowChange<'r>>,
     ) -> impl Iterator<Item = Json> {
-        let rows = applied.changes().filter_map(move |change| {
-            let table = self.tables.get(&change.table).filter(|it| is_listed(it))?;
+        all.filter_map(|change| {
+            let table = self.tables.get(&change.table)?;
             let row = change.new.or(change.old)?;
             let json = |row: Option<&[u8]>| row.map(|row| table.row_type.json_of(row));
-            (table.key.as_ref())
-                .is_none_or(|key| table.layout.has_key(row, key))
-                .then(|| change_json(&table.def, json(change.old), json(change.new)))
-        });
-        rows.chain(applied.events().filter_map(|(id, row)| {
-            let table = self.tables.get(&id)?;
-            Some(json!({ "table": table.def.name, "event": table.row_type.json_of(row) }))
-        }))
+            let is_shown = (table.key.as_ref()).is_none_or(|key| table.layout.has_key(row, key))
+                && (table.meets(change.old) || table.meets(change.new));
+            is_shown.then(|| match table.def.kind {
+                TableKind::Events => json!({ "table": table.def.name, "event": json(change.new) }),
+                _ => change_json(&table.def, json(change.old), json(change.new)),
+            })
+        })
     }
 
     /// A publish's changes: all that lead from the rows that were shown to those that are, but for
@@ -281,12 +307,16 @@ impl<'a> Selection<'a> {
         let compared = (self.tables.values())
             .filter(move |new| !is_intact(new))
             .flat_map(|new| new.compare(earlier.tables.get(&new.def.id), old_rows, world));
-        compared.chain(self.logged_changes(applied, is_intact))
+        let logged = RowChange::all_of(applied).filter(move |change| {
+            (self.tables.get(&change.table))
+                .is_some_and(|it| it.def.kind == TableKind::Events || is_intact(it))
+        });
+        compared.chain(self.changes(logged))
     }
 }
 
 impl Request<'_> {
-    pub fn key_in(&self, table: &TableDef) -> Result<Option<Vec<u8>>> {
+    fn key_in(&self, table: &TableDef) -> Result<Option<Vec<u8>>> {
         let Some(text) = self.key else {
             return Ok(None);
         };
@@ -310,8 +340,47 @@ impl Shown {
             row_type: table.row_type(),
             layout: table.layout(),
             key,
+            condition: None,
             key_change: None,
         }
+    }
+
+    fn narrowed(self, request: Request<'_>, schema: &Schema) -> Self {
+        let plan = |text| {
+            RowCondition::plan(schema, &self.def, text).map_err(|it| format!("--where: {it}"))
+        };
+        let condition = request.condition.map(plan);
+        Shown { condition, ..self }
+    }
+
+    fn meets(&self, row: Option<&[u8]>) -> bool {
+        row.is_some_and(|row| {
+            (self.condition.as_ref()).is_none_or(|it| it.as_ref().is_ok_and(|it| it.holds(row)))
+        })
+    }
+
+    fn terms(&self, epoch: &Epoch) -> Vec<Vec<Term>> {
+        let cases = match &self.condition {
+            None => vec![Vec::new()],
+            Some(Ok(condition)) => condition.fixed_values(),
+            Some(Err(_)) => Vec::new(),
+        };
+        let (id, key_layout) = (self.def.id, RowLayout::new(&key_columns(&self.def), &[]));
+        let of_key = (self.key.iter())
+            .flat_map(|key| self.def.key.iter().copied().zip(key_layout.split(key)));
+        let (of_key, indexed) = (
+            Vec::from_iter(of_key),
+            epoch.indexed_columns(id).unwrap_or_default(),
+        );
+        let of_case = |case: &Vec<(u16, &[u8])>| {
+            let values = of_key
+                .iter()
+                .chain(case)
+                .filter(|(column, _)| indexed.contains(column));
+            let terms = values.map(|&(column, value)| Term::value(id, column, value));
+            Vec::from_iter(terms.chain([Term::table(id)]))
+        };
+        cases.iter().map(of_case).collect()
     }
 
     fn rows<'w>(&self, world: &'w World) -> Box<dyn Iterator<Item = &'w [u8]> + 'w> {
@@ -339,21 +408,22 @@ impl Shown {
         let table = world.table(self.def.id).expect("a table of the schema");
         let (mut deleted, mut updated, mut kept) = (Vec::new(), Vec::new(), HashSet::new());
         if let Some(old) = old {
-            for row in old_rows.of(old) {
+            for row in old_rows.of(&old.def) {
                 let key =
                     (self.key_change.as_ref()).and_then(|change| change.apply(&old.key_of(row)));
                 let new = key.and_then(|key| table.get(&key));
                 match new.filter(|new| kept.insert(*new)) {
-                    Some(new) => updated.push((&old.row_type, Some(row), Some(new))),
-                    None => deleted.push((&old.row_type, Some(row), None)),
+                    Some(new) => updated.push((old, Some(row), Some(new))),
+                    None => deleted.push((old, Some(row), None)),
                 }
             }
         }
         let inserted = self.rows(world).filter(move |row| !kept.contains(row));
-        let inserted = inserted.map(|row| (&self.row_type, None, Some(row)));
+        let inserted = inserted.map(move |row| (self, None, Some(row)));
         let all = deleted.into_iter().chain(updated).chain(inserted);
-        all.filter_map(|(old_type, before, after)| {
-            let before = before.map(|row| old_type.json_of(row));
+        let all = all.filter(|&(old, before, after)| old.meets(before) || self.meets(after));
+        all.filter_map(|(old, before, after)| {
+            let before = before.map(|row| old.row_type.json_of(row));
             let after = after.map(|row| self.row_type.json_of(row));
             (before != after).then(|| change_json(&self.def, before, after))
         })
@@ -361,10 +431,10 @@ impl Shown {
 }
 
 impl OldRows {
-    fn of(&self, table: &Shown) -> impl Iterator<Item = &[u8]> {
-        let mut rows = Reader::new(&self.tables[&table.def.id]);
+    pub fn of(&self, table: &TableDef) -> impl Iterator<Item = &[u8]> + use<'_> {
+        let (mut rows, layout) = (Reader::new(&self.tables[&table.id]), table.layout());
         std::iter::from_fn(move || {
-            (!rows.is_empty()).then(|| table.layout.read_row(&mut rows).expect("it was stored"))
+            (!rows.is_empty()).then(|| layout.read_row(&mut rows).expect("it was stored"))
         })
     }
 }
@@ -389,17 +459,17 @@ fn key_text(table: &TableDef, key: &[u8]) -> Result<String> {
     Ok(printable_line(&key_type(table)?.json_of(key).to_string()))
 }
 
-pub fn change_json(table: &TableDef, before: Option<Json>, after: Option<Json>) -> Json {
+fn change_json(table: &TableDef, before: Option<Json>, after: Option<Json>) -> Json {
     json!({ "table": table.name, "before": before, "after": after })
 }
 
 #[cfg(test)]
 mod tests {
-    use worldkeep_schema::{TableKind, Visibility};
+    use worldkeep_schema::Visibility;
 
     use super::*;
 
-    fn world(tables: &[(u16, &str)]) -> World {
+    fn schema(tables: &[(u16, &str)]) -> Arc<Schema> {
         let tables = tables.iter().map(|&(id, name)| TableDef {
             id: TableId(id),
             name: name.into(),
@@ -410,7 +480,7 @@ mod tests {
             indexes: Vec::new(),
             gone: Vec::new(),
         });
-        World::with_schema(Schema {
+        Arc::new(Schema {
             tables: tables.collect(),
             calls: Vec::new(),
         })
@@ -418,18 +488,18 @@ mod tests {
 
     #[test]
     fn a_dropped_tables_feed_does_not_pass_to_an_older_table_that_takes_its_name() {
-        let before = world(&[(0, "item"), (1, "item2")]);
-        let (dropped, renamed) = (world(&[(1, "item2")]), world(&[(1, "item")]));
-        let publish = |mut selection: Selection<'static>, old: &World, new: &World| {
-            let rows = selection.copy_rows(old, false);
-            selection.after_publish(new, &Published::default(), Some(&rows))
+        let before = schema(&[(0, "item"), (1, "item2")]);
+        let (dropped, renamed) = (schema(&[(1, "item2")]), schema(&[(1, "item")]));
+        let publish = |mut selection: Selection<'static>, new| {
+            selection.after_publish(new, Offset(9), Place::Within, &mut |_, _| Ok(None))
         };
         let request = Request {
             table: Some("item"),
             key: None,
+            condition: None,
         };
-        let selection = publish(Selection::new(request, &before), &before, &dropped).unwrap();
-        let error = publish(selection, &dropped, &renamed).err().unwrap();
+        let selection = publish(Selection::new(request, &before), &dropped).unwrap();
+        let error = publish(selection, &renamed).err().unwrap();
         assert!(error.to_string().contains("`item` was `item2`"), "{error}");
     }
 }
