@@ -1,0 +1,16 @@
+# A search by subject misses the player
+
+**Found by** a model that tested the archive.
+
+**How it showed.** `--caller SUBJECT` found nothing, with status 0, for a player of an OpenID Connect provider, and for a subject of 32 hexadecimal digits.
+
+**Cause.** The text had one reading: an identity if it looked like one, and else a subject of the world's own issuer.
+
+**Fix.** All readings are sought. On a running world they include the providers of the node's file. An archive or a backup does not know those, so there a
+subject that has no commit at any time fails the search, which says how to get the identity.
+
+**Cost.** An empty answer for a subject takes a second look at the index, or a replay to the end. A player who has never committed gives status 1, unless named by identity.
+
+**Left.** In an archive or a backup, a provider's subject still finds nothing if it has 32 hexadecimal digits, or under `--follow`. Neither can be told from a player who has yet to act.
+
+**Test.** `a_subject_is_read_in_every_way_or_the_search_says_that_it_knows_no_such_player`.
