@@ -10,6 +10,8 @@ use super::stored::Progress;
 use crate::terminal::progress;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
+/// A sound store fails now and then, as when it has closed an idle connection.
+const QUIET_FAILURES: u32 = 2;
 const PAUSE_MAX: Duration = Duration::from_secs(8);
 const TURN: Duration = Duration::from_millis(250);
 /// It speaks of a step that takes this long, unless an error has spoken for it.
@@ -103,9 +105,11 @@ impl Patience for Waits {
         if self.gives_up(step, error) {
             return false;
         }
-        self.warn(&format!(
-            "cannot {step}, so the archive is falling behind: {error}"
-        ));
+        if failures > QUIET_FAILURES || !matches!(error, StoreError::Passing(_)) {
+            self.warn(&format!(
+                "cannot {step}, so the archive is falling behind: {error}"
+            ));
+        }
         std::thread::sleep(PAUSE_MAX.min(FIRST_PAUSE * (1 << (failures - 1).min(8))));
         true
     }

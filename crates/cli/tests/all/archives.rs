@@ -1,5 +1,7 @@
 //! `worldkeep archive`, and restoring what it keeps.
 
+mod claims;
+
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
