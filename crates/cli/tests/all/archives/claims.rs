@@ -93,11 +93,12 @@ fn the_answer_to_an_earlier_question_does_not_end_a_later_one() {
     follower.catch_up();
     while !matches!(next(&mut follower), TailItem::CaughtUp) {}
     for round in 0..20 {
-        // The answer and a batch are then read together, and only the batch is taken.
+        // The answer is read together with one of these batches, and only the batch is taken.
         follower.catch_up();
-        follower.next(Duration::from_micros(20)).unwrap();
-        buy(&world, "earlier");
-        next(&mut follower);
+        for _ in 0..=round % 2 {
+            buy(&world, "earlier");
+            next(&mut follower);
+        }
         let till = format!("till {round}.");
         buy(&world, &till);
         follower.catch_up();
