@@ -23,6 +23,8 @@ through publishes. Any filter chose the other, which listed its doubts and repor
 - The plain feed was taken for sound. But a feed by a table's later name printed the lines of earlier publishes, and only then failed because it had passed over
   commits. Its reader would have stored their offsets. Lines are now held back until the request has a meaning.
 - A call was to be followed by its id. A new signature gives it another id, and a timer's call keeps no former ones, so names are the fallback.
+- Each publish was taken to have an epoch before it. One that directly follows an image takes that image's epoch's place, so its line named nothing as renamed
+  or dropped, as in 0.4.0. A search that would show such a publish now replays the log.
 
 **Not done.** A later name is not followed backwards. The index could do it, but a pipe cannot be read twice, and the answer would then depend on the source.
 

@@ -79,7 +79,7 @@ impl Changes {
             && let Some(archive) = self.source.archive()?
         {
             let index = Index::new(self, &archive)?;
-            if index.can_answer()? {
+            if index.can_answer(caller.as_ref())? {
                 return index.print(caller, out);
             }
         }

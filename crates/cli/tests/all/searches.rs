@@ -171,6 +171,17 @@ fn a_subject_is_read_in_every_way_or_the_search_says_that_it_knows_no_such_playe
 }
 
 #[test]
+fn a_publish_that_is_an_archives_first_commit_says_what_it_renamed_and_dropped() {
+    let (world, (_directory, place)) = (guild::start(), archive_place());
+    store(&world, &place);
+    guild::publish_next(&world);
+    store(&world, &place);
+    let lines = json_lines(&mut program(&["changes", "relic", "1", "--backup", &place]));
+    assert_eq!(lines[0]["renamed"], json!({ "item": "relic" }));
+    assert_eq!(lines[0]["dropped"], json!(["member"]));
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn a_search_of_the_index_lists_the_rows_that_a_publish_converted() {
     let (world, (_directory, place)) = (guild::start(), archive_place());

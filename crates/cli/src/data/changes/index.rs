@@ -22,6 +22,7 @@ pub struct Index<'a> {
 }
 
 /// The commits of one epoch, up to the next epoch or to a gap.
+#[derive(Clone, Copy)]
 struct Stretch<'a> {
     epoch: &'a Epoch,
     last: Mark,
@@ -41,14 +42,14 @@ impl<'a> Index<'a> {
     }
 
     /// If it cannot, the log must be replayed, and this says why.
-    pub fn can_answer(&self) -> Result<bool> {
+    pub fn can_answer(&self, caller: Option<&Caller<'_>>) -> Result<bool> {
         let (mut left_out, mut stretches) = (Vec::new(), Vec::new());
         // The search itself stops at the same place, and says why.
         _ = self.walk(&mut self.matcher(None), |matcher, stretch| {
             let tables = matcher.selection.tables();
             let tables = tables.filter(|it| stretch.epoch.indexed_columns(it.id).is_none());
             left_out.extend(tables.map(|it| format!("`{}`", it.name)));
-            stretches.push(self.search(stretch, vec![vec![Term::PUBLISH]]));
+            stretches.push(*stretch);
             Ok(())
         });
         left_out.sort();
@@ -60,22 +61,10 @@ impl<'a> Index<'a> {
             ));
             return Ok(false);
         }
-        // A feed must list the rows that a publish converted. One of a call shows no publish, but
-        // must notice if its row gets another key.
-        let changes = self.changes;
-        if changes.after.is_some() && (changes.filters.call.is_none() || changes.key.is_some()) {
-            for search in stretches {
-                let first = search.epoch.first;
-                let may_convert = |commit: &Commit<'_>| {
-                    commit.cause == CommitCause::Publish
-                        && (commit.offset == first || !commit.rewritten.is_empty())
-                };
-                if self.has_any(search, may_convert)? {
-                    progress(
-                        "the index lacks the rows that a publish converts, so the log is replayed",
-                    );
-                    return Ok(false);
-                }
+        for stretch in &stretches {
+            if self.lacks_part_of_a_publish(stretch, caller)? {
+                progress("the index lacks some of what a publish did, so the log is replayed");
+                return Ok(false);
             }
         }
         if !left_out.is_empty() {
@@ -84,6 +73,32 @@ impl<'a> Index<'a> {
             ));
         }
         Ok(true)
+    }
+
+    /// A feed must list the rows that a publish converted. And a publish that is the first commit after
+    /// the archive's start or a gap has no epoch before it, to tell what it renamed or dropped.
+    fn lacks_part_of_a_publish(
+        &self,
+        stretch: &Stretch<'a>,
+        caller: Option<&Caller<'_>>,
+    ) -> Result<bool> {
+        let (changes, first) = (self.changes, stretch.epoch.first);
+        let mut search = self.search(stretch, vec![vec![Term::PUBLISH]]);
+        let is_feed = changes.after.is_some();
+        // A feed of one row must notice if that gets another key, even by a publish that it does not show.
+        let needs_all = is_feed && changes.key.is_some();
+        let lacks_earlier = stretch.earlier.is_none() && first > Offset(1);
+        if changes.filters.call.is_some() && !needs_all || !is_feed && !lacks_earlier {
+            return Ok(false);
+        }
+        if !is_feed {
+            search.offsets = *search.offsets.start()..=first;
+        }
+        self.has_any(search, |commit| {
+            commit.cause == CommitCause::Publish
+                && (commit.offset == first || !commit.rewritten.is_empty())
+                && (needs_all || caller.is_none_or(|it| it.is(commit.caller)))
+        })
     }
 
     pub fn print(&self, caller: Option<Caller<'a>>, out: impl Write) -> Result<()> {
