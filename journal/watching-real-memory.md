@@ -17,4 +17,5 @@ Under `ulimit -d` the system's figure includes what the allocator keeps for late
 
 **What is left.** A voter that dies with its limit lowered leaves it so until it returns or is replaced. No cgroup was tried.
 
-**Tests.** `the_world_stops_growing_for_a_node_that_really_runs_short` has the edge whose death an earlier test required. That test now leaves a running edge no memory at all.
+**Tests.** `the_world_stops_growing_for_a_node_that_really_runs_short` has the edge whose death an earlier test required. That test now pauses the edge while the world grows, and leaves it no memory to catch up.
+Its first form left a running edge no memory, and failed once because the edge had stopped the world in time.

@@ -304,6 +304,8 @@ fn the_world_stops_growing_for_a_node_that_really_runs_short() {
     let goes_on = |world: &mut World| world.cluster.wait_until_agreed().is_ok();
     assert_eq!(grow(&mut world, goes_on).unwrap(), "memory_full");
     assert!(kib_of(&world, 3, "VmData:") > 225 << 10);
+    let log = fs::read_to_string(world.cluster.node_directory(3).join("node.log")).unwrap();
+    assert!(log.contains("nears the end of its memory"), "{log}");
     world.cluster.check_running().unwrap();
     buy(&world);
 }
@@ -326,24 +328,17 @@ fn a_voter_whose_memory_is_taken_away_lowers_its_limit_until_it_is_given_back() 
 
 #[cfg(target_os = "linux")]
 #[test]
-fn an_edge_that_is_left_no_memory_warns_and_stops_with_the_reason() {
+fn an_edge_that_is_left_no_memory_stops_with_the_reason() {
     let (_script, mut world) = with_an_edge_that_overstates_its_memory();
-    let log = world.cluster.node_directory(3).join("node.log");
+    // A running edge would stop the world's growth in time.
+    world.cluster.pause(3);
+    let mut batches = 0..100;
+    assert_eq!(grow(&mut world, |_| batches.next().is_some()), None);
     leave_room(&world, 3, "VmData:", 2 << 20);
-    eventually("the warning", || {
-        (fs::read_to_string(&log)
-            .ok()?
-            .contains("nears the end of its memory"))
-        .then_some(())
-    });
-    let mut ended = None;
-    grow(&mut world, |world| {
-        ended = world.cluster.check_running().err();
-        ended.is_none()
-    });
-    let ended = ended.unwrap().to_string();
+    world.cluster.resume(3);
+    let ended = eventually("its end", || world.cluster.check_running().err()).to_string();
     assert!(ended.contains("exit status: 1"), "{ended}");
-    let log = fs::read_to_string(log).unwrap();
+    let log = fs::read_to_string(world.cluster.node_directory(3).join("node.log")).unwrap();
     assert!(log.contains("run out of memory"), "{log}");
 }
 

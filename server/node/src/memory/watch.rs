@@ -81,7 +81,7 @@ impl Gauge {
     fn world_limit(self, usual: u64, world_bytes: u64) -> u64 {
         let nearly_full = (i128::from(world_bytes) + self.left_until(GROWTH_MARK)).max(0);
         let limit = MemoryLimit::least_for(nearly_full as usize).map_or(0, |it| it.full as u64);
-        let scale = usual.min(self.held.bytes_max);
+        let scale = usual.min(self.counted.bytes_max);
         let step = (scale / LIMIT_STEPS).max(1);
         let least = world_bytes.max(scale / WORLD_SHARE_MIN);
         usual.min(least.max(limit / step * step))
