@@ -10,6 +10,7 @@ use crate::system::{COUNTERS, RUNS, TIMERS};
 use crate::timers::stored;
 use crate::{Cause, Footprint, Stream, Timer, Transaction, World};
 use std::collections::BTreeMap;
+use std::time::Duration;
 use worldkeep_schema::{CallDef, CallId, Codec, Field, Identity, Schema, TableId, Type};
 use worldkeep_store::Table;
 
@@ -26,6 +27,12 @@ pub const OTHER_USES_BYTES: usize = 512 << 20;
 /// A module that is being published is in the request, the links, the log, both worlds and the
 /// compiler, beside the modules before it. Publishes in a row took up to 25 times its length.
 const MODULE_COPIES: usize = 32;
+/// Once the allocator has had the time to give earlier ones back, they took up to 15 times.
+const RESTED_MODULE_COPIES: usize = 16;
+/// That time.
+pub const MODULE_REST: Duration = Duration::from_secs(10);
+/// A module that is longer than the running one by less than one part in this many is a patch of it.
+const PATCH_SHARE: usize = 16;
 
 /// Under a [`Ration`], the streams of one identity share room for this many outcomes.
 const HELD_OUTCOMES_MAX: u64 = 4096;
@@ -128,9 +135,18 @@ impl MemoryLimit {
     /// The copies of a module on its way may take what the world's rows and streams leave of the
     /// limit, and half of what is kept back.
     pub fn check_module(self, module_bytes: usize, data_bytes: usize) -> Result<(), String> {
+        self.check_copies_of_module(MODULE_COPIES, module_bytes, data_bytes)
+    }
+
+    fn check_copies_of_module(
+        self,
+        copies: usize,
+        module_bytes: usize,
+        data_bytes: usize,
+    ) -> Result<(), String> {
         let room = (self.full.saturating_sub(data_bytes)).saturating_add(self.kept_back() / 2);
         let what = || format!("passing on a module of {} KiB", module_bytes >> 10);
-        check_on_voters(room, module_bytes * MODULE_COPIES, what)
+        check_on_voters(room, module_bytes * copies, what)
     }
 }
 
@@ -276,12 +292,23 @@ impl World {
         room.after(growth, || "the larger module".into())
     }
 
-    /// Whether a publish of a module of this length may begin.
-    pub fn admit_module(&self, module_bytes: usize) -> Result<(), String> {
+    /// Whether a publish of a module of this length may begin. A patch needs less room if the voters
+    /// `have_rested` from earlier modules, so that a world which has filled up since can be mended.
+    pub fn admit_module(&self, module_bytes: usize, have_rested: bool) -> Result<(), String> {
         self.room_for_publish(module_bytes)?;
         self.memory_limit().map_or(Ok(()), |limit| {
             let data_bytes = self.taken_of(limit) - on_a_voter(self.module_bytes(), 0);
-            limit.check_module(module_bytes, data_bytes)
+            let is_patch = module_bytes <= self.module_bytes() + self.module_bytes() / PATCH_SHARE;
+            let rested =
+                limit.check_copies_of_module(RESTED_MODULE_COPIES, module_bytes, data_bytes);
+            match limit.check_module(module_bytes, data_bytes) {
+                Err(_) if is_patch && (have_rested || rested.is_err()) => rested,
+                Err(problem) if is_patch => Err(format!(
+                    "{problem}; earlier modules still take some, so try again in {} seconds",
+                    MODULE_REST.as_secs()
+                )),
+                verdict => verdict,
+            }
         })
     }
 

@@ -21,8 +21,8 @@ use worldkeep_logic::{CompileError, Context, Logic};
 use worldkeep_protocol::{Origin, Publish, QueryError, consent};
 use worldkeep_query::contain_panic;
 use worldkeep_schema::limits::{MODULE_BYTES_MAX, PLAN_BYTES_MAX};
-use worldkeep_schema::{Codec, Outcome, Principal, Refusal, StreamId};
-use worldkeep_state::{Cause, Module, NodeKind, PIECE_BYTES_MAX, Undo, write_kept};
+use worldkeep_schema::{Codec, Moment, Outcome, Principal, Refusal, StreamId};
+use worldkeep_state::{Cause, MODULE_REST, Module, NodeKind, PIECE_BYTES_MAX, Undo, write_kept};
 
 const PARKED_BYTES_MAX: usize = 2 * MODULE_BYTES_MAX;
 
@@ -47,6 +47,8 @@ pub(crate) struct Publisher {
     pub(crate) logging_publish: bool,
     /// The requests that waited for a publish which has ended. They are to be read next.
     pub(crate) unparked: Vec<u8>,
+    /// When the last two modules were let in, the earlier first. A publish that needs consent is sent twice.
+    admitted_at: [Option<Moment>; 2],
 }
 
 pub(crate) struct Publishing {
@@ -128,6 +130,7 @@ impl Publisher {
         if let Err(refusal) = self.admit_publish(executor, publisher, &publish) {
             return executor.refuse(ticket, None, executor.naming_edges(refusal));
         }
+        self.admitted_at = [self.admitted_at[1], Some(executor.ledger.now)];
         let Publish {
             module,
             dry_run,
@@ -160,6 +163,8 @@ impl Publisher {
     ) -> Result<(), Refusal> {
         let last = migration::last_publish(executor.world()).unwrap_or(0);
         check_size(publish.module.len(), MODULE_BYTES_MAX)?;
+        let have_rested =
+            self.admitted_at[0].is_none_or(|it| executor.ledger.now.since(it) >= MODULE_REST);
         match () {
             () if !publisher.admin => Err(Refusal::Forbidden),
             () if executor.disk_full => Err(Refusal::DiskFull),
@@ -168,7 +173,10 @@ impl Publisher {
                 Refusal::BadModule("another publish came after the one that it was to undo".into()),
             ),
             // Every voter holds a staged module, so one that cannot fit is not staged.
-            () => (executor.world().admit_module(publish.module.len())).map_err(bad_module),
+            () => (executor
+                .world()
+                .admit_module(publish.module.len(), have_rested))
+            .map_err(bad_module),
         }
     }
 

@@ -226,6 +226,45 @@ fn a_dry_run_is_not_misled_by_one_long_row_by_short_first_rows_or_by_a_new_name(
     }
 }
 
+/// It is past its limit, and half of its voters' reserve holds so many copies of its module.
+fn full_world(copies: usize) -> (Rig, Client) {
+    let (mut rig, admin) = with_rows(&open::MODULE, &[(100, 100, 0)]);
+    let limit = 2 * copies * publish(&open::MODULE).module.len();
+    set_limit(&mut rig, 1, limit, &[]);
+    assert!(rig.committed.memory_bytes() > limit);
+    (rig, admin)
+}
+
+fn try_a_patch(rig: &mut Rig, admin: &mut Client) -> String {
+    let dry_run = Publish {
+        dry_run: true,
+        ..publish(&open::MODULE)
+    };
+    format!("{:?}", rig.ask(admin, Action::Publish(dry_run)))
+}
+
+#[test]
+fn a_full_world_takes_a_patch_of_its_module_but_not_many_in_a_row() {
+    let (rig, admin) = &mut full_world(20);
+    for _ in 0..2 {
+        rig.run_seconds(10);
+        for expected in ["DryRun", "DryRun", "try again in 10 seconds"] {
+            let outcome = try_a_patch(rig, admin);
+            assert!(outcome.contains(expected), "{outcome}");
+        }
+    }
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "passing on a module")]
+fn a_full_world_takes_a_patch_of_a_very_large_module() {
+    let (rig, admin) = &mut full_world(12);
+    rig.run_seconds(10);
+    let outcome = try_a_patch(rig, admin);
+    assert!(outcome.contains("DryRun"), "{outcome}");
+}
+
 #[test]
 fn a_change_of_many_rows_runs_once_every_edge_has_room_to_apply_it() {
     let (rig, admin) = &mut with_rows(&open::MODULE, &[(6000, 1000, 0)]);
