@@ -40,6 +40,14 @@ Nanoseconds of the thread's own time for one operation on a million rows, in thr
 | Short, with an ordered index | insert | 1,143, 1,069, 901 | 991, 1,020, 871 |
 | | update of the indexed column | 2,646, 2,320, 2,060 | 2,644, 2,575, 2,206 |
 
+Short rows without an index were 5 to 15% slower in those runs, even in reads, whose code is the same. Instructions do not bear that out. These are for one operation on 100,000 rows, by callgrind, and include making the row:
+
+| Rows | Insert | Update | Update, random length | Read | Delete |
+| --- | --- | --- | --- | --- | --- |
+| Short | 672 → 683 | 685 → 687 | 727 → 729 | 342 → 341 | 1,300 → 1,311 |
+| Short, with an ordered index | 2,406 → 2,526 | 3,995 → 4,234 | 4,020 → 4,279 | 341 → 342 | 5,600 → 6,259 |
+| 100 to 160 bytes | 808 → 932 | 872 → 920 | 1,212 → 1,857 | 340 → 341 | 1,554 → 2,896 |
+
 A long row's block takes a lock that no other thread wants, and a reference count. An update that stays within its block's size now allocates nothing.
 
 ## What is not packed
