@@ -1,20 +1,24 @@
 //! The world's schema, and how a call's name becomes its id.
 
+mod narrowing;
+mod reading;
+
+use narrowing::narrows;
+pub(crate) use reading::Answer;
 use std::any::TypeId;
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use worldkeep_schema::{
-    Call, CallDef, CallId, Crossing, Orders, Recode, Schema, Source, TableKind, Type, Typed,
-    former_orders,
+    Call, CallDef, CallId, Crossing, Orders, Recode, Schema, TableKind, Type, Typed, former_orders,
 };
 
 pub(crate) struct Catalog {
     pub hash: u64,
     pub schema: Schema,
-    calls: BTreeMap<String, KnownCall>,
+    calls: BTreeMap<String, Arc<KnownCall>>,
 }
 
+#[derive(Debug)]
 struct KnownCall {
     /// The current one first.
     versions: Vec<Arc<CallDef>>,
@@ -27,7 +31,7 @@ struct KnownCall {
 }
 
 /// What the name under which a call is known is to it.
-#[derive(PartialEq)]
+#[derive(Debug, PartialEq)]
 enum NameUse {
     Own,
     Former,
@@ -45,13 +49,18 @@ pub(crate) struct Target {
     version: Option<Arc<CallDef>>,
     /// It was answered in a version whose types are not known.
     is_unreadable: bool,
+    /// It ran in its version, and not in a later one.
+    has_floated: bool,
+    /// Set if the result may be read by other bindings than the call was made with.
+    known: Option<Arc<KnownCall>>,
 }
 
 #[derive(Clone, Debug)]
 enum Own {
     Typed {
         names: &'static Names<'static>,
-        rust_type: TypeId,
+        /// `None` if it only reads a result.
+        rust_type: Option<TypeId>,
         /// The arguments, the value and the error.
         signature: fn() -> [Type; 3],
     },
@@ -71,6 +80,14 @@ struct Names<'a> {
 
 impl Target {
     pub fn of<C: Call + 'static>() -> Self {
+        Target::typed::<C>(Some(TypeId::of::<C>()))
+    }
+
+    pub fn reader<C: Call>() -> Self {
+        Target::typed::<C>(None)
+    }
+
+    fn typed<C: Call>(rust_type: Option<TypeId>) -> Self {
         let own = Own::Typed {
             names: &Names {
                 name: C::NAME,
@@ -78,7 +95,7 @@ impl Target {
                 reuses_name: C::REUSES_NAME,
                 orders: C::ORDERS,
             },
-            rust_type: TypeId::of::<C>(),
+            rust_type,
             signature: signature_of::<C>,
         };
         Target::new(own)
@@ -90,6 +107,8 @@ impl Target {
             id: None,
             version: None,
             is_unreadable: false,
+            has_floated: false,
+            known: None,
         }
     }
 
@@ -163,41 +182,6 @@ impl Target {
         }
     }
 
-    /// This call's value or error as bytes of `C`'s types, unless `C` is another call or they lack it.
-    pub fn result_for<'a, C: Call>(
-        &self,
-        bytes: &'a [u8],
-        is_error: bool,
-    ) -> Option<Cow<'a, [u8]>> {
-        if let (
-            Own::Typed {
-                names, signature, ..
-            },
-            None,
-        ) = (&self.own, &self.version)
-            && !self.is_unreadable
-            && names.name == C::NAME
-            && std::ptr::fn_addr_eq(*signature, signature_of::<C> as fn() -> [Type; 3])
-        {
-            return Some(bytes.into());
-        }
-        let version = self.version.as_deref();
-        if self.name() != C::NAME && version.is_none_or(|it| it.name != C::NAME) {
-            return None;
-        }
-        let wanted = &signature_of::<C>()[1 + usize::from(is_error)];
-        self.convert_result(bytes, is_error, wanted).map(Cow::Owned)
-    }
-
-    pub fn convert_result(&self, bytes: &[u8], is_error: bool, wanted: &Type) -> Option<Vec<u8>> {
-        if self.is_unreadable {
-            return None;
-        }
-        let reading = Crossing::Reading(self.version.as_ref().map_or(&[], |it| &it.gone));
-        let recode = reading.recode(&self.signature()[1 + usize::from(is_error)], wanted);
-        recode.ok()?.convert(bytes).ok()
-    }
-
     /// The same call, for a result that is in the program's own types.
     pub fn in_own_types(&self) -> Self {
         let [_, value, error] = self.own_signature();
@@ -214,18 +198,11 @@ impl Target {
         self.id.is_some() && self.version.is_none()
     }
 
-    /// Whether its version's results lack a field that the program reads.
-    fn lacks_a_field(&self) -> bool {
-        let is_default = |source: &Source| matches!(source, Source::Constant(_));
-        let fills =
-            |it: &Recode| matches!(it, Recode::Struct { new, .. } if new.iter().any(is_default));
-        let lacks = |worlds: &Type, own: &Type| {
-            worlds.is_empty() && !own.is_empty()
-                || (Crossing::Reading(&[]).recode(worlds, own)).is_ok_and(|it| it.contains(&fills))
-        };
+    /// Whether its version's results cannot hold all that the program's can.
+    fn is_narrowed(&self) -> bool {
         self.version.as_ref().is_some_and(|version| {
             let [_, value, error] = self.own_signature();
-            lacks(&version.value, &value) || lacks(&version.error, &error)
+            narrows(&version.value, &value) || narrows(&version.error, &error)
         })
     }
 
@@ -247,11 +224,14 @@ fn signature_of<C: Call>() -> [Type; 3] {
 impl KnownCall {
     fn new(schema: &Schema, name: &str) -> Option<Self> {
         let call = schema.call_known_as(name)?;
-        let version = |it: &CallDef| CallDef {
-            name: call.name.clone(),
-            gone: call.gone.clone(),
-            former: Vec::new(),
-            ..it.clone()
+        let version = |it: &CallDef| {
+            let version = CallDef {
+                name: call.name.clone(),
+                gone: call.gone.clone(),
+                former: Vec::new(),
+                ..it.clone()
+            };
+            version.with_current_until(it.current_until())
         };
         Some(KnownCall {
             versions: call.versions().map(version).map(Arc::new).collect(),
@@ -271,12 +251,20 @@ impl KnownCall {
     /// Whether the target may have unnamed fields in an order that a publish has given up.
     fn is_reordered_for(&self, target: &Target) -> bool {
         // Such a publish leaves the call none of its ids.
-        if !self.has_former_orders || self.versions.iter().any(|it| Some(it.id) == target.id) {
-            return false;
-        }
+        self.has_former_orders
+            && !self.has_version(target.id)
+            // A save does not keep the marks of bindings.
+            && (self.has_former_order(target)).unwrap_or(matches!(target.own, Own::Named(_)))
+    }
+
+    /// `None` if the target's own types have no marks of an order.
+    fn has_former_order(&self, target: &Target) -> Option<bool> {
         let own = match &target.own {
-            Own::Typed { rust_type, .. } if self.matching_type.get() == Some(rust_type) => {
-                return false;
+            Own::Typed {
+                rust_type: Some(rust_type),
+                ..
+            } if self.matching_type.get() == Some(rust_type) => {
+                return Some(false);
             }
             Own::Typed { names, .. } if !names.orders.is_empty() => {
                 names.orders.iter().map(|&it| it.into()).collect()
@@ -284,15 +272,17 @@ impl KnownCall {
             Own::Described(call) => call.orders(),
             _ => Orders::Compiled.in_call(target.name(), &target.own_signature()),
         };
-        // A save does not keep the marks of bindings.
-        own.is_empty() && matches!(target.own, Own::Named(_))
-            || own.iter().any(|it| self.versions[0].gone.contains(it))
+        (!own.is_empty()).then(|| own.iter().any(|it| self.versions[0].gone.contains(it)))
+    }
+
+    fn has_version(&self, id: Option<CallId>) -> bool {
+        self.versions.iter().any(|it| Some(it.id) == id)
     }
 
     /// Whether the target's own types need no conversion for the current version.
     fn matches(&self, target: &Target) -> bool {
         let Own::Typed {
-            rust_type,
+            rust_type: Some(rust_type),
             signature,
             ..
         } = target.own
@@ -321,9 +311,22 @@ fn is_copied(from: &Type, to: &Type) -> bool {
     (Crossing::Reading(&[]).recode(from, to)).is_ok_and(|it| it.is_copy())
 }
 
+fn sending(version: &CallDef, own: &Type) -> Option<Recode> {
+    (Crossing::Sending(&version.gone).recode(own, &version.arguments_type())).ok()
+}
+
 fn address_in(version: &CallDef, own: &Type, arguments: &[u8]) -> Option<(CallId, Vec<u8>)> {
-    let recode = Crossing::Sending(&version.gone).recode(own, &version.arguments_type());
-    Some((version.id, recode.ok()?.convert(arguments).ok()?))
+    Some((version.id, sending(version, own)?.convert(arguments).ok()?))
+}
+
+/// Whether this version takes the arguments only as other values.
+fn rounds(version: &CallDef, own: &Type, arguments: &[u8]) -> bool {
+    let and_back = || {
+        let recode = sending(version, own).filter(Recode::is_lossy)?;
+        let back = Crossing::Reading(&[]).recode(&version.arguments_type(), own);
+        back.ok()?.convert(&recode.convert(arguments).ok()?).ok()
+    };
+    and_back().is_some_and(|it| it != arguments)
 }
 
 impl Catalog {
@@ -334,21 +337,26 @@ impl Catalog {
             .any(|table| (words.clone()).any(|word| word.eq_ignore_ascii_case(&table.name)))
     }
 
-    fn call_for(&self, target: &Target) -> Option<&KnownCall> {
+    fn call_for(&self, target: &Target) -> Option<&Arc<KnownCall>> {
         (self.call_meant_by(target)).filter(|known| !known.is_reordered_for(target))
     }
 
     /// `None` also if the name may mean another call to the program than to the world.
-    fn call_meant_by(&self, target: &Target) -> Option<&KnownCall> {
+    fn call_meant_by(&self, target: &Target) -> Option<&Arc<KnownCall>> {
         let names = target.names();
         let Some(known) = self.calls.get(names.name) else {
-            return (self.calls.get(names.was?)).filter(|it| it.name == NameUse::Own);
+            return match target.own {
+                // A save does not keep the former name by which its call was found, but no id is reused.
+                Own::Named(_) => (self.calls.values())
+                    .find(|it| it.name != NameUse::Former && it.has_version(target.id)),
+                _ => (self.calls.get(names.was?)).filter(|it| it.name == NameUse::Own),
+            };
         };
         match (&known.rival, names.reuses_name) {
             // Only an id tells which of the two is meant.
             (Some(other), Some(false)) => [known, &self.calls[other]]
                 .into_iter()
-                .find(|call| call.versions.iter().any(|it| Some(it.id) == target.id)),
+                .find(|call| call.has_version(target.id)),
             (_, Some(true)) if known.name != NameUse::Reused => None,
             _ => Some(known),
         }
@@ -357,6 +365,9 @@ impl Catalog {
     /// Makes the target ask for the call's current version. One that `is_fixed` may have an outcome in
     /// the version that it has, so it only learns how that has grown.
     pub fn choose_version(&self, target: &mut Target, is_fixed: bool) {
+        if matches!(target.own, Own::Named(_)) {
+            target.known = self.call_meant_by(target).cloned();
+        }
         let known = self.call_for(target);
         let mut versions = known.into_iter().flat_map(|known| &known.versions);
         if is_fixed || matches!(target.own, Own::Named(_)) {
@@ -385,19 +396,38 @@ impl Catalog {
         // A later version may take the arguments, and give the bytes that a save expects.
         let later = known.versions.iter().take_while(|it| it.id != version.id);
         let alike = later.filter(|it| answers_in(it, &signature));
-        std::iter::once(version).chain(alike).find_map(|version| {
-            let address = address_in(version, &signature[0], arguments)?;
-            target.ask_for(Some(version));
-            Some(address)
-        })
+        // A save of release 0.4.0 may name a version that rounds what the module would now take as it is.
+        let is_needlessly_rounded = |version: &CallDef| {
+            version.id != current
+                && rounds(version, &signature[0], arguments)
+                && !rounds(&known.versions[0], &signature[0], arguments)
+        };
+        let candidates = std::iter::once(version).chain(alike);
+        candidates
+            .filter(|it| !is_needlessly_rounded(it))
+            .find_map(|version| {
+                let address = address_in(version, &signature[0], arguments)?;
+                target.ask_for(Some(version));
+                Some(address)
+            })
     }
 
-    /// Whether [`Catalog::address`] finds a version, and its results have all that the program reads.
+    /// Whether [`Catalog::address`] finds a version that takes all such arguments as they are, and whose
+    /// results can hold all that the program's can.
     pub fn serves(&self, target: &Target, arguments: &[u8]) -> bool {
-        let is_current =
-            |known: &KnownCall| target.id == Some(known.versions[0].id) && known.matches(target);
-        self.call_for(target).is_some_and(is_current)
-            || self.address(&mut target.clone(), arguments).is_some() && !target.lacks_a_field()
+        let is_current = |known: &Arc<KnownCall>| {
+            target.id == Some(known.versions[0].id) && known.matches(target)
+        };
+        let takes_all = |version: &Arc<CallDef>| {
+            sending(version, &target.own_signature()[0]).is_some_and(|it| !it.is_lossy())
+        };
+        if self.call_for(target).is_some_and(is_current) {
+            return true;
+        }
+        let mut sent = target.clone();
+        self.address(&mut sent, arguments).is_some()
+            && sent.version.as_ref().is_none_or(takes_all)
+            && !target.is_narrowed()
     }
 
     /// Makes a call that floats ask for the current version, if that fits it. One whose version is gone
@@ -426,6 +456,7 @@ impl Catalog {
         if let named @ Some(_) = versions.iter().find(|it| Some(it.id) == id) {
             target.ask_for(named);
         }
+        target.has_floated = true;
         target.is_unreadable = target.id.is_none() || target.id != id.or(current);
     }
 }
@@ -446,7 +477,8 @@ impl SharedCatalog {
             return same.clone();
         }
         let names = (schema.calls.iter()).flat_map(|call| call.was.iter().chain([&call.name]));
-        let calls = names.filter_map(|name| Some((name.clone(), KnownCall::new(&schema, name)?)));
+        let calls =
+            names.filter_map(|name| Some((name.clone(), KnownCall::new(&schema, name)?.into())));
         let calls = calls.collect();
         newest
             .insert(Arc::new(Catalog {

@@ -1,10 +1,11 @@
 //! What a client tells its program.
 
 use crate::cache::{DynamicTable, decode_rows};
-use crate::catalog::Target;
-use crate::{CallError, Changes, DynamicRow, Reason};
+use crate::catalog::{Answer, Target};
+use crate::{CallError, Changes, DynamicRow, LookedUp, Reason};
 use std::borrow::Cow;
-use worldkeep_protocol::{Found, QueryError, QueryId, Rows, TableShape};
+use std::sync::Arc;
+use worldkeep_protocol::{QueryError, QueryId, Rows, TableShape};
 use worldkeep_schema::{
     Call, CallDef, Codec, DecodeError, Offset, Outcome, RequestId, Row, Timestamp, Type,
 };
@@ -39,7 +40,7 @@ pub enum Event<'a> {
         rows: &'a Result<QueryRows, QueryError>,
     },
     /// The answer to a look-up.
-    Found { ticket: Ticket, found: &'a Found },
+    Found { ticket: Ticket, found: &'a LookedUp },
     /// A connection, or an attempt at one, has ended. The client tries again by itself.
     Disconnected { node: usize, reason: &'a Reason },
     /// The client has stopped for good, unless it is told to reconnect.
@@ -112,7 +113,7 @@ impl Finished {
     /// The outcome in the types of `C`, which must be the call that was made. If it was another, or was
     /// made with types that `C` does not fit, its value or error is [`CallError::Undecodable`].
     pub fn result<C: Call>(&self) -> Result<C::Value, CallError<C::Error>> {
-        self.decode_with(|bytes, is_error| self.target.as_ref()?.result_for::<C>(bytes, is_error))
+        self.decode_with(|answer| self.target.as_ref()?.result_for::<C>(answer))
     }
 
     /// The call's name. A publish has none.
@@ -127,38 +128,36 @@ impl Finished {
 
     /// The value or the error, encoded in the types of `call` or else in those that it was made with.
     /// `None` if there is none, or it does not fit.
-    pub fn described_result(&self, call: Option<&CallDef>) -> Option<(Vec<u8>, Type)> {
-        let (bytes, is_error) = match self.outcome.as_ref()? {
-            Outcome::Committed { value, .. } => (value, false),
-            Outcome::Rejected(error) => (error, true),
-            _ => return None,
-        };
+    pub fn described_result(&self, call: Option<&Arc<CallDef>>) -> Option<(Vec<u8>, Type)> {
+        let answer = Answer::of(self.outcome.as_ref()?)?;
         let Some(target) = &self.target else {
-            return Some((bytes.clone(), Type::String));
+            return Some((answer.bytes.into(), Type::String));
         };
-        let [_, value, error] = call.map_or_else(|| target.own_signature(), CallDef::signature);
-        let wanted = if is_error { error } else { value };
-        Some((target.convert_result(bytes, is_error, &wanted)?, wanted))
+        let described = call.cloned().map(Target::described);
+        let reader = described.as_ref().unwrap_or(target);
+        let bytes = target.read_as(reader, answer)?;
+        Some((bytes, answer.type_in(reader.own_signature())))
     }
 
     #[cfg(feature = "net")]
     pub(crate) fn decode<V: Codec, E: Codec>(&self) -> Result<V, CallError<E>> {
-        self.decode_with(|bytes, _| Some(bytes.into()))
+        self.decode_with(|answer| Some(answer.bytes.into()))
     }
 
-    /// `convert` gets the value or the error, and whether it is the error.
     fn decode_with<'a, V: Codec, E: Codec>(
         &'a self,
-        convert: impl Fn(&'a [u8], bool) -> Option<Cow<'a, [u8]>>,
+        convert: impl Fn(Answer<'a>) -> Option<Cow<'a, [u8]>>,
     ) -> Result<V, CallError<E>> {
-        let other_type = CallError::Undecodable(DecodeError::OtherType);
+        let read = |outcome| {
+            let bytes = Answer::of(outcome).and_then(&convert);
+            bytes.ok_or(CallError::Undecodable(DecodeError::OtherType))
+        };
         match self.outcome.as_ref() {
-            Some(Outcome::Committed { value, .. }) => {
-                V::from_bytes(&convert(value, false).ok_or(other_type)?)
-                    .map_err(CallError::Undecodable)
+            Some(outcome @ Outcome::Committed { .. }) => {
+                V::from_bytes(&read(outcome)?).map_err(CallError::Undecodable)
             }
-            Some(Outcome::Rejected(error)) => {
-                let error = E::from_bytes(&convert(error, true).ok_or(other_type)?);
+            Some(outcome @ Outcome::Rejected(_)) => {
+                let error = E::from_bytes(&read(outcome)?);
                 Err(error.map_or_else(CallError::Undecodable, CallError::Rejected))
             }
             Some(Outcome::Failed(message)) => Err(CallError::Failed(message.clone())),

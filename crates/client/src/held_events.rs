@@ -1,9 +1,9 @@
 //! Events that came while a blocking request waited or after a handler panicked, kept for the
 //! program's next poll.
 
-use crate::{Cause, Changes, Client, Event, Finished, QueryRows, Reason, Ticket, Update};
+use crate::{Cause, Changes, Client, Event, Finished, LookedUp, QueryRows, Reason, Ticket, Update};
 use std::collections::{BTreeSet, VecDeque};
-use worldkeep_protocol::{Found, QueryError};
+use worldkeep_protocol::QueryError;
 use worldkeep_schema::{Offset, Timestamp};
 
 /// A program may wait for requests and never poll, so what is kept for it must be bounded. The
@@ -41,7 +41,7 @@ enum Held {
     Finished(Finished),
     QueryRefused(Option<Ticket>, QueryError),
     Rows(Ticket, Result<QueryRows, QueryError>),
-    Found(Ticket, Found),
+    Found(Ticket, LookedUp),
     Disconnected(usize, Reason),
     Stopped(Reason),
     Connected(usize),

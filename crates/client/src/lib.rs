@@ -18,6 +18,7 @@ mod event;
 mod expiry;
 mod held_events;
 mod interpolator;
+mod looked_up;
 #[cfg(feature = "net")]
 mod net;
 mod prediction;
@@ -33,6 +34,7 @@ pub use config::Config;
 pub use error::{CallError, Error, Reason};
 pub use event::{Cause, Event, Finished, QueryRows, Ticket, Update};
 pub use interpolator::Interpolator;
+pub use looked_up::LookedUp;
 #[cfg(feature = "net")]
 pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Traffic, Trust, Waker};
 #[cfg(feature = "net")]

@@ -1,6 +1,6 @@
 //! What a module declares: its tables and its calls.
 
-use crate::{CallId, Codec, Crossing, Field, Grid, Recode, RowLayout, TableId, Type};
+use crate::{CallId, Codec, Crossing, Field, Grid, Offset, Recode, RowLayout, TableId, Type};
 
 #[derive(Clone, Debug, Default, Codec, Eq, PartialEq)]
 pub struct Schema {
@@ -196,6 +196,18 @@ impl CallDef {
     /// This signature, and then the former ones.
     pub fn versions(&self) -> impl Iterator<Item = &CallDef> + Clone {
         std::iter::once(self).chain(&self.former)
+    }
+
+    /// For a former signature: an offset up to which it was the current one. Release 0.4.0 noted none.
+    pub fn current_until(&self) -> Option<Offset> {
+        let offset = self.gone.iter().find_map(|it| it.strip_prefix("until:"))?;
+        offset.parse().ok().map(Offset)
+    }
+
+    #[must_use]
+    pub fn with_current_until(mut self, offset: Option<Offset>) -> Self {
+        self.gone.extend(offset.map(|it| format!("until:{}", it.0)));
+        self
     }
 
     /// How a caller with other types sends its arguments, and reads the value and the error.

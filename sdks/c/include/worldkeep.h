@@ -136,9 +136,9 @@ typedef struct wk_outcome {
   uint64_t label;
   struct wk_request request;
   uint64_t offset;
-  // The call's name. It is empty for a publish or a look-up.
+  // The call's name. It is empty for a publish, and for a look-up that cannot tell the call.
   const char *call;
-  // Encoded in the bindings' type. That of a look-up has the type that the call had when it ran.
+  // Encoded in the bindings' type.
   struct wk_bytes result;
   // For `wk_result_json`.
   const void *result_type;

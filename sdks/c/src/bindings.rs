@@ -35,6 +35,12 @@ impl Bindings {
         })
     }
 
+    /// A save, or a world that is behind the bindings, may have a call under its former name.
+    pub fn call_known_as(&self, name: &str) -> Option<&Arc<CallDef>> {
+        let renamed = || (self.calls.values()).find(|it| it.was.as_deref() == Some(name));
+        self.calls.get(name).or_else(renamed)
+    }
+
     /// `row_type` is like `account`, or like `account(id, gold)`.
     pub fn shape(&self, row_type: &str) -> Fallible<TableShape> {
         let mut words = row_type

@@ -116,12 +116,14 @@ impl<'a> Listener<'a> {
                     ..event(WK_FINISHED, call.ticket.0)
                 })
             }),
-            Event::Found { ticket, found } => wk_outcome::of_lookup(ticket.0, found, |outcome| {
-                self.hand_over(wk_event {
-                    outcome,
-                    ..event(WK_FOUND, ticket.0)
+            Event::Found { ticket, found } => {
+                wk_outcome::of_lookup(ticket.0, found, &self.client.bindings, |outcome| {
+                    self.hand_over(wk_event {
+                        outcome,
+                        ..event(WK_FOUND, ticket.0)
+                    })
                 })
-            }),
+            }
             Event::QueryRefused {
                 ticket: Some(ticket),
                 error,

@@ -2,7 +2,7 @@
 
 use std::ffi::{c_char, c_void};
 
-use worldkeep_client::{Finished, Found};
+use worldkeep_client::{Finished, Found, LookedUp};
 use worldkeep_schema::{Outcome, Reader, Refusal, Type, Value};
 
 use crate::bindings::Bindings;
@@ -42,9 +42,9 @@ pub struct wk_outcome {
     pub label: u64,
     pub request: wk_request,
     pub offset: u64,
-    /// The call's name. It is empty for a publish or a look-up.
+    /// The call's name. It is empty for a publish, and for a look-up that cannot tell the call.
     pub call: *const c_char,
-    /// Encoded in the bindings' type. That of a look-up has the type that the call had when it ran.
+    /// Encoded in the bindings' type.
     pub result: wk_bytes,
     /// For `wk_result_json`.
     pub result_type: *const c_void,
@@ -58,12 +58,10 @@ pub struct wk_outcome {
 
 impl wk_outcome {
     pub(crate) fn of_call(call: &Finished, bindings: &Bindings, show: impl FnOnce(&wk_outcome)) {
-        let present = (call.present_name()).filter(|it| bindings.calls.contains_key(*it));
-        let name = present.or(call.name()).unwrap_or_default();
-        let (result, c_name) = (
-            call.described_result(bindings.calls.get(name).map(|it| &**it)),
-            Text::new(name),
-        );
+        let own = (call.present_name().into_iter().chain(call.name()))
+            .find_map(|name| bindings.call_known_as(name));
+        let name = own.map_or(call.name().unwrap_or_default(), |it| &it.name);
+        let (result, c_name) = (call.described_result(own), Text::new(name));
         let known = wk_outcome {
             kind: if call.id_taken {
                 WK_ID_TAKEN
@@ -79,46 +77,69 @@ impl wk_outcome {
             call: c_name.as_ptr(),
             ..Default::default()
         };
-        known.with(call.outcome.as_ref(), |mut it| {
+        known.with_result(call.outcome.as_ref(), result, show);
+    }
+
+    pub(crate) fn of_lookup(
+        ticket: u64,
+        found: &LookedUp,
+        bindings: &Bindings,
+        show: impl FnOnce(&wk_outcome),
+    ) {
+        let kind = match found.found {
+            Found::Outcome(_) => WK_UNKNOWN,
+            Found::Pending => WK_PENDING,
+            Found::Gone => WK_GONE,
+        };
+        let own = found.call().map(|worlds| {
+            let mut names = std::iter::once(&worlds.name).chain(&worlds.was);
+            let own = names.find_map(|name| bindings.call_known_as(name));
+            own.map_or_else(|| worlds.clone().into(), Clone::clone)
+        });
+        let result = match (&own, found.outcome()) {
+            (Some(own), _) => found.described_result(own),
+            (None, Some(Outcome::Committed { value, .. })) if found.is_of_no_call() => {
+                Some((value.clone(), Type::String))
+            }
+            (None, _) => None,
+        };
+        let name = Text::new(own.as_ref().map_or("", |it| &it.name));
+        let known = wk_outcome {
+            kind,
+            ticket,
+            call: name.as_ptr(),
+            ..Default::default()
+        };
+        known.with_result(found.outcome(), result, show);
+    }
+
+    /// `result` is in the bindings' type.
+    fn with_result(
+        self,
+        outcome: Option<&Outcome>,
+        result: Option<(Vec<u8>, Type)>,
+        show: impl FnOnce(&wk_outcome),
+    ) {
+        self.with(outcome, |mut it| {
             match (&result, it.kind) {
                 (Some((bytes, ty)), _) => {
                     (it.result, it.result_type) =
                         (wk_bytes::of(bytes), std::ptr::from_ref(ty).cast())
                 }
-                (None, WK_COMMITTED | WK_REJECTED) => {
-                    (it.kind, it.result) = (WK_UNDECODABLE, wk_bytes::default())
-                }
+                (None, WK_COMMITTED | WK_REJECTED) => it.kind = WK_UNDECODABLE,
                 (None, _) => {}
             }
             show(&it)
         });
     }
 
-    pub(crate) fn of_lookup(ticket: u64, found: &Found, show: impl FnOnce(&wk_outcome)) {
-        let (kind, outcome) = match found {
-            Found::Outcome(outcome) => (WK_UNKNOWN, Some(outcome)),
-            Found::Pending => (WK_PENDING, None),
-            Found::Gone => (WK_GONE, None),
-        };
-        let known = wk_outcome {
-            kind,
-            ticket,
-            call: c"".as_ptr(),
-            ..Default::default()
-        };
-        known.with(outcome, |it| show(&it));
-    }
-
     fn with(mut self, outcome: Option<&Outcome>, show: impl FnOnce(wk_outcome)) {
         let (mut name, mut message) = (None, None);
         match outcome {
-            Some(Outcome::Committed { offset, value }) => {
-                (self.kind, self.offset, self.result) =
-                    (WK_COMMITTED, offset.0, wk_bytes::of(value))
+            Some(Outcome::Committed { offset, .. }) => {
+                (self.kind, self.offset) = (WK_COMMITTED, offset.0)
             }
-            Some(Outcome::Rejected(error)) => {
-                (self.kind, self.result) = (WK_REJECTED, wk_bytes::of(error))
-            }
+            Some(Outcome::Rejected(_)) => self.kind = WK_REJECTED,
             Some(Outcome::Failed(words)) => {
                 (self.kind, message) = (WK_FAILED, Some(Text::new(&**words)))
             }

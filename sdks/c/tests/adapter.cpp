@@ -89,7 +89,6 @@ struct Adapter {
     Json options;
     wk::Client client{configure(options)};
     const std::string bindings = options["bindings"].is_string() ? options["bindings"] : "";
-    std::map<wk::Ticket, std::string> looked_up{};
 
     template <class Visit> void each_row_type(Visit visit) {
         using namespace game;
@@ -109,7 +108,7 @@ struct Adapter {
         else if (verb == "query") must(client.query_once(query_of(command["query"])));
         else if (verb == "list") list(command["query"], command["as"].is_string());
         else if (verb == "call") call(command);
-        else if (verb == "lookup") lookup(command["request"], command["name"]);
+        else if (verb == "lookup") lookup(command["request"]);
         else if (verb == "publish") publish(from_hexadecimal(command["module"]), command["consent"]);
         else if (verb == "save") save();
         else if (verb == "report") report();
@@ -146,9 +145,9 @@ struct Adapter {
         if (command["close"] == true) wk_close(client);
     }
 
-    void lookup(const std::string &request, const std::string &name) {
+    void lookup(const std::string &request) {
         const wk_request id = {std::stoull(request), std::stoull(request.substr(request.find('-') + 1))};
-        looked_up[must(wk_lookup(client, id))] = name;
+        must(wk_lookup(client, id));
     }
 
     void publish(const wk::Bytes &module, const std::string &consent) {
@@ -239,11 +238,9 @@ struct Adapter {
         if (it->offset) line["offset"] = it->offset;
         if (it->kind == WK_REFUSED) line["refusal"] = it->refusal;
         if (const char *json = wk_result_json(it)) line[it->offset ? "value" : "error"] = Json::parse(json);
-        wk_outcome named = *it;
-        if (looked_up.count(it->ticket)) named.call = looked_up[it->ticket].c_str();
-        with_call_named(bindings == "none" ? "" : named.call, [&](auto type) {
-            if (it->kind == WK_COMMITTED) line["value"] = show(wk::value_of<decltype(type)>(&named).value());
-            if (it->kind == WK_REJECTED) line["error"] = show(wk::error_of<decltype(type)>(&named).value());
+        with_call_named(bindings == "none" ? "" : it->call, [&](auto type) {
+            if (it->kind == WK_COMMITTED) line["value"] = show(wk::value_of<decltype(type)>(it).value());
+            if (it->kind == WK_REJECTED) line["error"] = show(wk::error_of<decltype(type)>(it).value());
         });
         print(line);
     }

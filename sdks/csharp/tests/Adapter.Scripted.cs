@@ -26,6 +26,33 @@ namespace Worldkeep.Tests
             public void Close() { }
         }
 
+        /// <summary>The only call of bindings that the runner has made up. Its types and values travel encoded.</summary>
+        private CallView Describe(JsonObject call)
+        {
+            Codec<byte[]> Encoded(string part)
+            {
+                var type = WireType.Read(new Reader(Hex.Parse((string)call[part])));
+                var values = Dynamic.CodecOf(type);
+                return new Codec<byte[]>(type, reader => values.Encode(values.Read(reader)), (writer, bytes) => writer.Raw(bytes));
+            }
+            var def = new CallDef<byte[], byte[], byte[]>(
+                (string)call["name"], Encoded("arguments"), Encoded("value"), Encoded("error"), (string)call.Get("was"));
+            JsonObject ShowEncoded(Outcome<byte[], byte[]> outcome) => new JsonObject
+            {
+                ["outcome"] = outcome.Kind.ToString().ToLowerInvariant(),
+                ["offset"] = outcome.Kind == OutcomeKind.Committed ? outcome.Offset : null,
+                ["refusal"] = outcome.Refusal,
+                ["value"] = outcome.Kind == OutcomeKind.Committed ? Hex.Format(outcome.Value) : null,
+                ["error"] = outcome.Kind == OutcomeKind.Rejected ? Hex.Format(outcome.Error) : null,
+            };
+            return new CallView
+            {
+                Make = command => client.Call(def, Hex.Parse((string)command["arguments"]), Convert.ToUInt64(command.Get("label"))),
+                LookUp = request => Answer("found", client.Lookup(request, def), ShowEncoded),
+                Show = outcome => ShowEncoded(outcome.As(def)),
+            };
+        }
+
         public static void RunScripted()
         {
             Clock.Watch.Stop();

@@ -41,6 +41,8 @@ namespace Worldkeep.Tests
 
         private readonly Client client;
         private readonly bool hasDatagrams;
+        /// <summary>Replaces the generated bindings' calls.</summary>
+        private readonly CallView described;
         private readonly Dictionary<string, TableView> tables = new Dictionary<string, TableView>();
         private readonly Dictionary<string, CallView> calls = new Dictionary<string, CallView>();
         private readonly Stack<TaskCompletionSource<string>> tokenRequests = new Stack<TaskCompletionSource<string>>();
@@ -92,6 +94,7 @@ namespace Worldkeep.Tests
             if (bindings == "gold_only") Add(Purses);
             if (bindings == null) AddGeneratedTables();
             if (bindings != "none") AddGeneratedCalls();
+            if (options.Get("described") is JsonObject call) described = Describe(call);
             if (options.Get("throwing_handler") is true)
             {
                 client.Updated += _ => throw new Slip();
@@ -242,7 +245,8 @@ namespace Worldkeep.Tests
             Ask = query => Answer("rows", ask(query), answer => new JsonObject { ["rows"] = answer.Rows.Select(show) }),
         };
 
-        private CallView CallNamed(string name) => calls.TryGetValue(name, out var view) ? view : View(client.CallNamed(name)).View;
+        private CallView CallNamed(string name) =>
+            described ?? (calls.TryGetValue(name, out var view) ? view : View(client.CallNamed(name)).View);
 
         private (string Name, CallView View) View<TArguments, TValue, TError>(CallDef<TArguments, TValue, TError> def) =>
             (def.Name, new CallView

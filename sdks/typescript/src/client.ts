@@ -5,6 +5,7 @@ import { Binding, type Row } from "./binding.js";
 import { type Cache, RowCache } from "./cache.js";
 import { Calls } from "./calls/calls.js";
 import { UNREADABLE } from "./calls/catalog.js";
+import { readersOf } from "./calls/reading.js";
 import {
   type CallOptions,
   decodeOutcome,
@@ -44,6 +45,11 @@ export interface ClientOptions {
   readonly freshToken?: (() => string | Promise<string>) | undefined;
   /** Generated tables. Others are cached with whatever columns the world sends. */
   readonly tables?: readonly TableDef[] | Readonly<Record<string, TableDef>>;
+  /**
+   * Generated calls. Give them with `saved`: a save may be of an earlier release, and the result of a
+   * call that is not among these has the types that it was saved with.
+   */
+  readonly calls?: readonly CallDef[] | Readonly<Record<string, CallDef>>;
   /** Whether the session counts as its identity being online. Default: true. */
   readonly presence?: boolean;
   /** The position in `nodes` to start at, and to return to. Default: a random one. */
@@ -102,7 +108,12 @@ export class Client {
     const clock = new ServerClock();
     this.state = {
       cache: new RowCache(Object.values(options.tables ?? [])),
-      calls: new Calls(saved, options.manualAcknowledge ?? false, clock),
+      calls: new Calls(
+        saved,
+        Object.values(options.calls ?? []),
+        options.manualAcknowledge ?? false,
+        clock,
+      ),
       clock,
       history: new History(saved?.history ?? null),
       subscriptions: new Subscriptions(),
@@ -270,7 +281,9 @@ export class Client {
     // An outcome from release 0.1.0 has no mark, and comes with the lowest id that no call has. A
     // call above that may have replaced one with other types.
     const isKnown = target && (answer.mark || target.version.id < (answer.call ?? 0));
-    return decodeOutcome(found.value, isKnown ? target.readers : UNREADABLE);
+    if (!isKnown) return decodeOutcome(found.value, UNREADABLE);
+    const written = { definition: given, version: target.version, hasFloated: false };
+    return decodeOutcome(found.value, readersOf(catalog, written, given, found.value));
   }
 
   /**

@@ -48,6 +48,8 @@ export class CallDef<A = unknown, V = unknown, E = unknown> {
       readonly reusesName?: boolean;
       /** A mark for the order of each of its tuples. A save does not keep them. */
       readonly orders?: readonly string[] | "unknown";
+      /** The id of the version that a save names. */
+      readonly savedId?: number | undefined;
     } = {},
   ) {
     this.signature = [{ struct: parameters }, value, error];

@@ -285,7 +285,7 @@ const signature = c.struct({
 });
 const callDefinition = withAttributes(signature, {
   gone,
-  former: [2, c.list(numbered(c.u32, withAttributes(signature, {})))],
+  former: [2, c.list(numbered(c.u32, withAttributes(signature, { gone })))],
   was: [3, c.option(c.string)],
 });
 const schema = c.struct({

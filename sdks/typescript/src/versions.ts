@@ -38,22 +38,6 @@ export function counterpart(field: Field, fields: readonly Field[], others: read
   return at >= 0 ? at : others.findIndex(isRenamed);
 }
 
-/** Whether reading the world's type as the program's fills in a default. */
-export function lacksField(worlds: Type, ours: Type): boolean {
-  if (isEmpty(worlds)) return !isEmpty(ours);
-  if (isOption(worlds)) return lacksField(worlds.option, ours);
-  if (isOption(ours)) return lacksField(worlds, ours.option);
-  if (typeof worlds !== "object" || typeof ours !== "object") return false;
-  const lacks = (theirs: readonly Field[], own: readonly Field[], ifMissing: boolean) =>
-    own.some((field) => {
-      const other = theirs[counterpart(field, own, theirs)];
-      return other ? lacksField(other[1], field[1]) : ifMissing;
-    });
-  if ("struct" in worlds && "struct" in ours) return lacks(worlds.struct, ours.struct, true);
-  if ("enum" in worlds && "enum" in ours) return lacks(worlds.enum, ours.enum, false);
-  return "list" in worlds && "list" in ours && lacksField(worlds.list, ours.list);
-}
-
 export function isAmong(field: Field, names: readonly string[]): boolean {
   return names.some((name) => name === field[0] || name === field.was);
 }
@@ -279,16 +263,16 @@ export function checkReusedNames(from: readonly Field[], to: readonly Field[]): 
   if (renamed) throw new Mismatch(`the name \`${renamed.was}\` has passed to something else`);
 }
 
-function isEmpty(type: Type): boolean {
+export function isEmpty(type: Type): boolean {
   return typeof type === "object" && "struct" in type && type.struct.every((it) => isEmpty(it[1]));
 }
 
-function isNumber(type: Type): boolean {
+export function isNumber(type: Type): boolean {
   return typeof type === "string" && /^[uif]\d/.test(type);
 }
 
 /** Bytes are a list of `u8`. */
-function elementOf(type: Type): Type | undefined {
+export function elementOf(type: Type): Type | undefined {
   if (type === "bytes") return "u8";
   return typeof type === "object" && "list" in type ? type.list : undefined;
 }
@@ -332,6 +316,11 @@ function repeated(readCount: (reader: Reader) => number, inner: Recode): Recode 
   };
 }
 
+/** An 8-bit integer is one plain byte, and the wider ones are varints. */
+export function widensInPlace(from: Type, to: Type): boolean {
+  return /^([ui])(16\1(32|64)|32\1(64))$/.test(`${from}${to}`);
+}
+
 function number(from: Type, to: Type): Recode {
   const [source, target] = [codecFor(from), codecFor(to)];
   const isFloat = (type: Type) => type === "f32" || type === "f64";
@@ -344,8 +333,7 @@ function number(from: Type, to: Type): Recode {
     return Number.isInteger(Number(value)) ? BigInt(value) : null;
   };
   return {
-    // An 8-bit integer is one plain byte, and the wider ones are varints.
-    isCopy: /^([ui])(16\1(32|64)|32\1(64))$/.test(`${from}${to}`),
+    isCopy: widensInPlace(from, to),
     isLossy: isFloat(from) && to !== "f64",
     apply(reader, writer) {
       const value = source.read(reader) as number | bigint;

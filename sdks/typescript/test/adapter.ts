@@ -2,9 +2,10 @@
 
 import { createInterface } from "node:readline";
 import {
-  type CallDef,
+  CallDef,
   Client,
   type ConnectionError,
+  type Field,
   type Found,
   isExpired,
   type Parameter,
@@ -15,6 +16,8 @@ import {
   type Type,
   Typed,
 } from "worldkeep";
+import { decode, encode } from "../dist/codec.js";
+import { typeCodec } from "../dist/types.js";
 import { calls, tables } from "./generated/conformance.js";
 import { fromJson, toJson } from "./json.js";
 import { ScriptedLink, stopTheClock } from "./scripted-link.js";
@@ -33,7 +36,11 @@ interface Options {
   save_on?: "finished" | "connected";
   throwing_handler?: boolean;
   bindings?: "none" | "gold_only";
+  described?: Described;
 }
+
+/** The only call of bindings that the runner has made up. Its types and values travel encoded. */
+type Described = Record<"name" | "arguments" | "value" | "error", string> & { was: string | null };
 
 type JsonParameter = number | string | { identity: string } | { u64: string } | { numbers: number };
 type JsonQuery = string | { text: string; parameters?: Record<string, JsonParameter>; list?: true };
@@ -60,6 +67,7 @@ class Adapter {
   private readonly client: Client;
   /** The calls without an outcome, in order. */
   private readonly pending: (CallDef | null)[];
+  private readonly described: CallDef | undefined;
   private readonly rowTypes = new Map<string, Type>();
   private readonly tokenRequests: ((token: string) => void)[] = [];
 
@@ -72,6 +80,7 @@ class Adapter {
       print("asked", {});
       return new Promise<string>((answer) => this.tokenRequests.push(answer));
     };
+    this.described = options.described && define(options.described);
     const client = new Client({
       nodes: options.nodes,
       token: options.token,
@@ -82,10 +91,12 @@ class Adapter {
       ...(options.silence_max_ms ? { silenceMaxMs: options.silence_max_ms } : {}),
       manualAcknowledge: options.manual_acknowledge ?? false,
       tables: options.bindings ? bindings[options.bindings] : tables,
+      calls: this.described ? [this.described] : options.bindings === "none" ? [] : calls,
       ...link?.options,
     });
     this.client = client;
-    const savedCall = (_: unknown, at: number) => calls[options.saved_calls?.[at] ?? "transfer"];
+    const savedCall = (_: unknown, at: number) =>
+      this.described ?? calls[options.saved_calls?.[at] ?? "transfer"];
     this.pending = Array.from({ length: client.pendingCalls }, savedCall);
 
     if (options.throwing_handler) {
@@ -125,7 +136,7 @@ class Adapter {
       }
     });
     client.on("finished", ({ request, label, outcome }) => {
-      const fields = outcomeJson(outcome, this.pending.shift() ?? null);
+      const fields = this.outcome(outcome, this.pending.shift() ?? null);
       print("finished", { request, label, cache_offset: client.cache.offset, ...fields });
     });
     client.on("connected", (event) => print("connected", event));
@@ -165,7 +176,10 @@ class Adapter {
       }
       case "call": {
         const call = this.call(command.name);
-        const pending = client.send(call, fromJson(call.signature[0], command.arguments), {
+        const given = this.described
+          ? decode(call.codecs.arguments, Buffer.from(command.arguments as string, "hex"))
+          : fromJson(call.signature[0], command.arguments);
+        const pending = client.send(call, given, {
           label: command.label,
           expiresMs: command.expires_ms,
         });
@@ -176,7 +190,7 @@ class Adapter {
       }
       case "lookup": {
         const call = this.call(command.name);
-        return print("found", outcomeJson(await client.lookup(command.request, call), call));
+        return print("found", this.outcome(await client.lookup(command.request, call), call));
       }
       case "publish":
         this.pending.push(null);
@@ -206,13 +220,31 @@ class Adapter {
 
   private call(name: string): CallDef {
     if (this.options.bindings === "none") return this.client.callNamed(name);
-    return calls[name as keyof typeof calls];
+    return this.described ?? calls[name as keyof typeof calls];
+  }
+
+  private outcome(found: Found<unknown, unknown>, call: CallDef | null): object {
+    const { codecs } = this.described ?? {};
+    const outcome = found.kind;
+    if (codecs && outcome === "committed") {
+      const value = toJson("bytes", encode(codecs.value, found.value));
+      return { outcome, offset: found.offset, value };
+    }
+    if (codecs && outcome === "rejected")
+      return { outcome, error: toJson("bytes", encode(codecs.error, found.error)) };
+    return outcomeJson(found, call);
   }
 
   private row(table: string, row: Row | null): unknown {
     if (row && (table.startsWith("list ") || "count(*)" in row)) return numbersOf(row);
     return row && toJson(this.rowTypes.get(table) as Type, row);
   }
+}
+
+function define({ name, was, ...types }: Described): CallDef {
+  const type = (hex: string) => decode(typeCodec, Buffer.from(hex, "hex"));
+  const { struct } = type(types.arguments) as { struct: readonly Field[] };
+  return new CallDef(name, struct, type(types.value), type(types.error), was ? { was } : {});
 }
 
 /** Of a list's row, which has no type of the schema's. */

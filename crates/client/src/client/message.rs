@@ -4,7 +4,7 @@ use super::drive::Phase;
 use super::frame::broken;
 use super::{Client, Handler};
 use crate::cache::Staging;
-use crate::{Cause, Event, QueryRows, Reason, Update};
+use crate::{Cause, Event, LookedUp, QueryRows, Reason, Update};
 use worldkeep_protocol::ops::{self, Item};
 use worldkeep_protocol::{Block, ClientMessage, Millis, ServerMessage, Welcome};
 use worldkeep_schema::{Moment, Offset, Reader, Schema, TableKind};
@@ -97,13 +97,13 @@ impl Client {
                 ) {
                     return Ok(());
                 }
-                self.tell(
-                    handler,
-                    Event::Found {
-                        ticket,
-                        found: &found,
-                    },
-                );
+                let found = &LookedUp {
+                    request,
+                    found,
+                    origin,
+                    catalog: self.rest.catalog.clone(),
+                };
+                self.tell(handler, Event::Found { ticket, found });
             }
             (ServerMessage::ResultVersion { sequence, call }, _) => {
                 self.rest

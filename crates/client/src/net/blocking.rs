@@ -8,13 +8,13 @@
 use super::{ClientId, Pool, SocketOptions, Waker};
 use crate::held_events::{FINISHED_MAX, HeldEvents};
 use crate::{
-    Cache, CallError, Cause, Client, Config, Error, Event, Finished, Handler, Publish, QueryRows,
-    Status, Ticket,
+    Cache, CallError, Cause, Client, Config, Error, Event, Finished, Handler, LookedUp, Publish,
+    QueryRows, Status, Ticket,
 };
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::{Duration, Instant};
-use worldkeep_protocol::{Found, Query, QueryChange, QueryId};
+use worldkeep_protocol::{Query, QueryChange, QueryId};
 use worldkeep_schema::{Call, Offset, RequestId, Schema, StreamId, Timestamp, Value};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -161,7 +161,8 @@ impl Connection {
         })??)
     }
 
-    pub fn lookup(&mut self, request: RequestId) -> Result<Found, Error> {
+    /// [`LookedUp::result`] reads what it finds.
+    pub fn lookup(&mut self, request: RequestId) -> Result<LookedUp, Error> {
         let ours = self.client_mut().lookup(request);
         self.wait_for(|event| match event {
             Event::Found { ticket, found } if *ticket == ours => Some((*found).clone()),

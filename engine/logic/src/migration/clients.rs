@@ -10,8 +10,8 @@ use super::earlier_publishes::Fact;
 use super::gone::{GoneName, dropped_variants, merged};
 use super::tables::KeptTables;
 use worldkeep_schema::{
-    Access, CALL_PARTS, CallDef, Crossing, Field, KeyRecodes, Recode, TableDef, TableKind, Type,
-    Visibility, position_known_as,
+    Access, CALL_PARTS, CallDef, Crossing, Field, KeyRecodes, Offset, Recode, TableDef, TableKind,
+    Type, Visibility, position_known_as,
 };
 use worldkeep_state::World;
 
@@ -184,7 +184,7 @@ pub(super) fn plan_call(
         let gone = merged(&old.gone, gone.collect(), &levels);
         let new = &mut plan.schema.calls[kept.position];
         new.gone = gone;
-        new.former = former_signatures(old, new);
+        new.former = former_signatures(old, new, world.offset());
         new.id
     });
     if old.access != Access::Anyone {
@@ -281,16 +281,18 @@ fn note_forgotten(plan: &mut Plan, subject: &str, name: &str, event: &str) {
     ));
 }
 
-fn former_signatures(old: &CallDef, new: &CallDef) -> Vec<CallDef> {
+/// `now` lets a client tell a result that ran in the `old` version from one that was cut down to it.
+fn former_signatures(old: &CallDef, new: &CallDef, now: Offset) -> Vec<CallDef> {
     let retired = (old.versions()).filter(|it| it.id != new.id && new.access != Access::Timer);
     let former = retired.map(|it| {
         let (mut value, mut error) = (it.value.clone(), it.error.clone());
         value.grow_towards(&new.value);
         error.grow_towards(&new.error);
-        CallDef {
+        let former = CallDef {
             access: new.access,
             ..CallDef::new(it.id, &it.name, it.parameters.clone(), value, error)
-        }
+        };
+        former.with_current_until(it.current_until().or((it.id == old.id).then_some(now)))
     });
     (former.filter(|it| new.recodes_for(&it.signature()).is_ok()))
         .take(FORMER_SIGNATURES_MAX)

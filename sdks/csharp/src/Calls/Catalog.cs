@@ -11,41 +11,49 @@ namespace Worldkeep
         /// <summary>Has the types of the result. They are the game's very own if they are the same, so that nothing is converted.</summary>
         public readonly Signature Types;
         private readonly Recode send;
+        /// <summary>Set if `send` can make two values one.</summary>
+        private readonly Recode sendBack;
         private readonly bool takesOwnBytes;
 
         /// <param name="worlds">It has no arguments if it comes from a save.</param>
-        public Target(Signature own, uint id, Signature worlds, string laterName = null)
+        public Target(Signature own, uint id, Signature worlds, Signature present = null)
         {
             WireType Shared(WireType ours, WireType theirs) => ours.IsSameAs(theirs) ? ours : theirs;
             Id = id;
             Types = new Signature(own.Name, own.Arguments, Shared(own.Value, worlds.Value), Shared(own.Error, worlds.Error))
             {
                 Gone = worlds.Gone,
-                LaterName = laterName,
+                Present = present,
             };
             if (worlds.Arguments == null) return;
             takesOwnBytes = own.Arguments.IsSameAs(worlds.Arguments);
             send = Crossing.Sending(worlds.Gone).TryRecode(own.Arguments, worlds.Arguments);
             var reading = Crossing.Reading(worlds.Gone);
             Fits = send != null && reading.TryRecode(worlds.Value, own.Value) != null && reading.TryRecode(worlds.Error, own.Error) != null;
-            LacksField = Crossing.LacksField(worlds.Value, own.Value) || Crossing.LacksField(worlds.Error, own.Error);
+            if (send?.IsLossy == true) sendBack = Crossing.Reading().TryRecode(worlds.Arguments, own.Arguments);
+            IsNarrow = send?.IsLossy == true || Narrowing.Narrows(worlds.Value, own.Value) || Narrowing.Narrows(worlds.Error, own.Error);
         }
 
         /// <summary>Whether there is a way for the arguments and for the results.</summary>
         public bool Fits { get; }
 
-        /// <summary>Whether its results lack a field that the game reads.</summary>
-        public bool LacksField { get; }
+        /// <summary>Whether it cannot hold all of the game's arguments, values and errors as they are.</summary>
+        public bool IsNarrow { get; }
 
-        /// <summary>Whether it takes the arguments, and its results have all that the game reads.</summary>
-        public bool Serves(byte[] arguments) => !LacksField && Convert(arguments) != null;
+        public bool Serves(byte[] arguments) => !IsNarrow && Convert(arguments) != null;
 
         /// <summary>The arguments in the world's types, or null if those have no such value.</summary>
-        public byte[] Convert(byte[] arguments)
+        public byte[] Convert(byte[] arguments) => takesOwnBytes ? arguments : Converted(send, arguments);
+
+        /// <summary>Whether it takes these arguments only as other values.</summary>
+        public bool Rounds(byte[] arguments) =>
+            sendBack != null && Converted(sendBack, Convert(arguments))?.SequenceEqual(arguments) == false;
+
+        private static byte[] Converted(Recode recode, byte[] bytes)
         {
             try
             {
-                return takesOwnBytes ? arguments : send?.Convert(arguments);
+                return bytes == null ? null : recode?.Convert(bytes);
             }
             catch (DecodeException)
             {
@@ -94,6 +102,11 @@ namespace Worldkeep
             }
 
             public Definition[] Former { get; private set; } = Array.Empty<Definition>();
+
+            /// <summary>The current one first.</summary>
+            public IEnumerable<Definition> Versions => Former.Prepend(this);
+
+            public bool HasVersion(uint? id) => Versions.Any(it => it.Id == id);
 
             public Definition WithFormer()
             {
@@ -145,6 +158,14 @@ namespace Worldkeep
             return null;
         }
 
+        /// <summary>Null if the world lacks the call. Only the `id` tells which of two is meant.</summary>
+        public CallHistory HistoryOf(Signature own, uint? id, bool hasFloated)
+        {
+            var found = CallsMeant(own);
+            var call = Array.Find(found, it => found.Length == 1 || it.HasVersion(id));
+            return call == null ? null : new CallHistory(call.Versions.Select(it => (it.Id, it.Signature)).ToArray(), id, hasFloated);
+        }
+
         /// <summary>The version to send a call to, whose results must have the bytes that they would have had under `asked`.</summary>
         public Target AnsweringAlike(Signature own, Target asked, byte[] arguments)
         {
@@ -154,12 +175,16 @@ namespace Worldkeep
             {
                 if (versions[at].AnswersIn(types)) found = versions[at];
             }
+            int position = Array.IndexOf(versions, found);
+            return position <= 0 ? found : Taker(versions, position, types, arguments);
+        }
+
+        private static Target Taker(Target[] versions, int position, Signature types, byte[] arguments)
+        {
+            // A save of release 0.4.0 may name a version that rounds what the module would now take as it is.
+            bool Takes(Target it) => it.Convert(arguments) != null && (!it.Rounds(arguments) || versions[0].Rounds(arguments));
             // A later version may take the arguments, and give the bytes that a save expects.
-            for (int at = 0; at < Array.IndexOf(versions, found) && found.Convert(arguments) == null; at++)
-            {
-                if (versions[at].AnswersIn(types) && versions[at].Convert(arguments) != null) return versions[at];
-            }
-            return found;
+            return Takes(versions[position]) ? versions[position] : versions.Take(position).FirstOrDefault(it => it.AnswersIn(types) && Takes(it));
         }
 
         /// <summary>
@@ -182,8 +207,7 @@ namespace Worldkeep
         private (Signature, Target[], bool) Match(Signature own)
         {
             var found = CallsMeant(own);
-            var versions = found.SelectMany(call => call.Former.Prepend(call)
-                .Select(it => new Target(own, it.Id, it.Signature, call.Was == own.Name ? call.Signature.Name : null)));
+            var versions = found.SelectMany(call => call.Versions.Select(it => new Target(own, it.Id, it.Signature, call.Signature)));
             var formerOrders = found.SelectMany(call => call.Signature.Gone).Where(Crossing.IsFormerOrder);
             return (own, versions.ToArray(), found.Length > 1 || formerOrders.Any(it => own.Orders?.Contains(it) != false));
         }
@@ -192,7 +216,9 @@ namespace Worldkeep
         {
             if (own.ReusesName) return Array.FindAll(calls, it => it.Signature.Name == own.Name && it.Signature.ReusesName);
             var known = Array.FindAll(calls, it => it.Signature.Name == own.Name || it.Was == own.Name);
-            return known.Length > 0 ? known : Array.FindAll(calls, it => it.Signature.Name == own.Was && !it.Signature.ReusesName);
+            if (known.Length > 0) return known;
+            // A save does not keep the former name by which its call was found, but no id is reused.
+            return Array.FindAll(calls, it => it.HasVersion(own.SavedId) || it.Signature.Name == own.Was && !it.Signature.ReusesName);
         }
     }
 }

@@ -135,7 +135,7 @@ namespace Worldkeep
                 return;
             }
             Target = catalog.Current(Signature);
-            Floats = Target?.LacksField == true || catalog.AnsweringAlike(Signature, Target, Body)?.Convert(Body) == null;
+            Floats = Target?.IsNarrow == true || catalog.AnsweringAlike(Signature, Target, Body)?.Serves(Body) != true;
         }
 
         /// <summary>The rest of its message, after the mark. The version is found each time, since a publish may come between two.</summary>
@@ -187,7 +187,7 @@ namespace Worldkeep
             if (HasOwnId) (Intent, FormerId) = (Intent.ReportUnknown, IsIdTaken && Mark != 0 ? default : Id);
         }
 
-        public Outcome Finish(WireOutcome wire)
+        public Outcome Finish(WireOutcome wire, Catalog catalog)
         {
             // A cancellation is of the ID, whoever sent it.
             bool isCancelled = wire.Refusal == Refusal.Cancelled;
@@ -195,9 +195,11 @@ namespace Worldkeep
             if (Intent == Intent.ReportUnknown) wire = wire == WireOutcome.Unknown ? wire : Found ?? WireOutcome.Unknown;
             else if (Intent == Intent.ReportOverloaded) wire = WireOutcome.Refused(Refusal.Overloaded);
             else if (IsIdTaken && !isCancelled) wire = Mark == 0 ? WireOutcome.Unknown : WireOutcome.IdTaken;
-            var target = hasFlippedMark ? new Target(Signature, 0, Signature, Target?.Types.LaterName) : Target;
+            var target = hasFlippedMark ? new Target(Signature, 0, Signature, Target?.Types.Present) : Target;
             var types = isUnreadable ? new Signature(Signature.Name, null, null, null) : target?.Types ?? Signature;
-            var outcome = new Outcome(ReportedId, Label, types, wire);
+            // Only a call from a save is read by other bindings than it was made with.
+            var history = Settle == null && !IsPublish ? catalog?.HistoryOf(Signature, Target?.Id, Floats) : null;
+            var outcome = new Outcome(ReportedId, Label, types, wire, history);
             Settle?.Invoke(outcome, null);
             return outcome;
         }
@@ -231,6 +233,7 @@ namespace Worldkeep
         {
             if (reader.Bool())
                 Target = new Target(Signature, reader.U32(), new Signature("", null, WireType.Read(reader), WireType.Read(reader)));
+            Signature.SavedId = Target?.Id;
             if (reader.Bool()) ExpiresAtLatest = new Expiry(reader.Zigzag(ulong.MaxValue), 0);
         }
 

@@ -142,7 +142,7 @@ namespace Worldkeep
         {
             var request = Pending.TakeOldest();
             Kept.AddUnseen(request);
-            return request.Finish(outcome);
+            return request.Finish(outcome, Catalog);
         }
 
         /// <summary>The token is now another player's, or may be.</summary>

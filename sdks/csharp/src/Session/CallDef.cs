@@ -13,8 +13,10 @@ namespace Worldkeep
         public bool ReusesName;
         /// <summary>A mark for the order of each of its tuples. Null if it comes from a save, which does not keep them.</summary>
         public string[] Orders;
-        /// <summary>The world's name for it, if the world has renamed it.</summary>
-        public string LaterName;
+        /// <summary>The world's present definition of the call, which may have renamed it.</summary>
+        public Signature Present;
+        /// <summary>The id of the version that a save names.</summary>
+        public uint? SavedId;
 
         public Signature(string name, WireType arguments, WireType value, WireType error) =>
             (Name, Arguments, Value, Error) = (name, arguments, value, error);

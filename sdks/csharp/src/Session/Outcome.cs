@@ -102,12 +102,13 @@ namespace Worldkeep
     {
         /// <summary>The types that the result is in, if they are known.</summary>
         private readonly Signature signature;
+        private readonly CallHistory history;
         private protected WireOutcome wire;
 
-        internal Outcome(RequestId request, ulong label, Signature signature, WireOutcome wire) =>
-            (Request, Label, this.signature, this.wire) = (request, label, signature, wire);
+        internal Outcome(RequestId request, ulong label, Signature signature, WireOutcome wire, CallHistory history = null) =>
+            (Request, Label, this.signature, this.wire, this.history) = (request, label, signature, wire, history);
 
-        private protected Outcome(Outcome other) : this(other.Request, other.Label, other.signature, other.wire) { }
+        private protected Outcome(Outcome other) : this(other.Request, other.Label, other.signature, other.wire, other.history) { }
 
         public RequestId Request { get; }
 
@@ -137,14 +138,20 @@ namespace Worldkeep
 
         /// <summary>Reads the result by a call's types, as for a call that comes from a save.</summary>
         public Outcome<TValue, TError> As<TArguments, TValue, TError>(CallDef<TArguments, TValue, TError> call) =>
-            new Outcome<TValue, TError>(this, call.Name, call.Value, call.Error);
+            new Outcome<TValue, TError>(this, call.Signature, call.Value, call.Error);
 
-        private protected T Read<T>(string name, Codec<T> codec)
+        /// <summary>Throws if the reader's types lack the result, or if the module may have returned something else.</summary>
+        private protected T Read<T>(Signature reader, Codec<T> codec)
         {
             var written = Kind == OutcomeKind.Committed ? signature?.Value : signature?.Error;
-            bool isMeant = name == Name || name == signature?.LaterName;
-            if (written == codec.Type && isMeant) return codec.Decode(wire.Result);
-            var recode = (written == null || !isMeant ? null : Crossing.Reading(signature.Gone).TryRecode(written, codec.Type))
+            string worldsName = signature?.Present?.Name ?? Name;
+            bool isMeant = reader.Name == Name || reader.Name == worldsName
+                || reader.Was == worldsName && signature?.Present?.ReusesName != true;
+            bool isReadable = written != null && isMeant && history?.IsReorderedFor(reader) != true;
+            if (isReadable && written == codec.Type) return codec.Decode(wire.Result);
+            if (isReadable && history?.MayBeCut(written, Offset) == true && Narrowing.Loses(written, codec.Type))
+                throw new DecodeException("it was asked for in an earlier version of the call, which may lack a part of it");
+            var recode = (isReadable ? Crossing.Reading(signature.Gone).TryRecode(written, codec.Type) : null)
                 ?? throw new DecodeException("it is the result of another call, or the call's types have changed");
             return codec.Decode(recode.Convert(wire.Result));
         }
@@ -157,12 +164,12 @@ namespace Worldkeep
         private readonly TValue value;
         private readonly TError error;
 
-        internal Outcome(Outcome outcome, string name, Codec<TValue> values, Codec<TError> errors) : base(outcome)
+        internal Outcome(Outcome outcome, Signature reader, Codec<TValue> values, Codec<TError> errors) : base(outcome)
         {
             try
             {
-                if (Kind == OutcomeKind.Committed) value = Read(name, values);
-                else if (Kind == OutcomeKind.Rejected) error = Read(name, errors);
+                if (Kind == OutcomeKind.Committed) value = Read(reader, values);
+                else if (Kind == OutcomeKind.Rejected) error = Read(reader, errors);
             }
             catch (Exception problem)
             {

@@ -68,7 +68,8 @@ namespace Worldkeep
             var target = mark != 0 ? catalog?.WithId(signature, Call) : catalog?.Current(signature);
             // An outcome from release 0.1.0 has no mark, and comes with the lowest id that no call has. A call above that may
             // have replaced one with other types.
-            return new Outcome(Request, 0, mark != 0 || target?.Id < Call ? target?.Types : null, outcome);
+            var types = mark != 0 || target?.Id < Call ? target?.Types : null;
+            return new Outcome(Request, 0, types, outcome, catalog?.HistoryOf(signature, target?.Id, hasFloated: false));
         }
     }
 

@@ -61,16 +61,6 @@ namespace Worldkeep
 
         private bool HasPlace(string name) => Array.Exists(gone, it => it.EndsWith("." + name, StringComparison.Ordinal));
 
-        /// <summary>Whether reading the world's type as the game's fills in a default.</summary>
-        public static bool LacksField(WireType worlds, WireType ours)
-        {
-            if (worlds.IsEmpty) return !ours.IsEmpty;
-            if (worlds.Inner != null || ours.Inner != null) return LacksField(worlds.Inner ?? worlds, ours.Inner ?? ours);
-            return ours.Members.Any(field => field.Counterpart(ours.Members, worlds.Members) is var at && at >= 0
-                ? LacksField(worlds.Members[at].Type, field.Type)
-                : ours.Kind == TypeKind.Struct);
-        }
-
         /// <summary>Null in place of a <see cref="MismatchException"/>.</summary>
         public Recode TryRecode(WireType from, WireType to)
         {

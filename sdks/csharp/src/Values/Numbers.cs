@@ -14,9 +14,23 @@ namespace Worldkeep
                 else if (from.ReadInteger(reader) is var value && !from.IsSigned) WriteWhole(false, value, to, writer);
                 else WriteWhole((value & 1) != 0, (value >> 1) + (value & 1), to, writer);
             },
-            // An 8-bit integer is one plain byte, and the wider ones are varints.
-            isCopy: !to.IsFloat && !from.IsOneByte && from.Kind < to.Kind && from.IsSigned == to.IsSigned,
+            isCopy: WidensInPlace(from, to),
             isLossy: from.IsFloat && to.Kind != TypeKind.F64);
+
+        /// <summary>An 8-bit integer is one plain byte, and the wider ones are varints.</summary>
+        public static bool WidensInPlace(WireType from, WireType to) =>
+            !to.IsFloat && !from.IsOneByte && from.Kind < to.Kind && from.IsSigned == to.IsSigned;
+
+        /// <summary>Whether every number of the second type is exactly one of the first.</summary>
+        public static bool Holds(WireType holder, WireType held) =>
+            (holder.IsFloat || !held.IsFloat && (holder.IsSigned || !held.IsSigned)) && Digits(holder) >= Digits(held);
+
+        private static int Digits(WireType number) => number.Kind switch
+        {
+            TypeKind.F32 => 24,
+            TypeKind.F64 => 53,
+            _ => number.IsSigned ? (8 << (number.Kind - TypeKind.I8)) - 1 : 8 << (number.Kind - TypeKind.U8),
+        };
 
         private static void WriteFloat(double value, WireType to, Writer writer)
         {

@@ -11,7 +11,6 @@ import { KeptOutcomes } from "./kept.js";
 import { PendingCalls } from "./pending.js";
 import {
   type CallOptions,
-  decodeOutcome,
   type Finished,
   NO_SUCH_CALL,
   type PendingCall,
@@ -34,11 +33,12 @@ export class Calls {
 
   constructor(
     saved: Saved | null,
+    presentCalls: readonly CallDef[],
     manualAcknowledge: boolean,
     private readonly clock: ServerClock,
   ) {
     if (saved) this.stream.restore(saved);
-    const restored = saved?.requests.map((it) => Request.restore(it, saved.stream));
+    const restored = saved?.requests.map((it) => Request.restore(it, saved.stream, presentCalls));
     this.pending = new PendingCalls(this.stream, restored ?? []);
     this.kept = new KeptOutcomes(this.stream, manualAcknowledge);
   }
@@ -130,7 +130,7 @@ export class Calls {
     if (discard) return discard;
     call.adapt(catalog);
     const address = call.address(catalog);
-    const isUnserved = address && (address.call === NO_SUCH_CALL || call.target?.lacksField);
+    const isUnserved = address && (address.call === NO_SUCH_CALL || call.target?.isNarrow);
     if (pacer && isUnserved && pending.awaitsFrames(call, pacer)) return undefined;
     pending.noteSent(call);
     const expiry = address && call.expiry(clock);
@@ -157,7 +157,7 @@ export class Calls {
     const isNew = this.stream.advance(sequence, firstUnsent?.sequence ?? null);
     const call = oldest?.sequence === sequence ? oldest : undefined;
     this.kept.add(sequence, outcome, call, isNew);
-    return call ? this.finishOldest(decodeOutcome(outcome, call.readers)) : null;
+    return call ? this.finishOldest(call.read(outcome, this.catalog)) : null;
   }
 
   /**
@@ -180,7 +180,7 @@ export class Calls {
 
   private finishOldest(outcome: Outcome): Finished {
     const call = this.pending.takeOldest();
-    const finished = call.finish(outcome);
+    const finished = call.finish(outcome, this.catalog);
     this.kept.addUnseen(finished, call);
     return finished;
   }

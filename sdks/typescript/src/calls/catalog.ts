@@ -1,6 +1,6 @@
 /** Finds the version of a call that a request asks the world for. */
 
-import { DecodeError } from "../binary.js";
+import { DecodeError, toHex } from "../binary.js";
 import type { Codec } from "../codec.js";
 import type { CallDef } from "../definitions.js";
 import type { Schema } from "../protocol.js";
@@ -11,9 +11,12 @@ import {
   formerOrders,
   ifMatching,
   isSameType,
-  lacksField,
+  type Recode,
   readerAcross,
 } from "../versions.js";
+import { narrows } from "./narrowing.js";
+
+type WorldsCall = Schema["calls"][number];
 
 export type ResultReaders<V = unknown, E = unknown> = {
   readonly value: Pick<Codec<V>, "read">;
@@ -26,6 +29,7 @@ export interface Version {
   readonly parameters?: readonly Field[];
   readonly value: Type;
   readonly error: Type;
+  readonly gone?: readonly string[];
 }
 
 /** In place of types that a result was not written in, which might read it as another value. */
@@ -37,42 +41,66 @@ const OTHER_TYPES = {
 
 export const UNREADABLE: ResultReaders = { value: OTHER_TYPES, error: OTHER_TYPES };
 
+export function readerFor(worlds: Type, ours: Type, gone: readonly string[] = []) {
+  return ifMatching(() => readerAcross(worlds, ours, gone)) ?? OTHER_TYPES;
+}
+
+/** The current one first. */
+export function versionsIn(call: WorldsCall): readonly Version[] {
+  return [call, ...(call.former ?? [])];
+}
+
 /** The program's call under one of the world's versions. */
 export class Target {
   readonly readers: ResultReaders;
   /** Whether there is a way for its arguments and for its results. */
   readonly fits: boolean;
-  /** Whether its results lack a field that the program reads. */
-  readonly lacksField: boolean;
-  private readonly send: ((bytes: Uint8Array) => Uint8Array) | null;
+  /** Whether it cannot hold all of the program's arguments, values and errors as they are. */
+  readonly isNarrow: boolean;
+  private readonly send: Recode | null = null;
+  private readonly takesOwnBytes: boolean = false;
+  /** Set if `send` can make two values one. */
+  private readonly sendBack: Recode | null = null;
 
   constructor(
     { signature: [takes, value, error] }: CallDef,
     readonly version: Version,
     gone: readonly string[] = [],
   ) {
-    const read = (worlds: Type, ours: Type) =>
-      ifMatching(() => readerAcross(worlds, ours, gone)) ?? OTHER_TYPES;
-    this.readers = { value: read(version.value, value), error: read(version.error, error) };
-    this.send = ifMatching(() => {
-      if (!version.parameters) return null;
+    this.readers = {
+      value: readerFor(version.value, value, gone),
+      error: readerFor(version.error, error, gone),
+    };
+    if (version.parameters) {
       const worlds = { struct: version.parameters };
-      const recode = new Crossing("sending", gone).recode(takes, worlds);
-      const isSame = isSameType(takes, worlds);
-      return (bytes: Uint8Array) => (isSame ? bytes : convert(recode, bytes));
-    });
+      this.send = ifMatching(() => new Crossing("sending", gone).recode(takes, worlds));
+      this.takesOwnBytes = this.send !== null && isSameType(takes, worlds);
+      if (this.send?.isLossy)
+        this.sendBack = ifMatching(() => new Crossing("reading", []).recode(worlds, takes));
+    }
     this.fits = this.send !== null && !Object.values(this.readers).includes(OTHER_TYPES);
-    this.lacksField = lacksField(version.value, value) || lacksField(version.error, error);
+    this.isNarrow =
+      this.send?.isLossy || narrows(version.value, value) || narrows(version.error, error);
   }
 
   /** The arguments in the world's types, or `null` if those have no such value. */
   convert(bytes: Uint8Array): Uint8Array | null {
-    try {
-      return this.send?.(bytes) ?? null;
-    } catch (error) {
-      if (error instanceof DecodeError) return null;
-      throw error;
-    }
+    return this.takesOwnBytes ? bytes : converted(this.send, bytes);
+  }
+
+  /** Whether it takes these arguments only as other values. */
+  rounds(bytes: Uint8Array): boolean {
+    const back = this.sendBack && converted(this.sendBack, this.convert(bytes));
+    return back !== null && toHex(back) !== toHex(bytes);
+  }
+}
+
+function converted(recode: Recode | null, bytes: Uint8Array | null): Uint8Array | null {
+  try {
+    return recode && bytes && convert(recode, bytes);
+  } catch (error) {
+    if (error instanceof DecodeError) return null;
+    throw error;
   }
 }
 
@@ -98,6 +126,17 @@ export class Catalog {
     return this.readingsOf(call).all.find(hasId) ?? null;
   }
 
+  /** The world's call that this one means. Only the `id` tells which of two. */
+  callMeant(call: CallDef, id: number | undefined): WorldsCall | undefined {
+    const found = this.callsMeant(call);
+    return found.find((it) => found.length === 1 || hasVersion(it, id));
+  }
+
+  isReused(call: WorldsCall): boolean {
+    const isFormerBearer = (it: WorldsCall) => it !== call && it.was === call.name;
+    return call.gone?.includes(`reused:${call.name}`) || !!this.schema?.calls.some(isFormerBearer);
+  }
+
   /** The version to send a call to, whose results must have the bytes that they would have had under `asked`. */
   answeringAlike(call: CallDef, asked: Version | undefined, bytes: Uint8Array): Target | null {
     const [, value, error] = call.signature;
@@ -107,9 +146,13 @@ export class Catalog {
     const versions = this.versionsOf(call);
     const found = this.withId(call, asked?.id) ?? versions.find(isAlike) ?? null;
     const position = found ? versions.indexOf(found) : -1;
-    if (position <= 0 || found?.convert(bytes)) return found;
+    if (!found || position <= 0) return found;
+    // A save of release 0.4.0 may name a version that rounds what the module would now take as it is.
+    const takes = (it: Target) =>
+      it.convert(bytes) && (!it.rounds(bytes) || versions[0]?.rounds(bytes));
+    if (takes(found)) return found;
     // A later version may take the arguments, and give the bytes that a save expects.
-    return versions.slice(0, position).find((it) => isAlike(it) && it.convert(bytes)) ?? found;
+    return versions.slice(0, position).find((it) => isAlike(it) && takes(it)) ?? null;
   }
 
   /**
@@ -131,9 +174,9 @@ export class Catalog {
   private readingsOf(call: CallDef): Readings {
     let readings = this.targets.get(call);
     if (!readings) {
-      const found = callsMeant(call, this.schema?.calls ?? []);
+      const found = this.callsMeant(call);
       const all = found.flatMap((it) =>
-        [it, ...(it.former ?? [])].map((version) => new Target(call, version, it.gone)),
+        versionsIn(it).map((version) => new Target(call, version, it.gone)),
       );
       const isAmbiguous = found.length > 1 || found.some((it) => mayBeReordered(call, it.gone));
       readings = { all, isAmbiguous };
@@ -141,19 +184,25 @@ export class Catalog {
     }
     return readings;
   }
+
+  private callsMeant({ name, history }: CallDef): readonly WorldsCall[] {
+    const calls = this.schema?.calls ?? [];
+    if (history.reusesName) return calls.filter((it) => it.name === name && this.isReused(it));
+    const known = calls.filter((it) => it.name === name || it.was === name);
+    if (known.length > 0) return known;
+    // A save does not keep the former name by which its call was found, but no id is reused.
+    return calls.filter(
+      (it) => hasVersion(it, history.savedId) || (it.name === history.was && !this.isReused(it)),
+    );
+  }
 }
 
 function mayBeReordered({ history: { orders } }: CallDef, gone?: readonly string[]): boolean {
   return formerOrders(gone).some((it) => orders === "unknown" || orders?.includes(it));
 }
 
-function callsMeant({ name, history }: CallDef, calls: Schema["calls"]): Schema["calls"] {
-  const isReused = (call: Schema["calls"][number]) =>
-    call.gone?.includes(`reused:${call.name}`) ||
-    calls.some((it) => it !== call && it.was === call.name);
-  if (history.reusesName) return calls.filter((it) => it.name === name && isReused(it));
-  const known = calls.filter((it) => it.name === name || it.was === name);
-  return known.length > 0 ? known : calls.filter((it) => it.name === history.was && !isReused(it));
+function hasVersion(call: WorldsCall, id: number | undefined): boolean {
+  return versionsIn(call).some((it) => it.id === id);
 }
 
 function encodeAlike(left: Type, right: Type): boolean {

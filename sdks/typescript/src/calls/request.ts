@@ -11,6 +11,7 @@ import type * as wire from "../protocol.js";
 import type { Answer, Questions } from "../subscriptions.js";
 import { type Catalog, type ResultReaders, Target, UNREADABLE } from "./catalog.js";
 import type { WantedBy } from "./kept.js";
+import { presentCall, readersOf } from "./reading.js";
 import type { Intent, SavedRequest } from "./saved.js";
 
 /** A version of a call, and the arguments in its types. */
@@ -78,6 +79,8 @@ export class Request implements PendingCall {
   wasSaved = false;
   /** It comes from a save, so nobody holds its promise. */
   restored = false;
+  /** Set if it comes from a save, which may be of another release than these. */
+  private presentCalls: readonly CallDef[] | null = null;
   /** `null` if the world has no version that it fits. */
   target: Target | null = null;
   /** It holds even if `performance.now()` stops in a sleep. */
@@ -133,9 +136,18 @@ export class Request implements PendingCall {
     );
   }
 
-  get readers(): ResultReaders {
-    if (this.isUnreadable) return UNREADABLE;
-    return this.target && !this.hasFlippedMark ? this.target.readers : this.definition.codecs;
+  /** Its own outcome, in the types of the present bindings. */
+  read(outcome: wire.WireOutcome, catalog: Catalog): Outcome {
+    const { definition, target, presentCalls } = this;
+    if (this.isUnreadable) return decodeOutcome(outcome, UNREADABLE);
+    const isInOwnTypes = !target || this.hasFlippedMark;
+    if (!presentCalls || definition === PUBLISH)
+      return decodeOutcome(outcome, isInOwnTypes ? definition.codecs : target.readers);
+    const [, value, error] = definition.signature;
+    const version = isInOwnTypes ? { id: target?.version.id, value, error } : target.version;
+    const written = { definition, version, hasFloated: this.floats };
+    const reader = presentCall(catalog, written, presentCalls);
+    return decodeOutcome(outcome, readersOf(catalog, written, reader, outcome));
   }
 
   /** Whether it may have an outcome in the version that it has asked for. */
@@ -257,7 +269,7 @@ export class Request implements PendingCall {
     this.target = catalog.current(definition);
     if (!catalog.schema || !work || "module" in work) return;
     const taker = catalog.answeringAlike(definition, this.target?.version, work.arguments);
-    this.floats = this.target?.lacksField || !taker?.convert(work.arguments);
+    this.floats = this.target?.isNarrow || taker?.isNarrow || !taker?.convert(work.arguments);
   }
 
   save(clock: ServerClock): SavedRequest {
@@ -271,12 +283,17 @@ export class Request implements PendingCall {
     return { sequence: sequence ?? 0, label, call, mark, intent };
   }
 
-  static restore({ sequence, label, call, mark, intent }: SavedRequest, stream: bigint): Request {
+  static restore(
+    { sequence, label, call, mark, intent }: SavedRequest,
+    stream: bigint,
+    presentCalls: readonly CallDef[],
+  ): Request {
     let request = new Request(PUBLISH, null, label);
     if (call) {
       const [takes, value, error] = call.signature;
       const parameters = typeof takes === "object" && "struct" in takes ? takes.struct : [];
-      const definition = new CallDef(call.name, parameters, value, error, { orders: "unknown" });
+      const history = { orders: "unknown", savedId: call.later?.version?.id } as const;
+      const definition = new CallDef(call.name, parameters, value, error, history);
       request = new Request(definition, { arguments: call.arguments }, label);
       const time = call.later?.expires ?? null;
       if (time !== null)
@@ -286,6 +303,7 @@ export class Request implements PendingCall {
     }
     if (sequence) request.assign(stream, sequence, mark);
     request.mayHaveRun = sequence > 0;
+    request.presentCalls = presentCalls;
     request.restored = request.wasSaved = true;
     if (intent.tag === "ReportUnknownAs") {
       request.intent = "ReportUnknown";
@@ -296,7 +314,7 @@ export class Request implements PendingCall {
     return request;
   }
 
-  finish(outcome: Outcome): Finished {
+  finish(outcome: Outcome, catalog: Catalog): Finished {
     const { label } = this;
     let finished: Finished = { request: this.request ?? "0-0", label, outcome };
     // A cancellation is of the ID, whoever sent it.
@@ -307,7 +325,7 @@ export class Request implements PendingCall {
       finished = {
         request: this.formerId ?? "0-0",
         label,
-        outcome: found ? decodeOutcome(found, this.readers) : { kind: "unknown" },
+        outcome: found ? this.read(found, catalog) : { kind: "unknown" },
       };
     } else if (this.intent === "ReportOverloaded") {
       const refusal = { tag: "Overloaded" } as const;

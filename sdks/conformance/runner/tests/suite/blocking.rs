@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 use worldkeep_admin::{LocalCluster, LocalOptions};
-use worldkeep_client::schema::Outcome;
-use worldkeep_client::{
-    CallError, Config, Connection, Error, Event, Found, Publish, SocketOptions,
-};
+use worldkeep_client::{CallError, Config, Connection, Error, Event, Publish, SocketOptions};
 use worldkeep_conformance_module::{Account, Denial, Open, Transfer, WriteNote};
 
 pub const PATIENCE: Duration = Duration::from_secs(60);
@@ -63,10 +60,8 @@ fn a_call_that_timed_out_can_be_waited_for_again() {
     let finished = world.wait(ticket).unwrap();
 
     assert_eq!(finished.result::<Transfer>().unwrap(), 7);
-    assert!(matches!(
-        world.lookup(finished.request),
-        Ok(Found::Outcome(Outcome::Committed { .. }))
-    ));
+    let found = world.lookup(finished.request).unwrap();
+    assert_eq!(found.result::<Transfer>().unwrap(), 7);
     let payee = Account {
         id: 2,
         gold: 13,

@@ -3,6 +3,7 @@
 //! Each call must run at most once, and every process must report what the logic returned. A call may
 //! be refused only if it was sent by a client that knew of no release which takes its arguments.
 
+use crate::link::Link;
 use crate::pair::{Pair, bytes_of};
 use crate::shop::{CURRENT, FIRST, REORDERED, RUNS, Release, SOLD_OUT, WITHOUT_COUNT};
 use anyhow::{Context, Result, bail, ensure};
@@ -10,7 +11,7 @@ use serde_json::{Value, json};
 use std::collections::{BTreeSet, VecDeque};
 use worldkeep_protocol::ClientMessage;
 use worldkeep_schema::{Codec, Reader};
-use worldkeep_testkit::{BareConnection, TestWorld};
+use worldkeep_testkit::TestWorld;
 
 /// The releases that a world runs, in order.
 static HISTORIES: [&[&Release]; 4] = [
@@ -182,28 +183,6 @@ impl Play<'_> {
             }
         }
         Ok(())
-    }
-}
-
-#[derive(Default)]
-struct Link<'a> {
-    /// It is dropped once the node has closed it, since the next connection may get its slot.
-    connection: Option<BareConnection<'a>>,
-    /// `None` stands for the end.
-    unread: VecDeque<Option<Vec<u8>>>,
-}
-
-impl Link<'_> {
-    fn fill(&mut self) {
-        while let Some(frame) = self.connection.as_ref().and_then(BareConnection::receive) {
-            self.connection.take_if(|_| frame.is_none());
-            self.unread.push_back(frame);
-        }
-    }
-
-    fn next_frame(&mut self) -> Option<Option<Vec<u8>>> {
-        self.fill();
-        self.unread.pop_front()
     }
 }
 

@@ -7,12 +7,13 @@ use crate::bindings::{
 use crate::report::{self, AccountGold, Reporter};
 use anyhow::{Context, Result, bail};
 use serde_json::Value as Json;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 use worldkeep_client::{
     Client, Config, Publish, Query, QueryChange, QueryId, Saved, Ticket, TokenRequest,
 };
-use worldkeep_schema::{Call, Codec, RequestId, StreamId, Value};
+use worldkeep_schema::{Call, CallDef, CallId, Codec, RequestId, StreamId, Type, Value};
 
 pub fn configure(options: &Json, asked: Sender<TokenRequest>) -> Result<Config> {
     let nodes: Vec<String> = serde_json::from_value(options["nodes"].clone())?;
@@ -39,6 +40,22 @@ pub fn configure(options: &Json, asked: Sender<TokenRequest>) -> Result<Config> 
     })
 }
 
+/// The only call of bindings that the runner has made up.
+pub fn described(call: &Json) -> Result<Option<Arc<CallDef>>> {
+    let Some(name) = call["name"].as_str() else {
+        return Ok(None);
+    };
+    let ty = |part| anyhow::Ok(Type::from_bytes(&hex::decode(text(&call[part])?)?)?);
+    let Type::Struct(arguments) = ty("arguments")? else {
+        bail!("arguments are a struct");
+    };
+    let parameters = arguments.fields;
+    Ok(Some(Arc::new(CallDef {
+        was: call["was"].as_str().map(String::from),
+        ..CallDef::new(CallId(0), name, parameters, ty("value")?, ty("error")?)
+    })))
+}
+
 pub fn obey(
     command: &Json,
     uses_datagrams: Option<bool>,
@@ -51,8 +68,12 @@ pub fn obey(
         "change" => _ = client.change_queries(query_change(command)?)?,
         "query" => _ = client.query(query(&command["query"])?)?,
         "call" => {
-            let ticket = match options["bindings"].as_str() {
-                Some("none") => call_dynamic(client, command)?,
+            let ticket = match (&reporter.described, options["bindings"].as_str()) {
+                (Some(call), _) => {
+                    let arguments = hex::decode(text(&command["arguments"])?)?;
+                    client.call_described(call, arguments, 1, None)?
+                }
+                (None, Some("none")) => call_dynamic(client, command)?,
                 _ => call_typed(client, command)?,
             };
             reporter

@@ -1,6 +1,6 @@
 //! What an adapter does with commands and events, however it drives its client.
 
-use crate::commands::{configure, obey, text};
+use crate::commands::{configure, described, obey, text};
 use crate::report::{self, Reporter};
 use anyhow::Result;
 use serde_json::Value as Json;
@@ -25,6 +25,7 @@ impl Game {
         let options: Json = serde_json::from_str(&line)?;
         let (asked, token_requests) = mpsc::channel();
         let (config, mut reporter) = (configure(&options, asked)?, Reporter::default());
+        reporter.described = described(&options["described"])?;
         let saved_calls = options["saved_calls"].as_array().into_iter().flatten();
         for (name, ticket) in saved_calls.zip(1..) {
             reporter.names.insert(Ticket(ticket), text(name)?.into());

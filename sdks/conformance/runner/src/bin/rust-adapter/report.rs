@@ -3,12 +3,13 @@
 use crate::bindings::{Account, Bell, Buy, Note, Pet, Receipt, Sample, Train, Troop};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use worldkeep_client::protocol::CloseReason;
 use worldkeep_client::{
-    CallError, Cause, Change, Changes, Client, DynamicRow, Event, Finished, Found, QueryId, Reason,
-    Ticket, Update,
+    CallError, Cause, Change, Changes, Client, DynamicRow, Event, Found, QueryId, Reason, Ticket,
+    Update,
 };
-use worldkeep_schema::{Call, Codec, Outcome, Reader, Row, Type, Typed, Value};
+use worldkeep_schema::{Call, CallDef, Codec, Outcome, Reader, Row, Type, Typed, Value};
 
 /// The row type of a program that knows only some of a table's columns.
 #[derive(Clone, Codec, Row)]
@@ -26,6 +27,8 @@ type Named = (String, Json);
 pub struct Reporter {
     /// The call that each ticket is about.
     pub names: BTreeMap<Ticket, String>,
+    /// Replaces the generated bindings' calls.
+    pub described: Option<Arc<CallDef>>,
 }
 
 impl Reporter {
@@ -45,8 +48,14 @@ impl Reporter {
             }
             Event::Finished(finished) => {
                 let mut line = self.outcome(client, finished.ticket, finished.outcome.as_ref());
-                show_result::<Train>(finished, &mut line);
-                show_result::<Buy>(finished, &mut line);
+                match finished.name() {
+                    Some(Train::NAME) => show_result(finished.result::<Train>(), &mut line),
+                    Some(Buy::NAME) => show_result(finished.result::<Buy>(), &mut line),
+                    _ => {}
+                }
+                if let Some(call) = &self.described {
+                    show_encoded(finished.described_result(Some(call)), &mut line);
+                }
                 if finished.id_taken {
                     line["outcome"] = json!("id_taken");
                 }
@@ -57,11 +66,19 @@ impl Reporter {
                 line
             }
             Event::Found { ticket, found } => {
-                let mut line = match found {
+                let mut line = match &found.found {
                     Found::Outcome(outcome) => self.outcome(client, ticket, Some(outcome)),
                     Found::Pending => json!({"outcome": "pending"}),
                     Found::Gone => json!({"outcome": "gone"}),
                 };
+                match self.names[&ticket].as_str() {
+                    Train::NAME => show_result(found.result::<Train>(), &mut line),
+                    Buy::NAME => show_result(found.result::<Buy>(), &mut line),
+                    _ => {}
+                }
+                if let Some(call) = &self.described {
+                    show_encoded(found.described_result(call), &mut line);
+                }
                 line["event"] = json!("found");
                 line
             }
@@ -107,13 +124,24 @@ impl Reporter {
 }
 
 /// For the calls whose types differ between releases, so that the schema's would not do.
-fn show_result<C: Call>(finished: &Finished, line: &mut Json) {
-    match finished.result::<C>() {
-        _ if finished.name() != Some(C::NAME) => {}
+fn show_result(result: Result<impl Codec + Typed, CallError<impl Codec + Typed>>, line: &mut Json) {
+    match result {
         Ok(value) => line["value"] = json_of(&value),
         Err(CallError::Rejected(error)) => line["error"] = json_of(&error),
         Err(CallError::Undecodable(_)) => *line = json!({"outcome": "undecodable"}),
         Err(_) => {}
+    }
+}
+
+fn show_encoded(result: Option<(Vec<u8>, Type)>, line: &mut Json) {
+    let field = match line["outcome"].as_str() {
+        Some("committed") => "value",
+        Some("rejected") => "error",
+        _ => return,
+    };
+    match result {
+        Some((bytes, _)) => line[field] = json!(hex::encode(bytes)),
+        None => *line = json!({"outcome": "undecodable"}),
     }
 }
 

@@ -1,6 +1,6 @@
 //! The adapter with a stopped clock, and a link that the commands work.
 
-use crate::commands::{configure, obey, text};
+use crate::commands::{configure, described, obey, text};
 use crate::report::Reporter;
 use anyhow::{Context, Result};
 use serde_json::{Value as Json, json};
@@ -23,7 +23,10 @@ pub fn run() -> Result<()> {
                 Client::new(config),
                 command.clone(),
                 token_requests,
-                Reporter::default(),
+                Reporter {
+                    described: described(&command["described"])?,
+                    ..Reporter::default()
+                },
             ));
         }
         let (client, options, token_requests, reporter) = program.as_mut().context("no start")?;

@@ -1,0 +1,223 @@
+//! Three releases of a game with one call, whose name and types a seed decides.
+
+use fastrand::Rng;
+use serde_json::{Value as Json, json};
+use std::cell::RefCell;
+use worldkeep_module::Module;
+use worldkeep_schema::{Codec, DecodeError, Field, Reader, Type, Typed, Value};
+
+pub const RELEASES: usize = 3;
+const ORDER: usize = 0;
+const VALUE: usize = 1;
+const ERROR: usize = 2;
+
+thread_local! {
+    /// The modules are compiled, so this is how they learn their types and what to return.
+    static GAME: RefCell<Option<Game>> = const { RefCell::new(None) };
+    pub static RUNS: RefCell<Vec<Run>> = const { RefCell::new(Vec::new()) };
+}
+
+/// What the logic was given.
+#[derive(Debug)]
+pub struct Run {
+    pub release: usize,
+    pub order: Vec<u8>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Game {
+    pub releases: Vec<Release>,
+    pub rejects: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Release {
+    is_renamed: bool,
+    /// Of the call's only parameter, its value and its error.
+    types: [Type; 3],
+    /// What a client of this release gives, and what its module returns.
+    pub order: Vec<u8>,
+    pub result: Vec<u8>,
+}
+
+impl Game {
+    /// Also makes it the game of the modules.
+    pub fn install(seed: u64) -> Game {
+        let random = &mut Rng::with_seed(seed);
+        let (rejects, renamed_from) = (seed % 4 == 3, random.usize(1..2 * RELEASES));
+        let mut types = [(); 3].map(|()| any_struct(random, 1));
+        let releases = (0..RELEASES).map(|release| {
+            if release > 0 {
+                (types.iter_mut()).for_each(|ty| change(random, ty, release));
+            }
+            Release {
+                is_renamed: release >= renamed_from,
+                order: any_value(random, &types[ORDER], true),
+                result: any_value(random, &types[VALUE + usize::from(rejects)], false),
+                types: types.clone(),
+            }
+        });
+        let releases = releases.collect();
+        let game = Game { releases, rejects };
+        GAME.set(Some(game.clone()));
+        game
+    }
+
+    pub fn module(&self, release: usize) -> &'static Module {
+        match (release, self.releases[release].is_renamed) {
+            (0, _) => &first::MODULE,
+            (1, false) => &second::MODULE,
+            (1, true) => &second_renamed::MODULE,
+            (_, false) => &third::MODULE,
+            (_, true) => &third_renamed::MODULE,
+        }
+    }
+
+    pub fn order_type(&self, release: usize) -> &Type {
+        &self.releases[release].types[ORDER]
+    }
+
+    pub fn result_type(&self, release: usize) -> &Type {
+        &self.releases[release].types[VALUE + usize::from(self.rejects)]
+    }
+
+    /// An adapter's option `described`.
+    pub fn bindings(&self, release: usize) -> Json {
+        let Release {
+            is_renamed, types, ..
+        } = &self.releases[release];
+        let arguments = Type::structure("", vec![Field::new("order", types[ORDER].clone())]);
+        let [arguments, value, error] =
+            [&arguments, &types[VALUE], &types[ERROR]].map(|ty| hex::encode(ty.to_bytes()));
+        json!({
+            "name": if *is_renamed { "trade" } else { "deal" },
+            "was": is_renamed.then_some("deal"),
+            "arguments": arguments, "value": value, "error": error,
+        })
+    }
+}
+
+fn any_type(random: &mut Rng, depth: u32) -> Type {
+    use Type::*;
+    match random.u32(..if depth == 0 { 5 } else { 8 }) {
+        5 => any_struct(random, depth - 1),
+        6 => List(any_struct(random, depth - 1).into()),
+        7 => Option(any_struct(random, depth - 1).into()),
+        number => [U8, U16, U32, F32, F32][number as usize].clone(),
+    }
+}
+
+fn any_struct(random: &mut Rng, depth: u32) -> Type {
+    let name = format!("Part{}", random.u32(..));
+    let fields = ["a", "b"].map(|name| Field::new(name, any_type(random, depth)));
+    Type::structure(name, fields.into())
+}
+
+/// Adds, renames, reorders and widens, none of which needs consent.
+fn change(random: &mut Rng, ty: &mut Type, release: usize) {
+    match ty {
+        Type::Option(inner) | Type::List(inner) => change(random, inner, release),
+        Type::Struct(inner) => {
+            let fields = &mut inner.fields;
+            (fields.iter_mut()).for_each(|field| change(random, &mut field.ty, release));
+            match random.u8(..5) {
+                0 => fields.push(Field {
+                    default: Some(vec![0]),
+                    ..Field::new(format!("added_in_{release}"), Type::U32)
+                }),
+                1 if fields[0].was.is_none() => {
+                    let name = format!("renamed_in_{release}");
+                    fields[0].was = Some(std::mem::replace(&mut fields[0].name, name));
+                }
+                2 => fields.reverse(),
+                _ => {}
+            }
+        }
+        _ if random.u8(..3) > 0 => {}
+        Type::U8 | Type::U16 => *ty = Type::U32,
+        Type::U32 => *ty = Type::U64,
+        Type::F32 => *ty = Type::F64,
+        _ => {}
+    }
+}
+
+/// Its numbers often fit no narrower type. Those of an order do so more often, or few calls would run.
+fn any_value(random: &mut Rng, ty: &Type, is_order: bool) -> Vec<u8> {
+    let is_wide = random.u8(..if is_order { 6 } else { 2 }) == 0;
+    let number = match ty {
+        Type::Option(inner) | Type::List(inner) => {
+            return [vec![1], any_value(random, inner, is_order)].concat();
+        }
+        Type::Struct(inner) => {
+            let part = |field: &Field| match &field.default {
+                Some(default) if is_order && !is_wide => default.clone(),
+                _ => any_value(random, &field.ty, is_order),
+            };
+            return inner.fields.iter().flat_map(part).collect();
+        }
+        Type::F32 | Type::F64 => Value::Float(16_777_217.5 + f64::from(random.u8(..))),
+        Type::U32 if is_wide => Value::Unsigned(random.u64(1 << 16..1 << 32)),
+        Type::U64 if is_wide => Value::Unsigned(random.u64(1 << 32..)),
+        _ => Value::Unsigned(random.u64(1..256)),
+    };
+    let mut bytes = Vec::new();
+    number.write(ty, &mut bytes).expect("it was made to fit");
+    bytes
+}
+
+/// An encoded value of one of a release's three types.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Part<const RELEASE: usize, const WHICH: usize>(Vec<u8>);
+
+impl<const RELEASE: usize, const WHICH: usize> Typed for Part<RELEASE, WHICH> {
+    fn ty() -> Type {
+        with_game(|game| game.releases[RELEASE].types[WHICH].clone())
+    }
+}
+
+impl<const RELEASE: usize, const WHICH: usize> Codec for Part<RELEASE, WHICH> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend(&self.0);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Part(reader.span(|it| Self::ty().skip(it))?.into()))
+    }
+}
+
+fn with_game<T>(read: impl FnOnce(&Game) -> T) -> T {
+    GAME.with_borrow(|game| read(game.as_ref().expect("a game is installed")))
+}
+
+fn run<const R: usize>(Part(order): Part<R, ORDER>) -> Result<Part<R, VALUE>, Part<R, ERROR>> {
+    RUNS.with_borrow_mut(|runs| runs.push(Run { release: R, order }));
+    match with_game(|game| (game.releases[R].result.clone(), game.rejects)) {
+        (error, true) => Err(Part(error)),
+        (value, false) => Ok(Part(value)),
+    }
+}
+
+macro_rules! release {
+    ($module:ident, $number:literal, #[$($mark:tt)*] $function:ident, $call:ident) => {
+        mod $module {
+            use super::{ERROR, ORDER, Part, VALUE, run};
+            use worldkeep_module::prelude::*;
+
+            #[$($mark)*]
+            fn $function(
+                _cx: &Context,
+                order: Part<$number, ORDER>,
+            ) -> Result<Part<$number, VALUE>, Part<$number, ERROR>> {
+                run(order)
+            }
+
+            module! { tables: [], calls: [$call] }
+        }
+    };
+}
+
+release! { first, 0, #[call] deal, Deal }
+release! { second, 1, #[call] deal, Deal }
+release! { second_renamed, 1, #[call(was = "deal")] trade, Trade }
+release! { third, 2, #[call] deal, Deal }
+release! { third_renamed, 2, #[call(was = "deal")] trade, Trade }
