@@ -13,6 +13,9 @@ export function recover(
   state: State,
   { kind, close }: ConnectionError,
 ): "here" | "elsewhere" | "stop" {
+  // It concerns the last player, and the next one's token has yet to be tried.
+  const isOfPlayer = close?.tag === "Denied" || close?.tag === "BadQuery";
+  if (isOfPlayer && state.calls.stream.isSwitching) return "here";
   switch (close?.tag ?? kind) {
     case "protocol":
       state.resumable = false;

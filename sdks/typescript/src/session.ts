@@ -164,6 +164,8 @@ export class Session {
     } as const;
     this.send([...(this.frames.phase === "live" ? [acknowledgement] : []), { tag: "Goodbye" }]);
     this.closing = true;
+    // The node may end the session right behind its Welcome, which would number calls without a schema.
+    if (this.frames.phase === "greeting") this.frames.abandoned = true;
     this.after(this.options.silenceMaxMs, () => this.lose(closed()));
   }
 

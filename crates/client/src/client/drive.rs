@@ -593,6 +593,12 @@ impl Client {
                 self.give_up_stream(now, is_same_world);
                 Recovery::Here
             }
+            // It concerns the last player, and the next one's token has yet to be tried.
+            Reason::Node(CloseReason::Denied(_) | CloseReason::BadQuery(_))
+                if self.rest.calls.stream.is_switching() =>
+            {
+                Recovery::Here
+            }
             Reason::Node(CloseReason::BadQuery(_)) if self.rest.queries.blame_hello() => {
                 Recovery::Here
             }

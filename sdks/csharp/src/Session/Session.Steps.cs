@@ -12,6 +12,8 @@ namespace Worldkeep
         private bool watchesEvents;
         /// <summary>Whether the rows are the last player's, or those of a history that was erased.</summary>
         private bool isCacheStale;
+        /// <summary>The Goodbye went before the Welcome came. The node may then send no schema, so nothing that it sends is read.</summary>
+        private bool isLeftUnwelcomed;
 
         /// <summary>Takes at least one step if there is any, and goes on until the deadline.</summary>
         public void TakeSteps(double deadline)
@@ -36,6 +38,11 @@ namespace Worldkeep
 
         private bool TakeStep()
         {
+            if (isLeftUnwelcomed)
+            {
+                while (link.Decoder.Steps.TryDequeue(out _)) { }
+                return link.HasEnded ? throw Ending.Closed() : false;
+            }
             if (staging != null)
             {
                 if (!staging.MoveNext()) staging = null;
@@ -147,7 +154,7 @@ namespace Worldkeep
                 isResumable = false;
                 throw new ConnectionException(EndReason.Dropped, "an outcome is gone, so the cache needs a snapshot");
             }
-            if (phase != Phase.Closing) Enter(Phase.Syncing);
+            Enter(Phase.Syncing);
             if (!isArriving) client.RaiseConnected();
         }
 

@@ -173,6 +173,7 @@ namespace Worldkeep
                 // Before the rows, the node has yet to repeat the outcomes.
                 if (phase == Phase.Live) outgoing.Start(ClientMessage.Acknowledge).Varint(Requests.Kept.Acknowledged).End();
                 Send(outgoing.Start(ClientMessage.Goodbye).End().Length);
+                isLeftUnwelcomed = phase == Phase.Greeting;
                 Enter(Phase.Closing);
             }
             else if (phase != Phase.Closing) Lose(Ending.Closed());
@@ -405,7 +406,7 @@ namespace Worldkeep
         {
             link?.Close();
             (link, phase, staging, refusalDue, isArriving) = (null, Phase.Offline, null, null, false);
-            suspicion.Node = null;
+            (suspicion.Node, isLeftUnwelcomed) = (null, false);
             Cache.Reset();
             Requests.Pending.SetLimit(null);
             if (Requests.Pending.Count > 0) Subscriptions.NoteCallsInDoubt(Requests.Pending.Newest, Requests.Catalog);
@@ -462,6 +463,8 @@ namespace Worldkeep
                 case EndReason.Network or EndReason.NodeSilent or EndReason.OverLimit or EndReason.Unavailable:
                     return Recovery.Elsewhere;
                 case EndReason.Dropped or EndReason.Lagging or EndReason.Silent:
+                // It concerns the last player, and the next one's token has yet to be tried.
+                case EndReason.Denied or EndReason.BadQuery when Requests.Stream.IsSwitching:
                 case EndReason.BadQuery when Subscriptions.BlameHello():
                     return Recovery.Here;
                 case EndReason.OtherWorld or EndReason.StreamGone:

@@ -158,8 +158,6 @@ impl Trace<'_> {
             .then(|| connection.receive())
             .flatten()
         {
-            // C# still reads a Welcome that comes after its Goodbye.
-            Some(Some(_)) if self.is_closed && !self.is_welcomed => Ok(()),
             Some(Some(frame)) => {
                 let bytes = hex::encode(self.perhaps_with_limit(frame)?);
                 self.command(json!({"do": "frame", "bytes": bytes}))
