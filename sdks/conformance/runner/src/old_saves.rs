@@ -18,7 +18,7 @@ const WRITERS: [(&str, u32); 3] = [("rust", 10), ("typescript", 20), ("csharp", 
 pub fn play(command: &[String]) -> Result<()> {
     // A shipped SDK cannot read the saves of the releases after it.
     let next_release = std::env::var("CONFORMANCE_SAVES_BEFORE").unwrap_or_default();
-    (["afed090d", "a7d56ffb", "39af10a5"].into_iter())
+    (["afed090d", "a7d56ffb", "39af10a5", "0cc837cd"].into_iter())
         .take_while(|release| *release != next_release)
         .try_for_each(|release| play_release(command, release).context(release))
 }
