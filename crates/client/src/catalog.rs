@@ -2,6 +2,8 @@
 
 mod narrowing;
 mod reading;
+#[cfg(test)]
+mod tests;
 
 use narrowing::narrows;
 pub(crate) use reading::Answer;
@@ -491,115 +493,5 @@ impl SharedCatalog {
 
     fn lock(&self) -> MutexGuard<'_, Option<Arc<Catalog>>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn call(id: u32, name: &str, was: Option<&str>) -> CallDef {
-        CallDef {
-            was: was.map(String::from),
-            ..CallDef::new(CallId(id), name, Vec::new(), Type::U32, Type::String)
-        }
-    }
-
-    /// `buy` is renamed to `pay`, and then a new call takes its name.
-    fn calls() -> [CallDef; 3] {
-        let mut premium = call(2, "buy", None);
-        premium.mark_name_as_reused();
-        [call(0, "buy", None), call(1, "pay", Some("buy")), premium]
-    }
-
-    fn reached(target: &mut Target, worlds: &[&CallDef]) -> Option<u32> {
-        let (tables, calls) = (Vec::new(), worlds.iter().map(|&it| it.clone()).collect());
-        let catalog = SharedCatalog::default().intern(1, Schema { tables, calls });
-        catalog.choose_version(target, false);
-        catalog.address(target, &[]).map(|(id, _)| id.0)
-    }
-
-    #[test]
-    fn a_name_reaches_the_call_that_it_was_written_for_or_none() {
-        let [buy, pay, premium] = &calls();
-        let from_each = |worlds: &[&CallDef]| {
-            [buy, pay, premium]
-                .map(|own| reached(&mut Target::described(own.clone().into()), worlds))
-        };
-        assert_eq!(from_each(&[buy]), [Some(0), Some(0), None]);
-        assert_eq!(from_each(&[pay]), [Some(1), Some(1), None]);
-        assert_eq!(from_each(&[pay, premium]), [None, Some(1), Some(2)]);
-        assert_eq!(from_each(&[premium])[1..], [None, Some(2)]);
-    }
-
-    /// Its bindings are those of a client of the release that has removed the `was`.
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn the_first_client_never_reaches_a_call_that_has_taken_its_calls_name() {
-        let [buy, _, premium] = calls();
-        let id = reached(&mut Target::described(buy.into()), &[&premium]);
-        assert_eq!(id, None, "known issue: it does once the `was` is gone");
-    }
-
-    #[test]
-    fn a_call_with_a_former_order_of_unnamed_fields_reaches_none() {
-        let mut before = call(0, "quote", None);
-        before.value = <(u32, u64)>::ty();
-        let swapped = CallDef {
-            id: CallId(1),
-            gone: before.orders(),
-            value: <(u64, u32)>::ty(),
-            ..before.clone()
-        };
-        let saved = |id: Option<u32>| {
-            let version = id.map(|id| (CallId(id), swapped.value.clone(), Type::String));
-            Target::named("quote".into(), swapped.signature(), version)
-        };
-        let [older, newer] = [&before, &swapped].map(|it| Target::described(it.clone().into()));
-        let targets = [older, saved(Some(0)), saved(None), newer, saved(Some(1))];
-        let ids = targets.map(|mut it| reached(&mut it, &[&swapped]));
-        assert_eq!(ids, [None, None, None, Some(1), Some(1)]);
-    }
-
-    #[test]
-    fn a_former_order_stops_a_call_that_has_the_games_wrappers() {
-        use worldkeep_schema::Codec;
-        #[derive(Codec, Typed)]
-        struct Gold(u32);
-        #[derive(Codec, Typed)]
-        struct Sell<T> {
-            offer: T,
-        }
-        impl<T: Codec + Typed> Call for Sell<T> {
-            const NAME: &'static str = "sell";
-            type Value = ();
-            type Error = String;
-        }
-        type Older = Sell<(u32, Gold)>;
-        let offer = worldkeep_schema::Field::new("offer", <(u32, u32)>::ty());
-        let mut swapped = CallDef::new(CallId(1), "sell", vec![offer], Type::unit(), Type::String);
-        swapped.gone = Orders::Defined(&[]).in_call("sell", &signature_of::<Older>());
-        let (tables, calls) = (Vec::new(), vec![swapped]);
-        let catalog = SharedCatalog::default().intern(1, Schema { tables, calls });
-        let targets = [
-            Target::of::<Older>(),
-            Target::of::<Sell<(Gold, u32)>>(),
-            Target::of::<Older>(),
-        ];
-        let is_sent = targets.map(|mut target| {
-            catalog.choose_version(&mut target, false);
-            catalog.address(&mut target, &[7, 50]).is_some()
-        });
-        assert_eq!(is_sent, [false, true, false]);
-    }
-
-    #[test]
-    fn a_saved_call_follows_its_id_to_its_new_name() {
-        let [buy, mut pay, premium] = calls();
-        let version = Some((buy.id, Type::U32, Type::String));
-        let mut saved = Target::named("buy".into(), buy.signature(), version);
-        pay.former.push(buy);
-        assert_eq!(reached(&mut saved, &[&pay, &premium]), Some(0));
-        assert_eq!(saved.present_name(), "pay");
     }
 }

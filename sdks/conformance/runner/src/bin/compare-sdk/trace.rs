@@ -158,6 +158,8 @@ impl Trace<'_> {
             .then(|| connection.receive())
             .flatten()
         {
+            // C# ends such a logout at a `Close`, where the others wait for the socket.
+            Some(Some(frame)) if self.is_closed && !self.is_welcomed && has_close(&frame) => Ok(()),
             Some(Some(frame)) => {
                 let bytes = hex::encode(self.perhaps_with_limit(frame)?);
                 self.command(json!({"do": "frame", "bytes": bytes}))
@@ -259,4 +261,14 @@ impl Trace<'_> {
         (self.is_closed, self.unanswered) = (false, 0);
         self.command(options)
     }
+}
+
+fn has_close(frame: &[u8]) -> bool {
+    let mut reader = Reader::new(frame);
+    _ = reader.varint();
+    std::iter::from_fn(|| match ops::read_item(&mut reader) {
+        Ok(ops::Item::Message(message)) => Some(message),
+        _ => None,
+    })
+    .any(|message| matches!(*message, ServerMessage::Close(_)))
 }

@@ -219,7 +219,10 @@ impl Play<'_> {
             bail!("the call never finished");
         };
         ensure!(
-            finished["request"] == self.request()? && !["gone", "pending"].map(Value::from).contains(&found["outcome"]),
+            finished["request"] == self.request()?
+                && !["gone", "pending"]
+                    .map(Value::from)
+                    .contains(&found["outcome"]),
             "the last process heard {finished}, and found {found}"
         );
         let run = match &RUNS.take()[..] {
