@@ -3,7 +3,7 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use bevy_app::{App, First, Last, Plugin, PreUpdate};
+use bevy_app::{App, Last, Plugin, PreUpdate};
 use bevy_ecs::prelude::{Message, Mut, Resource, World};
 pub use worldkeep_client as client;
 use worldkeep_client::schema::Row;
