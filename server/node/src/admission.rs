@@ -4,6 +4,7 @@
 //! administrator can reach a full node. Any more are dropped unread.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -13,6 +14,8 @@ use worldkeep_net::FileUse;
 /// How far past the node's limit connections are let in to be refused.
 const SPARE_CONNECTIONS: usize = 256;
 const SPARE_PER_ADDRESS: usize = 16;
+/// Fewer may be a studio's proxies, or its generators of load.
+const MANY_ADDRESSES: usize = 16;
 
 pub(crate) struct Admission {
     total_max: usize,
@@ -113,6 +116,17 @@ impl Admission {
 
     fn counts(&self) -> MutexGuard<'_, Counts> {
         self.counts.lock().expect("a panic ends the process")
+    }
+}
+
+impl AdmissionTicket {
+    pub fn address_hash(&self) -> u32 {
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(self.address) as u32
+    }
+
+    /// Whether the node's clients come from many addresses.
+    pub fn is_among_many_addresses(&self) -> bool {
+        self.admission.counts().by_address.len() >= MANY_ADDRESSES
     }
 }
 

@@ -9,6 +9,7 @@ use worldkeep_protocol::{
     Action, ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, ServerMessage, VERSION,
 };
 use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Messages that change nothing, in one sweep's time. A reconnect repeats a window of requests.
 const IDLE_MESSAGES_MAX: u32 = 2048;
@@ -120,6 +121,7 @@ impl ConnectionGroup {
         connection.vigil.is_wanted = hello.features.has(Features::FALLBACKS);
         connection.packing.use_features(hello.features);
         connection.admin = signed_in.principal.admin;
+        connection.player_hash = xxh3_64(&signed_in.principal.identity.0) as u32;
         connection.grant = signed_in.grant.clone();
         let greeting = Greeting {
             hello,

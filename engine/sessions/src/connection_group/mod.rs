@@ -23,6 +23,7 @@ mod trace;
 mod unsent_batches;
 mod uplink;
 mod usual_rate;
+mod votes;
 mod world_time;
 mod write;
 
@@ -31,6 +32,7 @@ pub use moves::{DIRECTIONS_PERIOD, Destination, Directions, Occupancy};
 pub use pacer::LinkReport;
 pub use shared_bytes::SharedFrame;
 pub use trace::{TraceStep, TracedCall};
+pub use votes::{LinkOwner, Votes};
 pub use write::PREFETCH_STEPS;
 
 use crate::Config;
@@ -181,6 +183,7 @@ pub struct ConnectionGroup {
     memory_limit: Option<MemoryLimit>,
     moves: Moves,
     fallbacks: Fallbacks,
+    has_many_addresses: bool,
     status: GroupStatus,
 }
 
@@ -191,6 +194,7 @@ struct Connection {
     /// Whether committed state knows this slot. It is not reused until it has been forgotten.
     is_known_to_committed: bool,
     admin: bool,
+    player_hash: u32,
     grant: Option<Arc<crate::Grant>>,
     wants_short_parts: bool,
     /// The memory that its Hello takes until the Welcome.
@@ -278,6 +282,7 @@ impl ConnectionGroup {
             memory_limit: None,
             moves: Moves::default(),
             fallbacks: Fallbacks::default(),
+            has_many_addresses: false,
             status: GroupStatus::default(),
             config,
         }

@@ -249,8 +249,10 @@ impl Pacer {
     }
 
     pub fn hear_link(&mut self, now: Moment, report: LinkReport, status: &GroupStatus) {
-        self.silence.hear(now, self.is_rationed(now));
-        self.congestion.hear(now, report, self.load(now, status));
+        let is_rationed = self.is_rationed(now);
+        if self.congestion.hear(now, report, self.load(now, status)) {
+            self.silence.hear(now, is_rationed);
+        }
     }
 
     fn load(&self, now: Moment, status: &GroupStatus) -> Load {

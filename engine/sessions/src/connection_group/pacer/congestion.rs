@@ -7,6 +7,7 @@
 //! nothing of the network.
 
 use super::ration::Ration;
+use crate::{LinkOwner, Votes};
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_schema::Moment;
@@ -77,6 +78,7 @@ pub(super) struct Congestion {
     /// Each with when its packet left.
     delays: Vec<(Duration, Moment)>,
     losses: Losses,
+    votes: Votes,
     /// When its first delay came, and how many frames had been written by then.
     window_start: (Moment, u64),
     /// For this period and the last.
@@ -104,6 +106,7 @@ pub(super) struct Congestion {
 /// What a client's answer to a timed packet tells of its link.
 #[derive(Clone, Copy, Debug)]
 pub struct LinkReport {
+    pub owner: LinkOwner,
     /// When that packet left.
     pub sent_at: Moment,
     /// By how much its round trip was longer than the client's least.
@@ -266,12 +269,19 @@ impl Congestion {
         self.stalls.get(next).is_some_and(|stall| stall.0 <= at)
     }
 
-    pub fn hear(&mut self, now: Moment, report: LinkReport, load: Load) {
+    /// Returns false if the report's owner has had its say in this window.
+    pub fn hear(&mut self, now: Moment, report: LinkReport, load: Load) -> bool {
         let LinkReport { sent_at, delay, .. } = report;
         self.note_running(now);
+        let is_telling =
+            !self.was_stalled(sent_at) && !self.was_stalled(now) && sent_at >= self.cut_at;
+        // A window that is only waiting for its time to end may grow, and each vote's part with it.
+        if is_telling && !self.votes.add(report.owner, WINDOW.max(self.delays.len())) {
+            return false;
+        }
         self.heard_at = now;
-        if self.was_stalled(sent_at) || self.was_stalled(now) || sent_at < self.cut_at {
-            return;
+        if !is_telling {
+            return true;
         }
         if self.delays.is_empty() {
             self.window_start = (now, load.frames);
@@ -280,8 +290,9 @@ impl Congestion {
         self.delays.push((delay, sent_at));
         let (start, frames_before) = self.window_start;
         if self.delays.len() < WINDOW || now.since(start) < WINDOW_TIME_MIN {
-            return;
+            return true;
         }
+        self.votes.clear();
         let frames = (load.frames - frames_before) as f32;
         let rate = frames / now.since(start).as_secs_f32();
         let ((delay, sent_at), [loss, lossy_share]) =
@@ -293,6 +304,7 @@ impl Congestion {
             rate,
         };
         self.judge(now, window, &load);
+        true
     }
 
     fn judge(&mut self, now: Moment, window: Window, load: &Load) {

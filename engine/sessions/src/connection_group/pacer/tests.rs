@@ -16,6 +16,7 @@ fn play(first_ration: Option<u64>, is_heard: impl Fn(u64) -> bool) -> Vec<u64> {
         let (now, before) = (Moment(ms * 1000), status.frames);
         for _ in (0..4).filter(|_| is_heard(ms)) {
             let report = LinkReport {
+                owner: crate::LinkOwner::new_player(),
                 sent_at: now,
                 delay: Duration::ZERO,
                 loss: 0.0,

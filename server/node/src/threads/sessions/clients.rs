@@ -81,7 +81,7 @@ struct Socket {
     queued_for_read: bool,
     /// A write has failed, so it is dropped once what it had received is read.
     is_broken: bool,
-    _ticket: Arc<AdmissionTicket>,
+    ticket: Arc<AdmissionTicket>,
     /// Counts it among the node's clients, for whom a drain waits.
     seat: Option<LiveCount>,
 }
@@ -180,7 +180,8 @@ impl Clients {
                 return;
             }
         }
-        let mut inbound = Inbound::new(self.connect(clock, End::Socket(key), group), path);
+        let connection = self.connect(clock, End::Socket(key), group);
+        let mut inbound = Inbound::new(connection, ticket.address_hash(), path);
         if let Some(limit) = &ticket.over_limit {
             inbound.refuse(CloseReason::OverLimit(limit.to_string()), group);
         }
@@ -190,7 +191,7 @@ impl Clients {
             inbound: Some(inbound),
             queued_for_read: true,
             is_broken: false,
-            _ticket: ticket,
+            ticket,
             seat: Some(seat),
         });
         let address = std::ptr::from_ref(&self.sockets[key]).addr();
@@ -329,8 +330,16 @@ impl Clients {
         let datagrams = self.datagrams.as_mut()?;
         if now >= self.queue_survey_due {
             self.queue_survey_due = now + QUEUE_PERIOD;
-            let link = |key| self.sockets.get(key).and_then(Socket::link);
-            group.hear_queue(now, self.survey.middle_queue(self.sockets.capacity(), link));
+            if let Some((_, socket)) = self.sockets.iter().next() {
+                group.set_has_many_addresses(socket.ticket.is_among_many_addresses());
+            }
+            let link = |key| {
+                let socket = self.sockets.get(key)?;
+                let inbound = socket.inbound.as_ref()?;
+                (socket.link()).zip(group.link_owner(inbound.connection, inbound.address_hash))
+            };
+            let queue = self.survey.middle_queue(self.sockets.capacity(), link);
+            group.hear_queue(now, queue);
         }
         datagrams.has_room = group.has_room(now);
         datagrams.is_busy = !group.hold(now).is_zero();

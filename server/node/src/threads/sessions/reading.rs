@@ -31,6 +31,7 @@ const PLAIN_GOODBYE: [u8; 2] = [1, 6];
 /// The reading half of a connection.
 pub(super) struct Inbound {
     pub connection: ConnectionSlot,
+    pub address_hash: u32,
     pub path: Option<Box<ClientPath>>,
     /// `None` once the connection was refused, after which its bytes are skipped.
     decoder: Option<Decoder>,
@@ -50,9 +51,14 @@ pub(super) struct SocketInput {
 }
 
 impl Inbound {
-    pub fn new(connection: ConnectionSlot, path: Option<Box<ClientPath>>) -> Self {
+    pub fn new(
+        connection: ConnectionSlot,
+        address_hash: u32,
+        path: Option<Box<ClientPath>>,
+    ) -> Self {
         Self {
             connection,
+            address_hash,
             path,
             decoder: Some(Decoder::default()),
             upload: None,
@@ -145,9 +151,12 @@ impl Inbound {
             group.received(clock, connection, message);
         };
         let taken = (client.path).receive_datagram(clock.now, from, datagram, &mut deliver);
-        if let Some((sent_at, delay)) = client.path.take_delay() {
+        if let Some((sent_at, delay)) = client.path.take_delay()
+            && let Some(owner) = group.link_owner(connection, self.address_hash)
+        {
             let (loss, span) = client.path.take_loss(clock.now);
             let report = LinkReport {
+                owner,
                 sent_at,
                 delay,
                 loss,

@@ -105,6 +105,7 @@ impl Network {
 
 fn report(sent_at: Moment, delay: Duration, loss: f32) -> LinkReport {
     LinkReport {
+        owner: LinkOwner::new_player(),
         sent_at,
         delay,
         loss,
@@ -151,6 +152,34 @@ fn a_delay_that_holding_does_not_cure_is_answered_only_for_a_while() {
     let longest = log.iter().map(|(hold, _)| *hold).fold(0.0, f64::max);
     assert!((1.0..22.0).contains(&longest), "{longest}");
     assert!(log.last().unwrap().0 < longest / 4.0);
+}
+
+#[test]
+fn late_answers_cut_the_ration_only_if_they_come_from_many_players() {
+    let least_ration = |owner: fn() -> LinkOwner| {
+        let mut congestion = Congestion::new(Ration::new(Some(1 << 20), HOLD_MAX), 1);
+        let rations = (1000..10_000).map(|ms| {
+            let (now, delay) = (
+                Moment(ms * 1000),
+                Duration::from_millis(ms / 5000 * ms / 50),
+            );
+            let load = || Load {
+                frames: 40 * ms,
+                connections: CLIENTS,
+                hold: Duration::ZERO,
+            };
+            let report = LinkReport {
+                owner: owner(),
+                ..report(now - delay, delay, 0.0)
+            };
+            congestion.hear(now, report, load());
+            congestion.begin_turn(now, load());
+            congestion.ration().frames_per_second()
+        });
+        rations.fold(f32::MAX, f32::min)
+    };
+    assert!(least_ration(LinkOwner::new_player) < 40_000.0);
+    assert!(least_ration(LinkOwner::default) >= 1e6);
 }
 
 #[test]
