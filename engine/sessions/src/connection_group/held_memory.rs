@@ -106,10 +106,11 @@ impl ConnectionGroup {
         self.known_layouts.forget_unused();
     }
 
-    /// Only a share that has shrunk is passed by more than the download that was admitted last, with its copy.
+    /// Only a share that has shrunk is passed by more than the download that was admitted last, and the copies in delta batches.
     fn shed_a_download(&mut self) {
         let share = &self.config.downloads;
-        if share.held_bytes().saturating_sub(share.bytes_max()) <= 4 * SNAPSHOT_BYTES_MAX {
+        let usual_excess = self.config.delta_batch_bytes_max + 3 * SNAPSHOT_BYTES_MAX;
+        if share.held_bytes().saturating_sub(share.bytes_max()) <= usual_excess {
             return;
         }
         let unsent =
@@ -132,7 +133,9 @@ impl ConnectionGroup {
                 continue;
             }
             let loan = loan.get_or_insert_with(|| config.downloads.reserve(0));
-            _ = loan.try_resize(held.min(lent_max - lent));
+            // Readers who lag for good must not keep all downloads waiting.
+            let for_downloads = config.downloads.bytes_max() / 2;
+            _ = loan.try_resize_leaving(held.min(lent_max - lent), for_downloads);
             lent += loan.bytes();
         }
         lent

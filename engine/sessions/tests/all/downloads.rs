@@ -2,7 +2,9 @@
 
 use crate::rig::{NOTES, Peer, Rig, hello};
 use worldkeep_budget::Share;
-use worldkeep_protocol::{ClientMessage, CloseReason, Query, QueryChange, QueryId, ServerMessage};
+use worldkeep_protocol::{
+    Action, ClientMessage, CloseReason, Query, QueryChange, QueryId, ServerMessage,
+};
 use worldkeep_sessions::Config;
 
 const NOTE_BYTES: usize = 50_000;
@@ -197,4 +199,30 @@ fn those_who_leave_the_line_free_their_places() {
     let last = scene.ask(Way::Login, 1, 100, 1000);
     scene.steps(1);
     assert!(scene.has_notes(last, 100));
+}
+
+#[test]
+fn readers_of_a_large_tick_borrow_at_most_half_of_the_share() {
+    for (share_bytes, kept) in [(16 << 20, 2), (4 << 20, 1)] {
+        let share = Share::new(share_bytes);
+        let mut rig = Rig::new(Config {
+            downloads: share.clone(),
+            memory_bytes: 2 << 20,
+            ..Config::default()
+        });
+        let author = rig.join(hello(0, &[]));
+        let readers = [1, 2].map(|player| rig.join(hello(player, &[NOTES])));
+        readers.iter().for_each(|&it| rig.wire(it).stalled = true);
+        let (call, arguments) = (
+            rig.world().schema().call_named("tick").unwrap().id,
+            Vec::new(),
+        );
+        rig.request(author, Action::Call { call, arguments });
+        rig.run_ms(300);
+        assert!(share.held_bytes() <= share_bytes / 2);
+        assert_eq!(
+            readers.iter().filter(|&&it| !rig.wire(it).closed).count(),
+            kept
+        );
+    }
 }
