@@ -36,6 +36,24 @@ All figures are from one machine that others kept very busy, with one run each u
 | Frames count their overhead, and the history and the log's tail are taken off first | 217 | 295 | 225 |
 | mimalloc gives memory back at once | | 197 to 206 in three runs | 182 |
 
+With the shedding, and all loads at once:
+
+| Setting | Highest voter in each run |
+| --- | --- |
+| 96 | 93, 101, 104, 117 |
+| 128 | 124, 126, 127, 135 |
+| 512 | 453 |
+| 4,096 | 2,516 |
+
+No voter died, but those of 96 and 128 MiB can still pass their setting. There heaptrack shows 50 KB for each connection that catches up, and four times its result for the one long read that may always go on. Both are in `engine/views`, and reserve nothing.
+No cgroup was tried. With shares of 40 and 1,500 bytes for downloads, and of the writer's queue for its mailbox, 631 seeds of the simulator kept every promise. That setting is not among its scenarios.
+
+## What it costs the session threads
+
+2,000 players on two session threads watched ticks and made 4,000 calls a second. Release builds of 0.4.0 and of the mend ran side by side, three times, while the machine's load was above 100.
+The session threads took 22, 26 and 20% of a core with 0.4.0, and 23, 25 and 22% with the mend. The committed thread took 2.6 to 2.8% with both.
+On nodes of 256 MiB the runs differed by a factor of two among themselves, which says nothing. The peak of 40,000 players has not been timed.
+
 ## Wrong guesses
 
 - **That counting requested bytes would be enough.** With all loads on 192 MiB, heaptrack showed at most 129 MiB in use, while the process held 225. mimalloc keeps freed memory for four seconds, and each HTTP thread churns its own.

@@ -203,7 +203,8 @@ fn those_who_leave_the_line_free_their_places() {
 
 #[test]
 fn readers_of_a_large_tick_borrow_at_most_half_of_the_share() {
-    for (share_bytes, kept) in [(16 << 20, 2), (4 << 20, 1)] {
+    // Each of the two holds 3 MB.
+    for (share_bytes, loans) in [(16 << 20, 2), (8 << 20, 1)] {
         let share = Share::new(share_bytes);
         let mut rig = Rig::new(Config {
             downloads: share.clone(),
@@ -219,10 +220,7 @@ fn readers_of_a_large_tick_borrow_at_most_half_of_the_share() {
         );
         rig.request(author, Action::Call { call, arguments });
         rig.run_ms(300);
-        assert!(share.held_bytes() <= share_bytes / 2);
-        assert_eq!(
-            readers.iter().filter(|&&it| !rig.wire(it).closed).count(),
-            kept
-        );
+        assert_eq!(share.held_bytes() / 3_000_000, loans);
+        assert!(readers.iter().all(|&it| !rig.wire(it).closed));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! To add a load, write a function in `loads.rs` and list it there. These variables choose other runs:
 //! `MIX_SEEDS=0..20`, `MIX_MIB=96`, `MIX_LOADS=summaries,downloads` and `MIX_SECONDS=60`. `MIX_PROGRAM` names another
-//! build, and `MIX_CGROUPS` a memory cgroup in which each voter gets one of its own in place of `ulimit -d`.
+//! build, or a script that starts one in a cgroup.
 
 mod crowd;
 mod loads;

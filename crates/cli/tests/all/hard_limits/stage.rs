@@ -31,14 +31,10 @@ impl Stage {
     /// A limit on data also changes the allocator. Without one, only the test watches the setting.
     pub fn new(mib: u64, threads: usize, has_ulimit: bool) -> Self {
         rlimit::increase_nofile_limit(u64::MAX).unwrap();
-        let limit = match setting::<String>("MIX_CGROUPS") {
-            Some(parent) => format!(
-                "cd '{parent}' && mkdir $$ && echo $$ > $$/cgroup.procs && for it in $$/memory.max \
-                 $$/memory.limit_in_bytes; do [ ! -e $it ] || echo {mib}M > $it; done || exit"
-            ),
-            // As docs/guide/memory.md counts the threads' stacks.
-            None if has_ulimit => format!("ulimit -d {}", (mib + 110 + 22 * threads as u64) << 10),
-            None => String::new(),
+        // As docs/guide/memory.md counts the threads' stacks.
+        let limit = match has_ulimit {
+            true => format!("ulimit -d {}", (mib + 110 + 22 * threads as u64) << 10),
+            false => String::new(),
         };
         let script = tempfile::tempdir().unwrap();
         let path = script.path().join("limited");
