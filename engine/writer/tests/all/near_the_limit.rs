@@ -197,10 +197,34 @@ fn play(seed: u64) -> bool {
     is_committed(&outcome)
 }
 
-#[test]
-fn what_is_accepted_fits_and_what_is_refused_does_not() {
-    let accepted = (0..200).filter(|&seed| play(seed)).count();
-    assert!((50..170).contains(&accepted), "{accepted}");
+/// In parts, so that they run side by side.
+mod what_is_accepted_fits_and_what_is_refused_does_not {
+    fn play_fifty(first: u64) {
+        let accepted = (first..first + 50)
+            .filter(|&seed| super::play(seed))
+            .count();
+        assert!((13..43).contains(&accepted), "{accepted}");
+    }
+
+    #[test]
+    fn from_seed_0() {
+        play_fifty(0);
+    }
+
+    #[test]
+    fn from_seed_50() {
+        play_fifty(50);
+    }
+
+    #[test]
+    fn from_seed_100() {
+        play_fifty(100);
+    }
+
+    #[test]
+    fn from_seed_150() {
+        play_fifty(150);
+    }
 }
 
 #[test]
