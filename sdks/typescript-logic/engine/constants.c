@@ -13,8 +13,11 @@ static struct {
     bool has_top_level_ended;
     /* Whether the walk marks constants, or else what `scratch` values hold. */
     bool marks_constants;
-    /* Lists of pointers: the objects that the walk has yet to look into, and the `scratch` values. */
-    DynBuf pending, scratch;
+    /* Whether the walk has come to what only closures hold. */
+    bool is_behind_closure;
+    /* Lists of pointers: the objects that the walk has yet to look into, the closures that it has yet to
+       look behind, and the `scratch` values. */
+    DynBuf pending, closures, scratch;
     /* The atoms of the globals that the game's own code has set. */
     DynBuf globals;
 } guard;
@@ -46,6 +49,23 @@ static bool worldkeep_is_game_function(JSValueConst value)
 {
     JSFunctionBytecode *code = code_of(value);
     return code && code->filename == guard.bundle && worldkeep_is_game_line(code->line_num);
+}
+
+static bool is_library_function(JSValueConst value)
+{
+    JSFunctionBytecode *code = code_of(value);
+    return code && code->filename == guard.bundle && worldkeep_is_library_line(code->line_num);
+}
+
+/* Whether the innermost function is a library's. The top level itself is nobody's. */
+static inline bool worldkeep_is_library_making(JSContext *ctx)
+{
+    if (likely(guard.has_top_level_ended))
+        return false;
+    JSStackFrame *frame = ctx->rt->current_stack_frame;
+    while (frame && !code_of(frame->cur_func))
+        frame = frame->prev_frame;
+    return frame && is_library_function(frame->cur_func);
 }
 
 /* Whether the innermost line that is running is one of the game's. */
@@ -94,12 +114,27 @@ static inline int worldkeep_guard_entry(JSContext *ctx, JSValueConst collection,
     return worldkeep_refuse_change(ctx, JS_ATOM_NULL);
 }
 
-/* A function belongs to whoever wrote it, and another object to whoever wrote its nearest method. */
+static bool has_own_library_method(JSObject *p)
+{
+    for (int at = 0; at < p->shape->prop_count; at++) {
+        JSShapeProperty *property = get_shape_prop(p->shape) + at;
+        if (property->atom != JS_ATOM_NULL && !(property->flags & JS_PROP_TMASK) && is_library_function(p->prop[at].u.value))
+            return true;
+    }
+    return false;
+}
+
+/* A function belongs to whoever wrote or bound it, and another object to whoever wrote its nearest method. */
 static bool belongs_to_game(JSObject *p)
 {
     JSValue value = JS_MKPTR(JS_TAG_OBJECT, p);
     if (code_of(value))
         return worldkeep_is_game_function(value);
+    if (p->is_made_by_library && p->class_id == JS_CLASS_BOUND_FUNCTION)
+        return false;
+    /* A closure may hold a library itself, whose parts are plain objects with methods. */
+    if (p->is_made_by_library && guard.is_behind_closure && has_own_library_method(p))
+        return false;
     /* To match with a pattern sets its `lastIndex`. */
     if (p->class_id == JS_CLASS_REGEXP || p->class_id == JS_CLASS_C_FUNCTION
         || p == JS_VALUE_GET_OBJ(guard.ctx->class_proto[p->class_id]))
@@ -158,6 +193,8 @@ static void look_into(JSRuntime *rt, JSObject *p)
         struct list_head *link;
         list_for_each(link, &p->u.map_state->records)
             JS_MarkValue(rt, list_entry(link, JSMapRecord, link)->value, reach);
+    } else if (!guard.is_behind_closure && (js_class_has_bytecode(p->class_id) || p->class_id == JS_CLASS_BOUND_FUNCTION)) {
+        dbuf_put(&guard.closures, (uint8_t *)&p, sizeof(p));
     } else if (rt->class_array[p->class_id].gc_mark) {
         rt->class_array[p->class_id].gc_mark(rt, JS_MKPTR(JS_TAG_OBJECT, p), reach);
     }
@@ -183,6 +220,7 @@ void worldkeep_begin_top_level(JSContext *ctx, const char *bundle)
     guard.ctx = ctx;
     guard.bundle = JS_NewAtom(ctx, bundle);
     js_dbuf_init(ctx, &guard.pending);
+    js_dbuf_init(ctx, &guard.closures);
     js_dbuf_init(ctx, &guard.scratch);
     js_dbuf_init(ctx, &guard.globals);
     JS_VALUE_GET_OBJ(ctx->global_obj)->is_constant = true;
@@ -216,6 +254,11 @@ void worldkeep_end_top_level(JSContext *ctx, JSValue variables)
         if (property && !(property->flags & JS_PROP_TMASK))
             JS_MarkValue(rt, value->u.value, reach);
     }
+    walk(rt);
+
+    guard.is_behind_closure = true;
+    dbuf_free(&guard.pending);
+    guard.pending = guard.closures;
     walk(rt);
 
     guard.marks_constants = false;

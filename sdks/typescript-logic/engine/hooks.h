@@ -10,9 +10,11 @@ static int worldkeep_guard(JSContext *ctx, struct JSObject *constant, JSAtom nam
 static inline int worldkeep_guard_entry(JSContext *ctx, JSValueConst collection, JSValueConst key);
 static inline bool worldkeep_is_constant(JSValueConst value);
 static bool worldkeep_is_game_function(JSValueConst value);
+static inline bool worldkeep_is_library_making(JSContext *ctx);
 
 /* From Rust. */
 double worldkeep_parse_date(const char *text, size_t length);
 int8_t worldkeep_collate(const uint32_t *left, size_t left_length, const uint32_t *right, size_t right_length);
 void worldkeep_note_work_left(void);
 bool worldkeep_is_game_line(int line);
+bool worldkeep_is_library_line(int line);

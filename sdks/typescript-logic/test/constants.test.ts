@@ -111,6 +111,24 @@ test("an old library cannot change a constant in silence", async () => {
   await assert.rejects(ada.call(run, { deed: 0 }), /game.ts:4: `n` cannot be changed/);
 });
 
+test("a library that a closure holds may change its own state, and not the game's", async () => {
+  const library = `var Ids = { last: 0, next: function () { return ++Ids.last } }; exports.Ids = Ids;
+    exports.counter = function () { return function (it) { return ++it.n }.bind(null, { n: 0 }) };
+    exports.copy = function (it) { return Object.assign({}, it) };
+    exports.bag = function () { return { n: 0, up: function () { this.n++ } } };`;
+  const topLevel = `import old from "old"; const holding = (it) => () => it, held = holding(old), count = old.counter(),
+    own = holding({ n: 0, next: old.Ids.next }), copy = holding(old.copy({ n: 0 })), both = holding(old.bag()), bag = both();`;
+  const changes = ["own().n++", "copy().n++", "bag.up()"];
+  const { ada } = await gameOf(
+    topLevel.replace("\n", ""),
+    [...changes, "return [held().Ids.next(), count()].join()"],
+    { "node_modules/old/index.js": library },
+  );
+  for (const deed of changes.keys())
+    await assert.rejects(ada.call(run, { deed }), /`n` cannot be changed/);
+  for (const _ of [1, 2]) assert.equal(await ada.call(run, { deed: changes.length }), "1,1");
+});
+
 test("a call that keeps no state cannot tell that the top level is constant", () => {
   const bodies = [
     'const orc = Object.create(ORC); orc.health--; return [orc, Reflect.set(orc, "armour", 1), ORC]',

@@ -44,3 +44,44 @@ for (const seed of seeds(1)) {
     }
   });
 }
+
+test("a CommonJS file has `require`, and a module has not", () => {
+  const library = `exports.price = typeof require === "function" ? require("./list.js").sword : 0;
+    exports.load = function (name) { var load = require; return load(name) };`;
+  return expectBodiesAsInNode(
+    ["return prices.price", 'return prices.load("absent")', "return typeof require"],
+    {
+      "node_modules/prices/index.js": library,
+      "node_modules/prices/list.js": "exports.sword = 900;",
+    },
+    'import prices from "prices";',
+  );
+});
+
+test("a text that looks like the comment of a source map is kept", () =>
+  expectBodiesAsInNode([
+    'return "hud();//# sourceMappingURL=hud.js.map"',
+    "return `hud()\n//# sourceMappingURL=hud.js.map`",
+  ]));
+
+test("a library may have `import.meta` in code that the game does not use", () =>
+  expectBodiesAsInNode(
+    ["return price"],
+    {
+      "node_modules/prices/package.json": '{"type": "module", "main": "index.js"}',
+      "node_modules/prices/index.js": "export const price = 9, place = () => import.meta.url;",
+    },
+    'import { price } from "prices";',
+  ));
+
+const todo = "the bundler renames a module's top-level variables, which `eval` cannot know";
+test("a direct `eval` in a library that is a module finds its variables", { todo }, () =>
+  expectBodiesAsInNode(
+    ["return cost()"],
+    {
+      "node_modules/formula/package.json": '{"type": "module", "main": "index.js"}',
+      "node_modules/formula/index.js": 'const call = 2; export const cost = () => eval("call");',
+    },
+    'import { cost } from "formula";',
+  ),
+);

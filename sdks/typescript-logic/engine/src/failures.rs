@@ -89,12 +89,18 @@ pub fn is_in_game() -> bool {
 }
 
 /// No line of the bundle has code of two files.
+fn is_line_of_library(line: u32) -> Option<bool> {
+    PLACES.with(|places| Some(is_of_library(places.get()?.find(line, 0)?.0)))
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn worldkeep_is_game_line(line: u32) -> bool {
-    PLACES.with(|places| {
-        let place = places.get().and_then(|it| it.find(line, 0));
-        place.is_some_and(|(file, _)| !is_of_library(file))
-    })
+    is_line_of_library(line) == Some(false)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn worldkeep_is_library_line(line: u32) -> bool {
+    is_line_of_library(line) == Some(true)
 }
 
 /// Like ` at src/game.ts:5`, for the game's innermost line, or else for a library's. It may be empty.

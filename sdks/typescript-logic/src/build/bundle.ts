@@ -10,8 +10,10 @@ import { BuildError } from "./error.js";
 const PACKAGE = dirname(dirname(fileURLToPath(import.meta.url)));
 const ENTRY = "worldkeep-entry";
 const LINE_END = /\r\n?|[\n\u2028\u2029]/;
-/** A file's own map would hide which file was loaded, and what it said. */
-const MAP_COMMENT = /^(\/[/*][#@] *source)MappingURL(?==)|(?<=;\s*)(\/\/# source)MappingURL(?==)/gm;
+/** A file's own map would hide which file was loaded, and what it said. Only a file's last one counts. */
+const EMPTY_MAP = '\n//# sourceMappingURL=data:application/json,{"version":3}';
+/** Stands for `import.meta`, which the bundler would empty in silence. It may be in code that nothing uses. */
+export const IMPORT_META = "__worldkeep_import_meta";
 /** The bundler only warns of these, and then gives the program another meaning. */
 const CHANGES_OF_MEANING = ["direct-eval"];
 
@@ -50,8 +52,8 @@ export async function bundle(root: string, main: string, inputs: Set<string>): P
         inputs.add(path);
         if (!/\.[cm]?[jt]sx?$/.test(path)) return undefined;
         const text = await readFile(path, "utf8");
-        const contents = text.replace(MAP_COMMENT, "$1$2MapIgnored");
-        return contents === text ? undefined : { contents, loader: "default" };
+        if (!text.includes("sourceMappingURL")) return undefined;
+        return { contents: text + EMPTY_MAP, loader: "default" };
       });
     },
   };
@@ -67,13 +69,12 @@ export async function bundle(root: string, main: string, inputs: Set<string>): P
       format: "cjs",
       platform: "neutral",
       mainFields: ["module", "main"],
-      define: { "process.env.NODE_ENV": '"production"' },
+      define: { "process.env.NODE_ENV": '"production"', "import.meta": IMPORT_META },
       target: "es2023",
       keepNames: true,
       sourcemap: "external",
       legalComments: "none",
       logLevel: "silent",
-      logOverride: { "empty-import-meta": "error" },
       plugins: [plugin],
     })
     .catch((failure: esbuild.BuildFailure) => {

@@ -1,7 +1,7 @@
 // Restores the rules of modules that the bundler drops as it joins files.
 
 import type * as acorn from "acorn";
-import type { Bundle } from "./bundle.js";
+import { type Bundle, IMPORT_META } from "./bundle.js";
 import { BuildError } from "./error.js";
 import type { Edit } from "./script.js";
 import { isCallOf, namesIn, type TopLevel } from "./top-level.js";
@@ -10,6 +10,7 @@ import { isCallOf, namesIn, type TopLevel } from "./top-level.js";
 const HOISTED = /^(export\s+)?(var|enum|const\s+enum|namespace|module)\b/;
 const LET = /^(export\s+)?let\b/;
 const NAMESPACE = '__defProp({ __proto__: null }, Symbol.toStringTag, { value: "Module" })';
+const REQUIRE = '(name) => { throw new Error("logic cannot load " + name + " as it runs"); }';
 
 export function* keepModuleRules(
   program: acorn.Program,
@@ -23,6 +24,7 @@ export function* keepModuleRules(
     const value = statement.declarations[0]?.init;
     if (isCallOf("__commonJS", value)) {
       yield sloppyMode(value);
+      yield* ownRequire(value);
     } else if (isCallOf("__esm", value) && topLevel.ofGame.has(names[0] ?? "")) {
       // Its variables are then declared apart from their values, and an early read could not be told.
       const { file } = bundle.placeOf(statement.loc?.start);
@@ -52,4 +54,19 @@ function sloppyMode(wrapper: acorn.CallExpression): Edit {
   const [file] = (wrapper.arguments[0] as acorn.ObjectExpression).properties as [acorn.Property];
   const start = (file.value as acorn.FunctionExpression).body.start + 1;
   return [start, start, '"worldkeep sloppy";'];
+}
+
+/** The bundler resolves each `require("name")`, but files also ask `typeof require` to learn where they run. */
+function ownRequire({ start, end }: acorn.CallExpression): Edit[] {
+  return [
+    [start, start, "((require) => "],
+    [end, end, `)(${REQUIRE})`],
+  ];
+}
+
+export function refuseImportMeta(tokens: acorn.Token[], bundle: Bundle): void {
+  const use = tokens.find(({ start }) => bundle.code.startsWith(IMPORT_META, start));
+  if (!use) return;
+  const { file, line } = bundle.placeOf(use.loc?.start);
+  throw new BuildError(`logic has no \`import.meta\`, which is used at ${file}:${line}`);
 }

@@ -3,7 +3,7 @@
 import * as acorn from "acorn";
 import type { Bundle } from "./bundle.js";
 import { BuildError } from "./error.js";
-import { keepModuleRules } from "./modules.js";
+import { keepModuleRules, refuseImportMeta } from "./modules.js";
 import { keepNames, keepPrivateNames } from "./names.js";
 import { topLevelOf } from "./top-level.js";
 
@@ -22,6 +22,7 @@ const OPENING = "(function topLevel() {\n";
 export function scriptOf(bundle: Bundle): Script {
   const tokens: acorn.Token[] = [];
   const program = parse(bundle, tokens);
+  refuseImportMeta(tokens, bundle);
   const topLevel = topLevelOf(program, bundle);
   const edits = [
     ...keepModuleRules(program, topLevel, bundle),

@@ -91,6 +91,11 @@ export function programOf(bodies: string[]): Program {
 }
 
 /** Each is the body of a function. */
-export function expectBodiesAsInNode(bodies: string[], others: Program = {}): Promise<void> {
-  return expectAsInNode({ ...programOf(bodies), ...others }, bodies);
+export function expectBodiesAsInNode(
+  bodies: string[],
+  others: Program = {},
+  topLevel = "",
+): Promise<void> {
+  const main = topLevel + programOf(bodies)["src/main.js"];
+  return expectAsInNode({ "src/main.js": main, ...others }, bodies);
 }
