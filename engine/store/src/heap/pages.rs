@@ -17,6 +17,9 @@ const PAGE_SHARE: usize = 8;
 const PAGE_BYTES_MIN: usize = 256;
 /// Allocators give a block of this size pages of its own, which then serve any other use.
 const PAGE_BYTES_MAX: usize = 1 << 20;
+/// The newest page is given up only for one that is this many times its rest. Until then, a block that
+/// does not fit there gets a page of its own.
+const REST_SHARE: usize = 8;
 /// For an allocator's own header, which would otherwise take it to its next size.
 const PAGE_SLACK_SHARE: usize = 128;
 
@@ -176,6 +179,12 @@ impl Pages {
         self.hole_bytes
     }
 
+    /// All that it has taken from the allocator for blocks.
+    #[cfg(test)]
+    pub(super) fn page_bytes(&self) -> usize {
+        self.pages.iter().flatten().map(|it| it.bytes).sum()
+    }
+
     pub(super) fn allocate(&mut self, class: Class) -> Place {
         if self.classes.len() <= class.0 {
             assert!(class.bytes() <= u32::MAX as usize, "a block under 4 GiB");
@@ -208,14 +217,16 @@ impl Pages {
 
     #[inline]
     fn cut(&mut self, bytes: usize) -> (NonNull<u8>, u32) {
-        loop {
-            if let Some(number) = self.newest
-                && let Some(block) = self.page(number).cut(bytes)
-            {
-                return (block, number);
-            }
-            self.add_page(bytes);
+        if let Some(number) = self.newest
+            && let Some(block) = self.page(number).cut(bytes)
+        {
+            return (block, number);
         }
+        let number = self.add_page(bytes);
+        (
+            self.page(number).cut(bytes).expect("it was made for it"),
+            number,
+        )
     }
 
     #[inline]
@@ -225,18 +236,35 @@ impl Pages {
 
     /// The next blocks are likely to be of this one's size.
     #[cold]
-    fn add_page(&mut self, block_bytes: usize) {
+    fn add_page(&mut self, block_bytes: usize) -> u32 {
         let wanted = (self.used_bytes / PAGE_SHARE).clamp(PAGE_BYTES_MIN, PAGE_BYTES_MAX);
         let bytes = 1 << wanted.ilog2();
-        let blocks = ((bytes - bytes / PAGE_SLACK_SHARE) / block_bytes).max(1);
+        let newest = self.newest.map(|it| self.page(it));
+        let is_apart = newest.is_some_and(|it| it.bytes - it.cut_bytes > bytes / REST_SHARE);
+        let blocks = match is_apart {
+            true => 1,
+            false => ((bytes - bytes / PAGE_SLACK_SHARE) / block_bytes).max(1),
+        };
         let number = self.vacant.pop().unwrap_or_else(|| {
             self.pages.push(None);
             self.pages.len() as u32 - 1
         });
         assert!(number <= u32::MAX >> CLASS_BITS, "a heap under 8 TiB");
         self.pages[number as usize] = Some(Page::new(blocks * block_bytes));
-        if let Some(earlier) = self.newest.replace(number) {
-            self.remove_if_empty(earlier);
+        if !is_apart {
+            self.close_newest();
+            self.newest = Some(number);
+        }
+        number
+    }
+
+    /// What was never cut from it counts as a hole, though only a pass can win that back.
+    fn close_newest(&mut self) {
+        if let Some(number) = self.newest.take() {
+            let page = self.page(number);
+            let rest = page.bytes - std::mem::replace(&mut page.cut_bytes, page.bytes);
+            self.hole_bytes += rest;
+            self.remove_if_empty(number);
         }
     }
 
@@ -289,8 +317,10 @@ impl Pages {
             hole_bytes = hole_bytes.saturating_sub(page.cut_bytes - page.used_bytes + filled);
             new_bytes += page.used_bytes.saturating_sub(filled);
             page.is_leaving = true;
-            self.newest.take_if(|it| *it == number);
-            self.remove_if_empty(number);
+            match self.newest == Some(number) {
+                true => self.close_newest(),
+                false => self.remove_if_empty(number),
+            }
             if hole_bytes <= hole_bytes_max / 2 || new_bytes >= hole_bytes_max {
                 break;
             }

@@ -56,3 +56,33 @@ fn strings_keep_their_bytes_and_holes_stay_few() {
         }
     }
 }
+
+/// The long ones seldom fit what is left of the newest page.
+#[test]
+fn short_strings_that_stay_among_long_ones_that_go_keep_no_pages_to_themselves() {
+    for seed in 0..12 {
+        let (mut rng, mut slab) = (Rng::with_seed(seed), PackedSlab::<SmallBytes>::default());
+        let (long, staying) = (
+            vec![0; 64_000 >> (seed % 4)],
+            [0, 3, 200][seed as usize / 4],
+        );
+        let mut passing = std::collections::VecDeque::new();
+        for _ in 0..10_000 {
+            let length = long.len() - rng.usize(..long.len() >> (seed % 3 * 4));
+            let item = SmallBytes::new_in(&long[..length], slab.heap());
+            passing.push_back(slab.insert(item));
+            if passing.len() > staying {
+                slab.remove(passing.pop_front().unwrap());
+                slab.pack();
+            }
+            let item = SmallBytes::new_in(&long[..40], slab.heap());
+            slab.insert(item);
+        }
+        let used_bytes = slab.heap().lock().used_bytes();
+        let page_bytes = slab.heap().lock().page_bytes();
+        assert!(
+            page_bytes < used_bytes * 3 / 2 + (256 << 10),
+            "seed {seed}: {page_bytes} for {used_bytes}"
+        );
+    }
+}
