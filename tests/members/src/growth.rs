@@ -35,6 +35,10 @@ struct Machine {
     /// For a newcomer: what A's present run has heard from it.
     has_said_unseated: bool,
     has_said_level: bool,
+    /// For a newcomer: this run has followed A while that was alone, and has yet to pass the restart rule.
+    has_followed: bool,
+    /// And A's present run has grown the world, and has seen no earlier run in this seat.
+    is_vouched_for: bool,
 }
 
 #[derive(Clone, Default, Eq, Hash, PartialEq)]
@@ -59,6 +63,7 @@ pub enum Step {
     SayUnseated(usize),
     LeadAlone,
     Check(usize),
+    CheckWithFirst(usize),
     CommitWithout(usize),
     Restart(usize),
     Snapshot(usize),
@@ -77,11 +82,14 @@ impl State {
     }
 
     fn restart(&mut self, who: usize) {
-        self.machines[who].is_checked = false;
+        let machine = &mut self.machines[who];
+        machine.is_vouched_for &= !machine.is_checked;
+        (machine.is_checked, machine.has_followed) = (false, false);
         if who == FIRST {
             self.holds_calls = false;
             for newcomer in &mut self.machines {
                 (newcomer.has_said_unseated, newcomer.has_said_level) = (false, false);
+                newcomer.is_vouched_for = false;
             }
         }
     }
@@ -126,6 +134,14 @@ impl Growth {
                 !is_seated(&first) && !first.disk.knows_of_loss && answers >= needed
             }
             Step::Check(who) => !machines[who].is_checked && machines.iter().all(is_seated),
+            Step::CheckWithFirst(who) => {
+                let own = machines[who];
+                let is_first_run = match self.flaw {
+                    Some(Flaw::AnyNewcomerAsksOne) => true,
+                    _ => own.has_followed && own.is_vouched_for,
+                };
+                !own.is_checked && is_seated(&own) && is_first_run && first.is_checked
+            }
             Step::CommitWithout(who) => {
                 let takes_part = |it: usize| machines[it].is_checked && is_seated(&machines[it]);
                 has_calls && (0..3).all(|it| it == who || takes_part(it))
@@ -151,7 +167,7 @@ impl Model for Growth {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         use Step::*;
         steps.extend([CommitAlone, HoldCalls, Grow, LeadAlone]);
-        for step in [Copy, SayLevel, SayUnseated] {
+        for step in [Copy, SayLevel, SayUnseated, CheckWithFirst] {
             steps.extend(NEWCOMERS.map(step));
         }
         for step in [
@@ -173,20 +189,31 @@ impl Model for Growth {
         let logs = before.machines.map(|it| it.disk.log);
         match step {
             Step::CommitAlone => state.commit(&[FIRST]),
-            Step::Copy(who) => state.catch_up(who, logs[FIRST]),
+            Step::Copy(who) => {
+                state.catch_up(who, logs[FIRST]);
+                state.machines[who].has_followed = true;
+            }
             Step::HoldCalls => state.holds_calls = true,
             Step::SayLevel(who) => state.machines[who].has_said_level = true,
             Step::Grow => {
-                (state.machines[FIRST].disk.has_three_voters, state.has_grown) = (true, true)
+                (state.machines[FIRST].disk.has_three_voters, state.has_grown) = (true, true);
+                NEWCOMERS
+                    .iter()
+                    .for_each(|it| state.machines[*it].is_vouched_for = true);
             }
             Step::Learn(who) => {
                 state.machines[who].disk.has_three_voters = true;
                 state.restart(who);
+                state.machines[who].has_followed = before.machines[who].has_followed;
             }
             Step::SayUnseated(who) => state.machines[who].has_said_unseated = true,
             Step::LeadAlone => state.machines[FIRST].is_checked = true,
             Step::Check(who) => {
                 state.catch_up(who, logs.into_iter().max()?);
+                state.machines[who].is_checked = true;
+            }
+            Step::CheckWithFirst(who) => {
+                state.catch_up(who, logs[FIRST].max(logs[who]));
                 state.machines[who].is_checked = true;
             }
             Step::CommitWithout(who) => state.commit(&[(who + 1) % 3, (who + 2) % 3]),
@@ -225,6 +252,7 @@ impl fmt::Display for Step {
             Step::SayUnseated(who) => (who, "answers that it has no seat"),
             Step::LeadAlone => (FIRST, "leads alone"),
             Step::Check(who) => (who, "passes the restart rule"),
+            Step::CheckWithFirst(who) => (who, "passes it on A's answer alone"),
             Step::CommitWithout(who) => (who, "is left out of a commit"),
             Step::Restart(who) => (who, "restarts"),
             Step::Snapshot(who) => (who, "has its disk copied"),

@@ -3,7 +3,7 @@
 //!
 //! Each search tries every order of events within its bounds. [`Counting`] has fixed voters, and
 //! gathers their promises one at a time. [`Changes`] lets the list change, and takes an election or a
-//! restart as one step. [`Growth`] is the one change that the product makes another way.
+//! restart as one step. [`Growth`] and [`Promotion`] are the changes that the product makes another way.
 
 mod changes;
 mod counting;
@@ -11,6 +11,7 @@ mod group;
 mod growth;
 mod log;
 mod policy;
+mod promotion;
 mod rules;
 mod search;
 
@@ -19,5 +20,6 @@ pub use counting::Counting;
 pub use group::Group;
 pub use growth::Growth;
 pub use policy::Policy;
+pub use promotion::Promotion;
 pub use rules::Flaw;
 pub use search::{Verdict, search};

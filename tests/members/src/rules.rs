@@ -27,6 +27,16 @@ pub enum Flaw {
     OneNewcomerAnswers,
     /// A voter that is alone gives seats to newcomers that lack some of its log.
     NewcomersMayLag,
+    /// A newcomer asks only the first voter, though it has restarted since it followed that one.
+    AnyNewcomerAsksOne,
+    /// Of two worlds that were promoted apart, the later one stops the earlier.
+    LaterPromotionWins,
+    /// Two such worlds take each other for strangers.
+    SiblingsAreStrangers,
+    /// A copy joins a promoted world by the part of its log that it can read.
+    UnreadEntriesAreIgnored,
+    /// A node that has heard of its successor ends before its disk knows.
+    SuccessorIsForgotten,
     /// A list that allows for two lost disks follows one that not all of the earlier voters have left.
     GrowthLeavesVoterBehind,
     /// A standby applies what it and the primary have synced, even if the two are no majority.

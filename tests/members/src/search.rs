@@ -6,12 +6,14 @@ use std::hash::Hash;
 use stateright::{Checker, HasDiscoveries, Model};
 
 pub(crate) const KEEPS_COMMITS: &str = "no commit is lost";
+pub(crate) const SERVES_ONE_WORLD: &str = "no two worlds serve once they have met";
 pub(crate) const CAN_COMMIT: &str = "the world can commit again";
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Verdict {
     Sound,
     LosesCommit,
+    ServesTwoWorlds,
     GetsStuck,
 }
 
@@ -26,6 +28,7 @@ where
     let checker = checker.spawn_bfs().join();
     let failures = [
         (KEEPS_COMMITS, Verdict::LosesCommit),
+        (SERVES_ONE_WORLD, Verdict::ServesTwoWorlds),
         (CAN_COMMIT, Verdict::GetsStuck),
     ];
     let (verdict, steps) = (failures.into_iter())

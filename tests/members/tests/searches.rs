@@ -5,9 +5,9 @@
 
 use worldkeep_members_model::DiskLoss::{Damaged, Empty, Old};
 use worldkeep_members_model::Flaw::*;
-use worldkeep_members_model::Verdict::{GetsStuck, LosesCommit, Sound};
+use worldkeep_members_model::Verdict::{GetsStuck, LosesCommit, ServesTwoWorlds, Sound};
 use worldkeep_members_model::{
-    Changes, Counting, Excess, Flaw, Group, Growth, Policy, Targets, search,
+    Changes, Counting, Excess, Flaw, Group, Growth, Policy, Promotion, Targets, search,
 };
 
 macro_rules! searches {
@@ -145,6 +145,28 @@ mod growth {
         the_voter_believes_its_disk: growth(2, Some(SoleVoterBelievesDisk)) => LosesCommit;
         the_voter_asks_one_newcomer: growth(2, Some(OneNewcomerAnswers)) => LosesCommit;
         the_newcomers_may_lag: growth(2, Some(NewcomersMayLag)) => LosesCommit;
+        any_run_of_a_newcomer_asks_only_the_voter: growth(2, Some(AnyNewcomerAsksOne)) => LosesCommit;
+    }
+}
+
+mod promotion {
+    use super::*;
+
+    fn promotion(calls_max: u8, choices_max: u8, flaw: Option<Flaw>) -> Promotion {
+        Promotion {
+            calls_max,
+            choices_max,
+            flaw,
+        }
+    }
+
+    searches! {
+        as_built: promotion(3, 3, None) => Sound;
+        #[ignore] with_more_calls: promotion(5, 4, None) => Sound;
+        the_later_promotion_wins: promotion(2, 0, Some(LaterPromotionWins)) => LosesCommit;
+        siblings_are_strangers: promotion(2, 0, Some(SiblingsAreStrangers)) => ServesTwoWorlds;
+        unread_entries_are_ignored: promotion(2, 0, Some(UnreadEntriesAreIgnored)) => LosesCommit;
+        a_voter_ends_before_its_disk_knows: promotion(2, 0, Some(SuccessorIsForgotten)) => ServesTwoWorlds;
     }
 }
 
