@@ -87,6 +87,8 @@ pub struct Recovered {
     /// How far the log once went, if that is known to be past its end. [`Position::UNKNOWN`] if the
     /// directory was empty, or the end was lost too. It lasts until a [`Job::LostThrough`].
     pub lost_through: Position,
+    /// Set if `lost_through` is unknown only because an earlier start could not read the log's end.
+    pub reread: Option<Reread>,
     /// Each ends past the log's end, and is kept until the log gets there. [`Job::ReadStranded`]
     /// fetches them.
     pub stranded: Vec<Piece>,
@@ -95,6 +97,15 @@ pub struct Recovered {
     /// Synced data that could not be read, one sentence a finding. Pruning through the log's end
     /// deletes the files.
     pub damage: Vec<String>,
+}
+
+/// What the log held before a start that could not read its end. That start went on from less.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Reread {
+    /// It had gone no further.
+    pub reached: Position,
+    pub metadata: Bytes,
+    pub committed: Option<Position>,
 }
 
 impl Recovered {

@@ -23,6 +23,7 @@ mod peek;
 mod positions;
 mod record;
 mod recovery;
+mod reread;
 mod scan;
 mod scrub;
 mod segment;
@@ -33,7 +34,9 @@ pub use background::Background;
 pub use checks::{Checks, ImageCheck};
 pub use disk::{Disk, DiskFile, MemoryDisk, MemoryFile, RealDisk};
 pub use error::Error;
-pub use job::{Checkpoint, Done, Entry, Job, Lane, Output, Piece, Position, Recovered, Upkeep};
+pub use job::{
+    Checkpoint, Done, Entry, Job, Lane, Output, Piece, Position, Recovered, Reread, Upkeep,
+};
 pub use log::Log;
 pub use peek::peek_at_metadata;
 pub use positions::Positions;

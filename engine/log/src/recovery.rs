@@ -13,6 +13,7 @@ use crate::disk::{BULK_SYNC_BYTES, Directory};
 use crate::index::EntryIndex;
 use crate::job::SegmentExtent;
 use crate::log::{Active, Content};
+use crate::reread::KeptNote;
 use crate::scan::SegmentScan;
 use crate::{
     Background, Checkpoint, Checks, Config, Disk, Error, Log, Piece, Position, Recovered, Storage,
@@ -28,7 +29,7 @@ pub(crate) fn recover<D: Disk>(
     // If only the process died, some of what is about to be read is still in the kernel's cache.
     directory.sync()?;
     let (mut scan, mut worlds) = (SegmentScan::new(config), Worlds::new(checks));
-    scan.synced_end = synced_end::read(&directory);
+    scan.synced_end = synced_end::read(&directory, synced_end::NAME);
     let numbers = directory.numbered(segment::PREFIX)?;
     // The last segment may only have been prepared, so either of two was being written.
     for &number in numbers.iter().rev().take(2) {
@@ -60,6 +61,15 @@ pub(crate) fn recover<D: Disk>(
     let mut passed_over = directory.numbered(checkpoint::PREFIX)?;
     passed_over.retain(|index| *index > position.index);
     let reached = reached(&scan, position);
+    let mut kept_note = KeptNote::find(&directory)?;
+    // An older program may have replaced the record of the loss.
+    if let Some(note) = kept_note.take_if(|_| reached != Position::UNKNOWN) {
+        note.delete(&directory)?;
+    }
+    let reread = match kept_note.filter(|_| !scan.is_in_gap) {
+        Some(note) => note.reread(&directory, config, checks)?,
+        None => None,
+    };
     let is_current = scan.current.holds(position);
     let is_cut_off = !is_current && scan.current.base().index >= position.index;
     if is_cut_off && !is_log_damaged {
@@ -102,6 +112,7 @@ pub(crate) fn recover<D: Disk>(
         entries: index.positions(),
         unsaved_bytes: index.sizes_after(position.index),
         lost_through,
+        reread,
         stranded: stranded.iter().map(as_piece).collect(),
         torn_bytes: if is_sound { scan.tail.torn_bytes } else { 0 },
         damage,
@@ -118,6 +129,7 @@ pub(crate) fn recover<D: Disk>(
         metadata: scan.metadata,
         committed: scan.committed,
         lost_through,
+        kept_note,
         segments: scan.segments,
         checkpoint_index: position.index,
     };
@@ -131,6 +143,9 @@ pub(crate) fn recover<D: Disk>(
         log.state_size();
     } else if !is_current {
         log.restate_end();
+    }
+    if is_new && scan.is_in_gap {
+        log.keep_note()?;
     }
     log.settle(is_log_damaged, scan.synced_end)?;
     // A damaged log is soon pruned, and stays as it is until then.

@@ -17,8 +17,8 @@ const BYTES: usize = 20;
 pub(crate) struct SyncedEnd<D: Disk>(Option<File<D>>);
 
 /// A note that is missing or spoiled says nothing. It held no data, so that is no damage.
-pub(crate) fn read<D: Disk>(directory: &Directory<D>) -> Option<SegmentExtent> {
-    let note = directory.open(NAME).ok()?.read(0, BYTES as u64).ok()?;
+pub(crate) fn read<D: Disk>(directory: &Directory<D>, name: &str) -> Option<SegmentExtent> {
+    let note = directory.open(name).ok()?.read(0, BYTES as u64).ok()?;
     let mut note = &note[..];
     (note.get_u32_le() == crc32fast::hash(note)).then(|| SegmentExtent {
         number: note.get_u64_le(),

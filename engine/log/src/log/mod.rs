@@ -13,6 +13,7 @@ use crate::index::EntryIndex;
 use crate::job::{BackgroundChore, Chore, LogChore, SegmentExtent};
 use crate::pace::Pace;
 use crate::record::Record;
+use crate::reread::KeptNote;
 use crate::scrub::Extents;
 use crate::segment::{self, GROUP_HEADER_BYTES, Located};
 use crate::synced_end::SyncedEnd;
@@ -53,6 +54,7 @@ pub(crate) struct Content {
     pub metadata: Option<Vec<u8>>,
     pub committed: Option<Position>,
     pub lost_through: Position,
+    pub kept_note: Option<KeptNote>,
     /// Oldest first. The last is the active one.
     pub segments: VecDeque<SegmentStart>,
     pub checkpoint_index: u64,
@@ -147,6 +149,9 @@ impl<D: Disk> Log<D> {
                     self.state_size();
                 }
                 Job::LostThrough(position) => {
+                    if let Some(note) = self.content.kept_note.take() {
+                        note.delete(&self.directory)?;
+                    }
                     self.stage(Record::LostThrough(position));
                     self.content.lost_through = position;
                 }
@@ -326,6 +331,15 @@ impl<D: Disk> Log<D> {
     /// Says in the active segment that the log ends elsewhere than its records so far suggest.
     pub(crate) fn restate_end(&mut self) {
         self.stage(Record::EndAt(self.content.index.last()));
+    }
+
+    /// For a start that could not read the log's end. An earlier one's note covers this one's loss too.
+    pub(crate) fn keep_note(&mut self) -> Result<(), Error> {
+        if self.content.kept_note.is_none() {
+            self.end_group()?;
+            self.content.kept_note = KeptNote::keep(&self.directory, self.active.number)?;
+        }
+        Ok(())
     }
 
     /// The last step of recovery. Damage that it `found` is not reported a second time.

@@ -468,3 +468,27 @@ fn a_loss_that_was_made_up_for_is_not_reported_again_after_a_power_cut() {
         assert_eq!(open(&disk).recovered.lost_through, Position::default());
     }
 }
+
+#[test]
+fn an_end_that_could_not_be_read_is_known_again_until_the_loss_is_restated() {
+    let (disk, mut storage) = disk_with_entries(30);
+    let metadata = Job::Metadata("members".into());
+    run(&mut storage, vec![metadata, Job::Sync { token: 0 }]).unwrap();
+    disk.fail_reads();
+    let blind = open(&disk).recovered;
+    disk.heal_reads();
+    assert_eq!(
+        (blind.lost_through, blind.reread),
+        (Position::UNKNOWN, None)
+    );
+
+    let mut storage = open(&disk);
+    let reread = storage.recovered.reread.clone().unwrap();
+    assert_eq!(
+        (reread.reached.index, &reread.metadata[..]),
+        (30, &b"members"[..])
+    );
+    let restate = Job::LostThrough(Position::UNKNOWN);
+    run(&mut storage, vec![restate, Job::Sync { token: 0 }]).unwrap();
+    assert_eq!(open(&disk).recovered.reread, None);
+}

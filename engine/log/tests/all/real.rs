@@ -1,8 +1,8 @@
 //! The same log on the operating system's files.
 
-use worldkeep_log::{Done, Error, Job, Position, RealDisk, Storage};
+use worldkeep_log::{Config, Done, Error, Job, Position, RealDisk, Storage, peek_at_metadata};
 
-use crate::harness::{SMALL, Workload, append, check_readable, checkpoint_jobs, run};
+use crate::harness::{SMALL, Workload, append, check_readable, checkpoint_jobs, entry, run};
 
 #[test]
 fn a_real_directory_survives_reopening() {
@@ -57,4 +57,24 @@ fn a_deleted_directory_is_noticed_and_written_anew() {
     drop(storage);
     let recovered = open().recovered;
     assert_eq!((recovered.last().index, recovered.damage), (31, vec![]));
+}
+
+#[test]
+fn a_look_into_a_directory_finds_metadata_far_into_its_newest_segment() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = Config {
+        segment_bytes_min: 8 << 20,
+        ..Config::default()
+    };
+    let mut storage = Storage::open(RealDisk::open(directory.path()).unwrap(), config).unwrap();
+    let mut large = entry(1, 1);
+    large.data = vec![7; 5 << 20].into();
+    for job in [
+        Job::Metadata("earlier".into()),
+        Job::Append(vec![large]),
+        Job::Metadata("later".into()),
+    ] {
+        run(&mut storage, vec![job, Job::Sync { token: 0 }]).unwrap();
+    }
+    assert_eq!(peek_at_metadata(directory.path()).unwrap(), b"later");
 }
