@@ -47,4 +47,4 @@ Marking the newcomers' disks as copies' would have let them apply their whole lo
 In seven runs of real processes, the longest call around the switch took 50, 53, 57, 64, 72, 116 and 129 ms, where the longest of the two seconds before had taken 14 to 49 ms. No call failed, and there was no election.
 Those were debug builds with their disks in memory, on a machine whose load was about 100, with seven callers over HTTP. The switch is about ten syncs and round trips in a row, so real disks and zones will add to it.
 
-**What stays.** Each newcomer needs the other's answer to pass the restart rule. One that dies in those few hundred milliseconds stops the world until it is back, or an operator runs `go-on-without`.
+**What stayed.** Each newcomer needed the other's answer to pass the restart rule, so one that died in those few hundred milliseconds stopped the world. That was [mended later](bugs/growing-world-waits-for-a-newcomer.md).

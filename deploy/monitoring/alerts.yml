@@ -74,11 +74,11 @@ groups:
         annotations:
           summary: "No spare could take a voter's seat. `worldkeep status` names the machine to start or mend."
       - alert: WorldkeepSurvivesLess
-        expr: max by (job, loss) (worldkeep_survives{loss!="machine"}) < max by (job, loss) (max_over_time(worldkeep_survives[7d]))
+        expr: max by (job, loss) (worldkeep_survives) < max by (job, loss) (max_over_time(worldkeep_survives[7d]))
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The world would no longer survive the loss of a {{ $labels.loss }}. `worldkeep status` shows where each voter runs."
+          summary: "The world would no longer survive the loss of a {{ $labels.loss }}. `worldkeep status` shows where each voter runs, and whom it does not hear."
       - alert: WorldkeepCopyLags
         expr: max by (job, copy) (worldkeep_copy_lag_seconds) > 10
         for: 2m

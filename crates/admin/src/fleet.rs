@@ -183,7 +183,7 @@ impl Fleet {
         Ok(())
     }
 
-    /// Takes a world of one voter to the three in that voter's file. Returns their numbers once all work.
+    /// Takes a world of one voter to the three in that voter's file. Returns their numbers once any two could commit.
     pub fn grow(&self, progress: Progress<'_>) -> Result<Vec<u32>, FleetError> {
         let voter = self.primary()?;
         keep_trying(progress, || {
@@ -197,7 +197,10 @@ impl Fleet {
         .map_err(FleetError::of_change)?;
         let status = wait_for(voter, progress, |status| {
             let idle = status.voters.iter().find(|it| !it.is_working);
-            not_serving(status).or(idle.map(|it| format!("voter {} does not work yet", it.id)))
+            let idle = idle.map(|it| format!("voter {} does not work yet", it.id));
+            let apart = (status.survives.filter(|it| !it.machine))
+                .map(|_| "the voters do not all hear each other yet".to_owned());
+            not_serving(status).or(idle).or(apart)
         })?;
         Ok(status.voters.iter().map(|it| it.id).collect())
     }

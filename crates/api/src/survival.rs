@@ -19,9 +19,8 @@ fn differ(one: &Option<String>, other: &Option<String>) -> bool {
 }
 
 impl Survives {
-    /// Commits need two voters, so all three must work, and no two may be lost together.
-    pub fn of(voters: &[VoterStatus]) -> Self {
-        let machine = voters.iter().filter(|it| it.is_working).count() == 3;
+    /// `machine`: any two of the voters could commit together. For a place, no two may be lost together either.
+    pub fn of(voters: &[VoterStatus], machine: bool) -> Self {
         let all_pairs = |are_apart: fn(&VoterStatus, &VoterStatus) -> bool| {
             let later = |at: usize| voters[at + 1..].iter().map(move |it| (&voters[at], it));
             machine && ((0..voters.len()).flat_map(later)).all(|(one, other)| are_apart(one, other))
@@ -65,7 +64,9 @@ mod tests {
                 ..VoterStatus::default()
             }
         };
-        Vec::from_iter(Survives::of(&Vec::from_iter(voters.iter().map(voter))).each())
+        let voters = Vec::from_iter(voters.iter().map(voter));
+        let machine = voters.iter().filter(|it| it.is_working).count() == 3;
+        Vec::from_iter(Survives::of(&voters, machine).each())
     }
 
     #[test]

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use clap::Args;
 use serde_json::json;
-use worldkeep_admin::{ApiError, Fleet, Role, Status};
+use worldkeep_admin::{Api, ApiError, Fleet, Role, Status};
 use worldkeep_backup::utc;
 use worldkeep_schema::Timestamp;
 
@@ -29,6 +29,15 @@ pub struct AcceptLoss {
 impl AcceptLoss {
     pub fn run(self) -> Result<()> {
         let fleet = self.target.fleet();
+        if let Ok(fleet) = &fleet
+            && let statuses = fleet.statuses()
+            && let Some(halted) =
+                (statuses.iter()).position(|it| it.as_ref().is_ok_and(has_sibling))
+        {
+            (fleet.check_one_world(&statuses))
+                .context("name only the nodes of the world to keep, with --node")?;
+            return self.choose_world(fleet, &fleet.nodes[halted]);
+        }
         let kept = fleet.as_ref().ok().and_then(describe_kept);
         ensure!(
             self.accept_risk,
@@ -80,6 +89,29 @@ impl AcceptLoss {
             std::thread::sleep(POLL_PERIOD);
         }
     }
+
+    /// One node's word is enough, since it tells all the others.
+    fn choose_world(&self, fleet: &Fleet, halted: &Api) -> Result<()> {
+        let world = halted.status()?.world.unwrap_or_default();
+        let kept = describe_kept(fleet)
+            .map(|it| format!("; {it}"))
+            .unwrap_or_default();
+        ensure!(
+            self.accept_risk,
+            "two copies were promoted apart, and this lets world {world} go on{kept}.\n\
+             The calls that only the other world has confirmed are lost, so stop its nodes and keep their data directories.\n\
+             To go ahead, add --accept-risk."
+        );
+        let answer = halted.change("/v1/admin/accept-loss", &json!({}), "primary");
+        outcome::of(answer, SEE_STATUS)?;
+        outcome::show_done(format_args!(
+            "world {world} goes on, and the other stays halted{kept}"
+        ))
+    }
+}
+
+fn has_sibling(status: &Status) -> bool {
+    status.awaited().contains("another copy was promoted too")
 }
 
 /// What the voters that wait for consent have applied. They apply only what they know to be

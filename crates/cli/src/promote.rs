@@ -48,16 +48,40 @@ struct Copy {
 impl Promote {
     pub fn run(self) -> Result<()> {
         let mut copies = find_copies(&self.target.fleet()?)?;
-        copies.iter_mut().try_for_each(Copy::wait_until_applied)?;
+        copies.iter_mut().try_for_each(Copy::wait_for_silence)?;
         let voters = self.choose_voters(&copies)?;
-        let rank = |it: &&Copy| (it.status.log_end, voters.contains(&it.id));
-        let best = copies.iter().max_by_key(rank).expect("there is a copy");
+        let rank = |it: &&mut Copy| {
+            let Status {
+                log_end, disk_low, ..
+            } = it.status;
+            (
+                log_end,
+                voters.contains(&it.id),
+                !it.lacks_memory(),
+                !disk_low,
+            )
+        };
+        let best = copies.iter_mut().max_by_key(rank).expect("there is a copy");
+        best.wait_until_applied()?;
+        let best = best.id;
+        let best = copies
+            .iter()
+            .find(|it| it.id == best)
+            .expect("it is one of them");
         let (offset, time) = (best.status.offset, best.status.time);
         ensure!(
             voters.contains(&best.id),
             "nothing was changed: copy {} goes further than those named, to offset {offset}; name it too, or stop it",
             best.id
         );
+        if let Some(small) = (copies.iter()).find(|it| voters.contains(&it.id) && it.lacks_memory())
+        {
+            bail!(
+                "nothing was changed: copy {} is waiting for {}",
+                small.id,
+                small.status.awaited()
+            );
+        }
         let named = (self.offset).zip(self.time.map(jiff::Timestamp::as_microsecond));
         if named != Some((offset, time)) || !self.old_region_stopped {
             bail!(plan(
@@ -134,24 +158,55 @@ fn find_copies(fleet: &Fleet) -> Result<Vec<Copy>> {
 }
 
 impl Copy {
+    fn lacks_memory(&self) -> bool {
+        self.status.awaited().contains("more memory")
+    }
+
+    /// The copy that is promoted checks this too, but only for those that it can reach.
+    fn wait_for_silence(&mut self) -> Result<()> {
+        let (id, start) = (self.id, Instant::now());
+        keep_trying(|| {
+            let waited = start.elapsed();
+            self.status = self.node.status()?;
+            if let Some(primary) = self.status.primary {
+                bail!("copy {id} still follows voter {primary}, so its world is not lost");
+            }
+            let heard = self.last_heard().filter(|(_, ago)| *ago < SILENCE);
+            let Some((voter, _)) = heard else {
+                return Ok(None);
+            };
+            ensure!(
+                waited < 2 * SILENCE,
+                "copy {id} still hears voter {voter}; if its world is lost, stop it first"
+            );
+            Ok(Some(format!("copy {id} has just heard voter {voter}")))
+        })
+        .context("nothing was changed")
+    }
+
+    /// The voter or spare that it heard last, and how long ago.
+    fn last_heard(&self) -> Option<(u32, Duration)> {
+        let all = self.status.voters.iter().chain(&self.status.spares);
+        let heard = all.filter(|it| it.boot.is_some());
+        (heard
+            .filter_map(|it| Some((it.id, Duration::try_from_secs_f64(it.silent_seconds?).ok()?))))
+        .min_by_key(|(_, ago)| *ago)
+    }
+
     /// Only then is its offset that of its log's end.
     fn wait_until_applied(&mut self) -> Result<()> {
         let id = self.id;
         keep_trying(|| {
             let is_applied = self.status.log_applied == self.status.log_end;
             let before = std::mem::replace(&mut self.status, self.node.status()?);
-            let Status {
-                primary,
-                log_applied,
-                log_end,
-                ..
-            } = self.status;
-            if let Some(primary) = primary {
-                bail!("copy {id} still follows voter {primary}, so its world is not lost");
-            }
-            let is_done = is_applied && before.log_end == log_end;
-            Ok((!is_done)
-                .then(|| format!("copy {id} has applied entry {log_applied} of {log_end}")))
+            ensure!(
+                !self.lacks_memory(),
+                "copy {id} has the longest log, but is waiting for {}",
+                self.status.awaited()
+            );
+            let (applied, end) = (self.status.log_applied, self.status.log_end);
+            let is_done = is_applied && before.log_end == end;
+            Ok((!is_done).then(|| format!("copy {id} has applied entry {applied} of {end}")))
         })
         .context("nothing was changed")
     }
@@ -228,10 +283,10 @@ fn plan(best: &Copy, copies: &[Copy], voters: &[u32], is_misnamed: bool) -> Stri
         },
         best.id
     )];
-    let heard = (best.status.voters.iter()).filter(|it| it.boot.is_some());
+    let heard = copies.iter().filter_map(Copy::last_heard);
     lines.extend(
-        (heard.filter_map(|it| it.silent_seconds).reduce(f64::min))
-            .map(|seconds| format!("It last heard a voter {seconds:.0} s ago.")),
+        (heard.map(|(_, ago)| ago.as_secs_f64()).reduce(f64::min))
+            .map(|seconds| format!("The copies last heard a voter {seconds:.0} s ago.")),
     );
     let absent =
         (best.status.copies.iter()).filter(|it| copies.iter().all(|copy| copy.id != it.id));

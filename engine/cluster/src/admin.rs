@@ -36,7 +36,8 @@ pub enum Command {
     /// just before the process ends.
     PrepareToStop,
     /// Gives up the entries that this voter knows it has lost, and that no other voter has. Give it
-    /// to each voter that waits for this. **They may have been confirmed.**
+    /// to each voter that waits for this. **They may have been confirmed.** On a node that is halted
+    /// because two copies were promoted apart, it keeps this node's world, and gives up the other's calls.
     AcceptLoss,
     /// Makes this copy's log, which must end at `end`, that of a new world. Its `voters` are this copy,
     /// alone or with two others that have no more of the log. **The later commits of the earlier world
@@ -77,11 +78,21 @@ pub enum CommandError {
         .0.0, .1.0
     )]
     CopiesDiffer(VoterId, VoterId),
+    #[error(
+        "copy {} could not read all of its log, and may hold later calls; nothing was changed. \
+         If the fault has passed, restart it. Otherwise promote a single copy, and grow its world",
+        .0.0
+    )]
+    UnreadEntries(VoterId),
+    #[error("another copy was promoted too, and this node waits for an operator; see its status")]
+    HasSibling,
     #[error("this copy's log has changed, or is not yet applied; nothing was changed")]
     OtherEnd,
     #[error("this voter holds another history, and waits for an operator; see its status")]
     IsSetAside,
-    #[error("the spare, {0}, is not running or has yet to catch up")]
+    #[error(
+        "the spare, {0}, is not running, has yet to catch up, or does not hear the voters that would stay"
+    )]
     SpareNotReady(VoterId),
     #[error("the spare, {0}, still holds a world; stop it, and move its data directory aside")]
     SpareHasWorld(VoterId),
@@ -195,8 +206,10 @@ pub struct Status {
     pub voters: Vec<VoterStatus>,
     /// On a voter or the spare: the listed machines that have no seat.
     pub spares: Vec<VoterStatus>,
-    /// On the primary: one of them could take a seat now.
+    /// On the primary: one of them could take the seat of whichever voter fails.
     pub has_ready_spare: bool,
+    /// Any two voters could commit now without the third. Unknown to an edge, and beside an older release.
+    pub survives_any_machine: Option<bool>,
     /// On a machine that keeps the log: the copies that its configuration lists.
     pub copies: Vec<VoterStatus>,
     /// The configuration still lists the voters of the world that this one was promoted from.
@@ -242,7 +255,7 @@ pub struct VoterStatus {
     pub heard: Option<(worldkeep_schema::Moment, u64)>,
     /// As it last said.
     pub place: Place,
-    /// It has just said that it serves, and that its disk takes entries.
+    /// It has just said that it serves under this roster, and that its disk takes entries.
     pub is_working: bool,
     /// On a voter, for the spare or a copy: the age of the oldest commit that it has not synced.
     pub lag: Option<Duration>,

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use worldkeep_schema::Codec;
+use worldkeep_schema::{Codec, WorldId};
 
 use crate::roster::Roster;
 
@@ -165,6 +165,11 @@ pub enum ConfigError {
     Tuning(&'static str),
     #[error("the data directory belongs to {found}, but this node is {expected}")]
     ForeignDisk { expected: VoterId, found: VoterId },
+    #[error(
+        "the data directory has a log of world {0} and a checkpoint of world {1}, which were promoted apart; \
+         take out the files that do not belong there"
+    )]
+    FilesOfSiblings(WorldId, WorldId),
     #[error("the data directory was written by an incompatible version: {0}")]
     UnreadableDisk(String),
 }

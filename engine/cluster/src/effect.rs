@@ -79,6 +79,8 @@ pub enum Event {
     Lease(Option<(u64, Moment)>),
     /// A migration has freed or prepared this much memory, which a replay of the log would fill again.
     Freed(u64),
+    /// Whether the writer has yet to compile the world's module. A voter starts out so.
+    Compiling(bool),
     /// Committed state has reached this format level.
     FormatLevel(u32),
     /// An operator's command, answered by [`Effect::Reply`] with the same token.

@@ -12,6 +12,7 @@
 
 mod encoding;
 mod feed;
+mod trailing;
 
 use std::time::Duration;
 
@@ -22,11 +23,12 @@ use worldkeep_schema::{Codec, Timestamp, WorldId};
 use crate::incarnation::{Incarnation, Incarnations, Stamp};
 use crate::participation::{AbsenceReport, Participation};
 use crate::roster::Roster;
-use crate::voter::RememberedCommits;
+use crate::voter::{RememberedCommits, Siblings};
 use crate::wire_position::WirePosition;
 use crate::{EdgeId, Lane, Peer, Place, ProgramLevels, VoterId};
 pub(crate) use encoding::{decode, decode_entries, decode_level, encode};
 pub(crate) use feed::{BundleLabel, Calls, EdgeReport, LogExtent, Offer, Progress, SourceStatus};
+pub(crate) use trailing::Trailing;
 
 #[derive(Clone, Debug, Codec)]
 #[expect(
@@ -184,7 +186,7 @@ pub(crate) struct Candidacy {
     pub synced: WirePosition,
 }
 
-/// What a machine that keeps the log tells the others of itself, for operators.
+/// What a machine that keeps the log tells the others of itself.
 #[derive(Clone, Debug, Codec)]
 pub(crate) struct Profile {
     pub place: Place,
@@ -193,6 +195,22 @@ pub(crate) struct Profile {
     /// It has synced the world's commits up to this index.
     pub synced: u64,
     pub levels: ProgramLevels,
+    pub outlook: Trailing<Outlook>,
+}
+
+/// Whom a machine hears, and under which roster it says so.
+#[derive(Clone, Debug, Codec)]
+pub(crate) struct Outlook {
+    pub roster_version: u64,
+    /// The voters with which it could work now, as far as it can tell alone.
+    pub partners: Vec<VoterId>,
+    /// The voter or spare that its run heard last, and how long ago.
+    pub last_heard: Option<(VoterId, Duration)>,
+    pub has_run_for: Duration,
+    /// How far the entries may go that its disk holds and its log lacks.
+    pub unread_through: WirePosition,
+    /// As the primary, it could run no call yet.
+    pub is_compiling: bool,
 }
 
 /// A world that was promoted from a copy, and has taken the place of its roster's predecessors.
@@ -202,6 +220,7 @@ pub(crate) struct Succession {
     pub roster: Roster,
     /// Whether it may have had a primary. Only its own nodes can tell.
     pub has_begun: Option<bool>,
+    pub siblings: Trailing<Siblings>,
 }
 
 #[derive(Clone, Copy, Debug, Codec)]
@@ -394,6 +413,8 @@ pub(crate) struct RestartAnswer {
     pub coming_roster: Option<Roster>,
     /// Files that it could not read may hold more than this says.
     pub may_hide_entries: bool,
+    /// Its run has grown the world, and has seen no other claim to the asker's seat.
+    pub is_first_claim: Trailing<bool>,
 }
 
 /// Asks for the entries that follow `after`.

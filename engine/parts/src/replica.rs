@@ -7,9 +7,7 @@ use crate::{
     TraceNote,
 };
 use std::time::Duration;
-use worldkeep_cluster::{
-    CommandError, Effect, Event, Peer, Replica, Restore, Role, Status, TimeBounds, Watermark,
-};
+use worldkeep_cluster::{Effect, Event, Peer, Replica, Restore, Status, TimeBounds, Watermark};
 use worldkeep_schema::Codec;
 use worldkeep_schema::{Clock, Moment};
 use worldkeep_state::Input;
@@ -26,8 +24,6 @@ pub struct ReplicaPart {
     committed_reached: Option<Watermark>,
     /// The agreed time that the connection groups were last told.
     told_time: Option<TimeBounds>,
-    /// What a voter that cannot hold the world waits for. To the others it is as if it were paused.
-    halted_for: Option<String>,
 }
 
 impl ReplicaPart {
@@ -40,7 +36,6 @@ impl ReplicaPart {
             writer_reached: None,
             committed_reached: None,
             told_time: None,
-            halted_for: None,
         }
     }
 
@@ -49,15 +44,7 @@ impl ReplicaPart {
     }
 
     pub fn status(&self) -> Status {
-        let mut status = self.replica.status();
-        if self.halted_for.is_some() {
-            (status.serving, status.primary) = (false, None);
-            status.waiting_for.clone_from(&self.halted_for);
-            if status.role == Role::Primary {
-                status.role = Role::Standby;
-            }
-        }
-        status
+        self.replica.status()
     }
 
     /// For a caller that may be the first to reach this part after a pause.
@@ -73,7 +60,7 @@ impl ReplicaPart {
 
     /// As [`Replica::has_primary`].
     pub fn has_primary(&self) -> bool {
-        self.replica.has_primary() && self.halted_for.is_none()
+        self.replica.has_primary()
     }
 
     /// How long this node's players can wait for a commit at no cost to them.
@@ -182,13 +169,6 @@ impl Part for ReplicaPart {
     type Message = ToReplica;
 
     fn handle(&mut self, clock: Clock, message: ToReplica, mail_out: &mut MailOut) {
-        if self.halted_for.is_some() {
-            if let ToReplica::Event(Event::Command { token, .. }) = message {
-                let result = Err(CommandError::NoRoom);
-                mail_out.push(Mail::Reply { token, result });
-            }
-            return;
-        }
         self.replica.set_wall_clock(clock);
         if let ToReplica::WriterChecksum(position, checksum)
         | ToReplica::Event(Event::Checksum { position, checksum }) = message
@@ -205,10 +185,6 @@ impl Part for ReplicaPart {
             ToReplica::Event(event) => return self.replica.handle(clock.now, event),
             ToReplica::WriterChecksum(..) => {}
             ToReplica::Occupancy(group, occupancy) => self.spread.set_occupancy(group, occupancy),
-            ToReplica::NoRoom(reason) if self.has_writer() => {
-                self.halted_for = Some(reason);
-                mail_out.push(Mail::Writer(ToWriter::Effect(Effect::Follow)));
-            }
             ToReplica::NoRoom(reason) => {
                 self.replica.set_time(clock.now);
                 self.replica.give_up_world(reason);
@@ -226,9 +202,6 @@ impl Part for ReplicaPart {
     }
 
     fn poll(&mut self, clock: Clock, mail_out: &mut MailOut) -> Option<Moment> {
-        if self.halted_for.is_some() {
-            return None;
-        }
         self.replica.set_wall_clock(clock);
         let wake = self.replica.advance(clock.now);
         let ask_at = self.spread.advance(clock.now, &mut self.replica, mail_out);

@@ -20,6 +20,8 @@ pub struct WriterPart {
     lacks_world: bool,
     /// Once true, the copy is unusable, and this does nothing more.
     has_failed: bool,
+    /// As the replica was last told.
+    is_compiling: bool,
     world_clock: WorldClock,
 }
 
@@ -34,6 +36,7 @@ impl WriterPart {
             lacks_module: false,
             lacks_world: false,
             has_failed: false,
+            is_compiling: true,
             world_clock: WorldClock::default(),
         }
     }
@@ -185,6 +188,10 @@ impl Part for WriterPart {
                 }
                 WriterEffect::Log(line) => Mail::ModuleLog(line),
             });
+        }
+        let is_compiling = self.writer.stats().logic_pending;
+        if std::mem::replace(&mut self.is_compiling, is_compiling) != is_compiling {
+            mail_out.push(Event::Compiling(is_compiling).into());
         }
         let catalog = self.writer.new_catalog();
         mail_out.extend(catalog.map(|it| Mail::Intake(ToIntake::Catalog(it.into()))));

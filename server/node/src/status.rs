@@ -237,7 +237,9 @@ fn of_replica(replica: cluster::Status, uptime: Duration) -> Status {
         serving: replica.serving,
         waiting_for: replica.waiting_for,
         erased: replica.erased.map(|erased| erased.to_string()),
-        survives: (replica.serving && replica.role.is_voter()).then(|| Survives::of(&voters)),
+        survives: (replica.survives_any_machine)
+            .filter(|_| replica.serving && replica.role.is_voter())
+            .map(|machine| Survives::of(&voters, machine)),
         voters,
         copies: replica.copies.into_iter().map(voter).collect(),
         is_file_outdated: replica.is_file_outdated,

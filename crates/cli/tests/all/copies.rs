@@ -196,3 +196,56 @@ fn accept_loss_says_from_what_time_on_commits_are_lost() {
     world.cluster.wait_until_compiled().unwrap();
     assert_eq!(buy(&world, 0), 2);
 }
+
+fn promote_alone(world: &World, id: &str) {
+    let plan = refusal(world, &["promote", "--voters", id], "To go ahead");
+    let (_, consent) = plan.trim().split_once("To go ahead, add ").unwrap();
+    world.run_once_accepted(&Vec::from_iter(
+        ["promote"].into_iter().chain(consent.split(' ')),
+    ));
+}
+
+#[test]
+fn two_copies_that_were_promoted_apart_halt_until_an_operator_keeps_one() {
+    let mut world = World::start(options().copies(2));
+    assert_eq!(buy(&world, 3), 1);
+    world.cluster.wait_until_agreed().unwrap();
+    [0, 1, 2, 4]
+        .into_iter()
+        .for_each(|node| world.cluster.kill(node));
+    promote_alone(&world, "4");
+    assert_eq!(buy(&world, 3), 2);
+    let kept = world.cluster.admin(3).status().unwrap().offset;
+    world.cluster.kill(3);
+    world.cluster.restart(4).unwrap();
+    promote_alone(&world, "5");
+
+    world.cluster.restart(3).unwrap();
+    for node in [3, 4] {
+        eventually("the halt", || {
+            let status = world.cluster.admin(node).status().ok()?;
+            (!status.serving && status.awaited().contains("was promoted too")).then_some(())
+        });
+    }
+    fails(
+        &mut world.command(&["accept-loss", "--accept-risk"]),
+        "different worlds",
+    );
+    world.cluster.kill(4);
+    refusal(&world, &["accept-loss"], &format!("up to offset {kept},"));
+    assert!(
+        world
+            .run(&["accept-loss", "--accept-risk"])
+            .contains("goes on")
+    );
+    world.cluster.restart(4).unwrap();
+    eventually("word of the choice", || {
+        let status = world.cluster.admin(4).status().ok()?;
+        status.awaited().contains("was chosen").then_some(())
+    });
+    eventually("the chosen world", || {
+        let status = world.cluster.admin(3).status().ok()?;
+        (status.serving && !status.lacks_logic).then_some(())
+    });
+    assert_eq!(buy(&world, 3), 3);
+}

@@ -204,6 +204,7 @@ impl Edge {
             | Event::Misdialled(_)
             | Event::Disk(_)
             | Event::Freed(_)
+            | Event::Compiling(_)
             | Event::Propose { .. }
             | Event::ImageChunk { .. } => {}
         }
@@ -651,6 +652,7 @@ impl Edge {
                 .collect(),
             spares: Vec::new(),
             has_ready_spare: false,
+            survives_any_machine: None,
             copies: Vec::new(),
             is_file_outdated: self.contacts.is_file_outdated(),
             source: self.upstream.main(),

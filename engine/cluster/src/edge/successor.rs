@@ -6,6 +6,7 @@
 use super::Edge;
 use crate::Fatal;
 use crate::context::Context;
+use crate::kinship::Kinship;
 use crate::voter::RememberedCommits;
 use crate::wire::{Message, Succession};
 
@@ -40,7 +41,8 @@ impl Edge {
     }
 
     pub fn hear_of_successor(&self, cx: &mut Context, succession: &Succession) {
-        if let Some(own) = cx.world.and_then(|own| succession.roster.predecessor(own)) {
+        let theirs = (succession.world, Some(&succession.roster));
+        if let Some(Kinship::Later(own)) = cx.world.map(|own| Kinship::of((own, None), theirs)) {
             let (world, after) = (succession.world, own.end.0.index);
             cx.stop(Fatal::Succeeded { world, after });
         }

@@ -3,7 +3,7 @@
 //! 1. It asks the other voters whether the seat is free. One that still hears the holder first has
 //!    that echo the question. An echo proves that two processes are running, and the asker stops.
 //!    Only a holder that has passed the restart rule echoes, so the asker's disk is not needed.
-//! 2. Once all have said yes, save one that is [out](super::absence),
+//! 2. Once all have said yes, save one that is [out](super::absence) or as [new](super::growth) as itself,
 //!    it claims the next incarnation, which shuts the earlier run out of
 //!    every voter that hears of it.
 //! 3. It waits until one of them has synced the claim. The restart rule then counts only answers
@@ -230,7 +230,8 @@ impl SeatClaims {
     pub fn undecided(&self, store: &VoterStore, membership: &Membership) -> Vec<VoterId> {
         let has_said = |id: &VoterId| match &self.step {
             ClaimStage::Asking { free, .. } => {
-                free.contains(id) || store.goes_on_without == Some(*id)
+                free.contains(id)
+                    || [store.goes_on_without, store.fellow_newcomer].contains(&Some(*id))
             }
             ClaimStage::Claimed | ClaimStage::Held => false,
         };

@@ -53,11 +53,16 @@ pub(super) enum Awaited {
 impl Voter {
     pub(super) fn command(&mut self, cx: &mut Context, token: u64, command: Command) {
         let accepted = match command {
+            _ if self.no_room.is_some() => Err(CommandError::NoRoom),
             Command::PrepareToStop if self.clean_stop.is_none() => {
                 return self.begin_clean_stop(cx, token);
             }
             Command::PrepareToStop => Err(CommandError::Busy),
             _ if self.is_set_aside() => Err(CommandError::IsSetAside),
+            Command::AcceptLoss if self.is_halted() && self.pending.is_none() => {
+                Ok(self.choose_own_world(cx))
+            }
+            _ if self.is_halted() => Err(CommandError::HasSibling),
             // It may take long, and must not keep the others waiting.
             Command::Purge if self.gate.released().is_some() => {
                 return self.purges.begin(cx, token, self.gate.boundary().index);
@@ -145,7 +150,11 @@ impl Voter {
         let to = match to {
             None => (primary.heirs(cx))
                 .max_by_key(|(seat, it)| {
-                    (it.fit, !it.disk_low, consensus.raft_core().matched(*seat))
+                    (
+                        it.fit,
+                        !it.disk_low,
+                        primary.promptness(*seat, consensus.raft_core()),
+                    )
                 })
                 .map(|(seat, _)| seat),
             // It is so already, as an operator finds who repeats the command.
@@ -211,7 +220,7 @@ impl Voter {
             .spares()
             .any(|spare| spare.id == new.id)
         {
-            let ready = self.ready_spare(cx).filter(|spare| spare.id == new.id);
+            let ready = self.spare_for(cx, seat).filter(|spare| spare.id == new.id);
             ready.ok_or(CommandError::SpareNotReady(new.id))?;
         } else if new.id <= roster.highest_id() {
             return Err(CommandError::IdTooLow(roster.highest_id()));

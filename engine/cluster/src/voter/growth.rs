@@ -7,6 +7,11 @@
 //! 3. The roster is in force once that entry is on the voter's disk. The newcomers hear of it, and
 //!    follow the restart rule. The voter stays the primary if they are quick.
 //!
+//! That rule asks both others, since either may hold what the seat's earlier runs acknowledged. A
+//! newcomer needs only the first voter's answer if there were none: its own run has followed that voter
+//! while it was alone, and that voter's run has seen no other claim to the seat. So the world does not
+//! wait for a newcomer that fails.
+//!
 //! So whatever the voter has committed alone is on all three disks. But its own disk may later go
 //! back to a time when it was alone, and only its file then shows otherwise. So while the file lists
 //! newcomers, it starts only when both have answered that they have no seats.
@@ -23,6 +28,7 @@ use super::seat_change::{SeatChange, Witness};
 use super::store::VoterStore;
 use super::{Phase, Voter};
 use crate::context::Context;
+use crate::incarnation::Incarnations;
 use crate::roster::Roster;
 use crate::wire::Candidacy;
 use crate::{CommandError, Member, VoterId};
@@ -53,6 +59,20 @@ impl Candidacies {
 
     fn are_level(&self, cx: &Context, grown: &Roster, end: Position) -> bool {
         (self.of(cx, grown)).all(|(_, it)| it.is_some_and(|it| it.is_ready && it.synced.0 == end))
+    }
+}
+
+/// On the voter that has grown the world in this run: the newcomers whose seats have had one claim at most.
+#[derive(Default)]
+pub(super) struct FirstClaims(Vec<VoterId>);
+
+impl FirstClaims {
+    pub fn include(&self, voter: VoterId) -> bool {
+        self.0.contains(&voter)
+    }
+
+    pub fn note_claims(&mut self, before: Incarnations, after: Incarnations) {
+        (self.0).retain(|id| before.of(*id).is_none_or(|it| after.of(*id) == Some(it)));
     }
 }
 
@@ -152,13 +172,30 @@ impl Voter {
         }
     }
 
+    /// For a machine that has followed the voter of `before`, and has just got a seat.
+    pub(super) fn note_fellow_newcomer(&mut self, before: &Roster) {
+        let fellow = |now: &Roster| {
+            let (first, own) = (now.seat(before.sole_voter()?)?, self.store.seat()?);
+            now.voter(own.third(first))
+        };
+        self.store.fellow_newcomer = self.store.roster().and_then(fellow);
+    }
+
     /// For the voter that was the only one until now.
     pub(super) fn note_growth(&mut self, cx: &mut Context) {
         tracing::info!("the world has three voters");
         self.membership.candidacies = Candidacies::default();
         match &mut self.phase {
             Phase::Running(consensus) if !consensus.raft_core().is_alone() => {
-                consensus.welcome_standbys(cx, &self.store)
+                consensus.welcome_standbys(cx, &self.store);
+                let newcomers = self
+                    .store
+                    .roster()
+                    .iter()
+                    .flat_map(|it| it.members().skip(1))
+                    .map(|it| it.id)
+                    .collect();
+                self.restart.first_claims = FirstClaims(newcomers);
             }
             // It did not know, so what it has decided alone since its start does not count.
             _ => {

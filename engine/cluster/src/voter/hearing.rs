@@ -47,6 +47,10 @@ impl Hearing {
         cx.is_recent(self.heard_at.get(&voter).copied(), cx.tuning.missed_after())
     }
 
+    pub fn run_time(&self, cx: &Context) -> Duration {
+        cx.now.since(self.started_at)
+    }
+
     pub fn has_run_for(&self, cx: &Context, time: Duration) -> bool {
         !cx.is_recent(Some(self.started_at), time)
     }

@@ -98,6 +98,8 @@ pub(super) struct Loss {
     pub is_forked: bool,
     pub branch: Option<Branch>,
     is_spare_ahead: bool,
+    /// One of them could not read all of its files.
+    is_unread: bool,
 }
 
 /// The longest log among those that know of more, if the best log would replace its end. That may be
@@ -123,6 +125,7 @@ impl Loss {
             voters,
             is_certain,
             is_spare_ahead: false,
+            is_unread: short().any(|it| it.may_hide_entries),
             is_final: short().all(|disk_summary| disk_summary.end == kept),
             is_forked: Fork::find(disk_summaries).is_some(),
             branch: (short().max_by_key(|it| (it.end, it.voter)))
@@ -174,6 +177,7 @@ impl Loss {
             true => {
                 "restart or empty each voter with unreadable files, after which the longer log of the spare or a copy is taken, "
             }
+            false if self.is_unread => "restart each voter whose files can be read again, ",
             false => "",
         };
         format!(

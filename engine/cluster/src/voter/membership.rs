@@ -49,9 +49,10 @@ impl Membership {
             return RosterVerdict::Ignore;
         }
         self.contacts.follow_promotion(roster);
-        let may_be_spare = self.contacts.first_spare().is_some()
-            && !Roster::merged(store.roster(), roster.clone()).has_expelled(id);
-        if self.contacts.lists_copy(id) && roster.seat(id).is_some() {
+        // The log also holds rosters that have been overtaken.
+        let merged = Roster::merged(store.roster(), roster.clone());
+        let may_be_spare = self.contacts.first_spare().is_some() && !merged.has_expelled(id);
+        if self.contacts.lists_copy(id) && merged.seat(id).is_some() {
             RosterVerdict::Stop(Fatal::CopyHasSeat(id))
         } else if roster.shuts_out(id) && !may_be_spare && !store.is_of_copy() {
             RosterVerdict::Stop(Fatal::Removed(id))

@@ -10,6 +10,7 @@ use super::other_history::would_erase_commits;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::incarnation::Stamp;
+use crate::kinship::Kinship;
 use crate::roster::Roster;
 use crate::wire::{self, Message, Raft, Received, RestartAnswer};
 use crate::wire_position::WirePosition;
@@ -39,7 +40,7 @@ impl Voter {
                 .others(self.store.id())
                 .any(|it| it == voter)
         {
-            self.profiles.hear(cx, voter, profile.clone());
+            self.hear_profile(cx, voter, profile);
         }
         match from {
             Peer::Voter(voter) if self.screen_set_aside(cx, voter, &received.message) => {}
@@ -64,8 +65,11 @@ impl Voter {
 
     /// An edge of another world is still made an offer, from which it learns of this one.
     pub fn heard_other_world(&mut self, cx: &mut Context, from: Peer, received: &Received) {
-        let predecessor = |world| self.store.roster()?.predecessor(world);
-        if received.world.and_then(predecessor).is_some() {
+        let is_related = |(own, world): (&Lineage, WorldId)| {
+            own.kinship(world, None) == Kinship::Earlier
+                || matches!(from, Peer::Voter(_)) && self.store.siblings().include(world)
+        };
+        if (self.store.lineage().zip(received.world)).is_some_and(is_related) {
             self.tell_of_succession(cx, from);
         } else if let (Peer::Edge(edge), Message::Seek(_)) = (from, &received.message) {
             self.offer(cx, edge);
@@ -200,6 +204,7 @@ impl Voter {
 
     /// Returns whether the message passed between the holders of two seats.
     fn hear_stamp(&mut self, cx: &mut Context, from: VoterId, stamp: Stamp) -> bool {
+        let before = self.store.incarnations();
         match self
             .restart
             .claims
@@ -212,6 +217,7 @@ impl Voter {
             _ => {}
         }
         let known = self.store.incarnations();
+        self.restart.first_claims.note_claims(before, known);
         stamp.is_from_holder(from, known) && stamp.is_for(self.store.id(), cx.boot, known)
     }
 
@@ -253,6 +259,10 @@ impl Voter {
                         primary.standby(seat).resends.confirm(Moment(sent_at));
                     }
                     self.take_pong_as_receipt(cx, from, Moment(sent_at));
+                    // A command that names the spare would be refused until the primary knows.
+                    if self.profiles.note_answer(cx, from) && self.store.seat().is_none() {
+                        self.queries.ask_now(cx);
+                    }
                 }
             }
             (Message::Checkup(checkup), _) => {
@@ -443,6 +453,7 @@ impl Voter {
                     word: self.restart.reported_commit.to_tell(&self.store),
                     coming_roster: self.store.coming_roster(),
                     may_hide_entries: self.store.may_hide_entries(),
+                    is_first_claim: self.restart.first_claims.include(voter).into(),
                 }),
             );
         }

@@ -1,7 +1,9 @@
 //! What a voter stores about itself and its world, in its log and in each checkpoint.
 
 use super::remembered_commits::RememberedCommits;
+use super::siblings::Siblings;
 use crate::incarnation::Incarnations;
+use crate::kinship::Kinship;
 use crate::participation::Participations;
 use crate::roster::Roster;
 use crate::wire_position::WirePosition;
@@ -14,6 +16,9 @@ use worldkeep_schema::{
 
 const FORMAT: u8 = 3;
 const FORMAT_WITH_LEVEL: u8 = 3;
+/// The level, the siblings, and then all of format 3. Only a disk that knows of a sibling has it.
+const FORMAT_WITH_SIBLINGS: u8 = 4;
+const LEVEL_WITH_SIBLINGS: u32 = 6;
 /// A vote for nobody, which cannot be given again.
 pub(super) const VOTE_SPENT: u64 = u64::MAX;
 
@@ -82,7 +87,30 @@ impl Metadata {
             .ok_or(ConfigError::ForeignDisk { expected, found })
     }
 
-    pub(super) fn read(stored: &[u8]) -> Result<Self, ConfigError> {
+    /// Below the level that has them, the siblings are left out.
+    pub(super) fn to_stored(&self, siblings: &Siblings) -> Bytes {
+        if siblings.is_empty() || self.format_level < LEVEL_WITH_SIBLINGS {
+            return to_stored(self);
+        }
+        let mut stored = vec![FORMAT_WITH_SIBLINGS];
+        (self.format_level, siblings.clone()).encode(&mut stored);
+        self.encode(&mut stored);
+        stored.into()
+    }
+
+    pub(super) fn read_with_siblings(stored: &[u8]) -> Result<(Self, Siblings), ConfigError> {
+        if stored.first() != Some(&FORMAT_WITH_SIBLINGS) {
+            return Ok((Self::read_without_siblings(stored)?, Siblings::default()));
+        }
+        let (_, siblings, metadata): (u32, _, _) = from_stored(stored)?;
+        Ok((metadata, siblings))
+    }
+
+    fn read(stored: &[u8]) -> Result<Self, ConfigError> {
+        Ok(Self::read_with_siblings(stored)?.0)
+    }
+
+    fn read_without_siblings(stored: &[u8]) -> Result<Self, ConfigError> {
         let since_format_1 = |(id, lineage, term, vote)| Self {
             lineage,
             term,
@@ -139,6 +167,11 @@ pub(super) struct Lineage {
 }
 
 impl Lineage {
+    /// What another world is to this one.
+    pub fn kinship(&self, world: WorldId, roster: Option<&Roster>) -> Kinship {
+        Kinship::of((self.world, Some(&self.roster)), (world, roster))
+    }
+
     /// The files of a promoted world go on from those of its predecessors, so all go by one name.
     fn first_world(&self) -> String {
         let first = self.roster.predecessors().first();
@@ -174,11 +207,11 @@ pub(super) fn to_stored(value: &impl Codec) -> Bytes {
 fn from_stored<T: Codec>(stored: &[u8]) -> Result<T, ConfigError> {
     let mut reader = Reader::new(stored);
     match reader.byte() {
-        Ok(1..=FORMAT) => {
+        Ok(1..=FORMAT_WITH_SIBLINGS) => {
             T::from_bytes(reader.rest()).map_err(|e| ConfigError::UnreadableDisk(e.to_string()))
         }
         _ => Err(ConfigError::UnreadableDisk(format!(
-            "its format is not between 1 and {FORMAT}"
+            "its format is not between 1 and {FORMAT_WITH_SIBLINGS}"
         ))),
     }
 }
@@ -223,4 +256,27 @@ pub fn check_metadata(
         return Err(ConfigError::NotGrown(id));
     }
     config.check_disk(id, &roster, metadata.is_of_copy)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn siblings_are_stored_from_their_level_on_and_no_spoiled_bytes_panic() {
+        let siblings = Siblings::default().seen_from(WorldId([1; 16]), WorldId([2; 16]));
+        let mut metadata = Metadata::new(VoterId(1));
+        assert_eq!(metadata.to_stored(&siblings), to_stored(&metadata));
+        metadata.format_level = LEVEL_WITH_SIBLINGS;
+        let stored = metadata.to_stored(&siblings);
+        assert_eq!(level_of_log(&stored), LEVEL_WITH_SIBLINGS);
+        assert_eq!(Metadata::read_with_siblings(&stored).unwrap().1, siblings);
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..20_000 {
+            let mut spoiled = stored[..random.usize(2..=stored.len())].to_vec();
+            let place = random.usize(1..spoiled.len());
+            spoiled[place] = random.u8(..);
+            _ = Metadata::read_with_siblings(&spoiled);
+        }
+    }
 }

@@ -23,6 +23,7 @@ mod election;
 mod fork;
 mod founding;
 mod growth;
+mod halt;
 mod hearing;
 mod joining;
 mod log_holds;
@@ -41,15 +42,18 @@ mod purge;
 mod queries;
 mod raft_core;
 mod raft_messages;
+mod readiness;
 mod recovery;
 mod remembered_commits;
 mod repair;
 mod reported_commit;
 mod resends;
 mod restart;
+mod rounds;
 mod seat_change;
 mod seat_offers;
 mod set_aside;
+mod siblings;
 mod spare;
 mod stand_in;
 mod status;
@@ -73,7 +77,7 @@ use crate::inputs::Inputs;
 pub(crate) use crate::participation::Participation;
 use crate::roster::{Roster, Seat};
 use crate::uplink::Uplink;
-use crate::wire::{Health, Message};
+use crate::wire::Health;
 use crate::{Config, ConfigError, Event, Peer, Place, Role, VoterId};
 use absence::Urgency;
 use checkpoints::Checkpoints;
@@ -98,6 +102,7 @@ pub(crate) use remembered_commits::RememberedCommits;
 use repair::Repairs;
 use reported_commit::Standing;
 use restart::Restart;
+pub(crate) use siblings::Siblings;
 use spare::Spare;
 use store::VoterStore;
 
@@ -110,6 +115,9 @@ pub(crate) struct Voter {
     banned_at: Option<Moment>,
     /// It has a new seat and still serves as it did as the spare, but has not yet caught up with a primary in that seat.
     is_taking_seat: bool,
+    /// What it waits for, if it cannot hold the world.
+    no_room: Option<String>,
+    is_compiling: bool,
     checkpoints: Checkpoints,
     loader: Option<Loader>,
     uploads: Uploads,
@@ -224,6 +232,8 @@ impl Voter {
             membership,
             banned_at: None,
             is_taking_seat: false,
+            no_room: None,
+            is_compiling: true,
             store,
             checkpoints,
             loader,
@@ -301,6 +311,7 @@ impl Voter {
             Event::Checksum { position, checksum } => self.gate.checksums.taken(position, checksum),
             Event::Reached(watermark) => self.gate.reached(watermark),
             Event::Freed(bytes) => self.checkpoints.freed(bytes),
+            Event::Compiling(is_compiling) => self.is_compiling = is_compiling,
             Event::FormatLevel(level) => self.store.raise_format_level(cx, level),
             Event::Lease(lease) => self.reporter.set_lease(lease),
             Event::Command { token, command } => self.command(cx, token, command),
@@ -334,7 +345,9 @@ impl Voter {
         if was_spare != self.membership.is_follower(&self.store)
             || tenure.is_some() && tenure != self.store.tenure()
         {
+            let has_followed = was_spare && self.phase.contact().is_some();
             self.begin_afresh(cx);
+            (before.iter().filter(|_| has_followed)).for_each(|it| self.note_fellow_newcomer(it));
         } else if was_sole_voter && !self.store.is_sole_voter() {
             self.note_growth(cx);
         } else if let (Phase::Running(consensus), Some(before), Some(after)) =
@@ -363,6 +376,7 @@ impl Voter {
         if let Some(primary) = self.phase.primary_mut() {
             primary.stop_leading(cx);
         }
+        self.restart.first_claims = Default::default();
         self.phase = Phase::first(cx, &self.store, &self.membership);
     }
 
@@ -383,9 +397,14 @@ impl Voter {
     /// The index up to which the log is known to be durable.
     fn durable(&self) -> u64 {
         let checkpointed = self.checkpoints.position().unwrap_or_default().index;
+        // An operator who is to choose between two worlds must see how far each has got.
+        let has_rival = || self.store.siblings().rival().is_some();
         match &self.phase {
             Phase::Running(consensus) => consensus.raft_core().commit(),
-            Phase::Recovering(recovery) if !recovery.shows_commits() => checkpointed,
+            Phase::Recovering(_) if has_rival() && self.store.is_sole_voter() => {
+                self.store.synced_index()
+            }
+            Phase::Recovering(it) if !it.shows_commits() && !has_rival() => checkpointed,
             Phase::Recovering(_) | Phase::Spare(_) => {
                 checkpointed.max(self.store.committed().index)
             }
@@ -422,16 +441,9 @@ impl Voter {
             self.enter_first_phase(cx);
         }
         self.store.must_save_log_first = self.must_save_log_first(cx);
-        if let Phase::Spare(spare) = &mut self.phase {
-            let is_current = self.gate.is_serving() && !self.gate.is_lagging(cx);
-            spare.advance(cx, &mut self.store, &self.checkpoints, is_current);
-            spare.offer_candidacy(cx, &self.store, &self.membership.contacts, is_current);
-        } else {
-            self.look_for_missing_commit(cx);
+        if !self.is_halted() {
+            self.take_part(cx);
         }
-        self.place_primary(cx);
-        self.agree(cx);
-        self.track_absences(cx);
         self.advance_clean_stop(cx);
         self.lead_spare(cx);
         // Ahead of the sync, so that no call of a term is acknowledged before its remembered commit is on disk.
@@ -448,10 +460,24 @@ impl Voter {
         self.store.flush(cx);
     }
 
+    fn take_part(&mut self, cx: &mut Context) {
+        if let Phase::Spare(spare) = &mut self.phase {
+            let is_current = self.gate.is_serving() && !self.gate.is_lagging(cx);
+            spare.advance(cx, &mut self.store, &self.checkpoints, is_current);
+            spare.offer_candidacy(cx, &self.store, &self.membership.contacts, is_current);
+        } else {
+            self.look_for_missing_commit(cx);
+        }
+        self.place_primary(cx);
+        self.agree(cx);
+        self.track_absences(cx);
+    }
+
     fn look_for_missing_commit(&mut self, cx: &mut Context) {
         let consensus = self.phase.consensus();
         let standing = Standing {
             is_serving: self.gate.is_serving(),
+            is_checked: consensus.is_some(),
             follows_primary: self.primary_id(cx).is_some()
                 && consensus.is_none_or(|it| it.role() != Role::Candidate),
             is_forked: matches!(&self.phase, Phase::Recovering(it) if it.has_found_fork()),
@@ -512,7 +538,7 @@ impl Voter {
             if !self.gate.is_serving() {
                 self.gate.require(self.store.log.end());
             }
-            self.membership.absences = Default::default();
+            (self.membership.absences, self.store.fellow_newcomer) = Default::default();
             // What was released may be pruned, and the library needs the log from its commit on.
             let released = Some(self.gate.boundary()).filter(|it| self.store.log.holds(*it));
             let commit = durable.max(released.unwrap_or_default().index);
@@ -549,6 +575,7 @@ impl Voter {
     }
 
     fn release_entries(&mut self, cx: &mut Context) {
+        self.loader.take_if(|_| self.no_room.is_some());
         if self
             .loader
             .take_if(|loader| loader.advance(cx, &mut self.gate))
@@ -584,53 +611,6 @@ impl Voter {
             && primary.lead_if_ready(cx, self.gate.released(), unbroken_after)
         {
             consensus.announce(cx, &self.store, None);
-        }
-    }
-
-    fn serve_voters(&mut self, cx: &mut Context) {
-        self.answer_queries(cx);
-        let commit = (self.phase.term_led()).and_then(|_| self.store.log.position(self.durable()));
-        self.copy_requests
-            .retain(|to, request| !request.answer(cx, &self.store, &self.checkpoints, commit, *to));
-        let is_urgent = self.awaits_roster()
-            || self.membership.contacts.former().next().is_some()
-            || self.clean_stop.is_some()
-            || matches!(self.phase, Phase::Recovering(_))
-                && self.restart.listens_for_followers(cx, &self.membership);
-        let period = if is_urgent {
-            cx.tuning.heartbeat
-        } else {
-            cx.tuning.query_period()
-        };
-        if self.queries.is_round_due(cx, period) {
-            self.keep_links(cx);
-            self.profiles.thin_out(cx);
-            for voter in self.membership.contacts.former() {
-                self.queries.tell(voter);
-            }
-            for other in self.membership.contacts.others(self.store.id()) {
-                if !self.membership.hearing.has_just_heard(cx, other) {
-                    self.tell_of_succession(cx, other);
-                }
-                cx.send(
-                    other,
-                    Message::Query {
-                        nonce: (self.restart.reported_commit.nonce_for(&self.store, other))
-                            .unwrap_or_else(|| {
-                                self.membership.absences.challenge_for(&self.store, other)
-                            }),
-                        is_restart: false,
-                        roster: self.store.roster().cloned(),
-                        has_primary: self.primary_id(cx).is_some(),
-                        commits: self
-                            .restart
-                            .reports
-                            .commits_to_compare(&self.store, &self.membership.contacts),
-                        is_set_aside: false,
-                        profile: Some(self.profile(cx)),
-                    },
-                );
-            }
         }
     }
 }

@@ -57,6 +57,8 @@ pub(super) struct Standby {
     pub heard_at: Option<Moment>,
     pub health: Health,
     pub fit_at: Option<Moment>,
+    /// It is fit all the same, or it could lose its seat, and a sick primary could find no successor.
+    pub is_compiling: bool,
     /// What it wants echoed with word of the primary's syncs.
     pub challenge: Option<u64>,
     /// The highest commit index that it was sent, or could work out.
@@ -228,11 +230,16 @@ impl Primary {
         }
     }
 
-    /// The fit standby that is furthest along.
+    /// Orders standbys that are equally well by how soon they would run calls.
+    pub fn promptness(&self, seat: Seat, raft_core: &RaftCore) -> impl Ord + use<> {
+        (!self.standbys[seat.0].is_compiling, raft_core.matched(seat))
+    }
+
+    /// The fit standby that would run calls soonest.
     pub fn best_successor(&self, cx: &Context, raft_core: &RaftCore) -> Option<Seat> {
         let fit = self.active(cx).filter(|(_, health)| health.fit);
         fit.map(|(seat, _)| seat)
-            .max_by_key(|seat| raft_core.matched(*seat))
+            .max_by_key(|seat| self.promptness(*seat, raft_core))
     }
 
     /// The standbys that a command may make the primary. None serves until this voter leads, so
@@ -315,7 +322,8 @@ impl Primary {
             let working = (self.active(cx)).filter(|(seat, health)| {
                 !health.disk_stalled && is_quicker(*seat) && (hears_both || has_standby(*seat))
             });
-            let best = working.max_by_key(|(seat, health)| (health.fit, raft_core.matched(*seat)));
+            let best = working
+                .max_by_key(|(seat, health)| (health.fit, self.promptness(*seat, raft_core)));
             best.map(|(seat, _)| seat)
         } else if is_unfit {
             self.best_successor(cx, raft_core)

@@ -1,5 +1,5 @@
-//! What the machines that keep the log tell each other for operators: where each runs, whether it
-//! works, how far it lags, and what its program can run. No commit rests on any of it.
+//! What the machines that keep the log tell each other: where each runs, whether it works and with
+//! whom, how far it lags, and what its program can run. No commit rests on any of it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,6 +17,8 @@ const MARK_GAPS_IN_AGE: u32 = 32;
 #[derive(Default)]
 pub(super) struct Profiles {
     heard: BTreeMap<VoterId, Heard>,
+    /// When each voter last answered a ping on the connection that entries take.
+    answered_at: BTreeMap<VoterId, Moment>,
     /// When this machine first knew of a commit after each of these indexes, oldest first.
     marks: VecDeque<(u64, Moment)>,
     durable: u64,
@@ -37,6 +39,19 @@ impl Profiles {
 
     pub fn link_down(&mut self, voter: VoterId) {
         self.heard.entry(voter).and_modify(|it| it.at = None);
+        self.answered_at.remove(&voter);
+    }
+
+    /// Returns whether that is news.
+    pub fn note_answer(&mut self, cx: &Context, voter: VoterId) -> bool {
+        let is_news = !self.has_just_answered(cx, voter);
+        self.answered_at.insert(voter, cx.clock().now);
+        is_news
+    }
+
+    pub fn has_just_answered(&self, cx: &Context, voter: VoterId) -> bool {
+        (self.answered_at.get(&voter))
+            .is_some_and(|at| cx.clock().now.since(*at) < cx.tuning.profile_lasts())
     }
 
     pub fn note_durable(&mut self, cx: &Context, durable: u64) {
@@ -77,8 +92,17 @@ impl Profiles {
         (self.heard.get(&voter)).map_or_else(Place::default, |it| it.profile.place.clone())
     }
 
-    pub fn is_working(&self, cx: &Context, voter: VoterId) -> bool {
-        (self.recent(cx, voter)).is_some_and(|it| it.profile.is_working)
+    /// What it has just said, unless it said so under another roster.
+    pub fn under(&self, cx: &Context, voter: VoterId, roster_version: u64) -> Option<&Profile> {
+        let profile = &self.recent(cx, voter)?.profile;
+        let outlook = profile.outlook.0.as_ref();
+        (outlook.is_none_or(|it| it.roster_version == roster_version)).then_some(profile)
+    }
+
+    /// What it said last, and how long ago.
+    pub fn last(&self, cx: &Context, voter: VoterId) -> Option<(&Profile, Duration)> {
+        let heard = self.heard.get(&voter)?;
+        Some((&heard.profile, cx.clock().now.since(heard.at?)))
     }
 
     pub fn levels(&self, cx: &Context, voter: VoterId) -> Option<ProgramLevels> {

@@ -12,8 +12,8 @@
 //! Anything that it acknowledged before, a voter that answered still has; any term that it voted
 //! in, one of them has reached. That needs one of them to be a voter still, so the configuration
 //! has a say where the disk may be from before both were replaced. One answer is enough while
-//! the third voter is [out](super::absence), unless that one shows that it has more, and on an
-//! operator's word. A world's only voter has nobody to ask, and its own log is the best.
+//! the third voter is [out](super::absence), unless that one shows that it has more, for the first
+//! run in a [new seat](super::growth), and on an operator's word. A world's only voter has nobody to ask, and its own log is the best.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -196,8 +196,10 @@ impl Recovery {
         let RecoveryStage::Asking { answers } = &self.step else {
             return Vec::new();
         };
+        let is_first_claim = (answers.iter()).any(|(_, it)| it.is_first_claim.0 == Some(true));
+        let fellow = store.fellow_newcomer.filter(|_| is_first_claim);
         (membership.other_voters(store).into_iter())
-            .filter(|id| Some(*id) != store.goes_on_without)
+            .filter(|id| ![store.goes_on_without, fellow].contains(&Some(*id)))
             .filter(|id| answers.iter().all(|(voter, _)| voter != id))
             .collect()
     }

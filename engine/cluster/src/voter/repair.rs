@@ -92,7 +92,7 @@ impl Voter {
             Phase::Spare(spare) => spare.holds_other_history(),
             Phase::Running(_) => false,
         };
-        if awaits_choice {
+        if awaits_choice || self.store.siblings().rival().is_some() {
             return;
         }
         let repairs = &mut self.repairs;

@@ -43,6 +43,8 @@ pub(super) struct ReportedCommit {
     nonce: Option<u64>,
     /// The voters that have answered to that, with a log that ends before the commit.
     lacking: BTreeSet<VoterId>,
+    /// The voters that hold it, but have lost more than that and have not passed the restart rule.
+    in_doubt: BTreeSet<VoterId>,
     /// Whoever holds this one will go on telling of it.
     given_up: Position,
     /// That of the last word that was at odds with this voter's commits. When a third voter passes
@@ -73,6 +75,8 @@ pub(super) struct ReportedCommit {
 #[derive(Clone, Copy)]
 pub(super) struct Standing {
     pub is_serving: bool,
+    /// It has passed the restart rule.
+    pub is_checked: bool,
     /// It hears a primary, and is no candidate.
     pub follows_primary: bool,
     /// The restart rule has found two histories.
@@ -105,7 +109,7 @@ impl ReportedCommit {
         match self.waiver.filter(|it| commit > it.kept.0) {
             None => {
                 (self.commits, self.nonce) = (commits, None);
-                self.lacking.clear();
+                (self.lacking, self.in_doubt) = Default::default();
             }
             Some(it) if commit.term > it.term && commit > self.waived.last() => {
                 self.waived = commits
@@ -241,8 +245,12 @@ impl ReportedCommit {
             if self.is_at_odds_with(committed) || self.commits.last() == disputed.0 {
                 self.give_up();
             }
+            self.in_doubt.remove(&from);
             if answer.end.0 >= self.commits.last() {
                 self.lacking.remove(&from);
+                if answer.lost_through.0 > answer.end.0 && !answer.absence_report.is_checked {
+                    self.in_doubt.insert(from);
+                }
             } else if self.nonce == Some(answer.nonce) {
                 self.lacking.insert(from);
             }
@@ -325,7 +333,8 @@ impl ReportedCommit {
         store.is_sole_voter() && self.awaits_edges()
     }
 
-    /// Returns whether it has just recorded a loss, which sends the voter back to the restart rule.
+    /// Returns whether the voter must go back to the restart rule. It must if it has just recorded a loss,
+    /// or if both others wait for consent with the commit, so that no primary will send it.
     pub fn look_for_missing(
         &mut self,
         cx: &mut Context,
@@ -388,6 +397,6 @@ impl ReportedCommit {
             );
             store.set_lost_through(cx, commit);
         }
-        is_new_loss
+        is_new_loss || standing.is_checked && self.in_doubt.len() == VOTERS - 1
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::advice::DiskReports;
 use super::claim::SeatClaims;
+use super::growth::FirstClaims;
 use super::joining::Joining;
 use super::membership::Membership;
 use super::other_history::Denials;
@@ -26,6 +27,7 @@ pub(super) struct Restart {
     pub reported_commit: ReportedCommit,
     pub denials: Denials,
     pub set_aside: SetAside,
+    pub first_claims: FirstClaims,
     /// Whether the world was founded during this run.
     pub has_seen_no_world: bool,
 }
@@ -39,6 +41,7 @@ impl Restart {
             reported_commit: ReportedCommit::default(),
             denials: Denials::default(),
             set_aside: SetAside::default(),
+            first_claims: FirstClaims::default(),
             has_seen_no_world: false,
         }
     }

@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::roster::Roster;
 use crate::wire::{self, Candidacy, Copied, Message, Supply};
 use crate::wire_position::WirePosition;
-use crate::{Member, Role, VoterId};
+use crate::{Role, VoterId};
 
 #[derive(Default)]
 pub(super) struct Spare {
@@ -85,6 +85,10 @@ impl Spare {
             store.note_committed(cx, store.log.end().index);
         }
         let Some(CopySource { copier, nonce, .. }) = &mut self.source else {
+            // A promotion would lose what no primary can send again.
+            if store.is_of_copy() && !checkpoints.is_receiving() {
+                store.mend(cx, store.committed().index);
+            }
             return;
         };
         if store.must_save_log_first {
@@ -224,6 +228,7 @@ impl Voter {
         }
         self.is_taking_seat = self.gate.is_serving();
         (self.store.was_checked, self.store.goes_on_without) = (false, None);
+        self.store.fellow_newcomer = None;
         self.restart.change_seat(cx);
         self.feed = Default::default();
     }
@@ -237,6 +242,13 @@ impl Voter {
         payload: Bytes,
     ) -> Result<(), DecodeError> {
         self.clocks.heard(cx, from);
+        // Only running voters ping each other, and the spare must know its partners too.
+        if matches!(message, Message::Answer(_))
+            && self.membership.contacts.first_spare().is_some()
+            && !self.is_copy()
+        {
+            cx.send(from, Message::BulkPing(cx.now.0));
+        }
         match (message, &mut self.phase) {
             (Message::Leads { term }, Phase::Spare(spare)) => {
                 self.gate.accompanied(cx, 0);
@@ -312,13 +324,6 @@ impl Voter {
         Ok(())
     }
 
-    /// On the primary: the spare, if it could take a seat now.
-    pub(super) fn ready_spare(&self, cx: &Context) -> Option<&Member> {
-        self.membership
-            .seat_offers
-            .ready_spare(cx, self.store.roster()?, &self.membership.contacts)
-    }
-
     /// The primary tells the followers whom to copy, and gives the spare any seat that is [due to it](super::seat_offers).
     pub(super) fn lead_spare(&mut self, cx: &mut Context) {
         let Some(term) = self.phase.term_led() else {
@@ -332,18 +337,25 @@ impl Voter {
         for follower in self.membership.contacts.followers() {
             cx.send(follower.id, Message::Leads { term });
         }
+        let primary = self.phase.consensus().and_then(|it| it.primary());
+        let Some((primary, roster)) = primary.zip(self.store.roster()) else {
+            return;
+        };
+        self.membership.seat_offers.watch_trial(cx, roster, primary);
+        let place = |id| self.place_of(id);
+        let due = (self.membership.seat_offers).seats_to_fill(cx, roster, primary, place);
+        // Without its seat, an operator could not choose its history.
+        let set_aside = self.restart.set_aside.asker(cx);
+        let mut due = (due.into_iter())
+            .filter(|(seat, _)| set_aside.is_none_or(|it| roster.voter(*seat) != Some(it)));
         if self.pending.is_none()
-            && let Some(spare) = self.ready_spare(cx).cloned()
-            && let Some(roster) = self.store.roster()
-            && let Some(primary) = self.phase.consensus().and_then(|it| it.primary())
-            && let Some(seat) = self.membership.seat_offers.seat_to_fill(cx, roster, primary, |id| self.place_of(id))
-            // Without its seat, an operator could not choose its history.
-            && (self.restart.set_aside.asker(cx)).is_none_or(|it| roster.voter(seat) != Some(it))
+            && let Some((seat, reason, spare)) = due
+                .find_map(|(seat, reason)| Some((seat, reason, self.spare_for(cx, seat)?.clone())))
         {
             let (old, new) = (roster.tenure(seat).voter, spare.id);
             if self.replace(cx, old, spare).is_ok() {
                 tracing::warn!("giving the seat of {old} to the spare, {new}");
-                self.membership.seat_offers.note_offer(cx);
+                self.membership.seat_offers.note_offer(cx, old, new, reason);
             }
         }
     }

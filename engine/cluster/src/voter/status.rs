@@ -6,42 +6,9 @@ use super::metadata::Ban;
 use super::wait::Wait;
 use super::{Phase, Voter};
 use crate::context::Context;
-use crate::wire::Profile;
-use crate::{Member, Place, ProgramLevels, Role, Status, VoterId, VoterStatus};
+use crate::{Member, Role, Status, VoterStatus};
 
 impl Voter {
-    fn is_working(&self, cx: &Context) -> bool {
-        self.gate.is_serving()
-            && !matches!(self.phase, Phase::Recovering(_))
-            && !(self.store.disk_low || self.store.is_stalled(cx))
-    }
-
-    pub(super) fn place_of(&self, machine: VoterId) -> Place {
-        match machine == self.store.id() {
-            true => self.place.clone(),
-            false => self.profiles.place(machine),
-        }
-    }
-
-    fn levels(&self, cx: &Context) -> ProgramLevels {
-        ProgramLevels {
-            own: cx.format_level_max,
-            of_edges: self.feed.format_level_max(),
-        }
-    }
-
-    pub(super) fn profile(&self, cx: &Context) -> Profile {
-        Profile {
-            place: self.place.clone(),
-            is_working: self.is_working(cx),
-            levels: self.levels(cx),
-            synced: match &self.phase {
-                Phase::Spare(spare) if spare.holds_other_history() => 0,
-                _ => self.durable().min(self.store.synced_index()),
-            },
-        }
-    }
-
     /// The first reason that an operator could act on, or else the one that keeps it from serving.
     fn wait(&self, cx: &Context, role: Role) -> Option<Wait<'_>> {
         let (store, membership, restart) = (&self.store, &self.membership, &self.restart);
@@ -50,6 +17,11 @@ impl Voter {
         match &self.phase {
             _ if let Some(Ban::Succeeded(successor)) = store.ban() => {
                 Some(Wait::End(successor.world))
+            }
+            _ if let Some(reason) = &self.no_room => Some(Wait::Progress(reason.clone())),
+            _ if let Some(rival) = store.siblings().rival() => {
+                let unapplied = store.log.end().index.saturating_sub(self.gate.applied());
+                Some(Wait::Sibling(rival, unapplied))
             }
             _ if self.is_set_aside() => Some(restart.set_aside.wait(store)),
             Phase::Recovering(_)
@@ -108,10 +80,7 @@ impl Voter {
         let is_own = |member: &Member| member.id == self.store.id();
         let describe = |member: &Member| VoterStatus {
             place: self.place_of(member.id),
-            is_working: match is_own(member) {
-                true => self.is_working(cx),
-                false => self.profiles.is_working(cx, member.id),
-            },
+            is_working: self.is_working(cx, member.id),
             levels: match is_own(member) {
                 true => Some(self.levels(cx)),
                 false => self.profiles.levels(cx, member.id),
@@ -153,7 +122,8 @@ impl Voter {
                 .map(describe)
                 .collect(),
             spares: self.membership.contacts.spares().map(describe).collect(),
-            has_ready_spare: self.ready_spare(cx).is_some(),
+            has_ready_spare: self.has_ready_spare(cx),
+            survives_any_machine: self.survives_any_machine(cx),
             copies: self.membership.contacts.copies().map(describe).collect(),
             is_file_outdated: self.membership.contacts.is_file_outdated(),
             has_one_voter: self.store.roster().and_then(|it| it.sole_voter()).is_some(),

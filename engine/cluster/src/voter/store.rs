@@ -3,6 +3,8 @@
 //! Every change takes effect in memory at once. Whatever must not be seen before it is on disk
 //! takes a [`SyncTicket`], and waits until that is synced.
 
+mod damage;
+mod promotion;
 mod syncs;
 
 use std::collections::VecDeque;
@@ -12,11 +14,10 @@ use bytes::Bytes;
 use worldkeep_log::{Entry, Job, Position, Recovered};
 use worldkeep_schema::{Codec, Moment};
 
-use super::metadata::{
-    Ban, CheckpointLabel, FoundingImage, Lineage, Metadata, VOTE_SPENT, to_stored,
-};
+use super::metadata::{Ban, CheckpointLabel, FoundingImage, Lineage, Metadata, VOTE_SPENT};
 use super::newcomers::Newcomers;
 use super::remembered_commits::{RememberedCommits, are_at_odds, committed_in};
+use super::siblings::Siblings;
 use super::stranded::Stranded;
 use super::sync_gap::SyncGap;
 use super::unsaved_log::UnsavedLog;
@@ -61,9 +62,12 @@ pub(super) struct VoterStore {
     pub was_checked: bool,
     /// An operator has said that this run needs no answer from that voter, and it has not spoken since.
     pub goes_on_without: Option<VoterId>,
+    /// The world has just [grown](super::growth) by this machine and that one, and this run has yet to take part.
+    pub fellow_newcomer: Option<VoterId>,
     pub newcomers: Newcomers,
     pub unsaved: UnsavedLog,
     metadata: Metadata,
+    siblings: Siblings,
     remembered_commits: RememberedCommits,
     /// From when the latest remembered commit goes with a sync, if the disk lacks it.
     remembering_due: Option<Moment>,
@@ -95,9 +99,9 @@ impl VoterStore {
         is_listed_as_copy: bool,
         disk: &Recovered,
     ) -> Result<Self, ConfigError> {
-        let mut metadata = match &disk.metadata {
-            Some(stored) => Metadata::read(stored)?,
-            None => Metadata::new(id),
+        let (mut metadata, siblings) = match &disk.metadata {
+            Some(stored) => Metadata::read_with_siblings(stored)?,
+            None => (Metadata::new(id), Siblings::default()),
         };
         metadata.check_owner(id)?;
         if metadata.lineage.is_none() {
@@ -129,7 +133,9 @@ impl VoterStore {
             must_save_log_first: false,
             was_checked: false,
             goes_on_without: None,
+            fellow_newcomer: None,
             metadata,
+            siblings,
             latest: SyncTicket::default(),
             requested: SyncTicket::default(),
             synced: SyncTicket::default(),
@@ -150,11 +156,15 @@ impl VoterStore {
         // After damage, or a crash just behind a checkpoint, the metadata can be the older.
         if let Some(checkpoint) = &disk.checkpoint {
             let label = CheckpointLabel::read(&checkpoint.metadata)?;
+            store.check_kinship(&label.lineage)?;
             store.adopt_remembered_commits(checkpoint.position, label.remembered_commits.clone());
             let mut earlier = label.remembered_commits;
             earlier.extend(&store.log, store.committed().index);
             store.remembered_commits = store.remembered_commits.preceded_by(&earlier);
             store.learn(cx, label.lineage);
+        }
+        if let Some(reread) = &disk.reread {
+            store.take_back(cx, reread)?;
         }
         store.adopt_term(cx, disk.last().term);
         // Format 1 recorded no runs, so the voters' next ones would pass for those of newcomers.
@@ -224,13 +234,14 @@ impl VoterStore {
     fn write_metadata(&mut self, cx: &mut Context) -> SyncTicket {
         self.remembering_due = None;
         self.metadata.remembered_commits = self.remembered_commits.recent();
-        self.change(cx, Job::Metadata(to_stored(&self.metadata)))
+        self.change(cx, Job::Metadata(self.metadata.to_stored(&self.siblings)))
     }
 
     /// Another voter has a world. If this disk has none, it may have lost that
-    /// one, even if it gave up its claim in order to found another.
+    /// one, even if it gave up its claim in order to found another. A log whose end
+    /// was read shows how much, though its metadata was not.
     pub fn hear_of_world(&mut self, cx: &mut Context) {
-        if self.lineage().is_none() && self.lost_through != Position::UNKNOWN {
+        if self.lineage().is_none() && self.lost_through <= FOUNDING {
             self.set_lost_through(cx, Position::UNKNOWN);
         }
     }
@@ -519,24 +530,5 @@ impl VoterStore {
         {
             cx.disk(Job::Prune { through });
         }
-    }
-
-    /// Whether files that could not be read may hold the only copy of a commit. The fault may pass, so
-    /// nothing is deleted until another voter covers the loss or an operator accepts it.
-    pub fn is_in_doubt(&self) -> bool {
-        self.lost_through > self.log.end() && !self.is_loss_covered
-    }
-
-    /// Whether the disk shows no world, but is not empty either.
-    pub fn may_hide_a_world(&self) -> bool {
-        // A sole voter's whole log shows that its founding was cut short, before any commit.
-        let was_never_founded =
-            self.missing_founding_image().is_some() && self.lost_through == Position::default();
-        self.was_opened_with_damage && self.lineage().is_none() && !was_never_founded
-    }
-
-    /// Whether it differs from a disk that simply holds less.
-    pub fn may_hide_entries(&self) -> bool {
-        self.was_opened_with_damage && self.is_in_doubt()
     }
 }

@@ -25,6 +25,11 @@ impl Stranded {
         }
     }
 
+    /// The default if there are none.
+    pub fn end(&self) -> Position {
+        (self.pieces.iter().map(ReplicaLog::end).max()).unwrap_or_default()
+    }
+
     pub fn follows(&self, position: Position) -> bool {
         self.pieces.iter().any(|piece| piece.holds(position))
     }

@@ -7,6 +7,7 @@ use worldkeep_schema::WorldId;
 
 use super::fork::Fork;
 use super::loss::Loss;
+use super::siblings::Sibling;
 use crate::{Role, Status, VoterId};
 
 pub(super) enum Wait<'a> {
@@ -67,6 +68,8 @@ pub(super) enum Wait<'a> {
     FollowerOfErasedHistory(Role),
     /// A copy was promoted to this world.
     End(WorldId),
+    /// This log has so many entries that are not applied.
+    Sibling(Sibling, u64),
 }
 
 /// What an operator can do about a silent voter, besides starting it.
@@ -191,6 +194,11 @@ impl fmt::Display for Wait<'_> {
                 empty_it(role)
             ),
             Wait::End(world) => format!("its end, since a copy was promoted to world {world}"),
+            Wait::Sibling(other, 0) => other.describe(),
+            Wait::Sibling(other, entries) => format!(
+                "{}; this node's offset leaves out the last {entries} entries of its log, which may hold confirmed calls",
+                other.describe()
+            ),
         })
     }
 }

@@ -212,3 +212,28 @@ fn a_copy_of_another_world_says_so_and_misleads_no_empty_voter() {
         "{refusal:?}"
     );
 }
+
+#[test]
+fn a_copy_may_have_the_number_of_a_voter_that_the_log_still_names() {
+    let mut cluster = Cluster::new(9, Tuning::default(), 0);
+    let [primary, first, second] = cluster.roles();
+    for (old, new, stays) in [(first, 4, second), (second, 5, 4)] {
+        cluster.kill(old);
+        let (old, member) = (VoterId(old), member(new));
+        (cluster.command(primary, Command::Replace { old, new: member })).unwrap();
+        cluster.voters = vec![primary, stays, new];
+        cluster.start(new);
+        cluster.settle();
+        // The rosters must come in separate messages.
+        (0..4).for_each(|_| _ = cluster.submit(primary, 250_000));
+        cluster.settle();
+    }
+    cluster.copies = vec![second];
+    for voter in cluster.voters.clone() {
+        cluster.kill(voter);
+        cluster.start(voter);
+        cluster.settle();
+    }
+    restart_from(&mut cluster, second, MemoryDisk::default());
+    cluster.settle();
+}

@@ -3,9 +3,10 @@
 use worldkeep_cluster::{Command, CommandError, ConfigError, Event, Role, Tuning, VoterId};
 use worldkeep_log::MemoryDisk;
 
-use crate::harness::{Cluster, FIRST_EDGE, Name, member, ms, tiny};
+use crate::harness::{Cluster, FIRST_EDGE, Name, TWIN, member, ms, tiny};
 use crate::known_issues::commits_within;
 use crate::one_voter::{refusal, world_of_one};
+use crate::readiness::promises_survival;
 
 fn grow_to(voters: &[Name]) -> Command {
     let voters = voters.iter().copied().map(member).collect();
@@ -208,11 +209,9 @@ fn copies_become_voters_once_their_own_files_say_so() {
     assert_eq!(cluster.status(4).role, Role::Copy);
 }
 
-/// Expected to fail, as docs/known-issues.md says. Each newcomer needs the other's answer before it votes.
 #[test]
-#[should_panic(expected = "the world waits for the newcomer")]
 fn a_growing_world_goes_on_without_a_newcomer_that_fails_at_any_moment() {
-    for delay in (0..60).map(ms) {
+    for (delay, victim) in (0..60).flat_map(|it| [(ms(it), 2), (ms(it), 3)]) {
         let mut cluster = with_newcomers(1, tiny());
         cluster.kill(1);
         cluster.start(1);
@@ -220,10 +219,47 @@ fn a_growing_world_goes_on_without_a_newcomer_that_fails_at_any_moment() {
         let (token, command) = (u64::MAX, grow_to(&[1, 2, 3]));
         cluster.inject(1, Event::Command { token, command });
         cluster.run_loaded(delay);
-        cluster.cut_power(3);
+        cluster.cut_power(victim);
         let goes_on = commits_within(&mut cluster, 1, ms(60_000));
-        cluster.start(3);
+        cluster.start(victim);
         cluster.round_trip(1);
         assert!(goes_on, "the world waits for the newcomer after {delay:?}");
     }
+}
+
+#[test]
+fn any_voter_may_be_lost_as_soon_as_the_status_says_so() {
+    for (seed, victim) in (0..12).zip((1..=3).cycle()) {
+        let mut cluster = with_newcomers(seed, tiny());
+        (1..=3).for_each(|name| cluster.machine(name).disk_latency = ms(1 + 30 * (seed / 3)));
+        grow(&mut cluster);
+        cluster.run_until(ms(10_000), "the promise", |it| promises_survival(it, 1));
+        cluster.cut_power(victim);
+        cluster.round_trip(victim % 3 + 1);
+    }
+}
+
+/// The second process has followed the first voter too, but its seat has been used since.
+#[test]
+fn a_newcomers_twin_does_not_go_on_with_the_first_voter_alone() {
+    let mut cluster = with_newcomers(5, tiny());
+    cluster.kill(FIRST_EDGE);
+    cluster.kill(2);
+    cluster.start(2 + TWIN);
+    cluster.kill(1);
+    cluster.start(1);
+    cluster.settle();
+    cluster.start(2);
+    cluster.isolate(2 + TWIN);
+    grow(&mut cluster);
+    cluster.run_until(ms(5_000), "three voters", |it| promises_survival(it, 1));
+    cluster.isolate(1);
+    cluster.round_trip(3);
+    cluster.cut_power(2);
+    cluster.network.cuts.clear();
+    cluster.isolate(3);
+    assert!(!commits_within(&mut cluster, 1, ms(10_000)));
+    assert_eq!(cluster.status(2 + TWIN).role, Role::Recovering);
+    cluster.network.cuts.clear();
+    cluster.settle();
 }

@@ -299,7 +299,5 @@ fn a_start_that_cannot_read_the_log_does_not_lose_the_image_of_the_empty_world()
     cluster.kill(1);
     disk.tamper(FIRST_CHECKPOINT, |content| content[30] ^= 1);
     cluster.start(1);
-    cluster.run(ms(4_000));
-    cluster.command(1, Command::AcceptLoss).unwrap();
     cluster.settle();
 }

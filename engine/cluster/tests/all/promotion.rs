@@ -1,16 +1,17 @@
 //! Copies become a new world, and the earlier world stops.
 
 use worldkeep_cluster::{Command, CommandError, Fatal, Role, VoterId};
-use worldkeep_log::MemoryDisk;
+use worldkeep_log::{Disk, MemoryDisk};
 use worldkeep_schema::WorldId;
 
 use crate::absence::restart_from;
 use crate::copies::{COPIES, with_copies};
 use crate::harness::{Cluster, FIRST_EDGE, Name, member, ms, tiny};
+use crate::read_errors::start_blind;
 
 const NEW: WorldId = WorldId([2; 16]);
 
-fn order(cluster: &Cluster, world: WorldId, voters: &[Name]) -> Command {
+pub fn order(cluster: &Cluster, world: WorldId, voters: &[Name]) -> Command {
     Command::Promote {
         world,
         voters: voters.iter().copied().map(VoterId).collect(),
@@ -38,28 +39,19 @@ fn with_lagging_copies(seed: u64) -> Cluster {
     let mut cluster = with_copies(seed, tiny(), &[1, 2, 3]);
     for copy in [7, 6, 5] {
         cluster.run_loaded(ms(700));
-        cut(&mut cluster, &[copy], &[1, 2, 3]);
+        cluster.cut(&[copy], &[1, 2, 3]);
     }
     cluster.run_loaded(ms(300));
     cluster.run(ms(100));
     cluster
 }
 
-fn cut(cluster: &mut Cluster, these: &[Name], those: &[Name]) {
-    for (one, other) in these
-        .iter()
-        .flat_map(|one| those.iter().map(|it| (*one, *it)))
-    {
-        cluster.network.cuts.extend([(one, other), (other, one)]);
-    }
-}
-
-fn lose_region(cluster: &mut Cluster) {
+pub fn lose_region(cluster: &mut Cluster) {
     (1..=3).for_each(|voter| cluster.cut_power(voter));
 }
 
 #[track_caller]
-fn assert_stop(cluster: &mut Cluster, names: &[Name]) {
+pub fn assert_stop(cluster: &mut Cluster, names: &[Name]) {
     names
         .iter()
         .for_each(|name| cluster.machine(*name).may_stop = true);
@@ -132,7 +124,7 @@ fn a_promotion_is_refused_while_a_voter_is_heard_or_for_another_end() {
 fn old_voters_that_run_all_stop_once_one_of_them_hears_and_stay_stopped() {
     let mut cluster = with_lagging_copies(3);
     cluster.start(FIRST_EDGE);
-    cut(&mut cluster, &COPIES, &[FIRST_EDGE]);
+    cluster.cut(&COPIES, &[FIRST_EDGE]);
     cluster.run(ms(1_000));
     promote(&mut cluster, NEW, &COPIES);
     cluster.run(ms(3_000));
@@ -147,7 +139,7 @@ fn old_voters_that_run_all_stop_once_one_of_them_hears_and_stay_stopped() {
     });
     assert_stop(&mut cluster, &[1, 2, 3, FIRST_EDGE]);
 
-    cut(&mut cluster, &COPIES, &[1, 2, 3]);
+    cluster.cut(&COPIES, &[1, 2, 3]);
     (1..=3).for_each(|voter| cluster.start(voter));
     assert_stop(&mut cluster, &[1, 2, 3]);
     cluster.settle();
@@ -156,7 +148,7 @@ fn old_voters_that_run_all_stop_once_one_of_them_hears_and_stay_stopped() {
 #[test]
 fn old_voters_that_start_again_listen_for_the_copies_before_they_elect_anyone() {
     let mut cluster = with_copies(4, tiny(), &[1, 2, 3]);
-    cut(&mut cluster, &COPIES, &[1, 2, 3]);
+    cluster.cut(&COPIES, &[1, 2, 3]);
     lose_region(&mut cluster);
     promote(&mut cluster, NEW, &[5]);
     cluster.settle();
@@ -319,4 +311,127 @@ fn the_rosters_in_the_earlier_worlds_log_do_not_count_and_the_world_can_move_bac
     cluster.settle();
     COPIES.into_iter().for_each(|name| cluster.start(name));
     assert_stop(&mut cluster, &COPIES);
+}
+
+#[test]
+fn a_promotion_is_refused_while_any_copy_hears_a_voter() {
+    for (hearer, voters) in [(6, &COPIES[..]), (7, &[5])] {
+        let mut cluster = with_copies(13, tiny(), &[1, 2, 3]);
+        let [_, standby, _] = cluster.roles();
+        cluster.cut(&COPIES, &[1, 2, 3]);
+        (cluster.network.cuts).retain(|it| ![(standby, hearer), (hearer, standby)].contains(it));
+        cluster.run(ms(5_000));
+        for _ in 0..20 {
+            let refusal = cluster.command(5, order(&cluster, NEW, voters));
+            assert_eq!(refusal, Err(CommandError::StillAlive(VoterId(standby))));
+            cluster.run(ms(130));
+        }
+        lose_region(&mut cluster);
+        promote(&mut cluster, NEW, voters);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn an_old_voter_stays_until_its_disk_knows_of_the_successor() {
+    let mut cluster = with_copies(14, tiny(), &[1]);
+    cluster.run(ms(100));
+    cluster.cut(&COPIES, &[1]);
+    promote(&mut cluster, NEW, &[5]);
+    cluster.machine(1).disk_stalled_until = cluster.now + ms(60_000);
+    cluster.network.cuts.clear();
+    cluster.run(ms(59_000));
+    assert!(!cluster.is_serving(1));
+    assert_stop(&mut cluster, &[1]);
+    cluster.cut(&COPIES, &[1]);
+    cluster.cut_power(1);
+    cluster.start(1);
+    assert_stop(&mut cluster, &[1]);
+}
+
+/// Copy 5 is the furthest, but an early entry of its log cannot be read.
+fn with_unread_entries(seed: u64, is_passing: bool) -> Cluster {
+    let mut cluster = with_copies(seed, Default::default(), &[1, 2, 3]);
+    cluster.run_loaded(ms(300));
+    cluster.cut(&[6, 7], &[1, 2, 3]);
+    cluster.run_loaded(ms(300));
+    cluster.run(ms(500));
+    lose_region(&mut cluster);
+    cluster.kill(5);
+    let disk = cluster.machine(5).disk.clone();
+    match is_passing {
+        true => disk.make_unreadable("log-000000000002", 0),
+        false => disk.tamper("log-000000000002", |it| it[..2_000].fill(1)),
+    }
+    cluster.start(5);
+    disk.heal_reads();
+    cluster.run(ms(2_100));
+    assert!(cluster.status(5).log_end < cluster.status(6).log_end);
+    cluster
+}
+
+#[test]
+fn a_copy_that_may_hold_later_entries_is_not_made_a_voter_and_does_not_join() {
+    let mut cluster = with_unread_entries(15, false);
+    let refusal = cluster.command(6, order(&cluster, NEW, &[6, 5, 7]));
+    assert_eq!(refusal, Err(CommandError::UnreadEntries(VoterId(5))));
+    promote(&mut cluster, NEW, &[6]);
+    assert_stop(&mut cluster, &[5]);
+    cluster.settle();
+}
+
+#[test]
+fn a_copy_that_can_read_its_log_again_has_all_of_it_promoted() {
+    let mut cluster = with_unread_entries(16, true);
+    let records = cluster.referee.records();
+    cluster.kill(5);
+    cluster.start(5);
+    promote(&mut cluster, NEW, &COPIES);
+    assert_eq!(cluster.referee.records(), records);
+    cluster.settle();
+}
+
+#[test]
+fn a_promoted_copy_never_takes_back_what_it_could_not_read() {
+    for is_restarted in [false, true] {
+        let mut cluster = with_unread_entries(17, true);
+        [6, 7].into_iter().for_each(|copy| cluster.cut_power(copy));
+        promote(&mut cluster, NEW, &[5]);
+        let agreed = cluster.referee.records();
+        if is_restarted {
+            cluster.kill(5);
+            cluster.start(5);
+        }
+        cluster.run_until(ms(10_000), "it serves", |it| it.is_serving(5));
+        assert_eq!(cluster.referee.records(), agreed);
+    }
+}
+
+#[test]
+fn a_promoted_voter_that_has_lost_its_log_catches_up() {
+    let mut cluster = with_copies(18, Default::default(), &[1, 2, 3]);
+    cluster.run(ms(100));
+    lose_region(&mut cluster);
+    promote(&mut cluster, NEW, &COPIES);
+    cluster.settle();
+    (cluster.voters, cluster.copies) = (COPIES.into(), Vec::new());
+    cluster.kill(6);
+    let disk = cluster.machine(6).disk.clone();
+    let logs = (disk.list().unwrap().into_iter()).filter(|it| it.starts_with("log-"));
+    logs.for_each(|name| disk.remove(&name).unwrap());
+    cluster.start(6);
+    cluster.settle();
+}
+
+#[test]
+fn an_old_voter_knows_of_its_successor_again_after_a_start_that_read_nothing() {
+    let mut cluster = with_copies(19, tiny(), &[1]);
+    cluster.cut_power(1);
+    promote(&mut cluster, NEW, &[5]);
+    cluster.start(1);
+    assert_stop(&mut cluster, &[1]);
+    cluster.cut(&COPIES, &[1]);
+    start_blind(&mut cluster, 1);
+    cluster.start(1);
+    assert_stop(&mut cluster, &[1]);
 }

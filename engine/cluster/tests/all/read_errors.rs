@@ -52,10 +52,6 @@ fn survive(mut cluster: Cluster, chosen: u32, is_at_end: bool) {
     voters.iter().for_each(|voter| cluster.kill(*voter));
     voters.iter().for_each(|voter| cluster.start(*voter));
     cluster.run(ms(4_000));
-    // The first start could not tell how far the log went, so this one may ask though it has it all.
-    for voter in voters {
-        _ = cluster.command(voter, Command::AcceptLoss);
-    }
     cluster.settle();
 }
 
@@ -136,9 +132,7 @@ fn a_checkpoint_that_was_given_up_is_deleted_and_never_loaded_if_it_is_put_back(
     }
 }
 
-/// A known issue. The first start records that the log may have gone further, and not why.
 #[test]
-#[should_panic(expected = "they wait for an operator")]
 fn voters_that_can_read_their_whole_logs_again_need_no_consent() {
     let mut cluster = stopped_world(3, Tuning::default());
     for voter in 1..=3 {
@@ -159,9 +153,51 @@ fn voters_that_can_read_their_whole_logs_again_need_no_consent() {
     cluster.settle();
 }
 
-/// A known issue. They have lost their count of runs, so an earlier run's claim passes for a later one.
+pub fn start_blind(cluster: &mut Cluster, voter: Name) {
+    let disk = cluster.machine(voter).disk.clone();
+    disk.fail_reads();
+    cluster.start(voter);
+    disk.heal_reads();
+    cluster.run(ms(4_000));
+    cluster.kill(voter);
+}
+
 #[test]
-#[should_panic(expected = "old messages stop the two")]
+fn several_starts_that_read_nothing_need_no_consent_either() {
+    let mut cluster = stopped_world(1, tiny());
+    (0..3).for_each(|_| start_blind(&mut cluster, 1));
+    cluster.start(1);
+    cluster.settle();
+}
+
+#[test]
+fn a_start_that_reads_nothing_hides_no_real_loss() {
+    for is_lost_first in [true, false] {
+        let mut cluster = stopped_world(1, Tuning::default());
+        let before = cluster.machine(1).disk.copy();
+        cluster.start(1);
+        cluster.round_trip(1);
+        cluster.kill(1);
+        let (disk, names) = (
+            cluster.machine(1).disk.clone(),
+            files(&mut cluster, 1, "log-"),
+        );
+        // Only the note of the synced end shows that there were later groups.
+        let lose_last_groups = || {
+            for name in &names {
+                before.tamper(name, |old| disk.tamper(name, |new| new.clone_from(old)));
+            }
+        };
+        is_lost_first.then(lose_last_groups);
+        start_blind(&mut cluster, 1);
+        (!is_lost_first).then(lose_last_groups);
+        cluster.start(1);
+        assert_waits_for_operator(&mut cluster, &[1]);
+    }
+}
+
+/// Without their count of runs, an earlier run's claim would pass for a later one.
+#[test]
 fn voters_that_could_not_read_their_logs_ignore_the_messages_of_earlier_runs() {
     let mut cluster = stopped_world(3, tiny());
     let restart = |cluster: &mut Cluster| {

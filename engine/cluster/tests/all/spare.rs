@@ -67,7 +67,7 @@ fn each_machine_in_turn_is_replaced_and_becomes_the_spare() {
 }
 
 /// Each place is a region's letter and a zone's, or a dash for none.
-fn with_spare_in(seed: u64, places: [&str; 4]) -> Cluster {
+pub fn with_spare_in(seed: u64, places: [&str; 4]) -> Cluster {
     let mut cluster = with_spare(seed, tiny());
     for (name, place) in (1..).zip(places) {
         let [region, zone] =

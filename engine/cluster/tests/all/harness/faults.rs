@@ -37,6 +37,14 @@ impl Cluster {
         }
     }
 
+    /// Drops all messages between each of `these` and each of `those`.
+    pub fn cut(&mut self, these: &[Name], those: &[Name]) {
+        for &one in these {
+            let both_ways = those.iter().flat_map(|&other| [(one, other), (other, one)]);
+            self.network.cuts.extend(both_ways);
+        }
+    }
+
     pub fn isolate(&mut self, name: Name) {
         for other in self.machines.keys() {
             self.network.cuts.extend([(name, *other), (*other, name)]);

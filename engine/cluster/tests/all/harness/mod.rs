@@ -17,7 +17,7 @@ use worldkeep_cluster::{
     Command, CommandError, Config, Event, Fatal, Lane, Member, Peer, Place, Replica, Status,
     Tuning, VoterId, Watermark,
 };
-use worldkeep_log::{Checks, Job, MemoryDisk, Storage};
+use worldkeep_log::{Checks, Job, MemoryDisk, Position, Storage};
 use worldkeep_schema::{FIRST_FORMAT_LEVEL, Moment, WorldId};
 
 pub use self::errors::errors_logged_during;
@@ -73,6 +73,8 @@ pub struct Cluster {
     pub rng: fastrand::Rng,
     pub network: Network,
     pub referee: Referee,
+    /// For worlds that may run beside the first. A node of any other world goes by [`Self::referee`].
+    pub referees: BTreeMap<WorldId, Referee>,
     /// What a starting node's configuration lists.
     pub voters: Vec<Name>,
     pub spare: Option<Name>,
@@ -128,6 +130,7 @@ impl Cluster {
             rng: fastrand::Rng::with_seed(seed),
             network: Network::default(),
             referee: Referee::default(),
+            referees: BTreeMap::new(),
             voters: vec![1, 2, 3],
             spare: None,
             copies: Vec::new(),
@@ -177,6 +180,20 @@ impl Cluster {
             .process
             .as_mut()
             .expect("the node is down")
+    }
+
+    /// That of the world which this node is in.
+    pub fn referee_of(&mut self, name: Name) -> &mut Referee {
+        let world = (!self.referees.is_empty()).then(|| self.running(name)?.replica.status().world);
+        let own = world.flatten().and_then(|it| self.referees.get_mut(&it));
+        own.unwrap_or(&mut self.referee)
+    }
+
+    /// A copy that joins a promoted world brings what it has synced.
+    fn note_synced(&mut self, name: Name, entry: Position) {
+        for referee in self.referees.values_mut().chain([&mut self.referee]) {
+            referee.synced(name % TWIN, entry);
+        }
     }
 
     fn running(&self, name: Name) -> Option<&Process> {
@@ -250,7 +267,7 @@ impl Cluster {
             format_level_max: FIRST_FORMAT_LEVEL + self.machine(name).releases_ahead,
             tuning: self.tuning.clone(),
         };
-        let mut process = if name >= FIRST_EDGE {
+        let process = if name >= FIRST_EDGE {
             Process::new(
                 boot,
                 Replica::edge(config, Some(format!("edge-{name}"))).unwrap(),
@@ -276,15 +293,15 @@ impl Cluster {
             } = Storage::open_checked(self.machine(name).disk.clone(), sizes, checks).unwrap();
             // Opening syncs whatever survived, even if the last run never heard that it had.
             for entry in recovered.entries.iter() {
-                self.referee.synced(name % TWIN, entry);
+                self.note_synced(name, entry);
             }
             let replica = Replica::voter(VoterId(name % TWIN), config, recovered).unwrap();
             Process::new(boot, replica, Some((log, background)))
         };
-        process.records_at_start = self.referee.records();
         let id = process.replica.id();
         self.names.insert(id, name);
         self.machine(name).process = Some(process);
+        self.process(name).records_at_start = self.referee_of(name).records();
         self.advance(name);
         for other in self.up() {
             if self.process(other).dials.contains_key(&id) {

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use worldkeep_cluster::{
-    ApplyProgress, CallTrip, Effect, Event, LinkOp, Peer, Replica, Role, TimeBounds,
+    ApplyProgress, CallTrip, Effect, Event, LinkOp, Peer, Replica, Restore, Role, TimeBounds,
 };
 use worldkeep_log::{Background, Job, Lane, Log, MemoryDisk, Output, Position};
-use worldkeep_schema::{Clock, Codec, Moment, Timestamp};
+use worldkeep_schema::{Clock, Codec, Moment, Timestamp, WorldId};
 
 use super::app::{App, Input};
 use super::{Cluster, Happening, Name};
@@ -36,6 +36,8 @@ pub struct Process {
     pub large: Option<(u64, bytes::Bytes)>,
     pub apply_progress: Option<ApplyProgress>,
     pub traced: Option<CallTrip>,
+    /// Of the last image that it has begun to load.
+    world: Option<WorldId>,
     wake: Option<Moment>,
     /// For each lane: the jobs that wait, and whether its worker is busy.
     lanes: [(Vec<Job>, bool); 2],
@@ -67,6 +69,7 @@ impl Process {
             large: None,
             apply_progress: None,
             traced: None,
+            world: None,
             wake: None,
             lanes: Default::default(),
             unsynced: VecDeque::new(),
@@ -119,7 +122,8 @@ impl Cluster {
         if name < super::FIRST_EDGE {
             let status = self.status(name);
             if status.role == Role::Primary {
-                self.referee.is_primary(name % super::TWIN, status.term);
+                self.referee_of(name)
+                    .is_primary(name % super::TWIN, status.term);
             }
         }
         while let Some(effect) = self
@@ -142,6 +146,13 @@ impl Cluster {
             .and_then(|machine| machine.process.as_mut())
             .unwrap();
         let app = &mut process.app;
+        if let Effect::Restore(Restore::Begin { world }) = effect
+            && process.world.replace(world).is_some_and(|it| it != world)
+        {
+            process.records_at_start = 0;
+        }
+        let referee = process.world.and_then(|it| self.referees.get_mut(&it));
+        let referee = referee.unwrap_or(&mut self.referee);
         match effect {
             Effect::Link(LinkOp::Send { to, lane, message }) => self.send(name, to, lane, message),
             Effect::Link(LinkOp::Dial { peer, address }) => {
@@ -150,10 +161,10 @@ impl Cluster {
             }
             Effect::Link(LinkOp::HangUp(peer)) => drop(process.dials.remove(&peer)),
             Effect::Disk(job) => process.lanes[job.lane() as usize].0.push(job),
-            Effect::Restore(step) => app.restore(step, &mut self.referee),
+            Effect::Restore(step) => app.restore(step, referee),
             Effect::Durable(batch) => {
                 process.released_bytes += batch.records().len();
-                for input in app.apply(&batch, &mut self.referee) {
+                for input in app.apply(&batch, referee) {
                     process.large.take_if(|(last, _)| *last == input);
                     if let Some((_, submitted, _)) = process.unconfirmed.remove(&input) {
                         self.latencies.push(self.now.since(submitted));
@@ -189,7 +200,7 @@ impl Cluster {
             } => {
                 app.unbroken_after = unbroken_after;
                 let state = app.committed.expect("led without state");
-                self.referee.leads(term, state.records);
+                referee.leads(term, state.records);
                 assert!(
                     app.leading.replace((term, state)).is_none(),
                     "led twice at once"
@@ -320,16 +331,18 @@ impl Cluster {
             .jobs
             .into_iter()
             .for_each(|job| process.lanes[job.lane() as usize].0.push(job));
+        let mut synced = Vec::new();
         for done in output.done {
             while let worldkeep_log::Done::Synced { token } = done
                 && let Some((entry, _)) = process
                     .unsynced
                     .pop_front_if(|(_, sync)| *sync == Some(token))
             {
-                self.referee.synced(name % super::TWIN, entry);
+                synced.push(entry);
             }
             process.replica.handle(self.now, Event::Disk(done));
         }
+        synced.into_iter().for_each(|it| self.note_synced(name, it));
         Ok(())
     }
 }

@@ -17,6 +17,8 @@ pub struct Referee {
     released: BTreeSet<Position>,
     primaries: BTreeMap<u64, Name>,
     leads: BTreeSet<u64>,
+    /// What the operator who promoted this world was told that it begins with.
+    agreed_records: Option<u64>,
 }
 
 impl Referee {
@@ -27,6 +29,18 @@ impl Referee {
     /// An operator has given up the later records.
     pub fn accept_loss_after(&mut self, records: u64) {
         self.history.truncate(records as usize);
+    }
+
+    /// For a world that is promoted from this one's first `records`.
+    pub fn promoted(&self, records: u64, has_one_voter: bool) -> Referee {
+        Referee {
+            has_one_voter,
+            history: self.history[..records as usize].into(),
+            agreed_records: Some(records),
+            primaries: BTreeMap::new(),
+            leads: BTreeSet::new(),
+            ..self.clone()
+        }
     }
 
     pub fn terms_led(&self) -> usize {
@@ -48,6 +62,12 @@ impl Referee {
     }
 
     pub fn leads(&mut self, term: u64, records: u64) {
+        if let Some(agreed) = self.agreed_records.take() {
+            assert_eq!(
+                records, agreed,
+                "the world began with other records than were agreed to"
+            );
+        }
         assert!(self.leads.insert(term), "told twice to lead term {term}");
         let is_newest = self
             .primaries

@@ -1,0 +1,93 @@
+//! What the store knows of files that it could not read.
+
+use worldkeep_log::{Position, Reread};
+
+use super::VoterStore;
+use crate::ConfigError;
+use crate::context::Context;
+use crate::kinship::Kinship;
+use crate::participation::Participation;
+use crate::roster::Seat;
+use crate::voter::metadata::{Ban, Metadata, VOTE_SPENT};
+
+impl VoterStore {
+    /// An earlier start could not read the log's end, and went on from older metadata. The runs since have
+    /// not passed the restart rule, but have learned things and said so. So this keeps the stricter of the two
+    /// in each field, and only then gives up the claim to an unknown loss.
+    pub(super) fn take_back(
+        &mut self,
+        cx: &mut Context,
+        reread: &Reread,
+    ) -> Result<(), ConfigError> {
+        let (unread, siblings) = Metadata::read_with_siblings(&reread.metadata)?;
+        unread.check_owner(self.id())?;
+        // A disk that had no world may have heard of one since, which it must take to be lost.
+        let Some(lineage) = unread.lineage else {
+            return Ok(());
+        };
+        self.check_kinship(&lineage)?;
+        // It has taken itself for a copy of the earlier world, and may have copied more of that.
+        let kinship = (self.lineage()).map(|own| own.kinship(lineage.world, Some(&lineage.roster)));
+        if matches!(kinship, Some(Kinship::Later(own)) if self.log.end() > own.end.0) {
+            return Ok(());
+        }
+        self.raise_format_level(cx, unread.format_level);
+        let world = lineage.world;
+        self.metadata.is_of_copy &= unread.is_of_copy;
+        self.learn(cx, lineage);
+        self.learn_siblings(cx, &siblings);
+        self.set_vote(cx, self.term().max(unread.term), VOTE_SPENT);
+        if cx.world == Some(world) {
+            self.learn_incarnations(cx, unread.incarnations);
+            let own = self.participations();
+            for seat in Seat::all().filter(|it| unread.participations.of(*it) != own.of(*it)) {
+                self.set_participation(cx, seat, Participation::Returning);
+            }
+        }
+        let own = &mut self.metadata;
+        if !matches!(own.ban, Some(Ban::Succeeded(_))) {
+            own.ban = unread.ban.or(own.ban.take());
+        }
+        if own.founding_image.0.is_empty() {
+            own.founding_image = unread.founding_image;
+        }
+        (self.lost_commits).extend(
+            unread
+                .remembered_commits
+                .positions()
+                .chain(reread.committed),
+        );
+        self.write_metadata(cx);
+        self.miss_nothing_after(cx, reread.reached);
+        Ok(())
+    }
+
+    /// Whether files that could not be read may hold the only copy of a commit. The fault may pass, so
+    /// nothing is deleted until another voter covers the loss or an operator accepts it.
+    pub fn is_in_doubt(&self) -> bool {
+        self.lost_through > self.log.end() && !self.is_loss_covered
+    }
+
+    /// Whether the disk shows no world, but is not empty either.
+    pub fn may_hide_a_world(&self) -> bool {
+        // A sole voter's whole log shows that its founding was cut short, before any commit.
+        let was_never_founded =
+            self.missing_founding_image().is_some() && self.lost_through == Position::default();
+        self.was_opened_with_damage && self.lineage().is_none() && !was_never_founded
+    }
+
+    /// Whether it differs from a disk that simply holds less.
+    pub fn may_hide_entries(&self) -> bool {
+        self.was_opened_with_damage && self.is_in_doubt()
+    }
+
+    pub fn stranded_end(&self) -> Position {
+        self.stranded.end()
+    }
+
+    /// How far the entries may go that a mend or a later start could add to the log.
+    pub fn unread_through(&self) -> Position {
+        let lost = self.was_opened_with_damage.then_some(self.lost_through);
+        self.stranded.end().max(lost.unwrap_or_default())
+    }
+}
