@@ -69,7 +69,8 @@ impl Simulation {
                 && (!serving || offset < goal || self.oracle.is_erased(checksum))
         };
         let behind: Vec<usize> = (0..self.machines.len()).filter(is_behind).collect();
-        let excused = usize::from(self.phase == Phase::Outage);
+        let excused =
+            usize::from(self.phase == Phase::Outage) + usize::from(self.has_spare_behind_cut());
         wait_until!(
             behind.len() <= excused,
             "machines {behind:?} do not serve at offset {goal} or later"
@@ -96,7 +97,9 @@ impl Simulation {
         let votes =
             |machine| (self.status(machine)).is_some_and(|it| it.serving && it.role.is_voter());
         wait_until!(
-            !self.operator.has_spare || self.operator.voters.into_iter().all(votes),
+            !self.operator.has_spare
+                || self.has_spare_behind_cut()
+                || self.operator.voters.into_iter().all(votes),
             "the spare has not taken a seat"
         );
         Ok(())

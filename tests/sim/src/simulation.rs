@@ -11,8 +11,9 @@ use crate::check::{Devices, FIRST_ONE_DEVICE_SEED, Oracle, Verdict, broken, chec
 use crate::cramped::FIRST_CRAMPED_SEED;
 use crate::faults::{
     Copies, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE, FIRST_SPARE_SEED,
-    FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Growth, Operator, SEEDS_WITH_COPIES,
-    SEEDS_WITH_GROWTH, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Upgrade,
+    FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Growth, NOTICE_TIME, Operator,
+    SEEDS_WITH_COPIES, SEEDS_WITH_GROWTH, SEEDS_WITH_TRUST, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES,
+    Trust, Upgrade,
 };
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
@@ -66,6 +67,7 @@ pub(crate) struct Simulation {
     pub copies: Copies,
     pub upgrade: Option<Upgrade>,
     pub growth: Growth,
+    pub trust: Option<Trust>,
     /// Lent to each turn.
     pub mail_out: MailOut,
     /// The offset that all nodes and caches must reach, once the players are done.
@@ -122,6 +124,7 @@ impl Simulation {
             copies: Copies::default(),
             upgrade: None,
             growth: Growth::default(),
+            trust: None,
             mail_out: MailOut::new(),
             goal: None,
             away: None,
@@ -145,6 +148,9 @@ impl Simulation {
         } else {
             0
         };
+        if (SEEDS_WITH_TRUST..SEEDS_WITH_UPGRADE).contains(&within_kind) {
+            simulation.add_trust();
+        }
         let has_copies = within_kind >= SEEDS_WITH_COPIES;
         if has_copies {
             simulation.add_copies();
@@ -220,6 +226,13 @@ impl Simulation {
                 "the promoted world has no primary{}",
                 self.statuses()
             ),
+            Phase::Calm if self.trust == Some(Trust::AtOnce) && self.is_survival_promised() => {
+                self.believe_status()
+            }
+            Phase::Squall if is_late && self.trust.is_some() => match self.is_survival_promised() {
+                true => self.believe_status(),
+                false => return Ok(true),
+            },
             Phase::Squall if is_late => {
                 check!(
                     Progress,
@@ -254,6 +267,18 @@ impl Simulation {
                     self.begin_loss_of_region();
                 }
                 Ok(()) if self.oracle.syncs.has_one_voter => return Ok(true),
+                Ok(()) if self.trust == Some(Trust::AtOnce) => {
+                    check!(
+                        Progress,
+                        !is_late,
+                        "no survival is promised{}",
+                        self.statuses()
+                    )
+                }
+                Ok(()) if self.trust == Some(Trust::AfterCut) => {
+                    self.enter(Phase::Squall, NOTICE_TIME);
+                    self.cut_between_voters();
+                }
                 Ok(()) if self.scenario.has_swap => {
                     self.enter(Phase::Squall, PATIENCE);
                     self.begin_swap();
@@ -279,6 +304,11 @@ impl Simulation {
             },
         }
         Ok(false)
+    }
+
+    fn believe_status(&mut self) {
+        self.enter(Phase::Outage, self.scenario.fault_length_max + PATIENCE);
+        self.lose_promised_machine();
     }
 
     /// An outbox may pass its bound by the one transaction that gets its client dropped.

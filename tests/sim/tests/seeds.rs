@@ -6,7 +6,8 @@ use std::process::Command;
 use worldkeep_sim::{
     FIRST_CRAMPED_SEED, FIRST_ONE_DEVICE_SEED, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED,
     FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_SURGE_SEED, FIRST_SWAP_SEED, SEEDS_WITH_COPIES,
-    SEEDS_WITH_GROWTH, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Tally, run_seed, run_seeds,
+    SEEDS_WITH_GROWTH, SEEDS_WITH_TRUST, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Tally, run_seed,
+    run_seeds,
 };
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
@@ -92,6 +93,22 @@ fn the_fixed_seeds_with_copies_keep_every_promise() {
     for kind in [0, FIRST_ONE_VOTER_SEED, FIRST_SPARE_SEED] {
         let first = kind + SEEDS_WITH_COPIES;
         assert_kept(first..first + 60, must_happen);
+    }
+}
+
+#[test]
+fn the_fixed_seeds_that_believe_the_status_keep_every_promise() {
+    let must_happen = [
+        "machines lost on the status's word",
+        "statuses asked across a cut link",
+    ];
+    for kind in [
+        0,
+        FIRST_ONE_VOTER_SEED + SEEDS_WITH_GROWTH,
+        FIRST_SPARE_SEED + SEEDS_WITH_ZONES,
+    ] {
+        let first = kind + SEEDS_WITH_TRUST;
+        assert_kept(first..first + 40, must_happen);
     }
 }
 

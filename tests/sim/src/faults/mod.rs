@@ -17,6 +17,7 @@ mod read_errors;
 mod rollback;
 mod spare;
 mod stand_in;
+mod survival;
 mod swap;
 mod twins;
 mod upgrade;
@@ -36,6 +37,8 @@ pub use read_errors::FIRST_READ_ERROR_SEED;
 pub(crate) use spare::FIRST_SPARE;
 pub use spare::{FIRST_SPARE_SEED, SEEDS_WITH_ZONES};
 pub use stand_in::FIRST_STAND_IN_SEED;
+pub use survival::SEEDS_WITH_TRUST;
+pub(crate) use survival::{NOTICE_TIME, Trust};
 pub use swap::FIRST_SWAP_SEED;
 pub use upgrade::SEEDS_WITH_UPGRADE;
 pub(crate) use upgrade::{NEXT_LEVEL, Upgrade};
@@ -172,6 +175,8 @@ pub(crate) struct Faults {
     ambush: Option<ambush::Cue>,
     /// When the last of the faults so far ends.
     pub end: Moment,
+    /// When the last one began, or a process last stopped.
+    pub last_began: Moment,
     absence_end: Moment,
     pub gone_for_good: Option<usize>,
     /// The token of the command, and the machine that stops at its reply.
@@ -407,6 +412,7 @@ impl Simulation {
     /// Ends the faults that have no end of their own. The rest end within their length.
     pub fn calm(&mut self) {
         self.faults.end = self.faults.end.max(self.network.last_cut_end());
+        self.faults.last_began = self.agenda.now;
         for connection in self
             .connections
             .iter_mut()

@@ -309,6 +309,7 @@ impl Simulation {
     pub fn stop(&mut self, number: usize, death: Death, down_for: Duration) {
         self.agenda
             .trace(format_args!("m{number} stops: {death:?}, for {down_for:?}"));
+        self.faults.last_began = self.agenda.now;
         self.drop_links(number, death);
         self.drop_connections(number, death);
         let machine = &mut self.machines[number];
