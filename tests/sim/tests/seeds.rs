@@ -235,25 +235,12 @@ fn outcomes_come_within_500_ms_in_random_surges() {
     }
 }
 
-/// Expected to fail, as docs/known-issues.md says. An edge keeps a commit that the operator has given up.
+/// Each showed a known issue until the timing changed. The issues themselves are still open.
 #[test]
-#[should_panic(expected = "an operator: confirmed calls may be lost")]
-fn voters_ask_only_once_for_consent_to_a_loss() {
-    assert_kept(27_040_337..27_040_338, []);
-}
-
-/// Expected to fail, as docs/known-issues.md says. All disks go back to before the older device's sign-in.
-#[test]
-#[should_panic(expected = "the device that signed in last was thrown out")]
-fn a_device_whose_sign_in_was_erased_spares_a_newer_one() {
-    assert_kept(3_035_002_850..3_035_002_851, []);
-}
-
-/// Expected to fail, as docs/known-issues.md says.
-#[test]
-#[should_panic(expected = "Progress: in Outage")]
-fn three_running_voters_elect_a_primary_after_many_faults() {
-    assert_kept(35_004_575..35_004_576, []);
+fn seeds_that_once_met_a_known_issue_pass() {
+    for seed in [27_040_337, 35_004_575, 3_035_002_850] {
+        assert_kept(seed..seed + 1, []);
+    }
 }
 
 /// Expected to fail, as docs/known-issues.md says. Which of these seeds do depends on the timing.
