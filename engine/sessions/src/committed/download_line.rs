@@ -9,6 +9,7 @@ use super::job_queues::{Job, JobKind};
 use super::players::{PlayerKey, key};
 use crate::messages::DownloadRoom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
 use worldkeep_schema::Principal;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_views::ConnectionId;
@@ -26,11 +27,18 @@ pub(super) struct DownloadLine {
     admitted: BTreeSet<(ConnectionId, JobKind)>,
     /// Whether what the present slice of work sends gets room in the share.
     slice_has_room: bool,
+    /// The ticket and the size of the longest download that has passed the share.
+    on_top: (Weak<()>, usize),
 }
 
 impl DownloadLine {
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    /// Zero once that download has left. Its player keeps one copy of the ticket.
+    fn bytes_on_top(&self) -> usize {
+        self.on_top.1 * usize::from(self.on_top.0.strong_count() > 1)
     }
 
     pub fn contains(&self, connection: ConnectionId, kind: JobKind) -> bool {
@@ -79,10 +87,16 @@ impl CommittedState {
                 && !self.config.lacks_room_for_downloads()
                 && gathered <= self.config.downloads.free_bytes()
                 && !self.awaits_own_download(key(principal));
-        self.download_line.slice_has_room = has_room;
-        let short_bytes = self.config.short_read_bytes_max;
+        // One long download on a slow link can keep the share full for minutes. What fits beside it passes the line.
+        let (share, short_bytes) = (&self.config.downloads, self.config.short_read_bytes_max);
+        let passes = !has_room
+            && line.bytes_on_top() > 0
+            && share.held_bytes() + gathered.max(short_bytes)
+                <= share.bytes_max().saturating_add(line.bytes_on_top())
+            && !self.awaits_own_download(key(principal));
+        self.download_line.slice_has_room = has_room || passes;
         (self.views()).limit_bytes_at_once((!has_room).then_some(short_bytes));
-        !has_room && gathered > short_bytes
+        !has_room && !passes && gathered > short_bytes
     }
 
     /// For so many bytes that the present slice has found.
@@ -91,11 +105,15 @@ impl CommittedState {
             return None;
         }
         let ticket = self.players.ticket(key(self.principal_of(connection)));
+        let line = &mut self.download_line;
+        if bytes > self.config.downloads.free_bytes().max(line.bytes_on_top()) {
+            line.on_top = (Arc::downgrade(&ticket), bytes);
+        }
         Some((ticket, self.config.downloads.reserve(bytes)))
     }
 
     /// Past half of the share a player has one at a time, so that one who does not read cannot take it all.
-    fn awaits_own_download(&mut self, player: PlayerKey) -> bool {
+    fn awaits_own_download(&self, player: PlayerKey) -> bool {
         let share = &self.config.downloads;
         share.held_bytes() > share.bytes_max() / 2 && self.players.has_download(player)
     }

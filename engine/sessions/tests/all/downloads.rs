@@ -163,6 +163,22 @@ fn short_reads_pass_the_line_and_one_download_may_be_longer_than_the_share() {
 }
 
 #[test]
+fn what_fits_beside_one_long_slow_download_does_not_wait_for_it() {
+    let mut scene = Scene::new();
+    for player in [1, 2] {
+        scene.ask(Way::Login, player, 230, 1);
+    }
+    scene.steps(2);
+    for (way, player) in [(Way::Login, 3), (Way::Change, 4), (Way::Answer, 0)] {
+        let newcomer = scene.ask(way, player, 30, 300);
+        scene.steps(1);
+        assert!(scene.has_notes(newcomer, 30), "{way:?}");
+    }
+    assert!(scene.peak_bytes < SHARE_BYTES + 230 * NOTE_BYTES);
+    assert_eq!(scene.closed(), 0);
+}
+
+#[test]
 fn a_download_that_makes_no_progress_gives_way() {
     let mut scene = Scene::new();
     let [stalled, next] = [(1, 0), (2, 500)].map(|it| scene.ask(Way::Login, it.0, 230, it.1));
