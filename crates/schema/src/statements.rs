@@ -11,3 +11,8 @@ pub const DEVELOPMENT: &str = "development-world";
 pub fn same(path: &str) -> String {
     format!("same:{path}")
 }
+
+/// What comes back at this path is what an earlier Worldkeep renamed to `present_name`.
+pub fn renamed(path: &str, present_name: &str) -> String {
+    format!("renamed:{path}:{present_name}")
+}

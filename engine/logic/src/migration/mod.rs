@@ -130,15 +130,15 @@ pub fn plan(
     for call in &mut plan.schema.calls {
         call.was = renames.get(&call.name).and_then(|&was| was.clone());
     }
-    let module = &ledger.module;
+    let (as_written, module) = (module, &ledger.module);
     let kept = tables::plan(world, &old_schema.tables, running, module, &mut plan)?;
     (plan.to_remember).extend(conversions::facts(module, &plan.schema));
     file_ages::plan(world, running, module, &mut plan);
     clients::plan_tables(world, &kept, &mut plan);
     queries::plan(world, &mut plan);
     calls::plan(world, &old_schema.calls, running, module, &mut plan)?;
-    ledger.mark(&mut plan);
-    plan.schema.list_orders_of(&module.schema);
+    ledger.mark(&kept, &mut plan);
+    plan.schema.list_orders_of(&as_written.schema);
     plan.rule_indexes = RuleIndexes::of(&plan.schema);
     visibility::note_searches(world.schema(), &mut plan);
     in_place::plan(world, &mut plan);

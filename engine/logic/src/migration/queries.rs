@@ -35,8 +35,8 @@ fn is_gone(table: &TableDef, name: &str) -> bool {
 }
 
 /// For a column that a default may stand for, so that the schema does not list it as gone.
-fn lost(table: &TableDef, name: &str) -> Fact {
-    let text = format!("{} {}", table.id, name.to_ascii_lowercase());
+pub(super) fn lost(table: TableId, name: &str) -> Fact {
+    let text = format!("{table} {}", name.to_ascii_lowercase());
     Fact::new("lost column ", text.as_bytes())
 }
 
@@ -60,7 +60,7 @@ pub(super) fn plan(world: &World, plan: &mut Plan) {
             let rivals = tables.iter().filter(|(other, now)| {
                 let has_had_it = answers_to(other, name)
                     || is_gone(other, name)
-                    || lost(other, name).is_remembered(world);
+                    || lost(other.id, name).is_remembered(world);
                 other.id != old.id && has_had_it && !is_settled(other, now)
             });
             let rivals = Vec::from_iter(rivals);
@@ -72,7 +72,7 @@ pub(super) fn plan(world: &World, plan: &mut Plan) {
                 }
             }
             if has(old, name) && !is_gone(new, name) {
-                plan.to_remember.insert(lost(old, name));
+                plan.to_remember.insert(lost(old.id, name));
             }
             let name = name.to_ascii_lowercase();
             for other in &world.schema().tables {

@@ -16,6 +16,7 @@ mod random_releases;
 mod renames;
 mod reserved_names;
 mod rig;
+mod rollbacks;
 mod sandbox;
 mod sdk;
 mod statics;

@@ -7,7 +7,6 @@ use worldkeep_logic::Module;
 use worldkeep_logic::migration::Plan;
 use worldkeep_schema::check_arrays;
 use worldkeep_schema::statements::{DEVELOPMENT, PREVIOUS_MODULE};
-use xxhash_rust::xxh3::xxh3_128;
 
 const REUSE: &str = "names of one thing";
 const CONTESTED: &str = "has meant two things";
@@ -24,12 +23,7 @@ fn after(releases: &[&'static Module]) -> Rig {
 fn upgraded_after(releases: &[&'static Module], renames: &[&str]) -> Rig {
     let mut rig = Rig::new(native(releases[0]));
     (releases[1..].iter()).for_each(|it| rig.publish_without_ledger(native(it)));
-    let fact = |text: &&str| [&b"renamed "[..], &xxh3_128(text.as_bytes()).to_le_bytes()].concat();
-    let facts = Vec::from_iter(renames.iter().map(fact));
-    rig.replace_counters(
-        b"renamed ",
-        &Vec::from_iter(facts.iter().map(Vec::as_slice)),
-    );
+    rig.replace_facts("renamed ", renames);
     rig
 }
 

@@ -7,7 +7,7 @@ use worldkeep_logic::{
     WasmCompiler, native_module,
 };
 use worldkeep_schema::{
-    Call, CallId, Codec, Outcome, Reader, RequestId, Row, StreamId, statements,
+    Call, CallId, Codec, Outcome, Reader, RequestId, Row, StreamId, format_level_max, statements,
 };
 use worldkeep_state::{
     Applied, Attachment, Cause, Run, Session, SessionStatus, Timer, Undo, World,
@@ -149,6 +149,12 @@ impl Rig {
         self.replay(&batch);
     }
 
+    pub fn finish_upgrade(&mut self) {
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        (self.world.begin(&mut undo)).raise_format_level(format_level_max(), &mut batch);
+        self.replay(&batch);
+    }
+
     pub fn set_time(&mut self, time: worldkeep_schema::Timestamp) {
         self.record(&Cause::Time(time));
     }
@@ -262,6 +268,14 @@ impl Rig {
 
     pub fn forget_ledger(&mut self) {
         self.replace_counters(b"names ", &[]);
+    }
+
+    /// Leaves these as the only facts of their kind, in the words by which 0.2.0 and 0.3.0 kept them.
+    pub fn replace_facts(&mut self, kind: &str, texts: &[impl AsRef<[u8]>]) {
+        let hashes = texts.iter().map(|it| xxh3_128(it.as_ref()).to_le_bytes());
+        let facts = Vec::from_iter(hashes.map(|it| [kind.as_bytes(), &it].concat()));
+        let facts = Vec::from_iter(facts.iter().map(Vec::as_slice));
+        self.replace_counters(kind.as_bytes(), &facts);
     }
 
     /// Leaves only what an earlier version would have recorded of the world's conversions.

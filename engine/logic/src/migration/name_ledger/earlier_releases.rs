@@ -1,13 +1,14 @@
 //! What releases up to 0.3.0 left of the names that their publishes moved. They kept no ledger, but
 //! marks in the schema, and hashed facts that can be asked for and not listed.
 
-use super::entries::{Entry, Identity};
+use super::entries::{Entry, Identity, Key};
 use super::survey::{Member, Owner, Remedy, Surveyor};
+use crate::migration::clients::added;
 use crate::migration::correspondence::{Correspondence, Kind};
 use crate::migration::earlier_publishes::Fact;
-use crate::migration::queries::was_added;
-use std::collections::BTreeSet;
-use worldkeep_schema::{Field, Orders, TableId, Type, gone_inside};
+use crate::migration::queries::{lost, was_added};
+use std::collections::{BTreeMap, BTreeSet};
+use worldkeep_schema::{Field, Orders, TableId, Type, gone_inside, statements};
 use worldkeep_state::World;
 
 /// How those releases named a parent when they remembered a rename.
@@ -31,6 +32,11 @@ impl EarlierScope {
         }
     }
 
+    /// A rename inside a type was remembered without its path, so it may be that of another type.
+    fn is_one_place(&self) -> bool {
+        !matches!(self, Self::Inside(_) | Self::InsideCalls)
+    }
+
     fn has_renamed(&self, world: &World, was: &str, name: &str) -> bool {
         let text = match self {
             Self::None => return false,
@@ -43,6 +49,26 @@ impl EarlierScope {
         };
         holds(world, "renamed ", &text)
     }
+}
+
+/// What the facts say of a new module's names, each by its [`Entry::Name`].
+#[derive(Default)]
+pub(super) struct EarlierRenames<'a> {
+    bearers: BTreeMap<Key, Identity>,
+    /// The name of the running member that may have had it, and whether the module keeps that one too.
+    doubts: BTreeMap<Key, (&'a str, bool)>,
+}
+
+impl EarlierRenames<'_> {
+    pub fn bearer(&self, name: Key) -> Option<Identity> {
+        self.bearers.get(&name).copied()
+    }
+}
+
+/// Whether such a release has founded the world, or has left facts of names in it.
+pub(super) fn has_facts(world: &World) -> bool {
+    let kinds = ["renamed ", "renames ", "former field ", "forgotten name "];
+    (world.counter_names()).any(|name| kinds.iter().any(|it| name.starts_with(it.as_bytes())))
 }
 
 fn holds(world: &World, kind: &str, text: &str) -> bool {
@@ -60,11 +86,38 @@ impl<'a> Surveyor<'a> {
         (children.into_iter().flatten()).filter_map(move |&it| Some((it, running?.name_of(it)?)))
     }
 
-    /// The running member that such a release renamed from `name`.
-    pub fn earlier_bearer(&self, parent: &Member, name: &str) -> Option<Identity> {
-        let mut running = self.running_members(parent);
-        let renamed = running.find(|it| parent.earlier.has_renamed(self.world, name, it.1));
-        renamed.map(|it| it.0)
+    /// Finds the running members that such a release may have renamed from the names of these fields.
+    pub fn trace_earlier_renames(&mut self, parent: &Member, fields: &[Field]) {
+        if !self.evidence.has_earlier_facts {
+            return;
+        }
+        let names = BTreeSet::from_iter(
+            fields
+                .iter()
+                .flat_map(|it| it.was.iter().chain([&it.name]))
+                .map(String::as_str),
+        );
+        for &name in &names {
+            let key = Entry::Name.of(parent.identity, name);
+            if self.known(key).is_some() {
+                continue;
+            }
+            let running = self.running_members(parent);
+            for (identity, now) in
+                running.filter(|it| parent.earlier.has_renamed(self.world, name, it.1))
+            {
+                // The last publish kept a value only under a `was`, and the ledger has all of those. So
+                // for the previous module, a fact shows no more than that a name is used twice.
+                let stays = names.contains(now);
+                let is_sure =
+                    parent.earlier.is_one_place() && (stays || !self.evidence.is_previous_module());
+                if is_sure || !stays && self.evidence.states_rename(&parent.path_to(name), now) {
+                    self.earlier_renames.bearers.entry(key).or_insert(identity);
+                } else {
+                    self.earlier_renames.doubts.insert(key, (now, stays));
+                }
+            }
+        }
     }
 
     pub fn was_added_earlier(&self, table: &Member, column: &str) -> bool {
@@ -83,13 +136,21 @@ impl<'a> Surveyor<'a> {
                 .running
                 .and_then(|it| it.members[&identity].1.as_deref());
             for &(_, name) in &kept {
-                if was == Some(name)
+                let is_remembered = self.evidence.has_earlier_facts
+                    && parent.earlier.has_renamed(self.world, name, first);
+                let is_sure = was == Some(name)
                     || self.known(Entry::SpentWas.of(identity, name)).is_some()
-                    || parent.earlier.has_renamed(self.world, name, first)
-                {
+                    || is_remembered && parent.earlier.is_one_place();
+                // A rename in the last publish would have left its `was`.
+                if is_sure || is_remembered && !self.evidence.is_previous_module() {
                     let path = parent.path_to(name);
+                    let meant = if is_sure {
+                        "once meant"
+                    } else {
+                        "may once have meant"
+                    };
                     let problem = format!(
-                        "`{path}` once meant what is now `{first}`, which this module lacks. A module \
+                        "`{path}` {meant} what is now `{first}`, which this module lacks. A module \
                          from that time cannot come back, since it would take the present `{name}` \
                          for its own; give its source today's names."
                     );
@@ -144,7 +205,22 @@ impl<'a> Surveyor<'a> {
         }
     }
 
-    pub fn is_untraced(&self, parent: &Member, name: &str) -> bool {
+    /// What such a release may have done with a name that the ledger does not know.
+    pub fn doubt_about(&self, parent: &Member, field: &Field) -> Option<String> {
+        let key = Entry::Name.of(parent.identity, &field.name);
+        match self.earlier_renames.doubts.get(&key) {
+            Some(&(now, false)) => Some(format!(
+                "may have been renamed to `{now}` (if so, state `{}` in place of its `same:`, which \
+                 keeps the values of `{now}`)",
+                statements::renamed(&parent.path_to(&field.name), now)
+            )),
+            Some((now, true)) => Some(format!("may have been renamed to `{now}`")),
+            None => (self.is_untraced(parent, &field.name) || self.was_recorded(parent, field))
+                .then(|| "may have been dropped or renamed by an earlier publish".into()),
+        }
+    }
+
+    fn is_untraced(&self, parent: &Member, name: &str) -> bool {
         let world = self.world;
         let had_it = |id: TableId| holds(world, "former table name ", &format!("{id} {name}"));
         match parent.earlier {
@@ -152,6 +228,33 @@ impl<'a> Surveyor<'a> {
             EarlierScope::Calls => holds(world, "former call name ", name),
             _ => (self.known(Entry::Untraced.of(parent.identity, name))).is_some(),
         }
+    }
+
+    /// No schema lists a field as gone if a default could stand for it, nor a variant that was renamed.
+    /// Most of those left a fact, as they came or as they went.
+    fn was_recorded(&self, parent: &Member, field: &Field) -> bool {
+        let (
+            world,
+            path,
+            Field {
+                name, ty, default, ..
+            },
+        ) = (self.world, parent.inner_path(), field);
+        let is_position = name.starts_with(|it: char| it.is_ascii_digit());
+        let Some(owner) = (parent.earlier_owner.as_deref())
+            .filter(|_| self.evidence.has_earlier_facts && !is_position)
+        else {
+            return false;
+        };
+        let depth = path.matches('.').count();
+        added(owner, path, field).is_remembered(world)
+            || holds(
+                world,
+                "former field ",
+                &format!("{owner} {name} {ty} {default:?}"),
+            )
+            || holds(world, "forgotten name ", &format!("{owner} {depth} {name}"))
+            || matches!(parent.earlier, EarlierScope::Columns(id) if lost(id, name).is_remembered(world))
     }
 }
 

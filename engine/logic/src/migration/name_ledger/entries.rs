@@ -57,6 +57,10 @@ pub(super) enum Entry {
     AddedColumn = 13,
     /// The identity of a member of a table, or of a table, that has or had a name with this loose form.
     LooseName = 14,
+    /// The [unit](super::units) that its values have under this name.
+    Unit = 15,
+    /// How many units it has had.
+    UnitCount = 16,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]

@@ -7,12 +7,13 @@ use super::survey::{Marks, Owner};
 use crate::migration::Plan;
 use crate::migration::correspondence::Correspondence;
 use crate::migration::gone::{GoneName, merged};
+use crate::migration::tables::KeptTables;
 use std::cell::LazyCell;
 use worldkeep_schema::{CALL_PARTS, Type, outlasts_a_drop, set_reordered};
 
 impl NameLedger<'_> {
     /// Comes after the plan has given each table and call its `gone`.
-    pub fn mark(&self, plan: &mut Plan) {
+    pub fn mark(&self, kept: &KeptTables<'_>, plan: &mut Plan) {
         let (links, no_marks) = (
             LazyCell::new(|| OrderLinks::of(self.world)),
             Marks::default(),
@@ -43,6 +44,10 @@ impl NameLedger<'_> {
                 (own.row_type(), own.name.clone()),
             );
             complete(&mut table.gone, identity, marks, &[row]);
+            let is_converted = kept.get(&table.id).is_some_and(|it| it.is_converted);
+            for rename in &marks.renames {
+                rename.enter(self.world, is_converted, &mut plan.names);
+            }
             if !marks.former_variants.is_empty() {
                 let before = table.clone();
                 let is_absent = |&(path, name): &(&str, &str)| {

@@ -1,8 +1,9 @@
 //! Gives an identity to each member of one parent, and checks that no name changes its own.
 
-use super::earlier_releases::EarlierScope;
 use super::entries::{Entry, Identity};
+use super::sequences::was_later_element;
 use super::survey::{Member, Owner, Remedy, Surveyor};
+use super::units::Rename;
 use crate::migration::gone::GoneName;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_schema::{Field, loose_name};
@@ -20,6 +21,7 @@ impl Surveyor<'_> {
     ) -> Vec<Member> {
         self.check_contested_names(parent, fields);
         self.note_untraced_names(parent, fields, are_variants);
+        self.trace_earlier_renames(parent, fields);
         let identities = self.identify(parent, fields);
         self.check_for_undone_reuse(parent, &identities);
         let is_in_rows =
@@ -42,17 +44,15 @@ impl Surveyor<'_> {
                 path: parent.path_to(&field.name),
                 is_back: self.tie_to_running(parent, field, identity),
                 earlier: parent.earlier.inside(),
-                ..*parent
+                ..parent.clone()
             }
         });
         members.collect()
     }
 
     fn bearer(&self, parent: &Member, name: &str) -> Option<Identity> {
-        (self
-            .known(Entry::Name.of(parent.identity, name))
-            .map(Identity))
-        .or_else(|| self.earlier_bearer(parent, name))
+        let key = Entry::Name.of(parent.identity, name);
+        (self.known(key).map(Identity)).or_else(|| self.earlier_renames.bearer(key))
     }
 
     fn identify(&mut self, parent: &Member, fields: &[Field]) -> Vec<Identity> {
@@ -160,7 +160,7 @@ impl Surveyor<'_> {
     }
 
     /// A client that knows a member by such a name must not take it to be absent.
-    fn list_former_names(
+    pub fn list_former_names(
         &mut self,
         parent: &Member,
         field: &Field,
@@ -196,7 +196,12 @@ impl Surveyor<'_> {
     }
 
     /// Returns whether the member had been dropped.
-    fn tie_to_running(&mut self, parent: &Member, field: &mut Field, identity: Identity) -> bool {
+    pub fn tie_to_running(
+        &mut self,
+        parent: &Member,
+        field: &mut Field,
+        identity: Identity,
+    ) -> bool {
         let Some(running) = self.running else {
             return false;
         };
@@ -207,20 +212,30 @@ impl Surveyor<'_> {
         if present.is_none_or(|(_, was)| *was != field.was) {
             (field.was).take_if(|was| self.bearer(parent, was).is_some_and(|it| it != identity));
         }
+        let is_renamed = present.is_some_and(|it| !field.answers_to(&it.0));
+        if is_renamed && self.has_same_unit(parent, field, identity) {
+            field.was = present.map(|it| it.0.clone());
+        }
+        // An array's later elements get their identities only now.
+        let is_element =
+            !is_known && was_later_element(field) && running.members.contains_key(&parent.identity);
+        let is_followed = |was: &&str| present.map_or(is_element, |it| it.0 == *was);
+        if let Some(was) = former_name(field).filter(is_followed) {
+            let (from, to) = (was.into(), field.name.clone());
+            let marks = self.survey.marks.entry(parent.owner).or_default();
+            marks.renames.push(Rename { identity, from, to });
+        }
         let history = match present {
-            Some((name, _)) if *name == field.name => return false,
-            Some((name, _)) if !field.answers_to(name) => {
-                if !self.was_converted(parent, field, identity) {
-                    field.was = Some(name.clone());
-                }
-                format!("is called `{name}` now")
+            Some((name, _)) if is_renamed && self.evidence.states_rename(&path, name) => {
+                return false;
             }
+            Some((name, _)) if is_renamed => format!("is called `{name}` now"),
             None if parent.is_back => return is_known,
             None if is_known => "was dropped by an earlier publish".into(),
             _ if self.bearer(parent, &field.name).is_none()
-                && self.is_untraced(parent, &field.name) =>
+                && let Some(doubt) = self.doubt_about(parent, field) =>
             {
-                "may have been dropped or renamed by an earlier publish".into()
+                doubt
             }
             _ => return false,
         };
@@ -230,16 +245,5 @@ impl Surveyor<'_> {
         );
         self.find(parent.owner, &path, Remedy::StatementOrRollback, problem);
         is_known && present.is_none()
-    }
-
-    /// Whether a conversion came with one of its renames. Its values then have no way back.
-    fn was_converted(&self, parent: &Member, field: &Field, identity: Identity) -> bool {
-        let (EarlierScope::Columns(table) | EarlierScope::Inside(table)) = parent.earlier else {
-            return false;
-        };
-        let names = Entry::Names.stored_list(identity, self.world);
-        (self.world.schema().table(table)).is_some_and(|it| {
-            (names.iter().chain([&field.name])).any(|name| it.was_converted(name))
-        })
     }
 }

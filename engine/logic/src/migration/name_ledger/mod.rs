@@ -8,8 +8,10 @@ mod earlier_releases;
 mod entries;
 mod marks;
 mod members;
+mod sequences;
 mod survey;
 mod types;
+mod units;
 
 pub(super) use entries::Entries;
 pub(super) use types::check_conversion;
@@ -32,6 +34,25 @@ pub struct Submission {
     pub digest: [u8; 16],
     /// Only the [`statements`] among these names count here.
     pub consent: BTreeSet<String>,
+}
+
+/// What a survey has to go by where the ledger is silent.
+struct Evidence<'a> {
+    stated: &'a BTreeSet<String>,
+    has_earlier_facts: bool,
+    /// The running module has a conversion for each of these that the new one lacks.
+    tables_with_other_conversions: BTreeSet<&'a str>,
+}
+
+impl Evidence<'_> {
+    fn is_previous_module(&self) -> bool {
+        self.stated.contains(statements::PREVIOUS_MODULE)
+    }
+
+    fn states_rename(&self, path: &str, present_name: &str) -> bool {
+        self.stated
+            .contains(&statements::renamed(path, present_name))
+    }
 }
 
 /// The running schema and a new module, compared with the ledger.
@@ -72,10 +93,21 @@ impl<'a> NameLedger<'a> {
             hints: running.hints.clone(),
             ..Description::default()
         };
+        let others = (running.conversions.iter()).filter(|it| {
+            module
+                .conversions
+                .iter()
+                .all(|own| own.function != it.function)
+        });
+        let evidence = Evidence {
+            stated: &submission.consent,
+            has_earlier_facts: earlier_releases::has_facts(world),
+            tables_with_other_conversions: others.map(|it| &it.table[..]).collect(),
+        };
         // What runs is accepted as it is, so its findings count for nothing.
-        let running = Survey::of(world, None, &mut described);
+        let running = Survey::of(world, None, &evidence, &mut described);
         let mut matched = module.clone();
-        let new = Survey::of(world, Some(&running), &mut matched);
+        let new = Survey::of(world, Some(&running), &evidence, &mut matched);
         let is_developers = Entry::Development.of(Identity::WORLD, "").stored(world);
         let forgets = submission.consent.contains(statements::DEVELOPMENT)
             && (is_developers.is_some() || !has_begun(world));

@@ -1,7 +1,9 @@
 //! Goes through a module's tables and calls, and gathers what the ledger makes of them.
 
-use super::earlier_releases::EarlierScope;
+use super::Evidence;
+use super::earlier_releases::{EarlierRenames, EarlierScope};
 use super::entries::{Entries, Identity, Key};
+use super::units::Rename;
 use crate::Description;
 use crate::migration::gone::GoneName;
 use std::collections::BTreeMap;
@@ -25,7 +27,7 @@ pub(super) struct Survey {
     pub newly_reordered: Vec<String>,
 }
 
-/// What the clients of one table or call must be told.
+/// What the clients of one table or call must be told, and what it renames.
 #[derive(Default)]
 pub(super) struct Marks {
     /// The names that its fields have had, and no longer answer to.
@@ -33,6 +35,7 @@ pub(super) struct Marks {
     pub former_variants: Vec<GoneName>,
     /// The paths of the structs that JSON may not give as arrays.
     pub reordered: Vec<String>,
+    pub renames: Vec<Rename>,
 }
 
 pub(super) struct Finding {
@@ -82,6 +85,8 @@ pub(super) struct Member {
     /// Only the world sends its values.
     pub is_result: bool,
     pub earlier: EarlierScope,
+    /// What earlier releases' facts call its table or its part of a call, if that is running.
+    pub earlier_owner: Option<String>,
 }
 
 impl Member {
@@ -93,6 +98,7 @@ impl Member {
             is_back: false,
             is_result: false,
             earlier,
+            earlier_owner: None,
         }
     }
 
@@ -113,15 +119,24 @@ pub(super) struct Surveyor<'a> {
     pub world: &'a World,
     /// `None` while the running schema itself is surveyed.
     pub running: Option<&'a Survey>,
+    pub evidence: &'a Evidence<'a>,
+    pub earlier_renames: EarlierRenames<'a>,
     pub survey: Survey,
 }
 
 impl Survey {
     /// Also makes each `was` in the module name the running member that has the same identity.
-    pub fn of(world: &World, running: Option<&Survey>, module: &mut Description) -> Survey {
+    pub fn of(
+        world: &World,
+        running: Option<&Survey>,
+        evidence: &Evidence<'_>,
+        module: &mut Description,
+    ) -> Survey {
         let mut surveyor = Surveyor {
             world,
             running,
+            evidence,
+            earlier_renames: EarlierRenames::default(),
             survey: Survey::default(),
         };
         surveyor.tables(&mut module.schema.tables, &mut module.hints);
@@ -182,6 +197,7 @@ impl Surveyor<'_> {
             let worlds = worlds.and_then(|name| self.world.schema().table_named(name));
             member.owner = Owner::Table(member.identity);
             member.earlier = worlds.map_or(EarlierScope::None, |it| EarlierScope::Columns(it.id));
+            member.earlier_owner = worlds.map(|it| format!("table {}", it.id));
             for column in &mut table.columns {
                 column.was = was(&table.name, &column.name).or(column.was.take());
             }
@@ -229,6 +245,7 @@ impl Surveyor<'_> {
                 owner: Owner::Call(member.identity),
                 is_result: part != CALL_PARTS[0],
                 earlier: EarlierScope::InsideCalls,
+                earlier_owner: worlds.as_ref().map(|name| format!("call {name}{part}")),
                 ..member.clone()
             });
             arguments.earlier = worlds.map_or(EarlierScope::None, EarlierScope::Parameters);

@@ -1,6 +1,7 @@
 //! Checks a member's type against those that it has had.
 
-use super::entries::{Entry, Identity};
+use super::entries::Entry;
+use super::sequences::SEQUENCE;
 use super::survey::{Member, Owner, Remedy, Surveyor};
 use crate::migration::correspondence::Correspondence;
 use worldkeep_schema::{Field, Type, ends_a_path, own_paths};
@@ -14,14 +15,11 @@ const DURATION: &str = "a duration";
 /// JSON spells each group alike, so a caller who means one would be taken to mean another.
 const SPELT_ALIKE: [&[&str]; 2] = [&[TEXT, BYTES], &[NUMBER, TIME, DURATION]];
 
-const SEQUENCE: &str = "a list or an array";
-const SEQUENCE_WITH_NAMES: &str = "a list or an array with structs or enums";
-const TUPLE: &str = "a tuple";
-const MIXED_TUPLE: &str = "a tuple of several types";
+pub(super) const TUPLE: &str = "a tuple";
+pub(super) const MIXED_TUPLE: &str = "a tuple of several types";
 const DESCRIBED_TUPLE: &str = "a tuple with its Rust types";
 const PLAIN_TUPLE: &str = "a tuple without its Rust types";
 const WRAPPERS_DECIDE: &str = "a tuple with fields that differ only in their wrappers";
-const NAMED_ELEMENTS: &str = "a struct whose fields had numbers";
 
 impl Surveyor<'_> {
     pub fn columns(&mut self, table: &Member, columns: &mut [Field]) {
@@ -47,9 +45,7 @@ impl Surveyor<'_> {
         if !parent.is_result {
             self.enter_positions(parent, &members);
         }
-        for (member, field) in members.iter().zip(fields) {
-            self.value(member, &mut field.ty);
-        }
+        self.field_values(parent, &members, fields);
     }
 
     pub fn value(&mut self, member: &Member, mut ty: &mut Type) {
@@ -65,8 +61,12 @@ impl Surveyor<'_> {
             ty = inner;
         }
         match ty {
-            Type::List(element) => self.sequence(member, member.path.clone(), element),
-            Type::Array(element, _) => self.sequence(member, member.path_to("0"), element),
+            Type::List(element) => self.list(member, element),
+            Type::Array(element, length) => {
+                if let Some(tuple) = self.array(member, element, *length) {
+                    *ty = tuple;
+                }
+            }
             Type::Struct(inner) => {
                 self.check_unnamed_fields(member, &inner.fields);
                 self.fields(member, &mut inner.fields);
@@ -86,12 +86,12 @@ impl Surveyor<'_> {
         }
     }
 
-    fn has_held(&self, member: &Member, kind: &str) -> bool {
+    pub fn has_held(&self, member: &Member, kind: &str) -> bool {
         self.known(Entry::Held.of(member.identity, kind)).is_some()
     }
 
     /// Returns whether it has held that before.
-    fn holds(&mut self, member: &Member, kind: &str) -> bool {
+    pub fn holds(&mut self, member: &Member, kind: &str) -> bool {
         self.imply(Entry::Held.of(member.identity, kind))
     }
 
@@ -110,56 +110,11 @@ impl Surveyor<'_> {
         }
     }
 
-    /// The first element stands for all.
-    fn sequence(&mut self, member: &Member, element_path: String, element: &mut Type) {
-        let (path, key) = (&member.path, Entry::Name.of(member.identity, "0"));
-        let was_struct = self.known(Entry::Position.at(member.identity, 0)).is_some();
-        let is_new = !self.holds(member, SEQUENCE);
-        if is_new && self.has_held(member, MIXED_TUPLE) {
-            self.refuse_tuple(member);
-        } else if is_new
-            && was_struct
-            && !self.has_held(member, TUPLE)
-            && !matches!(element, Type::Struct(_))
-        {
-            let problem = format!(
-                "`{path}` was a struct, and the fields that older callers give in an array would be \
-                 taken for its elements. If they mean something else, give it a new name."
-            );
-            self.find(member.owner, path, Remedy::StatementOrRollback, problem);
-        }
-        if element.contains(&|it| matches!(it, Type::Struct(_) | Type::Enum(_))) {
-            self.holds(member, SEQUENCE_WITH_NAMES);
-        }
-        let identity = (self.known(key)).map_or(member.identity.child("0"), Identity);
-        self.survey.implied.0.insert(key, identity.0);
-        self.survey.members.insert(identity, ("0".into(), None));
-        let first = Member {
-            identity,
-            path: element_path,
-            ..member.clone()
-        };
-        self.value(&first, element);
-    }
-
     /// A tuple's fields have only their positions and types to be known by, so neither may change.
     fn check_unnamed_fields(&mut self, member: &Member, fields: &[Field]) {
         let path = &member.path;
         if !is_tuple(fields) {
-            // The ledger has the history of only the first element's members.
-            let is_later_element = |was: &str| was.parse().is_ok_and(|at: usize| at > 0);
-            let mut former = fields.iter().filter_map(|it| it.was.as_deref());
-            if former.any(is_later_element)
-                && !self.holds(member, NAMED_ELEMENTS)
-                && self.has_held(member, SEQUENCE_WITH_NAMES)
-            {
-                let problem = format!(
-                    "`{path}` was an array of structs or enums, whose elements cannot become fields \
-                     with `was`. Use a new name, and move the values with a conversion."
-                );
-                self.find(member.owner, path, Remedy::OtherSource, problem);
-            }
-            return;
+            return self.check_named_elements(member, fields);
         }
         let (plain, written) = (plain_types(fields), rust_types(fields));
         let mut is_known =
@@ -170,8 +125,10 @@ impl Surveyor<'_> {
             self.holds(member, DESCRIBED_TUPLE);
         }
         let types = written.as_ref().unwrap_or(&plain);
-        let becomes_mixed =
-            types.iter().any(|it| *it != types[0]) && !self.holds(member, MIXED_TUPLE);
+        // Without Rust types, two structs may differ in no more than their members.
+        let is_mixed =
+            types.iter().any(|it| *it != types[0]) || fields.iter().any(|it| it.ty != fields[0].ty);
+        let becomes_mixed = is_mixed && !self.holds(member, MIXED_TUPLE);
         let was_tuple = self.holds(member, TUPLE);
         let is_same = has_written.filter(|_| was_described).unwrap_or(has_plain);
         if was_tuple && !is_same || becomes_mixed && self.has_held(member, SEQUENCE) {
@@ -194,7 +151,7 @@ impl Surveyor<'_> {
         }
     }
 
-    fn refuse_tuple(&mut self, member: &Member) {
+    pub fn refuse_tuple(&mut self, member: &Member) {
         let problem = format!(
             "The unnamed fields of `{}` have changed, and clients know them only by position. A \
              published tuple keeps its fields' types, wrappers' names included. To change it, name \
@@ -251,7 +208,7 @@ pub(in crate::migration) fn check_conversion(names: &Correspondence<'_>) -> Resu
     Ok(())
 }
 
-fn is_tuple(fields: &[Field]) -> bool {
+pub(super) fn is_tuple(fields: &[Field]) -> bool {
     fields.first().is_some_and(|it| it.name == "0")
 }
 

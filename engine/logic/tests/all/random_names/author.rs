@@ -1,8 +1,9 @@
 //! Edits a game at random, with no care for shipped clients, but never lies about what it has done.
 
-use super::game::{Part, Shape, new_name};
+use super::game::{Part, Shape, name};
 use fastrand::Rng;
 use std::collections::BTreeMap;
+use worldkeep_schema::statements;
 
 #[derive(Default)]
 pub struct Author {
@@ -18,6 +19,8 @@ pub enum Edit {
     Reorder,
     RemoveWas,
     NameFields,
+    /// An array becomes a tuple, or that becomes the array again.
+    Reshape,
     RollBack,
     /// This one and those below may be refused.
     BringBack,
@@ -42,16 +45,40 @@ impl Author {
         (self.published.get(&parent.identity)).map_or(&[], Vec::as_slice)
     }
 
-    /// Every `same:` that is true.
+    /// Every `same:` and `renamed:` that is true.
     pub fn statements(&self, parent: &Part, prefix: &str, all: &mut Vec<String>) {
         for part in &parent.parts {
             let mut earlier = self.versions(parent).iter();
             if earlier.all(|it| it.name != part.name || it.identity == part.identity) {
                 all.push(format!("{prefix}{}", part.name));
             }
-            let element = if part.shape == Shape::Array { "0." } else { "" };
-            self.statements(part, &format!("{prefix}{}.{element}", part.name), all);
+            let own = self
+                .versions(parent)
+                .iter()
+                .filter(|it| it.identity == part.identity);
+            let path = format!("{prefix}{}", part.name).replace("same:", "");
+            all.extend(own.map(|it| statements::renamed(&path, &it.name)));
+            let elements: &[&str] = match part.shape {
+                Shape::Array => &["0."],
+                Shape::Pair => &["0.", "1."],
+                _ => &[""],
+            };
+            for element in elements {
+                let path = format!("{prefix}{}.{element}", part.name);
+                all.extend(
+                    path.strip_suffix('.')
+                        .filter(|_| !element.is_empty())
+                        .map(String::from),
+                );
+                self.statements(part, &path, all);
+            }
         }
+    }
+
+    /// The first ones that have never been used in this parent.
+    fn new_names(&self, parent: &Part) -> impl Iterator<Item = String> + use<> {
+        let used = Vec::from_iter(self.versions(parent).iter().map(|it| it.name.clone()));
+        (0..).map(name).filter(move |it| !used.contains(it))
     }
 
     pub fn edit(&self, parent: &mut Part, is_root: bool, rng: &mut Rng) -> Edit {
@@ -59,13 +86,22 @@ impl Author {
         if !parent.parts[at].parts.is_empty() && rng.u8(..4) > u8::from(!is_root) {
             return self.edit(&mut parent.parts[at], false, rng);
         }
-        if parent.shape == Shape::Tuple {
-            return edit_tuple(parent, at, rng);
+        let mut new_names = self.new_names(parent);
+        match parent.shape {
+            Shape::Tuple | Shape::Slots => return edit_tuple(parent, at, new_names, rng),
+            Shape::Array | Shape::Pair if rng.u8(..3) == 0 => {
+                let is_array = parent.shape == Shape::Array;
+                parent.shape = if is_array { Shape::Pair } else { Shape::Array };
+                return Edit::Reshape;
+            }
+            _ => {}
         }
+        let new_name = new_names.next().unwrap();
         let mut added = match is_root {
             true => Part::with_shape(Shape::Struct, rng, 2),
             false => Part::random(rng, 1),
         };
+        added.name.clone_from(&new_name);
         let earlier = rng.choice(self.versions(parent)).unwrap();
         let is_free = parent.parts.iter().all(|it| it.name != earlier.name);
         let is_dropped = parent.part(earlier.identity).is_none();
@@ -92,7 +128,7 @@ impl Author {
                 Edit::RenameToUsedName
             }
             0 => {
-                part.was = Some(std::mem::replace(&mut part.name, new_name(rng)));
+                part.was = Some(std::mem::replace(&mut part.name, new_name));
                 added.name = part.was.clone().unwrap();
                 parent.parts.push(added);
                 Edit::AddUnderUsedName
@@ -103,7 +139,7 @@ impl Author {
             }
             2 | 8 | 9 if part.was.take().is_some() => Edit::RemoveWas,
             2 | 3 | 8 | 10 => {
-                part.was = Some(std::mem::replace(&mut part.name, new_name(rng)));
+                part.was = Some(std::mem::replace(&mut part.name, new_name));
                 Edit::Rename
             }
             11 if part.shape == Shape::Text => {
@@ -130,19 +166,31 @@ fn change_meaning(part: &mut Part, rng: &mut Rng) {
     }
 }
 
-fn edit_tuple(tuple: &mut Part, at: usize, rng: &mut Rng) -> Edit {
+fn edit_tuple(
+    tuple: &mut Part,
+    at: usize,
+    new_names: impl Iterator<Item = String>,
+    rng: &mut Rng,
+) -> Edit {
+    // No world could see the elements of an array change places.
+    let are_elements = tuple.parts.iter().all(|it| it.shape == Shape::Slot);
     match rng.u8(..5) {
+        0 | 1 if are_elements => {
+            let is_array = tuple.shape == Shape::Slots;
+            tuple.shape = if is_array { Shape::Tuple } else { Shape::Slots };
+            return Edit::Reshape;
+        }
         0 => tuple.parts.insert(at, Part::random(rng, 0)),
         1 => drop(tuple.parts.remove(at)),
-        2 => tuple.parts.rotate_left(1),
-        3 => {
+        2 if !are_elements => tuple.parts.rotate_left(1),
+        3 if !are_elements => {
             (tuple.parts.iter_mut()).for_each(|it| it.wrapper = rng.u32(..));
             rng.shuffle(&mut tuple.parts);
         }
         _ => {
             tuple.shape = Shape::Struct;
-            for part in &mut tuple.parts {
-                part.was = Some(std::mem::replace(&mut part.name, new_name(rng)));
+            for (part, name) in tuple.parts.iter_mut().zip(new_names) {
+                part.was = Some(std::mem::replace(&mut part.name, name));
             }
             rng.shuffle(&mut tuple.parts);
             return Edit::NameFields;

@@ -3,6 +3,7 @@
 
 use crate::random_releases::Built;
 use fastrand::Rng;
+use std::fmt;
 use worldkeep_logic::{Description, Logic};
 use worldkeep_module::abi::{CallHints, Conversion, Hint};
 use worldkeep_schema::{
@@ -16,6 +17,8 @@ pub struct Part {
     /// In a tuple, its position.
     pub name: String,
     pub was: Option<String>,
+    /// It changes when a conversion comes with a rename, as from gold to copper.
+    pub unit: u32,
     /// Counts only in a tuple.
     pub wrapper: u32,
     pub shape: Shape,
@@ -27,10 +30,16 @@ pub enum Shape {
     Number,
     Text,
     Bytes,
+    /// An optional number.
+    Slot,
     Struct,
     Tuple,
     /// Of two structs.
     Array,
+    /// A tuple of those two structs.
+    Pair,
+    /// An array, whose elements are its parts.
+    Slots,
     /// With the identity of the variant that is stored, and so is never dropped.
     Enum(u32),
 }
@@ -42,8 +51,9 @@ pub enum Sample<'a> {
     AnyVariant(&'a mut Rng),
 }
 
-pub fn new_name(rng: &mut Rng) -> String {
-    format!("n{}", rng.u32(..))
+/// Every struct and enum takes its names from the same few, so they often meet by chance.
+pub fn name(number: usize) -> String {
+    format!("n{number}")
 }
 
 pub fn encoded(value: &Value, ty: &Type) -> Vec<u8> {
@@ -52,28 +62,61 @@ pub fn encoded(value: &Value, ty: &Type) -> Vec<u8> {
     bytes
 }
 
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let was = self
+            .was
+            .as_ref()
+            .map_or(String::new(), |it| format!("<{it}"));
+        write!(
+            f,
+            "{}{was}#{}/{}",
+            self.name,
+            self.identity % 1000,
+            self.unit
+        )?;
+        let parts = Vec::from_iter(self.parts.iter().map(Part::to_string));
+        match self.shape {
+            _ if parts.is_empty() => Ok(()),
+            Shape::Enum(_) => write!(f, ":Enum({})", parts.join(" ")),
+            shape => write!(f, ":{shape:?}({})", parts.join(" ")),
+        }
+    }
+}
+
 impl Part {
     pub fn random(rng: &mut Rng, depth: u32) -> Part {
         use Shape::*;
-        let shapes = [Number, Number, Text, Struct, Tuple, Array, Enum(0)];
-        let shape = shapes[rng.usize(..if depth == 0 { 3 } else { 7 })];
+        let shapes = [Number, Number, Text, Struct, Tuple, Array, Slots, Enum(0)];
+        let shape = shapes[rng.usize(..if depth == 0 { 3 } else { shapes.len() })];
         Part::with_shape(shape, rng, depth)
     }
 
     pub fn with_shape(mut shape: Shape, rng: &mut Rng, depth: u32) -> Part {
         let count = match shape {
-            Shape::Number | Shape::Text => 0,
+            Shape::Number | Shape::Text | Shape::Slot => 0,
             _ => rng.usize(2..4),
         };
-        let parts = Vec::from_iter((0..count).map(|_| Part::random(rng, depth - 1)));
+        let wrapper = rng.u32(..);
+        let parts = Vec::from_iter((0..count).map(|at| Part {
+            name: name(at),
+            ..match shape {
+                Shape::Slots => Part {
+                    wrapper,
+                    ..Part::with_shape(Shape::Slot, rng, 0)
+                },
+                _ => Part::random(rng, depth - 1),
+            }
+        }));
         if let Shape::Enum(stored) = &mut shape {
             *stored = parts[0].identity;
         }
         let mut part = Part {
             identity: rng.u32(..u32::MAX / 2),
-            name: new_name(rng),
+            name: String::new(),
             was: None,
-            wrapper: rng.u32(..),
+            unit: 0,
+            wrapper,
             shape,
             parts,
         };
@@ -82,7 +125,7 @@ impl Part {
     }
 
     pub fn number_a_tuple(&mut self) {
-        if self.shape == Shape::Tuple {
+        if matches!(self.shape, Shape::Tuple | Shape::Slots) {
             for (at, part) in self.parts.iter_mut().enumerate() {
                 part.name = at.to_string();
             }
@@ -111,20 +154,31 @@ impl Part {
             Shape::Bytes => Type::Bytes,
             Shape::Struct | Shape::Tuple => Type::structure("", self.fields()),
             Shape::Array => Type::array(&Type::structure("", self.fields()), 2),
+            Shape::Pair => {
+                let field = |at: usize| Field {
+                    rust_type: Some(format!("game::W{}", self.wrapper)),
+                    ..Field::new(at.to_string(), Type::structure("", self.fields()))
+                };
+                Type::structure("", vec![field(0), field(1)])
+            }
+            Shape::Slot => Type::Option(Type::U32.into()),
+            Shape::Slots => Type::array(&self.parts[0].ty(), self.parts.len()),
             Shape::Enum(_) => Type::enumeration("", self.fields()),
         }
     }
 
     pub fn value(&self, sample: &mut Sample<'_>) -> Value {
-        let number = self.identity * 2 + u32::from(!matches!(sample, Sample::Default));
+        let is_set = !matches!(sample, Sample::Default);
+        let number = self.identity * 2 + u32::from(is_set);
         let mut all = || Value::Struct(self.parts.iter().map(|it| it.value(sample)).collect());
         match self.shape {
             Shape::Number => Value::Unsigned(number.into()),
             // It is valid hexadecimal too.
             Shape::Text => Value::String(format!("{number:010}")),
             Shape::Bytes => Value::Bytes(format!("{number:010}").into()),
-            Shape::Struct | Shape::Tuple => all(),
-            Shape::Array => Value::Struct(vec![all(), all()]),
+            Shape::Slot => Value::Option(is_set.then(|| Value::Unsigned(number.into()).into())),
+            Shape::Struct | Shape::Tuple | Shape::Slots => all(),
+            Shape::Array | Shape::Pair => Value::Struct(vec![all(), all()]),
             Shape::Enum(stored) => {
                 let at = match sample {
                     Sample::AnyVariant(rng) => rng.usize(..self.parts.len()),
@@ -140,9 +194,17 @@ impl Part {
         [self.fields(), vec![Field::new("id", key.clone())]].concat()
     }
 
-    /// A conversion changes the key's type from the given one, and passes all else through.
-    pub fn build(&self, key: &Type, conversion: Option<(String, &Type)>) -> Box<dyn Logic> {
-        let mut module = Description::default();
+    pub fn stored_row(&self) -> Vec<u8> {
+        [
+            encoded(&self.value(&mut Sample::Stored), &self.ty()),
+            vec![0],
+        ]
+        .concat()
+    }
+
+    /// A conversion has its name, and the game and the key that it takes. It makes each stored row anew.
+    pub fn build(&self, key: &Type, conversion: Option<(String, &Part, &Type)>) -> Box<dyn Logic> {
+        let (mut module, mut converted_rows) = (Description::default(), Vec::new());
         for (id, part) in (0..).zip(&self.parts) {
             let (table, renames) = (&part.name, part.parts.iter());
             let renamed = renames.filter_map(|it| Some((it.name.clone(), it.was.clone()?)));
@@ -174,15 +236,20 @@ impl Part {
                 renamed: renamed.collect(),
                 ..CallHints::default()
             }));
-            (module.conversions).extend(conversion.clone().map(|(function, old_key)| Conversion {
-                function,
-                table: table.clone(),
-                from: part.columns(old_key),
-            }));
+            if let Some((function, old_game, old_key)) = conversion.clone()
+                && let Some((_, old)) = old_game.part(part.identity)
+            {
+                converted_rows.push(part.stored_row());
+                module.conversions.push(Conversion {
+                    function,
+                    table: table.clone(),
+                    from: old.columns(old_key),
+                });
+            }
         }
         Box::new(Built {
             description: module,
-            convert: |_, row: &[u8]| row.to_vec(),
+            convert: move |at: usize, _: &[u8]| converted_rows[at].clone(),
         })
     }
 }
