@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const RIVALS: &str = "rivals";
 const RIVAL_OF: &str = "rival of";
+const UNLISTED: &str = "unlisted";
 const REORDERED: &str = "reordered:";
 
 /// Each is a table, a column's name in lower case, and a [rival](TableDef::has_rival) for it.
@@ -93,6 +94,15 @@ impl TableDef {
     pub fn has_rival(&self, column: &str, other: &TableDef) -> bool {
         self.rivals_for(column).contains(&other.id)
             || other.listed_tables(RIVAL_OF, column).contains(&self.id)
+    }
+
+    /// Whether a release that listed no rivals may have added this column.
+    pub fn has_unlisted_rivals(&self, column: &str) -> bool {
+        self.gone.contains(&list_prefix(UNLISTED, column))
+    }
+
+    pub fn mark_rivals_as_unlisted(&mut self, column: &str) {
+        add_mark(&mut self.gone, list_prefix(UNLISTED, column));
     }
 
     pub fn set_rivals_for(&mut self, column: &str, rivals: &[TableId]) {

@@ -40,7 +40,33 @@ pub(super) fn lost(table: TableId, name: &str) -> Fact {
     Fact::new("lost column ", text.as_bytes())
 }
 
+/// 0.2.0 listed no rivals. It recorded which columns it added, but not which tables there were then.
+fn mark_unlisted(world: &World, plan: &mut Plan) {
+    let holds = |kind| Fact::new(kind, &[]).is_remembered(world);
+    let is_from_0_2_0 =
+        holds("renames from the start ") && !holds("renames inside types from the start ");
+    const DONE: &str = "unlisted rivals are marked ";
+    if holds(DONE) || !is_from_0_2_0 && plan.first_named_table == 0 {
+        return;
+    }
+    plan.to_remember.insert(Fact::new(DONE, &[]));
+    for new in &mut plan.schema.tables {
+        let columns = world
+            .schema()
+            .table(new.id)
+            .into_iter()
+            .flat_map(|it| &it.columns);
+        for column in columns {
+            let mut names = column.was.iter().chain([&column.name]);
+            if names.any(|name| was_added(world, new.id, name)) {
+                new.mark_rivals_as_unlisted(&column.name);
+            }
+        }
+    }
+}
+
 pub(super) fn plan(world: &World, plan: &mut Plan) {
+    mark_unlisted(world, plan);
     let new_schema = plan.schema.clone();
     let tables = world
         .schema()

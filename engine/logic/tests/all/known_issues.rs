@@ -5,7 +5,7 @@ use crate::older_clients::release;
 use crate::rig::{PROBE, Rig, native};
 use worldkeep_logic::WasmCompiler;
 use worldkeep_module::abi::names::NO_STATICS;
-use worldkeep_schema::Crossing;
+use worldkeep_schema::{Crossing, check_arrays};
 
 /// On one thread, a publish's time goes by the code that it must compile.
 #[test]
@@ -128,6 +128,7 @@ macro_rules! members {
 members!(without_id,);
 members!(with_id, #[default] pub id: u32);
 
+/// Only an `EXISTS` that has no other link to the outer query is refused.
 #[test]
 #[should_panic(expected = "a subquery's `id` is now the member's")]
 fn a_column_that_an_earlier_version_added_has_rivals() {
@@ -139,5 +140,26 @@ fn a_column_that_an_earlier_version_added_has_rivals() {
     assert!(
         tables[1].has_rival("id", &tables[0]),
         "a subquery's `id` is now the member's"
+    );
+}
+
+release! { item_first, [], [Offer], #[call] pub fn offer(cx: &Context, item: u32, price: u32) {} }
+release! { price_first, [], [Offer], #[call] pub fn offer(cx: &Context, price: u32, item: u32) {} }
+
+#[test]
+#[should_panic(expected = "the first caller's item is taken for a price")]
+fn an_array_is_refused_if_an_earlier_version_reordered_its_fields() {
+    let mut rig = Rig::new(native(&item_first::MODULE));
+    rig.publish_without_ledger(native(&price_first::MODULE));
+    let calls = rig
+        .publish(native(&price_first::MODULE))
+        .unwrap()
+        .schema
+        .calls;
+    let (arguments, call) = (serde_json::json!([8, 600]), &calls[0]);
+    let checked = check_arrays(&arguments, &call.arguments_type(), "", &call.gone);
+    assert!(
+        checked.is_err(),
+        "the first caller's item is taken for a price"
     );
 }

@@ -294,6 +294,29 @@ fn a_dropped_table_comes_back_with_its_rivals_and_no_others() {
     assert!(plan_of(&releases[1..]).schema.rivalries().is_empty());
 }
 
+#[test]
+fn a_column_that_0_2_0_added_is_marked_without_consent_and_no_later_one_is() {
+    for is_from_0_2_0 in [true, false] {
+        let mut rig = Rig::new(native(&members::MODULE));
+        rig.publish_without_ledger(native(&with_id::MODULE));
+        rig.replace_facts("renames from the start ", &[""][..is_from_0_2_0.into()]);
+        let plan = rig.publish(native(&with_id::MODULE)).unwrap();
+        assert_eq!(plan.steps, []);
+        assert_eq!(
+            plan.schema.tables[1].has_unlisted_rivals("id"),
+            is_from_0_2_0
+        );
+        for _ in 0..2 {
+            let tables = rig
+                .publish(native(&with_rank::MODULE))
+                .unwrap()
+                .schema
+                .tables;
+            assert!(!tables[1].has_unlisted_rivals("rank"));
+        }
+    }
+}
+
 release! { secret_with_id, [Guild, Secret], [],
     #[table(public)] pub struct Guild { #[key] pub id: u32 }
     #[table] pub struct Secret { #[key] pub rank: u32, #[default] pub id: u32 }

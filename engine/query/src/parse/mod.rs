@@ -1,6 +1,7 @@
 //! Resolves a parsed `SELECT` or a visibility rule against the schema.
 
 mod clauses;
+mod lost_links;
 mod near;
 mod outline;
 mod predicate;
@@ -239,7 +240,9 @@ impl<'c> Resolver<'c> {
 
     /// A result holds each row once, so `EXISTS` is no more than a join.
     fn exists(&mut self, query: &ast::Query, outer: &Scope<'c>) -> Result<Predicate> {
-        let (scope, predicate) = self.join(subselect_of(query)?, outer.nested())?;
+        let select = subselect_of(query)?;
+        let (scope, predicate) = self.join(select, outer.nested())?;
+        lost_links::check(select, &scope, &predicate)?;
         scope.check_events(None).map(|()| predicate)
     }
 
