@@ -357,6 +357,9 @@ impl Edge {
         }
         cx.world = world;
         self.learn_roster(cx, roster);
+        if self.follows_nothing {
+            return;
+        }
         self.gate.accompanied(cx, offer.source_status.alone_millis);
         let has_state = self.gate.released().is_some();
         let end = self.log.end().index;
@@ -501,10 +504,10 @@ impl Edge {
         if let Some(hold) = &mut self.log_hold {
             hold.advance(cx, &self.contacts);
         }
+        self.look_for_successor(cx);
         if self.follows_nothing {
             return;
         }
-        self.look_for_successor(cx);
         self.load_image(cx);
         if let Some(earlier) = self.earlier.take_if(|_| self.bootstrap.is_none()) {
             self.remembered_commits = self.remembered_commits.preceded_by(&earlier);
