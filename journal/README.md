@@ -37,6 +37,9 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Wide rows](wide-rows.md)
 - [What a row takes of memory](memory-of-a-row.md)
 - [A limit on memory](memory-limit.md)
+- [Giving Node's results](giving-nodes-results.md)
+- [Each table packs its own long rows](packed-heaps.md)
+- [One measure admits every write, on voters and on edges](one-admission.md)
 
 ## Schemas and migrations
 
@@ -49,6 +52,8 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [How a schema gains fields, and enums keep their numbers](schema-attributes.md)
 - [An option needs its column](missing-columns.md)
 - [Clients of other releases](clients-of-other-releases.md)
+- [A rollback goes by identities, and asks where it cannot know](rollbacks-by-identity.md)
+- [What can be done about names that earlier releases moved](names-from-before-the-ledger.md)
 
 ## Queries and hidden rows
 
@@ -86,6 +91,8 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Floods that stay stated limits](floods.md)
 - [Who runs out of streams](stream-limit.md)
 - [Bans, and late copies of a login](bans-and-logins.md)
+- [One budget for all that grows with load](memory-budget.md)
+- [A node that really runs short stops the world's growth](watching-real-memory.md)
 
 ## Replication and disks
 
@@ -113,6 +120,8 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Losses that still leave no trace](losses-without-a-trace.md)
 - [Reads from a node that is behind](fresh-reads.md)
 - [Loading a world on many cores](parallel-loading.md)
+- [Two worlds that were promoted apart](sibling-worlds.md)
+- [The log's index by the stretch](log-index.md)
 
 ## Edges and links
 
@@ -160,6 +169,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [The C# SDK](csharp-sdk.md)
 - [The C library](c-library.md)
 - [Holding the SDKs together](sdk-traces.md)
+- [Reading a result across releases](reading-results-across-releases.md)
 
 ## Operating a world
 
@@ -173,6 +183,9 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [The commit in the program](commit-in-the-program.md)
 - [Windows and macOS](windows-and-macos.md)
 - [Stale builds](stale-builds.md)
+- [How an archive holds the voters' log](archive-holds.md)
+- [What an archive believes of its store](archive-store.md)
+- [One cursor under every filter of `changes`](filtered-reads.md)
 
 ## Tests and the code
 
