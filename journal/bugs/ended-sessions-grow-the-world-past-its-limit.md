@@ -10,7 +10,8 @@
 A login of that player runs it first, or is turned away for now, since resuming the session would pass by the `connect` hook. That also closes the same way round a ban whose hook could not run for another reason.
 The world is measured before each hook, and hooks past what the log may be behind are left to the sweep.
 
-I first meant to add a status for such a session, at format level 6. A lingering session whose ending is its latest says the same in the old forms, so a world is mended before `finish-upgrade`. A primary of 0.4.0 takes it for a dropped connection.
+I first meant to add a status for such a session, at format level 6. A lingering session whose ending is its latest says the same in the old forms, so I left the level out. That was wrong: a primary of 0.4.0 takes such a session for a dropped connection.
+A model that tested the upgrade banned 250 players in a full world and handed over to 0.4.0, and 97 of them were back for good. So below level 6 the hook is exempt as before, and a world is mended only by `finish-upgrade`.
 
 **Cost.** In a world that is a sixteenth past its limit, a banned player counts as online until there is room. Each sweep reads the details of the sessions that linger.
 

@@ -287,9 +287,9 @@ fn the_best_of_any_number_of_groups_are_found_if_their_rows_fit_in_memory() {
             .map(|(owner, total)| (owner, Some(total))),
     );
     expected.sort_by_key(|(_, total)| std::cmp::Reverse(*total));
-    for limit in [10, 3000] {
+    for (limit, room) in [(10, 8 << 20), (3000, 16 << 20)] {
         let expected = Vec::from_iter(expected[..limit].iter().flat_map(Codec::to_bytes));
-        assert!(run(&format!("ORDER BY total DESC LIMIT {limit}"), 16 << 20).unwrap() == expected);
+        assert!(run(&format!("ORDER BY total DESC LIMIT {limit}"), room).unwrap() == expected);
     }
     let refusal = |end, room_bytes| run(end, room_bytes).unwrap_err().reason;
     assert!(refusal("ORDER BY total DESC LIMIT 10", 1 << 19).contains("free memory"));

@@ -13,6 +13,9 @@ use worldkeep_state::{
     Absence, Attachment, Cause, Ending, Purpose, Session, SessionEnding, SessionStatus, World,
 };
 
+/// Below this format level a primary of 0.4.0 may take over, and would let a session that owes a logout be resumed.
+const OWED_LOGOUTS_LEVEL: u32 = 6;
+
 impl SessionChanges<'_> {
     /// Why game logic ended this stream's session, if the client must hear that. Otherwise it would
     /// start another by itself, and the game would take that for a new sign-in.
@@ -92,6 +95,7 @@ impl SessionChanges<'_> {
         ledger.record(&Cause::OpenRefused(session.attachment, denial));
         self.keep_reason(&session, reason);
         let when = match may_hook {
+            _ if self.executor.world().format_level() < OWED_LOGOUTS_LEVEL => When::Now,
             true => When::BeforeOverdueTimers,
             false => When::Later,
         };

@@ -34,6 +34,8 @@ pub(super) enum When {
     IfThereIsRoom,
     /// For a session that game logic ends, perhaps in one of those.
     BeforeOverdueTimers,
+    /// The same, however full the world is.
+    Now,
 }
 
 /// What a client brings to a session that it opens.
@@ -81,8 +83,9 @@ impl SessionChanges<'_> {
             return Ok(());
         }
         // An administrator must be able to get in, and mend what keeps the timers waiting.
-        let timers_go_first =
-            self.timers_wait() && when != When::BeforeOverdueTimers && !session.admin;
+        let timers_go_first = self.timers_wait()
+            && !matches!(when, When::BeforeOverdueTimers | When::Now)
+            && !session.admin;
         let (needed, also_connects) = self.needed_of_module(&session);
         if needed == Needed::default() {
             self.executor.ledger.record(&Cause::Session(session));
@@ -106,7 +109,7 @@ impl SessionChanges<'_> {
                 self.put_off_hook(session, TIMERS_WAIT)
             }
             (Some(Err(failure)), _) => self.deny(&session, failure),
-            (_, Some(hook)) => self.run_hook(hook, session, arrival, &login),
+            (_, Some(hook)) => self.run_hook(hook, session, arrival, &login, when),
             (_, None) => self.executor.ledger.record(&Cause::Session(session)),
         }
         Ok(())
@@ -196,7 +199,14 @@ impl SessionChanges<'_> {
         (self.executor.ledger).record(&Cause::Session(Session { status, ..session }));
     }
 
-    fn run_hook(&mut self, hook: Hook, session: Session, arrival: Arrival, login: &[u8]) {
+    fn run_hook(
+        &mut self,
+        hook: Hook,
+        session: Session,
+        arrival: Arrival,
+        login: &[u8],
+        when: When,
+    ) {
         self.executor.stats.hooks_run += 1;
         let context = self.executor.context(owner_of(&session));
         let entry = Entry::Hook(hook);
@@ -217,6 +227,7 @@ impl SessionChanges<'_> {
             // Without its changes, the game would take the player to be online for good.
             Ok(())
                 if hook == Hook::Disconnect
+                    && when != When::Now
                     && self.executor.memory.admit_logout(&transaction).is_err() =>
             {
                 drop(transaction);
@@ -256,7 +267,7 @@ impl SessionChanges<'_> {
         match (hook, &failure) {
             (_, Failure::Restart) => {
                 self.executor.stats.hooks_run -= 1;
-                self.run_hook(hook, session, arrival, login);
+                self.run_hook(hook, session, arrival, login, when);
             }
             (Hook::Connect | Hook::StartSession, _) | (_, Failure::Host(_)) => {
                 self.deny(&session, failure)

@@ -34,7 +34,12 @@ pub mod game {
 
 /// Players 1000 and up have logged in, and then one call has ended all their sessions.
 fn after_kicking(count: u16, limit: usize) -> (Rig, Vec<Client>) {
+    after_kicking_at(6, count, limit)
+}
+
+fn after_kicking_at(format_level: u32, count: u16, limit: usize) -> (Rig, Vec<Client>) {
     let mut rig = Rig::without_module(WriterConfig::default());
+    rig.send_and_settle(&Input::RaiseFormatLevel(format_level));
     let mut admin = rig.open(ADMIN, false);
     rig.ask(&mut admin, Action::Publish(publish(&game::MODULE)));
     set_limit(&mut rig, 1, limit, &[]);
@@ -119,4 +124,12 @@ fn one_call_that_ends_many_sessions_writes_no_more_at_once_than_the_log_may_be_b
         (rig.committed.row_count(), rig.committed.online_count()),
         (250, 0)
     );
+}
+
+/// A primary of 0.4.0 would let the player of such a session back in.
+#[test]
+fn no_session_is_left_owing_its_hook_until_the_upgrade_is_finished() {
+    let (rig, clients) = after_kicking_at(5, 200, LIMIT);
+    assert!((1000..1200).all(|player| rig.committed.presences(identity(player)) == 0));
+    assert_eq!(rig.committed.row_count(), clients.len());
 }
