@@ -242,6 +242,13 @@ impl Rig {
         self.replay(&batch);
     }
 
+    pub fn commit_nothing(&mut self) {
+        let (mut undo, mut batch) = (Undo::default(), Vec::new());
+        let transaction = self.world.begin(&mut undo);
+        transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
+        self.replay(&batch);
+    }
+
     pub fn put_timer(&mut self, call: &str, arguments: Vec<u8>) {
         let timer = Timer {
             id: 1,

@@ -69,6 +69,8 @@ fn play(seed: u64, past: Past, counts: &mut Counts) {
     for step in 0..past.steps() + STEPS {
         author.remember(&running);
         stored_rows::store(&mut rig, &running);
+        // A schema notes the offsets of publishes, so the two worlds must have the same ones.
+        (running.parts.iter()).for_each(|_| empty.commit_nothing());
         let (mut next, mut stated) = (running.clone(), Vec::new());
         let is_upgraded = step >= past.steps();
         let is_first_upgraded = step == past.steps() && past != Past::None;
