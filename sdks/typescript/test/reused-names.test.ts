@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Binding } from "../dist/binding.js";
 import { Catalog } from "../dist/calls/catalog.js";
+import { presentCall } from "../dist/calls/reading.js";
 import { CallDef, TableDef } from "../dist/definitions.js";
 import { heroes } from "./frames.js";
 
@@ -105,4 +106,14 @@ test("a tuple in an order that the world has given up is neither read nor sent",
   };
   assert.deepEqual([reached(["(0)"], 3), reached(["(1)"], 3)], [false, true]);
   assert.deepEqual([reached("unknown", 3), reached("unknown", 4)], [false, true]);
+});
+
+test("a saved call is read by bindings that know one of its two renames", () => {
+  const types = { parameters: [], value: "u32", error: "u32" } as const;
+  const acquire = { id: 4, name: "acquire", was: "purchase", ...types };
+  const world = new Catalog({ calls: [acquire] } as unknown as Catalog["schema"]);
+  const definition = new CallDef("buy", [], "u32", "u32", { savedId: 4 });
+  const purchase = new CallDef("purchase", [], "u32", "u32", { was: "buy" });
+  const written = { definition, version: { id: 4, ...types }, hasFloated: false };
+  assert.equal(presentCall(world, written, [purchase]), purchase);
 });

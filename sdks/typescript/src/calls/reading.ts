@@ -36,6 +36,7 @@ export function presentCall(
     calls.find((it) => it.name === name) ??
     calls.find((it) => mayBeFormer && it.history.was === name) ??
     calls.find((it) => it.name === definition.name) ??
+    calls.find((it) => mayBeFormer && it.history.was === definition.name) ??
     definition
   );
 }
