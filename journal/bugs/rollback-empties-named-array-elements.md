@@ -11,6 +11,9 @@ still has the array. A running array now also counts its later elements as prese
 
 The random test then found that a client of the struct could read such an element as its default, since an array listed no former names. It lists them now.
 
+A model that tested this fix found that it read every inner array of `[[u32; 2]; 2]` by the names that the first one had been given, which could swap values.
+Each element that was a named field is now surveyed under its own identity.
+
 **Cost.** One look-up for each element, in a publish, if the array has ever had fields.
 
-**Test.** `named_elements_go_back_into_their_array_and_out_again`, and `random_names`, in `engine/logic/tests/all`.
+**Test.** `named_elements_go_back_into_their_array_and_out_again`, `each_inner_array_gets_its_elements_back_by_their_own_names` and `random_names`, in `engine/logic/tests/all`.

@@ -166,6 +166,42 @@ fn values_go_back_across_several_renames_but_not_across_a_conversion() {
     }
 }
 
+/// Its conversion has the name of the one in `to_copper`, but is of another table.
+mod with_bags {
+    use super::gold::Pouch;
+    use worldkeep_module::prelude::*;
+    #[table]
+    pub struct Purse {
+        #[key]
+        pub id: u8,
+        #[default]
+        pub gold: u8,
+        pub pouch: Pouch,
+    }
+    #[data]
+    pub struct OldBag {
+        pub id: u8,
+    }
+    #[table]
+    pub struct Bag {
+        #[key]
+        pub id: u32,
+    }
+    fn convert(old: OldBag) -> Bag {
+        Bag { id: old.id.into() }
+    }
+    module! { tables: [Purse, Bag], conversions: [convert] }
+}
+
+#[test]
+fn a_namesake_of_a_conversion_does_not_make_its_rename_a_plain_one() {
+    for older in 0..3 {
+        let rig = &mut purse_after(older, &[&with_bags::MODULE, &to_copper::MODULE]);
+        let plan = stating(rig, &[PREVIOUS_MODULE], &with_bags::MODULE).unwrap();
+        assert_eq!(losses(&plan), ["purse.copper"]);
+    }
+}
+
 macro_rules! outfits {
     ($($name:ident { $worn:ty; $($types:tt)* })*) => {$(
         release! { $name, [Outfit], [Wear],
@@ -180,6 +216,12 @@ outfits! {
     numbered { [u8; 3]; }
     named { Worn; #[data] pub struct Worn { #[was("2")] pub feet: u8, #[was("0")] pub head: u8, #[was("1")] pub body: u8 } }
     named_unsaid { Worn; #[data] pub struct Worn { pub head: u8, pub body: u8, pub feet: u8 } }
+    pairs { [[u8; 2]; 2]; }
+    named_pairs { Worn; #[data] pub struct Worn { #[was("0")] pub hands: Hands, #[was("1")] pub feet: Feet }
+        #[data] pub struct Hands { #[was("0")] pub left: u8, #[was("1")] pub right: u8 }
+        #[data] pub struct Feet { #[was("0")] pub right: u8, #[was("1")] pub left: u8 } }
+    one_named_pair { Worn; #[data] pub struct Worn { #[was("0")] pub hands: [u8; 2], #[was("1")] pub feet: Feet }
+        #[data] pub struct Feet { #[was("0")] pub right: u8, #[was("1")] pub left: u8 } }
     texts { [String; 2]; }
     text_and_bytes { Worn; #[data] pub struct Worn { #[was("0")] pub head: String, #[was("1")] pub body: Vec<u8> } }
     stacks { [Stack; 2]; #[data] pub struct Stack { pub item: u8, pub count: u8 } }
@@ -215,6 +257,23 @@ fn named_elements_go_back_into_their_array_and_out_again() {
             assert_eq!(losses(&plan), [""; 0]);
         }
         assert_eq!(rig.rows::<numbered::Outfit>(), Vec::from_iter(outfits()));
+    }
+}
+
+#[test]
+fn each_inner_array_gets_its_elements_back_by_their_own_names() {
+    let outfit = || pairs::Outfit {
+        id: 1,
+        worn: [[1, 2], [3, 4]],
+    };
+    for named in [&named_pairs::MODULE, &one_named_pair::MODULE] {
+        let rig = &mut Rig::new(native(&pairs::MODULE));
+        rig.insert([outfit()]);
+        for _ in 0..2 {
+            rig.publish(native(named)).unwrap();
+            rig.publish(native(&pairs::MODULE)).unwrap();
+            assert_eq!(rig.rows::<pairs::Outfit>(), [outfit()]);
+        }
     }
 }
 

@@ -97,7 +97,7 @@ impl<'a> NameLedger<'a> {
             module
                 .conversions
                 .iter()
-                .all(|own| own.function != it.function)
+                .all(|own| (&own.table, &own.function) != (&it.table, &it.function))
         });
         let evidence = Evidence {
             stated: &submission.consent,

@@ -35,6 +35,7 @@ impl Surveyor<'_> {
     /// returns the tuple to match in its place, whose values have the same bytes.
     pub fn array(&mut self, array: &Member, element: &mut Type, length: usize) -> Option<Type> {
         self.check_sequence(array, element);
+        let as_written = element.clone();
         let first = self.first_element(array, array.path_to("0"));
         self.survey
             .members
@@ -51,8 +52,10 @@ impl Surveyor<'_> {
         if !has_had_fields {
             return None;
         }
+        let has_only_arrays =
+            as_written.contains(&|it| matches!(it, Type::Array(..))) && !has_names(&as_written);
         let mut fields =
-            Vec::from_iter((0..length).map(|at| Field::new(at.to_string(), Type::unit())));
+            Vec::from_iter((0..length).map(|at| Field::new(at.to_string(), element.clone())));
         for field in &mut fields {
             let key = Entry::Name.of(array.identity, &field.name);
             let Some(identity) = self.known(key).map(Identity) else {
@@ -65,11 +68,22 @@ impl Surveyor<'_> {
             if self.running.and_then(|it| it.name_of(identity)).is_some() {
                 self.tie_to_running(array, field, identity);
             }
+            // As a named field, it may have given its own elements other names than the first has.
+            if identity != first.identity && has_only_arrays {
+                let member = Member {
+                    identity,
+                    path: array.path_to(&field.name),
+                    ..array.clone()
+                };
+                let mut own = as_written.clone();
+                self.value(&member, &mut own);
+                if field.was.is_some() {
+                    field.ty = own;
+                }
+            }
         }
-        fields.iter().any(|it| it.was.is_some()).then(|| {
-            (fields.iter_mut()).for_each(|it| it.ty = element.clone());
-            Type::structure(format!("[{element}; {length}]"), fields)
-        })
+        (fields.iter().any(|it| it.was.is_some()))
+            .then(|| Type::structure(format!("[{element}; {length}]"), fields))
     }
 
     fn first_element(&mut self, sequence: &Member, path: String) -> Member {
