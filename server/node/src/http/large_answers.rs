@@ -9,14 +9,20 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 use worldkeep_budget::{Reservation, Share};
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, Principal};
 
+use super::error::HttpError;
+
 /// All answers but the largest may take this part of the share for HTTP.
 const USUAL_PART: usize = 3;
+/// An administrator's answer that is the only one may take so many times the share. That is still less than an idle
+/// node has free, and the share shrinks as the node gets busy.
+const ALONE_FACTOR: usize = 2;
 /// Players leave this much, however many they are, or half of the answers' part if that is less.
 const ADMINISTRATORS_BYTES: usize = 16 << 20;
 /// A player's other answers may hold as much as is left for everybody else, and an administrator's
@@ -53,11 +59,13 @@ impl Taken {
 
     /// What is missing for so many `more` bytes, if one answer comes to `own`. The largest may take the
     /// rest of the share, so that few are too long for a small node.
-    fn lacking(&self, own: usize, more: usize) -> usize {
+    fn lacking(&self, own: usize, more: usize, on_top: usize) -> usize {
         let largest = self.sizes.last().map_or(own, |it| own.max(it.0));
         let past_part =
             (self.by_all.bytes() + more - largest).saturating_sub(self.usual_bytes_max());
-        past_part.max(more.saturating_sub(self.by_all.share().free_bytes()))
+        let share = self.by_all.share();
+        let bytes_max = share.bytes_max().saturating_add(on_top);
+        past_part.max((share.held_bytes() + more).saturating_sub(bytes_max))
     }
 
     fn resize(&mut self, answer: &LargeAnswer, bytes: usize) {
@@ -128,17 +136,37 @@ pub(super) struct LargeAnswer {
 }
 
 impl LargeAnswer {
-    pub fn reserve(self: &Arc<Self>, bytes: usize) -> Result<Room, CloseReason> {
+    pub fn reserve(self: &Arc<Self>, bytes: usize) -> Result<Room, HttpError> {
         let Principal { identity, admin } = self.caller;
         let mut taken = self.answers.taken();
         let held = taken.by_caller.get(&identity).copied().unwrap_or(0);
         let of_others = held - self.bytes.load(Relaxed);
-        let to_leave = match admin {
-            true => of_others / ADMINISTRATORS_FACTOR,
-            false => of_others + ADMINISTRATORS_BYTES.min(taken.usual_bytes_max() / 2),
+        let share_bytes = taken.by_all.share().bytes_max();
+        let for_administrators = ADMINISTRATORS_BYTES.min(taken.usual_bytes_max() / 2);
+        let (to_leave, alone_max) = match admin {
+            true => (
+                of_others / ADMINISTRATORS_FACTOR,
+                share_bytes.saturating_mul(ALONE_FACTOR),
+            ),
+            false => (
+                of_others + for_administrators,
+                share_bytes - for_administrators,
+            ),
         };
         let own = self.bytes.load(Relaxed) + bytes;
-        let lacking = taken.lacking(own, bytes + to_leave);
+        if own > alone_max {
+            let message = format!(
+                "the answer needs more than the {alone_max} bytes that this node's memory has for one; ask for less"
+            );
+            return Err(HttpError::new(
+                StatusCode::BAD_REQUEST,
+                "query_too_large",
+                message,
+            ));
+        }
+        let is_alone = taken.by_all.bytes() + bytes == own;
+        let on_top = alone_max.saturating_sub(share_bytes) * usize::from(is_alone);
+        let lacking = taken.lacking(own, bytes + to_leave, on_top);
         if lacking > 0 {
             let given_up = taken.give_up_slow(lacking, (self.caller, held + bytes));
             // Giving their rooms back takes the lock.
@@ -148,7 +176,7 @@ impl LargeAnswer {
                 return self.reserve(bytes);
             }
             let problem = "too many large answers are under way";
-            return Err(CloseReason::OverLimit(problem.into()));
+            return Err(CloseReason::OverLimit(problem.into()).into());
         }
         let all = taken.by_all.bytes() + bytes;
         taken.by_all.resize(all);
@@ -198,7 +226,7 @@ impl Text {
         self.bytes
     }
 
-    pub fn push(&mut self, part: &str) -> Result<(), CloseReason> {
+    pub fn push(&mut self, part: &str) -> Result<(), HttpError> {
         let needed = (self.bytes + part.len()).next_multiple_of(PIECE_BYTES);
         if needed > self.room.1.max(PIECE_BYTES) {
             let mut more = (self.room.0).reserve(needed - self.room.1)?;
@@ -300,6 +328,25 @@ fn answers_keep_to_their_part_but_one_alone_may_take_the_rest_of_the_share() {
     assert!(longest.is_some() && answer(2, 1).is_some());
     drop(longest);
     assert!(answer(1, 130).is_none());
+}
+
+#[test]
+fn an_answer_is_told_to_retry_only_if_it_would_fit_alone() {
+    let answers = LargeAnswers::new(&Share::new(48 << 20));
+    let take = |admin: bool, mib: usize| {
+        let identity = Identity([u8::from(admin); 16]);
+        let answer = answers.begin(Principal { identity, admin });
+        (answer.reserve(mib << 20))
+            .map_err(|it| format!("{} {}", it.body["code"], it.body["retry"]))
+    };
+    for (admin, mib_max) in [(true, 96), (false, 40)] {
+        assert!(take(admin, mib_max).is_ok());
+        let for_good = Some(r#""query_too_large" false"#.into());
+        assert_eq!(take(admin, mib_max + 1).err(), for_good);
+        let _other = take(!admin, 1).unwrap();
+        let for_now = Some(r#""over_limit" true"#.into());
+        assert_eq!(take(admin, mib_max).err(), for_now);
+    }
 }
 
 #[test]
