@@ -18,6 +18,8 @@ pub struct Config {
     pub memory_bytes: usize,
     /// For the node: long snapshots and answers until they have left, and loans to the readers of large transactions.
     pub downloads: Share,
+    /// For the node: counts those loans apart. Its limit follows that of `downloads`.
+    pub loans: Share,
     /// A read that finds no more than about this never waits for that share.
     pub short_read_bytes_max: usize,
     /// A download whose socket takes nothing for this long makes no progress. A full socket asks for
@@ -69,6 +71,7 @@ impl Default for Config {
             connection_groups: 1,
             memory_bytes: usize::MAX,
             downloads: Share::default(),
+            loans: Share::default(),
             short_read_bytes_max: 128 * KIB,
             download_stall_max: Duration::from_secs(10),
             frames_at_once_per_second: 100_000,

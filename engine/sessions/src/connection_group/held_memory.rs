@@ -9,6 +9,7 @@
 use super::sealed::FRAME_OVERHEAD_BYTES;
 use super::{Connection, ConnectionGroup, ConnectionSlot, Phase};
 use std::time::Duration;
+use worldkeep_budget::Reservation;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::Moment;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
@@ -33,6 +34,18 @@ pub(super) struct HeldMemory {
     /// Whether those that were spared keep the group past its bound.
     is_over: bool,
     has_loans: bool,
+}
+
+/// What the reader of a large transaction holds beyond its group's bound.
+pub(super) struct Loan {
+    among_loans: Reservation,
+    among_downloads: Reservation,
+}
+
+impl Loan {
+    fn bytes(&self) -> usize {
+        self.among_loans.bytes()
+    }
 }
 
 impl HeldMemory {
@@ -106,10 +119,12 @@ impl ConnectionGroup {
         self.known_layouts.forget_unused();
     }
 
-    /// Only a share that has shrunk is passed by more than the download that was admitted last, and the copies in delta batches.
+    /// Only a share that has shrunk is passed by more than the download that was admitted last, the loans, and the copies in delta batches.
     fn shed_a_download(&mut self) {
         let share = &self.config.downloads;
-        let usual_excess = self.config.delta_batch_bytes_max + 3 * SNAPSHOT_BYTES_MAX;
+        let usual_excess = self.config.delta_batch_bytes_max
+            + 3 * SNAPSHOT_BYTES_MAX
+            + self.config.loans.held_bytes();
         if share.held_bytes().saturating_sub(share.bytes_max()) <= usual_excess {
             return;
         }
@@ -124,6 +139,8 @@ impl ConnectionGroup {
     fn lend_to_large_readers(&mut self) -> usize {
         let (config, mut lent) = (&self.config, 0);
         let lent_max = config.queued_bytes_max - config.queue_room();
+        // Readers who lag for good must not keep all downloads waiting.
+        config.loans.set_bytes_max(config.downloads.bytes_max() / 2);
         for slot in 0..self.connections.len() {
             let held = self.own_bytes(slot) + self.share_of_buffers(slot)
                 - self.connections[slot].asked_bytes();
@@ -132,10 +149,13 @@ impl ConnectionGroup {
                 *loan = None;
                 continue;
             }
-            let loan = loan.get_or_insert_with(|| config.downloads.reserve(0));
-            // Readers who lag for good must not keep all downloads waiting.
-            let for_downloads = config.downloads.bytes_max() / 2;
-            _ = loan.try_resize_leaving(held.min(lent_max - lent), for_downloads);
+            let loan = loan.get_or_insert_with(|| Loan {
+                among_loans: config.loans.reserve(0),
+                among_downloads: config.downloads.reserve(0),
+            });
+            _ = loan.among_loans.try_resize(held.min(lent_max - lent));
+            // A transaction cannot wait for room. If the share is full, the next downloads wait until it has left.
+            loan.among_downloads.resize(loan.bytes());
             lent += loan.bytes();
         }
         lent

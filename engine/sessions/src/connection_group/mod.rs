@@ -57,7 +57,6 @@ use sweep::Sweep;
 use trace::Traces;
 use uplink::GroupUplink;
 use world_time::{ToldTimes, WorldTime};
-use worldkeep_budget::Reservation;
 use worldkeep_protocol::{
     ADMIN_MESSAGE_BYTES_MAX, CloseReason, MESSAGE_BYTES_MAX, ServerMessage, ops,
 };
@@ -205,7 +204,7 @@ struct Connection {
     is_in_long_writes: bool,
     is_in_thinned: bool,
     /// Of the node's share for downloads, while it holds more than live traffic usually comes to.
-    loan: Option<Reservation>,
+    loan: Option<held_memory::Loan>,
     /// Since when more live traffic has waited than an outbox holds.
     burst_since: Option<Moment>,
     heard_at: Moment,
