@@ -14,4 +14,4 @@ for its trial would add up to more than a small node has.
 
 **What it costs.** While all is lent, the slowest download begins again. There is one trial at a time, so a player may need several tries if many slow ones keep coming back.
 
-**Tests.** `the_slowest_download_gives_its_loan_to_a_newcomer` and the one after it, in `engine/sessions`.
+**Tests.** `the_slowest_download_gives_its_loan_to_a_newcomer` and the one after it went with the recalls, when [a line replaced those](slow-players-evict-each-others-downloads.md).

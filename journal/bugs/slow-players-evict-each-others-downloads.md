@@ -17,7 +17,7 @@ Only a download that has made no progress for 10 s is closed for those who wait.
 | Build first, and hold the bytes back | Those bytes are the memory. |
 | Recall the slowest download for a faster one, as before | Nobody knows that a newcomer is faster until it has begun. |
 
-**Cost.** A fast player with a long snapshot now waits behind slow ones while the share is full, where it [used to evict one](slow-downloads-keep-a-faster-player-out.md). It begins as soon as any of their bytes have left.
+**Cost.** A fast player with a long snapshot now waits behind slow ones while the share is full, where it [used to evict one](slow-downloads-keep-a-faster-player-out.md). It waits for all who came before it, unless [theirs are far longer](a-short-download-waits-for-a-slow-crowd.md).
 While the line is not empty, reads of over 2,000 rows take the slower way in slices.
 
 **Tests.** `engine/sessions/tests/all/downloads.rs`. They replace four tests of loans, three of which required that a download be closed for a newcomer.

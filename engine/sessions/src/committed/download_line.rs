@@ -3,6 +3,10 @@
 //! A *download* holds its bytes of the node's share from when it is built until they have left. While that share is
 //! short, every read is kept to a few rows at a time. One that proves long lets go of them, and joins a line in
 //! which players take turns. Short ones never wait, and count with their connections' live traffic.
+//!
+//! The line has a *lane* for each doubling of length, and the lanes get equal bytes of the room that comes free. So no
+//! read waits for a crowd of far longer ones, and none starves. A read's length is known only once it is built. It
+//! joins the lane for what it has gathered, and a later one if it outgrows that in its turn.
 
 use super::CommittedState;
 use super::job_queues::{Job, JobKind};
@@ -14,17 +18,39 @@ use worldkeep_schema::Principal;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
 use worldkeep_views::ConnectionId;
 
-/// Players who must wait for their own downloads are passed over, so many in a turn.
+/// Players who must wait for their own downloads are passed over, so many of a lane at once.
 const PLAYERS_PER_TURN: usize = 64;
+const LANES: usize = 7;
+/// A read that outgrows its lane has taken no room. It costs the lane this part of a turn, so that a crowd
+/// moves on quickly, and yet no stream of such reads keeps the later lanes waiting.
+const OUTGROWN_PART: u64 = 64;
 
 #[derive(Default)]
-pub(super) struct DownloadLine {
+struct Lane {
     order: VecDeque<PlayerKey>,
     /// For each player in `order`. It is empty if the player's connections have ended.
     jobs: BTreeMap<PlayerKey, VecDeque<Job>>,
+    /// Its next turn is due at this [`DownloadLine::progress`].
+    due: u64,
+}
+
+/// A job whose turn has come.
+#[derive(Clone, Copy)]
+struct Turn {
+    job: (ConnectionId, JobKind),
+    lane: usize,
+    /// Until it is built, it counts as the longest of its lane.
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct DownloadLine {
+    lanes: [Lane; LANES],
+    /// The bytes that a lane would have had by now, if it had never been empty.
+    progress: u64,
     waiting: BTreeSet<(ConnectionId, JobKind)>,
-    /// Those whose turn has come. Until it is built, each counts as the longest that there can be.
-    admitted: BTreeSet<(ConnectionId, JobKind)>,
+    /// A player has one at a time.
+    turns: BTreeMap<PlayerKey, Turn>,
     /// Whether what the present slice of work sends gets room in the share.
     slice_has_room: bool,
     /// The ticket and the size of the longest download that has passed the share.
@@ -45,13 +71,22 @@ impl DownloadLine {
         self.waiting.contains(&(connection, kind))
     }
 
-    pub fn join(&mut self, job: Job) {
+    fn turn_of(&self, job: &Job) -> Option<Turn> {
+        let turn = self.turns.get(&key(job.principal)).copied();
+        turn.filter(|it| it.job == (job.connection, job.kind))
+    }
+
+    pub fn join(&mut self, job: Job, lane: usize) {
+        if let Some(Turn { lane, bytes, .. }) = self.turn_of(&job) {
+            self.lanes[lane].due -= bytes as u64 - (bytes as u64).div_ceil(OUTGROWN_PART);
+            self.end_turn(&job);
+        }
         self.waiting.insert((job.connection, job.kind));
-        let player = key(job.principal);
-        let jobs = self.jobs.entry(player).or_insert_with(|| {
+        let (player, lane) = (key(job.principal), &mut self.lanes[lane]);
+        let jobs = lane.jobs.entry(player).or_insert_with(|| {
             match job.principal.admin {
-                true => self.order.push_front(player),
-                false => self.order.push_back(player),
+                true => lane.order.push_front(player),
+                false => lane.order.push_back(player),
             }
             VecDeque::new()
         });
@@ -59,30 +94,38 @@ impl DownloadLine {
     }
 
     pub fn end_turn(&mut self, job: &Job) {
-        self.admitted.remove(&(job.connection, job.kind));
+        if self.turn_of(job).is_some() {
+            self.turns.remove(&key(job.principal));
+        }
     }
 
     pub fn remove(&mut self, connection: ConnectionId, principal: Principal) {
+        let player = key(principal);
+        if (self.turns.get(&player)).is_some_and(|it| it.job.0 == connection) {
+            self.turns.remove(&player);
+        }
         for kind in [JobKind::Answer, JobKind::Rows] {
-            self.admitted.remove(&(connection, kind));
             if self.waiting.remove(&(connection, kind)) {
-                let jobs = self.jobs.get_mut(&key(principal)).expect("it waited");
-                jobs.retain(|job| job.connection != connection);
+                (self.lanes.iter_mut())
+                    .filter_map(|it| it.jobs.get_mut(&player))
+                    .for_each(|jobs| jobs.retain(|job| job.connection != connection));
             }
         }
     }
 }
 
 impl CommittedState {
-    /// Goes before each slice of work. `job` is `None` for a first try. Returns whether the job must join the line.
-    pub(super) fn check_room(&mut self, principal: Principal, job: Option<&Job>) -> bool {
+    /// Goes before each slice of work. `job` is `None` for a first try. Returns the lane that the job must join, if any.
+    pub(super) fn check_room(&mut self, principal: Principal, job: Option<&Job>) -> Option<usize> {
         let gathered = job.map_or(0, |job| match job.kind {
             JobKind::Answer => self.views().gathered_for_answer(job.connection),
             JobKind::Rows => self.views().gathered_for_cache(job.connection),
             JobKind::CatchUp => 0,
         });
         let line = &self.download_line;
-        let has_room = job.is_some_and(|it| line.admitted.contains(&(it.connection, it.kind)))
+        let turn = job.and_then(|it| line.turn_of(it));
+        let turn = turn.filter(|it| it.lane >= self.lane_for(gathered));
+        let has_room = turn.is_some()
             || line.is_empty()
                 && !self.config.lacks_room_for_downloads()
                 && gathered <= self.config.downloads.free_bytes()
@@ -95,8 +138,20 @@ impl CommittedState {
                 <= share.bytes_max().saturating_add(line.bytes_on_top())
             && !self.awaits_own_download(key(principal));
         self.download_line.slice_has_room = has_room || passes;
-        (self.views()).limit_bytes_at_once((!has_room).then_some(short_bytes));
-        !has_room && !passes && gathered > short_bytes
+        let at_once = turn.map(|it| it.bytes);
+        (self.views()).limit_bytes_at_once(at_once.or((!has_room).then_some(short_bytes)));
+        (!has_room && !passes && gathered > short_bytes).then(|| self.lane_for(gathered))
+    }
+
+    fn longest_of(&self, lane: usize) -> usize {
+        match lane + 1 {
+            LANES => SNAPSHOT_BYTES_MAX,
+            doublings => self.config.short_read_bytes_max << doublings,
+        }
+    }
+
+    fn lane_for(&self, bytes: usize) -> usize {
+        ((0..LANES).find(|&it| bytes <= self.longest_of(it))).unwrap_or(LANES - 1)
     }
 
     /// For so many bytes that the present slice has found.
@@ -120,23 +175,44 @@ impl CommittedState {
 
     /// Puts the jobs whose turn has come back into the queues.
     pub(super) fn admit_downloads(&mut self) {
-        for _ in 0..self.download_line.order.len().min(PLAYERS_PER_TURN) {
-            let line = &mut self.download_line;
-            if line.admitted.len() * SNAPSHOT_BYTES_MAX >= self.config.downloads.free_bytes() {
-                return;
-            }
-            let player = line.order.pop_front().expect("no more are taken than wait");
-            let mut jobs = line.jobs.remove(&player).expect("it is in the order");
-            if !jobs.is_empty() && !self.awaits_own_download(player) {
-                let (job, line) = (jobs.pop_front().unwrap(), &mut self.download_line);
-                line.waiting.remove(&(job.connection, job.kind));
-                line.admitted.insert((job.connection, job.kind));
-                self.queues.add(job);
-            }
-            if !jobs.is_empty() {
-                self.download_line.order.push_back(player);
-                self.download_line.jobs.insert(player, jobs);
-            }
+        let line = &self.download_line;
+        let mut untried = (line.lanes.each_ref()).map(|it| it.order.len().min(PLAYERS_PER_TURN));
+        let mut promised: usize = line.turns.values().map(|it| it.bytes).sum();
+        while let Some(lane) = (0..LANES)
+            .filter(|&it| untried[it] > 0)
+            .min_by_key(|&it| self.download_line.lanes[it].due)
+            && promised < self.config.downloads.free_bytes()
+        {
+            untried[lane] -= 1;
+            promised += self.admit_first_of(lane);
         }
+    }
+
+    /// Returns the bytes that it has promised, which are none if the first player has to be passed over.
+    fn admit_first_of(&mut self, lane: usize) -> usize {
+        let order = &mut self.download_line.lanes[lane].order;
+        let player = order.pop_front().expect("no more are taken than wait");
+        let jobs = self.download_line.lanes[lane].jobs.remove(&player);
+        let (mut jobs, mut bytes) = (jobs.expect("it is in the order"), 0);
+        if !jobs.is_empty()
+            && !self.download_line.turns.contains_key(&player)
+            && !self.awaits_own_download(player)
+        {
+            bytes = self.longest_of(lane);
+            let (first, line) = (jobs.pop_front().unwrap(), &mut self.download_line);
+            let job = (first.connection, first.kind);
+            line.waiting.remove(&job);
+            line.turns.insert(player, Turn { job, lane, bytes });
+            // A lane saves up no turns while it is empty.
+            line.progress = line.progress.max(line.lanes[lane].due);
+            line.lanes[lane].due = line.progress + bytes as u64;
+            self.queues.add(first);
+        }
+        if !jobs.is_empty() {
+            let lane = &mut self.download_line.lanes[lane];
+            lane.order.push_back(player);
+            lane.jobs.insert(player, jobs);
+        }
+        bytes
     }
 }

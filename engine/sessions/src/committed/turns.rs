@@ -103,9 +103,9 @@ impl CommittedState {
             start,
         ) = (&job, self.stopwatch());
         let (connection, kind) = (*connection, *kind);
-        if self.check_room(job.principal, Some(&job)) {
+        if let Some(lane) = self.check_room(job.principal, Some(&job)) {
             self.queues.end(&job);
-            self.download_line.join(job);
+            self.download_line.join(job, lane);
             return self.rest_if_waiting_and_catch_up(connection, kind);
         }
         let (latest, reached) = (self.offset(), self.views().offset_of(connection));

@@ -1,6 +1,7 @@
 //! Long snapshots and answers wait for room, and keep it while they make progress.
 
 use crate::rig::{NOTES, Peer, Rig, hello};
+use crate::stalls::calling;
 use worldkeep_budget::Share;
 use worldkeep_protocol::{
     Action, ClientMessage, CloseReason, Query, QueryChange, QueryId, ServerMessage,
@@ -20,16 +21,19 @@ struct Scene {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Way {
+pub enum Way {
     Login,
     Change,
     Answer,
 }
 
 impl Scene {
-    /// Its table has 12 MB. The group's own bound is 1 MiB.
     fn new() -> Self {
-        let share = Share::new(SHARE_BYTES);
+        Scene::with_share(Share::new(SHARE_BYTES))
+    }
+
+    /// Its table has 12 MB. The group's own bound is 1 MiB.
+    fn with_share(share: Share) -> Self {
         let mut rig = Rig::new(Config {
             downloads: share.clone(),
             memory_bytes: 2 << 20,
@@ -78,10 +82,11 @@ impl Scene {
     fn steps(&mut self, count: usize) {
         let rig = &mut self.rig;
         for _ in 0..count {
-            let offset = rig.world().offset();
+            let outcomes = rig.heard(self.author).outcomes.len();
             rig.write(self.author, 0xffff, 8);
-            assert!(rig.world().offset() > offset);
-            rig.run_ms(650);
+            rig.run_ms(5);
+            assert_eq!(rig.heard(self.author).outcomes.len(), outcomes + 1);
+            rig.run_ms(645);
             self.peak_bytes = self.peak_bytes.max(self.share.held_bytes());
             for &(reader, pace) in &self.readers {
                 if !rig.wire(reader).closed && !rig.wire(reader).frames.is_empty() {
@@ -137,6 +142,70 @@ fn a_crowd_of_slow_downloads_takes_turns_and_none_is_closed() {
         assert!((SHARE_BYTES / 2..peak_max).contains(&scene.peak_bytes));
         assert_eq!(scene.share.held_bytes(), 0);
     }
+}
+
+/// 100 players at 400 kbit/s ask for 900 KB each, which is eleven times the share. Returns the longest wait
+/// of several fast players who come after them.
+pub fn steps_of_wait_behind_a_slow_crowd(way: Way, notes: u32) -> usize {
+    let mut scene = Scene::new();
+    (1..=100).for_each(|player| _ = scene.ask(way, player, 18, 4));
+    let waits = (101..105).map(|player| {
+        scene.steps(3);
+        let fast = scene.ask(way, player, notes, 200);
+        let is_served = |_: &usize| {
+            scene.steps(1);
+            scene.has_notes(fast, notes as usize)
+        };
+        (1..20).find(is_served).unwrap_or(20)
+    });
+    let longest = waits.max().unwrap();
+    assert_eq!(scene.closed(), 0);
+    assert!(scene.peak_bytes < SHARE_BYTES + 2 * 18 * NOTE_BYTES);
+    longest
+}
+
+#[test]
+fn a_shorter_download_does_not_wait_for_a_crowd_of_slow_ones() {
+    for way in [Way::Login, Way::Change, Way::Answer] {
+        let steps = steps_of_wait_behind_a_slow_crowd(way, 6);
+        assert!(steps <= 6, "{way:?}: {steps}");
+    }
+}
+
+#[test]
+fn long_downloads_do_not_starve_while_shorter_ones_keep_coming() {
+    let mut scene = Scene::new();
+    (1..=10).for_each(|player| _ = scene.ask(Way::Login, player, 18, 4));
+    scene.steps(1);
+    let long = [11, 12, 13].map(|player| scene.ask(Way::Login, player, 40, 300));
+    let mut short = Vec::new();
+    for player in 14..214 {
+        short.push(scene.ask(Way::Login, player, 6, 4));
+        scene.steps(usize::from(player % 10 == 0));
+    }
+    assert!(long.iter().all(|&it| scene.has_notes(it, 40)));
+    let served = short.iter().filter(|&&it| scene.has_notes(it, 6)).count();
+    assert!((1..100).contains(&served), "{served}");
+    assert_eq!(scene.closed(), 0);
+}
+
+#[test]
+fn downloads_in_different_groups_take_turns_at_one_share() {
+    let share = Share::new(SHARE_BYTES);
+    let mut scenes = [(); 2].map(|()| Scene::with_share(share.clone()));
+    let [first, second] = (scenes.each_mut()).map(|it| {
+        let reader = it.ask(Way::Login, 1, 230, 1);
+        it.steps(1);
+        reader
+    });
+    (0..20).for_each(|_| scenes.iter_mut().for_each(|it| it.steps(1)));
+    assert!((SHARE_BYTES..231 * NOTE_BYTES).contains(&share.held_bytes()));
+    for (scene, reader) in scenes.iter_mut().zip([first, second]) {
+        scene.readers[0].1 = 500;
+        scene.steps(4);
+        assert!(scene.has_notes(reader, 230) && scene.closed() == 0);
+    }
+    assert_eq!(share.held_bytes(), 0);
 }
 
 #[test]
@@ -239,4 +308,30 @@ fn readers_of_a_large_tick_borrow_at_most_half_of_the_share() {
         assert_eq!(share.held_bytes() / 3_000_000, loans);
         assert!(readers.iter().all(|&it| !rig.wire(it).closed));
     }
+}
+
+#[test]
+fn readers_of_large_ticks_stay_while_downloads_fill_the_share() {
+    let share = Share::new(32 << 20);
+    let mut rig = Rig::new(Config {
+        downloads: share.clone(),
+        memory_bytes: 2 << 20,
+        ..Config::default()
+    });
+    let author = rig.join(hello(0, &[]));
+    let readers = [1, 2, 3].map(|player| rig.join(hello(player, &[NOTES])));
+    let downloads = share.reserve(share.bytes_max());
+    for _ in 0..3 {
+        readers.iter().for_each(|&it| rig.wire(it).stalled = true);
+        rig.request(author, calling(&rig, "tick", Vec::new()));
+        rig.run_ms(800);
+        assert!(share.held_bytes() <= downloads.bytes() / 2 * 3);
+        readers.iter().for_each(|&it| rig.unstall(it));
+        rig.run_ms(1200);
+    }
+    for reader in readers {
+        let heard = rig.heard(reader);
+        assert_eq!((heard.close_reason(), heard.transactions.len()), (None, 3));
+    }
+    assert_eq!(share.held_bytes(), downloads.bytes());
 }
