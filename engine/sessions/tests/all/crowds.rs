@@ -270,15 +270,8 @@ fn a_starved_group_sends_a_bystanders_heartbeat_before_a_crowds_frames() {
     }
 }
 
-#[test]
-fn those_furthest_behind_make_room_for_a_snapshot() {
-    // The share for downloads has no room, and the snapshot is too short to wait for that.
-    let mut rig = Rig::new(Config {
-        queued_bytes_max: ROOM,
-        downloads: worldkeep_budget::Share::new(1),
-        short_read_bytes_max: ROOM,
-        ..Config::default()
-    });
+/// Nine clients that are 100 KB behind nearly fill the room, and a newcomer asks for 400 KB.
+fn closes_for_a_snapshot(mut rig: Rig) -> Vec<CloseReason> {
     let author = rig.join(hello(1, &[]));
     (10..20).for_each(|id| rig.write(author, id, 40_000));
     let slow = crowd(&mut rig, 9, |_| format!("{NOTES} WHERE id = 1"));
@@ -290,11 +283,27 @@ fn those_furthest_behind_make_room_for_a_snapshot() {
     rig.send(newcomer, &ClientMessage::Hello(hello(2, &[NOTES])));
     rig.run_ms(200);
     assert!(!rig.wire(newcomer).closed);
-    let reasons = Vec::from_iter(
+    Vec::from_iter(
         slow.iter()
             .filter_map(|&it| rig.heard(it).close_reason().cloned()),
-    );
-    assert_eq!(reasons, vec![CloseReason::Lagging; 4]);
+    )
+}
+
+#[test]
+fn those_furthest_behind_make_room_for_a_snapshot() {
+    // The share for downloads has no room, and the snapshot is too short to wait for that.
+    let rig = Rig::new(Config {
+        queued_bytes_max: ROOM,
+        downloads: worldkeep_budget::Share::new(1),
+        short_read_bytes_max: ROOM,
+        ..Config::default()
+    });
+    assert_eq!(closes_for_a_snapshot(rig), vec![CloseReason::Lagging; 4]);
+}
+
+#[test]
+fn nobody_is_closed_for_a_snapshot_that_fits_the_share_for_downloads() {
+    assert_eq!(closes_for_a_snapshot(rig_with_room(ROOM)), []);
 }
 
 #[test]

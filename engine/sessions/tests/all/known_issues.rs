@@ -1,8 +1,11 @@
 //! Each test is expected to fail, as docs/known-issues.md says.
 
+use crate::downloads::{Way, steps_of_wait_behind_a_slow_crowd};
 use crate::rig::{NOTES, Rig, hello};
 use crate::stalls::{calling, milliseconds_to_outcome_beside};
+use std::time::Duration;
 use worldkeep_protocol::CloseReason;
+use worldkeep_sessions::{ConnectionSlot, Votes};
 
 /// A reader at 100 Mbit/s watches so many ticks of 6 MB, a tenth of a second apart.
 fn close_reason_after_large_ticks(ticks: usize) -> Option<CloseReason> {
@@ -43,5 +46,58 @@ fn a_slow_view_keeps_up_on_a_busy_node() {
     assert!(
         beside_crowd < 2000,
         "a move takes seconds to show: {beside_crowd} ms"
+    );
+}
+
+#[test]
+#[should_panic(expected = "a fast player waits for the slow crowd")]
+fn a_download_as_long_as_a_slow_crowds_does_not_wait_for_them() {
+    let steps = steps_of_wait_behind_a_slow_crowd(Way::Login, 18);
+    assert!(steps <= 6, "a fast player waits for the slow crowd");
+}
+
+/// 450 guests from one address seem to meet a queue of 300 ms. 50 players from ten others meet none.
+/// Returns how long a commit then takes to reach one of those players.
+fn milliseconds_held_beside_guests(has_many_addresses: bool) -> usize {
+    const SAMPLE: usize = 32;
+    let mut rig = Rig::new(Default::default());
+    let (author, watcher) = (rig.join(hello(0, &[])), rig.join(hello(1, &[NOTES])));
+    (2..500).for_each(|player| _ = rig.join(hello(player, &[])));
+    rig.group.set_has_many_addresses(has_many_addresses);
+    // The node's survey of its sockets takes the middle of a sample, in which a missing vote is no queue.
+    let (mut votes, mut queues) = (Votes::default(), Vec::new());
+    for slot in (0..500).map(|it| it * 37 % 500) {
+        let (address, queue_ms) = if slot < 50 { (slot % 10, 0) } else { (10, 300) };
+        let owner = rig.group.link_owner(ConnectionSlot(slot), address).unwrap();
+        if queues.len() < SAMPLE && votes.add(owner, SAMPLE) {
+            queues.push(Duration::from_millis(queue_ms));
+        }
+    }
+    queues.resize(SAMPLE, Duration::ZERO);
+    queues.sort();
+    for _ in 0..10 {
+        rig.run_ms(100);
+        rig.group.hear_queue(rig.clock.now, queues[SAMPLE / 2]);
+    }
+    let waits = (0..3).map(|id| {
+        let heard = rig.heard(watcher).transactions.len();
+        rig.write(author, id, 8);
+        let has_arrived = |_: &usize| {
+            rig.run_ms(1);
+            rig.heard(watcher).transactions.len() > heard
+        };
+        (1..1000).find(has_arrived).expect("the commit arrives")
+    });
+    waits.max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "guests from one address hold everyone's frames")]
+fn one_address_holds_no_frames_on_a_node_that_sees_few_addresses() {
+    let [among_many, among_few] = [true, false].map(milliseconds_held_beside_guests);
+    assert!(among_many < 50, "{among_many}");
+    assert!(
+        among_few < 50,
+        "guests from one address hold everyone's frames: {among_few} ms"
     );
 }
