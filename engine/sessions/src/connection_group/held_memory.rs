@@ -153,7 +153,9 @@ impl ConnectionGroup {
                 among_loans: config.loans.reserve(0),
                 among_downloads: config.downloads.reserve(0),
             });
-            _ = loan.among_loans.try_resize(held.min(lent_max - lent));
+            // A part of it may be enough, with the group's own room.
+            let available = loan.bytes() + config.loans.free_bytes();
+            _ = (loan.among_loans).try_resize(held.min(lent_max - lent).min(available));
             // A transaction cannot wait for room. If the share is full, the next downloads wait until it has left.
             loan.among_downloads.resize(loan.bytes());
             lent += loan.bytes();

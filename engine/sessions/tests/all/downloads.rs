@@ -310,12 +310,12 @@ fn readers_of_a_large_tick_borrow_at_most_half_of_the_share() {
     }
 }
 
-#[test]
-fn readers_of_large_ticks_stay_while_downloads_fill_the_share() {
-    let share = Share::new(32 << 20);
+/// Each tick has 6 MB.
+fn watch_ticks_beside_a_full_share(share_bytes: usize, memory_bytes: usize) {
+    let share = Share::new(share_bytes);
     let mut rig = Rig::new(Config {
         downloads: share.clone(),
-        memory_bytes: 2 << 20,
+        memory_bytes,
         ..Config::default()
     });
     let author = rig.join(hello(0, &[]));
@@ -334,4 +334,11 @@ fn readers_of_large_ticks_stay_while_downloads_fill_the_share() {
         assert_eq!((heard.close_reason(), heard.transactions.len()), (None, 3));
     }
     assert_eq!(share.held_bytes(), downloads.bytes());
+}
+
+#[test]
+fn readers_of_large_ticks_stay_while_downloads_fill_the_share() {
+    watch_ticks_beside_a_full_share(32 << 20, 2 << 20);
+    // No whole loan fits, and a part of one is enough.
+    watch_ticks_beside_a_full_share(3800 << 10, 10 << 20);
 }
