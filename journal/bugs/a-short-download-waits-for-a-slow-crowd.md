@@ -8,7 +8,7 @@
 
 **Fix.** The line has a lane for each doubling of length, from 256 KiB to 16 MiB, and the lanes get equal bytes of the room that comes free. Each lane keeps its order, so nobody starves.
 Nobody knows a read's length before it is built. So it joins the lane for what it has gathered, and moves to a later one if it outgrows that in its turn. That takes no room, so a crowd of longer reads soon clears the earlier lanes.
-The same login took 2.3 s, and nobody was closed. Each figure is one run of a debug build on a very busy machine.
+The same login took 2.3, 2.3 and 4.7 s in three runs, and nobody was closed. These were debug builds on a very busy machine.
 
 | Option, reasoned about and not measured | Why not |
 | --- | --- |
