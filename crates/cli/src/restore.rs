@@ -79,16 +79,13 @@ impl Restore {
         let Some(fleet) = fleet else {
             return self.judge(&restored, &origin, is_cut_short, &summary);
         };
-        if is_cut_short {
-            // The transfer may have broken off, while the backup itself is whole.
-            ensure!(
-                !origin.is_pipe(),
-                "nothing was restored: {name} was cut short after offset {0}; \
-                 send it again, or give up any later commits with --offset {0}",
-                restored.offset
-            );
-            progress(&format!("warning: {CUT_SHORT}"));
-        }
+        // A transfer or a copy may have broken off, while the backup itself is whole.
+        ensure!(
+            !is_cut_short,
+            "nothing was restored: {name} was cut short after offset {0}; \
+             use a whole copy if there is one, or give up any later commits with --offset {0}",
+            restored.offset
+        );
         check_room(&fleet, restored.memory_bytes as u64)?;
         let founding = Founding {
             image_bytes: restored.image.lengths().iter().map(framed_length).sum(),

@@ -182,7 +182,12 @@ fn a_backup_that_cannot_show_that_it_is_whole_fails_and_so_does_its_check() {
     fails(&mut program(&["restore", &file, "--check"]), "no end mark");
     world.cluster.restart(0).unwrap();
     eventually("the old world", || world.cluster.admin(0).status().ok());
-    assert_eq!(restored_sales(&world, &file, &[]), 0);
+    let refusal = world.command(&["restore", &file]).output().unwrap();
+    let said = String::from_utf8(refusal.stderr).unwrap();
+    assert_eq!(refusal.status.code(), Some(1), "{said}");
+    let (_, last) = (said.split_once("give up any later commits with --offset ")).expect(&said);
+    let consented = ["--offset", last.trim(), "--hold"];
+    assert_eq!(restored_sales(&world, &file, &consented), 0);
 }
 
 #[test]
