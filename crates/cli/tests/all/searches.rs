@@ -71,6 +71,34 @@ fn a_search_that_means_nothing_or_may_miss_something_fails() {
 }
 
 #[test]
+fn a_search_shows_only_the_matching_rows_of_a_commit_that_changed_several() {
+    let (world, (directory, place)) = (guild::start(), archive_place());
+    store(&world, &place);
+    for worth in 1..=3 {
+        call(&world, "ann", "forge", json!([worth]));
+    }
+    world.run(&["edit", "UPDATE item SET worth = 9 WHERE TRUE"]);
+    store(&world, &place);
+    let file = directory.path().join("backup").display().to_string();
+    succeeds(&mut following(&world, &["backup", &file, "--keep-history"]));
+    let feed = json_lines(&mut following(&world, &["changes", "--after", "1"]));
+    let mut edit = feed[3].clone();
+    let changes = edit["changes"].as_array_mut().unwrap();
+    changes.retain(|it| it["before"]["worth"] == 2);
+    assert_eq!(changes.len(), 1);
+    let expected = [feed[1].clone(), edit];
+    for source in [&place, &file] {
+        let search = |filter: &[&str]| {
+            json_lines(program(&["changes", "--after", "1", "--backup", source]).args(filter))
+        };
+        assert_eq!(search(&[]), feed);
+        assert_eq!(search(&["item", "--where", "worth = 2"]), expected);
+    }
+    let mut by_subject = following(&world, &["changes", "--caller", "ann"]);
+    assert_eq!(json_lines(&mut by_subject), feed[..3]);
+}
+
+#[test]
 fn a_running_feed_ends_at_the_publish_that_drops_the_column_of_its_condition() {
     let world = guild::start();
     publish(&world, 1);
