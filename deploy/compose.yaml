@@ -2,7 +2,7 @@
 name: worldkeep
 
 x-common: &common
-  image: worldkeep:0.4.0
+  image: worldkeep:0.5.0
   pull_policy: never
   volumes: [world:/world:ro]
   depends_on:
@@ -26,7 +26,7 @@ x-voter: &voter
 
 services:
   keys:
-    image: worldkeep:0.4.0
+    image: worldkeep:0.5.0
     build: { context: .., dockerfile: deploy/Dockerfile }
     pull_policy: never
     volumes: [world:/world]
