@@ -12,7 +12,13 @@ use worldkeep_writer::WriterConfig;
 const TYPESCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../typescript");
 
 pub fn compare(plan: &Plan, options: &Options) -> Result<()> {
-    let mut seeding = StageSeeding::begin()?;
+    // A writer that times its calls orders them by their cost, so the runs would differ from each other and from the rehearsal.
+    let config = || WriterConfig {
+        stopwatch: None,
+        cpu_clock: None,
+        ..WriterConfig::default()
+    };
+    let mut seeding = StageSeeding::with_config(config())?;
     seed::standard_world(&mut seeding, plan)?;
     let (start, style) = (seeding.stage.world().clone(), script::Style::Wandering);
     let script = script::rehearse(plan, &mut seeding.stage, options.seconds, style)?;
@@ -26,13 +32,7 @@ pub fn compare(plan: &Plan, options: &Options) -> Result<()> {
     ];
     let (compiler, mut checksums) = (WasmCompiler::new()?, BTreeSet::new());
     for (name, module) in (0..options.runs).flat_map(|_| &modules) {
-        // A writer that times its calls orders them by their cost.
-        let config = WriterConfig {
-            stopwatch: None,
-            cpu_clock: None,
-            ..WriterConfig::default()
-        };
-        let mut stage = Stage::with_config(start.clone(), compiler.compile(module)?, config);
+        let mut stage = Stage::with_config(start.clone(), compiler.compile(module)?, config());
         let laps = on_thread(name, || time_writer(&mut stage, &script))?;
         report(
             name,

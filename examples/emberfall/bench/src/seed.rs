@@ -11,6 +11,7 @@ use worldkeep_auth::player_identity;
 use worldkeep_protocol::{Action, Publish};
 use worldkeep_schema::{Call, Codec, Identity, StreamId};
 use worldkeep_state::{Attachment, Input, Seen, World};
+use worldkeep_writer::WriterConfig;
 
 const ROWS_PER_CALL: usize = 1000;
 const CALLS_AT_ONCE: u64 = 32;
@@ -58,8 +59,12 @@ pub struct StageSeeding {
 impl StageSeeding {
     /// Publishes the game in a new world.
     pub fn begin() -> Result<Self> {
+        StageSeeding::with_config(WriterConfig::default())
+    }
+
+    pub fn with_config(config: WriterConfig) -> Result<Self> {
         let mut seeding = StageSeeding {
-            stage: Stage::new(World::new(), native_logic()?),
+            stage: Stage::with_config(World::new(), native_logic()?, config),
             slowest: Duration::ZERO,
         };
         // A login must know the world's time.
