@@ -137,7 +137,8 @@ impl Preparation {
 
     /// Readies the plan that was made afresh, which timers and emptied tables may have changed.
     pub fn hand_over(self, plan: &mut Plan) -> Result<(), String> {
-        if !self.is_done() || plan.schema != self.plan.schema {
+        // Only tables are prepared. A call's former signatures name the offset at which they were planned.
+        if !self.is_done() || plan.schema.tables != self.plan.schema.tables {
             return Err(OUTDATED.into());
         }
         plan.drafts_given_up = self.plan.drafts_given_up;

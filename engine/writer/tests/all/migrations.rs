@@ -146,6 +146,33 @@ mod spread {
     module! { tables: [Item, Owner], calls: [], conversions: [spread] }
 }
 
+/// Reorders the plain game's columns, and gives `put` one more parameter.
+mod noted {
+    use worldkeep_module::prelude::*;
+
+    #[table(public)]
+    pub struct Item {
+        #[key]
+        pub id: u32,
+        pub kind: u32,
+        #[index]
+        pub owner: u32,
+    }
+
+    #[call]
+    pub fn remove(_: &Context, first: u32, count: u32, keeps: bool) -> Result<()> {
+        reject!("{first}, {count}, {keeps}")
+    }
+
+    #[call]
+    pub fn put(cx: &Context, first: u32, count: u32, kind: u32, owner: Option<u32>) {
+        let owner = owner.unwrap_or_default();
+        (first..first + count).for_each(|id| cx.upsert(&Item { id, kind, owner }));
+    }
+
+    module! { tables: [Item], calls: [Put, Remove] }
+}
+
 const ROW_TIME: Duration = Duration::from_millis(10);
 
 /// A conversion of the plain game that takes [`ROW_TIME`], and adds this to each key.
@@ -169,7 +196,8 @@ macro_rules! slow_game {
 slow_game!(remeshed, 0);
 slow_game!(moved, 1000);
 
-pub static MODULES: [&Module; 15] = [
+pub static MODULES: [&Module; 16] = [
+    &noted::MODULE,
     &spread::MODULE,
     &remeshed::MODULE,
     &moved::MODULE,
@@ -744,4 +772,18 @@ fn a_slow_conversion_holds_calls_for_a_few_rows_at_most_and_misses_no_write() {
         let shifted = model.into_iter().map(|(id, kind)| (id + shift, kind));
         assert_eq!(kinds(&rig.committed), shifted.collect());
     }
+}
+
+#[test]
+fn a_publish_that_changes_a_call_outlasts_the_commits_while_its_table_is_prepared() {
+    let (mut rig, mut admin) = filled();
+    let mut player = rig.open(1, false);
+    let request = prepare_half(&mut rig, &mut admin, &noted::MODULE);
+    let before = rig.committed.offset();
+    rig.start(&mut player, rig.call("put", (0u32, 1u32, 5u32)));
+    rig.settle();
+    let outcome = &rig.outcomes[&request];
+    let is_after_it =
+        matches!(outcome, Outcome::Committed { offset, .. } if *offset > before.next());
+    assert!(is_after_it, "{outcome:?}");
 }
