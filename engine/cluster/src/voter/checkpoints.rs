@@ -452,9 +452,13 @@ impl Checkpoints {
         let is_only_copy = store.is_sole_voter()
             && newest.position == FOUNDING
             && !VoterStore::can_keep_founding_image(newest.data_bytes);
+        // Only the log tells of the promotion, so a start that cannot read it would rejoin the earlier world.
+        let is_of_earlier_world = (store.roster().and_then(|it| it.predecessors().last()))
+            .is_some_and(|it| newest.position <= it.end.0 && it.end.0 < gate.boundary());
         gate.released().is_some()
             && entries > 0
             && (is_only_copy
+                || is_of_earlier_world
                 || gate.emitted_bytes() - self.taken_at_bytes + other_bytes >= threshold)
     }
 }

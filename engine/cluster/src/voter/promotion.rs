@@ -207,7 +207,11 @@ impl Voter {
             // This may be an old disk of one of that world's voters. And the voters must not go on
             // from less than the operator agreed to, should the promoted copy's disk be lost.
             let may_be_old = has_begun || is_unmarked;
-            (self.store).set_lost_through(cx, if may_be_old { Position::UNKNOWN } else { end });
+            let lost_through = if may_be_old { Position::UNKNOWN } else { end };
+            // A new record of the same loss would keep a later start from finding the log's end.
+            if self.store.lost_through() != lost_through {
+                self.store.set_lost_through(cx, lost_through);
+            }
             self.join_successor(cx, successor);
         }
     }

@@ -7,6 +7,7 @@ use worldkeep_schema::WorldId;
 use crate::absence::restart_from;
 use crate::copies::{COPIES, with_copies};
 use crate::harness::{Cluster, FIRST_EDGE, Name, member, ms, tiny};
+use crate::losses::assert_waits_for_operator;
 use crate::read_errors::start_blind;
 
 const NEW: WorldId = WorldId([2; 16]);
@@ -434,4 +435,114 @@ fn an_old_voter_knows_of_its_successor_again_after_a_start_that_read_nothing() {
     start_blind(&mut cluster, 1);
     cluster.start(1);
     assert_stop(&mut cluster, &[1]);
+}
+
+/// Copy 5 is the new world's only voter.
+fn promoted_alone(seed: u64) -> Cluster {
+    let mut cluster = with_copies(seed, Default::default(), &[1, 2, 3]);
+    cluster.run(ms(100));
+    lose_region(&mut cluster);
+    promote(&mut cluster, NEW, &[5]);
+    cluster.settle();
+    cluster.round_trip(5);
+    cluster
+}
+
+/// Only its log then names the new world.
+fn kill_before_its_first_checkpoint(cluster: &mut Cluster, name: Name) {
+    cluster.kill(name);
+    let disk = cluster.machine(name).disk.clone();
+    let mut checkpoints = disk.list().unwrap();
+    checkpoints.retain(|it| it.starts_with("checkpoint-"));
+    checkpoints.sort();
+    (checkpoints[1..].iter()).for_each(|it| disk.remove(it).unwrap());
+}
+
+/// It can read its checkpoints, and the fault passes at once.
+fn start_without_log(cluster: &mut Cluster, name: Name) {
+    let disk = cluster.machine(name).disk.clone();
+    let logs = (disk.list().unwrap().into_iter()).filter(|it| it.starts_with("log-"));
+    logs.for_each(|it| disk.make_unreadable(&it, 0));
+    cluster.start(name);
+    disk.heal_reads();
+}
+
+/// Voter 5 has been killed. It cannot read its log at its next start, and then the old voters return.
+fn assert_old_world_stays_stopped(mut cluster: Cluster) {
+    [6, 7].into_iter().for_each(|copy| cluster.cut_power(copy));
+    start_without_log(&mut cluster, 5);
+    assert_eq!(
+        cluster.status(5).world,
+        Some(NEW),
+        "it takes itself for a copy of the old world"
+    );
+    (1..=3).for_each(|voter| cluster.start(voter));
+    assert_stop(&mut cluster, &[1, 2, 3]);
+    cluster.kill(5);
+    cluster.start(5);
+    cluster.settle();
+}
+
+#[test]
+fn a_promoted_voter_knows_its_world_though_it_cannot_read_its_log() {
+    let mut cluster = promoted_alone(23);
+    cluster.run(ms(500));
+    cluster.kill(5);
+    assert_old_world_stays_stopped(cluster);
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "it takes itself for a copy of the old world")]
+fn a_promoted_voter_knows_its_world_even_before_its_first_checkpoint() {
+    let mut cluster = promoted_alone(23);
+    kill_before_its_first_checkpoint(&mut cluster, 5);
+    assert_old_world_stays_stopped(cluster);
+}
+
+#[test]
+fn a_copy_follows_its_promoted_world_again_after_a_start_that_could_not_read_its_log() {
+    let mut cluster = promoted_alone(20);
+    kill_before_its_first_checkpoint(&mut cluster, 6);
+    cluster.machine(6).may_stop = true;
+    start_without_log(&mut cluster, 6);
+    cluster.run(ms(4_000));
+    cluster.kill(6);
+    cluster.machine(6).may_stop = false;
+    cluster.start(6);
+    cluster.settle();
+    cluster.round_trip(6);
+}
+
+#[test]
+fn a_promoted_voter_needs_no_consent_after_a_start_that_could_not_read_its_log() {
+    let mut cluster = promoted_alone(21);
+    kill_before_its_first_checkpoint(&mut cluster, 5);
+    start_without_log(&mut cluster, 5);
+    cluster.run(ms(4_000));
+    cluster.kill(5);
+    cluster.start(5);
+    cluster.settle();
+    cluster.round_trip(5);
+}
+
+/// Its log is whole again, but is from before the promotion.
+#[test]
+fn a_passing_read_error_does_not_hide_that_a_promoted_voters_disk_is_old() {
+    let mut cluster = with_copies(22, Default::default(), &[1, 2, 3]);
+    cluster.run(ms(100));
+    lose_region(&mut cluster);
+    cluster.run(ms(100));
+    let old = cluster.machine(5).disk.copy();
+    promote(&mut cluster, NEW, &[5]);
+    cluster.settle();
+    cluster.round_trip(5);
+    cluster.kill(5);
+    cluster.machine(5).disk = old;
+    start_without_log(&mut cluster, 5);
+    cluster.run(ms(4_000));
+    cluster.kill(5);
+    [6, 7].into_iter().for_each(|copy| cluster.cut_power(copy));
+    cluster.start(5);
+    assert_waits_for_operator(&mut cluster, &[5]);
 }

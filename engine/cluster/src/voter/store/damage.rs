@@ -26,10 +26,13 @@ impl VoterStore {
             return Ok(());
         };
         self.check_kinship(&lineage)?;
-        // It has taken itself for a copy of the earlier world, and may have copied more of that.
         let kinship = (self.lineage()).map(|own| own.kinship(lineage.world, Some(&lineage.roster)));
-        if matches!(kinship, Some(Kinship::Later(own)) if self.log.end() > own.end.0) {
-            return Ok(());
+        match kinship {
+            // It has taken itself for a copy of the earlier world, and may have copied more of that.
+            Some(Kinship::Later(own)) if self.log.end() > own.end.0 => return Ok(()),
+            // It has joined a successor since, and may be an old disk of one of its voters.
+            Some(Kinship::Earlier) => return Ok(()),
+            _ => {}
         }
         self.raise_format_level(cx, unread.format_level);
         let world = lineage.world;
@@ -44,8 +47,15 @@ impl VoterStore {
                 self.set_participation(cx, seat, Participation::Returning);
             }
         }
+        // While it took itself for a disk of an earlier world, it may have made way for its own.
+        let is_succeeded = matches!(
+            (self.ban(), self.lineage()),
+            (Some(Ban::Succeeded(successor)), Some(own))
+                if matches!(own.kinship(successor.world, Some(&successor.roster)), Kinship::Later(_))
+        );
         let own = &mut self.metadata;
-        if !matches!(own.ban, Some(Ban::Succeeded(_))) {
+        if !is_succeeded {
+            own.ban.take_if(|it| matches!(it, Ban::Succeeded(_)));
             own.ban = unread.ban.or(own.ban.take());
         }
         if own.founding_image.0.is_empty() {
