@@ -107,12 +107,16 @@ impl Voter {
         if let Message::Query {
             nonce,
             is_restart,
+            has_primary,
             ref commits,
             ..
         } = message
         {
-            // Even a voter that was removed is answered, which is how it finds out.
-            self.queries.hear(from, nonce, commits);
+            // Voters that go on without one that has no room must find it silent, or would never put it out.
+            if is_restart || !has_primary || self.no_room.is_none() {
+                // Even a voter that was removed is answered, which is how it finds out.
+                self.queries.hear(from, nonce, commits);
+            }
             let seat = self.store.roster().and_then(|roster| roster.seat(from));
             if let (Phase::Running(consensus), Some(seat)) = (&mut self.phase, seat)
                 && is_restart

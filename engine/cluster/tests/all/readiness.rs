@@ -136,6 +136,25 @@ fn two_voters_start_beside_one_that_has_no_room_for_the_world() {
 }
 
 #[test]
+fn two_voters_restart_without_one_that_has_long_had_no_room() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+        let mut voters = cluster.roles();
+        voters.rotate_left(seed as usize % 3);
+        let [small, one, other] = voters;
+        run_out_of_memory(&mut cluster, small);
+        cluster.run(ms(40_000));
+        let restarted = &[one, other][..1 + seed as usize / 3];
+        cluster.kill(small);
+        restarted.iter().for_each(|it| cluster.cut_power(*it));
+        restarted.iter().for_each(|it| cluster.start(*it));
+        assert!(commits_within(&mut cluster, one, ms(10_000)), "{seed}");
+        cluster.start(small);
+        cluster.settle();
+    }
+}
+
+#[test]
 fn a_voter_without_room_gives_the_only_copy_of_a_commit_and_helps_to_make_none() {
     for seed in 0..6 {
         let mut cluster = Cluster::new(seed, tiny(), 0);
