@@ -500,6 +500,28 @@ fn a_promoted_voter_knows_its_world_even_before_its_first_checkpoint() {
     assert_old_world_stays_stopped(cluster);
 }
 
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "its own world is erased")]
+fn a_promoted_voter_that_can_read_nothing_at_one_start_keeps_its_world() {
+    let mut cluster = with_copies(24, Default::default(), &[1, 2, 3]);
+    cluster.run(ms(100));
+    lose_region(&mut cluster);
+    let old_referee = cluster.referee.clone();
+    promote(&mut cluster, NEW, &[5]);
+    cluster.settle();
+    cluster.round_trip(5);
+    COPIES.into_iter().for_each(|name| cluster.kill(name));
+    let new_referee = std::mem::replace(&mut cluster.referee, old_referee);
+    cluster.referees.insert(NEW, new_referee);
+    (1..=3).for_each(|voter| cluster.start(voter));
+    cluster.run(ms(10_000));
+    start_blind(&mut cluster, 5);
+    cluster.start(5);
+    let world = cluster.status(5).world;
+    assert_eq!(world, Some(NEW), "its own world is erased");
+}
+
 #[test]
 fn a_copy_follows_its_promoted_world_again_after_a_start_that_could_not_read_its_log() {
     let mut cluster = promoted_alone(20);
