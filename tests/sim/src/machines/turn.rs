@@ -152,15 +152,8 @@ impl Simulation {
             Thread::Compiler => millis(100),
             _ => self.scenario.turn_delay_max,
         };
-        // This only goes into the replica's next report. To wake it would cost a draw, and change every seed.
-        let can_wait = matches!(
-            mail,
-            Mail::Replica(ToReplica::Event(ReplicaEvent::Compiling(_)))
-        );
         process.mailbox(thread).mail.push(mail);
-        if !can_wait {
-            process.nudge(thread, delay_max, &mut self.agenda);
-        }
+        process.nudge(thread, delay_max, &mut self.agenda);
     }
 
     fn read(&mut self, machine: usize, mail: &Mail) -> Verdict {
