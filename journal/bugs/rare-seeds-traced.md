@@ -36,7 +36,9 @@ Nothing was changed. A cheaper refusal would be nearer to a real writer, but wou
 
 Both pass on 75d2ea14, since their timing has moved, but 9000800106 fails in the same way. It draws 561 µs and a surge of 12 times. From 0.5 s into the surge until its end, 71 calls committed while the writer refused 5,487,
 and the clients refused none themselves for the first 1.5 s. They were still sending twice the usual number of calls 3 s after its end, and the last 24 refusals came after the 4 s.
-`a_narrow_writer_recovers_within_4_s_of_a_surge` runs the three seeds, and is expected to fail.
+
+Later changes moved the timing of all three, and they pass. The bug is still there. With a surge of 12 times, it showed in 1 of 12 seeds at 600 µs for a call, in 4 of 12 at 750 µs, and in 9 of 16 at 900 µs.
+`a_narrow_writer_recovers_within_4_s_of_a_surge` now tries up to 40 seeds at 750 µs, and is expected to fail.
 
 ## The second consent
 
@@ -66,7 +68,10 @@ It now judges that one proposal by the time at which the migration ran. The limi
 
 Seed 3035002850 throws out the device that signed in last, on 75d2ea14 too. Device 1 signs in, all disks go back to before that, and device 4 signs in to the world as it then is.
 Device 1 reconnects and is told that this is another world. It gives up its stream and starts afresh, as every client does after a restore, and the hook for one device takes that for the latest sign-in.
-The world has no record by which to order the two. A mend would have the client say when it signed in, by a clock that both histories share, in all three SDKs. That was not built, and the seed is a test that is expected to fail.
+The world has no record by which to order the two. A mend would have the client say when it signed in, by a clock that both histories share, in all three SDKs. That was not built. The seed's timing has moved since, so `a_device_whose_sign_in_was_erased_spares_a_newer_one` deals these faults in a fixed order.
+
+That showed the account above to be incomplete. The client does say when it signed in, by world time, and with right clocks the older device was denied in all of 23 seeds.
+With all clocks 10 minutes ahead in the erased history, it threw out the newer one in all of 15. That test is expected to fail. Whether the first seed had such clocks was not checked.
 
 ## The last sweeps of 0.4.0
 

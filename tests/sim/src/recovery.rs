@@ -69,8 +69,10 @@ impl Simulation {
                 && (!serving || offset < goal || self.oracle.is_erased(checksum))
         };
         let behind: Vec<usize> = (0..self.machines.len()).filter(is_behind).collect();
-        let excused =
-            usize::from(self.phase == Phase::Outage) + usize::from(self.has_spare_behind_cut());
+        let is_stranded = |end: &usize| behind.contains(end) && !self.operator.voters.contains(end);
+        let has_stranded_spare =
+            (self.cut_that_strands_a_spare()).is_some_and(|ends| ends.iter().any(is_stranded));
+        let excused = usize::from(self.phase == Phase::Outage) + usize::from(has_stranded_spare);
         wait_until!(
             behind.len() <= excused,
             "machines {behind:?} do not serve at offset {goal} or later"
@@ -98,7 +100,7 @@ impl Simulation {
             |machine| (self.status(machine)).is_some_and(|it| it.serving && it.role.is_voter());
         wait_until!(
             !self.operator.has_spare
-                || self.has_spare_behind_cut()
+                || self.cut_that_strands_a_spare().is_some()
                 || self.operator.voters.into_iter().all(votes),
             "the spare has not taken a seat"
         );

@@ -18,7 +18,7 @@ use crate::faults::{
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
 use crate::scenario::Scenario;
-use crate::surge::{FIRST_SURGE_SEED, Surge};
+use crate::surge::{FIRST_STEEP_SURGE_SEED, FIRST_SURGE_SEED, Surge};
 
 /// For founding a world without faults, and for recovering once the last fault has ended.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -84,7 +84,9 @@ impl Simulation {
     pub fn new(seed: u64, tracing: bool) -> Self {
         let mut agenda = Agenda::new(seed, tracing);
         let mut scenario = Scenario::draw(&mut agenda);
-        let surge = (seed >= FIRST_SURGE_SEED).then(|| Surge::draw(&mut scenario, &mut agenda));
+        let is_steep = seed >= FIRST_STEEP_SURGE_SEED;
+        let surge =
+            (seed >= FIRST_SURGE_SEED).then(|| Surge::draw(&mut scenario, &mut agenda, is_steep));
         let has_read_errors = (FIRST_READ_ERROR_SEED..FIRST_SWAP_SEED).contains(&seed);
         if has_read_errors {
             scenario.add_read_errors();
@@ -161,7 +163,7 @@ impl Simulation {
         simulation
     }
 
-    pub fn run(&mut self) -> Verdict {
+    pub fn begin(&mut self) {
         self.machines[FIRST_SPARE].in_service = self.operator.has_spare;
         for machine in 0..self.machines.len() {
             self.agenda
@@ -174,19 +176,29 @@ impl Simulation {
         self.agenda
             .after(millis(50), Event::Fault(FaultEvent::Operate));
         self.agenda.after(Duration::ZERO, Event::Inspect);
+    }
+
+    /// Handles the next event. Returns whether the run is over.
+    pub fn step(&mut self) -> Verdict<bool> {
+        match self.agenda.next().expect("an inspection is always due") {
+            Event::Machine(machine, event) => self.machine_event(machine, event)?,
+            Event::Player(player, event) => self.player_event(player, event)?,
+            Event::Fault(event) => self.fault_event(event),
+            Event::Inspect if self.inspect()? => return Ok(true),
+            Event::Inspect => self.agenda.after(millis(100), Event::Inspect),
+        }
+        Ok(false)
+    }
+
+    pub fn run(&mut self) -> Verdict {
+        self.begin();
         for events in 0..EVENTS_MAX {
-            match self.agenda.next().expect("an inspection is always due") {
-                Event::Machine(machine, event) => self.machine_event(machine, event)?,
-                Event::Player(player, event) => self.player_event(player, event)?,
-                Event::Fault(event) => self.fault_event(event),
-                Event::Inspect if self.inspect()? => {
-                    self.agenda.tally.add_many("events", events);
-                    self.agenda
-                        .tally
-                        .add_many("simulated seconds", self.agenda.now.0 / 1_000_000);
-                    return Ok(());
-                }
-                Event::Inspect => self.agenda.after(millis(100), Event::Inspect),
+            if self.step()? {
+                self.agenda.tally.add_many("events", events);
+                self.agenda
+                    .tally
+                    .add_many("simulated seconds", self.agenda.now.0 / 1_000_000);
+                return Ok(());
             }
         }
         broken!(

@@ -19,10 +19,14 @@ use crate::scenario::{Scenario, set_stopwatch};
 
 /// The seeds from this one on play surges.
 pub const FIRST_SURGE_SEED: u64 = 9_000_000_000;
+/// Those from this one on play a surge that the writer has no time even to refuse, and have no faults.
+pub const FIRST_STEEP_SURGE_SEED: u64 = 9_900_000_000;
 
 const PLAYERS: usize = 24;
 /// Between one player's usual calls. All together make about 1,000 a second.
 const USUAL_GAP_MAX: Duration = millis(80);
+const TIMES_MAX: u32 = 12;
+const STEEP_CALL_TIME: Duration = Duration::from_micros(750);
 const SURGE_TEXT_BYTES: usize = 400;
 /// The seconds of a storm: the usual calls, the surge, the time to recover, and the usual calls.
 const BEFORE: Duration = millis(2_000);
@@ -56,10 +60,16 @@ pub(crate) struct Surge {
 
 impl Surge {
     /// Also turns the scenario into a surge's.
-    pub fn draw(scenario: &mut Scenario, agenda: &mut Agenda) -> Self {
-        let narrow = agenda.pick(&[Narrow::Writer, Narrow::Disk, Narrow::Feed, Narrow::Views]);
-        let call_time = Duration::from_micros(agenda.random.u64(400..600));
+    pub fn draw(scenario: &mut Scenario, agenda: &mut Agenda, is_steep: bool) -> Self {
+        let (narrow, call_time) = match is_steep {
+            true => (Narrow::Writer, STEEP_CALL_TIME),
+            false => (
+                agenda.pick(&[Narrow::Writer, Narrow::Disk, Narrow::Feed, Narrow::Views]),
+                Duration::from_micros(agenda.random.u64(400..600)),
+            ),
+        };
         let faults = [Fault::Kill, Fault::Pause, Fault::Isolate];
+        let faults = if is_steep { &[] } else { &faults[..] };
         let mut node = Config::new(worldkeep_cluster::Config::new(0, Vec::new()), 1, 0);
         // The writer looks at its stopwatch when it reads a call, and again when it runs it.
         let lap = (narrow == Narrow::Writer).then_some(call_time / 4);
@@ -89,7 +99,10 @@ impl Surge {
         Surge {
             narrow,
             call_time,
-            times: agenda.random.u32(6..=12),
+            times: match is_steep {
+                true => TIMES_MAX,
+                false => agenda.random.u32(6..=TIMES_MAX),
+            },
             start: Moment(u64::MAX),
             made: BTreeMap::new(),
             spans: Default::default(),

@@ -5,9 +5,9 @@ use std::process::Command;
 
 use worldkeep_sim::{
     FIRST_CRAMPED_SEED, FIRST_ONE_DEVICE_SEED, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED,
-    FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_SURGE_SEED, FIRST_SWAP_SEED, SEEDS_WITH_COPIES,
-    SEEDS_WITH_GROWTH, SEEDS_WITH_TRUST, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Tally, run_seed,
-    run_seeds,
+    FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_STEEP_SURGE_SEED, FIRST_SURGE_SEED,
+    FIRST_SWAP_SEED, SEEDS_WITH_COPIES, SEEDS_WITH_GROWTH, SEEDS_WITH_TRUST, SEEDS_WITH_UPGRADE,
+    SEEDS_WITH_ZONES, Tally, Violation, run_seed, run_seeds,
 };
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
@@ -235,20 +235,28 @@ fn outcomes_come_within_500_ms_in_random_surges() {
     }
 }
 
-/// Each showed a known issue until the timing changed. The issues themselves are still open.
+/// Each showed a known issue until the timing changed. Those issues are open, and have tests of their own.
 #[test]
 fn seeds_that_once_met_a_known_issue_pass() {
-    for seed in [27_040_337, 35_004_575, 3_035_002_850] {
+    let surges = [9_000_800_106, 9_040_000_129, 9_040_000_545];
+    let others = [27_040_337, 35_004_575, 3_035_002_850];
+    for seed in surges.into_iter().chain(others) {
         assert_kept(seed..seed + 1, []);
     }
 }
 
-/// Expected to fail, as docs/known-issues.md says. Which of these seeds do depends on the timing.
+/// Expected to fail, as docs/known-issues.md says. About a third of these seeds do.
 #[test]
-#[should_panic(expected = "with the Writer narrow")]
+#[should_panic(expected = "it is still slow or refuses calls")]
 fn a_narrow_writer_recovers_within_4_s_of_a_surge() {
-    for seed in [9_000_800_106, 9_040_000_129, 9_040_000_545] {
-        assert_kept(seed..seed + 1, []);
+    for seed in FIRST_STEEP_SURGE_SEED..FIRST_STEEP_SURGE_SEED + 40 {
+        let Some(Violation { problem, .. }) = run_seed(seed, false).violation else {
+            continue;
+        };
+        let only_recovery_fails = problem.contains("Writer narrow, 0 clients were dropped")
+            && problem.contains(", 0) before the surge");
+        assert!(only_recovery_fails, "{seed} has another fault: {problem}");
+        panic!("it is still slow or refuses calls in {seed}: {problem}");
     }
 }
 

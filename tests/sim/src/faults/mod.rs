@@ -9,6 +9,8 @@ mod copies;
 mod disks;
 mod erased_disk;
 mod growth;
+#[cfg(test)]
+mod known_issues;
 mod links;
 mod one_voter;
 mod operator;
@@ -179,6 +181,8 @@ pub(crate) struct Faults {
     pub last_began: Moment,
     absence_end: Moment,
     pub gone_for_good: Option<usize>,
+    /// The two voters whose link was cut for good.
+    lasting_cut: Option<[usize; 2]>,
     /// The token of the command, and the machine that stops at its reply.
     clean_stop: Option<(u64, usize)>,
     outage: Option<outage::Outage>,

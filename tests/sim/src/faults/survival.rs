@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Fault;
 use super::outage::FOR_GOOD;
 use crate::agenda::millis;
-use crate::simulation::{Phase, Simulation};
+use crate::simulation::Simulation;
 
 /// Added to the first seed of any kind of run but a surge, it has such a run believe the status.
 pub const SEEDS_WITH_TRUST: u64 = 700_000_000;
@@ -52,15 +52,15 @@ impl Simulation {
             true => self.cut_both_ways(one, other, now + FOR_GOOD),
             false => self.network.cut(one, other, now + FOR_GOOD, false),
         }
-        self.faults.last_began = now;
+        (self.faults.last_began, self.faults.lasting_cut) = (now, Some([one, other]));
         self.agenda.tally.add("statuses asked across a cut link");
     }
 
-    /// The spare has then taken the seat of a voter at that cut, which cannot serve or fill another seat.
-    pub fn has_spare_behind_cut(&self) -> bool {
-        self.trust == Some(Trust::AfterCut)
-            && self.operator.has_spare
-            && self.phase == Phase::Outage
+    /// The ends of that cut, if the world has a spare and has lost neither. The spare has then taken the
+    /// seat of one, which cannot serve or fill another seat while it does not hear the other.
+    pub fn cut_that_strands_a_spare(&self) -> Option<[usize; 2]> {
+        let lost = self.faults.gone_for_good?;
+        (self.faults.lasting_cut).filter(|ends| self.operator.has_spare && !ends.contains(&lost))
     }
 
     pub fn lose_promised_machine(&mut self) {
