@@ -219,3 +219,4 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [The figures of 0.1.0](figures-of-0.1.0.md)
 - [The figures of bb8e745](figures-of-bb8e745.md)
 - [The peak on one machine, before the speed work of 0.2.0](figures-before-the-speed-work.md)
+- [What the mends of 0.5.0 cost at the peak](what-the-mends-of-0.5.0-cost.md)
