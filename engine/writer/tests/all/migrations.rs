@@ -147,7 +147,7 @@ mod spread {
 }
 
 /// Reorders the plain game's columns, and gives `put` one more parameter.
-mod noted {
+pub mod noted {
     use worldkeep_module::prelude::*;
 
     #[table(public)]
@@ -196,8 +196,7 @@ macro_rules! slow_game {
 slow_game!(remeshed, 0);
 slow_game!(moved, 1000);
 
-pub static MODULES: [&Module; 16] = [
-    &noted::MODULE,
+pub static MODULES: [&Module; 15] = [
     &spread::MODULE,
     &remeshed::MODULE,
     &moved::MODULE,

@@ -207,6 +207,7 @@ impl Rig {
             .with(&crate::outgoing_endings::game::MODULE)
             .with(&crate::waiters::game::MODULE)
             .with(&crate::migrations::reordered::MODULE)
+            .with(&crate::migrations::noted::MODULE)
             .with(&crate::memory::game::MODULE)
             .with(&crate::memory::chores::MODULE);
         let modules = (crate::migrations::MODULES.iter()).chain(&crate::near_the_limit::MODULES);
