@@ -110,7 +110,7 @@ fn play(seed: u64, before: usize) {
         let check = |tables: &[Table], what: &str| {
             let (held, counted) = (resident_bytes().saturating_sub(before), counted(tables));
             assert!(
-                held < counted + LIMIT_BYTES / 5,
+                held < counted + LIMIT_BYTES / 6,
                 "in season {season} of seed {seed}, after {what}, {held} bytes are held for {counted}"
             );
         };
@@ -140,6 +140,8 @@ fn play(seed: u64, before: usize) {
 /// One test, since all threads share the process's memory.
 #[test]
 fn the_process_holds_about_what_the_tables_count_whatever_is_deleted_or_resized() {
+    // The kernel makes huge pages when it can, so with them the same run holds more on some days.
+    rustix::thread::disable_transparent_huge_pages(true).unwrap();
     // As a node does while it shrinks. Otherwise only whole huge pages are given back.
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
     let before = resident_bytes();
