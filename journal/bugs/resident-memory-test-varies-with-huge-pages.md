@@ -20,3 +20,4 @@ The test turns huge pages off for its process, and allows 21.3 MiB.
 ## What is left
 
 Nodes of 512 MiB or more use huge pages, and this test no longer measures what those add after deletes. Nobody has measured how far that can grow in a node that runs for days.
+A second reader found the new test as strict for the store's own waste, and pointed out that nothing shows the test to have been at fault and not the system. So the excess stands in the known issues, and a case with huge pages is still to be written.
