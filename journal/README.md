@@ -152,6 +152,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Holding frames for a network that is nearly full](full-networks.md)
 - [A ration of frames](rationed-networks.md)
 - [The parts of the peak's delay](parts-of-the-peak.md)
+- [Where the peak's time goes](where-the-time-goes.md)
 - [Which thread holds which socket](node-threads.md)
 - [A busy thread wakes no others](wake-ups.md)
 - [Session threads send for each other](shared-sending.md)
