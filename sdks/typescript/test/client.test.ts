@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { CallDef, type ClientOptions, type Finished, sql, TableDef, type Update } from "worldkeep";
+import { setClocks } from "./clocks.js";
 import { type FakeSocket, Frame, heroes, Scripted } from "./frames.js";
 import { numbers, tables } from "./generated/awkward.js";
 
@@ -540,7 +541,7 @@ test("a pause ends with its connection", async (context) => {
 
 test("a quick call takes back the patience that a slow handshake gave", async (context) => {
   let now = 0;
-  context.mock.method(performance, "now", () => now);
+  setClocks(context, () => now);
   const node = new Scripted({ silenceMaxMs: 20 });
   context.after(() => node.stop());
   const socket = await node.accept(() => {

@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { WebSocketServer } from "ws";
 import { Dialer } from "../dist/dialer.js";
 import { Client } from "../dist/node.js";
+import { setClocks } from "./clocks.js";
 
 test("a scheme means the same in capitals", () => {
   const url = (address: string) => new Dialer([address], 0, 1000).url;
@@ -67,7 +68,7 @@ test("nodes that cannot be reached cost one delay a round, and others one each",
 
 test("a long delay is spent at a node that holds the Hello", (context) => {
   let now = 0;
-  context.mock.method(performance, "now", () => now);
+  setClocks(context, () => now);
   const dialer = new Dialer(["a:1", "b:1", "c:1"], 0, 2000);
   for (let attempt = 0; attempt < 20; attempt++) {
     assert(dialer.lost(true) <= 640);

@@ -6,6 +6,7 @@ import { CallDef, type Socket } from "worldkeep";
 import { Writer } from "../dist/binary.js";
 import { Client } from "../dist/client.js";
 import { Feature } from "../dist/protocol.js";
+import { setClocks } from "./clocks.js";
 import { FakeSocket, Frame, heroes } from "./frames.js";
 
 const SILENCE_MS = 1500;
@@ -39,7 +40,7 @@ function start(context: TestContext, isBrowser = false) {
     return timer;
   });
   context.mock.method(globalThis, "clearTimeout", (timer: never) => timers.delete(timer));
-  context.mock.method(performance, "now", () => now);
+  setClocks(context, () => now);
   const pass = (ms: number) => {
     assert(now < 1e6, "it has waited in vain");
     for (const end = now + ms; now < end; ) {

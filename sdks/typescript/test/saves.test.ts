@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { CallDef, type Finished } from "worldkeep";
+import { setClocks } from "./clocks.js";
 import { type FakeSocket, Frame, Scripted } from "./frames.js";
 
 const pay = new CallDef<{ amount: number }, undefined, string>(
@@ -288,7 +289,7 @@ test("a new player's call holds back all that is unsent, and waits for what was 
 for (const twins of [0, 1]) {
   test(`a call that waits behind ${twins} of a twin's gets outcomes acknowledged`, async (context) => {
     let now = Math.ceil(performance.now());
-    context.mock.method(performance, "now", () => now);
+    setClocks(context, () => now);
     const { node, client } = start(context);
     const socket = await connect(node, 2n, twins ? [1n] : []);
     for (const amount of [1, 2]) client.send(pay, { amount });
@@ -390,7 +391,7 @@ for (const [mark, kind] of [
 
 test("an unread outcome without a label is acknowledged once a call has waited a second", async (context) => {
   let now = Math.ceil(performance.now());
-  context.mock.method(performance, "now", () => now);
+  setClocks(context, () => now);
   const { client, socket, commit, saved } = await awaiting(context);
   const { finished } = client.send(pay, { amount: 1 });
   client.send(pay, { amount: 2 }, 2);
@@ -410,7 +411,7 @@ test("an unread outcome without a label is acknowledged once a call has waited a
 
 test("an unread outcome with a label is acknowledged for a waiting call only once it is taken", async (context) => {
   let now = Math.ceil(performance.now());
-  context.mock.method(performance, "now", () => now);
+  setClocks(context, () => now);
   const { client, socket, commit, saved } = await awaiting(context);
   const call = client.send(pay, { amount: 1 }, 1);
   client.send(pay, { amount: 2 }, 2);

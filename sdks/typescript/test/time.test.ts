@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { CallDef } from "worldkeep";
 import { ServerClock } from "../dist/clock.js";
 import { Feature } from "../dist/protocol.js";
+import { setClocks } from "./clocks.js";
 import { Frame, Scripted } from "./frames.js";
 
 test("times add up on each connection", async (context) => {
@@ -22,7 +23,7 @@ test("times add up on each connection", async (context) => {
 
 test("the quickest ways set the clock until a later exchange rules them out", async (context) => {
   let now = 0;
-  context.mock.method(performance, "now", () => now);
+  setClocks(context, () => now);
   const node = new Scripted();
   context.after(() => node.stop());
   let socket = await node.accept();
@@ -68,8 +69,7 @@ test("the quickest ways set the clock until a later exchange rules them out", as
 
 test("an expiry counts from the reading that gave the lower bound", (context) => {
   let now = 0;
-  context.mock.method(performance, "now", () => now);
-  context.mock.method(Date, "now", () => now);
+  setClocks(context, () => now);
   const clock = new ServerClock();
   // A quick answer, one that was held up on its way back, a quicker one, and one after a jump.
   for (const [askedAt, time, wayBack, reading] of [
@@ -89,7 +89,7 @@ test("an expiry counts from the reading that gave the lower bound", (context) =>
 
 test("an expiry is never late, and early only if every answer was slow", async (context) => {
   let [now, random] = [0, 1];
-  context.mock.method(performance, "now", () => now);
+  setClocks(context, () => now);
   const below = (limit: number) => {
     random = (random * 48271) % 0x7fff_ffff;
     return random % limit;
