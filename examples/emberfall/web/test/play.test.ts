@@ -77,8 +77,10 @@ test("a visitor sells to a bot and buys from one", async () => {
 
   await eventually(async () => {
     if ((await gold(page)) < goldBefore + 30) return;
-    // An offer that has ended keeps its place, disabled, while the pointer is on the list.
-    await page.getByRole("button", { name: "Accept", disabled: false }).first().click();
+    // An offer that has ended keeps its place, disabled, while the pointer is on the list. It can
+    // end after it was found, and an ordinary click would then wait for it to be enabled again.
+    const open = page.getByRole("button", { name: "Accept", disabled: false });
+    await open.first().click({ force: true });
     assert.fail("no offer has been paid for yet");
   });
   await page
