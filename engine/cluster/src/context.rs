@@ -12,7 +12,9 @@ use crate::incarnation::{Incarnations, Stamp};
 use crate::peers::Peers;
 use crate::source_failures::SourceFailures;
 use crate::wire::{self, Header, Message, Payload};
-use crate::{Config, Counters, Effect, Fatal, Lane, LinkOp, Peer, Tuning};
+use crate::{Config, Counters, Effect, Fatal, Lane, LinkOp, Peer, Stalls, Tuning};
+
+const SLOWNESS_WINDOW: Duration = Duration::from_secs(1);
 
 pub(crate) struct Context {
     /// Time during which this replica was running. A pause of the process or the machine counts
@@ -32,6 +34,7 @@ pub(crate) struct Context {
     pub peers: Peers,
     pub source_failures: SourceFailures,
     pub awaited_jobs: AwaitedJobs,
+    pub stalls: Stalls,
     pub rng: fastrand::Rng,
     /// The last reading of it.
     pub wall_clock: Clock,
@@ -57,6 +60,7 @@ impl Context {
             peers: Peers::default(),
             source_failures: SourceFailures::default(),
             awaited_jobs: AwaitedJobs::default(),
+            stalls: Stalls::default(),
             rng: fastrand::Rng::with_seed(config.boot),
             wall_clock: Clock::default(),
             real_now: None,
@@ -71,6 +75,7 @@ impl Context {
         let before = self.real_now.unwrap_or(real_now);
         self.now = self.now + real_now.since(before).min(2 * self.tuning.heartbeat);
         self.real_now = Some(real_now.max(before));
+        self.stalls.set_time(real_now.max(before));
         // A deadline that was noted while handling an event may have passed since.
         self.wake.take_if(|wake| *wake <= self.now);
     }
@@ -80,6 +85,11 @@ impl Context {
         let now = self.real_now.unwrap_or_default();
         let wall = self.wall_clock.wall + now.since(self.wall_clock.now);
         Clock { now, wall }
+    }
+
+    /// As [`Replica::slowness`](crate::Replica::slowness).
+    pub fn slowness(&self) -> Duration {
+        self.stalls.lasting_wait(SLOWNESS_WINDOW)
     }
 
     /// Whether `deadline` has passed. If not, the replica wakes up for it.

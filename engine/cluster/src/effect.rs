@@ -43,6 +43,8 @@ pub enum Event {
     LinkDown(Peer),
     /// A voter with a working primary has dialled this node's address for another number. No link comes of it.
     Misdialled(VoterId),
+    /// The machine has just stood still for so long, by [`Stalls::behind`](crate::Stalls::behind).
+    Stalled(Duration),
     Disk(Done),
     /// Records from the local writer, which ran them under [`Effect::Lead`] of this term. They are
     /// dropped if that lead has ended. Consecutive proposals may come back joined in one

@@ -429,5 +429,6 @@ fn spawn_parts(
         threads::sessions::spawn(number, group, poll, ports.next(), &router)?;
     }
     threads::replica::spawn(parts.replica, replica_poll, links, token_clock, &router)?;
+    threads::stall_timer::spawn(&router)?;
     Ok(router)
 }

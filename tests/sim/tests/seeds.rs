@@ -6,8 +6,8 @@ use std::process::Command;
 use worldkeep_sim::{
     FIRST_CRAMPED_SEED, FIRST_ONE_DEVICE_SEED, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED,
     FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_STEEP_SURGE_SEED, FIRST_SURGE_SEED,
-    FIRST_SWAP_SEED, SEEDS_WITH_COPIES, SEEDS_WITH_GROWTH, SEEDS_WITH_TRUST, SEEDS_WITH_UPGRADE,
-    SEEDS_WITH_ZONES, Tally, Violation, run_seed, run_seeds,
+    FIRST_SWAP_SEED, SEEDS_WITH_COPIES, SEEDS_WITH_GROWTH, SEEDS_WITH_STARVATION, SEEDS_WITH_TRUST,
+    SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Tally, Violation, run_seed, run_seeds,
 };
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
@@ -110,6 +110,12 @@ fn the_fixed_seeds_that_believe_the_status_keep_every_promise() {
         let first = kind + SEEDS_WITH_TRUST;
         assert_kept(first..first + 40, must_happen);
     }
+}
+
+#[test]
+fn the_fixed_seeds_with_starved_machines_keep_every_promise() {
+    let first = SEEDS_WITH_STARVATION;
+    assert_kept(first..first + 100, ["fault: machine starved"]);
 }
 
 #[test]

@@ -199,6 +199,7 @@ impl Edge {
             }
             Event::Message { .. }
             | Event::Arriving(_)
+            | Event::Stalled(_)
             | Event::TraceBegins(_)
             | Event::TraceEnds { .. }
             | Event::Misdialled(_)

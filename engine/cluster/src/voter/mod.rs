@@ -318,6 +318,7 @@ impl Voter {
             Event::LinkUp(Peer::Edge(_))
             | Event::Message { .. }
             | Event::Arriving(_)
+            | Event::Stalled(_)
             | Event::TraceBegins(_)
             | Event::TraceEnds { .. } => {}
         }

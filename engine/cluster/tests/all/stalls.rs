@@ -1,8 +1,25 @@
-//! Disks and writers that stand still.
+//! Machines, disks and writers that stand still.
 
 use worldkeep_cluster::{Command, Role, VoterId};
 
-use crate::harness::{Cluster, ms, tiny};
+use crate::harness::{Cluster, FIRST_EDGE, Rhythm, ms, tiny};
+
+#[test]
+fn every_node_knows_how_slow_its_machine_is() {
+    let mut cluster = Cluster::new(0, tiny(), 1);
+    let [primary, standby, other] = cluster.roles();
+    cluster.starve(standby, Some(Rhythm::steady(ms(30), ms(20))));
+    cluster.starve(FIRST_EDGE, Some(Rhythm::random(ms(30), ms(20))));
+    cluster.pause(other, cluster.now + ms(500));
+    cluster.run_loaded(ms(1_200));
+    let mut slowness = |name| cluster.process(name).replica.slowness();
+    assert!((ms(8)..ms(10)).contains(&slowness(standby)));
+    assert!((ms(5)..ms(20)).contains(&slowness(FIRST_EDGE)));
+    assert_eq!([primary, other].map(slowness), [ms(0); 2]);
+    cluster.starve(standby, None);
+    cluster.run(ms(1_100));
+    assert_eq!(cluster.process(standby).replica.slowness(), ms(0));
+}
 
 #[test]
 fn a_primary_whose_disk_alone_stays_hung_is_replaced_soon_after_the_others_recover() {

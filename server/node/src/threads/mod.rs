@@ -7,6 +7,7 @@ pub(crate) mod replica;
 mod router;
 pub(crate) mod sessions;
 mod slack;
+pub(crate) mod stall_timer;
 mod traces;
 pub(crate) mod tunnels;
 

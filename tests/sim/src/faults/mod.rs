@@ -19,6 +19,7 @@ mod read_errors;
 mod rollback;
 mod spare;
 mod stand_in;
+mod starvation;
 mod survival;
 mod swap;
 mod twins;
@@ -39,6 +40,8 @@ pub use read_errors::FIRST_READ_ERROR_SEED;
 pub(crate) use spare::FIRST_SPARE;
 pub use spare::{FIRST_SPARE_SEED, SEEDS_WITH_ZONES};
 pub use stand_in::FIRST_STAND_IN_SEED;
+pub(crate) use starvation::Rhythm;
+pub use starvation::SEEDS_WITH_STARVATION;
 pub use survival::SEEDS_WITH_TRUST;
 pub(crate) use survival::{NOTICE_TIME, Trust};
 pub use swap::FIRST_SWAP_SEED;
@@ -57,6 +60,8 @@ macro_rules! faults {
             $($(#[$doc])* $fault,)+
             /// Only in the seeds that are for it.
             ReadErrors,
+            /// Likewise.
+            Starve,
         }
 
         impl Fault {
@@ -66,6 +71,7 @@ macro_rules! faults {
                 match self {
                     $(Fault::$fault => concat!("fault: ", $name),)+
                     Fault::ReadErrors => "fault: read errors at one start",
+                    Fault::Starve => "fault: machine starved",
                 }
             }
         }
@@ -138,6 +144,8 @@ pub(crate) enum FaultEvent {
     Region(copies::RegionEvent),
     RestartPromoted(usize),
     EndReadErrors(usize),
+    /// The next stop of a machine that is starved until then.
+    Starve(usize, Rhythm, Moment),
     Operate,
     CopyDisk,
     /// The second half of [`Fault::Amnesia`].
@@ -240,6 +248,7 @@ impl Simulation {
             FaultEvent::RestartPromoted(copy) => self.stop(copy, Death::PowerCut, millis(100)),
             FaultEvent::Swap => self.advance_swap(),
             FaultEvent::EndReadErrors(voter) => self.end_read_errors(voter),
+            FaultEvent::Starve(machine, rhythm, until) => self.starve(machine, rhythm, until),
             FaultEvent::Operate => self.operate(),
             FaultEvent::EndTwin => self.end_twin(),
             FaultEvent::FreeDisk(machine) => self.free_disk(machine),
@@ -292,6 +301,10 @@ impl Simulation {
                 self.machines[machine].ration = Some(Ration::new(syncs, until));
             }
             Fault::Pause | Fault::Stall => self.pause(machine, fault == Fault::Pause, until)?,
+            Fault::Starve => {
+                let rhythm = self.draw_rhythm();
+                self.starve(machine, rhythm, until)
+            }
             Fault::Isolate => self.isolate(machine, until),
             Fault::CutOneWay => self.cut_one_way(machine, other, until),
             Fault::CutLink => self.cut_both_ways(machine, other, until),
@@ -402,6 +415,9 @@ impl Simulation {
         threads
             .into_iter()
             .for_each(|thread| process.pause(thread, until, &mut self.agenda));
+        if all_threads {
+            self.report_stall(machine, until);
+        }
         Some(())
     }
 

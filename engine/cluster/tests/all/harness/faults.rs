@@ -3,7 +3,7 @@
 use worldkeep_cluster::Event;
 use worldkeep_schema::Moment;
 
-use super::{Cluster, Name};
+use super::{Cluster, Name, Rhythm};
 
 impl Cluster {
     /// Ends the process. Its peers see their links break, and the kernel keeps unsynced writes.
@@ -25,6 +25,8 @@ impl Cluster {
     /// Replaces any pause under way. What that held back still comes first, since a writer's
     /// proposals never overtake each other.
     pub fn pause(&mut self, name: Name, until: Moment) {
+        let now = self.now;
+        self.machine(name).paused_at.get_or_insert(now);
         let was = std::mem::replace(&mut self.machine(name).paused_until, until);
         if until < was {
             let held = self
@@ -34,6 +36,30 @@ impl Cluster {
                 .map(|((_, serial), happening)| ((until, serial), happening))
                 .collect();
             self.agenda.extend(held);
+        }
+    }
+
+    /// `None` ends it.
+    pub fn starve(&mut self, name: Name, rhythm: Option<Rhythm>) {
+        let now = self.now;
+        self.machine(name).starved = rhythm.map(|rhythm| (rhythm, now));
+    }
+
+    /// Begins the stops that have come due since the machine's last turn.
+    pub(super) fn keep_rhythm(&mut self, name: Name) {
+        let machine = self.machines.get_mut(&name).expect("it has an agenda");
+        while let Some((rhythm, at)) = machine.starved.filter(|(_, at)| *at <= self.now) {
+            let [stopped, running] = rhythm.draw(&mut self.rng);
+            machine.starved = Some((rhythm, at + stopped + running));
+            if at < machine.paused_until {
+                machine.paused_until = machine.paused_until.max(at + stopped);
+                continue;
+            }
+            if let Some((since, process)) = machine.paused_at.zip(machine.process.as_mut()) {
+                let length = machine.paused_until.since(since);
+                (process.replica).handle(machine.paused_until, Event::Stalled(length));
+            }
+            (machine.paused_at, machine.paused_until) = (Some(at), at + stopped);
         }
     }
 

@@ -8,6 +8,7 @@ mod network;
 mod process;
 mod ration;
 mod referee;
+mod rhythm;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +27,7 @@ use network::Network;
 use process::Process;
 pub use ration::Ration;
 pub use referee::Referee;
+pub use rhythm::Rhythm;
 
 /// A voter's id, that plus [`TWIN`] for a second machine with the same id, or an edge's number from [`FIRST_EDGE`].
 pub type Name = u32;
@@ -107,6 +109,10 @@ pub struct Machine {
     pub background_stalled_until: Moment,
     pub app_stalled_until: Moment,
     paused_until: Moment,
+    /// When the pause began that the replica has yet to be told of.
+    paused_at: Option<Moment>,
+    /// And when it next stands still.
+    starved: Option<(Rhythm, Moment)>,
     /// No configuration has its address, so it has only the links that it dials.
     pub is_unlisted: bool,
     /// Whether the test expects a fatal effect here.
@@ -412,6 +418,7 @@ impl Cluster {
         while let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= end) {
             let ((at, serial), (name, boot, happening)) = next.remove_entry();
             self.now = at;
+            self.keep_rhythm(name);
             let resumes = self.machine(name).paused_until;
             if at < resumes {
                 self.agenda

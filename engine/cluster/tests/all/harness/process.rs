@@ -82,8 +82,13 @@ impl Cluster {
     pub(super) fn happen(&mut self, name: Name, happening: Happening) {
         let now = self.now;
         let wall = Timestamp(now.0 as i64 + self.machine(name).wall_skew_micros);
+        let machine = self.machine(name);
+        let stall = (machine.paused_at.take()).map(|at| machine.paused_until.since(at));
         let process = self.process(name);
         process.replica.set_wall_clock(Clock { now, wall });
+        if let Some(length) = stall {
+            process.replica.handle(now, Event::Stalled(length));
+        }
         match happening {
             Happening::Event(event) => process.replica.handle(now, event),
             Happening::Applied(watermark, bytes) => {
