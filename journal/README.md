@@ -151,6 +151,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [How AF_XDP finds its way](xdp.md)
 - [Holding frames for a network that is nearly full](full-networks.md)
 - [A ration of frames](rationed-networks.md)
+- [Spacing each client's frames by its own queue](spacing-frames.md)
 - [The parts of the peak's delay](parts-of-the-peak.md)
 - [Where the peak's time goes](where-the-time-goes.md)
 - [Which thread holds which socket](node-threads.md)

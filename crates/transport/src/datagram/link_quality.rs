@@ -52,8 +52,6 @@ pub(crate) struct LinkQuality {
     round_trip_min: Duration,
     /// The least of this period, and when that began.
     recent_min: (Duration, Moment),
-    /// By how much the last round trip was longer than the least.
-    pub queue: Duration,
     queued_since: Option<Moment>,
     is_congested: bool,
     /// The length of the latest pause in the copies, and its end.
@@ -82,7 +80,6 @@ impl LinkQuality {
             deviation: ROUND_TRIP_FIRST / 4,
             round_trip_min: Duration::MAX,
             recent_min: (Duration::MAX, Moment(0)),
-            queue: Duration::ZERO,
             queued_since: None,
             is_congested: false,
             pause: (Duration::ZERO, Moment(0)),
@@ -181,24 +178,44 @@ impl LinkQuality {
             if period == TIMING_PATIENCE {
                 self.timed_count = 0;
             }
-            self.timed.rotate_right(1);
-            (self.timed[0], self.timed_at) = ((number as u16, now), now);
-            self.timed_count = TIMED_KEPT.min(self.timed_count + 1);
+            self.time(now, number);
         }
         is_due
     }
 
-    pub fn hear_timing(&mut self, now: Moment, (number, held_ms): (u16, u16)) {
+    /// The same in a queue of this length, which the packets that are kept must span.
+    pub fn times_in_queue(&mut self, now: Moment, number: u64, queue: Duration) -> bool {
+        let is_due = now.since(self.timed_at) >= (queue / 2).max(RETIMING_PERIOD);
+        if is_due {
+            self.time(now, number);
+        }
+        is_due
+    }
+
+    pub fn time(&mut self, now: Moment, number: u64) {
+        self.timed.rotate_right(1);
+        (self.timed[0], self.timed_at) = ((number as u16, now), now);
+        self.timed_count = TIMED_KEPT.min(self.timed_count + 1);
+    }
+
+    /// Returns when the packet left, and by how much its round trip was longer than the least. If it has been
+    /// forgotten, that is told of a later packet, and so is too little.
+    pub fn hear_timing(
+        &mut self,
+        now: Moment,
+        (number, held_ms): (u16, u16),
+    ) -> Option<(Moment, Duration)> {
         let awaited = &self.timed[..self.timed_count];
         let answered = awaited.iter().position(|(timed, _)| *timed == number);
         self.has_missed_answer = answered.is_none();
+        let sent_at = answered.map_or(awaited.last(), |at| awaited.get(at))?.1;
+        let sample = now.since(sent_at).saturating_sub(millis(held_ms.into()));
         if let Some(newer_count) = answered {
-            let sent_at = self.timed[newer_count].1;
             self.timed_count = newer_count;
-            let sample = now.since(sent_at).saturating_sub(millis(held_ms.into()));
             self.hear_round_trip(now, sample);
             self.delay = Some((sent_at, sample - self.round_trip_min));
         }
+        Some((sent_at, sample.saturating_sub(self.round_trip_min)))
     }
 
     /// Smooths as RFC 6298 does.
@@ -214,7 +231,6 @@ impl LinkQuality {
         self.recent_min.0 = self.recent_min.0.min(sample);
         self.round_trip_min = self.round_trip_min.min(sample);
         let queue = sample - self.round_trip_min;
-        self.queue = queue;
         let (is_queued, has_grown) = (
             queue > QUEUE_MAX,
             queue > QUEUE_GROWN && self.queued_since.is_some(),
@@ -238,7 +254,8 @@ impl LinkQuality {
         self.pause = (length, now + length);
     }
 
-    pub fn hear_missing(&mut self, packets_missing: u16, packets_sent: u64) {
+    /// Returns how many packets were lost and sent since the last call.
+    pub fn hear_missing(&mut self, packets_missing: u16, packets_sent: u64) -> (u16, u64) {
         // The count falls when a packet was only late.
         let lost = (packets_missing.wrapping_sub(self.packets_missing) as i16).max(0);
         let sent = packets_sent - std::mem::replace(&mut self.packets_sent, packets_sent);
@@ -257,6 +274,7 @@ impl LinkQuality {
         let is_enough =
             |copies: &u8| loss.powi(i32::from(*copies) + 1) * held_up < WAITING_SHARE_MAX;
         self.copies = (1..3).find(is_enough).unwrap_or(3);
+        (lost as u16, sent)
     }
 
     /// Nothing that was learned holds for another network.

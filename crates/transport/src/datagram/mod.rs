@@ -18,6 +18,7 @@ mod path;
 mod policy;
 mod route;
 mod seal;
+mod spacing;
 
 pub use address::{read_address, write_address};
 pub use incoming::Violation;

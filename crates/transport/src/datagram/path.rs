@@ -3,6 +3,7 @@
 mod receive;
 mod send;
 mod shortcut;
+mod spaced;
 mod websocket;
 
 use crate::datagram::incoming::Incoming;
@@ -11,6 +12,7 @@ use crate::datagram::outgoing::Outgoing;
 use crate::datagram::policy::{Policy, TO_CLIENT, TO_NODE};
 use crate::datagram::route::{Challenger, Prober};
 use crate::datagram::seal::{Keys, NUMBER_BYTES, Opener, PathId, Sealer};
+use crate::datagram::spacing::Spacing;
 use shortcut::Shortcut;
 use std::ops::Range;
 use std::time::Duration;
@@ -36,6 +38,8 @@ pub struct Path<A> {
     /// The peer's address, while datagrams are known to pass.
     route: Option<A>,
     quality: LinkQuality,
+    /// Only a node spaces what it sends.
+    spacing: Spacing,
     sending: Sending,
     acks: Acks,
     incoming: Incoming,
@@ -73,6 +77,8 @@ struct Sending {
     asked_at: Moment,
     /// When the last one came.
     answered_at: Moment,
+    /// When one last showed that pieces arrive.
+    passed_at: Moment,
     /// Whether it has told of a gap or of silence, and of no progress since.
     is_missing_pieces: bool,
     /// The gaps that it has reported and that are still to be filled.
@@ -124,6 +130,7 @@ impl<A: Copy + Eq> Path<A> {
             sealer: Sealer::new(sending_key),
             route: None,
             quality: LinkQuality::new(),
+            spacing: Spacing::default(),
             sending: Sending {
                 last_reliable_at: now,
                 ..Sending::default()
@@ -147,13 +154,8 @@ impl<A: Copy + Eq> Path<A> {
         self.route
     }
 
-    /// By how much the last datagram's round trip was longer than the least.
-    pub fn queue(&self) -> Duration {
-        self.quality.queue
-    }
-
     /// On a node: whether datagrams have passed once, and now do not.
-    pub fn has_given_datagrams_up(&self) -> bool {
+    fn has_given_datagrams_up(&self) -> bool {
         self.route.is_none() && matches!(&self.end, End::Node(it) if it.proved.is_some())
     }
 

@@ -18,6 +18,9 @@ use worldkeep_schema::Moment;
 /// Quiet for this long, a connection gets a heartbeat: in time, though it may wait a whole sweep.
 pub(super) const QUIET_MAX: Duration = HEARTBEAT_PERIOD.saturating_sub(Duration::from_millis(175));
 const BUSY_QUIET_MAX: Duration = Duration::from_millis(100);
+/// The most by which a client's frames are kept apart for its link's sake.
+const GAP_MAX: Duration = Duration::from_millis(400);
+const BUSY_GAP_MAX: Duration = Duration::from_millis(135);
 /// After these, a client that has heard nothing asks another node.
 const SILENCE: Duration = HEARTBEAT_PERIOD.saturating_add(Duration::from_millis(100));
 const BUSY_SILENCE: Duration = Duration::from_millis(300);
@@ -55,6 +58,8 @@ pub(super) struct Fallbacks {
 pub(super) struct Vigil {
     pub is_wanted: bool,
     is_busy: bool,
+    /// Since the last sweep, its link has wanted frames further apart than a busy client's may be.
+    pub is_spaced: bool,
     busy_sweeps: u8,
     doublings: u8,
     edition: u32,
@@ -64,6 +69,12 @@ pub(super) struct Vigil {
 }
 
 impl Vigil {
+    /// The part of this gap between frames that the client would not take for silence.
+    pub fn allow_gap(&mut self, gap: Duration) -> Duration {
+        self.is_spaced |= gap > BUSY_GAP_MAX;
+        gap.min(if self.is_busy { BUSY_GAP_MAX } else { GAP_MAX })
+    }
+
     pub fn quiet_max(&self) -> Duration {
         match self.is_busy {
             true => BUSY_QUIET_MAX,
@@ -88,10 +99,12 @@ impl Fallbacks {
     /// Once a sweep, for a live client that has had no frame for so long. Returns what it has yet to be told.
     #[inline]
     pub fn visit(&self, client: &mut Vigil, seed: u64, quiet: Duration) -> Option<Fallback> {
+        let is_spaced = std::mem::take(&mut client.is_spaced);
         let survivors = self.survivors.as_ref().filter(|_| client.is_wanted)?;
         let was_busy = client.is_busy;
         let needed = BUSY_SWEEPS << if was_busy { 0 } else { client.doublings };
         client.busy_sweeps = match quiet < BUSY_QUIET_MAX {
+            _ if is_spaced => 0,
             true => needed.min(client.busy_sweeps + 1),
             false => client.busy_sweeps.saturating_sub(SWEEPS_PER_LULL),
         };

@@ -32,7 +32,7 @@ pub use moves::{DIRECTIONS_PERIOD, Destination, Directions, Occupancy};
 pub use pacer::LinkReport;
 pub use shared_bytes::SharedFrame;
 pub use trace::{TraceStep, TracedCall};
-pub use votes::{LinkOwner, Votes};
+pub use votes::LinkOwner;
 pub use write::PREFETCH_STEPS;
 
 use crate::Config;
@@ -79,6 +79,11 @@ pub trait Sockets {
     /// copy only what they write: the group counts its bytes once for all of them.
     fn send_shared(&mut self, connection: ConnectionSlot, frame: SharedFrame) -> Sent {
         self.send(connection, &frame.into_bytes())
+    }
+
+    /// How long after its last frame this connection's link has room for one that nobody waits for.
+    fn frame_gap(&self, _connection: ConnectionSlot, _now: Moment) -> Duration {
+        Duration::ZERO
     }
 
     /// Names memory that a frame for this connection, which may have ended, will touch. Each of the

@@ -3,12 +3,11 @@
 //! Frames queue from their first pending change. While they are few, they leave at once. More than
 //! that wait, and so grow, but only for a time that no player can see. Past that they leave as fast
 //! as the thread can write them, unless the operator's limit or the network's [`ration`] holds
-//! them longer. So do a network's [`overrun`] and an [`influx`] of clients. A caller's own result
-//! goes before them all.
+//! them longer. So does an [`influx`] of clients, and a queue on one client's link puts that client's
+//! frames off. A caller's own result goes before them all.
 
 mod congestion;
 mod influx;
-mod overrun;
 mod ration;
 mod silence;
 mod unnoticed_hold;
@@ -19,10 +18,10 @@ use crate::Config;
 pub use congestion::LinkReport;
 use congestion::{Congestion, Load};
 use influx::Influx;
-use overrun::Overrun;
 use ration::Ration;
 use silence::Silence;
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 use unnoticed_hold::{HOLD_MIN, UNSEEN, Unseen};
 use worldkeep_schema::Moment;
@@ -41,10 +40,16 @@ const HELD_TURN: u8 = 8;
 /// few players who call often would leave the others waiting for seconds.
 const LATE: Duration = Duration::from_millis(60);
 const URGENT_TURN: u8 = 4;
+/// A frame that has waited this long leaves before the thread does anything else.
+const OVERDUE: Duration = Duration::from_millis(700);
 
 pub(super) struct Pacer {
     held: VecDeque<Held>,
-    urgent: VecDeque<Entry>,
+    /// Each with when the turn before it began.
+    urgent: VecDeque<(Entry, Moment)>,
+    turn_began: Moment,
+    /// Frames that have had their turn, and wait for their clients' own links.
+    spaced: BinaryHeap<Reverse<(Moment, Entry)>>,
     urgent_in_a_row: u8,
     /// How many held frames may still leave before the next urgent one.
     late_turns: u8,
@@ -61,11 +66,17 @@ pub(super) struct Pacer {
     /// Until then, it counts as used up.
     rationed_until: Moment,
     silence: Silence,
-    overrun: Overrun,
     influx: Influx,
 }
 
-#[derive(Clone, Copy)]
+/// A frame that may leave now.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) struct Turn {
+    pub slot: u32,
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 struct Entry {
     slot: u32,
     ticket: u32,
@@ -113,6 +124,8 @@ impl Pacer {
         Pacer {
             held: VecDeque::new(),
             urgent: VecDeque::new(),
+            turn_began: Moment(0),
+            spaced: BinaryHeap::new(),
             urgent_in_a_row: 0,
             late_turns: 0,
             hold_max: config.hold_max,
@@ -124,7 +137,6 @@ impl Pacer {
             network: FrameBudget::default(),
             rationed_until: Moment(0),
             silence: Silence::default(),
-            overrun: Overrun::default(),
             influx: Influx::default(),
         }
     }
@@ -157,23 +169,29 @@ impl Pacer {
 
     pub fn hurry(&mut self, slot: u32, frame: &mut OpenFrame) {
         frame.scheduled = true;
-        self.urgent.push_back(Entry {
-            slot,
-            ticket: frame.ticket,
-        });
+        let ticket = frame.ticket;
+        (self.urgent).push_back((Entry { slot, ticket }, self.turn_began));
     }
 
-    /// The slot of a frame that should leave now. The frame is no longer scheduled.
-    pub fn next(&mut self, now: Moment, frames: &mut [OpenFrame]) -> Option<u32> {
+    /// For a frame whose turn has come too early for its client's link.
+    pub fn put_off(&mut self, until: Moment, slot: u32, frame: &mut OpenFrame) {
+        frame.scheduled = true;
+        let ticket = frame.ticket;
+        self.spaced.push(Reverse((until, Entry { slot, ticket })));
+    }
+
+    /// The frame is no longer scheduled.
+    pub fn next(&mut self, now: Moment, frames: &mut [OpenFrame]) -> Option<Turn> {
         loop {
             let is_held_turn = self.urgent.is_empty()
                 || self.urgent_in_a_row + 1 >= HELD_TURN
                 || self.late_turns > 0;
-            let entry = if is_held_turn && self.held_due(now).is_some_and(|due| due <= now) {
+            let is_held = is_held_turn && self.held_due(now).is_some_and(|due| due <= now);
+            let entry = if is_held {
                 self.urgent_in_a_row = 0;
                 self.late_turns = self.late_turns.saturating_sub(1);
                 self.held.pop_front()?.entry
-            } else if let Some(entry) = self.urgent.pop_front() {
+            } else if let Some((entry, _)) = self.urgent.pop_front() {
                 self.urgent_in_a_row = HELD_TURN.min(self.urgent_in_a_row + 1);
                 self.late_turns = u8::from(self.lateness(now) > LATE) * (URGENT_TURN - 1);
                 entry
@@ -188,7 +206,8 @@ impl Pacer {
             if frame.ticket == entry.ticket {
                 frame.ticket = frame.ticket.wrapping_add(1);
                 frame.scheduled = false;
-                return Some(entry.slot);
+                let (slot, is_urgent) = (entry.slot, !is_held);
+                return Some(Turn { slot, is_urgent });
             }
         }
     }
@@ -198,7 +217,7 @@ impl Pacer {
     pub fn upcoming(&self, others: usize) -> Option<u32> {
         match others.checked_sub(self.urgent.len()) {
             Some(others) => Some(self.held.get(others)?.entry.slot),
-            None => Some(self.urgent[others].slot),
+            None => Some(self.urgent[others].0.slot),
         }
     }
 
@@ -215,6 +234,11 @@ impl Pacer {
     }
 
     pub fn begin_turn(&mut self, now: Moment, status: &GroupStatus) {
+        self.turn_began = now;
+        while let Some(&Reverse((due, entry))) = self.spaced.peek().filter(|it| it.0.0 <= now) {
+            self.spaced.pop();
+            self.urgent.push_back((entry, due));
+        }
         self.influx.begin_turn(now, self.hold(now));
         self.congestion.begin_turn(now, self.load(now, status));
         (self.network).set(self.congestion.ration().frames_per_second() as u64);
@@ -236,16 +260,12 @@ impl Pacer {
     }
 
     pub fn is_network_full(&self, now: Moment) -> bool {
-        self.congestion.is_full(now) || !self.overrun.hold().is_zero()
+        self.congestion.is_full(now)
     }
 
     /// A client has come from a node that it has lost, or suspects.
     pub fn count_returning(&mut self, now: Moment) {
         self.influx.count(now);
-    }
-
-    pub fn hear_queue(&mut self, now: Moment, queue: Duration) {
-        self.overrun.hear(now, queue);
     }
 
     pub fn hear_link(&mut self, now: Moment, report: LinkReport, status: &GroupStatus) {
@@ -268,7 +288,8 @@ impl Pacer {
         if !self.urgent.is_empty() {
             return Some(now);
         }
-        match self.held_due(now)? {
+        let spaced = self.spaced.peek().map(|it| it.0.0);
+        match self.held_due(now).into_iter().chain(spaced).min()? {
             due if due <= now => Some(now),
             due => Some(due.max(now + TICK)),
         }
@@ -285,7 +306,7 @@ impl Pacer {
             .min(since + self.hold_max);
         let latest = since + self.congestion.ration().hold_max() + self.silence.paused_since(since);
         let due = due.max(self.network.has_room_at().min(latest));
-        let due = due.max(since + self.overrun.hold().max(self.influx.hold()));
+        let due = due.max(since + self.influx.hold());
         Some(self.silence.pauses_until(now).map_or(due, |it| it.max(due)))
     }
 
@@ -293,7 +314,7 @@ impl Pacer {
     pub fn processor_hold(&self, now: Moment) -> Duration {
         match self.is_rationed(now) || self.silence.pauses_until(now) > Some(now) {
             true => self.hold(now).min(self.unseen_hold),
-            false => self.hold(now).saturating_sub(self.overrun.hold()),
+            false => self.hold(now),
         }
     }
 
@@ -302,6 +323,12 @@ impl Pacer {
     pub fn delay(&self, now: Moment) -> Duration {
         let unchosen = self.processor_hold(now).saturating_sub(self.influx.hold());
         self.hold(now).min(self.hold_max).max(unchosen)
+    }
+
+    /// Whether some client may soon take the node for silent.
+    pub fn is_overdue(&self, now: Moment) -> bool {
+        let urgent_since = self.urgent.front().map_or(now, |it| it.1);
+        self.hold(now).max(now.since(urgent_since)) > OVERDUE
     }
 
     /// For how long the oldest frame has been kept past its time, for want of the processor.

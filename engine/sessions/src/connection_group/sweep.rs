@@ -45,9 +45,16 @@ impl ConnectionGroup {
             (self.sweep, self.held) = Default::default();
             return None;
         }
-        if now < self.sweep.due {
-            return Some(self.sweep.due);
+        if now >= self.sweep.due {
+            // A thread whose turns are long would otherwise take five of them to come round.
+            let missed = now.since(self.sweep.due).div_duration_f32(SLICE_PERIOD) as usize;
+            (0..SLICES.min(1 + missed)).for_each(|_| self.sweep_slice(now));
+            self.sweep.due = now + SLICE_PERIOD;
         }
+        Some(self.sweep.due)
+    }
+
+    fn sweep_slice(&mut self, now: Moment) {
         if now.since(self.sweep.high_water_since) >= HIGH_WATER_PERIOD {
             self.sweep.high_water = [0, self.sweep.high_water[0]];
             self.sweep.high_water_since = now;
@@ -68,8 +75,6 @@ impl ConnectionGroup {
             self.count_all(now);
         }
         self.sweep.slice = slice;
-        self.sweep.due = now + SLICE_PERIOD;
-        Some(self.sweep.due)
     }
 
     fn visit(&mut self, now: Moment, slot: usize, to_drain: &mut usize) -> Result<(), CloseReason> {
@@ -131,9 +136,14 @@ impl ConnectionGroup {
         }
         let quiet = now.since(connection.written_at);
         let seed = u64::from(self.number) << 32 | slot as u64;
+        let is_spaced = connection.vigil.is_spaced;
         if let Some(fallback) = self.fallbacks.visit(&mut connection.vigil, seed, quiet) {
             frame.message(&ServerMessage::Fallback(fallback));
-            self.pacer.schedule(now, slot as u32, frame);
+            match is_spaced {
+                // It must hear of the longer silence before that begins.
+                true => self.pacer.hurry(slot as u32, frame),
+                false => self.pacer.schedule(now, slot as u32, frame),
+            }
         }
         if !frame.scheduled && quiet >= connection.vigil.quiet_max() {
             frame.trim();

@@ -18,7 +18,7 @@ pub struct LinkOwner {
 
 /// The owners of the links in one sample.
 #[derive(Default)]
-pub struct Votes {
+pub(super) struct Votes {
     players: Vec<u32>,
     addresses: Vec<u32>,
 }

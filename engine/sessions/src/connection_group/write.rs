@@ -1,5 +1,6 @@
 //! Hands frames to the sockets.
 
+use super::pacer::Turn;
 use super::sealed::SealedFrame;
 use super::{
     Blocked, ConnectionGroup, ConnectionSlot, LinkReport, Phase, Sent, SharedFrame, Sockets,
@@ -16,10 +17,10 @@ const LONG_BYTES_PER_FLUSH: usize = 1 << 20;
 const JOINED_BYTES_MAX: usize = 8 << 10;
 /// For a client that sees only whole messages. It takes half a second at 64 kbit/s.
 const SHORT_PART_BYTES: usize = 4 << 10;
+/// A frame that grows past this saves no more packets by waiting.
+const SPACED_BYTES_MAX: u32 = 3 << 10;
 /// Of a longer frame, the processor fetches the rest by itself.
 const PREFETCHED_BYTES_MAX: usize = 512;
-/// A node with fewer does not fill its network, so their queues are their own.
-const CLIENTS_TO_FILL_NETWORK: usize = 400;
 /// See [`Sockets::prefetch`].
 pub const PREFETCH_STEPS: usize = 4;
 
@@ -67,13 +68,6 @@ impl ConnectionGroup {
         self.pacer.hear_link(now, report, &self.status);
     }
 
-    /// Takes the queue that the middle client's packets meet, a few times a second. A long one holds frames too.
-    pub fn hear_queue(&mut self, now: Moment, queue: Duration) {
-        let clients = self.status.connections * usize::from(self.config.connection_groups);
-        let queue = queue * u32::from(clients >= CLIENTS_TO_FILL_NETWORK);
-        self.pacer.hear_queue(now, queue);
-    }
-
     /// Some of what a blocked socket had buffered is written.
     pub fn took_some(&mut self, now: Moment, connection: ConnectionSlot) {
         if let Some(blocked) = &mut self.connections[connection.0 as usize].blocked {
@@ -104,16 +98,44 @@ impl ConnectionGroup {
             }
             burst.fetch();
         }
-        for _ in 0..FRAMES_PER_FLUSH {
+        for count in 0.. {
+            if count >= FRAMES_PER_FLUSH && !self.pacer.is_overdue(now) {
+                break;
+            }
             for step in 0..PREFETCH_STEPS {
                 self.prefetch_upcoming(step, PREFETCH_STEPS - step, sockets, burst);
             }
             burst.fetch();
-            let Some(slot) = self.pacer.next(now, &mut self.frames) else {
+            let Some(Turn { slot, is_urgent }) = self.pacer.next(now, &mut self.frames) else {
                 break;
             };
-            self.write_short_frame(now, slot, sockets);
+            if is_urgent || !self.keep_apart(now, slot, sockets) {
+                self.write_short_frame(now, slot, sockets);
+            }
         }
+    }
+
+    /// Puts a frame off if its client's link has no room for it yet. Returns whether it did.
+    #[inline]
+    fn keep_apart(&mut self, now: Moment, slot: u32, sockets: &impl Sockets) -> bool {
+        let connection = &mut self.connections[slot as usize];
+        if !matches!(connection.phase, Phase::Live(_)) || !connection.sealed.is_empty() {
+            return false;
+        }
+        let gap = sockets.frame_gap(ConnectionSlot(slot), now);
+        let (frame, quiet) = (
+            &mut self.frames[slot as usize],
+            now.since(connection.written_at),
+        );
+        if gap <= quiet {
+            return false;
+        }
+        let fills_in = quiet * SPACED_BYTES_MAX / frame.len().max(1) as u32;
+        let gap = connection.vigil.allow_gap(gap.min(fills_in));
+        if gap > quiet {
+            (self.pacer).put_off(connection.written_at + gap, slot, frame);
+        }
+        gap > quiet
     }
 
     /// For the frame that leaves after so many others.

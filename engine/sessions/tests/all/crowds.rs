@@ -248,9 +248,8 @@ fn a_newcomer_in_the_slot_of_a_thinned_subscriber_stays_and_gets_the_row() {
     }
 }
 
-/// A known issue. The thread here gets so little CPU time that a turn takes 100 ms.
+/// The thread here gets so little CPU time that a turn takes 100 ms.
 #[test]
-#[should_panic(expected = "the heartbeat waits behind the crowd's frames")]
 fn a_starved_group_sends_a_bystanders_heartbeat_before_a_crowds_frames() {
     let mut rig = Rig::new(Config::default());
     crowd(&mut rig, 2000, |_| format!("{NOTES} WHERE id = 1"));

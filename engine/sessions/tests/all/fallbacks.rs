@@ -153,3 +153,39 @@ fn a_client_is_taken_only_once_its_own_node_is_lost() {
     rig.hang_up(much_later);
     assert_eq!(rig.group.occupancy().suspect, None);
 }
+
+fn longest_gap(rig: &mut Rig, peer: Peer, frames: std::ops::Range<usize>) -> Duration {
+    let pairs = rig.wire(peer).frames[frames].windows(2);
+    pairs.map(|it| it[1].0.since(it[0].0)).max().unwrap()
+}
+
+#[test]
+fn frames_are_spaced_for_one_link_alone_and_never_past_the_silence_that_was_told() {
+    let mut rig = Rig::new(Config::default());
+    let [author, near, far] = [1, 2, 3].map(|player| join(&mut rig, player, &[NOTES]));
+    name_survivors(&mut rig, &[("a", 1)]);
+    let play = |rig: &mut Rig, ms: usize| (0..ms).for_each(|_| rig.write(author, 1, 1));
+    play(&mut rig, 2000);
+    assert_eq!(told(&rig, far).pop().unwrap().silence_ms, 300);
+
+    let before = [near, far].map(|it| rig.wire(it).frames.len());
+    rig.wire(far).frame_gap = Duration::from_secs(5);
+    while told(&rig, far).pop().unwrap().silence_ms == 300 {
+        play(&mut rig, 1);
+    }
+    let warned = rig.wire(far).frames.len();
+    assert!(longest_gap(&mut rig, far, before[1] - 1..warned).as_millis() < 150);
+    for _ in 0..30 {
+        play(&mut rig, 1);
+        rig.run_ms(49);
+    }
+    let after = [near, far].map(|it| rig.wire(it).frames.len());
+    let longest = longest_gap(&mut rig, far, warned - 1..after[1]).as_millis();
+    assert!((300..=400).contains(&longest) && after[1] < warned + 6);
+    assert!(longest_gap(&mut rig, near, before[0]..after[0]).as_millis() <= 50);
+
+    rig.write(far, 2, 0);
+    rig.run_ms(1);
+    assert_eq!(rig.heard(far).outcomes.len(), 1);
+    assert_eq!(rig.heard(far).transactions, rig.heard(near).transactions);
+}

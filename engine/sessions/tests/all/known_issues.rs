@@ -5,7 +5,7 @@ use crate::rig::{NOTES, Rig, hello};
 use crate::stalls::{calling, milliseconds_to_outcome_beside};
 use std::time::Duration;
 use worldkeep_protocol::CloseReason;
-use worldkeep_sessions::{ConnectionSlot, Votes};
+use worldkeep_sessions::{ConnectionSlot, LinkReport};
 
 /// A reader at 100 Mbit/s watches so many ticks of 6 MB, a tenth of a second apart.
 fn close_reason_after_large_ticks(ticks: usize) -> Option<CloseReason> {
@@ -56,39 +56,33 @@ fn a_download_as_long_as_a_slow_crowds_does_not_wait_for_them() {
     assert!(steps <= 6, "a fast player waits for the slow crowd");
 }
 
-/// 450 guests from one address seem to meet a queue of 300 ms. 50 players from ten others meet none.
-/// Returns how long a commit then takes to reach one of those players.
-fn milliseconds_held_beside_guests(has_many_addresses: bool) -> usize {
-    const SAMPLE: usize = 32;
+/// 450 guests from one address seem to meet a queue that grows. 50 players from ten others meet none.
+/// Returns the longest time for which a frame is then held.
+fn milliseconds_held_beside_guests(has_many_addresses: bool) -> u128 {
     let mut rig = Rig::new(Default::default());
-    let (author, watcher) = (rig.join(hello(0, &[])), rig.join(hello(1, &[NOTES])));
-    (2..500).for_each(|player| _ = rig.join(hello(player, &[])));
+    let query = format!("{NOTES} WHERE id = 1");
+    let players = Vec::from_iter((1..=500).map(|player| rig.join(hello(player, &[&query]))));
     rig.group.set_has_many_addresses(has_many_addresses);
-    // The node's survey of its sockets takes the middle of a sample, in which a missing vote is no queue.
-    let (mut votes, mut queues) = (Votes::default(), Vec::new());
-    for slot in (0..500).map(|it| it * 37 % 500) {
-        let (address, queue_ms) = if slot < 50 { (slot % 10, 0) } else { (10, 300) };
-        let owner = rig.group.link_owner(ConnectionSlot(slot), address).unwrap();
-        if queues.len() < SAMPLE && votes.add(owner, SAMPLE) {
-            queues.push(Duration::from_millis(queue_ms));
+    let holds = (0..2000u32).map(|ms| {
+        rig.write(players[0], 1, 8);
+        let now = rig.clock.now;
+        for slot in (0..8).map(|it| (8 * ms + it) * 37 % 500) {
+            let (address, queue_ms) = match slot {
+                ..50 => (slot % 10, 0),
+                _ => (10, ms.saturating_sub(300) / 2),
+            };
+            let report = LinkReport {
+                owner: rig.group.link_owner(ConnectionSlot(slot), address).unwrap(),
+                sent_at: now,
+                delay: Duration::from_millis(queue_ms.into()),
+                loss: 0.0,
+                span: Duration::from_millis(200),
+            };
+            rig.group.hear_link(now, report);
         }
-    }
-    queues.resize(SAMPLE, Duration::ZERO);
-    queues.sort();
-    for _ in 0..10 {
-        rig.run_ms(100);
-        rig.group.hear_queue(rig.clock.now, queues[SAMPLE / 2]);
-    }
-    let waits = (0..3).map(|id| {
-        let heard = rig.heard(watcher).transactions.len();
-        rig.write(author, id, 8);
-        let has_arrived = |_: &usize| {
-            rig.run_ms(1);
-            rig.heard(watcher).transactions.len() > heard
-        };
-        (1..1000).find(has_arrived).expect("the commit arrives")
+        rig.group.hold(now).as_millis()
     });
-    waits.max().unwrap()
+    holds.max().unwrap()
 }
 
 #[test]

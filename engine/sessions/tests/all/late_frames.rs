@@ -2,7 +2,7 @@
 
 use crate::rig::{NOTES, Peer, Rig, hello};
 use std::time::Duration;
-use worldkeep_protocol::ClientMessage;
+use worldkeep_protocol::{ClientMessage, HEARTBEAT_PERIOD};
 use worldkeep_sessions::Config;
 
 struct Overload {
@@ -65,6 +65,19 @@ fn players_who_call_often_keep_no_watcher_waiting_much_longer_than_themselves() 
         watchers <= 150 && callers <= 100,
         "{watchers} and {callers} ms"
     );
+}
+
+#[test]
+fn no_client_of_a_starved_thread_waits_long_enough_to_give_its_node_up() {
+    for (watchers, callers, turn_ms) in [(2000, 1, 200), (500, 600, 100), (2000, 300, 50)] {
+        let mut overload = Overload::new(watchers, callers);
+        let idle = overload.rig.join(hello(9000, &[]));
+        overload.play(6000 / turn_ms, turn_ms);
+        let peers = [&overload.watchers[..], &overload.callers, &[idle]].concat();
+        let waits = peers.into_iter().map(|peer| overload.longest_wait(peer));
+        let longest = waits.max().unwrap();
+        assert!(longest < 3 * HEARTBEAT_PERIOD, "{longest:?} at {turn_ms}");
+    }
 }
 
 #[test]

@@ -37,6 +37,7 @@ pub struct Wire {
     pub frames: Vec<(Moment, Vec<u8>)>,
     pub stalled: bool,
     pub closed: bool,
+    pub frame_gap: Duration,
     id: u32,
     sequence: u64,
 }
@@ -92,6 +93,10 @@ impl Sockets for Wires {
         } else {
             Sent::Done
         }
+    }
+
+    fn frame_gap(&self, connection: ConnectionSlot, _: Moment) -> Duration {
+        self.all[self.by_id[&connection]].frame_gap
     }
 
     fn close(&mut self, connection: ConnectionSlot) {

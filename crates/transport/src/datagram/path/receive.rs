@@ -42,7 +42,10 @@ impl<A: Copy + Eq> Path<A> {
             self.take_ack(now, ack, opened.is_newest)?;
         }
         if let Some(timing) = packet.timing {
-            self.quality.hear_timing(now, timing);
+            let sample = self.quality.hear_timing(now, timing);
+            if let Some((sent_at, queue)) = sample.filter(|_| !self.is_client()) {
+                self.spacing.hear_queue(now, sent_at, queue);
+            }
         }
         self.follow_route(now, from, bytes, &packet, opened.is_newest);
         if packet.is_timed {
@@ -69,6 +72,7 @@ impl<A: Copy + Eq> Path<A> {
         packet: &Packet,
         is_newest: bool,
     ) {
+        let is_jammed = packet.is_probe && self.route == Some(from) && self.is_jammed();
         let (address, round_trip) = match &mut self.end {
             End::Client { node, prober, .. } => {
                 // A challenge alone does not show that the node will send datagrams, so the
@@ -91,7 +95,7 @@ impl<A: Copy + Eq> Path<A> {
                 let Some(round_trip) = proof else {
                     // An old packet may have come by an old route, or been raced here by a thief.
                     let has_moved = is_newest && self.route.is_some_and(|route| route != from);
-                    if has_moved || packet.is_probe && bytes == DATAGRAM_BYTES_MAX {
+                    if has_moved || packet.is_probe && bytes == DATAGRAM_BYTES_MAX && !is_jammed {
                         challenger.consider(now, from, bytes, self.quality.round_trip());
                     }
                     return;
@@ -102,6 +106,7 @@ impl<A: Copy + Eq> Path<A> {
                     .is_some_and(|before| before != from)
                 {
                     self.quality.start_afresh(self.sealer.packets_sealed());
+                    self.spacing = Default::default();
                 } else if self.route.is_none() && self.quality.is_jammed(round_trip) {
                     return challenger.failed(now);
                 }
@@ -128,8 +133,9 @@ impl<A: Copy + Eq> Path<A> {
         if !is_newest {
             return Ok(());
         }
-        self.quality
-            .hear_missing(ack.packets_missing, self.sealer.packets_sealed());
+        let (lost, sent) =
+            (self.quality).hear_missing(ack.packets_missing, self.sealer.packets_sealed());
+        self.spacing.hear_loss(lost, sent);
         let kept = self.outgoing.kept();
         if ack.position < kept.start {
             self.sending.held_up_at = now;
@@ -138,6 +144,9 @@ impl<A: Copy + Eq> Path<A> {
         sending.gaps.clear();
         sending.gaps.extend(ack.gaps());
         sending.answered_at = now;
+        if has_advanced {
+            sending.passed_at = now;
+        }
         sending.is_missing_pieces =
             !sending.gaps.is_empty() || sending.is_missing_pieces && !has_advanced;
         Ok(())

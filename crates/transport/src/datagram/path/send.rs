@@ -26,6 +26,11 @@ const GAP_AGE_MAX: Duration = millis(400);
 const ACKS_END_AFTER: Duration = Duration::from_secs(2);
 /// Routers and proxies forget a connection that is idle.
 const RELIABLE_IDLE_MAX: Duration = Duration::from_secs(20);
+/// A node's unanswered questions are twice as far apart each time, up to this.
+const QUESTION_GAP_MAX: Duration = millis(250);
+/// A spaced path repeats no more than this in a question, and asks early only this often.
+const SPACED_QUESTION_BYTES_MAX: u64 = 200;
+const SPACED_ASK_PERIOD: Duration = millis(400);
 const NEVER: Moment = Moment(u64::MAX);
 
 impl<A: Copy + Eq> Path<A> {
@@ -108,7 +113,11 @@ impl<A: Copy + Eq> Path<A> {
             if self.question_due().is_some_and(|due| due <= now) {
                 self.sending.asked_at = now;
                 let kept = self.outgoing.kept();
-                let tail = kept.start.max(kept.end.saturating_sub(PIECE_BYTES_MAX))..kept.end;
+                let room = match self.spacing.is_spaced() {
+                    true => SPACED_QUESTION_BYTES_MAX,
+                    false => PIECE_BYTES_MAX,
+                };
+                let tail = kept.start.max(kept.end.saturating_sub(room))..kept.end;
                 self.send_piece(now, tail, true, to, carriers);
             }
         }
@@ -152,7 +161,8 @@ impl<A: Copy + Eq> Path<A> {
 
     #[inline]
     fn copies_alone(&self, has_room: bool) -> bool {
-        has_room && (self.policies().0.always_copies || !self.quality.is_pausing())
+        let is_queued = self.quality.is_pausing() || self.spacing.is_spaced();
+        has_room && (self.policies().0.always_copies || !is_queued)
     }
 
     fn tend_route(&mut self, now: Moment, carriers: &mut impl Carriers<A>) {
@@ -236,12 +246,19 @@ impl<A: Copy + Eq> Path<A> {
     /// When to send the stream's end again and ask what has come.
     #[inline]
     fn question_due(&self) -> Option<Moment> {
-        Some(self.unanswered_since()?.max(self.sending.asked_at) + self.quality.answer_time())
+        let (since, asked_at) = (self.unanswered_since()?, self.sending.asked_at);
+        let mut wait = self.quality.answer_time().max(self.spacing.queue());
+        if !self.is_client() {
+            let in_vain = asked_at.since(since.max(self.sending.answered_at));
+            wait = wait.max(in_vain.min(QUESTION_GAP_MAX));
+        }
+        Some(since.max(asked_at) + wait)
     }
 
     #[inline]
     fn failure_due(&self) -> Option<Moment> {
-        Some(self.unanswered_since()? + PATIENCE + 2 * self.quality.round_trip_unjammed())
+        let since = self.unanswered_since()?.max(self.passing_until());
+        Some(since + PATIENCE + 2 * self.quality.round_trip_unjammed())
     }
 
     fn fail(&mut self, now: Moment, carriers: &mut impl Carriers<A>) {
@@ -281,9 +298,13 @@ impl<A: Copy + Eq> Path<A> {
             false => self.quality.copies(self.sealer.packets_sealed()),
         };
         for piece in pieces(range) {
-            let with_copies = self
-                .outgoing
-                .launch(now, piece, (policy, copies), PIECE_BYTES_MAX);
+            let length = piece.end - piece.start;
+            let (copies, room) = match self.spacing.is_spaced() {
+                true => (COPIES_MAX, length + self.room_for_copies(now, length)),
+                false => (copies, PIECE_BYTES_MAX),
+            };
+            let with_copies =
+                (self.outgoing).launch(now, piece, (policy, copies), room.min(PIECE_BYTES_MAX));
             let wants_ack = self.asks_early(now);
             self.send_piece(now, with_copies, wants_ack, to, carriers);
         }
@@ -292,9 +313,15 @@ impl<A: Copy + Eq> Path<A> {
     /// A node follows a link that loses or queues more closely than its client would tell unasked.
     #[inline]
     fn asks_early(&mut self, now: Moment) -> bool {
-        let asks = !self.is_client()
-            && self.quality.is_troubled(self.sealer.packets_sealed())
-            && now.since(self.sending.asked_at.max(self.sending.answered_at)) >= ACK_PERIOD;
+        let period = match self.spacing.is_spaced() {
+            true => SPACED_ASK_PERIOD,
+            false => ACK_PERIOD,
+        };
+        let asks = self.spacing.take_doubt()
+            || !self.is_client()
+                && (self.quality.is_troubled(self.sealer.packets_sealed())
+                    || self.spacing.is_spaced())
+                && now.since(self.sending.asked_at.max(self.sending.answered_at)) >= period;
         if asks {
             self.sending.asked_at = now;
         }
@@ -307,10 +334,10 @@ impl<A: Copy + Eq> Path<A> {
             return;
         };
         let (kept, (repaired_until, repaired_at)) = (self.outgoing.kept(), self.sending.repaired);
-        let is_recent = now.since(repaired_at) < self.quality.round_trip() + ACK_WAIT / 2;
+        let is_recent = now.since(repaired_at) < self.queued_round_trip() + ACK_WAIT / 2;
         let mut floor = kept.start.max(if is_recent { repaired_until } else { 0 });
         // A second loss would cost another round trip.
-        let times = 1 + u8::from(self.quality.copies_repairs());
+        let times = 1 + u8::from(self.quality.copies_repairs() && !self.spacing.is_spaced());
         for gap in std::mem::take(&mut self.sending.gaps) {
             for piece in pieces(gap.start.max(floor)..gap.end.min(kept.end)) {
                 if !self.outgoing.may_repeat(&piece) {
@@ -390,7 +417,14 @@ impl<A: Copy + Eq> Path<A> {
         carriers: &mut impl Carriers<A>,
     ) {
         let number = self.sealer.packets_sealed() + 1;
-        let is_timed = (self.quality).times(now, number, self.policies().0.ack_period);
+        let is_timed = if wants_ack && !self.is_client() {
+            self.quality.time(now, number);
+            true
+        } else if self.spacing.is_spaced() {
+            (self.quality).times_in_queue(now, number, self.spacing.queue())
+        } else {
+            (self.quality).times(now, number, self.policies().0.ack_period)
+        };
         let packet = Packet {
             wants_ack,
             is_timed,

@@ -7,7 +7,7 @@
 //! nothing of the network.
 
 use super::ration::Ration;
-use crate::{LinkOwner, Votes};
+use crate::connection_group::votes::{LinkOwner, Votes};
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_schema::Moment;

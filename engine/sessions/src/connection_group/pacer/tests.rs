@@ -91,36 +91,6 @@ fn longest(holds: &[[u128; 2]]) -> [u128; 2] {
     [0, 1].map(|at| holds.iter().map(|it| it[at]).max().unwrap())
 }
 
-fn holds_with_queue(queue_ms: impl Fn(u64) -> u64) -> Vec<[u128; 2]> {
-    holds(CLIENTS, |pacer, now| {
-        if now.0 % 100_000 == 0 {
-            pacer.hear_queue(now, Duration::from_millis(queue_ms(now.0 / 1000)));
-        }
-    })
-}
-
-#[test]
-fn a_long_queue_that_lasts_holds_frames_until_it_is_gone_and_makes_no_node_late() {
-    let holds = holds_with_queue(|ms| 900 * u64::from((2000..8000).contains(&ms)));
-    assert_eq!(longest(&holds[..2400]), [0, 0]);
-    assert_eq!(longest(&holds[3000..3500]), [250, 35]);
-    assert_eq!(longest(&holds[7500..8000]), [250, 35]);
-    assert_eq!(longest(&holds[12_000..]), [0, 0]);
-}
-
-#[test]
-fn a_stall_or_a_short_queue_holds_no_frames_that_way() {
-    let holds = holds_with_queue(|ms| if ms % 2000 < 500 { 900 } else { 140 });
-    assert_eq!(longest(&holds), [0, 0]);
-}
-
-#[test]
-fn a_hold_that_ended_too_soon_lasts_longer_the_next_time() {
-    let holds = holds_with_queue(|ms| 300 * u64::from(ms % 3000 < 1000 && ms < 7000));
-    let [first, third] = [2800, 8800].map(|ms| longest(&holds[ms..ms + 200])[0]);
-    assert!(first < 80 && third > 160, "{first} {third}");
-}
-
 #[test]
 fn only_a_busy_thread_holds_frames_for_a_crowd_and_only_while_it_comes() {
     let play = |frames_per_ms, every_ms: u64| {

@@ -22,7 +22,7 @@ use worldkeep_store::{Burst, CacheLine};
 use worldkeep_transport::datagram::{DATAGRAM_BYTES_MAX, Path, write_address};
 
 use super::datagrams::{self, ClientPath, DatagramPeer, Datagrams, FRAME_BYTES_KEPT, Output};
-use super::link_survey::{LinkSurvey, QUEUE_PERIOD};
+use super::link_survey::LinkSurvey;
 use super::reading::Inbound;
 use super::{InProcessFrame, NewSocket, ToSessions};
 use crate::admission::AdmissionTicket;
@@ -40,6 +40,7 @@ const LINGER_BLOCKED: Duration = Duration::from_secs(30);
 /// For one whose last frame is in the kernel.
 const LINGER_FLUSHED: Duration = Duration::from_secs(2);
 const LINGER_CHECK_PERIOD: Duration = Duration::from_millis(500);
+const ADDRESS_CHECK_PERIOD: Duration = Duration::from_millis(100);
 
 pub(super) struct Clients {
     /// When frames are being written.
@@ -60,7 +61,7 @@ pub(super) struct Clients {
     lingering_bytes: usize,
     linger_check: Moment,
     survey: LinkSurvey,
-    queue_survey_due: Moment,
+    address_check: Moment,
     /// The unfinished messages of all sockets.
     held_bytes: usize,
     scratch: Scratch,
@@ -113,7 +114,7 @@ impl Clients {
             lingering_bytes_max: 0,
             linger_check: Moment(0),
             survey: LinkSurvey::default(),
-            queue_survey_due: Moment(0),
+            address_check: Moment(0),
             held_bytes: 0,
             scratch: Scratch::new(READ_BYTES),
             frame: Vec::new(),
@@ -214,6 +215,7 @@ impl Clients {
 
     /// Acts on the sockets that are ready. Returns whether any was read.
     pub fn serve(&mut self, clock: Clock, ready: &Events, group: &mut ConnectionGroup) -> bool {
+        (self.datagrams.iter_mut()).for_each(|it| it.begin_reading(clock.now));
         for event in ready {
             if let (datagrams::TOKEN, Some(datagrams)) = (event.token(), &mut self.datagrams) {
                 datagrams.is_readable = true;
@@ -313,7 +315,11 @@ impl Clients {
     ) {
         if let Some(key) = Datagrams::key_of(datagram)
             && let Some(inbound) = (self.sockets.get_mut(key)).and_then(|to| to.inbound.as_mut())
-            && inbound.take_datagram(clock, from, datagram, group)
+            && let stall = self
+                .datagrams
+                .as_ref()
+                .map_or(Duration::ZERO, |it| it.stall)
+            && inbound.take_datagram(clock, (from, stall), datagram, group)
             && let (Some(datagrams), Some(client)) = (&self.datagrams, &mut inbound.path)
         {
             if let (DatagramPeer::Tunnel(tunnel), Some(outlet)) = (from, outlet) {
@@ -328,18 +334,11 @@ impl Clients {
     /// Gives each path that is due its turn. Returns when the next one is.
     pub fn tend_paths(&mut self, now: Moment, group: &mut ConnectionGroup) -> Option<Moment> {
         let datagrams = self.datagrams.as_mut()?;
-        if now >= self.queue_survey_due {
-            self.queue_survey_due = now + QUEUE_PERIOD;
+        if now >= self.address_check {
+            self.address_check = now + ADDRESS_CHECK_PERIOD;
             if let Some((_, socket)) = self.sockets.iter().next() {
                 group.set_has_many_addresses(socket.ticket.is_among_many_addresses());
             }
-            let link = |key| {
-                let socket = self.sockets.get(key)?;
-                let inbound = socket.inbound.as_ref()?;
-                (socket.link()).zip(group.link_owner(inbound.connection, inbound.address_hash))
-            };
-            let queue = self.survey.middle_queue(self.sockets.capacity(), link);
-            group.hear_queue(now, queue);
         }
         datagrams.has_room = group.has_room(now);
         datagrams.is_busy = !group.hold(now).is_zero();
@@ -538,7 +537,10 @@ impl Sockets for Clients {
             }
         };
         let now = self.now;
-        let by_path = self.drive_path(now, key, |path, output| path.send(now, frame, output));
+        let by_path = self.drive_path(now, key, |path, output| {
+            path.sample_websocket(now, || output.wire.queue_time());
+            path.send(now, frame, output);
+        });
         let wire = &mut self.sockets[key].wire;
         let sent = by_path.unwrap_or_else(|| {
             self.frame.clear();
@@ -553,6 +555,15 @@ impl Sockets for Clients {
             }
         });
         self.after_sending(key, sent)
+    }
+
+    #[inline]
+    fn frame_gap(&self, connection: ConnectionSlot, now: Moment) -> Duration {
+        let End::Socket(key) = self.ends[connection.0 as usize] else {
+            return Duration::ZERO;
+        };
+        let client = self.sockets[key].link().and_then(|it| it.1);
+        client.map_or(Duration::ZERO, |it| it.path.frame_gap(now))
     }
 
     fn send_shared(&mut self, connection: ConnectionSlot, frame: SharedFrame) -> Sent {

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Buf;
 use mio::net::UdpSocket;
@@ -24,6 +25,8 @@ pub(super) const TOKEN: Token = Token(usize::MAX - 1);
 pub(crate) const THREADS_MAX: usize = 64;
 /// Paths' times are rounded up to this, so that one wake-up serves many.
 const TICK_MICROS: u64 = 2000;
+/// A thread that has clients wakes this often, to sweep them.
+const SLEEP_MAX: Duration = Duration::from_millis(25);
 
 /// How a client has said that it will send its datagrams.
 #[derive(Clone, Copy)]
@@ -63,6 +66,9 @@ pub(super) struct Datagrams {
     pub sender: FrameSender,
     thread: u8,
     pub is_readable: bool,
+    /// When the thread last began to read, and for how long it stood still before the datagrams that wait now.
+    read_at: Moment,
+    pub stall: Duration,
     /// Whether the packet budget has room for copies that leave alone.
     pub has_room: bool,
     /// While frames are held to save packets, only a link that has lost one gets such copies.
@@ -99,6 +105,8 @@ impl Datagrams {
             ports,
             thread: thread as u8,
             is_readable: false,
+            read_at: Moment(0),
+            stall: Duration::ZERO,
             has_room: true,
             is_busy: false,
             is_network_full: false,
@@ -131,6 +139,13 @@ impl Datagrams {
             }),
             told,
         )
+    }
+
+    /// Once in each turn, before it learns whether new datagrams have come.
+    pub fn begin_reading(&mut self, now: Moment) {
+        let away = now.since(std::mem::replace(&mut self.read_at, now));
+        let earlier = self.stall * u32::from(self.is_readable);
+        self.stall = earlier.max(away.saturating_sub(SLEEP_MAX));
     }
 
     /// The next datagram, and its source.
@@ -225,7 +240,7 @@ impl ClientPath {
 
 pub(super) struct Output<'a> {
     datagrams: &'a mut Datagrams,
-    wire: &'a mut Wire,
+    pub wire: &'a mut Wire,
     scratch: &'a mut Scratch,
     by_xdp: Option<DatagramPeer>,
     tunnel: Option<&'a KeptTunnel>,

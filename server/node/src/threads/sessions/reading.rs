@@ -139,7 +139,7 @@ impl Inbound {
     pub fn take_datagram(
         &mut self,
         clock: Clock,
-        from: DatagramPeer,
+        (from, stall): (DatagramPeer, Duration),
         datagram: &mut [u8],
         group: &mut ConnectionGroup,
     ) -> bool {
@@ -150,6 +150,7 @@ impl Inbound {
             self.repeats_left = REPEATS_MAX.min(self.repeats_left + 1);
             group.received(clock, connection, message);
         };
+        client.path.note_stall(stall);
         let taken = (client.path).receive_datagram(clock.now, from, datagram, &mut deliver);
         if let Some((sent_at, delay)) = client.path.take_delay()
             && let Some(owner) = group.link_owner(connection, self.address_hash)
