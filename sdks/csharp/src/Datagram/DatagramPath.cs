@@ -93,7 +93,9 @@ namespace Worldkeep
         private double UnansweredSince => Math.Max(outgoing.OldestFlight, heldUpAt) + AckPeriod;
 
         /// <summary>When to send the stream's end again and ask what has come.</summary>
-        private double QuestionDue => Math.Max(UnansweredSince, askedAt) + WholeMicros(quality.AnswerTime);
+        private double QuestionDue =>
+            Math.Max(UnansweredSince, askedAt)
+            + Math.Max(WholeMicros(quality.AnswerTime), Math.Min(askedAt - UnansweredSince, QuestionGapMax));
 
         private double FailureDue => UnansweredSince + Patience + WholeMicros(2 * quality.RoundTripUnjammed);
 
@@ -337,7 +339,9 @@ namespace Worldkeep
             if (hasTiming) packet.Count(timed.Value.Number).Count((long)(now - timed.Value.At));
             timed = null;
             (acks.SentAt, acks.Position, pauseAt) = (now, position, Never);
-            acks.Due = gapCount == 0 ? Never : now + (now - acks.GapSince < GapAgeMax ? AckWait : AckPeriod);
+            // The repair may be in a queue, which each report makes longer.
+            var period = Math.Min(Math.Max(WholeMicros((now - acks.GapSince) / 2), AckWait), AckPeriod);
+            acks.Due = gapCount == 0 ? Never : now + period;
             return packet;
         }
 

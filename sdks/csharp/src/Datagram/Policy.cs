@@ -25,8 +25,8 @@ namespace Worldkeep
         public const double ClientAckPeriod = 1000;
         /// <summary>How long the first after a quiet spell waits for such a packet.</summary>
         public const double AckWait = 25;
-        /// <summary>A gap is reported every `AckWait`, until it is this old.</summary>
-        public const double GapAgeMax = 400;
+        /// <summary>Unanswered questions are twice as far apart each time, up to this.</summary>
+        public const double QuestionGapMax = 250;
         /// <summary>A client that has heard no datagram for this long acknowledges only in its probes.</summary>
         public const double AcksEndAfter = 2000;
 

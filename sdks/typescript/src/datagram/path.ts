@@ -202,7 +202,9 @@ export class Path {
 
   /** When to send the stream's end again and ask what has come. */
   private get questionDue(): number {
-    return Math.max(this.unansweredSince, this.askedAt) + wholeMicros(this.quality.answerTime);
+    const since = this.unansweredSince;
+    const inVain = Math.min(this.askedAt - since, policy.QUESTION_GAP_MAX);
+    return Math.max(since, this.askedAt) + Math.max(wholeMicros(this.quality.answerTime), inVain);
   }
 
   private get failureDue(): number {
@@ -348,7 +350,9 @@ export class Path {
       packet.timing = [timed.number, Math.floor(now - timed.at)];
     this.timed = null;
     [acks.sentAt, acks.position, this.pauseAt] = [now, position, Infinity];
-    const period = now - acks.gapSince < policy.GAP_AGE_MAX ? policy.ACK_WAIT : policy.ACK_PERIOD;
+    // The repair may be in a queue, which each report makes longer.
+    const half = wholeMicros((now - acks.gapSince) / 2);
+    const period = Math.min(Math.max(half, policy.ACK_WAIT), policy.ACK_PERIOD);
     acks.due = gaps.length > 0 ? now + period : Infinity;
     const bytesMin = packet.isProbe ? policy.DATAGRAM_BYTES_MAX : 0;
     this.carriers.sendDatagram(this.sealer.seal(writePacket(packet), bytesMin));

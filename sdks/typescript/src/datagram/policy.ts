@@ -23,8 +23,8 @@ export const PAUSE = 150;
 export const CLIENT_ACK_PERIOD = 1000;
 /** How long the first after a quiet spell waits for such a packet. */
 export const ACK_WAIT = 25;
-/** A gap is reported every `ACK_WAIT`, until it is this old. */
-export const GAP_AGE_MAX = 400;
+/** Unanswered questions are twice as far apart each time, up to this. */
+export const QUESTION_GAP_MAX = 250;
 /** A client that has heard no datagram for this long acknowledges only in its probes. */
 export const ACKS_END_AFTER = 2000;
 

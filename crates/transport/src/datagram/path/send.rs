@@ -19,14 +19,11 @@ const BUSY_GAP: Duration = millis(5);
 const PATIENCE: Duration = millis(350);
 const RELIABLE_AFTER_FULL_WINDOW: Duration = Duration::from_secs(1);
 const KEPT_AFTER_FAILURE: Duration = Duration::from_secs(3);
-/// A gap is reported this often, until it is old.
-const GAP_REPORT_PERIOD: Duration = ACK_WAIT;
-const GAP_AGE_MAX: Duration = millis(400);
 /// A client that has heard no datagram for this long acknowledges only in its probes.
 const ACKS_END_AFTER: Duration = Duration::from_secs(2);
 /// Routers and proxies forget a connection that is idle.
 const RELIABLE_IDLE_MAX: Duration = Duration::from_secs(20);
-/// A node's unanswered questions are twice as far apart each time, up to this.
+/// Unanswered questions are twice as far apart each time, up to this.
 const QUESTION_GAP_MAX: Duration = millis(250);
 /// A spaced path repeats no more than this in a question, and asks early only this often.
 const SPACED_QUESTION_BYTES_MAX: u64 = 200;
@@ -247,11 +244,13 @@ impl<A: Copy + Eq> Path<A> {
     #[inline]
     fn question_due(&self) -> Option<Moment> {
         let (since, asked_at) = (self.unanswered_since()?, self.sending.asked_at);
-        let mut wait = self.quality.answer_time().max(self.spacing.queue());
-        if !self.is_client() {
-            let in_vain = asked_at.since(since.max(self.sending.answered_at));
-            wait = wait.max(in_vain.min(QUESTION_GAP_MAX));
-        }
+        // A node also asks with its frames, so only its questions since the last answer count.
+        let in_vain = asked_at.since(match self.is_client() {
+            true => since,
+            false => since.max(self.sending.answered_at),
+        });
+        let wait = (self.quality.answer_time().max(self.spacing.queue()))
+            .max(in_vain.min(QUESTION_GAP_MAX));
         Some(since.max(asked_at) + wait)
     }
 
@@ -456,12 +455,9 @@ impl<A: Copy + Eq> Path<A> {
             packet.timing =
                 (acks.timed.take()).and_then(|(number, since)| Some((number, held_ms(since)?)));
             (acks.sent_at, acks.position, acks.pause_at) = (now, position, None);
-            acks.due = acks
-                .gap_since
-                .map(|since| match now.since(since) < GAP_AGE_MAX {
-                    true => now + GAP_REPORT_PERIOD,
-                    false => now + ACK_PERIOD,
-                });
+            // The repair may be in a queue, which each report makes longer.
+            let period = |since| (now.since(since) / 2).clamp(ACK_WAIT, ACK_PERIOD);
+            acks.due = acks.gap_since.map(|since| now + period(since));
         }
         self.build(&packet, piece, carriers.buffer());
         carriers.send_datagram(to);
