@@ -50,6 +50,7 @@ use axum::routing::{get, post};
 use hyper::service::Service;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use worldkeep_net::SetupStream;
@@ -281,6 +282,10 @@ async fn serve_connection(
 async fn secure(socket: TcpStream, tls: TlsAcceptor) -> std::io::Result<SetupStream> {
     let mut first = [0];
     socket.peek(&mut first).await?;
+    // An overloaded node comes to many a client only after that has left.
+    if first == [TLS_HANDSHAKE_RECORD] && socket.ready(Interest::READABLE).await?.is_read_closed() {
+        return Err(std::io::ErrorKind::ConnectionAborted.into());
+    }
     Ok(match first {
         [TLS_HANDSHAKE_RECORD] => SetupStream::Tls(Box::new(tls.accept(socket).await?.into())),
         _ => SetupStream::Plain(socket),
