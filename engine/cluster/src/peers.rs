@@ -13,6 +13,8 @@ use crate::{Lane, Peer};
 const PING_PERIOD: Duration = Duration::from_millis(500);
 /// How long a measurement counts, and how long a silent peer is remembered.
 pub(crate) const MEMORY: Duration = Duration::from_secs(10);
+/// So many pings in a row must be late before a link counts as slower than it was.
+const RECENT_PINGS: usize = 3;
 /// A peer is far if it is this much further away than the nearest voter.
 const FAR_MIN: Duration = Duration::from_millis(10);
 
@@ -22,6 +24,8 @@ pub(crate) struct Peers {
     crowded_voter: Option<Duration>,
     /// They go by a voter's name, and feed no edge.
     pub followers: Vec<Peer>,
+    /// This machine's slowness, as its sources and its edges are told it.
+    pub own_slowness: Duration,
     /// For operators: the time of each voter's last ping by the machine's own clock, and its boot.
     pub pinged_by: BTreeMap<crate::VoterId, (Moment, u64)>,
 }
@@ -41,6 +45,15 @@ impl Peers {
     /// The shortest of the last seconds, so it is the link's length and leaves out its queues.
     pub fn round_trip(&self, peer: impl Into<Peer>) -> Option<Duration> {
         self.links.get(&peer.into())?.shortest
+    }
+
+    /// By how much all of the last few round trips were longer than that.
+    pub fn recent_delay(&self, peer: Peer) -> Duration {
+        let delay = self.links.get(&peer).and_then(|link| {
+            let recent = link.round_trips.iter().rev().take(RECENT_PINGS);
+            Some(recent.map(|(_, took)| *took).min()? - link.shortest?)
+        });
+        delay.unwrap_or_default()
     }
 
     /// With the waits that busy machines usually add.

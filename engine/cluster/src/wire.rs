@@ -27,7 +27,9 @@ use crate::voter::{RememberedCommits, Siblings};
 use crate::wire_position::WirePosition;
 use crate::{EdgeId, Lane, Peer, Place, ProgramLevels, VoterId};
 pub(crate) use encoding::{decode, decode_entries, decode_level, encode};
-pub(crate) use feed::{BundleLabel, Calls, EdgeReport, LogExtent, Offer, Progress, SourceStatus};
+pub(crate) use feed::{
+    BundleLabel, Calls, Condition, EdgeReport, LogExtent, Offer, Progress, SourceStatus,
+};
 pub(crate) use trailing::Trailing;
 
 #[derive(Clone, Debug, Codec)]
@@ -104,6 +106,7 @@ pub(crate) enum Message {
     Feed {
         after: WirePosition,
         source_status: SourceStatus,
+        condition: Trailing<Condition>,
     },
     /// Payload: inputs, from the edge and those below it.
     Report(EdgeReport),

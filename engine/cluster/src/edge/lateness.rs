@@ -1,18 +1,22 @@
-//! Finds a source that is slow but never silent, such as a standby that lacks CPU time.
+//! When an edge leaves a source that is slow but never silent, and when it may go back.
 //!
-//! Both of an edge's sources keep saying how far the log is durable. One that says so well after the
-//! other is late, whereas a busy edge or a narrow link of its own delays both.
+//! A source is late while the edge's other source is the quicker [way](super::way). A queue of
+//! entries shows in no such figure, so the edge also watches what the two say of the durable log. One
+//! that says it well after the other is late, whereas a busy edge or a narrow link of its own delays both.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use worldkeep_schema::Moment;
 
+use crate::Peer;
 use crate::context::Context;
 use crate::wire::SourceStatus;
 
 const SHUNNED_MIN: Duration = Duration::from_secs(4);
 pub(super) const SHUNNED_MAX: Duration = Duration::from_secs(128);
+/// By then a source that was late only for feeding too many edges has recovered, and shows it.
+const RECOVERY_MAX: Duration = Duration::from_millis(3_500);
 
 /// A term, and the highest index that was known to be durable in it.
 type Tip = (u64, u64);
@@ -44,15 +48,12 @@ impl Tips {
 /// Of one source.
 #[derive(Default)]
 pub(super) struct Lateness {
-    /// For how much longer its source statuses have lately been late than on time.
+    /// For how much longer it has lately been late than on time.
     late_for: Duration,
-    /// How much of that the edge bears. It is random, so that edges leave one by one, and the rest
-    /// stay once the two sources are equally loaded.
-    borne: Duration,
+    /// How soon this edge leaves, from 0 to 1. It is random, so that edges leave one by one, and
+    /// the rest stay once the two sources are equally loaded.
+    turn: f64,
     heard_at: Moment,
-    /// A source recovers as soon as its edges have left, so they try it again ever more rarely.
-    shunned_for: Duration,
-    shunned_until: Moment,
 }
 
 impl Lateness {
@@ -60,7 +61,7 @@ impl Lateness {
         let passed = cx.now.since(self.heard_at).min(cx.tuning.heartbeat);
         self.heard_at = cx.now;
         if is_late && self.late_for.is_zero() {
-            self.borne = cx.tuning.election_timeout + cx.jitter(cx.tuning.lateness_jitter());
+            self.turn = cx.rng.f64();
         }
         self.late_for = match is_late {
             true => self.late_for + passed,
@@ -68,22 +69,47 @@ impl Lateness {
         };
     }
 
-    pub fn is_worse_than(&self, cx: &Context, other: &Lateness, margin: Duration) -> bool {
+    pub fn is_late(&self) -> bool {
+        !self.late_for.is_zero()
+    }
+
+    /// Whether to leave for a source that is on time, and would be `shunned` for so much longer.
+    pub fn is_unbearable(&self, cx: &Context, shunned: Duration, margin: Duration) -> bool {
         // If each is late whenever it carries the feed, moving only has more sent twice.
-        let doubt = other.shunned_until.since(cx.now) / 4;
-        other.late_for.is_zero() && self.late_for > self.borne + margin + doubt
+        let spread = cx.tuning.lateness_jitter() + shunned / 2;
+        self.late_for > cx.tuning.election_timeout + margin + spread.mul_f64(self.turn)
+    }
+}
+
+/// The sources that an edge has left for being late.
+///
+/// One that feeds too many edges recovers as soon as they have left, so they try it again ever more rarely.
+#[derive(Default)]
+pub(super) struct Shunned(BTreeMap<Peer, Shun>);
+
+#[derive(Clone, Copy)]
+struct Shun {
+    since: Moment,
+    lasts: Duration,
+}
+
+impl Shunned {
+    pub fn add(&mut self, cx: &Context, peer: Peer) {
+        (self.0).retain(|_, it| cx.now.since(it.since + it.lasts) <= SHUNNED_MAX);
+        let doubled = self.0.get(&peer).map(|it| (2 * it.lasts).min(SHUNNED_MAX));
+        let (since, lasts) = (cx.now, doubled.unwrap_or(SHUNNED_MIN));
+        self.0.insert(peer, Shun { since, lasts });
     }
 
-    /// The edge has left it for being late.
-    pub fn shun(&mut self, cx: &Context) {
-        self.shunned_for = match cx.now.since(self.shunned_until) > SHUNNED_MAX {
-            true => SHUNNED_MIN,
-            false => (2 * self.shunned_for).clamp(SHUNNED_MIN, SHUNNED_MAX),
-        };
-        self.shunned_until = cx.now + self.shunned_for;
+    /// A source that stays late without this edge was not late because of it, and shows by itself when it is well.
+    pub fn is_still_late(&mut self, cx: &Context, peer: Peer) {
+        let age = self.0.get(&peer).map(|it| cx.now.since(it.since));
+        if age.is_some_and(|age| (RECOVERY_MAX..SHUNNED_MIN).contains(&age)) {
+            self.0.remove(&peer);
+        }
     }
 
-    pub fn is_shunned(&self, cx: &Context) -> bool {
-        !self.late_for.is_zero() || cx.now < self.shunned_until
+    pub fn time_left(&self, cx: &Context, peer: Peer) -> Duration {
+        (self.0.get(&peer)).map_or(Duration::ZERO, |it| (it.since + it.lasts).since(cx.now))
     }
 }

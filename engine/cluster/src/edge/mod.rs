@@ -12,6 +12,7 @@ mod report;
 mod source;
 mod successor;
 mod upstream;
+mod way;
 
 use std::time::Duration;
 
@@ -31,7 +32,7 @@ use crate::roster::Roster;
 use crate::uplink::send_receipt;
 use crate::voter::RememberedCommits;
 use crate::voter::{Clocks, Timekeepers};
-use crate::wire::{self, LogExtent, Manifest, Message, Offer, Received, SourceStatus};
+use crate::wire::{self, Condition, LogExtent, Manifest, Message, Offer, Received, SourceStatus};
 use crate::{
     CommandError, Config, EdgeId, Effect, Event, Fatal, Peer, Role, Status, VoterId, VoterStatus,
 };
@@ -42,6 +43,7 @@ pub use log_hold::HoldReceipts;
 use log_hold::LogHold;
 use past::PastSearch;
 use upstream::Upstream;
+pub(crate) use way::{longest_waits, overdue_beside_stalls};
 
 pub(crate) struct Edge {
     id: EdgeId,
@@ -271,8 +273,9 @@ impl Edge {
                 Message::Feed {
                     after,
                     source_status,
+                    condition,
                 },
-            ) => self.fed(cx, from, after.0, source_status, &payload)?,
+            ) => self.fed(cx, from, after.0, (source_status, condition.0), &payload)?,
             (_, Message::Redirect { to, address }) => {
                 self.upstream.redirected(cx, from, to, address)
             }
@@ -444,7 +447,7 @@ impl Edge {
         cx: &mut Context,
         from: Peer,
         after: Position,
-        source_status: SourceStatus,
+        (source_status, condition): (SourceStatus, Option<Condition>),
         payload: &Bytes,
     ) -> Result<(), DecodeError> {
         let entries = wire::decode_entries(payload, after, u64::MAX)?;
@@ -478,7 +481,10 @@ impl Edge {
         let term = source_status.term;
         let last = after.index + entries.len() as u64;
         let bytes = entries.iter().map(weight).sum();
-        if !self.upstream.accept(cx, from, source_status, last, bytes) {
+        if !self
+            .upstream
+            .accept(cx, from, (source_status, condition), last, bytes)
+        {
             return Ok(());
         }
         self.gate.accompanied(cx, alone_millis);

@@ -3,6 +3,7 @@
 use super::Edge;
 use crate::apply_progress::send_progress;
 use crate::context::Context;
+use crate::feed::micros;
 use crate::input_parts;
 use crate::inputs::{Bundle, DueInputs};
 use crate::trace::NodeProgress;
@@ -66,6 +67,7 @@ impl Edge {
                     .min(self.feed.format_level_max().unwrap_or(u32::MAX)),
             ),
             current,
+            slowness_micros: micros(cx.peers.own_slowness).into(),
             wants_copy: self.reporter.has_clients() || self.feed.children() > 0,
             ..EdgeReport::default()
         };

@@ -5,23 +5,22 @@ use std::time::Duration;
 use worldkeep_schema::Moment;
 
 use super::lateness::Lateness;
+use super::way::{Way, longest_waits, overdue_beside_stalls};
 use crate::Peer;
 use crate::context::Context;
 use crate::inputs::Bundle;
 use crate::pace::INTERVAL_MIN;
 use crate::uplink::Uplink;
-use crate::wire::{EdgeReport, Message, Payload, SourceStatus};
+use crate::wire::{Condition, EdgeReport, Message, Payload, SourceStatus};
 
-/// Ways to the primary that differ by less than this count as equally long.
-pub(super) const DISTANCE_MARGIN: Duration = Duration::from_millis(4);
-/// The primary has better things to do, so it counts as this much further away.
-const PRIMARY_TOLL: Duration = Duration::from_millis(10);
 const CALL_INTERVAL_MAX: Duration = Duration::from_millis(4);
 
 pub(super) struct Source {
     pub peer: Peer,
     /// `None` until it has fed this edge.
     pub source_status: Option<SourceStatus>,
+    /// `None` from an earlier release.
+    pub condition: Option<Condition>,
     /// How many edges have it as their main source, from its answer to the latest search.
     pub children: Option<u32>,
     pub has_room: bool,
@@ -45,25 +44,12 @@ pub(super) struct Source {
     reported_at: Option<Moment>,
 }
 
-/// What it costs to be fed by `peer`, whose own round trip to the primary is `onward`.
-///
-/// That part counts for a little less, so that an edge beside a far voter stays with it, and the
-/// feed crosses the long link once.
-pub(super) fn distance(
-    cx: &Context,
-    peer: Peer,
-    onward: Duration,
-    is_last_resort: bool,
-) -> Duration {
-    let toll = PRIMARY_TOLL * u32::from(is_last_resort);
-    cx.peers.round_trip(peer).unwrap_or_default() + onward * 3 / 4 + toll
-}
-
 impl Source {
     pub fn new(cx: &Context, peer: Peer) -> Self {
         Self {
             peer,
             source_status: None,
+            condition: None,
             children: None,
             has_room: false,
             uplink: Uplink::default(),
@@ -89,20 +75,19 @@ impl Source {
         (self.source_status.as_ref()).is_some_and(|source_status| source_status.is_last_resort)
     }
 
-    pub fn distance(&self, cx: &Context) -> Duration {
-        let onward = self.source_status.as_ref().map(SourceStatus::distance);
-        distance(
-            cx,
-            self.peer,
-            onward.unwrap_or_default(),
-            self.is_last_resort(),
-        )
+    pub fn way(&self, cx: &Context) -> Way {
+        Way::by(cx, self.peer, self.source_status.as_ref(), self.condition)
     }
 
     /// The round trip to the primary by this source.
     pub fn round_trip_to_primary(&self, cx: &Context) -> Duration {
         let onward = self.source_status.as_ref().map(SourceStatus::distance);
         cx.peers.round_trip(self.peer).unwrap_or_default() + onward.unwrap_or_default()
+    }
+
+    pub fn hear_condition(&mut self, condition: Option<Condition>) {
+        self.condition = condition;
+        self.has_room = condition.map_or(self.has_room, |it| it.has_room);
     }
 
     pub fn fed(&mut self, cx: &Context, source_status: SourceStatus, last: u64, bytes: usize) {
@@ -145,8 +130,8 @@ impl Source {
     }
 
     /// A copy that the other has no room for goes on arriving until its queue has drained.
-    pub fn is_later_than(&self, cx: &Context, other: &Source) -> bool {
-        (self.lateness).is_worse_than(cx, &other.lateness, 2 * other.queue())
+    pub fn is_later_than(&self, cx: &Context, other: &Source, shunned: Duration) -> bool {
+        !other.lateness.is_late() && (self.lateness).is_unbearable(cx, shunned, 2 * other.queue())
     }
 
     fn queue(&self) -> Duration {
@@ -175,10 +160,14 @@ impl Source {
     }
 
     /// A lost packet silences a link for a round trip or two. Edges that share a narrow link also
-    /// wait for each other, and moving then would only have more sent twice.
+    /// wait for each other, and moving then would only have more sent twice. A slow machine's usual
+    /// stalls are no silence either: the edge leaves it if it has a quicker source.
     fn silence_max(&self, cx: &Context) -> Duration {
         let round_trip = cx.peers.round_trip(self.peer).unwrap_or_default();
-        cx.tuning.overdue() + 2 * (round_trip + self.queue())
+        let stalls = longest_waits(self.condition.map_or(Duration::ZERO, |it| it.slowness()));
+        overdue_beside_stalls(cx)
+            + 2 * (round_trip + self.queue())
+            + stalls.min(cx.tuning.overdue())
     }
 
     pub fn wake_when_overdue(&self, cx: &mut Context) {

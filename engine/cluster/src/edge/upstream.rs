@@ -11,12 +11,13 @@ use std::time::Duration;
 use worldkeep_log::Position;
 use worldkeep_schema::Moment;
 
-use super::lateness::{SHUNNED_MAX, Tips};
-use super::source::{DISTANCE_MARGIN, Source, distance};
+use super::lateness::{SHUNNED_MAX, Shunned, Tips};
+use super::source::Source;
+use super::way::{self, Way, nearly};
 use crate::contacts::Contacts;
 use crate::context::Context;
 use crate::voter::RememberedCommits;
-use crate::wire::{Message, Offer, SourceStatus};
+use crate::wire::{Condition, Message, Offer, SourceStatus};
 use crate::{EdgeId, Effect, LinkOp, Peer, VoterId};
 
 /// An edge this far down starts again from a voter.
@@ -30,6 +31,7 @@ pub(super) struct Upstream {
     main: Option<Source>,
     second: Option<Source>,
     tips: Tips,
+    shunned: Shunned,
     /// The last source status from a main source.
     source_status: SourceStatus,
     /// The main source and its route when sessions were last told to send again.
@@ -66,6 +68,7 @@ impl Upstream {
             main: None,
             second: None,
             tips: Tips::default(),
+            shunned: Shunned::default(),
             source_status: SourceStatus::default(),
             announced: None,
             invitation: None,
@@ -137,7 +140,7 @@ impl Upstream {
     pub fn would_take(&mut self, cx: &Context, voter: VoterId, offer: &Offer) -> bool {
         let (peer, source_status) = (Peer::from(voter), &offer.source_status);
         let is_last_resort = source_status.is_last_resort;
-        let offered = distance(cx, peer, source_status.distance(), is_last_resort);
+        let offered = Way::by(cx, peer, Some(source_status), offer.condition.0);
         if let Some(source) = self.source(peer) {
             (source.children, source.has_room) = (Some(offer.children), offer.has_room);
         }
@@ -154,12 +157,12 @@ impl Upstream {
             // A new primary is ready before its standbys are, so they get one more round.
             let primary = source_status
                 .primary
-                .map(|primary| distance(cx, primary.into(), Duration::ZERO, true));
+                .map(|primary| way::length(cx, primary.into(), Duration::ZERO, true));
             let is_measured = source_status
                 .primary
                 .and_then(|primary| cx.peers.round_trip(primary))
                 .is_some();
-            let is_makeshift = is_last_resort || (is_measured && Some(offered) > primary);
+            let is_makeshift = is_last_resort || (is_measured && Some(offered.length) > primary);
             return !is_makeshift
                 || cx
                     .now
@@ -173,12 +176,22 @@ impl Upstream {
             .second
             .as_ref()
             .is_none_or(|second| second.is_troubled(cx));
-        let is_nearer = offered + DISTANCE_MARGIN < main.distance(cx);
+        let (present, is_shunned) = (main.way(cx), !self.shunned.time_left(cx, peer).is_zero());
+        let has_quicker = (self.second.as_ref().filter(|_| !is_vacant)).is_some_and(|it| {
+            it.source_status.is_none() || it.way(cx).is_worth_a_move_from(present)
+        });
+        let is_quicker = !has_quicker && offered.is_worth_a_move_from(present);
+        let may_go = main.is_voter()
+            || (offer.has_room
+                && is_vacant
+                && !is_last_resort
+                && !present.is_quicker_than(offered));
+        let is_nearer = offered.is_nearer_than(present) && (is_vacant || !is_shunned);
+        let suits = is_vacant && offered.suits_second_place_beside(present);
         ![self.main(), self.second()].contains(&Some(peer))
-            && (main.is_voter() || (offer.has_room && is_vacant && !is_last_resort))
             && self.invitation.is_none()
             && cx.peers.round_trip(peer).is_some()
-            && (is_nearer || (is_vacant && suits_second_place(cx, main, offered, is_last_resort)))
+            && (is_quicker || (may_go && (is_nearer || suits)))
     }
 
     pub fn advance(
@@ -205,6 +218,7 @@ impl Upstream {
             _ if alone > cx.tuning.alone_max / 2 => cx.tuning.election_timeout,
             // An edge that misses a replacement may soon know no voter that is left.
             _ if self.source_status.roster_version > roster_version => cx.tuning.heartbeat,
+            Some(main) if main.way(cx).is_delayed() => self.review_after / 2,
             Some(main) if main.is_voter() => self.review_after,
             _ => self.review_after * self.reviews_per_return,
         };
@@ -234,20 +248,22 @@ impl Upstream {
     /// Makes the better source the main one, and keeps the other only if it is nearly as good.
     fn order_sources(&mut self, cx: &mut Context) {
         let Some(second) = &self.second else { return };
-        let is_late = (self.main.as_ref()).is_some_and(|main| main.is_later_than(cx, second));
+        let shunned = self.shunned.time_left(cx, second.peer);
+        let is_late = (self.main.as_ref()).is_some_and(|it| it.is_later_than(cx, second, shunned));
         let is_better = |main: &Source| {
-            let (its, ours) = (second.distance(cx), main.distance(cx));
+            let (its, ours) = (second.way(cx), main.way(cx));
             let is_idler = second.has_room
                 && (second.children.zip(main.children))
                     .is_some_and(|(its, ours)| its < ours.saturating_sub(1));
             let is_better_placed = !main.is_voter()
-                || its + DISTANCE_MARGIN < ours
-                || (is_idler && its < ours + DISTANCE_MARGIN / 2);
-            main.is_troubled(cx) || is_late || (is_better_placed && !second.lateness.is_shunned(cx))
+                || its.is_nearer_than(ours)
+                || (is_idler && !second.is_last_resort() && its.is_as_good_as(ours));
+            let is_trusted = shunned.is_zero() && !second.lateness.is_late();
+            main.is_troubled(cx) || is_late || (is_better_placed && is_trusted)
         };
         if second.works(cx) && self.main.as_ref().is_none_or(is_better) {
-            if let Some(main) = self.main.as_mut().filter(|_| is_late) {
-                main.lateness.shun(cx);
+            if let Some(main) = self.main.as_ref().filter(|_| is_late) {
+                self.shunned.add(cx, main.peer);
             }
             std::mem::swap(&mut self.main, &mut self.second);
             for source in self.sources() {
@@ -260,8 +276,10 @@ impl Upstream {
         }
         let main = self.main.as_ref().filter(|main| main.works(cx));
         let is_useless = |second: &mut Source| {
-            let suits =
-                |main| suits_second_place(cx, main, second.distance(cx), second.is_last_resort());
+            let suits = |main: &Source| {
+                let (its, ours) = (second.way(cx), main.way(cx));
+                its.suits_second_place_beside(ours) || its.is_worth_a_move_from(ours)
+            };
             !second.is_voter()
                 || second.is_gone(cx)
                 || (second.works(cx) && main.is_some_and(|main| !suits(main)))
@@ -354,7 +372,7 @@ impl Upstream {
         &mut self,
         cx: &mut Context,
         from: Peer,
-        source_status: SourceStatus,
+        (source_status, condition): (SourceStatus, Option<Condition>),
         last: u64,
         bytes: usize,
     ) -> bool {
@@ -368,16 +386,29 @@ impl Upstream {
         if self.main() == Some(from) {
             self.source_status = source_status.clone();
         }
-        // Only a second source that already sends a copy is known to have room for this edge.
-        let is_excused = self.main() == Some(from)
-            && !(self.second.as_ref()).is_some_and(|second| second.brings_entries(cx));
-        let mut sources = self.main.iter_mut().chain(&mut self.second);
-        let Some(source) = sources.find(|source| source.peer == from) else {
+        let is_main = self.main() == Some(from);
+        let (source, other) = match is_main {
+            true => (self.main.as_mut(), self.second.as_ref()),
+            false => (self.second.as_mut(), self.main.as_ref()),
+        };
+        let Some(source) = source.filter(|source| source.peer == from) else {
             return false;
         };
-        let is_late = self.tips.hear(cx, &source_status) && !is_excused;
-        source.lateness.note(cx, is_late);
+        // Only a second source that already sends a copy is known to have room on its link.
+        let is_excused = is_main && !other.is_some_and(|second| second.brings_entries(cx));
+        let is_behind = self.tips.hear(cx, &source_status) && !is_excused;
+        source.hear_condition(condition);
         source.fed(cx, source_status, last, bytes);
+        let is_slower = other
+            .filter(|it| it.works(cx))
+            .is_some_and(|other| match is_main {
+                true => other.way(cx).is_worth_a_move_from(source.way(cx)),
+                false => other.way(cx).is_quicker_than(source.way(cx)),
+            });
+        source.lateness.note(cx, is_behind || is_slower);
+        if is_slower && !is_main {
+            self.shunned.is_still_late(cx, from);
+        }
         true
     }
 
@@ -450,20 +481,6 @@ impl Upstream {
             source.link_down();
         }
     }
-}
-
-/// The longest way that is still about as good as one of this length.
-fn nearly(distance: Duration) -> Duration {
-    distance + distance / 8 + 2 * DISTANCE_MARGIN
-}
-
-fn suits_second_place(
-    cx: &Context,
-    main: &Source,
-    distance: Duration,
-    is_last_resort: bool,
-) -> bool {
-    !is_last_resort && distance <= nearly(main.distance(cx))
 }
 
 fn part_from(cx: &mut Context, peer: Peer) {

@@ -16,9 +16,10 @@ use bytes::Bytes;
 use worldkeep_schema::Moment;
 
 use crate::context::Context;
+use crate::edge::longest_waits;
 use crate::log::{LogRead, ReplicaLog, weight};
 use crate::pace::Pace;
-use crate::wire::{self, EdgeReport, Message, Payload, SourceStatus};
+use crate::wire::{self, Condition, EdgeReport, Message, Payload, SourceStatus};
 use crate::wire_position::WirePosition;
 use crate::{EdgeId, Lane};
 use fanout::{Fanout, LinkUse};
@@ -27,6 +28,14 @@ use send_window::SendWindow;
 
 /// Edges whose round trips are in one band of this width count as equally near.
 const BAND: Duration = Duration::from_millis(10);
+/// An edge whose machine is slower than this feeds others only if no quicker one can.
+const RELAY_SLOWNESS_MAX: Duration = Duration::from_micros(1_250);
+/// Over a shorter time, one of two equally slow machines would often seem twice as slow.
+const SLOWNESS_WINDOW: Duration = Duration::from_secs(2);
+
+pub(crate) fn micros(duration: Duration) -> u32 {
+    duration.as_micros().try_into().unwrap_or(u32::MAX)
+}
 
 #[derive(Default)]
 pub(crate) struct Feed {
@@ -38,10 +47,11 @@ pub(crate) struct Feed {
     /// How far the last round went.
     fed: u64,
     next_review: Moment,
+    slowness_taken_at: Option<Moment>,
     /// The longest wait on a link in the last second or so, and when it was seen.
     queue: (Duration, Moment),
-    /// The route that the children were last told of, and whether this node was lagging.
-    told: (Option<u64>, bool),
+    /// The route that the children were last told of, whether this node was lagging, and whether it had room.
+    told: (Option<u64>, bool, bool),
 }
 
 struct Child {
@@ -93,8 +103,11 @@ impl Feed {
         self.own().count()
     }
 
-    pub fn has_room(&self, fanout_max: usize) -> bool {
-        self.children() < self.fanout.at_most(fanout_max)
+    pub fn condition(&self, cx: &Context, fanout_max: usize) -> Condition {
+        Condition {
+            slowness_micros: micros(cx.peers.own_slowness),
+            has_room: self.children() < self.fanout.at_most(fanout_max),
+        }
     }
 
     pub fn second_copies(&self, cx: &Context) -> usize {
@@ -160,7 +173,9 @@ impl Feed {
             let round_trip = cx.peers.round_trip(edge).unwrap_or_default();
             if let Some(took) = child.send_window.reported(cx, &report, round_trip) {
                 let held = Duration::from_micros(report.held_micros.into());
-                let queue = took.saturating_sub(round_trip + held);
+                // The report may have waited for this machine, which says nothing of the link.
+                let queue =
+                    took.saturating_sub(round_trip + held + longest_waits(cx.peers.own_slowness));
                 child.link_use.queue = child.link_use.queue.max(queue);
                 if queue >= self.queue.0
                     || !cx.is_recent(Some(self.queue.1), cx.tuning.feed_queue_lasts())
@@ -193,6 +208,10 @@ impl Feed {
         source_status: &SourceStatus,
         fanout_max: usize,
     ) {
+        if !cx.is_recent(self.slowness_taken_at, cx.tuning.heartbeat) {
+            self.slowness_taken_at = Some(cx.now);
+            cx.peers.own_slowness = cx.stalls.lasting_wait(SLOWNESS_WINDOW);
+        }
         if self.children.is_empty() {
             return;
         }
@@ -201,8 +220,13 @@ impl Feed {
             round_micros: self.round.as_micros() as u32,
             ..source_status.clone()
         };
-        if (source_status.route, source_status.lagging) != self.told {
-            self.told = (source_status.route, source_status.lagging);
+        let condition = self.condition(cx, fanout_max);
+        let news = (
+            source_status.route,
+            source_status.lagging,
+            condition.has_room,
+        );
+        if std::mem::replace(&mut self.told, news) != news {
             self.children
                 .values_mut()
                 .for_each(|child| child.told_at = None);
@@ -215,7 +239,12 @@ impl Feed {
             });
             let own = self.children.values_mut().filter(|it| it.report.is_main);
             (self.fanout).review(cx, fanout_max, own.map(|it| &mut it.link_use));
-            self.shed(cx, self.fanout.at_most(fanout_max));
+            // Edges do not come to a full primary, so it keeps some room for those that it passes on.
+            let fanout = self.fanout.at_most(fanout_max);
+            self.shed(
+                cx,
+                fanout - fanout / 4 * usize::from(source_status.is_last_resort),
+            );
             let queued = self
                 .own()
                 .filter(|child| child.second_copy.has_queue_stood(cx));
@@ -242,15 +271,15 @@ impl Feed {
             self.rounds.take_turn(cx.now, self.round);
             self.fed = durable;
         }
-        let mut shared = None;
+        let (said, mut shared) = ((source_status, condition), None);
         self.children.retain(|edge, child| {
             let is_its_turn = is_round || (child.is_behind && child.wants_entries(cx, durable));
-            !is_its_turn || child.feed(cx, *edge, log, durable, source_status, &mut shared)
+            !is_its_turn || child.feed(cx, *edge, log, durable, said, &mut shared)
         });
     }
 
-    /// Points surplus children at the smallest subtrees. The nearest stay, and of those the ones with
-    /// the most below them, so that the tree does not deepen when an orphaned branch returns.
+    /// Points surplus children at the smallest subtrees. The nearest that are not slow stay, and of those the
+    /// ones with the most below them, so that the tree does not deepen when an orphaned branch returns.
     fn shed(&mut self, cx: &mut Context, fanout: usize) {
         if self.children() <= fanout {
             return;
@@ -271,6 +300,7 @@ impl Feed {
         settled.sort_by_key(|(edge, child)| {
             (
                 child.relay_address.is_none(),
+                child.is_slow(),
                 band(cx, **edge),
                 Reverse(child.report.descendants),
                 child.joined_at,
@@ -285,12 +315,9 @@ impl Feed {
             let relays = kept
                 .iter_mut()
                 .filter(|(_, relay)| relay.relay_address.is_some());
-            let Some((to, relay)) = relays.min_by_key(|(_, relay)| {
-                if retrying {
-                    cx.rng.u32(..)
-                } else {
-                    relay.report.descendants
-                }
+            let Some((to, relay)) = relays.min_by_key(|(_, relay)| match retrying {
+                true => (relay.is_slow(), cx.rng.u32(..)),
+                false => (relay.is_slow(), relay.report.descendants),
             }) else {
                 return;
             };
@@ -304,6 +331,10 @@ impl Feed {
 }
 
 impl Child {
+    fn is_slow(&self) -> bool {
+        self.report.slowness_micros.0 > Some(micros(RELAY_SLOWNESS_MAX))
+    }
+
     fn may_take_copy(&self, cx: &Context) -> bool {
         !self.report.is_main && self.report.wants_copy && self.second_copy.is_allowed(cx)
     }
@@ -327,7 +358,7 @@ impl Child {
         edge: EdgeId,
         log: &ReplicaLog,
         durable: u64,
-        source_status: &SourceStatus,
+        (source_status, condition): (&SourceStatus, Condition),
         shared: &mut Option<SharedMessage>,
     ) -> bool {
         while self.wants_entries(cx, durable) {
@@ -346,6 +377,7 @@ impl Child {
                                     log.position(after).expect("it precedes an entry"),
                                 ),
                                 source_status: source_status.clone(),
+                                condition: condition.into(),
                             },
                             Payload::Entries(&entries),
                         ),
@@ -374,6 +406,7 @@ impl Child {
                 Message::Feed {
                     after: WirePosition(after),
                     source_status: source_status.clone(),
+                    condition: condition.into(),
                 },
             );
             self.told_at = Some(cx.now);

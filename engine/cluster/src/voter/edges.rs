@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::{Phase, Voter};
 use crate::EdgeId;
 use crate::context::Context;
+use crate::edge::overdue_beside_stalls;
 use crate::roster::{Roster, Seat};
 use crate::uplink::send_receipt;
 use crate::wire::{BundleLabel, Calls, LogExtent, Message, Offer, Received, SourceStatus};
@@ -14,9 +15,14 @@ impl Voter {
     /// A hung disk counts: an edge that falls behind the tail could never be fed again.
     fn is_poor_source(&self, cx: &mut Context) -> bool {
         let is_hung = |seat| self.commit_times.is_stalled_beside(cx, &self.store, seat);
-        self.gate.is_lagging(cx)
-            || Seat::all().any(is_hung)
-            || (self.route).is_none_or(|contact| cx.is_due(contact.at + cx.tuning.overdue()))
+        self.gate.is_lagging(cx) || Seat::all().any(is_hung) || self.misses_primary(cx)
+    }
+
+    /// A short stall can make a heartbeat overdue. Entries then show that the primary still runs.
+    fn misses_primary(&self, cx: &mut Context) -> bool {
+        let heard_at = self.primary_id(cx).and_then(|it| cx.peers.heard_at(it));
+        (self.route).is_none_or(|contact| cx.is_due(contact.at + cx.tuning.overdue()))
+            && heard_at.is_none_or(|at| cx.is_due(at + overdue_beside_stalls(cx)))
     }
 
     fn source_status(&self, cx: &mut Context) -> SourceStatus {
@@ -148,6 +154,7 @@ impl Voter {
         let Some(roster) = self.store.roster().cloned() else {
             return;
         };
+        let condition = self.feed.condition(cx, cx.tuning.voter_fanout);
         let offer = Offer {
             roster,
             current: self.primary_id(cx).is_some()
@@ -155,13 +162,14 @@ impl Voter {
                 && !self.is_poor_source(cx),
             source_status: self.source_status(cx),
             children: self.feed.children() as u32,
-            has_room: self.feed.has_room(cx.tuning.voter_fanout),
+            has_room: condition.has_room,
             base: self.store.log.base().index,
             durable: WirePosition((self.store.log.position(self.durable())).unwrap_or_default()),
             committed: WirePosition(self.store.committed()),
             checkpoint: self.checkpoints.manifest(cx).filter(|_| {
                 self.uploads.admits(edge.into()) && !self.store.are_uploads_stalled(cx)
             }),
+            condition: condition.into(),
         };
         cx.send(edge, Message::Offer(offer));
     }

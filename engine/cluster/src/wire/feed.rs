@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use worldkeep_schema::Codec;
 
-use super::Manifest;
+use super::{Manifest, Trailing};
 use crate::roster::Roster;
 use crate::wire_position::WirePosition;
 use crate::{EdgeId, VoterId};
@@ -26,6 +26,22 @@ pub(crate) struct Offer {
     pub committed: WirePosition,
     /// `None` while it is busy sending it to others.
     pub checkpoint: Option<Manifest>,
+    pub condition: Trailing<Condition>,
+}
+
+/// How a source is doing at present.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct Condition {
+    /// Of its own machine.
+    pub slowness_micros: u32,
+    /// It would keep one more edge.
+    pub has_room: bool,
+}
+
+impl Condition {
+    pub fn slowness(&self) -> Duration {
+        Duration::from_micros(self.slowness_micros.into())
+    }
 }
 
 /// Only a voter that has passed the restart rule gives it.
@@ -118,6 +134,8 @@ pub(crate) struct EdgeReport {
     pub format_level_max: Option<u32>,
     /// The edge keeps up with its feed, so it could be moved, or feed others.
     pub current: bool,
+    /// Of its own machine.
+    pub slowness_micros: Trailing<u32>,
 }
 
 /// How far one node with clients has applied the log.

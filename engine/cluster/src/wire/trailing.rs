@@ -3,7 +3,7 @@
 use worldkeep_schema::{Codec, DecodeError, Reader};
 
 /// `None` from a program that does not know the field. Nothing may follow it but others of its kind.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Trailing<T>(pub Option<T>);
 
 impl<T> From<T> for Trailing<T> {

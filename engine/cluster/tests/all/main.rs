@@ -31,6 +31,7 @@ mod restarts;
 mod rollbacks;
 mod seats;
 mod siblings;
+mod slow_sources;
 mod sound_disks;
 mod spare;
 mod stalls;
