@@ -11,6 +11,14 @@ use worldkeep_api::{Headroom, Limit};
 const PER_CHANGE: f32 = 0.25;
 /// A node that uses less of everything says too little of its limits.
 const FULLNESS_MIN: f32 = 0.2;
+/// Players are served in time while their frames wait no longer than this, and nothing is fuller than the second.
+const WAIT_MAX: Duration = Duration::from_millis(35);
+const FULLNESS_MAX: f32 = 0.9;
+/// An estimate reaches no further than so many times the present players, and so many more for each thread.
+const TIMES_THE_PLAYERS_MAX: f32 = 4.0;
+const PLAYERS_PER_IDLE_THREAD: f32 = 250.0;
+/// So many on a thread are little beside the work that a node has without them.
+const PLAYERS_UNFELT: f32 = 25.0;
 
 /// Of about the last second.
 #[derive(Clone, Copy)]
@@ -38,10 +46,23 @@ impl Usage {
         self.network_max.map_or(0.0, |max| needed / max)
     }
 
+    fn processor_fullness(&self) -> f32 {
+        self.processor * (PER_CHANGE + (1.0 - PER_CHANGE) * self.frames_needed())
+    }
+
+    /// How many players it could serve in time. Whatever limits its frames, each player's turn comes
+    /// round in the usual `wait`, so that grows with their number.
+    pub fn players_max(&self, wait: Duration, threads: usize) -> u32 {
+        let fullness = (self.processor_fullness().max(self.connections) / FULLNESS_MAX)
+            .max(wait.div_duration_f32(WAIT_MAX));
+        let clients = self.clients as f32;
+        let known_max = TIMES_THE_PLAYERS_MAX * clients + PLAYERS_PER_IDLE_THREAD * threads as f32;
+        known_max.min(clients.max(PLAYERS_UNFELT * threads as f32) / fullness) as u32
+    }
+
     pub fn headroom(&self) -> Option<Headroom> {
-        let work_needed = PER_CHANGE + (1.0 - PER_CHANGE) * self.frames_needed();
         let limits = [
-            (self.processor * work_needed, Limit::Processor),
+            (self.processor_fullness(), Limit::Processor),
             (self.network_fullness(), Limit::Network),
             (self.connections, Limit::Connections),
         ];
@@ -78,4 +99,18 @@ fn the_first_limit_is_found_as_if_frames_were_held_for_as_long_as_they_may_be() 
     assert_eq!(few_files, Some((Limit::Connections, 1250)));
     assert_eq!(with(|it| it.processor = 0.1), None);
     assert_eq!(with(|it| it.clients = 0), None);
+
+    let in_time = |usage: Usage, wait| {
+        usage
+            .players_max(Duration::from_millis(wait), 2)
+            .div_ceil(10)
+    };
+    assert_eq!([15, 25, 56].map(|it| in_time(usage, it)), [180, 140, 63]);
+    let idle = Usage {
+        clients: 0,
+        processor: 0.0,
+        connections: 0.0,
+        ..usage
+    };
+    assert_eq!(in_time(idle, 1), 50);
 }

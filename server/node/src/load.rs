@@ -14,11 +14,17 @@ use crate::{clock, process};
 const SAMPLE_PERIOD: Duration = Duration::from_millis(137);
 /// Each report is of the samples of about the last second.
 const SAMPLES: usize = 8;
+/// A process that uses this part of its cores makes its own threads wait.
+const CORES_FILLED: f32 = 0.75;
 
 struct Sample {
     at: Instant,
+    clients: usize,
     cpu_time: Duration,
+    process_time: Duration,
     delay: Duration,
+    /// The same with all of the hold, whatever its reason.
+    wait: Duration,
     frames: u64,
     spare_hold: Duration,
     network_max: Option<f32>,
@@ -34,7 +40,7 @@ impl Node {
             let (first, last) = (&samples[0], &samples[samples.len() - 1]);
             let busy = (last.cpu_time - first.cpu_time).div_duration_f32(last.at - first.at);
             let usage = Usage {
-                clients: self.client_count(),
+                clients: last.clients,
                 frames_per_second: (last.frames - first.frames) as f32
                     / (last.at - first.at).as_secs_f32(),
                 spare_hold: samples.iter().map(|it| it.spare_hold).sum::<Duration>()
@@ -45,7 +51,17 @@ impl Node {
             };
             *self.headroom.lock().expect("a panic ends the process") = usage.headroom();
             let delays = || samples.iter().map(|it| it.delay);
+            let mut waits = Vec::from_iter(samples.iter().map(|it| it.wait));
+            waits.sort_unstable();
+            let cores =
+                (last.process_time - first.process_time).div_duration_f32(last.at - first.at);
+            // Those who have just come do not show in the times yet.
+            let clients = first.clients.min(last.clients);
             let load = NodeLoad {
+                players_max: Some(
+                    Usage { clients, ..usage }.players_max(waits[(waits.len() - 1) / 2], threads),
+                ),
+                fills_its_cores: cores > CORES_FILLED * process::cpu_count() as f32,
                 fullness: usage.processor.max(usage.connections).min(1.0),
                 delay: delays().sum::<Duration>() / SAMPLES as u32,
                 lasting_delay: (delays().min())
@@ -82,7 +98,11 @@ impl Node {
         let scale = groups.len() as f32 / limits.len() as f32;
         Sample {
             at: Instant::now(),
+            clients: self.client_count(),
             cpu_time,
+            process_time: worldkeep_system::process_cpu_time(),
+            wait: status.lag
+                + groups.iter().map(|it| it.hold).sum::<Duration>() / groups.len() as u32,
             frames: groups.iter().map(|it| it.frames).sum(),
             spare_hold: groups
                 .iter()

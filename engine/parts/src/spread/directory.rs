@@ -1,6 +1,7 @@
 //! What the primary knows of the nodes' players, and when and how fast it has them move.
 
 use super::lateness::{self, Lateness};
+use super::room::Room;
 use super::{Advice, PERIOD, Report, shares, survivors};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use worldkeep_sessions::Destination;
 
 const FORGOTTEN_AFTER: Duration = Duration::from_millis(2500);
 /// Two nodes are in one region if their round trips to each voter differ by less.
-const FAR: Duration = Duration::from_millis(10);
+pub(super) const FAR: Duration = Duration::from_millis(10);
 /// Moves begin when a node is off its share by this part, and go on until all are within a quarter of that.
 const TOLERANCE: f32 = 0.1;
 /// For so many periods that must have been so, while the number of all players has changed by less.
@@ -25,8 +26,10 @@ const REFILL_HALVINGS_MAX: u32 = 4;
 const SENT_PART: u32 = 8;
 /// In a period, in the whole cluster and for whatever reason but a drain. Every node applies each login.
 const MOVES_MAX: u32 = 3000;
-/// To each thread of a node that relieves a late one.
-const URGENT_MOVES_PER_THREAD: u32 = 150;
+/// The same, to get players off slow machines. That is about as many as come back from a lost node.
+const MOVES_OFF_SLOW_MAX: u32 = 8000;
+/// For each player of a slow machine, in a period.
+const ATTEMPTS_MAX: f32 = 2.0;
 /// A node that gets none of so many players, and so many more for each node of its region, is not
 /// among the clients' addresses. Behind a balancer, each finds it only by chance.
 const OFFERS_MIN: f32 = 16.0;
@@ -36,6 +39,8 @@ const PERIODS_TO_ARRIVE: u32 = 3;
 /// For so many periods such a node is then left out.
 const PERIODS_LEFT_OUT: u32 = 60;
 const DESTINATIONS_MAX: usize = 16;
+/// The players of late nodes come quickly, so they need more.
+const REFUGES_MAX: usize = 64;
 
 pub(super) struct Directory {
     imbalance_ignored: u32,
@@ -53,6 +58,9 @@ pub(super) struct Entry {
     /// The highest of the last half minute or so, since a lull is no reason to move.
     pub recent_fullness: f32,
     pub share: u32,
+    /// What it can take, while some node of its region has a limit.
+    pub share_max: f32,
+    pub known_room: Room,
     pub lateness: Lateness,
     node: Option<Peer>,
     heard_at: Moment,
@@ -62,6 +70,9 @@ pub(super) struct Entry {
     offers: f32,
     periods_waited: u32,
     has_new_arrivals: bool,
+    has_had_players: bool,
+    /// How many players are sent its way in this period, at most.
+    wanted: u32,
     /// For so many more periods, a quick refill may be what makes it late. Each time that it is, that slows down.
     pub periods_excused: u32,
     refill_halvings: u32,
@@ -71,6 +82,11 @@ pub(super) struct Entry {
 impl Entry {
     pub fn is_reached(&self) -> bool {
         self.periods_waited <= PERIODS_TO_ARRIVE
+    }
+
+    /// Whether players have shown that they can reach it.
+    pub fn is_host(&self) -> bool {
+        self.report.players > 0 || self.has_had_players && self.is_reached()
     }
 
     pub fn is_spreading(&self) -> bool {
@@ -92,11 +108,21 @@ impl Entry {
 
     /// A late node's players wait neither for logins to end nor for a drain.
     fn leavers(&self) -> u32 {
-        self.excess() * u32::from(self.is_spreading() || self.lateness.is_lasting())
+        self.excess() * u32::from(self.is_spreading() || self.needs_relief())
     }
 
-    fn needs_relief(&self) -> bool {
-        self.lateness.is_lasting() && self.excess() > 0
+    pub fn needs_relief(&self) -> bool {
+        (self.lateness.is_lasting() || self.known_room.is_overloaded()) && self.excess() > 0
+    }
+
+    /// Such a node also sends on whoever logs in.
+    fn is_shunned(&self) -> bool {
+        self.lateness.is_slow() && self.share == 0
+    }
+
+    /// Those who log in at a slow node also need somewhere to go.
+    fn urgent_room(&self) -> u32 {
+        (self.wanted.min(self.room())).max(u32::from(self.share > 0 && !self.needs_relief()))
     }
 
     fn pace(&self) -> u32 {
@@ -164,10 +190,16 @@ impl Directory {
         entry.recent_fullness = report.load.fullness.max(fading * entry.recent_fullness);
         let has_new_arrivals = report.arrivals > last.arrivals;
         entry.has_new_arrivals |= has_new_arrivals;
+        entry.has_had_players = report.is_open && (entry.has_had_players || report.players > 0);
         if has_new_arrivals || !report.is_open {
             (entry.offers, entry.periods_waited) = (0.0, 0);
         }
         last.is_open && !report.is_open && report.players > 0
+    }
+
+    /// Whether its last report should not wait for the next period.
+    pub fn has_grown_slow(&self, node: Peer) -> bool {
+        (self.nodes.get(&node)).is_some_and(|it| it.lateness.has_grown_slow(&it.report))
     }
 
     /// That of the middle player's node.
@@ -197,9 +229,13 @@ impl Directory {
         let tolerance = |share: u32| ignored.max((TOLERANCE * share as f32) as u32);
         let is_steady = (self.totals.iter()).all(|it| it.abs_diff(total) <= tolerance(total));
         let is_known = self.totals.len() == PERIODS_TO_SETTLE;
-        let mut budget = self.budget();
+        let primary = self.nodes.values().find(|it| it.is_primary);
+        let primarys_wait = (primary.and_then(|it| it.report.symptoms.0.slowness))
+            .map_or(Duration::ZERO, |it| it.recent);
+        let (has_budget, mut sent) = (self.has_budget(), 0);
         self.advise(now, |region| {
-            lateness::judge(region);
+            lateness::judge(region, ignored, primarys_wait);
+            shares::watch_room(region);
             if region.iter().any(|it| it.lateness.is_lasting()) {
                 // Moves also fail in an overload. Those who have players are worth trying regardless.
                 for entry in region.iter_mut().filter(|it| it.report.players > 0) {
@@ -225,16 +261,25 @@ impl Directory {
             region.iter_mut().for_each(|it| it.uneven_periods = periods);
             let offers_max = OFFERS_MIN + OFFERS_PER_NODE * region.len() as f32;
             wait_for_arrivals(region, offers_max);
-            budget -= send_players(region, offers_max, budget);
+            let budget = match region
+                .iter()
+                .any(|it| it.lateness.is_slow() && it.excess() > 0)
+            {
+                true => MOVES_OFF_SLOW_MAX,
+                false => MOVES_MAX,
+            };
+            if has_budget {
+                sent += send_players(region, offers_max, budget.saturating_sub(sent));
+            }
             (region.iter_mut()).for_each(|it| it.has_new_arrivals = false);
         })
     }
 
     /// If most nodes refuse calls, the world has no room, and logins would only take more of it.
-    fn budget(&self) -> u32 {
+    fn has_budget(&self) -> bool {
         let hosts = self.nodes.values().filter(|it| it.report.players > 0);
         let refusing = hosts.clone().filter(|it| it.report.is_refusing.0).count();
-        MOVES_MAX * u32::from(2 * refusing <= hosts.count())
+        2 * refusing <= hosts.count()
     }
 
     /// `plan` gets each region, and sets its shares.
@@ -247,7 +292,7 @@ impl Directory {
         if (self.lead).is_none_or(|(_, since)| now.since(since) < 3 * PERIOD / 2) {
             return Vec::new();
         }
-        let anywhere = destinations(self.nodes.values());
+        let anywhere = destinations(self.nodes.values(), Entry::room, DESTINATIONS_MAX);
         let mut regions: Vec<Vec<&mut Entry>> = Vec::new();
         for entry in self.nodes.values_mut() {
             match regions.iter_mut().find(|region| entry.is_near(region[0])) {
@@ -257,15 +302,29 @@ impl Directory {
         }
         for mut region in regions {
             plan(&mut region);
-            let near = destinations(region.iter().map(|it| &**it));
+            let all = || region.iter().map(|it| &**it);
+            let near = destinations(all(), Entry::room, DESTINATIONS_MAX);
+            let refuges = destinations(all(), Entry::urgent_room, REFUGES_MAX);
             let survivors = survivors::of_each(&region);
+            let has_shunned = region.iter().any(|it| it.is_shunned());
             for (entry, survivors) in region.into_iter().zip(survivors) {
                 entry.advice.survivors.0 = Some(survivors);
                 entry.advice.share = entry.share;
-                entry.advice.is_late = entry.needs_relief();
+                entry.advice.is_late = entry.needs_relief() || entry.is_shunned();
+                entry.advice.finding.0 = entry.lateness.finding;
+                // Leavers choose by chance, and more may log in meanwhile.
+                let is_refuge = has_shunned && entry.lateness.limit.is_none() && entry.share > 0;
+                entry.advice.spare_places.0 = entry.pace() * u32::from(is_refuge);
                 // One that comes after all shows that the node can be reached.
                 entry.advice.share += entry.report.threads * u32::from(!entry.is_reached());
-                entry.advice.destinations = others(&near, entry);
+                entry.advice.destinations = others(
+                    if entry.advice.is_late {
+                        &refuges
+                    } else {
+                        &near
+                    },
+                    entry,
+                );
                 if entry.advice.destinations.is_empty() {
                     entry.advice.destinations = others(&anywhere, entry);
                 }
@@ -295,24 +354,37 @@ fn wait_for_arrivals(region: &mut [&mut Entry], offers_max: f32) {
 /// that makes.
 fn send_players(region: &mut [&mut Entry], offers_max: f32, budget: u32) -> u32 {
     let is_urgent = (region.iter()).any(|it| it.needs_relief());
-    let relieves = |it: &Entry| is_urgent && it.report.players > 0;
+    let relieves = |it: &Entry| is_urgent && it.is_host();
     let wants = |it: &Entry| match relieves(it) {
-        true => it.room().min(URGENT_MOVES_PER_THREAD * it.report.threads),
+        true => it.room().min(it.known_room.pace(&it.report)),
         false => it.wants(offers_max),
     };
+    region.iter_mut().for_each(|it| it.wanted = wants(it));
     let wanted: u64 = region.iter().map(|it| u64::from(wants(it))).sum();
     let mut excess: u64 = region.iter().map(|it| u64::from(it.leavers())).sum();
+    // Attempts that fail are repeated within the period, as far as the others' pace leaves time for that.
+    let takers = region.iter().filter(|it| relieves(it) && it.wanted > 0);
+    let attempts = takers
+        .map(|it| it.known_room.pace(&it.report) as f32 / it.wanted as f32)
+        .fold(
+            ATTEMPTS_MAX.min(budget as f32 / excess.max(1) as f32),
+            f32::min,
+        )
+        .max(1.0);
     let mut sent = 0;
     for entry in region.iter_mut().filter(|it| it.leavers() > 0) {
         let own = u64::from(entry.leavers());
         let part = ((wanted.min(budget.into()) - sent) * own)
             .div_ceil(excess)
             .min(own) as u32;
-        entry.advice.send = match entry.lateness.is_lasting() {
+        entry.advice.send = match entry.needs_relief() {
             true => part,
             false => part.min(entry.pace().max(entry.report.players / SENT_PART)),
         };
         (sent, excess) = (sent + u64::from(entry.advice.send), excess - own);
+    }
+    for entry in region.iter_mut().filter(|it| it.is_shunned()) {
+        entry.advice.send = (entry.pace()).max((attempts * entry.advice.send as f32) as u32);
     }
     for entry in region
         .iter_mut()
@@ -330,17 +402,18 @@ fn send_players(region: &mut [&mut Entry], offers_max: f32, budget: u32) -> u32 
 }
 
 /// The open nodes with the most room.
-fn destinations<'a>(nodes: impl Iterator<Item = &'a Entry>) -> Vec<(Option<Peer>, Destination)> {
-    let mut open = Vec::from_iter(nodes.filter(|it| it.report.is_open));
-    open.sort_by_key(|it| std::cmp::Reverse(it.room()));
+fn destinations<'a>(
+    nodes: impl Iterator<Item = &'a Entry>,
+    room: fn(&Entry) -> u32,
+    count: usize,
+) -> Vec<(Option<Peer>, Destination)> {
+    let mut open = Vec::from_iter(nodes.filter(|it| it.report.is_open && !it.is_shunned()));
+    open.sort_by_key(|it| (std::cmp::Reverse(room(it)), !it.is_host()));
     let describe = |it: &Entry| {
-        let (names, room) = (it.report.names.clone(), it.room());
+        let (names, room) = (it.report.names.clone(), room(it));
         (it.node, Destination { names, room })
     };
-    open.into_iter()
-        .take(DESTINATIONS_MAX)
-        .map(describe)
-        .collect()
+    open.into_iter().take(count).map(describe).collect()
 }
 
 fn others(all: &[(Option<Peer>, Destination)], own: &Entry) -> Vec<Destination> {

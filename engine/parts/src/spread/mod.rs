@@ -6,24 +6,32 @@
 
 mod directory;
 mod lateness;
+mod room;
 mod shares;
+#[cfg(test)]
+mod slow_node_tests;
 mod survivors;
+mod symptoms;
 #[cfg(test)]
 mod tests;
 mod verdict;
 
 use crate::{Config, Mail, MailOut, ToConnectionGroup};
 use directory::Directory;
+use lateness::Finding;
+use std::collections::BTreeMap;
 use std::time::Duration;
+use symptoms::{Pings, SAMPLE_PERIOD, Samples, Symptom, Symptoms};
 use verdict::{Verdicts, Word};
-use worldkeep_cluster::{Peer, Replica, Role, VoterId};
+use worldkeep_cluster::{Peer, Replica, Role, Status, VoterId};
 use worldkeep_schema::{Codec, DecodeError, Moment, Reader};
 use worldkeep_sessions::{
     DIRECTIONS_PERIOD as PERIOD, Destination, Directions, Occupancy, Survivors,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
-/// Only fresh reports tell one late node from a stall of all.
-const LATE_REPORT_PERIOD: Duration = Duration::from_millis(200);
+/// A link that grows slow leaves its node in its region for at least this long, so that its players may leave.
+const DISTANCE_MEMORY: Duration = Duration::from_secs(600);
 
 /// A later version may add fields at the end, and variants, which are passed over.
 #[derive(Codec)]
@@ -31,9 +39,12 @@ enum Note {
     Report(Report),
     Advice(Advice),
     Word(Word),
+    /// To the primary, which answers at once with the same time.
+    Ping(u64),
+    Pong(u64),
 }
 
-/// Fields that 0.3.0 lacks. They come last, and are the default if they are missing.
+/// Fields that older releases lack. They come last, and are the default if they are missing.
 #[derive(Clone, Debug, Default)]
 struct Later<T>(T);
 
@@ -59,15 +70,25 @@ struct Report {
     players: u32,
     /// Of players from other nodes, since its start.
     arrivals: u64,
-    load: NodeLoad,
+    load: Load,
     slack: Duration,
     round_trips: Vec<(VoterId, Duration)>,
     /// Whether it has lately refused calls for lack of room.
     is_refusing: Later<bool>,
+    players_max: Later<Option<u32>>,
+    symptoms: Later<Symptoms>,
+}
+
+/// The part of a [`NodeLoad`] that every release reports.
+#[derive(Clone, Copy, Debug, Default, Codec)]
+struct Load {
+    fullness: f32,
+    delay: Duration,
+    lasting_delay: Duration,
 }
 
 /// Over the last second.
-#[derive(Clone, Copy, Debug, Default, Codec)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct NodeLoad {
     /// How much of the node's room for clients is in use, from 0 to 1.
     pub fullness: f32,
@@ -75,6 +96,10 @@ pub struct NodeLoad {
     pub delay: Duration,
     /// The shortest such time, or zero if the node is catching up.
     pub lasting_delay: Duration,
+    /// How many players it could serve in time.
+    pub players_max: Option<u32>,
+    /// Whether its own work is enough to make its timers late.
+    pub fills_its_cores: bool,
 }
 
 #[derive(Clone, Debug, Default, Codec)]
@@ -86,6 +111,10 @@ struct Advice {
     destinations: Vec<Destination>,
     /// Where its players should go if it is lost.
     survivors: Later<Option<Vec<Destination>>>,
+    /// So many more than its share may come.
+    spare_places: Later<u32>,
+    /// Why it should have fewer players than others.
+    finding: Later<Option<Finding>>,
 }
 
 pub(crate) struct Spread {
@@ -97,6 +126,15 @@ pub(crate) struct Spread {
     occupancy: Vec<Occupancy>,
     report_due: Moment,
     reported_at: Moment,
+    sampled_at: Moment,
+    sample_due: Moment,
+    slowness: Samples,
+    pings: Pings,
+    /// The shortest round trip to each voter, and when it was last seen.
+    distances: BTreeMap<VoterId, (Duration, Moment)>,
+    players_ignored: u32,
+    /// What the log last said of this node: its cause of lateness.
+    logged: Option<lateness::Cause>,
     /// Since it last began to serve.
     has_had_arrivals: bool,
     /// Empty, but on the primary.
@@ -114,6 +152,13 @@ impl Spread {
             occupancy: vec![Occupancy::default(); config.connection_groups.into()],
             report_due: Moment(0),
             reported_at: Moment(0),
+            sampled_at: Moment(0),
+            sample_due: Moment(0),
+            slowness: Samples::default(),
+            pings: Pings::default(),
+            distances: BTreeMap::new(),
+            players_ignored: config.imbalance_ignored,
+            logged: None,
             has_had_arrivals: false,
             directory: Directory::new(config.imbalance_ignored),
             verdicts: Verdicts::default(),
@@ -164,13 +209,15 @@ impl Spread {
         replica: &mut Replica,
         mail_out: &mut MailOut,
     ) -> Option<Moment> {
+        if now >= self.sample_due {
+            let window = now.since(std::mem::replace(&mut self.sampled_at, now));
+            // Uneven steps keep the pings from always meeting, or always missing, a rhythm of stalls.
+            let chance = f32::from(xxh3_64(&now.0.to_le_bytes()) as u8) / 255.0;
+            self.sample_due = now + SAMPLE_PERIOD.mul_f32(0.8 + 0.2 * chance);
+            self.sample(now, window.min(2 * SAMPLE_PERIOD), replica);
+        }
         if now >= self.report_due {
             self.report_due = now + PERIOD;
-            self.report(now, replica, mail_out);
-        } else if self.load.delay > lateness::LATE
-            && now.since(self.reported_at) >= LATE_REPORT_PERIOD
-            && !self.directory.is_leading()
-        {
             self.report(now, replica, mail_out);
         }
         let suspect = self.occupancy.iter().find_map(|it| it.suspect);
@@ -196,6 +243,78 @@ impl Spread {
         }
     }
 
+    fn symptoms(&self) -> Symptoms {
+        Symptoms {
+            slowness: (self.slowness.symptom()).filter(|_| !self.load.fills_its_cores),
+            round_trip: self.pings.round_trips.symptom(),
+        }
+    }
+
+    fn sample(&mut self, now: Moment, window: Duration, replica: &mut Replica) {
+        let status = replica.status();
+        let is_machines_fault = status.serving && !self.load.fills_its_cores;
+        let slowness = replica.stalls().mean_wait(window);
+        (self.slowness).add(slowness * u32::from(is_machines_fault));
+        let primary = status.primary.map(Peer::from).filter(|it| *it != status.id);
+        let is_watched = self.players() > self.players_ignored || self.logged.is_some();
+        match primary.filter(|_| is_watched) {
+            Some(primary) if self.pings.begin(now, primary) => {
+                replica.send_note(primary, Note::Ping(now.0).to_bytes().into())
+            }
+            Some(_) => {}
+            None => self.pings = Pings::default(),
+        }
+        // Only fresh reports tell one late node from a stall of all.
+        if now < self.report_due && lateness::is_notable(self.load.delay, &self.symptoms()) {
+            let report = self.describe(now, &status);
+            match primary {
+                Some(primary) => replica.send_note(primary, Note::Report(report).to_bytes().into()),
+                None => _ = self.note(now, status.id, report),
+            }
+        }
+    }
+
+    /// As [`Directory::note`]. A node that has grown slow ends the period early.
+    fn note(&mut self, now: Moment, from: Peer, report: Report) -> bool {
+        let needs_room = self.directory.note(now, from, report);
+        if self.directory.has_grown_slow(from) {
+            self.report_due = self.report_due.min(self.reported_at + SAMPLE_PERIOD);
+        }
+        needs_room
+    }
+
+    fn describe(&mut self, now: Moment, status: &Status) -> Report {
+        let own = (status.id, Duration::ZERO);
+        let mut round_trips = Vec::new();
+        for &(peer, round_trip) in status.round_trips.iter().chain([&own]) {
+            let Peer::Voter(voter) = peer else { continue };
+            let shortest = self.distances.entry(voter).or_insert((round_trip, now));
+            if round_trip <= shortest.0 + directory::FAR / 2 {
+                *shortest = (round_trip.min(shortest.0), now);
+            } else if now.since(shortest.1) > DISTANCE_MEMORY {
+                *shortest = (round_trip, now);
+            }
+            round_trips.push((voter, shortest.0));
+        }
+        Report {
+            names: self.names.clone(),
+            is_open: status.serving && !self.is_draining(),
+            threads: self.occupancy.len() as u32,
+            players: self.players(),
+            arrivals: self.arrivals(),
+            load: Load {
+                fullness: self.load.fullness,
+                delay: self.load.delay,
+                lasting_delay: self.load.lasting_delay,
+            },
+            slack: self.slack,
+            round_trips,
+            is_refusing: Later(self.occupancy.iter().any(|it| it.is_refusing)),
+            players_max: Later(self.load.players_max),
+            symptoms: Later(self.symptoms()),
+        }
+    }
+
     fn report(&mut self, now: Moment, replica: &mut Replica, mail_out: &mut MailOut) {
         self.reported_at = now;
         let status = replica.status();
@@ -205,22 +324,8 @@ impl Spread {
             (voter, measured.map_or(Duration::ZERO, |it| it.1))
         });
         (self.verdicts).greet(now, voters.collect());
-        let to_voter = |(peer, round_trip)| match peer {
-            Peer::Voter(voter) => Some((voter, round_trip)),
-            Peer::Edge(_) => None,
-        };
-        let round_trips = (status.round_trips.into_iter()).chain([(status.id, Duration::ZERO)]);
-        let report = Report {
-            names: self.names.clone(),
-            is_open: status.serving && !self.is_draining(),
-            threads: self.occupancy.len() as u32,
-            players: self.players(),
-            arrivals: self.arrivals(),
-            load: self.load,
-            slack: self.slack,
-            round_trips: round_trips.filter_map(to_voter).collect(),
-            is_refusing: Later(self.occupancy.iter().any(|it| it.is_refusing)),
-        };
+        let report = self.describe(now, &status);
+        tracing::debug!("load: {}", self.figures());
         if status.role == Role::Primary {
             self.directory.lead(now, status.id);
             self.directory.note(now, status.id, report);
@@ -235,6 +340,39 @@ impl Spread {
         }
     }
 
+    /// What the node is judged by, for its log.
+    fn figures(&self) -> String {
+        let (symptoms, load) = (self.symptoms(), self.load);
+        let lasting = |it: Option<Symptom>| it.map(|it| format!("{:.1?}", it.lasting));
+        let known = |it: Option<String>| it.unwrap_or_else(|| "unknown".into());
+        format!(
+            "players={} players_max={} timers={} link={} delay={:.1?}",
+            self.players(),
+            known(load.players_max.map(|it| it.to_string())),
+            known(lasting(symptoms.slowness)),
+            known(lasting(symptoms.round_trip)),
+            load.delay,
+        )
+    }
+
+    fn log_change(&mut self, advice: &Advice) {
+        let cause = advice.finding.0.map(|it| it.cause);
+        if std::mem::replace(&mut self.logged, cause) == cause {
+            return;
+        }
+        let (share, figures) = (advice.share, self.figures());
+        match advice.finding.0 {
+            Some(Finding {
+                cause,
+                figure,
+                bound,
+            }) => tracing::info!(
+                "this node is late, and keeps {share} players: cause={cause:?} figure={figure:.1?} bound={bound:.1?} {figures}"
+            ),
+            None => tracing::info!("this node takes players again: {figures}"),
+        }
+    }
+
     pub fn receive(
         &mut self,
         now: Moment,
@@ -245,7 +383,7 @@ impl Spread {
     ) {
         match Note::decode(&mut Reader::new(note)) {
             Ok(Note::Report(report)) => {
-                if self.directory.note(now, from, report) {
+                if self.note(now, from, report) {
                     let advice = self.directory.advise_for_drain(now);
                     self.hand_out(advice, replica, mail_out);
                 }
@@ -255,11 +393,20 @@ impl Spread {
                 self.hear(now, from, word, mail_out);
                 self.send_words(now, replica, mail_out);
             }
+            Ok(Note::Ping(sent_at)) => {
+                replica.send_note(from, Note::Pong(sent_at).to_bytes().into())
+            }
+            Ok(Note::Pong(sent_at)) => self.pings.end(now, from, Moment(sent_at)),
             Err(_) => {}
         }
     }
 
-    fn hand_out(&self, all: Vec<(Peer, Advice)>, replica: &mut Replica, mail_out: &mut MailOut) {
+    fn hand_out(
+        &mut self,
+        all: Vec<(Peer, Advice)>,
+        replica: &mut Replica,
+        mail_out: &mut MailOut,
+    ) {
         for (node, advice) in all {
             match node == replica.id() {
                 true => self.follow(advice, node, mail_out),
@@ -268,25 +415,32 @@ impl Spread {
         }
     }
 
-    fn follow(&self, advice: Advice, own: Peer, mail_out: &mut MailOut) {
+    fn follow(&mut self, advice: Advice, own: Peer, mail_out: &mut MailOut) {
+        self.log_change(&advice);
         let survivors = advice.survivors.0.map(|nodes| Survivors {
             own: verdict::id_of(own),
             nodes: nodes.into(),
         });
-        let mut players = self.players();
-        let mut unsent = advice.send.min(players.saturating_sub(advice.share));
+        let groups = self.occupancy.len() as u32;
+        // A node that is to be empty also asks those who come meanwhile, and again those who stay.
+        let newcomers = u32::from(advice.is_late && advice.share == 0);
+        let (players, places) = (self.players(), advice.share + advice.spare_places.0);
+        let mut unsent = match newcomers {
+            0 => advice.send.min(players.saturating_sub(advice.share)),
+            _ => advice.send,
+        };
         // A new socket goes to the connection group that has the fewest.
-        let even_share = advice.share.div_ceil(self.occupancy.len() as u32);
-        let room = advice.share.saturating_sub(players);
+        let (even_places, room) = (places.div_ceil(groups), places.saturating_sub(players));
+        let mut unasked = players + newcomers * groups;
         let destinations = Some(advice.destinations.into());
         for (group, occupancy) in (0..).zip(&self.occupancy) {
-            let part = u64::from(unsent) * u64::from(occupancy.players);
-            let send = part.div_ceil(players.max(1).into()) as u32;
-            (unsent, players) = (unsent - send, players - occupancy.players);
+            let own = occupancy.players + newcomers;
+            let send = (u64::from(unsent) * u64::from(own)).div_ceil(unasked.max(1).into()) as u32;
+            (unsent, unasked) = (unsent - send, unasked - own);
             let directions = Directions {
                 send,
                 is_late: advice.is_late,
-                take: room.min(even_share.saturating_sub(occupancy.players)),
+                take: room.min(even_places.saturating_sub(occupancy.players)),
                 destinations: Option::clone(&destinations),
                 survivors: survivors.clone(),
             };

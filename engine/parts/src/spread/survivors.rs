@@ -8,7 +8,7 @@ use worldkeep_sessions::Destination;
 
 /// That limit is so many times an even share of the players.
 const TIMES_THE_SHARE: f32 = 1.5;
-/// A node that is over it, or late, still gets this much of an even part, and stays a second choice.
+/// A node that is over it, or behind, still gets this much of an even part. A slow one is the last choice.
 const PART_MIN: f32 = 0.02;
 const SURVIVORS_MAX: usize = 16;
 /// Rooms only count against each other.
@@ -25,9 +25,10 @@ pub(super) fn of_each(region: &[&mut Entry]) -> Vec<Vec<Destination>> {
         let describe = |it: &Entry| {
             let free = TIMES_THE_SHARE * threads(it) - it.report.players as f32 / per_thread;
             let free = free * f32::from(it.lateness.limit.is_none());
+            let least = PART_MIN * f32::from(!it.lateness.is_slow());
             Destination {
                 names: it.report.names.clone(),
-                room: (EVEN_ROOM * free.max(PART_MIN)) as u32,
+                room: (EVEN_ROOM * free.max(least)) as u32,
             }
         };
         let others = region[own + 1..].iter().chain(&region[..own]);

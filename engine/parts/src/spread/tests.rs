@@ -84,11 +84,18 @@ impl Model {
             let growth = ((players + arrivals + 1.0) / node.keeps_up_with - 1.0).min(1.0);
             let lasting_delay = Duration::from_secs_f32(node.backlog * f32::from(growth >= 0.0));
             node.backlog = (node.backlog + growth).max(0.0);
-            node.report.load = NodeLoad {
+            node.report.load = Load {
                 fullness: (noise * players / room).min(1.0),
                 delay: Duration::from_secs_f32(node.backlog + 0.01 * noise),
                 lasting_delay,
             };
+            // A limit below that of its threads stays hidden from a node.
+            node.report.players_max.0 = (room < node.keeps_up_with).then_some((0.9 * room) as u32);
+            let slowness = Duration::from_millis(20) * u32::from(node.keeps_up_with < 1.0);
+            node.report.symptoms.0.slowness = Some(Symptom {
+                lasting: slowness,
+                recent: slowness,
+            });
         }
         let reports = self.nodes.iter().map(|it| it.report.clone()).collect();
         for (at, report) in (0..).zip(std::mem::replace(&mut self.last_reports, reports)) {
@@ -278,8 +285,8 @@ fn a_node_that_was_late_before_any_player_came_keeps_those_who_come() {
 fn many_late_nodes_do_not_overload_those_that_look_roomy() {
     let mut model = Model::new(&[1000; 13]);
     model.nodes[0].report.players = 0;
-    for (at, node) in model.nodes.iter_mut().enumerate().skip(1) {
-        node.keeps_up_with = if at % 3 == 0 { 200.0 } else { 1300.0 };
+    for (at, node) in model.nodes.iter_mut().enumerate() {
+        node.keeps_up_with = if at % 3 == 0 && at > 0 { 200.0 } else { 1300.0 };
     }
     for _ in 0..50 {
         let players = model.run(1);
@@ -356,11 +363,17 @@ fn a_lost_nodes_players_are_to_go_to_open_nodes_and_mostly_where_the_room_is() {
 }
 
 #[test]
-fn notes_of_0_3_0_are_understood() {
+fn notes_of_0_3_0_and_0_4_0_are_understood() {
     let advice = Note::Advice(Advice::default()).to_bytes();
     let report = Note::Report(Report::default()).to_bytes();
-    for note in [advice, report] {
-        Note::from_bytes(&note[..note.len() - 1]).map(drop).unwrap();
+    let added_to_advice = (0u32, None::<Finding>).to_bytes().len();
+    let added_to_report = (None::<u32>, Symptoms::default()).to_bytes().len();
+    for (note, added) in [(advice, added_to_advice), (report, added_to_report)] {
+        for missing in [added, added + 1] {
+            Note::from_bytes(&note[..note.len() - missing])
+                .map(drop)
+                .unwrap();
+        }
     }
 }
 
@@ -434,9 +447,7 @@ fn a_drain_makes_room_at_once_and_the_last_node_hears_that_there_is_none() {
     assert_eq!(drain(0), (vec![0, 0, 0], 0));
 }
 
-/// Expected to fail, as docs/known-issues.md says.
 #[test]
-#[should_panic(expected = "players still wait")]
 fn a_starved_nodes_players_leave_before_they_have_waited_two_seconds() {
     let mut model = Model::new(&[0, 750, 750, 750, 750]);
     model.run(10);
@@ -469,9 +480,7 @@ fn a_drain_beside_nearly_full_nodes_stalls_nobody() {
     );
 }
 
-/// Expected to fail, as docs/known-issues.md says.
 #[test]
-#[should_panic(expected = "the third late node keeps")]
 fn three_late_nodes_are_relieved_if_the_others_have_room() {
     let [of_two, of_three] = [2, 3].map(|late| {
         let mut model = Model::new(&[1000; 13]);

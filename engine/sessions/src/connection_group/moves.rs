@@ -18,6 +18,9 @@ pub const DIRECTIONS_PERIOD: Duration = Duration::from_secs(1);
 /// A client that has stayed is left alone for this long, and twice as long each further time.
 const FIRST_REST: Duration = Duration::from_secs(2);
 const REST_DOUBLINGS_MAX: u8 = 8;
+/// The same on a late node. A client that knows no other would add its handshakes to that node's work.
+const LATE_REST: Duration = Duration::from_millis(250);
+const LATE_DOUBLINGS_MAX: u8 = 5;
 const DESTINATIONS_PER_MOVE: usize = 3;
 /// A drain asks so many clients a second, unless it is given a pace.
 const DRAINED_PER_SECOND: f32 = 200.0;
@@ -89,7 +92,7 @@ pub(super) struct Mobility {
     pub arrival: MoveArrival,
     asks: u8,
     asks_in_drain: u8,
-    was_asked_while_late: bool,
+    asks_while_late: u8,
     asked_at: Moment,
 }
 
@@ -157,16 +160,19 @@ impl Moves {
         } else {
             client.asks_in_drain = 0;
             let is_late = self.directions.is_late;
-            let rest_min = match client.asks {
-                0 => Duration::ZERO,
-                _ if is_late => URGENT_REST,
-                asks => FIRST_REST * (1 << (asks - 1)),
+            client.asks_while_late *= u8::from(is_late);
+            let rest_min = match (client.asks, client.asks_while_late) {
+                (0, _) => Duration::ZERO,
+                (_, asks) if is_late => LATE_REST * (1 << asks.saturating_sub(1)),
+                (asks, _) => FIRST_REST * (1 << (asks - 1)),
             };
             let is_due =
                 self.directions.send > 0 && client.can_move && rest >= rest_min && self.spend();
             is_due.then(|| self.directions.send -= 1)?;
             client.asks = client.asks.min(REST_DOUBLINGS_MAX) + 1;
-            std::mem::replace(&mut client.was_asked_while_late, is_late) && is_late
+            client.asks_while_late =
+                (client.asks_while_late.min(LATE_DOUBLINGS_MAX) + 1) * u8::from(is_late);
+            client.asks_while_late > 1
         };
         client.asked_at = now;
         Some(Move {

@@ -175,6 +175,24 @@ fn a_late_node_asks_even_those_who_have_often_stayed_then_insists_and_takes_nobo
 }
 
 #[test]
+fn a_late_node_asks_again_within_the_period_and_then_ever_more_rarely() {
+    let mut rig = Rig::new(Config::default());
+    let peer = rig.join(mobile(1));
+    let counts = [1, 9].map(|seconds| {
+        for _ in 0..seconds {
+            rig.group.follow(Directions {
+                send: 100,
+                is_late: true,
+                ..Directions::default()
+            });
+            rig.run_ms(1000);
+        }
+        asks(&rig, peer).len()
+    });
+    assert_eq!(counts, [3, 6]);
+}
+
+#[test]
 fn a_drain_asks_then_insists_and_then_closes_but_at_once_if_there_is_nowhere_to_go() {
     for has_destination in [true, false] {
         let mut rig = Rig::new(Config::default());
