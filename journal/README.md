@@ -112,6 +112,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [A world of one voter](one-voter.md)
 - [Growing to three voters](growing-to-three.md)
 - [Moving the primary, and rationed disks](primary-placement.md)
+- [Measuring a slow machine, and taking the lead from it](slow-voters.md)
 - [A primary that lives but runs nothing](stuck-primary.md)
 - [Telling two histories apart](histories.md)
 - [Who has to prove that two logs are one history](burden-of-proof.md)

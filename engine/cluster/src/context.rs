@@ -14,7 +14,7 @@ use crate::source_failures::SourceFailures;
 use crate::wire::{self, Header, Message, Payload};
 use crate::{Config, Counters, Effect, Fatal, Lane, LinkOp, Peer, Stalls, Tuning};
 
-const SLOWNESS_WINDOW: Duration = Duration::from_secs(1);
+pub(crate) const SLOWNESS_WINDOW: Duration = Duration::from_secs(1);
 
 pub(crate) struct Context {
     /// Time during which this replica was running. A pause of the process or the machine counts

@@ -58,8 +58,11 @@ impl Stalls {
 
     /// The same without the longest stall, since one pause says nothing of the future.
     pub fn lasting_wait(&self, window: Duration) -> Duration {
-        let longest = self.lengths(window).max().unwrap_or_default();
-        self.mean_wait(window) - wait(longest, window)
+        self.mean_wait(window) - wait(self.longest(window), window)
+    }
+
+    pub(crate) fn longest(&self, window: Duration) -> Duration {
+        self.lengths(window).max().unwrap_or_default()
     }
 }
 

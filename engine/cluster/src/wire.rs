@@ -368,7 +368,7 @@ pub(crate) struct AbsenceVote {
 #[derive(Clone, Copy, Debug, Codec)]
 pub(crate) struct Checkup {
     pub sync_micros: u32,
-    /// How long a commit would take if it were the primary.
+    /// How long a commit would take if it were the primary, apart from its own stalls.
     pub commit_micros: Option<u32>,
     /// Whether a queue on its links adds to that.
     pub is_queued: bool,
@@ -379,6 +379,15 @@ pub(crate) struct Checkup {
     pub has_wide_link: bool,
     /// The least for which it would take over.
     pub asks: Gain,
+    pub machine: Trailing<MachineTimes>,
+}
+
+/// How a voter's machine has stood still in the last second, and what its disk takes apart from that.
+#[derive(Clone, Copy, Debug, Default, Codec)]
+pub(crate) struct MachineTimes {
+    pub mean_wait: Duration,
+    pub longest_stall: Duration,
+    pub sync: Duration,
 }
 
 /// How much quicker commits would be under another primary.

@@ -1,5 +1,7 @@
 //! What an operator can see of players' calls, queries, links and sign-ins.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::world::{World, eventually, options};
@@ -146,4 +148,20 @@ fn slow_runs_and_builds_of_derived_data_are_shown() {
     );
     let building = read(r#"derived_seconds_total{data="tiles::Tile"}"#, 0.001);
     read(r#"call_slowest_seconds{call="play"}"#, building);
+}
+
+#[test]
+fn a_voter_that_stands_still_at_times_counts_that_in_its_commit_time() {
+    let mut world = World::start(options());
+    let standby = (world.cluster.primary().unwrap() + 1) % 3;
+    eventually("a long commit time", || {
+        for _ in 0..12 {
+            world.cluster.pause(standby);
+            std::thread::sleep(Duration::from_millis(70));
+            world.cluster.resume(standby);
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let status = world.cluster.admin(standby).status().ok()?;
+        status.commit_seconds.filter(|seconds| *seconds > 0.05)
+    });
 }

@@ -173,7 +173,7 @@ impl Voter {
         let (term, to) = (primary.term, to.ok_or(CommandError::NoStandby)?);
         if let Some(primary) = self.phase.primary_mut() {
             primary.hand_over(cx, to);
-            self.placement.resign(cx, true);
+            self.placement.resign(cx, None);
         }
         Ok(Awaited::Successor { term, to })
     }

@@ -2,6 +2,9 @@
 //!
 //! Every running voter times its disk and its bulk connections, and tells the other two. So a standby
 //! has a figure without leading, and the primary's own is made in the same way.
+//!
+//! A voter that stands still at times pings only while it runs, so its stalls show in the others' round
+//! trips and not in its own. They are therefore taken out of all times, and each machine's are added once.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,16 +13,18 @@ use bytes::Bytes;
 use worldkeep_schema::Moment;
 
 use super::store::VoterStore;
-use crate::context::Context;
+use crate::context::{Context, SLOWNESS_WINDOW};
 use crate::roster::Seat;
-use crate::wire::{Checkup, Gain, Message, Payload};
+use crate::wire::{Checkup, Gain, MachineTimes, Message, Payload};
 use crate::{VOTERS, VoterId};
 
 pub(super) const PERIOD: Duration = Duration::from_millis(100);
 /// A checkup counts for this long.
 const CHECKUP_AGE_MAX: Duration = Duration::from_millis(350);
 /// Means are taken over about this many periods.
-const MEAN_PERIODS: u32 = 10;
+pub(super) const MEAN_PERIODS: u32 = 10;
+/// A call waits for the primary's machine when it arrives, when it has run, and when it is synced.
+pub(super) const STALLS_PER_COMMIT: u32 = 3;
 /// A round trip that is this much longer than the link has waited in a queue.
 const QUEUE_MIN: Duration = Duration::from_millis(5);
 /// A link is tested once the primary's queue has stood for so many periods, with a second of its load
@@ -31,12 +36,60 @@ const TEST_AGE_MAX: Duration = Duration::from_secs(3);
 /// A primary sends the log twice. The rest is a margin, so that equal links never pass.
 const TEST_MARGIN: f64 = 8.0;
 
+/// What a commit would wait for, with one voter as the primary.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Figures {
+    /// Its own disk, or its quicker standby's link, machine and disk if those take longer.
+    pub disks_and_links: Duration,
+    /// Its own machine.
+    pub stalls: Duration,
+    /// Its own disk alone.
+    pub sync: Duration,
+}
+
+impl Figures {
+    pub fn commit(self) -> Duration {
+        self.disks_and_links + self.stalls
+    }
+
+    /// The part that no standby could change.
+    pub fn machine(self) -> Duration {
+        self.sync + self.stalls
+    }
+
+    fn join(self, other: Self, join: impl Fn(Duration, Duration) -> Duration) -> Self {
+        Self {
+            disks_and_links: join(self.disks_and_links, other.disks_and_links),
+            stalls: join(self.stalls, other.stalls),
+            sync: join(self.sync, other.sync),
+        }
+    }
+
+    pub fn min(self, other: Self) -> Self {
+        self.join(other, Duration::min)
+    }
+
+    pub fn max(self, other: Self) -> Self {
+        self.join(other, Duration::max)
+    }
+
+    pub fn mean(all: impl ExactSizeIterator<Item = Self>) -> Self {
+        let count = all.len() as u32;
+        all.fold(Self::default(), |mean, it| {
+            mean.join(it, |mean, it| mean + it / count)
+        })
+    }
+}
+
 #[derive(Default)]
 pub(super) struct CommitTimes {
     links: [VoterTimes; VOTERS],
     next_round: Moment,
     /// The latest figure, and the mean of the recent ones. `None` while no other voter is heard.
     own: Option<(Duration, Duration)>,
+    machine: MachineTimes,
+    /// The least that the disk has kept an entry waiting in this round.
+    quickest_sync: Duration,
     is_queued: bool,
     /// The total of the log's and the inputs' bytes in each of the last rounds.
     load_bytes: VecDeque<u64>,
@@ -78,6 +131,16 @@ fn beyond_length(cx: &Context, store: &VoterStore, seat: Seat, round_trip: Durat
     round_trip.saturating_sub(length.unwrap_or_default())
 }
 
+impl Checkup {
+    /// A voter of an earlier release does not know its stalls.
+    fn machine(&self) -> MachineTimes {
+        self.machine.0.unwrap_or(MachineTimes {
+            sync: Duration::from_micros(self.sync_micros.into()),
+            ..MachineTimes::default()
+        })
+    }
+}
+
 impl CommitTimes {
     pub fn hear_checkup(&mut self, cx: &Context, from: Seat, checkup: Checkup) {
         let link = &mut self.links[from.0];
@@ -100,7 +163,9 @@ impl CommitTimes {
         let took = cx.now.since(sent_at);
         let link = &mut self.links[from.0];
         if let Some((_, allowed)) = link.test.take_if(|(test, _)| *test == sent_at) {
-            let has_passed = beyond_length(cx, store, from, took) <= allowed;
+            let theirs = link.checkup(cx).map(|it| it.machine().longest_stall);
+            let stalls = self.machine.longest_stall + theirs.unwrap_or_default();
+            let has_passed = beyond_length(cx, store, from, took) <= allowed + stalls.min(allowed);
             link.passed_test_at = has_passed.then_some(cx.now);
             // Tests use a tenth of a narrow link at most.
             link.next_test = cx.now + (9 * took).max(5 * PERIOD);
@@ -144,6 +209,7 @@ impl CommitTimes {
         let Some(own) = store.seat() else {
             return false;
         };
+        self.quickest_sync = self.quickest_sync.min(store.sync_time(cx));
         if !cx.tick(&mut self.next_round, PERIOD) {
             return false;
         }
@@ -162,6 +228,7 @@ impl CommitTimes {
                 load_bytes,
                 has_wide_link: cx.is_recent(self.links[third.0].passed_test_at, TEST_AGE_MAX),
                 asks,
+                machine: self.machine.into(),
             };
             cx.send(voter, Message::Checkup(checkup));
             if self.links[seat.0].checkup(cx).is_none() {
@@ -189,14 +256,26 @@ impl CommitTimes {
     }
 
     fn measure(&mut self, cx: &Context, store: &VoterStore, own: Seat) {
+        let (sync, longest_stall) = (store.sync_time(cx), cx.stalls.longest(SLOWNESS_WINDOW));
+        let quickest_sync = std::mem::replace(&mut self.quickest_sync, sync);
+        let own_sync = sync.saturating_sub(longest_stall).max(quickest_sync);
+        self.machine = MachineTimes {
+            mean_wait: cx.stalls.mean_wait(SLOWNESS_WINDOW),
+            longest_stall,
+            sync: own_sync,
+        };
         let with_standby = |seat: Seat| {
             let link = &self.links[seat.0];
             let (checkup, round_trip) = link.checkup(cx).zip(link.round_trip(cx))?;
-            let theirs = round_trip + Duration::from_micros(checkup.sync_micros.into());
-            Some((theirs, beyond_length(cx, store, seat, round_trip)))
+            let (machine, delay) = (
+                checkup.machine(),
+                beyond_length(cx, store, seat, round_trip),
+            );
+            let stalled = delay.min(longest_stall + machine.longest_stall);
+            let theirs = round_trip - stalled + machine.mean_wait + machine.sync;
+            Some((theirs, delay - stalled))
         };
         let best = own.others().filter_map(with_standby).min();
-        let own_sync = store.sync_time(cx);
         self.is_queued = best.is_some_and(|(theirs, queue)| queue > QUEUE_MIN && theirs > own_sync);
         self.own = best.map(|(theirs, _)| {
             let latest = theirs.max(own_sync);
@@ -205,10 +284,35 @@ impl CommitTimes {
         });
     }
 
-    /// The lower of this voter's figures, while the others give their higher, so that noise favours
-    /// the primary.
-    pub fn own(&self) -> Option<Duration> {
-        self.own.map(|(latest, mean)| latest.min(mean))
+    /// How long a commit would take under this voter, for its status.
+    pub fn own(&self, cx: &Context) -> Option<Duration> {
+        (self.own).map(|(latest, mean)| latest.min(mean) + STALLS_PER_COMMIT * cx.slowness())
+    }
+
+    /// Those of the last round.
+    pub fn own_figures(&self) -> Option<Figures> {
+        Some(Figures {
+            disks_and_links: self.own?.0,
+            stalls: STALLS_PER_COMMIT * self.machine.mean_wait,
+            sync: self.machine.sync,
+        })
+    }
+
+    /// The same, but with no stalls if that voter cannot tell its own.
+    pub fn own_figures_beside(&self, cx: &Context, seat: Seat) -> Option<Figures> {
+        let tells_stalls = self.links[seat.0].checkup(cx)?.machine.0.is_some();
+        let mut figures = self.own_figures()?;
+        figures.stalls *= u32::from(tells_stalls);
+        Some(figures)
+    }
+
+    pub fn figures_of(&self, cx: &Context, seat: Seat) -> Option<Figures> {
+        let machine = self.links[seat.0].checkup(cx)?.machine();
+        Some(Figures {
+            disks_and_links: self.of(cx, seat)?,
+            stalls: STALLS_PER_COMMIT * machine.mean_wait,
+            sync: machine.sync,
+        })
     }
 
     /// `None` if that voter is not heard, or has no standby.

@@ -12,6 +12,7 @@ mod clean_stop;
 mod clocks;
 mod commands;
 mod commit_times;
+mod comparison;
 mod consensus;
 mod consent;
 mod copier;

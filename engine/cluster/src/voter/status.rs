@@ -112,7 +112,7 @@ impl Voter {
             disk_low: self.store.disk_low,
             disks_full: consensus.is_some_and(Consensus::disks_full),
             sync_gap: self.store.sync_gap(cx),
-            commit_time: consensus.and(self.commit_times.own()),
+            commit_time: consensus.and(self.commit_times.own(cx)),
             clock_error_micros: self.clocks.error_micros(cx.clock()),
             voters: self
                 .membership

@@ -32,6 +32,7 @@ mod rollbacks;
 mod seats;
 mod siblings;
 mod slow_sources;
+mod slow_voters;
 mod sound_disks;
 mod spare;
 mod stalls;

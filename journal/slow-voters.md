@@ -1,0 +1,66 @@
+# Measuring a slow machine, and taking the lead from it
+
+## The problem
+
+On separate machines, the primary lost up to 5 of its 8 cores to its host and never handed over, while one standby had nearly all of its own. On one machine, the lead
+[stayed with a starved voter or went to one](bugs/the-lead-stays-with-a-starved-voter.md), and [stayed with a disk that hung for most of the time](bugs/a-stuttering-disk-keeps-the-lead.md).
+The [commit times](primary-placement.md) that voters compared had no term for a machine that stands still, and charged its stalls to its neighbours.
+
+## The measure
+
+Slowness is the mean time that work arriving at a random moment waits for the machine. That is the sum of each stall's square, halved, over the window. It is a time, so it adds to a sync or a round trip.
+A share of time would rate 3 ms of every 5 the same as 300 of every 500.
+
+| Option | Result |
+| --- | --- |
+| Time each ping from when it was due | Only reasoned about. It gives ten samples a second, in step with any rhythm that divides 100 ms, and edges have no such pings. |
+| The lateness of the replica's own timers | Only reasoned about. An idle replica sleeps for 50 ms, and a busy one is late by its own work. |
+| Stolen time from `/proc/stat` | Only reasoned about. It misses a cgroup's quota and a stopped process, and says nothing of lengths. |
+| A thread that only sleeps for 5 ms | Chosen. A process that is stopped for 30 ms of every 50 should read about 9 ms, and read 9.11 and 9.16. |
+
+A host may withhold only some of a machine's CPUs, so the thread moves to the next one every 40 ms. No host at hand could be made to do that, so this part is untested.
+The thread costs 200 wake-ups a second. The simulators leave it out, and tell the replica of each pause.
+
+With CPUs of its own, a node read under 0.1 ms. On 32 cores at a load of 130, the median was 1 to 3 ms and the p99 15 to 40 ms. So no fixed threshold tells a sick machine from a busy one, and the lead goes only by comparisons.
+
+## The figure
+
+A voter's figure is the longer of its own sync and its quicker standby's time, plus three times its own slowness. Stalls are first taken out of round trips and syncs, down to the link's length and the round's quickest sync.
+Without those floors, one hiccup a second would hide a disk that is always slow.
+
+The factor of three is a judgement. In the harness, a primary's stalls raised the mean of a call by about twice its slowness, and the p99 by three to fifteen times.
+But the harness gives the writer no work, while a real writer that stands still for 60% of the time also has 40% of its capacity.
+
+A move needed the figure to halve. With syncs of 70, 45 and 1 ms, no move does that. So a standby whose own machine is twice as good now needs to gain only an eighth.
+That cannot go round in a circle, because it orders the machines.
+
+## Comparing noisy figures
+
+The primary counts with the better of its last figure and its last second, and a standby with the worst of those and its last 5 s.
+
+Evidence used to drain twice as fast as it grew. These are the rates that were tried, on disks that hang in the harness:
+
+| A good moment takes away | 1.4 s of every 2.4 | 1 s of every 2 |
+| --- | --- | --- |
+| Twice its length | No move | No move |
+| Two thirds | Over 7 s in one run of two | Not reached in every run |
+| Half | Under 7 s | Over 12 s in one run of two |
+| A third, which was chosen | Under 7 s | Under 12 s |
+
+An older test demands that five stalls within 15 s move nothing, which bounds that rate. So rarer stalls have a slower rule: the primary's fifth worst of eight spans of 5 s must be twice the standby's worst.
+
+The general test first compared mean times. One run of 30 then missed its bound: the lead stayed on a disk of 51 ms, with a mean of 84 ms against 35 under a starved voter. By the p99, which is what the benchmarks score,
+that is 143 against 98. The test now goes by the p99, and that run still does not move.
+
+## What it does not see
+
+Busy programs that share the primary's CPUs hardly delay a thread that only sleeps, since Linux prefers such a thread. That is a [known issue](../docs/known-issues.md#a-node-is-short-of-cpu-time-or-bandwidth).
+With 8,000 players and 24 busy loops on the primary's two CPUs, the p99 went from about 30 ms to 56, 87, 66 and 59 in four runs, and the lead stayed.
+
+| Option | Result |
+| --- | --- |
+| The sleeping thread | It waited 0.25 ms, by the kernel's count. |
+| The same at a low priority | A script read 1.3 ms beside 16 loops on one CPU, as it did at an ordinary priority. On a machine that was merely busy it read up to 36 ms. |
+| The waits of the writer's and the replica's threads | They were 6.0 and 3.9 ms, against 0.04 and 0.33 on a standby. But a standby's threads have little to do, so where all voters share busy CPUs, the primary would always look worst. |
+
+The last could work if it counted only beside a standby whose CPUs have idle time. That was not built.
