@@ -59,6 +59,8 @@ pub(super) struct Standby {
     pub fit_at: Option<Moment>,
     /// It is fit all the same, or it could lose its seat, and a sick primary could find no successor.
     pub is_compiling: bool,
+    /// Whether its machine and disk take much longer than the other standby's.
+    pub is_slower: bool,
     /// What it wants echoed with word of the primary's syncs.
     pub challenge: Option<u64>,
     /// The highest commit index that it was sent, or could work out.
@@ -232,7 +234,8 @@ impl Primary {
 
     /// Orders standbys that are equally well by how soon they would run calls.
     pub fn promptness(&self, seat: Seat, raft_core: &RaftCore) -> impl Ord + use<> {
-        (!self.standbys[seat.0].is_compiling, raft_core.matched(seat))
+        let it = &self.standbys[seat.0];
+        (!it.is_compiling, !it.is_slower, raft_core.matched(seat))
     }
 
     /// The fit standby that would run calls soonest.

@@ -309,6 +309,22 @@ fn ordered_hand_overs_do_not_make_the_voters_decline_the_lead_for_longer() {
 }
 
 #[test]
+fn a_hand_over_that_names_no_successor_passes_over_a_starved_standby() {
+    for seed in seeds(0..12) {
+        let (mut sicknesses, healthy) = ([Sickness::default(); 3], 1 + seed as usize % 2);
+        sicknesses[3 - healthy] = Sickness::starved(30, 20);
+        let mut run = Run::sick(seed, sicknesses);
+        run.play(ms(1_500));
+        run.cluster.run(ms(100));
+        (run.cluster
+            .command(run.voters[0], Command::HandOver { to: None }))
+        .unwrap();
+        run.play(ms(200));
+        assert_eq!(run.leading_place(), Some(healthy), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_move_holds_calls_up_only_briefly() {
     for seed in seeds(0..8) {
         let well = Sickness::default();
