@@ -4,6 +4,7 @@
 //! it on. Only fresh word of a node that is busy applying can hold the writer back. So a node that
 //! is idle, cut off, paused or stuck delays no other, and one with no clients is never heard of.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use worldkeep_schema::Moment;
 
 use crate::apply_gate::ApplyGate;
 use crate::context::Context;
-use crate::wire::{Message, Progress};
+use crate::wire::{Message, Progress, ProgressList};
 use crate::{ApplyProgress, Effect, Peer};
 
 /// A node is busy for this long after it last had entries to apply. It then reports this seldom.
@@ -26,8 +27,9 @@ const COMMON_SILENCE_MAX: Duration = Duration::from_millis(500);
 pub(crate) struct ProgressReporter {
     /// Only while this node has clients. With it is when committed state is next due to renew it.
     lease: Option<(u64, Moment)>,
+    clients: u32,
     is_busy: bool,
-    waiting: Vec<Progress>,
+    waiting: ProgressList,
     waiting_since: Moment,
     /// What this node last said that it had applied, and when.
     told: (u64, Moment),
@@ -42,15 +44,25 @@ impl ProgressReporter {
         self.lease = lease;
     }
 
+    pub fn set_clients(&mut self, clients: u32) {
+        self.clients = clients;
+    }
+
     pub fn has_clients(&self) -> bool {
         self.lease.is_some()
     }
 
-    pub fn push(&mut self, cx: &Context, progress: impl IntoIterator<Item = Progress>) {
+    pub fn push(&mut self, cx: &Context, list: ProgressList) {
+        for (progress, clients) in list.with_clients() {
+            self.waiting(cx).push(progress, clients);
+        }
+    }
+
+    fn waiting(&mut self, cx: &Context) -> &mut ProgressList {
         if self.waiting.is_empty() {
             self.waiting_since = cx.now;
         }
-        self.waiting.extend(progress);
+        &mut self.waiting
     }
 
     /// Entries are coming, though none may be whole yet.
@@ -89,11 +101,12 @@ impl ProgressReporter {
                 is_busy,
                 round_trip_micros: 0,
             };
-            self.push(cx, [progress]);
+            let clients = self.clients.max(1);
+            self.waiting(cx).push(progress, clients);
         }
     }
 
-    pub fn take(&mut self) -> Vec<Progress> {
+    pub fn take(&mut self) -> ProgressList {
         std::mem::take(&mut self.waiting)
     }
 
@@ -102,15 +115,19 @@ impl ProgressReporter {
     }
 
     /// Takes what waits, if a packet is leaving anyway or it has waited long enough.
-    pub fn take_due(&mut self, cx: &mut Context, is_packet_leaving: bool) -> Vec<Progress> {
+    pub fn take_due(&mut self, cx: &mut Context, is_packet_leaving: bool) -> ProgressList {
         let is_due = is_packet_leaving || self.is_due(cx);
-        if is_due { self.take() } else { Vec::new() }
+        if is_due {
+            self.take()
+        } else {
+            ProgressList::default()
+        }
     }
 }
 
-pub(crate) fn send_progress(cx: &mut Context, to: Peer, mut all: Vec<Progress>) {
+pub(crate) fn send_progress(cx: &mut Context, to: Peer, mut all: ProgressList) {
     let hop = cx.peers.round_trip(to).unwrap_or_default().as_micros() as u64;
-    for progress in &mut all {
+    for progress in &mut all.each {
         progress.round_trip_micros = progress.round_trip_micros.saturating_add(hop);
     }
     cx.send(to, Message::Progress(all));
@@ -119,8 +136,8 @@ pub(crate) fn send_progress(cx: &mut Context, to: Peer, mut all: Vec<Progress>) 
 /// The primary's view of all nodes with clients.
 #[derive(Default)]
 pub(crate) struct ProgressTally {
-    /// The latest word of each, by its lease, and when it came.
-    nodes: BTreeMap<u64, (Progress, Moment)>,
+    /// The latest word of each, by its lease.
+    nodes: BTreeMap<u64, Word>,
     /// The slowest node that is waited for, unless all of those keep up.
     applied: Option<u64>,
     round_trip: Duration,
@@ -129,16 +146,28 @@ pub(crate) struct ProgressTally {
     told: Option<ApplyProgress>,
 }
 
+struct Word {
+    progress: Progress,
+    /// Zero if unknown.
+    clients: u32,
+    at: Moment,
+}
+
 impl ProgressTally {
-    pub fn advance(&mut self, cx: &mut Context, news: Vec<Progress>, durable: u64) {
+    pub fn advance(&mut self, cx: &mut Context, news: ProgressList, durable: u64) {
         if !news.is_empty() {
             self.next_count = cx.now;
         }
-        for progress in news {
+        for (progress, clients) in news.with_clients() {
             // The slower of an edge's two ways brings old news.
             let known = self.nodes.get(&progress.lease);
-            if known.is_none_or(|(known, _)| known.applied <= progress.applied) {
-                self.nodes.insert(progress.lease, (progress, cx.now));
+            if known.is_none_or(|known| known.progress.applied <= progress.applied) {
+                let word = Word {
+                    progress,
+                    clients,
+                    at: cx.now,
+                };
+                self.nodes.insert(progress.lease, word);
             }
         }
         if !self.nodes.is_empty() && cx.tick(&mut self.next_count, REPORT_PERIOD / 2) {
@@ -158,24 +187,37 @@ impl ProgressTally {
     }
 
     fn count(&mut self, cx: &Context) {
-        (self.nodes).retain(|_, (_, at)| cx.is_recent(Some(*at), cx.tuning.roll_call_period()));
-        let left_out = match self.nodes.len() {
-            0 | 1 => 0,
-            nodes => (nodes / 4).max(1),
-        };
+        (self.nodes).retain(|_, it| cx.is_recent(Some(it.at), cx.tuning.roll_call_period()));
+        // While an earlier release reports or passes word on, all nodes weigh the same.
+        let are_known = self.nodes.values().all(|it| it.clients > 0);
+        let weight = |word: &Word| u64::from(if are_known { word.clients } else { 1 });
+        let total = self.nodes.values().map(weight).sum();
         let slowest_heard_within = |time| {
             let busy = (self.nodes.values())
-                .filter(|(progress, at)| progress.is_busy && cx.is_recent(Some(*at), time));
-            let mut indexes = Vec::from_iter(busy.map(|(progress, _)| progress.applied));
-            indexes.sort_unstable();
-            indexes.get(left_out).copied()
+                .filter(|it| it.progress.is_busy && cx.is_recent(Some(it.at), time));
+            worst_waited_for(busy.map(|it| (it.progress.applied, weight(it))), total)
         };
         self.applied = slowest_heard_within(3 * REPORT_PERIOD)
             .or_else(|| slowest_heard_within(COMMON_SILENCE_MAX));
-        let all = self.nodes.values();
-        let mut paths = Vec::from_iter(all.map(|(progress, _)| progress.round_trip_micros));
-        paths.sort_unstable();
-        let longest = paths.iter().rev().nth(left_out);
-        self.round_trip = Duration::from_micros(longest.copied().unwrap_or(0));
+        let paths =
+            (self.nodes.values()).map(|it| (Reverse(it.progress.round_trip_micros), weight(it)));
+        let longest = worst_waited_for(paths, total);
+        self.round_trip = Duration::from_micros(longest.map_or(0, |it| it.0));
     }
+}
+
+/// The least figure among the nodes that are waited for, given each with its share of `total` clients.
+///
+/// The worst are left out while they have a quarter of the clients at most. So is one node, with any
+/// that are nearly empty, unless most clients would then be left behind.
+fn worst_waited_for<T: Ord>(nodes: impl Iterator<Item = (T, u64)>, total: u64) -> Option<T> {
+    let mut nodes = Vec::from_iter(nodes);
+    nodes.sort_unstable();
+    let (mut sum, mut largest) = (0, 0);
+    let first_waited_for = nodes.into_iter().find(|(_, clients)| {
+        (sum, largest) = (sum + clients, largest.max(*clients));
+        let is_one_node = 16 * (sum - largest) <= total && 4 * sum <= 3 * total;
+        4 * sum > total && !is_one_node
+    });
+    first_waited_for.map(|(figure, _)| figure)
 }

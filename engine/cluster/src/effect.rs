@@ -79,6 +79,8 @@ pub enum Event {
     /// The lease that this node's sessions are under, while it has clients, and when committed state is
     /// next due to renew it. Only such a node is waited for. A replica starts out with none.
     Lease(Option<(u64, Moment)>),
+    /// How many clients this node has. The more it has, the more it is waited for.
+    Clients(u32),
     /// A migration has freed or prepared this much memory, which a replay of the log would fill again.
     Freed(u64),
     /// Whether the writer has yet to compile the world's module. A voter starts out so.

@@ -28,7 +28,8 @@ use crate::wire_position::WirePosition;
 use crate::{EdgeId, Lane, Peer, Place, ProgramLevels, VoterId};
 pub(crate) use encoding::{decode, decode_entries, decode_level, encode};
 pub(crate) use feed::{
-    BundleLabel, Calls, Condition, EdgeReport, LogExtent, Offer, Progress, SourceStatus,
+    BundleLabel, Calls, Condition, EdgeReport, LogExtent, Offer, Progress, ProgressList,
+    SourceStatus,
 };
 pub(crate) use trailing::Trailing;
 
@@ -111,7 +112,7 @@ pub(crate) enum Message {
     /// Payload: inputs, from the edge and those below it.
     Report(EdgeReport),
     /// On its way to the primary, from an edge or a standby.
-    Progress(Vec<Progress>),
+    Progress(ProgressList),
     /// The source feeds too many edges, and names one of them that could feed this one.
     Redirect {
         to: EdgeId,

@@ -277,6 +277,8 @@ impl Part for CommittedPart {
         if self.lease != self.committed.lease() {
             self.lease = self.committed.lease();
             mail_out.push(Event::Lease(self.lease).into());
+            let clients = self.committed.status().sessions.try_into();
+            mail_out.push(Event::Clients(clients.unwrap_or(u32::MAX)).into());
         }
         let can_go_on = self.stepping_since.is_some()
             || !(self.waiting.is_empty() || self.committed.is_backlogged());

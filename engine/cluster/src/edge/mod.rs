@@ -193,6 +193,7 @@ impl Edge {
             Event::Reached(watermark) => self.gate.reached(watermark),
             Event::FormatLevel(level) => cx.format_level = level,
             Event::Lease(lease) => self.reporter.set_lease(lease),
+            Event::Clients(clients) => self.reporter.set_clients(clients),
             Event::Command { token, .. } => {
                 cx.emit(Effect::Reply {
                     token,

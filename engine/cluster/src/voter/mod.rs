@@ -315,6 +315,7 @@ impl Voter {
             Event::Compiling(is_compiling) => self.is_compiling = is_compiling,
             Event::FormatLevel(level) => self.store.raise_format_level(cx, level),
             Event::Lease(lease) => self.reporter.set_lease(lease),
+            Event::Clients(clients) => self.reporter.set_clients(clients),
             Event::Command { token, command } => self.command(cx, token, command),
             Event::LinkUp(Peer::Edge(_))
             | Event::Message { .. }

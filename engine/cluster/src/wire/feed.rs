@@ -148,3 +148,27 @@ pub(crate) struct Progress {
     /// The sum over the links that this has crossed.
     pub round_trip_micros: u64,
 }
+
+/// The progress of several nodes.
+#[derive(Clone, Debug, Default, Codec)]
+pub(crate) struct ProgressList {
+    pub each: Vec<Progress>,
+    /// How many clients each of them has. Zero is unknown.
+    pub clients: Trailing<Vec<u32>>,
+}
+
+impl ProgressList {
+    pub fn is_empty(&self) -> bool {
+        self.each.is_empty()
+    }
+
+    pub fn push(&mut self, progress: Progress, clients: u32) {
+        self.each.push(progress);
+        self.clients.0.get_or_insert_default().push(clients);
+    }
+
+    pub fn with_clients(&self) -> impl Iterator<Item = (Progress, u32)> {
+        let clients = self.clients.0.iter().flatten().copied();
+        (self.each.iter().copied()).zip(clients.chain(std::iter::repeat(0)))
+    }
+}

@@ -155,6 +155,35 @@ fn the_writer_hears_what_three_quarters_of_the_nodes_with_clients_have_applied()
 }
 
 #[test]
+fn the_writer_waits_for_nodes_by_how_many_clients_they_have() {
+    // The clients of the slow nodes and of the others, and whether that must hold the writer.
+    let cases: [(&[u32], &[u32], bool); 6] = [
+        (&[1, 1], &[1, 2_000, 2_000, 2_000], false),
+        (&[1, 40, 2_000], &[2_000, 2_000], false),
+        (&[2_000], &[1_500], false),
+        (&[2_000, 2_000], &[1, 1, 1, 1, 1, 2_000], true),
+        (&[2_000], &[1, 1], true),
+        (&[900, 900], &[2_000, 2_000, 2_000], false),
+    ];
+    for (slow, quick, holds) in cases {
+        let mut cluster = Cluster::new(4, deep_tree(), (slow.len() + quick.len()) as u32);
+        let edges = cluster.edges();
+        give_clients(&mut cluster, &edges);
+        for (edge, clients) in edges.iter().zip([slow, quick].concat()) {
+            cluster.inject(*edge, Event::Clients(clients));
+        }
+        cluster.run_loaded(ms(2_000));
+        stall_apps(&mut cluster, &edges[..slow.len()], ms(400));
+        cluster.run_loaded(ms(300));
+        let ahead = entries_ahead(&mut cluster);
+        assert!(
+            if holds { ahead > 100 } else { ahead < 15 },
+            "{slow:?}: {ahead}"
+        );
+    }
+}
+
+#[test]
 fn voters_with_clients_are_waited_for_like_edges() {
     let mut cluster = Cluster::new(5, Tuning::default(), 0);
     give_clients(&mut cluster, &VOTERS);
