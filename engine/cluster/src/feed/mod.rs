@@ -32,6 +32,8 @@ const BAND: Duration = Duration::from_millis(10);
 const RELAY_SLOWNESS_MAX: Duration = Duration::from_micros(1_250);
 /// Over a shorter time, one of two equally slow machines would often seem twice as slow.
 const SLOWNESS_WINDOW: Duration = Duration::from_secs(2);
+/// Where all machines are slow by turns, one good moment of the primary's is to draw no edges.
+const PRIMARYS_WINDOW: Duration = Duration::from_secs(10);
 
 pub(crate) fn micros(duration: Duration) -> u32 {
     duration.as_micros().try_into().unwrap_or(u32::MAX)
@@ -210,7 +212,11 @@ impl Feed {
     ) {
         if !cx.is_recent(self.slowness_taken_at, cx.tuning.heartbeat) {
             self.slowness_taken_at = Some(cx.now);
-            cx.peers.own_slowness = cx.stalls.lasting_wait(SLOWNESS_WINDOW);
+            let slowness = |window| cx.stalls.lasting_wait(window);
+            let longer = source_status
+                .is_last_resort
+                .then(|| slowness(PRIMARYS_WINDOW));
+            cx.peers.own_slowness = slowness(SLOWNESS_WINDOW).max(longer.unwrap_or_default());
         }
         if self.children.is_empty() {
             return;

@@ -304,6 +304,19 @@ fn nothing_moves_where_no_source_is_better() {
     }
 }
 
+#[test]
+fn the_primary_draws_no_edges_where_all_voters_are_slow_by_turns() {
+    let mut world = World::new(90, 3);
+    world.starve(&[1, 2, 3], (12, 8));
+    world.play(ms(10_000));
+    for turn in 0..6 {
+        world.cure();
+        let starved = Vec::from_iter((1..=3).filter(|voter| *voter != 1 + turn % 3));
+        world.starve(&starved, (12, 8));
+        assert_eq!(world.play(ms(3_000)).most_on_primary, 0, "turn {turn}");
+    }
+}
+
 type Sickness = (String, Box<dyn Fn(&mut World)>);
 
 fn sicknesses() -> Vec<Sickness> {
