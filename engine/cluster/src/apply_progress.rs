@@ -3,6 +3,9 @@
 //! Each such node sends its progress up the way that its calls take, and those on the way only pass
 //! it on. Only fresh word of a node that is busy applying can hold the writer back. So a node that
 //! is idle, cut off, paused or stuck delays no other, and one with no clients is never heard of.
+//!
+//! A writer that waits for nobody would outrun a node that has lost its clients and is catching up.
+//! So while no node has clients, it goes at half the pace of such a node.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -27,6 +30,8 @@ const COMMON_SILENCE_MAX: Duration = Duration::from_millis(500);
 pub(crate) struct ProgressReporter {
     /// Only while this node has clients. With it is when committed state is next due to renew it.
     lease: Option<(u64, Moment)>,
+    /// The lease that it had when it last served.
+    served_under: Option<u64>,
     clients: u32,
     is_busy: bool,
     waiting: ProgressList,
@@ -56,6 +61,9 @@ impl ProgressReporter {
         for (progress, clients) in list.with_clients() {
             self.waiting(cx).push(progress, clients);
         }
+        for progress in list.returning() {
+            self.waiting(cx).push_returning(progress);
+        }
     }
 
     fn waiting(&mut self, cx: &Context) -> &mut ProgressList {
@@ -84,7 +92,10 @@ impl ProgressReporter {
         if has_moved || applied >= durable {
             self.moved_at = cx.now;
         }
-        let Some((lease, renewal_due)) = self.lease.filter(|_| gate.is_serving()) else {
+        if gate.is_serving() {
+            self.served_under = self.lease.map(|(lease, _)| lease);
+        }
+        let Some(lease) = self.served_under else {
             return;
         };
         let is_busy = (applied < durable || cx.now.since(self.fed.1) < BUSY_FOR)
@@ -92,7 +103,10 @@ impl ProgressReporter {
         let period = if is_busy { REPORT_PERIOD } else { BUSY_FOR };
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
         // Any word renews the lease, which a node whose committed state hangs is to lose.
-        let is_alive = is_busy || cx.now <= renewal_due;
+        let is_alive = is_busy
+            || self
+                .lease
+                .is_some_and(|(_, renewal_due)| cx.now <= renewal_due);
         if has_moved || is_busy != was_busy || (is_alive && cx.is_due(self.told.1 + period)) {
             self.told = (applied, cx.now);
             let progress = Progress {
@@ -102,7 +116,10 @@ impl ProgressReporter {
                 round_trip_micros: 0,
             };
             let clients = self.clients.max(1);
-            self.waiting(cx).push(progress, clients);
+            match gate.is_serving() {
+                true => self.waiting(cx).push(progress, clients),
+                false => self.waiting(cx).push_returning(progress),
+            }
         }
     }
 
@@ -138,6 +155,8 @@ pub(crate) fn send_progress(cx: &mut Context, to: Peer, mut all: ProgressList) {
 pub(crate) struct ProgressTally {
     /// The latest word of each, by its lease.
     nodes: BTreeMap<u64, Word>,
+    /// By lease, and only while there are no `nodes`.
+    returning: BTreeMap<u64, Returning>,
     /// The slowest node that is waited for, unless all of those keep up.
     applied: Option<u64>,
     round_trip: Duration,
@@ -151,6 +170,22 @@ struct Word {
     /// Zero if unknown.
     clients: u32,
     at: Moment,
+}
+
+/// A node that is catching up.
+struct Returning {
+    /// How far the log was durable, and how far the node had applied it, when it was first heard.
+    began: (u64, u64),
+    applied: u64,
+    at: Moment,
+}
+
+impl Returning {
+    /// What the writer is to take for applied.
+    fn allows(&self) -> u64 {
+        let (durable, applied) = self.began;
+        (durable.saturating_add(self.applied.saturating_sub(applied) / 2)).max(self.applied)
+    }
 }
 
 impl ProgressTally {
@@ -177,13 +212,32 @@ impl ProgressTally {
         {
             cx.emit(Effect::Heard(self.nodes.keys().copied().collect()));
         }
+        let applied = (self.pace_of_returning(cx, &news, durable)).or(self.applied);
         let apply_progress = ApplyProgress {
-            index: self.applied.map_or(durable, |index| index.min(durable)),
+            index: applied.map_or(durable, |index| index.min(durable)),
             round_trip: self.round_trip,
         };
         if self.told.replace(apply_progress) != Some(apply_progress) {
             cx.emit(Effect::Applied(apply_progress));
         }
+    }
+
+    fn pace_of_returning(
+        &mut self,
+        cx: &Context,
+        news: &ProgressList,
+        durable: u64,
+    ) -> Option<u64> {
+        for progress in news.returning().filter(|it| it.is_busy) {
+            let (applied, at) = (progress.applied, cx.now);
+            let began = (durable, applied);
+            let node =
+                (self.returning.entry(progress.lease)).or_insert(Returning { began, applied, at });
+            (node.applied, node.at) = (node.applied.max(applied), at);
+        }
+        (self.returning)
+            .retain(|_, it| self.nodes.is_empty() && cx.is_recent(Some(it.at), COMMON_SILENCE_MAX));
+        self.returning.values().map(Returning::allows).max()
     }
 
     fn count(&mut self, cx: &Context) {

@@ -155,16 +155,28 @@ pub(crate) struct ProgressList {
     pub each: Vec<Progress>,
     /// How many clients each of them has. Zero is unknown.
     pub clients: Trailing<Vec<u32>>,
+    /// Of nodes that lost their clients when they stopped serving, and are catching up. It renews no lease.
+    pub returning: Trailing<Vec<Progress>>,
 }
 
 impl ProgressList {
     pub fn is_empty(&self) -> bool {
-        self.each.is_empty()
+        self.each.is_empty() && self.returning().next().is_none()
     }
 
     pub fn push(&mut self, progress: Progress, clients: u32) {
         self.each.push(progress);
         self.clients.0.get_or_insert_default().push(clients);
+    }
+
+    pub fn push_returning(&mut self, progress: Progress) {
+        // No field can be missing before one that is there.
+        self.clients.0.get_or_insert_default();
+        self.returning.0.get_or_insert_default().push(progress);
+    }
+
+    pub fn returning(&self) -> impl Iterator<Item = Progress> {
+        self.returning.0.iter().flatten().copied()
     }
 
     pub fn with_clients(&self) -> impl Iterator<Item = (Progress, u32)> {

@@ -11,8 +11,8 @@ use crate::links::{give_clients, import};
 use crate::losses::{
     accept_loss, assert_waits_for_operator, copies, empty, restart_all, restart_from,
 };
-use crate::one_voter::world_of_one;
 use crate::restarts::with_old_disks;
+use crate::returning_edges::{commit_without_a_pause, slow_edge_that_was_cut_off};
 use crate::rollbacks::{restart_voters_on_new_links, snapshot_all};
 
 /// The referee must be as old as the disks, or it would object first.
@@ -87,36 +87,13 @@ fn a_restarted_voter_replays_tiny_entries_a_part_at_a_time() {
     assert!(released < 5_000, "it is given its whole log at once");
 }
 
-/// Commits as fast as the nodes with clients allow, as a timer does that has much to catch up on.
-/// Returns for how long the edge served meanwhile.
-fn commit_without_a_pause(cluster: &mut Cluster, seconds: u32) -> Duration {
-    let mut served = Duration::ZERO;
-    for _ in 0..seconds * 200 {
-        let applied = cluster.process(1).apply_progress.unwrap().index;
-        if cluster.status(1).durable < applied + 8 {
-            cluster.submit(1, 2_000);
-        }
-        cluster.run(ms(5));
-        served += ms(5) * cluster.is_serving(FIRST_EDGE).into();
-    }
-    served
-}
-
-/// The writer waits only for nodes that serve, and this one cannot until it has caught up.
+/// Waiting for the edge would hold up the voter's own players.
 #[test]
 #[should_panic(expected = "the edge stays behind")]
-fn a_slow_edge_comes_back_while_the_writer_always_has_work() {
-    let mut cluster = world_of_one(1, Tuning::default(), 1);
-    cluster.network.narrow_nodes.insert(FIRST_EDGE, 200_000);
-    give_clients(&mut cluster, &[FIRST_EDGE]);
-    assert_eq!(commit_without_a_pause(&mut cluster, 10), ms(10_000));
-    cluster.isolate(FIRST_EDGE);
-    commit_without_a_pause(&mut cluster, 5);
-    cluster.network.cuts.clear();
+fn a_slow_edge_comes_back_while_other_nodes_players_keep_the_writer_busy() {
+    let mut cluster = slow_edge_that_was_cut_off();
+    give_clients(&mut cluster, &[1]);
     let served = commit_without_a_pause(&mut cluster, 60);
-    cluster.run_until(ms(120_000), "it serves in a quiet world", |cluster| {
-        cluster.is_serving(FIRST_EDGE)
-    });
     assert!(served >= ms(30_000), "the edge stays behind: {served:?}");
 }
 

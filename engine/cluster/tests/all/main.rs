@@ -28,6 +28,7 @@ mod promotion;
 mod read_errors;
 mod readiness;
 mod restarts;
+mod returning_edges;
 mod rollbacks;
 mod seats;
 mod siblings;
