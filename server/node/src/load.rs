@@ -14,6 +14,8 @@ use crate::{clock, process};
 const SAMPLE_PERIOD: Duration = Duration::from_millis(137);
 /// Each report is of the samples of about the last second.
 const SAMPLES: usize = 8;
+/// A delay that has shrunk by more than this part shows a node that is catching up.
+const WAVERING: f32 = 0.2;
 /// A process that uses this part of its cores makes its own threads wait.
 const CORES_FILLED: f32 = 0.75;
 
@@ -50,23 +52,24 @@ impl Node {
                 network_max: last.network_max,
             };
             *self.headroom.lock().expect("a panic ends the process") = usage.headroom();
-            let delays = || samples.iter().map(|it| it.delay);
+            let mut delays = Vec::from_iter(samples.iter().map(|it| it.delay));
+            delays.sort_unstable();
             let mut waits = Vec::from_iter(samples.iter().map(|it| it.wait));
             waits.sort_unstable();
             let cores =
                 (last.process_time - first.process_time).div_duration_f32(last.at - first.at);
             // Those who have just come do not show in the times yet.
             let clients = first.clients.min(last.clients);
+            let is_lasting =
+                samples.len() == SAMPLES && last.delay >= first.delay.mul_f32(1.0 - WAVERING);
             let load = NodeLoad {
                 players_max: Some(
                     Usage { clients, ..usage }.players_max(waits[(waits.len() - 1) / 2], threads),
                 ),
                 fills_its_cores: cores > CORES_FILLED * process::cpu_count() as f32,
                 fullness: usage.processor.max(usage.connections).min(1.0),
-                delay: delays().sum::<Duration>() / SAMPLES as u32,
-                lasting_delay: (delays().min())
-                    .filter(|_| last.delay >= first.delay && samples.len() == SAMPLES)
-                    .unwrap_or_default(),
+                delay: delays.iter().sum::<Duration>() / SAMPLES as u32,
+                lasting_delay: delays[1] * u32::from(is_lasting),
             };
             (self.router.replica).send(Envelope::Mail(ToReplica::Load(load)));
         }

@@ -27,8 +27,6 @@ const USUAL_HOLD: Duration = Duration::from_millis(25);
 /// A stall shows in two periods at most. After it the delay shrinks, by this part of itself or more.
 const PERIODS_TO_CONFIRM: u32 = 3;
 const SHRINKING: f32 = 0.25;
-/// One that has been this far behind for a whole period needs no confirming.
-const VERY_LATE: Duration = Duration::from_millis(80);
 /// The part of its players that it gives up grows by this in each period. It gives up no fewer than the second.
 const GIVEN_UP: f32 = 0.25;
 const GIVEN_UP_MIN: u32 = 16;
@@ -187,7 +185,8 @@ impl Lateness {
             return;
         }
         self.periods_late = self.periods_late.saturating_add(1);
-        if load.lasting_delay > bound.max(VERY_LATE) {
+        // A node that has been behind for a whole period needs no confirming.
+        if load.lasting_delay > bound {
             self.periods_late = self.periods_late.max(PERIODS_TO_CONFIRM + 1);
         }
         if self.is_lasting() {

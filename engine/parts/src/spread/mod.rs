@@ -33,6 +33,9 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A link that grows slow leaves its node in its region for at least this long, so that its players may leave.
 const DISTANCE_MEMORY: Duration = Duration::from_secs(600);
 
+/// Past this, the little that a machine has run says nothing of how full it is.
+const TIME_LOST_MAX: f32 = 0.75;
+
 /// A later version may add fields at the end, and variants, which are passed over.
 #[derive(Codec)]
 enum Note {
@@ -94,7 +97,7 @@ pub struct NodeLoad {
     pub fullness: f32,
     /// The mean time from hearing of a commit until its frames have left.
     pub delay: Duration,
-    /// The shortest such time, or zero if the node is catching up.
+    /// The shortest such time but one, or zero if the node is catching up.
     pub lasting_delay: Duration,
     /// How many players it could serve in time.
     pub players_max: Option<u32>,
@@ -129,6 +132,8 @@ pub(crate) struct Spread {
     sampled_at: Moment,
     sample_due: Moment,
     slowness: Samples,
+    /// The part of the last period in which the machine stood still. Its threads are not idle for that.
+    time_lost: f32,
     pings: Pings,
     /// The shortest round trip to each voter, and when it was last seen.
     distances: BTreeMap<VoterId, (Duration, Moment)>,
@@ -155,6 +160,7 @@ impl Spread {
             sampled_at: Moment(0),
             sample_due: Moment(0),
             slowness: Samples::default(),
+            time_lost: 0.0,
             pings: Pings::default(),
             distances: BTreeMap::new(),
             players_ignored: config.imbalance_ignored,
@@ -253,6 +259,7 @@ impl Spread {
     fn sample(&mut self, now: Moment, window: Duration, replica: &mut Replica) {
         let status = replica.status();
         let is_machines_fault = status.serving && !self.load.fills_its_cores;
+        self.time_lost = replica.stalls().stood(PERIOD).div_duration_f32(PERIOD);
         let slowness = replica.stalls().mean_wait(window);
         (self.slowness).add(slowness * u32::from(is_machines_fault));
         let primary = status.primary.map(Peer::from).filter(|it| *it != status.id);
@@ -303,7 +310,7 @@ impl Spread {
             players: self.players(),
             arrivals: self.arrivals(),
             load: Load {
-                fullness: self.load.fullness,
+                fullness: (self.load.fullness / (1.0 - self.time_lost.min(TIME_LOST_MAX))).min(1.0),
                 delay: self.load.delay,
                 lasting_delay: self.load.lasting_delay,
             },

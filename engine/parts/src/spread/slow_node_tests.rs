@@ -23,6 +23,8 @@ enum Sickness {
     /// A stall of this length, once in so many steps.
     Stalling(f32, u32),
     SlowLink(f32),
+    /// The usual wait for a machine that is shared, where one step in a hundred is ten times as bad.
+    Shared(f32),
 }
 
 #[derive(Default)]
@@ -138,6 +140,8 @@ impl Cluster {
 
     fn measure(&mut self, at: usize) -> Report {
         let (noise, jitter) = (self.between(0.5..1.5), self.between(0.9..1.1));
+        // Nearly a normal distribution, with a deviation of one.
+        let luck = (0..3).map(|_| self.between(-1.0..1.0)).sum::<f32>();
         let node = &mut self.nodes[at];
         // An arrival is as much work as a player is in a second.
         let work = node.players as f32 + std::mem::take(&mut node.new_arrivals) as f32 / STEP;
@@ -149,6 +153,7 @@ impl Cluster {
                 (stall * stall / 2.0 / STEP, stall / 2.0)
             }
             Sickness::SlowLink(delay) => (0.0, delay),
+            Sickness::Shared(wait) => (wait * luck.exp(), wait * luck.exp()),
             Sickness::None | Sickness::Stalling(..) => (0.0, 0.0),
         };
         node.slowness.add(seconds((0.0002 + slowness) * noise));
@@ -303,8 +308,9 @@ fn nobody_moves_where_all_are_equally_slow() {
     for seed in SEEDS {
         let mut cluster = Cluster::new(seed, 2..22, 1.3..1.7);
         for _ in 0..6 {
-            let sickness = match cluster.random.u32(0..4) {
+            let sickness = match cluster.random.u32(0..5) {
                 0 => Sickness::None,
+                2 => Sickness::Shared(cluster.between(0.001..0.004)),
                 1 => Sickness::Stalling(cluster.between(0.02..0.5), cluster.random.u32(1..9)),
                 _ => cluster.steady_sickness(),
             };

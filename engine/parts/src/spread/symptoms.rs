@@ -15,6 +15,7 @@ const SAMPLES_LONG: usize = 40;
 const SAMPLES_OF_PRESENT: usize = 8;
 /// A stall is one sample, however long it is.
 const STALLS_FORGIVEN: usize = 2;
+const BAD_SAMPLE_WEIGHT: f32 = 0.75;
 /// A ping that is unanswered for this long was lost with its link, or the primary is of an older release.
 const PING_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -58,12 +59,17 @@ impl Samples {
                 .map(|(all, count)| all[..all.len() - worst].iter().sum::<Duration>() / *count);
             means.max().unwrap_or_default()
         };
+        // Where all machines stall by chance, one of them is always having a bad second.
+        let long = &windows[1].0;
+        let bad_sample = long[long.len() - 1 - STALLS_FORGIVEN].mul_f32(BAD_SAMPLE_WEIGHT);
         let latest_stall = *self.0.iter().take(SAMPLES_OF_PRESENT).max()?;
         Some(Symptom {
             lasting: mean_without(STALLS_FORGIVEN)
                 .min(latest_stall)
                 .max(short[1]),
-            recent: mean_without(STALLS_FORGIVEN - 1).max(short[SAMPLES_SHORT - 2]),
+            recent: mean_without(STALLS_FORGIVEN - 1)
+                .max(bad_sample)
+                .max(short[SAMPLES_SHORT - 2]),
         })
     }
 }
