@@ -12,13 +12,13 @@ const PER_CHANGE: f32 = 0.25;
 /// A node that uses less of everything says too little of its limits.
 const FULLNESS_MIN: f32 = 0.2;
 /// Players are served in time while their frames wait no longer than this, and nothing is fuller than the second.
-const WAIT_MAX: Duration = Duration::from_millis(35);
+const WAIT_MAX: Duration = Duration::from_millis(28);
 const FULLNESS_MAX: f32 = 0.9;
 /// An estimate reaches no further than so many times the present players, and so many more for each thread.
 const TIMES_THE_PLAYERS_MAX: f32 = 4.0;
 const PLAYERS_PER_IDLE_THREAD: f32 = 250.0;
 /// So many on a thread are little beside the work that a node has without them.
-const PLAYERS_UNFELT: f32 = 25.0;
+const PLAYERS_UNFELT: f32 = 100.0;
 
 /// Of about the last second.
 #[derive(Clone, Copy)]
@@ -51,10 +51,11 @@ impl Usage {
     }
 
     /// How many players it could serve in time. Whatever limits its frames, each player's turn comes
-    /// round in the usual `wait`, so that grows with their number.
+    /// round in the usual `wait`. That grows with their number, and on a machine that fills, with its square.
     pub fn players_max(&self, wait: Duration, threads: usize) -> u32 {
+        let waited = wait.div_duration_f32(WAIT_MAX);
         let fullness = (self.processor_fullness().max(self.connections) / FULLNESS_MAX)
-            .max(wait.div_duration_f32(WAIT_MAX));
+            .max(waited.max(waited.sqrt()));
         let clients = self.clients as f32;
         let known_max = TIMES_THE_PLAYERS_MAX * clients + PLAYERS_PER_IDLE_THREAD * threads as f32;
         known_max.min(clients.max(PLAYERS_UNFELT * threads as f32) / fullness) as u32
@@ -105,7 +106,7 @@ fn the_first_limit_is_found_as_if_frames_were_held_for_as_long_as_they_may_be() 
             .players_max(Duration::from_millis(wait), 2)
             .div_ceil(10)
     };
-    assert_eq!([15, 25, 56].map(|it| in_time(usage, it)), [180, 140, 63]);
+    assert_eq!([7, 18, 60].map(|it| in_time(usage, it)), [180, 125, 47]);
     let idle = Usage {
         clients: 0,
         processor: 0.0,

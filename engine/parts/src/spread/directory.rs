@@ -27,9 +27,10 @@ const SENT_PART: u32 = 8;
 /// In a period, in the whole cluster and for whatever reason but a drain. Every node applies each login.
 const MOVES_MAX: u32 = 3000;
 /// The same, to get players off slow machines. That is about as many as come back from a lost node.
-const MOVES_OFF_SLOW_MAX: u32 = 8000;
-/// For each player of a slow machine, in a period.
-const ATTEMPTS_MAX: f32 = 2.0;
+const MOVES_OFF_SLOW_MAX: u32 = 6000;
+const SPARE_PLACES_PER_THREAD: u32 = 10;
+/// From each thread of a late node.
+const URGENT_MOVES_PER_THREAD: u32 = 700;
 /// A node that gets none of so many players, and so many more for each node of its region, is not
 /// among the clients' addresses. Behind a balancer, each finds it only by chance.
 const OFFERS_MIN: f32 = 16.0;
@@ -231,7 +232,7 @@ impl Directory {
         let is_known = self.totals.len() == PERIODS_TO_SETTLE;
         let primary = self.nodes.values().find(|it| it.is_primary);
         let primarys_wait = (primary.and_then(|it| it.report.symptoms.0.slowness))
-            .map_or(Duration::ZERO, |it| it.recent);
+            .map_or(Duration::ZERO, |it| it.lasting);
         let (has_budget, mut sent) = (self.has_budget(), 0);
         self.advise(now, |region| {
             lateness::judge(region, ignored, primarys_wait);
@@ -314,7 +315,8 @@ impl Directory {
                 entry.advice.finding.0 = entry.lateness.finding;
                 // Leavers choose by chance, and more may log in meanwhile.
                 let is_refuge = has_shunned && entry.lateness.limit.is_none() && entry.share > 0;
-                entry.advice.spare_places.0 = entry.pace() * u32::from(is_refuge);
+                entry.advice.spare_places.0 =
+                    SPARE_PLACES_PER_THREAD * entry.report.threads * u32::from(is_refuge);
                 // One that comes after all shows that the node can be reached.
                 entry.advice.share += entry.report.threads * u32::from(!entry.is_reached());
                 entry.advice.destinations = others(
@@ -362,15 +364,6 @@ fn send_players(region: &mut [&mut Entry], offers_max: f32, budget: u32) -> u32 
     region.iter_mut().for_each(|it| it.wanted = wants(it));
     let wanted: u64 = region.iter().map(|it| u64::from(wants(it))).sum();
     let mut excess: u64 = region.iter().map(|it| u64::from(it.leavers())).sum();
-    // Attempts that fail are repeated within the period, as far as the others' pace leaves time for that.
-    let takers = region.iter().filter(|it| relieves(it) && it.wanted > 0);
-    let attempts = takers
-        .map(|it| it.known_room.pace(&it.report) as f32 / it.wanted as f32)
-        .fold(
-            ATTEMPTS_MAX.min(budget as f32 / excess.max(1) as f32),
-            f32::min,
-        )
-        .max(1.0);
     let mut sent = 0;
     for entry in region.iter_mut().filter(|it| it.leavers() > 0) {
         let own = u64::from(entry.leavers());
@@ -378,13 +371,13 @@ fn send_players(region: &mut [&mut Entry], offers_max: f32, budget: u32) -> u32 
             .div_ceil(excess)
             .min(own) as u32;
         entry.advice.send = match entry.needs_relief() {
-            true => part,
+            true => part.min(URGENT_MOVES_PER_THREAD * entry.report.threads),
             false => part.min(entry.pace().max(entry.report.players / SENT_PART)),
         };
         (sent, excess) = (sent + u64::from(entry.advice.send), excess - own);
     }
     for entry in region.iter_mut().filter(|it| it.is_shunned()) {
-        entry.advice.send = (entry.pace()).max((attempts * entry.advice.send as f32) as u32);
+        entry.advice.send = entry.advice.send.max(entry.pace());
     }
     for entry in region
         .iter_mut()

@@ -12,18 +12,20 @@ use super::symptoms::{Symptom, Symptoms};
 use std::time::Duration;
 use worldkeep_schema::Codec;
 
-/// A machine or link is slow if its figure is over one of these, plus so many times that of a sound node.
-const SLOW_TIMERS: Duration = Duration::from_micros(1500);
-const SLOW_LINK: Duration = Duration::from_millis(15);
-const TIMES_THE_SOUND: u32 = 2;
+/// A node is slow at once past the first of these, or if it is past the second in two periods running.
+const SLOW_AT_ONCE: Scale = Scale::new(1000, 15_000, 4.0);
+const SLOW: Scale = Scale::new(1000, 15_000, 2.0);
+/// It stays so down to this. A host delays an idle machine far less than a busy one.
+const STILL_SLOW: Scale = Scale::new(250, 11_000, 1.0);
 /// A ping may meet a whole stall of the primary, which can be so many times as long as the mean wait for it.
 const TIMES_THE_PRIMARYS_WAIT: u32 = 6;
 /// One node in so many is taken to be sound.
 const NODES_PER_SOUND: usize = 3;
-/// A node is behind if its delay is over this, and over so many times the middle node's, less a usual hold.
+/// A node is behind if its delay is over this, and over so many times the middle node's.
 pub(super) const LATE: Duration = Duration::from_millis(40);
 const TIMES_THE_MIDDLE: u32 = 3;
-const USUAL_HOLD: Duration = Duration::from_millis(25);
+/// Among fewer nodes with players, those that were emptied count too, or a node could be its own measure.
+const HOSTS_TO_COMPARE: usize = 3;
 /// A stall shows in two periods at most. After it the delay shrinks, by this part of itself or more.
 const PERIODS_TO_CONFIRM: u32 = 3;
 const SHRINKING: f32 = 0.25;
@@ -36,7 +38,7 @@ const PERIODS_AFTER_DELAY: u32 = 60;
 /// That doubles each time that the node is late again within so many times as long of its limit's end.
 const TIMES_ON_TRIAL: u32 = 2;
 const DOUBLINGS_MAX: u32 = 5;
-const SEVERITY_FADING: f32 = 0.8;
+const SEVERITY_FADING: f32 = 0.9;
 
 #[derive(Clone, Copy, Codec, Debug, PartialEq)]
 pub(super) enum Cause {
@@ -59,53 +61,84 @@ impl Finding {
     }
 }
 
-/// What a region's nodes may show. Symptoms that no node reports have no bound.
-#[derive(Clone, Copy, Default)]
-struct Bounds {
-    slowness: Option<Duration>,
-    round_trip: Option<Duration>,
-    delay: Duration,
+/// A symptom's bound is one of these, plus so many times the figure of a sound node.
+struct Scale {
+    slowness: Duration,
+    round_trip: Duration,
+    times_the_sound: f32,
 }
 
-impl Bounds {
-    fn of(region: &[&mut Entry], players_ignored: u32, primarys_wait: Duration) -> Bounds {
+impl Scale {
+    const fn new(slowness_micros: u64, round_trip_micros: u64, times_the_sound: f32) -> Self {
+        Scale {
+            slowness: Duration::from_micros(slowness_micros),
+            round_trip: Duration::from_micros(round_trip_micros),
+            times_the_sound,
+        }
+    }
+}
+
+/// What a region's nodes are compared with.
+#[derive(Clone, Copy, Default)]
+struct Norms {
+    /// A sound node's figures, as far as any node reports them.
+    slowness: Option<Duration>,
+    round_trip: Option<Duration>,
+    primarys_wait: Duration,
+    delay_max: Duration,
+}
+
+impl Norms {
+    fn of(region: &[&mut Entry], players_ignored: u32, primarys_wait: Duration) -> Norms {
         let open = || region.iter().filter(|it| it.report.is_open);
-        // A node that was emptied still counts, or the one that took its players would be its own measure.
+        let has_players = |it: &Entry| it.report.players > 0 && it.share > 0;
+        let is_few = open().filter(|it| has_players(it)).count() < HOSTS_TO_COMPARE;
         let is_host = |it: &Entry| it.report.players > 0 || it.lateness.was_host;
-        let delays = open().filter(|it| is_host(it));
+        let delays = open().filter(|it| if is_few { is_host(it) } else { has_players(it) });
         let middle = lowest_part(delays.map(|it| it.report.load.delay), 2).unwrap_or_default();
         let is_handful = open().map(|it| it.report.players).sum::<u32>() <= players_ignored;
-        let bound = |least: Duration, symptom: fn(&Symptoms) -> Option<Symptom>| {
-            let nodes = open().filter(|it| is_host(it) || it.is_reached());
+        let sound = |symptom: fn(&Symptoms) -> Option<Symptom>| {
+            let nodes = open().filter(|it| !is_handful && (is_host(it) || it.is_reached()));
             let figures = nodes.filter_map(|it| symptom(&it.report.symptoms.0));
-            let sound = lowest_part(figures.map(|it| it.recent), NODES_PER_SOUND)?;
-            (!is_handful).then_some(least + TIMES_THE_SOUND * sound)
+            lowest_part(figures.map(|it| it.recent), NODES_PER_SOUND)
         };
-        Bounds {
-            slowness: bound(SLOW_TIMERS, |it| it.slowness),
-            round_trip: bound(SLOW_LINK + TIMES_THE_PRIMARYS_WAIT * primarys_wait, |it| {
-                it.round_trip
-            }),
-            delay: LATE.max((TIMES_THE_MIDDLE * middle).saturating_sub(USUAL_HOLD)),
+        Norms {
+            slowness: sound(|it| it.slowness),
+            round_trip: sound(|it| it.round_trip),
+            primarys_wait,
+            delay_max: LATE.max(TIMES_THE_MIDDLE * middle),
         }
     }
 
-    /// The worse of its symptoms, if that is over this part of its bound.
-    fn find_slowness(&self, symptoms: &Symptoms, part: f32) -> Option<Finding> {
-        let all = [
-            (Cause::Timers, symptoms.slowness, self.slowness),
-            (Cause::Link, symptoms.round_trip, self.round_trip),
-        ];
-        let findings = all.into_iter().filter_map(|(cause, symptom, bound)| {
-            let (figure, bound) = (symptom?.lasting, bound?);
-            Some(Finding {
-                cause,
-                figure,
-                bound,
-            })
-        });
-        (findings.filter(|it| it.severity() > part))
-            .max_by(|a, b| a.severity().total_cmp(&b.severity()))
+    /// The worse of a node's symptoms, if that is over its bound.
+    fn find(&self, report: &Report, scale: &Scale) -> Option<Finding> {
+        let compare =
+            |cause, symptom: Option<Symptom>, least: Duration, sound: Option<Duration>| {
+                let (figure, bound) = (
+                    symptom?.lasting,
+                    least + sound?.mul_f32(scale.times_the_sound),
+                );
+                (figure > bound).then_some(Finding {
+                    cause,
+                    figure,
+                    bound,
+                })
+            };
+        let symptoms = report.symptoms.0;
+        let least_trip = scale.round_trip + TIMES_THE_PRIMARYS_WAIT * self.primarys_wait;
+        let timers = compare(
+            Cause::Timers,
+            symptoms.slowness,
+            scale.slowness,
+            self.slowness,
+        );
+        let link = compare(
+            Cause::Link,
+            symptoms.round_trip,
+            least_trip,
+            self.round_trip,
+        );
+        (timers.into_iter().chain(link)).max_by(|a, b| a.severity().total_cmp(&b.severity()))
     }
 }
 
@@ -120,8 +153,8 @@ fn lowest_part(figures: impl Iterator<Item = Duration>, one_in: usize) -> Option
 pub(super) fn is_notable(delay: Duration, symptoms: &Symptoms) -> bool {
     let is_over = |it: Option<Symptom>, least| it.is_some_and(|it| 2 * it.recent > least);
     delay > LATE
-        || is_over(symptoms.slowness, SLOW_TIMERS)
-        || is_over(symptoms.round_trip, SLOW_LINK)
+        || is_over(symptoms.slowness, SLOW.slowness)
+        || is_over(symptoms.round_trip, SLOW.round_trip)
 }
 
 #[derive(Default)]
@@ -133,7 +166,8 @@ pub(super) struct Lateness {
     pub severity: f32,
     /// Whether it has had players under that limit.
     was_host: bool,
-    bounds: Bounds,
+    norms: Norms,
+    is_suspect: bool,
     last_delay: Duration,
     periods_late: u32,
     periods_on_time: u32,
@@ -152,24 +186,32 @@ impl Lateness {
         self.is_lasting() && self.finding.is_some_and(|it| it.cause != Cause::Delay)
     }
 
-    /// Whether this report would have its players leave, by the last period's bounds.
+    /// Whether this report would have its players leave, by the last period's norms.
     pub fn has_grown_slow(&self, report: &Report) -> bool {
-        !self.is_slow()
-            && report.is_open
-            && report.players > 0
-            && (self.bounds.find_slowness(&report.symptoms.0, 1.0)).is_some()
+        !self.is_slow() && report.is_open && report.players > 0 && self.is_clearly_slow(report)
+    }
+
+    fn is_clearly_slow(&self, report: &Report) -> bool {
+        self.norms.find(report, &SLOW_AT_ONCE).is_some()
     }
 
     fn advance(&mut self, report: &Report, is_excused: bool) {
-        // A node that hovers about its bound stays empty.
-        let part = if self.is_slow() { 0.75 } else { 1.0 };
+        let was_slow = self.finding.is_some_and(|it| it.cause != Cause::Delay);
+        let grave = self.norms.find(report, &SLOW);
+        let was_suspect = std::mem::replace(&mut self.is_suspect, grave.is_some());
+        let mild = self.norms.find(report, &STILL_SLOW).filter(|_| was_slow);
         let last_delay = std::mem::replace(&mut self.last_delay, report.load.delay);
         self.severity *= SEVERITY_FADING;
         self.periods_on_trial = self.periods_on_trial.saturating_sub(1);
-        if let Some(finding) = self.bounds.find_slowness(&report.symptoms.0, part) {
+        if let Some(finding) =
+            grave.filter(|_| was_slow || was_suspect || self.is_clearly_slow(report))
+        {
             self.periods_late = PERIODS_TO_CONFIRM;
             self.impose(0, finding);
-        } else if report.load.delay <= self.bounds.delay {
+        } else if mild.is_some() {
+            // The limit stays as it is, and its severity fades.
+            self.periods_on_time = self.periods_on_time.min(PERIODS_TO_CONFIRM);
+        } else if report.load.delay <= self.norms.delay_max {
             self.be_on_time(report.players);
         } else if !is_excused {
             self.be_behind(report, last_delay);
@@ -178,7 +220,7 @@ impl Lateness {
     }
 
     fn be_behind(&mut self, report: &Report, last_delay: Duration) {
-        let (load, bound) = (report.load, self.bounds.delay);
+        let (load, bound) = (report.load, self.norms.delay_max);
         self.periods_on_time = 0;
         // The very same delay is an old measurement.
         if load.delay == last_delay || load.delay <= last_delay.mul_f32(1.0 - SHRINKING) {
@@ -208,7 +250,11 @@ impl Lateness {
             self.doublings = DOUBLINGS_MAX.min(self.doublings + 1) * u32::from(is_relapse);
         }
         self.severity = self.severity.max(finding.severity());
-        (self.finding, self.periods_on_time) = (Some(finding), 0);
+        // A slow machine is behind as well, and its symptoms still tell when that is over.
+        let slowness = self
+            .finding
+            .filter(|it| it.cause != Cause::Delay && finding.cause == Cause::Delay);
+        (self.finding, self.periods_on_time) = (slowness.or(Some(finding)), 0);
     }
 
     fn be_on_time(&mut self, players: u32) {
@@ -219,6 +265,8 @@ impl Lateness {
             Cause::Timers | Cause::Link => PERIODS_AFTER_SLOWNESS,
             Cause::Delay => PERIODS_AFTER_DELAY,
         };
+        // One that is seen to be well is the first to take those for whom there is no other room.
+        self.severity *= f32::from(finding.cause == Cause::Delay);
         // Lateness without players, as during an import, does not show how many it can serve.
         if !self.was_host || self.periods_on_time > periods << self.doublings {
             (self.limit, self.finding) = (None, None);
@@ -232,9 +280,9 @@ impl Lateness {
 
 /// Once a period. So many players in all are too few to compare machines for.
 pub(super) fn judge(region: &mut [&mut Entry], players_ignored: u32, primarys_wait: Duration) {
-    let bounds = Bounds::of(region, players_ignored, primarys_wait);
+    let norms = Norms::of(region, players_ignored, primarys_wait);
     for entry in region {
-        entry.lateness.bounds = bounds;
+        entry.lateness.norms = norms;
         match entry.report.is_open {
             true => (entry.lateness).advance(&entry.report, entry.periods_excused > 0),
             // It may come back on a better machine.

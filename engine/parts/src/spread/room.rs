@@ -11,6 +11,8 @@ const TIMES_THE_SHARE_BLINDLY: f32 = 1.1;
 /// One that is nearly full takes this many, up to the second times those it can serve in time. Its frames then grow.
 const TIMES_THE_SHARE: f32 = 1.15;
 const STRETCHED: f32 = 1.25;
+/// Its machine may be the next to grow slow. So past this many times its share, it keeps as many times the room.
+const TIMES_THE_SHARE_MAX: f32 = 1.52;
 /// Arrivals at a thread in a period: if its room is unknown, and the least and most otherwise.
 const PACE_BLINDLY: u32 = 150;
 const PACE_MIN: u32 = 10;
@@ -25,7 +27,7 @@ const GROWTH_OF_TRUST: f32 = 1.001;
 const DOUBLINGS_MAX: u32 = 5;
 /// A node with less of its even share knows too little of its own room, and is taken to be like the others.
 const TELLING_PART: f32 = 0.25;
-const NEWS_WEIGHT: f32 = 0.4;
+const NEWS_WEIGHT: f32 = 0.3;
 
 #[derive(Default)]
 pub(super) struct Room {
@@ -78,7 +80,10 @@ impl Room {
         let most = self
             .players_max
             .map_or(TIMES_THE_SHARE_BLINDLY * even, |it| {
-                it.max((TIMES_THE_SHARE * even).min(STRETCHED * it))
+                let prudent = it
+                    .min(TIMES_THE_SHARE_MAX * even)
+                    .max(it / TIMES_THE_SHARE_MAX);
+                prudent.max((TIMES_THE_SHARE * even).min(STRETCHED * it))
             });
         // It keeps those whom it has, or a wavering estimate would send them to and fro.
         let proven = self.proven_max.map_or(f32::INFINITY, |it| it.0);

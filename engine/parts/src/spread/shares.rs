@@ -113,7 +113,11 @@ fn divide_among_limited<'a>(
         let most = entry.known_room.estimate(&entry.report, even, usual_max);
         entry.share_max = most.min(players_at(fullness_max, entry));
     }
-    let least = |it: &Entry| even(it).min(it.lateness.limit.unwrap_or(0) as f32);
+    let least = |it: &Entry| {
+        even(it)
+            .max(it.report.players as f32)
+            .min(it.lateness.limit.unwrap_or(0) as f32)
+    };
     let leavers = players - sum(limited, least);
     // Players may be unable to reach a node that has had none, and there is no time to find that out.
     let room_of_hosts = sum(others, |it| it.share_max * f32::from(it.is_host()));
@@ -124,12 +128,12 @@ fn divide_among_limited<'a>(
     let mut left_over = (leavers - sum(others, |it| it.share_max)).max(0.0);
     let harm = |it: &Entry| match it.share {
         0 => it.lateness.severity * TIMES_AS_LATE,
-        last if (last as f32) < 0.9 * even(it) => it.lateness.severity * TIMES_AS_LATE.sqrt(),
+        last if (last as f32) < 0.99 * even(it) => it.lateness.severity * TIMES_AS_LATE.sqrt(),
         _ => it.lateness.severity,
     };
     limited.sort_by(|a, b| harm(a).total_cmp(&harm(b)));
     for entry in limited.iter_mut() {
-        let kept = left_over.min(even(entry) - least(entry));
+        let kept = left_over.min((even(entry) - least(entry)).max(0.0));
         left_over -= kept;
         entry.share = (least(entry) + kept).round() as u32;
     }

@@ -98,7 +98,8 @@ impl Cluster {
     }
 
     fn steady_sickness(&mut self) -> Sickness {
-        match self.random.bool() {
+        // A slow primary hides a link that is no slower than its own stalls, until it hands over.
+        match self.random.bool() || self.nodes[0].sickness != Sickness::None {
             true => Sickness::Starved(self.between(0.004..0.05)),
             false => Sickness::SlowLink(self.between(0.04..0.24)),
         }
@@ -109,18 +110,11 @@ impl Cluster {
         let mut all = Vec::from_iter(0..self.nodes.len());
         self.random.shuffle(&mut all);
         all.truncate(count);
-        for &at in &all {
-            self.nodes[at].sickness = match self.steady_sickness() {
-                Sickness::SlowLink(_) if at == 0 => Sickness::Starved(0.009),
-                sickness => sickness,
-            };
+        if all.contains(&0) {
+            self.nodes[0].sickness = Sickness::Starved(0.009);
         }
-        // A slow primary hides a link that is no slower than its own stalls.
-        let is_primary_slow = all.contains(&0);
-        for node in self.nodes.iter_mut().filter(|_| is_primary_slow) {
-            if let Sickness::SlowLink(_) = node.sickness {
-                node.sickness = Sickness::Starved(0.009);
-            }
+        for &at in &all {
+            self.nodes[at].sickness = self.steady_sickness();
         }
         all
     }
@@ -312,6 +306,7 @@ fn nobody_moves_where_all_are_equally_slow() {
                 0 => Sickness::None,
                 2 => Sickness::Shared(cluster.between(0.001..0.004)),
                 1 => Sickness::Stalling(cluster.between(0.02..0.5), cluster.random.u32(1..9)),
+                3 => Sickness::SlowLink(cluster.between(0.04..0.24)),
                 _ => cluster.steady_sickness(),
             };
             (cluster.nodes.iter_mut()).for_each(|it| it.sickness = sickness);
