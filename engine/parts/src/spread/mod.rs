@@ -271,6 +271,12 @@ impl Spread {
             Some(_) => {}
             None => self.pings = Pings::default(),
         }
+        let distance = status.primary.and_then(|it| self.distances.get(&it));
+        let trip = self.pings.round_trips.symptom().zip(distance);
+        let queue = trip.map_or(Duration::ZERO, |(it, least)| {
+            it.lasting.saturating_sub(least.0)
+        });
+        (self.verdicts).note_lateness(replica.slowness(), queue, self.load.delay);
         // Only fresh reports tell one late node from a stall of all.
         if now < self.report_due && lateness::is_notable(self.load.delay, &self.symptoms()) {
             let report = self.describe(now, &status);

@@ -4,6 +4,9 @@
 //! and again, and each of those probes the suspect. The node is *lost* once a majority has had no answer.
 //! A voter says so of one node at a time, so a struggling cluster cannot send all its players around.
 //!
+//! A node that is overloaded or starved answers late, and its clients hear it late too. So it tells the voters
+//! beforehand how late it may be, and they wait that much longer. One that fails in good health is lost as soon as ever.
+//!
 //! A wrong verdict costs a reconnect, and never an answer: the next login fences the last connection.
 
 use std::collections::BTreeMap;
@@ -24,10 +27,18 @@ const RECENT: Duration = Duration::from_millis(200);
 const ACQUAINTANCE_LASTS: Duration = Duration::from_secs(10);
 /// For this long it calls no other node lost. By then the clients have given up by themselves.
 const ONE_AT_A_TIME: Duration = Duration::from_secs(2);
+/// A machine's longest stalls are about so many times the mean wait that they cause.
+const STALL_FOR_WAIT: u32 = 20;
+/// A node that is no later than this answers in time. Its frames may be held nearly as long.
+const LATENESS_IGNORED: Duration = Duration::from_millis(40);
+/// With more, its clients would give it up by themselves first.
+const LATENESS_MAX: Duration = Duration::from_millis(400);
+/// A rise by this much is told at once.
+const LATENESS_STEP: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Codec, Debug, PartialEq)]
 pub(super) enum Word {
-    /// To a voter, with the round trip to it: once a period, and in answer to a probe.
+    /// To a voter, with how long an answer to it may take: once a period, and in answer to a probe.
     Present(Duration),
     /// To a voter.
     Suspect(NodeId),
@@ -45,6 +56,9 @@ pub(super) fn id_of(node: Peer) -> NodeId {
 pub(super) struct Verdicts {
     /// With the round trip to each.
     voters: Vec<(Peer, Duration)>,
+    /// What this node adds to those, and what it last told.
+    lateness: Duration,
+    told_lateness: Duration,
     next_ask: Moment,
     /// Of which node each voter has last said that it is lost, and when.
     answers: BTreeMap<Peer, (NodeId, Moment)>,
@@ -73,10 +87,25 @@ impl Verdicts {
     /// Once a period.
     pub fn greet(&mut self, now: Moment, voters: Vec<(Peer, Duration)>) {
         self.voters = voters;
-        let greetings = self.voters.iter();
-        (self.outbox).extend(greetings.map(|&(voter, trip)| (voter, Word::Present(trip))));
+        self.tell_voters();
         (self.acquaintances).retain(|_, it| now.since(it.heard_at) < ACQUAINTANCE_LASTS);
         self.answers.retain(|_, (_, at)| now.since(*at) < RECENT);
+    }
+
+    /// A few times a period: this machine's slowness, the queue on its link, and how long its frames wait.
+    pub fn note_lateness(&mut self, slowness: Duration, queue: Duration, delay: Duration) {
+        let lateness = STALL_FOR_WAIT * slowness + queue + delay;
+        self.lateness = lateness.saturating_sub(LATENESS_IGNORED).min(LATENESS_MAX);
+        if self.lateness >= self.told_lateness + LATENESS_STEP {
+            self.tell_voters();
+        }
+    }
+
+    fn tell_voters(&mut self) {
+        self.told_lateness = self.lateness;
+        let greet =
+            |&(voter, trip): &(Peer, Duration)| (voter, Word::Present(trip + self.lateness));
+        self.outbox.extend(self.voters.iter().map(greet));
     }
 
     /// Returns when to call it again, if clients here wait for word of any node.
@@ -104,7 +133,7 @@ impl Verdicts {
             Word::Probe => {
                 let voter = self.voters.iter().find(|(voter, _)| *voter == from);
                 let round_trip = voter.map_or(Duration::ZERO, |it| it.1);
-                self.outbox.push((from, Word::Present(round_trip)));
+                (self.outbox).push((from, Word::Present(round_trip + self.lateness)));
             }
             Word::Suspect(node) => {
                 if self.probe(now, node) && self.may_call_lost(now, node) {
@@ -263,6 +292,28 @@ mod tests {
                 paused.clone().for_each(|node| cluster.pause(node, ms));
                 assert!(cluster.run(ms + 101, &[(ASKER, 4)]).is_empty());
             }
+        }
+    }
+
+    #[test]
+    fn a_node_that_has_been_late_is_lost_only_after_a_longer_stall() {
+        // A starved machine, a full link and an overloaded thread.
+        for (slowness, queue, delay) in [(9, 0, 20), (0, 120, 40), (0, 0, 200)] {
+            let mut cluster = Cluster::new(MS);
+            cluster.nodes[4].note_lateness(slowness * MS, queue * MS, delay * MS);
+            cluster.run(5, &[]);
+            for _ in 0..10 {
+                cluster.pause(4, 300);
+                assert!(cluster.run(350, &[(ASKER, 4)]).is_empty());
+            }
+            cluster.pause(4, 2000);
+            assert!(cluster.run(1000, &[(ASKER, 4)]).contains_key(&4));
+
+            // It is well again, though as busy as any node at the peak.
+            cluster.nodes[4].note_lateness(MS / 4, 5 * MS, 30 * MS);
+            cluster.run(3000, &[]);
+            cluster.pause(4, 1000);
+            assert!(cluster.run(1000, &[(ASKER, 4)])[&4] < 160);
         }
     }
 
