@@ -21,4 +21,4 @@ A copy that could not read its log's end could refuse to copy, but then none wit
 
 **Cost.** One more checkpoint on each machine after a promotion.
 
-**Tests.** `a_promoted_voter_knows_its_world_though_it_cannot_read_its_log` and those after it, in `engine/cluster/tests/all/promotion.rs`. `a_promoted_voter_knows_its_world_even_before_its_first_checkpoint` and `a_promoted_voter_that_can_read_nothing_at_one_start_keeps_its_world` are expected to fail.
+**Tests.** `a_promoted_voter_knows_its_world_though_it_cannot_read_its_log` and those after it, in `engine/cluster/tests/all/promotion.rs`. `a_promoted_voter_knows_its_world_even_before_its_first_checkpoint` and `a_promoted_voter_that_can_read_nothing_at_one_start_keeps_its_world` were expected to fail, until [a later mend](a-promoted-world-is-erased-after-a-read-error.md).

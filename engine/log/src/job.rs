@@ -76,8 +76,8 @@ pub struct Recovered {
     /// The last [`Job::Committed`], if it came after that.
     pub committed: Option<Position>,
     pub checkpoint: Option<Checkpoint>,
-    /// The one before it, if that reads back and the log goes on from it.
-    pub older_checkpoint: Option<Checkpoint>,
+    /// The oldest and the one before it, in that order, if they read back and the log goes on from them.
+    pub older_checkpoints: Vec<Checkpoint>,
     /// The position just before the first of `entries`.
     pub base: Position,
     /// Without their data, which [`Job::Read`] fetches.
@@ -97,6 +97,19 @@ pub struct Recovered {
     /// Synced data that could not be read, one sentence a finding. Pruning through the log's end
     /// deletes the files.
     pub damage: Vec<String>,
+    /// The last [`Job::Mark`].
+    pub mark: Option<WorldMark>,
+    /// Whether a later checkpoint than `checkpoint` is there, and was of no use.
+    pub has_unread_checkpoint: bool,
+}
+
+/// Says which world a directory holds, even if none of its files can be read.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct WorldMark {
+    /// It is kept in a file's name.
+    pub world: [u8; 16],
+    /// It is kept in that file, and is empty if it could not be read.
+    pub detail: Bytes,
 }
 
 /// What the log held before a start that could not read its end. That start went on from less.
@@ -140,6 +153,8 @@ pub enum Job {
     Committed(Position),
     /// Replaces [`Recovered::lost_through`] for later starts.
     LostThrough(Position),
+    /// Replaces [`Recovered::mark`] with the next sync, once the other changes are on disk.
+    Mark(WorldMark),
     /// Answered by [`Done::Synced`] once all earlier changes are on disk.
     Sync {
         token: u64,
@@ -213,6 +228,7 @@ impl Job {
             | Job::Metadata(_)
             | Job::Committed(_)
             | Job::LostThrough(_)
+            | Job::Mark(_)
             | Job::ReadStranded { .. }
             | Job::EndSegment
             | Job::Sync { .. }

@@ -29,6 +29,7 @@ mod scrub;
 mod segment;
 mod stretch;
 mod synced_end;
+mod world_mark;
 
 pub use background::Background;
 pub use checks::{Checks, ImageCheck};
@@ -36,6 +37,7 @@ pub use disk::{Disk, DiskFile, MemoryDisk, MemoryFile, RealDisk};
 pub use error::Error;
 pub use job::{
     Checkpoint, Done, Entry, Job, Lane, Output, Piece, Position, Recovered, Reread, Upkeep,
+    WorldMark,
 };
 pub use log::Log;
 pub use peek::peek_at_metadata;

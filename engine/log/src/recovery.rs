@@ -18,7 +18,7 @@ use crate::scan::SegmentScan;
 use crate::{
     Background, Checkpoint, Checks, Config, Disk, Error, Log, Piece, Position, Recovered, Storage,
 };
-use crate::{segment, synced_end};
+use crate::{segment, synced_end, world_mark};
 
 pub(crate) fn recover<D: Disk>(
     disk: D,
@@ -53,6 +53,7 @@ pub(crate) fn recover<D: Disk>(
     let saved = newest_checkpoint(&directory, checks, &scan, &mut worlds, &mut damage)?;
     worlds.require_one()?;
     directory.remove(checkpoint::UNFINISHED)?;
+    let mark = world_mark::read(&directory)?;
 
     let checkpoint = saved.as_ref().map(|saved| saved.checkpoint.clone());
     let position = checkpoint
@@ -95,8 +96,8 @@ pub(crate) fn recover<D: Disk>(
     stranded.retain(|piece| index.last() < piece.last().min(lost_through));
 
     let older = match &checkpoint {
-        Some(newest) => older_checkpoint(&directory, checks, newest, &index)?,
-        None => None,
+        Some(newest) => older_checkpoints(&directory, checks, newest, &index)?,
+        None => Vec::new(),
     };
 
     let as_piece = |piece: &EntryIndex| Piece {
@@ -107,7 +108,7 @@ pub(crate) fn recover<D: Disk>(
         metadata: scan.metadata.as_deref().map(Bytes::copy_from_slice),
         committed: scan.committed,
         checkpoint,
-        older_checkpoint: older.as_ref().map(|saved| saved.checkpoint.clone()),
+        older_checkpoints: Vec::from_iter(older.iter().map(|saved| saved.checkpoint.clone())),
         base: index.base(),
         entries: index.positions(),
         unsaved_bytes: index.sizes_after(position.index),
@@ -116,6 +117,8 @@ pub(crate) fn recover<D: Disk>(
         stranded: stranded.iter().map(as_piece).collect(),
         torn_bytes: if is_sound { scan.tail.torn_bytes } else { 0 },
         damage,
+        mark,
+        has_unread_checkpoint: !passed_over.is_empty(),
     };
     let is_new = active.used_bytes == 0;
     let ended = (scan.segments.back().filter(|_| is_new)).map(|start| SegmentExtent {
@@ -249,27 +252,29 @@ fn forget_failed_writes<D: Disk>(directory: &Directory<D>, segment: u64) -> Resu
     Ok(())
 }
 
-/// Only readers of the world's past need it, so one that cannot be read is left to be pruned.
-fn older_checkpoint<D: Disk>(
+/// Only readers of the world's past need them, so one that cannot be read is left to be pruned. Each is
+/// read whole, so it takes only the one before the newest, and the oldest, which an archive may have held.
+fn older_checkpoints<D: Disk>(
     directory: &Directory<D>,
     checks: Checks,
     newest: &Checkpoint,
     log: &EntryIndex,
-) -> Result<Option<Saved>, Error> {
-    let useful = log.base().index..newest.position.index;
-    let mut indexes = directory.numbered(checkpoint::PREFIX)?.into_iter();
+) -> Result<Vec<Saved>, Error> {
+    let mut indexes = directory.numbered(checkpoint::PREFIX)?;
+    indexes.retain(|index| (log.base().index..newest.position.index).contains(index));
     let world = checks.world_of_checkpoint;
-    Ok(indexes
-        .rfind(|index| useful.contains(index))
-        .and_then(|index| {
-            let file = directory.open(&checkpoint::name(index)).ok()?;
-            let saved = Saved::verify(&file, checks).ok()?;
-            let Checkpoint {
-                position, metadata, ..
-            } = &saved.checkpoint;
-            let is_ours = position.index == index && world(metadata) == world(&newest.metadata);
-            (is_ours && log.holds(*position)).then_some(saved)
-        }))
+    let verify = |index| {
+        let file = directory.open(&checkpoint::name(index)).ok()?;
+        let saved = Saved::verify(&file, checks).ok()?;
+        let Checkpoint {
+            position, metadata, ..
+        } = &saved.checkpoint;
+        let is_ours = position.index == index && world(metadata) == world(&newest.metadata);
+        (is_ours && log.holds(*position)).then_some(saved)
+    };
+    let previous = indexes.pop().and_then(verify);
+    let oldest = indexes.into_iter().find_map(verify);
+    Ok(oldest.into_iter().chain(previous).collect())
 }
 
 /// Whether the log has committed other entries in a checkpoint's place, as it does once a loss is

@@ -86,10 +86,10 @@ enum CheckpointSource {
 }
 
 impl Checkpoints {
-    pub fn new(newest: Option<Checkpoint>, previous: Option<Checkpoint>) -> Self {
+    pub fn new(newest: Option<Checkpoint>, older: Vec<Checkpoint>) -> Self {
         Self {
             newest,
-            older: Vec::from_iter(previous),
+            older,
             is_newest_damaged: false,
             withdrawn: 0,
             writing: None,

@@ -24,6 +24,10 @@ impl Voter {
         is_dialled: bool,
         received: Received,
     ) -> Result<(), DecodeError> {
+        if received.world.is_some_and(|it| !self.store.may_take(it)) {
+            cx.counters.messages_refused += 1;
+            return Ok(());
+        }
         if matches!(received.message, Message::Seek(_)) {
             self.pass_on_succession(cx, from);
         }

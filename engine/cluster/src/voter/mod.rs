@@ -220,7 +220,7 @@ impl Voter {
             contacts.follow_promotion(roster);
         }
         let repairs = Repairs::new(cx, &disk);
-        let checkpoints = Checkpoints::new(disk.checkpoint, disk.older_checkpoint);
+        let checkpoints = Checkpoints::new(disk.checkpoint, disk.older_checkpoints);
         let mut gate = ApplyGate::default();
         // A checkpoint holds only what committed, so it can load while the restart rule runs.
         let loader = checkpoints

@@ -66,6 +66,9 @@ impl Voter {
         if !self.is_copy() || self.store.ban().is_some() {
             return Err(CommandError::NotCopy);
         }
+        if self.store.hides_its_world() {
+            return Err(CommandError::Unreadable);
+        }
         let earlier = self.store.lineage().filter(|_| end.index > 0);
         let earlier = earlier.ok_or(CommandError::NoWorld)?;
         let copies = self
@@ -159,7 +162,9 @@ impl Voter {
             siblings,
         } = succession;
         let is_succeeded = matches!(self.store.ban(), Some(Ban::Succeeded(_)));
-        let Some(own) = self.store.lineage().filter(|_| !is_succeeded) else {
+        let Some(own) =
+            (self.store.lineage()).filter(|_| !is_succeeded && self.store.may_take(world))
+        else {
             return;
         };
         let siblings = siblings.0.unwrap_or_default();

@@ -33,6 +33,7 @@ impl Voter {
             _ if let Some(download) = self.checkpoints.download().filter(|_| !is_serving) => {
                 Some(Wait::Progress(download.describe()))
             }
+            _ if store.hides_its_world() => Some(Wait::UnreadableFiles),
             _ if let Some(wait) = membership.wait_for_stand_in(cx, store) => Some(wait),
             _ if restart.reported_commit.listens_for_edges(store) => Some(Wait::Edges),
             Phase::Recovering(recovery) => (restart.joining.wait(cx, store, membership))

@@ -6,13 +6,14 @@
 mod damage;
 mod promotion;
 mod syncs;
+mod world_mark;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use worldkeep_log::{Entry, Job, Position, Recovered};
-use worldkeep_schema::{Codec, Moment};
+use worldkeep_schema::{Codec, Moment, WorldId};
 
 use super::metadata::{Ban, CheckpointLabel, FoundingImage, Lineage, Metadata, VOTE_SPENT};
 use super::newcomers::Newcomers;
@@ -30,6 +31,7 @@ use crate::roster::{Roster, Seat, Tenure};
 use crate::term::{FOUNDED_TERM, FOUNDING};
 use crate::wire_position::WirePosition;
 use crate::{ConfigError, VoterId};
+use world_mark::HiddenWorld;
 
 /// An empty world's fits. A larger one came from a backup, and would be written with every vote.
 const FOUNDING_IMAGE_BYTES_MAX: u64 = 1024;
@@ -76,6 +78,8 @@ pub(super) struct VoterStore {
     lost_through: Position,
     stranded: Stranded,
     was_opened_with_damage: bool,
+    marked_world: Option<WorldId>,
+    hidden_world: Option<HiddenWorld>,
     /// Pruning that waits while the disk [is in doubt](Self::is_in_doubt).
     prune_due: Option<u64>,
     latest: SyncTicket,
@@ -127,6 +131,9 @@ impl VoterStore {
             is_loss_certain: false,
             is_loss_covered: false,
             was_opened_with_damage: !disk.damage.is_empty(),
+            marked_world: None,
+            // Nothing is marked until all files have had their say.
+            hidden_world: Some(HiddenWorld::Unknown),
             prune_due: None,
             newcomers: Newcomers::default(),
             unsaved: UnsavedLog::default(),
@@ -166,6 +173,7 @@ impl VoterStore {
         if let Some(reread) = &disk.reread {
             store.take_back(cx, reread)?;
         }
+        store.compare_mark(cx, disk);
         store.adopt_term(cx, disk.last().term);
         // Format 1 recorded no runs, so the voters' next ones would pass for those of newcomers.
         if store.incarnations() == Incarnations::default()
@@ -273,6 +281,7 @@ impl VoterStore {
                 self.metadata.participations = Participations::default();
             }
             self.lineage_ticket = self.write_metadata(cx);
+            self.mark_world(cx);
         }
     }
 

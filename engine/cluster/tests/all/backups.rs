@@ -350,8 +350,8 @@ fn a_purge_leaves_one_checkpoint_and_none_of_the_earlier_files() {
             disk.tamper(name, |bytes| {
                 is_written = bytes.iter().any(|&byte| byte != 0)
             });
-            // That file holds two numbers, and nothing of the world.
-            is_written && *name != "synced"
+            // Those files hold two numbers and the roster, and nothing of the world's rows.
+            is_written && *name != "synced" && !name.starts_with("world-")
         };
         let before: Vec<_> = before.iter().filter(written).collect();
         cluster.command(voter, Command::Purge).unwrap();

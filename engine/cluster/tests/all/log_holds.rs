@@ -112,6 +112,20 @@ fn only_voters_that_have_heard_the_latest_request_confirm_a_hold() {
 
 #[test]
 fn voters_offer_an_image_from_before_a_held_entry() {
+    assert_image_is_offered(|_| {});
+}
+
+#[test]
+fn voters_offer_that_image_after_they_have_all_restarted() {
+    assert_image_is_offered(|cluster| {
+        (1..=3).for_each(|voter| cluster.kill(voter));
+        (1..=3).for_each(|voter| cluster.start(voter));
+        cluster.run(ms(5_000));
+    });
+}
+
+/// `meanwhile` comes when the held entry is several checkpoints back.
+fn assert_image_is_offered(meanwhile: impl Fn(&mut Cluster)) {
     let (mut cluster, world) = begin(1);
     write_log(&mut cluster);
     let stored = cluster.process(FIRST_EDGE).replica.boundary();
@@ -119,6 +133,7 @@ fn voters_offer_an_image_from_before_a_held_entry() {
     start_holder(&mut cluster, world, 7, stored);
     end_holder(&mut cluster);
     write_log(&mut cluster);
+    meanwhile(&mut cluster);
     cluster.start(FIRST_EDGE);
     cluster.process(FIRST_EDGE).replica.want_past();
     while cluster.process(FIRST_EDGE).replica.boundary() == Position::default() {

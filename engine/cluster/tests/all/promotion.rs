@@ -448,9 +448,13 @@ fn promoted_alone(seed: u64) -> Cluster {
     cluster
 }
 
-/// Only its log then names the new world.
+/// No checkpoint then names the new world.
 fn kill_before_its_first_checkpoint(cluster: &mut Cluster, name: Name) {
     cluster.kill(name);
+    remove_later_checkpoints(cluster, name);
+}
+
+fn remove_later_checkpoints(cluster: &mut Cluster, name: Name) {
     let disk = cluster.machine(name).disk.clone();
     let mut checkpoints = disk.list().unwrap();
     checkpoints.retain(|it| it.starts_with("checkpoint-"));
@@ -491,19 +495,15 @@ fn a_promoted_voter_knows_its_world_though_it_cannot_read_its_log() {
     assert_old_world_stays_stopped(cluster);
 }
 
-/// Expected to fail, as docs/known-issues.md says.
 #[test]
-#[should_panic(expected = "it takes itself for a copy of the old world")]
 fn a_promoted_voter_knows_its_world_even_before_its_first_checkpoint() {
     let mut cluster = promoted_alone(23);
     kill_before_its_first_checkpoint(&mut cluster, 5);
     assert_old_world_stays_stopped(cluster);
 }
 
-/// Expected to fail, as docs/known-issues.md says.
-#[test]
-#[should_panic(expected = "its own world is erased")]
-fn a_promoted_voter_that_can_read_nothing_at_one_start_keeps_its_world() {
+/// Copy 5 was promoted alone and has confirmed a call. It is down, and the old voters serve again.
+fn beside_the_old_world() -> Cluster {
     let mut cluster = with_copies(24, Default::default(), &[1, 2, 3]);
     cluster.run(ms(100));
     lose_region(&mut cluster);
@@ -516,10 +516,64 @@ fn a_promoted_voter_that_can_read_nothing_at_one_start_keeps_its_world() {
     cluster.referees.insert(NEW, new_referee);
     (1..=3).for_each(|voter| cluster.start(voter));
     cluster.run(ms(10_000));
-    start_blind(&mut cluster, 5);
+    cluster
+}
+
+/// The referee requires every record of the new world.
+fn assert_world_is_kept(mut cluster: Cluster) {
+    (1..=3).for_each(|voter| cluster.machine(voter).may_stop = true);
     cluster.start(5);
     let world = cluster.status(5).world;
     assert_eq!(world, Some(NEW), "its own world is erased");
+    assert_stop(&mut cluster, &[1, 2, 3]);
+    cluster.referee = cluster.referees.remove(&NEW).unwrap();
+    cluster.settle();
+    cluster.round_trip(5);
+}
+
+#[test]
+fn a_promoted_voter_that_can_read_nothing_at_one_start_keeps_its_world() {
+    let mut cluster = beside_the_old_world();
+    start_blind(&mut cluster, 5);
+    assert_world_is_kept(cluster);
+}
+
+#[test]
+fn a_promoted_voter_keeps_its_world_whichever_files_it_cannot_read() {
+    for has_new_checkpoint in [false, true] {
+        let mut chosen = 1;
+        loop {
+            let mut cluster = beside_the_old_world();
+            if !has_new_checkpoint {
+                remove_later_checkpoints(&mut cluster, 5);
+            }
+            let disk = cluster.machine(5).disk.clone();
+            let names = disk.list().unwrap();
+            if chosen >> names.len() > 0 {
+                break;
+            }
+            for (_, name) in (names.iter().enumerate()).filter(|(bit, _)| chosen >> bit & 1 == 1) {
+                println!("files {chosen:b}: {name} cannot be read");
+                disk.make_unreadable(name, 0);
+            }
+            (1..=3).for_each(|voter| cluster.machine(voter).may_stop = true);
+            cluster.start(5);
+            disk.heal_reads();
+            cluster.run(ms(4_000));
+            cluster.kill(5);
+            assert_world_is_kept(cluster);
+            chosen += 1;
+        }
+    }
+}
+
+#[test]
+fn a_disk_of_an_earlier_release_that_can_read_nothing_takes_no_world() {
+    let mut cluster = beside_the_old_world();
+    let disk = cluster.machine(5).disk.clone();
+    disk.remove(&format!("world-{}", "02".repeat(16))).unwrap();
+    start_blind(&mut cluster, 5);
+    assert_world_is_kept(cluster);
 }
 
 #[test]

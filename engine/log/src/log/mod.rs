@@ -17,7 +17,9 @@ use crate::reread::KeptNote;
 use crate::scrub::Extents;
 use crate::segment::{self, GROUP_HEADER_BYTES, Located};
 use crate::synced_end::SyncedEnd;
-use crate::{Config, Disk, Done, Entry, Error, Job, Output, Position, Upkeep};
+use crate::{
+    Config, Disk, Done, Entry, Error, Job, Output, Position, Upkeep, WorldMark, world_mark,
+};
 
 /// A group this large is written even if nobody has asked for a sync, and its buffer is not kept.
 const GROUP_BYTES_KEPT: usize = 4 << 20;
@@ -35,6 +37,7 @@ pub struct Log<D: Disk> {
     /// The group being gathered, with room for its header. Empty if nothing has changed.
     group: Vec<u8>,
     waiting_syncs: Vec<u64>,
+    waiting_mark: Option<WorldMark>,
     /// The disk is too full to take `group`.
     stalled: bool,
     /// Where the log ends without the group that is being staged.
@@ -116,6 +119,7 @@ impl<D: Disk> Log<D> {
             next: NextSegment::NotAsked,
             group: Vec::new(),
             waiting_syncs: Vec::new(),
+            waiting_mark: None,
             stalled: false,
             prune_allowed: None,
             pruned: None,
@@ -155,6 +159,7 @@ impl<D: Disk> Log<D> {
                     self.stage(Record::LostThrough(position));
                     self.content.lost_through = position;
                 }
+                Job::Mark(mark) => self.waiting_mark = Some(mark),
                 Job::Sync { token } => self.waiting_syncs.push(token),
                 Job::Read {
                     token,
@@ -399,6 +404,9 @@ impl<D: Disk> Log<D> {
                     used_bytes: start.previous_bytes,
                 }));
             }
+        }
+        if let Some(mark) = self.waiting_mark.take() {
+            world_mark::write(&self.directory, &mark)?;
         }
         output.done.extend(
             self.waiting_syncs

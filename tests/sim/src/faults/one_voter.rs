@@ -38,7 +38,7 @@ impl Simulation {
             .ok()?
             .recovered;
         let is_redundant =
-            found.older_checkpoint.is_some() || found.checkpoint?.position.index == 1;
+            !found.older_checkpoints.is_empty() || found.checkpoint?.position.index == 1;
         (is_redundant && found.damage.is_empty()).then_some(())?;
         let mut names = disk.list().ok()?;
         names.retain(|it| it.starts_with("checkpoint-"));

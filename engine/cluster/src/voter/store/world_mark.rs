@@ -1,0 +1,86 @@
+//! Keeps a disk to its world while the files that name that world cannot be read.
+//!
+//! Such a start goes on from an older checkpoint, or from nothing, and so looks like a disk of an
+//! earlier world, or an empty one. It would copy whatever world it heard, and delete its own as
+//! damaged. The [`WorldMark`] needs no read, and is on disk before anything is acknowledged.
+
+use worldkeep_log::{Job, Position, Recovered, WorldMark};
+use worldkeep_schema::{Codec, WorldId};
+
+use super::VoterStore;
+use crate::context::Context;
+use crate::kinship::Kinship;
+use crate::voter::metadata::Lineage;
+
+/// The world of the files that this start could not read, if the others do not show it.
+#[derive(Clone, Copy)]
+pub(super) enum HiddenWorld {
+    Marked(WorldId),
+    /// There is a checkpoint and no mark, as a release up to 0.4.0 leaves a disk.
+    Unknown,
+}
+
+fn lineage_in(mark: &WorldMark) -> Option<Lineage> {
+    let lineage = Lineage::from_bytes(&mark.detail).ok();
+    lineage.filter(|it| it.world.0 == mark.world)
+}
+
+impl VoterStore {
+    /// The last step of opening. It compares what the log and the checkpoint have said with the mark.
+    pub(super) fn compare_mark(&mut self, cx: &mut Context, disk: &Recovered) {
+        self.hidden_world = None;
+        let Some(mark) = &disk.mark else {
+            let is_hidden = self.lineage().is_none() && disk.has_unread_checkpoint;
+            self.hidden_world = is_hidden.then_some(HiddenWorld::Unknown);
+            return self.mark_world(cx);
+        };
+        let (world, marked) = (WorldId(mark.world), lineage_in(mark));
+        let roster = marked.as_ref().map(|it| &it.roster);
+        let is_whole = !self.was_opened_with_damage && self.lost_through == Position::default();
+        match self.lineage().map(|own| own.kinship(world, roster)) {
+            Some(Kinship::Same) if marked.is_some() => self.marked_world = Some(world),
+            Some(Kinship::Same | Kinship::Earlier) => {}
+            Some(_) if is_whole => {}
+            Some(Kinship::Later(own)) if self.log.end() <= own.end.0 => {
+                // A new record of the same loss would keep a later start from finding the log's end.
+                if self.lost_through != Position::UNKNOWN {
+                    self.set_lost_through(cx, Position::UNKNOWN);
+                }
+                self.marked_world = Some(world);
+                self.learn(cx, marked.expect("only its roster shows a later world"));
+            }
+            _ => self.hidden_world = Some(HiddenWorld::Marked(world)),
+        }
+        self.mark_world(cx);
+    }
+
+    /// Has the mark name the store's world with the next sync.
+    pub(super) fn mark_world(&mut self, cx: &mut Context) {
+        let Some(lineage) = self.lineage() else {
+            return;
+        };
+        let world = lineage.world;
+        if self.may_take(world) && self.marked_world != Some(world) {
+            let mark = WorldMark {
+                world: world.0,
+                detail: lineage.to_bytes().into(),
+            };
+            (self.marked_world, self.hidden_world) = (Some(world), None);
+            self.lineage_ticket = self.change(cx, Job::Mark(mark));
+        }
+    }
+
+    /// Whether the disk may have any part in this world.
+    pub fn may_take(&self, world: WorldId) -> bool {
+        match self.hidden_world {
+            Some(HiddenWorld::Marked(own)) => own == world,
+            Some(HiddenWorld::Unknown) => false,
+            None => true,
+        }
+    }
+
+    /// Whether its unread files are of another world than the one that it goes by, if any.
+    pub fn hides_its_world(&self) -> bool {
+        self.hidden_world.is_some()
+    }
+}
