@@ -19,7 +19,7 @@ The command [deleted an archive's data](bugs/a-misplaced-manifest-erases-an-arch
 The first version refused only if a file began past the manifest's end. The general test failed at once, with both manifests put back: four later pieces had been merged into one file that began *at* that end, just as a killed
 writer's last file does. Such a file now stays until the archive has caught up without a gap, and so has all that the file can hold.
 
-If all of another archive is copied over this one, both manifests and their files are there. This archive's older files then pass for those of a killed erasure, and are deleted. Format 1 has nothing that tells them apart.
+If all of another archive is copied over this one, both manifests and their files are there. This archive's older files then pass for those of a killed erasure, and were deleted until [each file's name came to show its archive](bugs/an-archive-copied-over-another-deletes-its-files.md).
 
 ## Where the rules live
 

@@ -35,6 +35,8 @@ pub struct Keeper {
     spared: Vec<String>,
     /// Others that it does not name, and that may hold commits which it lacks.
     unproved: Vec<String>,
+    /// Data files that no writer of this archive is known to have written. Only an erasure deletes them.
+    foreign: Vec<String>,
     /// The numbers of those for whose sake the files before them must stay.
     damaged_images: Vec<u64>,
     damage: Option<ArchiveError>,
@@ -63,6 +65,7 @@ impl Keeper {
             dropped: takeover.probes,
             spared: Vec::new(),
             unproved: Vec::new(),
+            foreign: takeover.foreign,
             damaged_images: Vec::new(),
             damage: None,
             mended: takeover.mended,
@@ -94,6 +97,11 @@ impl Keeper {
     /// What was wrong with the manifest, if it had to be written again from its copy.
     pub fn mended(&self) -> Option<&ArchiveError> {
         self.mended.as_ref()
+    }
+
+    /// The data files that it found and leaves alone, since they may be another archive's.
+    pub fn foreign_files(&self) -> &[String] {
+        &self.foreign
     }
 
     /// `None` until it has an image.

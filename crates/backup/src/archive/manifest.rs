@@ -21,7 +21,7 @@ const VERSION: u8 = 1;
 pub struct Manifest {
     /// Random, and the same for as long as the archive lasts.
     pub id: u64,
-    /// Random for each run of a writer, so that its first manifest differs from all before.
+    /// New for each run of a writer, so that its first manifest differs from all before.
     pub(super) run: u64,
     pub world: WorldId,
     /// Oldest first. The first is where the archive starts.

@@ -90,13 +90,21 @@ impl PartFile {
     /// The offset after which a file begins, if a writer would name a file just so. No other file is
     /// ever deleted, whatever a manifest says.
     pub fn offset_in(name: &str) -> Option<Offset> {
+        PartFile::offset_and_run_in(name).map(|(after, _)| after)
+    }
+
+    pub fn run_in(name: &str) -> Option<u64> {
+        PartFile::offset_and_run_in(name).map(|(_, run)| run)
+    }
+
+    fn offset_and_run_in(name: &str) -> Option<(Offset, u64)> {
         let (stem, kind) = name
             .split_once('.')
             .filter(|(_, it)| ["log", "image"].contains(it))?;
         let mut numbers = stem.split('-');
         let mut next = |radix| u64::from_str_radix(numbers.next()?, radix).ok();
-        let after = Offset(next(10)?);
-        (PartFile::name_of(after, next(16)?, next(10)?, kind) == name).then_some(after)
+        let (after, run) = (Offset(next(10)?), next(16)?);
+        (PartFile::name_of(after, run, next(10)?, kind) == name).then_some((after, run))
     }
 
     pub fn exists(&self, store: &dyn Store) -> Result<bool> {

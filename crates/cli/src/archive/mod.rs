@@ -114,6 +114,13 @@ impl Archive {
                 "warning: {fault}, so it has been written again from its copy"
             ));
         }
+        if let all @ [first, ..] = keeper.foreign_files() {
+            progress(&format!(
+                "warning: {} data files here, such as `{first}`, may be another archive's, so only \
+                 --erase-past deletes them; if that archive's manifests were overwritten, put them back",
+                all.len()
+            ));
+        }
         stored.begin(keeper.manifest());
         Ok(keeper)
     }

@@ -60,6 +60,36 @@ fn no_misplaced_manifest_makes_a_writer_delete_the_archives_data() {
 }
 
 #[test]
+fn an_archive_that_is_copied_over_another_deletes_none_of_its_files() {
+    for (seed, has_erased) in seeds(0..4).flat_map(|it| [(it, false), (it, true)]) {
+        let (mut source, own) = sample(seed);
+        source.add_batch();
+        let store = MemoryStore::of(Files::new());
+        let mut writer = Writer::start(store.clone(), &mut source, None, &[]).unwrap();
+        if has_erased {
+            source.add_batch();
+            writer.follow(&source).unwrap();
+            writer.collector.erase_past().unwrap();
+        }
+        let store = MemoryStore::of(Files::from_iter(
+            own.clone().into_iter().chain(store.copy()),
+        ));
+        for keep in [None, Some(Duration::ZERO)] {
+            let mut writer = Writer::start(store.clone(), &mut source, keep, &[]).unwrap();
+            source.add_batch();
+            writer.follow(&source).unwrap();
+            writer.collector.flush(Some(source.world.time())).unwrap();
+        }
+        let left = store.copy();
+        assert!(own.keys().all(|it| left.contains_key(it)), "seed {seed}");
+        let mut writer = Writer::start(store.clone(), &mut source, None, &[]).unwrap();
+        writer.collector.erase_past().unwrap();
+        let left = store.copy();
+        assert!((own.keys()).all(|it| it.starts_with(MANIFEST) || !left.contains_key(it)));
+    }
+}
+
+#[test]
 fn an_operators_files_are_never_deleted() {
     let (mut source, mut files) = sample(1);
     let names = [
