@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use flate2::read::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
+use flate2::bufread::{DeflateDecoder, MultiGzDecoder, ZlibDecoder};
 use reqwest::header::{
     ACCEPT_ENCODING, CONTENT_ENCODING, HeaderMap, HeaderValue, TRANSFER_ENCODING,
 };
@@ -15,8 +15,7 @@ use crate::KeyError;
 pub const RESPONSE_HEADERS_MAX: usize = 4096;
 pub const USER_AGENT: &str = concat!("worldkeep/", env!("CARGO_PKG_VERSION"));
 
-/// The registered codings that are not decoded. Any other name is a mistake, such as `utf-8`, which
-/// browsers ignore too.
+/// The registered codings that are not decoded.
 const UNSUPPORTED_CODINGS: [&str; 9] = [
     "aes128gcm",
     "br",
@@ -28,6 +27,10 @@ const UNSUPPORTED_CODINGS: [&str; 9] = [
     "x-compress",
     "zstd",
 ];
+
+/// Names that stand for no coding, and the starts of charsets' names, which some services give by mistake.
+const PLAIN_CODINGS: [&str; 6] = ["", "identity", "chunked", "none", "binary", "8bit"];
+const CHARSETS: [&str; 4] = ["utf", "iso", "latin", "windows-"];
 
 /// Trusts these authorities, or else those that the machine trusts.
 pub fn tls(authorities: Option<RootCertStore>) -> Result<ClientConfig, KeyError> {
@@ -74,12 +77,9 @@ pub fn decompress(
             // The answer to a HEAD names the coding of a body that it leaves out.
             _ if packed.is_empty() => break,
             "gzip" | "x-gzip" => Box::new(MultiGzDecoder::new(packed)),
-            "deflate" if has_zlib_header(packed) => Box::new(ZlibDecoder::new(packed)),
-            "deflate" => Box::new(DeflateDecoder::new(packed)),
-            name if UNSUPPORTED_CODINGS.contains(&name) => {
-                return Err(format!("has the coding `{name}`, which was not asked for"));
-            }
-            _ => continue,
+            "deflate" => Box::new(DeflateStreams::new(packed)),
+            name if leaves_plain(name, packed) => continue,
+            name => return Err(format!("has the coding `{name}`, which was not asked for")),
         };
         if decoded.is_some() {
             return Err("is compressed more than once".into());
@@ -93,6 +93,49 @@ pub fn decompress(
         decoded = Some(plain);
     }
     Ok(decoded)
+}
+
+/// A name that is not registered may be a mistake, which browsers ignore, or may stand for a compression.
+/// No compression gives valid UTF-8.
+fn leaves_plain(coding: &str, body: &[u8]) -> bool {
+    PLAIN_CODINGS.contains(&coding)
+        || CHARSETS.iter().any(|it| coding.starts_with(it))
+        || !UNSUPPORTED_CODINGS.contains(&coding) && str::from_utf8(body).is_ok()
+}
+
+/// Reads one stream after another, as the library does only for gzip.
+enum DeflateStreams<'a> {
+    Zlib(ZlibDecoder<&'a [u8]>),
+    Bare(DeflateDecoder<&'a [u8]>),
+}
+
+impl<'a> DeflateStreams<'a> {
+    fn new(packed: &'a [u8]) -> Self {
+        match has_zlib_header(packed) {
+            true => Self::Zlib(ZlibDecoder::new(packed)),
+            false => Self::Bare(DeflateDecoder::new(packed)),
+        }
+    }
+}
+
+impl Read for DeflateStreams<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        loop {
+            let (count, rest) = match self {
+                Self::Zlib(it) => (it.read(buffer)?, *it.get_ref()),
+                Self::Bare(it) => (it.read(buffer)?, *it.get_ref()),
+            };
+            let is_padding = |byte: &u8| *byte == 0 || byte.is_ascii_whitespace();
+            if count > 0 || buffer.is_empty() || rest.iter().all(is_padding) {
+                return Ok(count);
+            }
+            // Thousands of empty streams must not each cost a new decoder.
+            match self {
+                Self::Zlib(it) => _ = it.reset(rest),
+                Self::Bare(it) => _ = it.reset(rest),
+            }
+        }
+    }
 }
 
 /// HTTP's `deflate` should have one, but some servers leave it out.

@@ -27,6 +27,17 @@ pub(super) struct Unescaped {
 }
 
 impl Unescaped {
+    /// Of an original that spells each of these in so many bytes, from `start` on.
+    pub fn of_chars(start: usize, chars: impl Iterator<Item = (char, usize)>) -> Unescaped {
+        let (mut text, mut ends, mut done) = (Vec::new(), vec![(0, start)], start);
+        for (char, bytes) in chars {
+            text.extend(char.encode_utf8(&mut [0; 4]).bytes());
+            done += bytes;
+            ends.push((text.len(), done));
+        }
+        Unescaped { text, ends }
+    }
+
     pub fn origin(&self, place: Range<usize>) -> Range<usize> {
         let [start, end] = [place.start, place.end].map(|at| {
             let before = &self.ends[..self.ends.partition_point(|it| it.0 <= at)];

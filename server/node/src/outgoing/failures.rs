@@ -26,7 +26,13 @@ pub(super) fn of_head(error: &Cause) -> AttemptError {
 }
 
 /// For an error in the body that follows `head`.
-pub(super) fn of_body(error: &Cause, head: &Response) -> AttemptError {
+pub(super) fn of_body(error: &Cause, head: &Response, ends_with_connection: bool) -> AttemptError {
+    // Many services end every such answer so. But it may be cut short, and half a secret would not be found.
+    let lacks_alert = |it: &io::Error| it.kind() == ErrorKind::UnexpectedEof;
+    if ends_with_connection && find(error).is_some_and(lacks_alert) {
+        let problem = "may be cut short, since it has no length and no TLS closure alert ended it";
+        return AttemptError::Unreadable(head.clone(), problem.into());
+    }
     let is_invalid = |it: &io::Error| {
         matches!(it.kind(), ErrorKind::InvalidInput | ErrorKind::InvalidData)
             && !it

@@ -3,12 +3,12 @@
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::Method;
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::header::{
     ACCEPT, ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_LENGTH, HeaderValue, LOCATION,
     TRANSFER_ENCODING, USER_AGENT,
 };
+use hyper::{Method, Version};
 use tokio::sync::Mutex;
 use url::Url;
 use worldkeep_auth::web;
@@ -18,7 +18,7 @@ use worldkeep_writer::{Attempt, AttemptError, AttemptResult};
 
 use super::connections::{Connections, Resolver};
 use super::failures::{self, in_words};
-use super::secrets::Secrets;
+use super::secrets::{Secrets, SeenValues};
 
 const REDIRECTS_MAX: usize = 5;
 
@@ -26,6 +26,7 @@ pub(super) struct Host {
     pub url: Url,
     connections: Connections,
     settings: OutgoingHost,
+    seen_values: std::sync::Mutex<SeenValues>,
     /// Its answers are searched one at a time, so other hosts' attempts wait for one pass at most.
     cleaning: Mutex<()>,
 }
@@ -39,17 +40,25 @@ impl Host {
         let url = (Url::parse(&settings.host).ok().filter(is_bare)).ok_or(
             "`host` must be a scheme, one name and perhaps a port, such as https://api.example.com",
         )?;
-        Secrets::read(&settings.secrets)?;
-        Ok(Host {
+        let host = Host {
             connections: Connections::new(&url, settings.ca.as_deref(), resolver)?,
             url,
             settings: settings.clone(),
+            seen_values: Default::default(),
             cleaning: Mutex::default(),
-        })
+        };
+        host.read_secrets()?;
+        Ok(host)
+    }
+
+    /// With their former values, which it learns only so.
+    pub fn read_secrets(&self) -> Result<Secrets, String> {
+        let secrets = Secrets::read(&self.settings.secrets)?;
+        Ok((self.seen_values.lock().expect("nothing panics under it")).complete(secrets))
     }
 
     pub async fn attempt(&self, attempt: &Attempt) -> AttemptResult {
-        let secrets = Secrets::read(&self.settings.secrets).map_err(AttemptError::Passing)?;
+        let secrets = self.read_secrets().map_err(AttemptError::Passing)?;
         let timeout = attempt.request.timeout;
         let result = tokio::time::timeout(timeout, self.exchange(attempt, &secrets)).await;
         let late = |_| {
@@ -137,9 +146,13 @@ async fn read(answer: hyper::Response<Incoming>) -> AttemptResult {
         headers: headers.collect(),
         body: Vec::new(),
     };
+    let is_chunked = |it: &HeaderValue| it.as_bytes().to_ascii_lowercase().ends_with(b"chunked");
+    let ends_with_connection = parts.version < Version::HTTP_2
+        && frames.size_hint().exact().is_none()
+        && !(parts.headers.get_all(TRANSFER_ENCODING).iter().next_back()).is_some_and(is_chunked);
     let mut body = Vec::new();
     while let Some(frame) = frames.frame().await {
-        let frame = frame.map_err(|it| failures::of_body(&it, &head))?;
+        let frame = frame.map_err(|it| failures::of_body(&it, &head, ends_with_connection))?;
         let chunk = frame.into_data().unwrap_or_default();
         if body.len() + chunk.len() > RESPONSE_BYTES_MAX {
             return Err(AttemptError::TooLarge(head));

@@ -10,9 +10,11 @@ mod host;
 mod secrets;
 #[cfg(test)]
 mod tests;
+mod wide_text;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use tokio::runtime::Runtime;
 use worldkeep_config::{NodeConfig, NodeKind, OutgoingHost};
@@ -27,6 +29,8 @@ use host::Host;
 
 /// Set before the writer starts, unless no host is allowed.
 static SENDER: OnceLock<(Hosts, Runtime)> = OnceLock::new();
+
+const SECRETS_READ_PERIOD: Duration = Duration::from_secs(2);
 
 type Hosts = BTreeMap<String, Host>;
 
@@ -52,9 +56,19 @@ pub(crate) fn start(config: &NodeConfig) -> Result<(), NodeError> {
         worldkeep_net::FileUse::set_aside(files_needed(config) as u64);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(1).thread_name("outgoing");
-        _ = SENDER.set((hosts, runtime.enable_all().build()?));
+        let runtime = runtime.enable_all().build()?;
+        let (hosts, runtime) = SENDER.get_or_init(|| (hosts, runtime));
+        runtime.spawn(watch_secrets(hosts));
     }
     Ok(())
+}
+
+/// After a failover, this node may be quoted a value that only another has sent.
+async fn watch_secrets(hosts: &Hosts) {
+    loop {
+        tokio::time::sleep(SECRETS_READ_PERIOD).await;
+        hosts.values().for_each(|host| drop(host.read_secrets()));
+    }
 }
 
 fn load_hosts(config: &NodeConfig) -> Result<Hosts, NodeError> {

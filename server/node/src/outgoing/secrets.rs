@@ -2,7 +2,7 @@
 //!
 //! Only whole secrets are sought. Nothing tells which part of one is public, and honest answers repeat that part.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE, Engine};
@@ -11,6 +11,7 @@ use worldkeep_logic::outgoing::{escape, stand_in};
 use worldkeep_writer::{AttemptError, AttemptResult};
 
 use super::escapes;
+use super::wide_text::Wide;
 
 /// As in JSON that quotes JSON that quotes a URL.
 const ESCAPE_LAYERS_MAX: usize = 3;
@@ -21,8 +22,33 @@ const ENCODED_BYTES_MIN: usize = 8;
 /// A password of only these is no secret, as in `KEY:api_token`.
 const FIXED_WORDS: [&str; 8] = ["", "x", "api", "auth", "oauth", "basic", "key", "token"];
 
-/// Names and values.
+/// So many values of each secret are sought besides the present one.
+const FORMER_VALUES_MAX: usize = 8;
+
+/// Names and values. A name's present value comes first.
 pub(super) struct Secrets(Vec<(String, String)>);
+
+/// The values that each secret has had while this process ran, oldest first. A service that keeps its
+/// answers by `Idempotency-Key` quotes the one that it was first sent.
+#[derive(Default)]
+pub(super) struct SeenValues(BTreeMap<String, VecDeque<String>>);
+
+impl SeenValues {
+    /// Notes the present values, and adds the former ones to them.
+    pub fn complete(&mut self, mut secrets: Secrets) -> Secrets {
+        for (name, value) in secrets.0.clone() {
+            let seen = self.0.entry(name.clone()).or_default();
+            seen.retain(|it| *it != value);
+            seen.drain(..seen.len().saturating_sub(FORMER_VALUES_MAX));
+            (secrets.0).extend(seen.iter().map(|it| (name.clone(), it.clone())));
+            // A short placeholder would go on spoiling honest answers after it was corrected.
+            if value.len() >= ENCODED_BYTES_MIN {
+                seen.push_back(value);
+            }
+        }
+        secrets
+    }
+}
 
 impl Secrets {
     pub fn read(sources: &BTreeMap<String, SecretSource>) -> Result<Secrets, String> {
@@ -89,19 +115,15 @@ impl Forms<'_> {
     }
 
     async fn cleaned(&self, text: &[u8]) -> Vec<u8> {
-        let mut found = self.find(text, ESCAPE_LAYERS_MAX).await;
-        // One secret may begin with another.
-        found.sort_by_key(|(place, _)| (place.start, std::cmp::Reverse(place.end)));
-        let (mut cleaned, mut done) = (Vec::with_capacity(text.len()), 0);
-        for (place, name) in found {
-            if place.start >= done {
-                cleaned.extend(&text[done..place.start]);
-                cleaned.extend(stand_in(name).bytes());
-            }
-            done = done.max(place.end);
+        let mut text = text.to_vec();
+        for wide in Wide::possible(&text) {
+            let narrow = wide.decode(&text);
+            let found = self.find(&narrow.text, ESCAPE_LAYERS_MAX).await;
+            let found = (found.into_iter()).map(|(place, name)| (narrow.origin(place), name));
+            text = replaced(&text, found.collect(), |it| wide.encode(&it));
         }
-        cleaned.extend(&text[done..]);
-        cleaned
+        let found = self.find(&text, ESCAPE_LAYERS_MAX).await;
+        replaced(&text, found, String::into_bytes)
     }
 
     fn find_plain(&self, text: &[u8]) -> Vec<(Range<usize>, &str)> {
@@ -136,6 +158,26 @@ impl Forms<'_> {
         }
         found
     }
+}
+
+/// Puts each secret's stand-in in its places, as `spell` writes it.
+fn replaced(
+    text: &[u8],
+    mut found: Vec<(Range<usize>, &str)>,
+    spell: impl Fn(String) -> Vec<u8>,
+) -> Vec<u8> {
+    // One secret may begin with another.
+    found.sort_by_key(|(place, _)| (place.start, std::cmp::Reverse(place.end)));
+    let (mut cleaned, mut done) = (Vec::with_capacity(text.len()), 0);
+    for (place, name) in found {
+        if place.start >= done {
+            cleaned.extend(&text[done..place.start]);
+            cleaned.extend(spell(stand_in(name)));
+        }
+        done = done.max(place.end);
+    }
+    cleaned.extend(&text[done..]);
+    cleaned
 }
 
 fn forms_of(secret: &str) -> BTreeSet<Vec<u8>> {
@@ -298,6 +340,58 @@ mod tests {
             let text = format!("Bearer game-client {KEY}");
             assert_eq!(cleaned(&secret, &text).await, "Bearer game-client ~K~");
         }
+    }
+
+    #[tokio::test]
+    async fn a_secret_is_removed_from_utf_16_and_32_which_stay_valid() {
+        let spellings: [fn(&str) -> Vec<u8>; 4] = [
+            |it| it.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            |it| it.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+            |it| {
+                it.chars()
+                    .flat_map(|it| u32::from(it).to_le_bytes())
+                    .collect()
+            },
+            |it| {
+                it.chars()
+                    .flat_map(|it| u32::from(it).to_be_bytes())
+                    .collect()
+            },
+        ];
+        for secret in [KEY, "pä/ss€😀"] {
+            let secrets = Secrets(vec![("K".into(), secret.into())]);
+            for (number, spell) in spellings.iter().enumerate() {
+                for around in ["KEY", "\u{feff}<a>KEY</a>", "鍵😀KEY鍵KEY"] {
+                    for quoted in [secret.into(), escape(secret), hex::encode(secret)] {
+                        for before in [&b""[..], b"odd"].into_iter().take(2 - number / 2) {
+                            let with = |it| [before, &spell(&around.replace("KEY", it))].concat();
+                            let cleaned = secrets.forms().cleaned(&with(&quoted)).await;
+                            assert_eq!(cleaned, with("~K~"), "{number} {around} {quoted}");
+                        }
+                    }
+                }
+            }
+        }
+        let binary = Vec::from_iter((0..9_999u32).map(|it| (it * it / 7 % 4 * 85) as u8));
+        let secrets = Secrets(vec![("K".into(), KEY.into())]);
+        assert_eq!(secrets.forms().cleaned(&binary).await, binary);
+    }
+
+    #[tokio::test]
+    async fn the_last_values_of_a_secret_are_removed_too_unless_they_are_short() {
+        let mut seen = SeenValues::default();
+        let mut change = |value: &str| seen.complete(Secrets(vec![("K".into(), value.into())]));
+        for number in (0..=FORMER_VALUES_MAX).flat_map(|it| [it; 3]) {
+            change(&format!("password{number}"));
+        }
+        change("todo");
+        let secrets = change(KEY);
+        assert_eq!(secrets.get("K").unwrap(), KEY);
+        let text = b"password0 password1 password8 todo";
+        assert_eq!(
+            secrets.forms().cleaned(text).await,
+            b"password0 ~K~ ~K~ todo"
+        );
     }
 
     #[tokio::test]

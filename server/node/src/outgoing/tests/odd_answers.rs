@@ -15,6 +15,8 @@ use super::*;
 
 const KEY: &str = "correcthorsebattery";
 const QUOTING: &[u8] = b"paid with correcthorsebattery";
+/// Ends an answer after which an [`OddHost`] closes without a TLS closure alert.
+const NO_ALERT: &[u8] = b"<no alert>";
 
 fn with_body(headers: &str, body: &[u8]) -> Vec<u8> {
     let head = format!(
@@ -24,16 +26,27 @@ fn with_body(headers: &str, body: &[u8]) -> Vec<u8> {
     [head.as_bytes(), body].concat()
 }
 
+async fn read_head(stream: &mut BufReader<impl AsyncRead + Unpin>) -> String {
+    let mut head = String::new();
+    while stream.read_line(&mut head).await.unwrap() > 2 {}
+    head
+}
+
 /// Returns the request's head.
 async fn answer_once(stream: impl AsyncRead + AsyncWrite + Unpin, answer: &[u8]) -> String {
-    let (mut stream, mut head) = (BufReader::new(stream), String::new());
-    while stream.read_line(&mut head).await.unwrap() > 2 {}
+    let mut stream = BufReader::new(stream);
+    let head = read_head(&mut stream).await;
     _ = stream.write_all(answer).await;
     _ = stream.shutdown().await;
     head
 }
 
 async fn result_of(answer: &[u8]) -> AttemptResult {
+    result_after_change_to(KEY, answer).await
+}
+
+/// The secret's file gets this value once the host has started.
+async fn result_after_change_to(value: &str, answer: &[u8]) -> AttemptResult {
     let ((listener, address), key) = (listen(), tempfile::NamedTempFile::new().unwrap());
     std::fs::write(&key, KEY).unwrap();
     let settings = OutgoingHost {
@@ -42,6 +55,7 @@ async fn result_of(answer: &[u8]) -> AttemptResult {
         ..OutgoingHost::default()
     };
     let host = Host::new(&settings, Resolver::new(move |_| Ok(vec![address]))).unwrap();
+    std::fs::write(&key, value).unwrap();
     let serving = async { answer_once(listener.accept().await.unwrap().0, answer).await };
     let (request, result) = tokio::join!(serving, ask(&host, "POST", "", 0));
     assert!(request.contains("accept-encoding: identity\r\n"));
@@ -56,6 +70,10 @@ fn all_of(mut encoder: impl Read) -> Vec<u8> {
 
 fn gzip(plain: &[u8]) -> Vec<u8> {
     all_of(GzEncoder::new(plain, Compression::fast()))
+}
+
+fn zlib(plain: &[u8]) -> Vec<u8> {
+    all_of(ZlibEncoder::new(plain, Compression::fast()))
 }
 
 #[tokio::test]
@@ -102,7 +120,8 @@ async fn a_malformed_answer_is_not_repeated_but_one_that_breaks_off_is() {
 
 #[tokio::test]
 async fn a_compressed_answer_is_decoded_and_loses_its_secret() {
-    let (level, packed) = (Compression::fast(), gzip(QUOTING));
+    let packed = gzip(QUOTING);
+    let bare = |plain| all_of(DeflateEncoder::new(plain, Compression::fast()));
     let mut answers = Vec::from(
         [
             ("gzip", packed.clone()),
@@ -111,9 +130,19 @@ async fn a_compressed_answer_is_decoded_and_loses_its_secret() {
                 "gzip",
                 [gzip(&QUOTING[..15]), gzip(&QUOTING[15..])].concat(),
             ),
-            ("deflate", all_of(ZlibEncoder::new(QUOTING, level))),
-            ("deflate", all_of(DeflateEncoder::new(QUOTING, level))),
+            ("deflate", zlib(QUOTING)),
+            ("deflate", bare(QUOTING)),
+            (
+                "deflate",
+                [zlib(&QUOTING[..15]), zlib(b""), zlib(&QUOTING[15..])].concat(),
+            ),
+            (
+                "deflate",
+                [bare(&QUOTING[..15]), bare(&QUOTING[15..])].concat(),
+            ),
+            ("deflate", [zlib(QUOTING), b"\r\n".into()].concat()),
             ("UTF-8", QUOTING.into()),
+            ("text/plain", QUOTING.into()),
         ]
         .map(|(coding, body)| with_body(&format!("content-encoding: {coding}"), &body)),
     );
@@ -129,7 +158,7 @@ async fn a_compressed_answer_is_decoded_and_loses_its_secret() {
         assert_eq!(response.body, b"paid with ~KEY~");
         assert!(matches!(
             response.header("content-encoding"),
-            None | Some("UTF-8")
+            None | Some("UTF-8" | "text/plain")
         ));
     }
     result_of(&with_body("content-encoding: br", b""))
@@ -143,11 +172,18 @@ async fn an_answer_that_cannot_be_decoded_gives_only_its_head() {
     let mut answers = vec![
         ("br", packed.clone()),
         ("zstd", packed.clone()),
+        ("x-deflate", zlib(QUOTING)),
+        ("lz4", packed.clone()),
+        ("deflate", [zlib(QUOTING), QUOTING.into()].concat()),
+        (
+            "deflate",
+            [zlib(QUOTING), zlib(QUOTING)[..9].into()].concat(),
+        ),
         ("gzip, gzip", gzip(&packed)),
         ("gzip", QUOTING.into()),
         ("gzip", gzip(&vec![0; RESPONSE_BYTES_MAX + 1])),
     ];
-    let zlib = all_of(ZlibEncoder::new(QUOTING, Compression::fast()));
+    let zlib = zlib(QUOTING);
     for (coding, whole) in [
         ("gzip", &packed[..]),
         ("deflate", &zlib),
@@ -162,6 +198,12 @@ async fn an_answer_that_cannot_be_decoded_gives_only_its_head() {
         };
         assert_eq!((head.status, head.body), (200, Vec::new()));
     }
+}
+
+#[tokio::test]
+async fn an_answer_loses_the_secret_from_before_a_change() {
+    let result = result_after_change_to("the-next-key", &with_body("a: b", QUOTING)).await;
+    assert_eq!(result.unwrap().body, b"paid with ~KEY~");
 }
 
 /// Answers the first request with status 200 and this header. No library would send it.
@@ -238,7 +280,15 @@ impl OddHost {
                     tokio::spawn(answer_over_http2(stream, header));
                 } else {
                     let answer = over_http1(counts[1].fetch_add(1, Relaxed));
-                    answer_once(stream, &answer).await;
+                    match answer.strip_suffix(NO_ALERT) {
+                        Some(answer) => {
+                            let mut stream = BufReader::new(stream);
+                            read_head(&mut stream).await;
+                            _ = stream.write_all(answer).await;
+                            _ = stream.flush().await;
+                        }
+                        None => drop(answer_once(stream, &answer).await),
+                    }
                 }
             }
         });
@@ -297,5 +347,22 @@ async fn a_host_that_speaks_only_http2_is_asked_over_it_again() {
             assert_eq!(host.attempt().await.0, None);
         }
         assert_eq!(host.attempt().await.1[0], 2, "{versions:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_answer_without_a_closure_alert_is_repeated_only_if_its_framing_shows_a_cut() {
+    for (rest, is_cut) in [
+        ("connection: close\r\n\r\npaid", false),
+        ("content-length: 9\r\n\r\npaid", true),
+        ("transfer-encoding: Chunked\r\n\r\n4\r\npaid\r\n", true),
+    ] {
+        let answer = [b"HTTP/1.1 200 X\r\n", rest.as_bytes(), NO_ALERT].concat();
+        let odd = OddHost::new(("a", "b"), &["http/1.1"], move |_| answer.clone());
+        match ask(&odd.host, "POST", "", 0).await {
+            Err(AttemptError::Passing(_)) if is_cut => {}
+            Err(AttemptError::Unreadable(head, _)) if !is_cut => assert!(head.body.is_empty()),
+            other => panic!("{rest:?}: {other:?}"),
+        }
     }
 }
