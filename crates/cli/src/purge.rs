@@ -80,7 +80,7 @@ fn summary(holders: &str, kept: &[String]) -> String {
     format!(
         "the rows that were erased before this command are gone from the files of {holders}, \
          but copies of their values may remain in:\n  {}\n\
-         An outcome goes when it is acknowledged, or an hour after its session, and a timer when it has run or is cancelled. \
+         An outcome goes when it is acknowledged, or an hour after its session, as a reason does. A timer goes when it has run or is cancelled. \
          If any of these matters, purge again then.",
         kept.join("\n  ")
     )

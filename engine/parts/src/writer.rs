@@ -65,6 +65,10 @@ impl WriterPart {
         self.writer.call_errors()
     }
 
+    pub fn purge_errors(&mut self) {
+        self.writer.purge_errors();
+    }
+
     pub fn memory_refusals(&self) -> (u64, Option<String>) {
         let (count, latest) = self.writer.memory_refusals();
         (count, latest.map(ToString::to_string))

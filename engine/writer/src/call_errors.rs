@@ -1,8 +1,10 @@
 //! Counts the requests that did not commit, by call and reason.
 
+use crate::purge::PURGED_ERROR;
 use crate::timer_errors::rejection_in_words;
 use hashbrown::HashMap;
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use worldkeep_logic::limits::PAST_DEADLINE;
 use worldkeep_schema::{CallId, Codec, Outcome, Reader, Refusal, Type, Value};
 use worldkeep_state::World;
@@ -25,7 +27,11 @@ pub struct CallErrors {
 }
 
 #[derive(Default)]
-pub(crate) struct ErrorCounts(HashMap<Option<CallId>, Vec<Count>>);
+pub(crate) struct ErrorCounts {
+    by_call: HashMap<Option<CallId>, Vec<Count>>,
+    /// The counts from before the last purge, by call, outcome and reason.
+    purged: BTreeMap<(String, &'static str, String), u64>,
+}
 
 struct Count {
     reason: Reason,
@@ -82,7 +88,7 @@ impl ErrorCounts {
             (Outcome::Rejected(_), Some(_)) => Reason::Text,
         };
         let id = call.map(|it| it.id);
-        let counts = self.0.entry(id).or_default();
+        let counts = self.by_call.entry(id).or_default();
         if reason == Reason::Text {
             let texts = counts.iter().filter(|it| it.reason == Reason::Text);
             if texts.filter(|it| it.example != *outcome).count() >= TEXTS_MAX {
@@ -110,10 +116,29 @@ impl ErrorCounts {
         }
     }
 
-    /// For the calls of the current module.
+    /// Keeps the counts, and drops the examples, which may quote erased rows.
+    pub(crate) fn purge(&mut self, world: &World) {
+        let all = self.in_words(world);
+        *self = Self::default();
+        for it in all {
+            *self
+                .purged
+                .entry((it.call, it.outcome, it.reason))
+                .or_default() += it.count;
+        }
+    }
+
+    /// For the calls of the current module, and those of the module at the last purge.
     pub(crate) fn in_words(&self, world: &World) -> Vec<CallErrors> {
-        let mut all = Vec::new();
-        for (id, counts) in &self.0 {
+        let purged = self.purged.clone().into_iter();
+        let mut all = Vec::from_iter(purged.map(|((call, outcome, reason), count)| CallErrors {
+            call,
+            outcome,
+            reason,
+            example: PURGED_ERROR.into(),
+            count,
+        }));
+        for (id, counts) in &self.by_call {
             let (call, ty) = match id.map(|id| world.call(id)) {
                 Some(Some(call)) => (call.name.as_str(), &call.error),
                 Some(None) => continue,

@@ -1,20 +1,29 @@
 //! Drops what the engine has copied from rows, so that the checkpoints of a purge hold none of it.
 //!
-//! A caller is owed its outcome, and a timer needs its arguments, so those are only named. Any other
-//! copy of a row's values in the world must be dropped here.
+//! A caller is owed its outcome, a player the reason for a sign-out, and a timer needs its arguments, so
+//! those are only named. Any other copy of a row's values in the world must be dropped here.
 
+use crate::Writer;
 use crate::calls::{RequestTicket, Sender};
 use crate::executor::Executor;
 use crate::runs::leave_erased_row;
 use std::collections::BTreeMap;
 use worldkeep_protocol::Discard;
 use worldkeep_schema::{CallId, Outcome, Refusal, RequestId, StreamId};
-use worldkeep_state::{Cause, Stream, World};
+use worldkeep_state::{Cause, Ending, Stream, World};
 
-const PURGED_ERROR: &str = "(removed by a purge)";
+pub(crate) const PURGED_ERROR: &str = "(removed by a purge)";
 /// These keep the report within the size of a result.
 const LINES_MAX: usize = 100;
 const IDS_MAX: usize = 5;
+
+impl Writer {
+    /// For each voter's turn in a purge, since any may have led.
+    pub fn purge_errors(&mut self) {
+        let executor = &mut self.executor;
+        executor.error_counts.purge(&executor.ledger.world);
+    }
+}
 
 impl Executor {
     /// The outcome comes last, so a voter that has applied it has applied all of this.
@@ -25,6 +34,7 @@ impl Executor {
         self.purge_runs();
         self.purge_failed_requests();
         self.purge_failed_publishes();
+        self.purge_sign_outs();
         self.ledger.record(&Cause::Purge);
         // A commit would take an offset, and a feed that had stopped at the last one could not go on.
         let kept = report_kept(self.world()).join("\n");
@@ -58,6 +68,16 @@ impl Executor {
         transaction.record(&Cause::Time(time), batch);
     }
 
+    /// Once a stream has had another session, its last reason would stay for as long as its player plays.
+    fn purge_sign_outs(&mut self) {
+        let passed = sign_outs(self.world()).filter(|(_, ending)| !ending.is_latest);
+        for (stream, ending) in Vec::from_iter(passed) {
+            let reason = PURGED_ERROR.into();
+            (self.ledger)
+                .change_details(stream, |it| it.ending = Some(Ending { reason, ..ending }));
+        }
+    }
+
     /// A node discards such an outcome by itself, unless it stops or loses its link first.
     fn purge_failed_publishes(&mut self) {
         let found = streams(self.world()).filter_map(failed_publishes);
@@ -65,6 +85,13 @@ impl Executor {
             self.ledger.record(&Cause::Discard(stream, discard));
         }
     }
+}
+
+/// Those whose reasons may quote a row.
+fn sign_outs(world: &World) -> impl Iterator<Item = (StreamId, Ending)> {
+    let ids = streams(world).map(|it| it.session().stream);
+    let endings = ids.filter_map(|id| Some((id, world.session_details(id).ending?)));
+    endings.filter(|(_, it)| !["", PURGED_ERROR].contains(&it.reason.as_str()))
 }
 
 /// Their refusals may name rows.
@@ -133,7 +160,11 @@ fn report_kept(world: &World) -> Vec<String> {
     let rest = (unlisted > 0).then(|| format!("outcomes or timers of {unlisted} more calls"));
     let requests = Some(world.outgoing_count()).filter(|&count| count > 0);
     let requests = requests.map(|count| format!("{count} HTTP requests in $requests"));
-    lines.take(LINES_MAX).chain(rest).chain(requests).collect()
+    let reasons = Some(sign_outs(world).count()).filter(|&count| count > 0);
+    let reasons =
+        reasons.map(|count| format!("the reasons for which the game ended {count} sessions"));
+    let others = [rest, requests, reasons].into_iter().flatten();
+    lines.take(LINES_MAX).chain(others).collect()
 }
 
 fn may_quote_row(outcome: &Outcome, call: Option<CallId>) -> bool {

@@ -39,10 +39,13 @@ struct Lines {
     latest: VecDeque<ModuleLine>,
     /// By their source.
     older_errors: BTreeMap<String, VecDeque<ModuleLine>>,
+    /// That of the last line, even if it has been erased. Readers ask for those after a time.
+    last_time: i64,
 }
 
 impl Lines {
     fn push(&mut self, line: ModuleLine) {
+        self.last_time = line.time;
         self.latest.push_back(line);
         let is_full = self.latest.len() > ModuleLine::KEPT_MAX;
         if let Some(old) = self
@@ -60,7 +63,7 @@ impl Lines {
 impl ModuleLog {
     pub fn push(&self, line: LogLine) {
         let mut lines = self.lines();
-        let after_last = lines.latest.back().map_or(0, |last| last.time + 1);
+        let after_last = lines.last_time + 1;
         let (caller, offset) = line.failed_at.unzip();
         lines.push(ModuleLine {
             time: clock::read().wall.0.max(after_last),
@@ -77,6 +80,7 @@ impl ModuleLog {
         let Lines {
             latest,
             older_errors,
+            ..
         } = &*self.lines();
         let older = older_errors.values().flatten();
         let mut lines = Vec::from_iter(older.filter(|it| it.time > time).cloned());

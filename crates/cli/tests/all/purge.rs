@@ -108,6 +108,44 @@ fn no_copy_of_an_erased_row_outlasts_a_purge() {
 }
 
 #[test]
+fn no_running_voter_shows_an_erased_value_in_its_log_or_its_errors_after_a_purge() {
+    let world = World::start(options());
+    let player = world.player(0, "eve");
+    // A busy machine can make a call miss its deadline.
+    let buy = |till: &str| {
+        eventually("a commit", || {
+            let answer = player.call("buy", json!([till])).ok()?;
+            (answer["outcome"] == "committed").then_some(())
+        })
+    };
+    buy("eve@erased");
+    player.call("crash", json!({})).unwrap();
+    let failures = || {
+        let statuses = (0..3).map(|node| world.cluster.admin(node).status().unwrap());
+        let errors = statuses.flat_map(|it| it.call_errors);
+        Vec::from_iter(
+            errors
+                .filter(|it| it.call == "crash")
+                .map(|it| (!it.example.contains("purge"), it.count)),
+        )
+    };
+    eventually("the line", || {
+        world.run(&["logs"]).contains(ERASED).then_some(())
+    });
+    assert_eq!(failures(), [(true, 1)]);
+    // It is no longer the primary that has them.
+    world.run_once_accepted(&["hand-over"]);
+
+    world.run(&["purge"]);
+    assert!(!world.run(&["logs"]).contains(ERASED));
+    assert_eq!(failures(), [(false, 1)]);
+    buy("later");
+    eventually("a later line", || {
+        world.run(&["logs"]).contains("opened later").then_some(())
+    });
+}
+
+#[test]
 fn a_purge_names_the_outcomes_and_timers_that_it_must_leave_as_they_are() {
     let (world, _) = with_loan();
     assert!(

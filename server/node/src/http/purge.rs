@@ -13,6 +13,7 @@ use super::calls::refusal_error;
 use super::error::{Answer, HttpError, Json};
 use super::extract::{Admin, JsonBody};
 use super::session::PATIENCE;
+use crate::threads::visit;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -37,8 +38,9 @@ pub(super) async fn purge(
         _ => unreachable!("a purge is no transaction"),
     };
     (gateway.node.router.command(Command::Purge).await).map_err(purge_error)?;
+    visit(&gateway.node.router.voter.writer, |it| it.purge_errors()).await;
     let node = std::sync::Arc::clone(&gateway.node);
-    let erased = tokio::task::spawn_blocking(move || node.router.module_log.erase_file()).await;
+    let erased = tokio::task::spawn_blocking(move || node.router.module_log.erase()).await;
     (erased.expect("a panic ends the process"))
         .map_err(|it| purge_error(CommandError::Disk(it.to_string())))?;
     tracing::info!(by = %caller.principal.identity, "purged the disk");

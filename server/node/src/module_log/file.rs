@@ -21,8 +21,6 @@ pub(super) struct LogFile {
     file: File,
     /// The time of the last line that it has.
     saved_until: i64,
-    /// Lines up to this time stay out of it.
-    erased_until: i64,
     added_bytes: u64,
 }
 
@@ -55,7 +53,6 @@ impl ModuleLog {
         *self.file() = Some(LogFile {
             file,
             saved_until: 0,
-            erased_until: 0,
             added_bytes: GROWTH_BYTES_MAX,
         });
         Ok(last_seen)
@@ -69,7 +66,7 @@ impl ModuleLog {
         let is_afresh = log.added_bytes >= GROWTH_BYTES_MAX;
         if is_afresh {
             log.file.set_len(0)?;
-            log.saved_until = log.erased_until;
+            log.saved_until = 0;
         }
         let (lines, mut bytes) = (self.after(log.saved_until), Vec::new());
         for line in &lines {
@@ -87,12 +84,13 @@ impl ModuleLog {
     }
 
     /// For a purge, since a line may quote a row that has been erased.
-    pub fn erase_file(&self) -> io::Result<()> {
-        let Some(log) = &mut *self.file() else {
+    pub fn erase(&self) -> io::Result<()> {
+        let (mut file, mut lines) = (self.file(), self.lines());
+        (lines.latest, lines.older_errors) = Default::default();
+        drop(lines);
+        let Some(log) = &mut *file else {
             return Ok(());
         };
-        log.erased_until = self.lines().latest.back().map_or(0, |it| it.time);
-        log.saved_until = log.erased_until;
         log.file.set_len(0)?;
         log.file.sync_data()
     }
