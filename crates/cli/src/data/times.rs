@@ -28,7 +28,13 @@ pub fn time(text: &str, zone: Option<&TimeZone>) -> Result<i128> {
     })?;
     let local = (pieces.date()).to_datetime(pieces.time().unwrap_or(Time::midnight()));
     let offset = match pieces.to_numeric_offset() {
-        Some(offset) if is_possible(offset, local.year()) => offset,
+        Some(offset) if is_possible(offset, local.year()) => {
+            ensure!(
+                !may_be_span(&tidied),
+                "{text} may be a span of hours, or a time and its offset; write one time, with a T before it or with its seconds, such as 2027-01-31T18:00-05:00"
+            );
+            offset
+        }
         Some(offset) => anyhow::bail!(
             "no time zone has the offset {offset} that {text} ends with; write one time, such as 2027-01-31T18:00:00Z"
         ),
@@ -44,6 +50,23 @@ pub fn time(text: &str, zone: Option<&TimeZone>) -> Result<i128> {
         }
     };
     Ok((local.duration_since(EPOCH) - SignedDuration::from(offset)).as_micros())
+}
+
+/// Whether a time with an offset also reads as `09:00-11:00` does. Programs write a T or seconds, and
+/// give an offset seconds only if it has some.
+fn may_be_span(text: &str) -> bool {
+    let Some((start, end)) = text.split_once(' ').and_then(|(_, it)| it.split_once('-')) else {
+        return false;
+    };
+    let digits = |part: &str| part.bytes().filter(u8::is_ascii_digit).count();
+    match (digits(start), digits(end)) {
+        _ if end.contains('[') => false,
+        (_, 6..) => end.ends_with("00"),
+        (6.., _) => false,
+        // Only an offset would lack the colon that the time has.
+        (_, 4) => end.contains(':') || !start.contains(':'),
+        _ => true,
+    }
 }
 
 /// Whether any zone could have it. The odd offsets of local mean time, which databases write for old
@@ -82,6 +105,38 @@ mod tests {
     use jiff::tz::TimeZoneDatabase;
 
     use super::*;
+
+    #[test]
+    fn a_span_of_hours_is_refused_and_what_programs_write_is_not() {
+        for hours in [
+            "09:00-11:00",
+            "22:00-02:00",
+            "22:00-00:00",
+            "09:00 -11:00",
+            "09-11",
+            "09:30-11",
+            "0900-1100",
+            "09:00:00-11:00:00",
+        ] {
+            let problem = time(&format!("2027-01-31 {hours}"), Some(&TimeZone::UTC)).unwrap_err();
+            assert!(
+                problem.to_string().contains("a span of hours"),
+                "{hours}: {problem}"
+            );
+        }
+        let expected = time("2027-01-31T20:00Z", None).unwrap();
+        for rest in [
+            "T09:00-11:00",
+            " 09:00:00-11",
+            " 09:00:00.000-11:00",
+            " 09:00:00 -1100",
+            " 09:00 -1100",
+            " 21:00+01:00",
+            " 09:00-11:00[Pacific/Niue]",
+        ] {
+            assert_eq!(time(&format!("2027-01-31{rest}"), None).unwrap(), expected);
+        }
+    }
 
     #[test]
     fn zones_are_bundled_and_every_offset_that_one_has_had_is_taken() {
