@@ -14,3 +14,17 @@ subject that has no commit at any time fails the search, which says how to get t
 **Left.** In an archive or a backup, a provider's subject still finds nothing if it has 32 hexadecimal digits, or under `--follow`. Neither can be told from a player who has yet to act.
 
 **Test.** `a_subject_is_read_in_every_way_or_the_search_says_that_it_knows_no_such_player`.
+
+## Two cases that stayed silent
+
+**Found by** a model that tested that fix.
+
+**How it showed.** In an archive or a backup, a provider's subject found nothing, with status 0, if it had 32 hexadecimal digits or `--follow` was given.
+
+**Cause.** Both were exempt from the check, since the first may be an identity, and the second may wait for a first commit. No history has the providers' names, so the player cannot be found.
+
+**Fix.** Any caller that the history has never seen now fails the search. A follower fails when it first has to wait. For 32 hexadecimal digits it only warns then, because waiting for an identity has no other spelling.
+
+**Cost.** A search for an identity without a commit exits with 1.
+
+**Test.** `a_subject_is_read_in_every_way_or_the_search_says_that_it_knows_no_such_player`.

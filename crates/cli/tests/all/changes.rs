@@ -7,6 +7,7 @@ use std::process::Stdio;
 use serde_json::{Value, json};
 use worldkeep_auth::player_identity;
 
+use crate::archives::archive_place;
 use crate::backups::{EndOnDrop, backup_place, follow, signal};
 use crate::guild::{self, call, following, json_lines};
 use crate::load::Load;
@@ -207,8 +208,11 @@ fn a_feed_goes_on_from_its_own_place_when_the_term_began_after_the_last_commit()
 
 /// A world whose tables have gone from the `grid` module to `grid-next`, at offset 8.
 fn migrated_grid() -> World {
+    migrate_grid(World::without_module(options()))
+}
+
+fn migrate_grid(world: World) -> World {
     let modules = ["grid", "grid-next"].map(guild::build);
-    let world = World::without_module(options());
     let publish = |module| {
         world
             .cluster
@@ -320,6 +324,37 @@ fn no_row_turns_into_another_when_a_conversion_changes_their_keys() {
     fails(&mut lost, "the row's new key and --after 8");
     for change in changes_of(&world, &["hero"]) {
         assert!(change["before"].is_null() || change["after"].is_null());
+    }
+}
+
+#[test]
+fn a_search_of_an_archives_index_follows_converted_rows_and_keys_as_the_feed_does() {
+    let (world, (_directory, place)) = (World::without_module(options()), archive_place());
+    let store = |world: &World| succeeds(&mut following(world, &["archive", &place, "--once"]));
+    store(&world);
+    let world = migrate_grid(world);
+    store(&world);
+    for sought in [
+        &[][..],
+        &["hero"],
+        &["hero", "3"],
+        &["hero", "--where", "gold > 7"],
+        &["slot", r#"{"bag": 1, "pos": 2}"#],
+        &["cell", r#"{"x": 1, "y": 2}"#],
+        &["cell", "[1, 2]"],
+        &["badge", "1"],
+        &["west"],
+    ] {
+        let [by_index, by_log] = [["--since", "1d"], ["--after", "0"]].map(|way| {
+            let mut command = program(&["changes", "--backup", &place]);
+            let output = command.args(sought).args(way).output().unwrap();
+            (
+                output.status.code(),
+                String::from_utf8(output.stdout).unwrap(),
+            )
+        });
+        assert!(!by_log.1.is_empty(), "{sought:?}");
+        assert_eq!(by_index, by_log, "{sought:?}");
     }
 }
 

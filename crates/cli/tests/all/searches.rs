@@ -185,7 +185,12 @@ fn a_subject_is_read_in_every_way_or_the_search_says_that_it_knows_no_such_playe
         assert_eq!(offsets(search(account).args(["--after", "2"])), [0; 0]);
         assert_eq!(offsets(search("ann").args(["--after", "3"])), [0; 0]);
         fails(&mut search("108234567890"), "OpenID Connect");
+        fails(search("108234567890").arg("--follow"), "OpenID Connect");
+        fails(&mut search(&account.replace('2', "3")), "OpenID Connect");
     }
+
+    let follow = ["changes", "--follow", "--backup", &file, "--caller", "ann"];
+    assert_eq!(offsets(&mut program(&follow)).len(), 1);
 
     // A node's file names the providers.
     let issuer = "https://id.example.invalid";
@@ -210,7 +215,6 @@ fn a_publish_that_is_an_archives_first_commit_says_what_it_renamed_and_dropped()
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_search_of_the_index_lists_the_rows_that_a_publish_converted() {
     let (world, (_directory, place)) = (guild::start(), archive_place());
     store(&world, &place);
@@ -219,7 +223,7 @@ fn a_search_of_the_index_lists_the_rows_that_a_publish_converted() {
     store(&world, &place);
     let search = ["changes", "item", "1", "--backup", &place];
     let feed = json_lines(program(&search).args(["--after", "1"]));
-    assert!(json_lines(&mut program(&search)) == feed, "known issue");
+    assert_eq!(json_lines(&mut program(&search)), feed);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use crate::terminal::progress;
 pub struct Caller<'a> {
     /// Each reading of the text. A subject can look like an identity, and each issuer gives it another.
     pub identities: Vec<Identity>,
-    /// A subject whose issuer may be unknown, until the history has shown one of those readings.
+    /// What may be the subject of an unknown issuer, until the history has shown one of those readings.
     unproven: Option<&'a str>,
 }
 
@@ -31,11 +31,9 @@ impl<'a> Caller<'a> {
             ));
         }
         identities.extend(exact);
-        // A follower may be waiting for a player's first commit.
-        let is_doubtful = exact.is_none() && providers.is_none() && !changes.follow;
         Ok(Some(Caller {
             identities,
-            unproven: is_doubtful.then_some(text),
+            unproven: providers.is_none().then_some(text),
         }))
     }
 
@@ -51,14 +49,28 @@ impl<'a> Caller<'a> {
         self.unproven = None;
     }
 
-    pub fn check(&self) -> Result<()> {
-        match self.unproven {
-            None => Ok(()),
-            Some(subject) => bail!(
-                "found no commit by a token of the world's own with the subject `{subject}`, at any time; \
-                 for a player of an OpenID Connect provider, give the identity, which \
-                 `printf '%s\\0%s' ISSUER SUBJECT | sha256sum | cut -c1-32` prints"
-            ),
+    /// A follower may wait for the first commit of an identity, but a provider's subject would never have one.
+    pub fn check_before_waiting(&mut self) -> Result<()> {
+        let may_be_identity = |text: &mut &str| text.parse::<Identity>().is_ok();
+        if let Some(text) = self.unproven.take_if(may_be_identity) {
+            progress(&format!("warning: {}", not_found(text)));
         }
+        self.check()
     }
+
+    pub fn check(&self) -> Result<()> {
+        self.unproven.map_or(Ok(()), |text| bail!(not_found(text)))
+    }
+}
+
+fn not_found(text: &str) -> String {
+    let readings = match text.parse::<Identity>() {
+        Ok(_) => "that identity, or by a token",
+        Err(_) => "a token",
+    };
+    format!(
+        "found no commit by {readings} of the world's own with the subject `{text}`, at any time; \
+         for a player of an OpenID Connect provider, give the identity, which \
+         `printf '%s\\0%s' ISSUER SUBJECT | sha256sum | cut -c1-32` prints"
+    )
 }

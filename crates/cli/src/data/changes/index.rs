@@ -1,4 +1,4 @@
-//! Answers a search from an archive's index, with no copy of the world.
+//! Answers a search from an archive's index. It needs a copy of the world only for a publish that converted rows.
 
 use std::io::Write;
 use std::sync::Arc;
@@ -6,13 +6,13 @@ use std::sync::Arc;
 use anyhow::Result;
 use worldkeep_backup::archive::{Archive, ArchiveError, Epoch, Mark, Search, Term};
 use worldkeep_backup::{Commit, CommitCause, RowChange, utc};
-use worldkeep_schema::{Offset, Schema, Timestamp};
+use worldkeep_schema::{Identity, Offset, Schema, TableId, Timestamp};
 
 use super::caller::Caller;
 use super::key_change::KeyChange;
 use super::matcher::{Matcher, Output};
 use super::range::{Place, Range, oldest_start};
-use super::{Changes, commit_json, publish_json, write_line};
+use super::{Changes, commit_json, log, publish_json, write_line};
 use crate::terminal::progress;
 
 pub struct Index<'a> {
@@ -21,13 +21,39 @@ pub struct Index<'a> {
     range: Range,
 }
 
-/// The commits of one epoch, up to the next epoch or to a gap.
+/// Commits of one epoch, up to the next epoch, a gap or a conversion.
 #[derive(Clone, Copy)]
 struct Stretch<'a> {
     epoch: &'a Epoch,
-    last: Mark,
-    /// The schema before its first commit, unless the archive starts or resumes there.
+    first: Offset,
+    last: Offset,
+    /// The schema before the epoch's first commit, unless the archive starts or resumes there.
     earlier: Option<&'a Schema>,
+}
+
+/// What a walk through the archive comes to.
+enum Part<'a> {
+    Stretch(Stretch<'a>),
+    /// A publish that converted rows which are sought. The index lacks them, and the matcher has yet to follow it.
+    Conversion(Offset, Place),
+}
+
+/// A publish that rewrote these tables, or renamed their columns. A feed lists all their rows.
+struct Conversion {
+    at: Mark,
+    caller: Option<Identity>,
+    tables: Vec<TableId>,
+}
+
+impl Conversion {
+    /// Whether `matcher`, which has come up to it, shows any of its rows, or follows one that may get another key.
+    fn concerns(&self, matcher: &Matcher<'_>) -> bool {
+        let (selection, caller) = (&matcher.selection, matcher.caller.as_ref());
+        let is_shown = matcher.call.is_none() && caller.is_none_or(|it| it.is(self.caller));
+        (is_shown || selection.is_of_one_row())
+            && (!matcher.is_understood()
+                || selection.tables().any(|it| self.tables.contains(&it.id)))
+    }
 }
 
 impl<'a> Index<'a> {
@@ -45,11 +71,14 @@ impl<'a> Index<'a> {
     pub fn can_answer(&self, caller: Option<&Caller<'_>>) -> Result<bool> {
         let (mut left_out, mut stretches) = (Vec::new(), Vec::new());
         // The search itself stops at the same place, and says why.
-        _ = self.walk(&mut self.matcher(None), |matcher, stretch| {
+        _ = self.walk(&mut self.matcher(None), false, |matcher, part| {
+            let Part::Stretch(stretch) = part else {
+                return Ok(());
+            };
             let tables = matcher.selection.tables();
             let tables = tables.filter(|it| stretch.epoch.indexed_columns(it.id).is_none());
             left_out.extend(tables.map(|it| format!("`{}`", it.name)));
-            stretches.push(*stretch);
+            stretches.push(stretch);
             Ok(())
         });
         left_out.sort();
@@ -75,7 +104,7 @@ impl<'a> Index<'a> {
         Ok(true)
     }
 
-    /// A feed must list the rows that a publish converted. And a publish that is the first commit after
+    /// A feed is replayed as a whole if a publish converted rows. And a publish that is the first commit after
     /// the archive's start or a gap has no epoch before it, to tell what it renamed or dropped.
     fn lacks_part_of_a_publish(
         &self,
@@ -105,7 +134,14 @@ impl<'a> Index<'a> {
         let (mut matcher, mut out) = (self.matcher(caller), Output::new(out));
         let mut has_found = false;
         progress(&oldest_start(self.changes, self.archive.start()));
-        self.walk(&mut matcher, |matcher, stretch| {
+        self.walk(&mut matcher, true, |matcher, part| {
+            let stretch = &match part {
+                Part::Stretch(stretch) => stretch,
+                Part::Conversion(offset, place) => {
+                    return log::print_publish(self.changes, matcher, offset, place, &mut out);
+                }
+            };
+            let matcher = &*matcher;
             let search = self.search(stretch, terms(matcher, stretch.epoch));
             let line =
                 |commit: &Commit<'_>, rows: &[RowChange<'_>]| line(matcher, stretch, commit, rows);
@@ -142,11 +178,12 @@ impl<'a> Index<'a> {
     }
 
     /// Takes `matcher` through the publishes and the gaps as a replay would, and fails where that would.
-    /// `visit` gets each stretch that the range touches.
+    /// `visit` gets each part that the range touches.
     fn walk(
         &self,
         matcher: &mut Matcher<'_>,
-        mut visit: impl FnMut(&Matcher<'_>, &Stretch<'a>) -> Result<()>,
+        stops_at_conversions: bool,
+        mut visit: impl FnMut(&mut Matcher<'_>, Part<'a>) -> Result<()>,
     ) -> Result<()> {
         let manifest = self.archive.manifest();
         let (mut gaps, mut earlier) = (manifest.gaps().peekable(), None);
@@ -154,15 +191,6 @@ impl<'a> Index<'a> {
             let (offset, time) = (epoch.first, epoch.time);
             let place = self.range.place(Mark { offset, time });
             let schema = Arc::new(epoch.schema.clone());
-            match earlier {
-                None => matcher.start_over(&schema),
-                Some(_) if place == Place::After && matcher.is_understood() => break,
-                Some(_) => {
-                    matcher.follow(&schema, offset, place, &mut |old, new| {
-                        Ok(KeyChange::by_names(old, new))
-                    })?;
-                }
-            }
             let last = manifest
                 .epochs
                 .get(number + 1)
@@ -170,15 +198,43 @@ impl<'a> Index<'a> {
                     offset: Offset(next.first.0 - 1),
                     time: next.time,
                 });
-            if place != Place::After && self.range.place(last) != Place::Before {
-                visit(
-                    matcher,
-                    &Stretch {
-                        epoch,
-                        last,
-                        earlier,
-                    },
-                )?;
+            let is_touched = place != Place::After && self.range.place(last) != Place::Before;
+            let mut rest = Stretch {
+                epoch,
+                first: offset,
+                last: last.offset,
+                earlier,
+            };
+            let mut conversions = match is_touched && stops_at_conversions {
+                true => self.conversions_in(&rest)?.into_iter().peekable(),
+                false => Vec::new().into_iter().peekable(),
+            };
+            let opening = conversions.next_if(|it| it.at.offset == offset);
+            match earlier {
+                None => matcher.start_over(&schema),
+                Some(_) if place == Place::After && matcher.is_understood() => break,
+                Some(_) if opening.is_some_and(|it| it.concerns(matcher)) => {
+                    visit(matcher, Part::Conversion(offset, place))?;
+                    rest.first = offset.next();
+                }
+                Some(_) => {
+                    matcher.follow(&schema, offset, place, &mut |old, new| {
+                        Ok(KeyChange::by_names(old, new))
+                    })?;
+                }
+            }
+            // A publish that leaves the schema as it is begins no epoch.
+            for conversion in conversions {
+                if conversion.concerns(matcher) {
+                    let at = conversion.at;
+                    let last = Offset(at.offset.0 - 1);
+                    visit(matcher, Part::Stretch(Stretch { last, ..rest }))?;
+                    visit(matcher, Part::Conversion(at.offset, self.range.place(at)))?;
+                    rest.first = at.offset.next();
+                }
+            }
+            if is_touched {
+                visit(matcher, Part::Stretch(rest))?;
             }
             earlier = Some(&epoch.schema);
             // An epoch begins after each gap.
@@ -192,6 +248,29 @@ impl<'a> Index<'a> {
         Ok(())
     }
 
+    fn conversions_in(&self, stretch: &Stretch<'a>) -> Result<Vec<Conversion>> {
+        let (search, mut found) = (self.search(stretch, vec![vec![Term::PUBLISH]]), Vec::new());
+        let judge = |commit: &Commit<'_>, _: &[RowChange<'_>]| {
+            let (offset, time) = (commit.offset, commit.time);
+            let earlier = stretch.earlier.filter(|_| offset == stretch.epoch.first);
+            let reshaped = earlier.iter().flat_map(|it| &it.tables).filter(|old| {
+                (stretch.epoch.schema.table(old.id)).is_some_and(|new| new.columns != old.columns)
+            });
+            let rewritten = commit.rewritten.iter().copied();
+            let tables = Vec::from_iter(rewritten.chain(reshaped.map(|it| it.id)));
+            (commit.cause == CommitCause::Publish && !tables.is_empty()).then_some(Conversion {
+                at: Mark { offset, time },
+                caller: commit.caller,
+                tables,
+            })
+        };
+        self.archive.search(search, judge, |conversion| {
+            found.push(conversion);
+            anyhow::Ok(())
+        })?;
+        Ok(found)
+    }
+
     fn search(&self, stretch: &Stretch<'a>, any_of: Vec<Vec<Term>>) -> Search<'a> {
         let Range {
             after,
@@ -200,7 +279,7 @@ impl<'a> Index<'a> {
         } = self.range;
         Search {
             epoch: stretch.epoch,
-            offsets: stretch.epoch.first.max(after.next())..=stretch.last.offset,
+            offsets: stretch.first.max(after.next())..=stretch.last,
             times: since.unwrap_or(Timestamp(i64::MIN))..=until.unwrap_or(Timestamp(i64::MAX)),
             any_of,
         }

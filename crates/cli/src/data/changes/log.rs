@@ -2,9 +2,10 @@
 
 use std::io::Write;
 
-use anyhow::Result;
-use worldkeep_backup::{Commit, RowChange};
-use worldkeep_state::Module;
+use anyhow::{Result, ensure};
+use worldkeep_backup::{Commit, Point, RowChange};
+use worldkeep_schema::Offset;
+use worldkeep_state::{Applied, Module, World};
 
 use super::caller::Caller;
 use super::cursor::{Cursor, Step};
@@ -13,6 +14,8 @@ use super::matcher::{Matcher, Output};
 use super::range::Place;
 use super::selection::OldRows;
 use super::{Changes, commit_json, publish_json, write_line};
+use crate::data::replay::Replayed;
+use crate::terminal::progress;
 
 pub fn print(changes: &Changes, caller: Option<Caller<'_>>, out: impl Write) -> Result<()> {
     let (mut cursor, mut out) = (Cursor::open(changes)?, Output::new(out));
@@ -42,7 +45,13 @@ pub fn print(changes: &Changes, caller: Option<Caller<'_>>, out: impl Write) -> 
                 }
                 if applied.published.is_some() {
                     let replaced = std::mem::replace(&mut module, world.module().cloned());
-                    publish(&cursor, &mut matcher, place, (replaced, old_rows), &mut out)?;
+                    publish(
+                        (world, applied),
+                        &mut matcher,
+                        place,
+                        (replaced, old_rows),
+                        &mut out,
+                    )?;
                 } else if place.is_in_range() && matcher.has_commit(&commit) {
                     let mut rows =
                         (matcher.selection.changes(RowChange::all_of(applied))).peekable();
@@ -66,6 +75,7 @@ pub fn print(changes: &Changes, caller: Option<Caller<'_>>, out: impl Write) -> 
             Step::Idle => {
                 matcher.check()?;
                 out.flush(true)?;
+                (matcher.caller.as_mut()).map_or(Ok(()), Caller::check_before_waiting)?;
             }
             Step::End => break,
         }
@@ -76,19 +86,56 @@ pub fn print(changes: &Changes, caller: Option<Caller<'_>>, out: impl Write) -> 
     }
     matcher.check()?;
     out.flush(true)?;
+    let caller = matcher.caller.filter(|_| !cursor.is_stopped());
     cursor.finish()?;
-    matcher.caller.as_ref().map_or(Ok(()), Caller::check)
+    caller.as_ref().map_or(Ok(()), Caller::check)
 }
 
-/// For the publish that `cursor` has just applied, with the module and the rows that it replaced.
+/// For a search by the index. It replays the log from the last image before the publish at `offset`.
+pub fn print_publish(
+    changes: &Changes,
+    matcher: &mut Matcher<'_>,
+    offset: Offset,
+    place: Place,
+    out: &mut Output<impl Write>,
+) -> Result<()> {
+    progress(&format!(
+        "the index lacks the rows that the publish at offset {offset} converted, so the log before it is replayed"
+    ));
+    let mut replay = (changes.source).open(Point::Offset(Offset(offset.0 - 1)), false)?;
+    let mut replaced = (None, None);
+    while replay.world().offset() < offset {
+        let step = replay.step_with(|world| {
+            if world.offset().next() == offset {
+                let rows = matcher.selection.copy_rows(world, place);
+                replaced = (world.module().cloned(), Some(rows));
+            }
+        })?;
+        if matches!(step, Replayed::Current | Replayed::End) {
+            break;
+        }
+    }
+    ensure!(
+        replaced.1.is_some() && replay.world().offset() == offset,
+        "the archive no longer has the publish at offset {offset}"
+    );
+    publish(
+        (replay.world(), replay.applied()),
+        matcher,
+        place,
+        replaced,
+        out,
+    )
+}
+
+/// For the publish that has just been applied, with the module and the rows that it replaced.
 fn publish(
-    cursor: &Cursor,
+    (world, applied): (&World, &Applied),
     matcher: &mut Matcher<'_>,
     place: Place,
     (replaced, old_rows): (Option<Module>, Option<OldRows>),
     out: &mut Output<impl Write>,
 ) -> Result<()> {
-    let (world, applied) = (cursor.world(), cursor.applied());
     let published = applied.published.as_ref().expect("it is a publish");
     let commit = Commit::of(world, applied);
     let is_shown = matcher.has_commit(&commit);

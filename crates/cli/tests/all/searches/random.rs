@@ -229,12 +229,7 @@ impl Search {
         [first, self.until.unwrap_or(source.end)]
     }
 
-    fn expected(
-        &self,
-        history: &History,
-        [first, last]: [u64; 2],
-        lists_conversions: bool,
-    ) -> Vec<Value> {
+    fn expected(&self, history: &History, [first, last]: [u64; 2]) -> Vec<Value> {
         let has_row = |row: &Value| !row.is_null() && self.has_row.iter().all(|it| it(row));
         let has_change = |change: &Value| {
             !self.is_of_items
@@ -247,7 +242,7 @@ impl Search {
         let lines = lines.cloned().filter_map(|mut line| {
             let is_publish = line["cause"] == "publish";
             let changes = line["changes"].as_array_mut().unwrap();
-            changes.retain(|it| (lists_conversions || !is_publish) && has_change(it));
+            changes.retain(has_change);
             (is_publish || !changes.is_empty()).then_some(line)
         });
         lines.collect()
@@ -317,17 +312,10 @@ impl Search {
             "{command:?} of {first} to {last}, with upgrades at {:?}: {said}",
             history.upgrades
         );
-        // The index lacks the rows that a publish converted, which only a feed must list.
-        let may_use_index = source.is_archive && !follows && self.after.is_none();
-        let forms =
-            [true, !may_use_index].map(|it| self.expected(history, [first, answerable], it));
+        let expected = self.expected(history, [first, answerable]);
         if output.status.success() {
             assert_eq!(answerable, last, "it passed a gap: {context}");
-            assert!(
-                forms.contains(&lines),
-                "{lines:?} is not {:?}: {context}",
-                forms[0]
-            );
+            assert_eq!(lines, expected, "{context}");
             return Some(lines.len());
         }
         assert_eq!(output.status.code(), Some(1), "{context}");
@@ -335,11 +323,9 @@ impl Search {
             !self.must_succeed(history, source),
             "it failed needlessly: {context}"
         );
-        let is_a_start = forms.iter().any(|it| it.starts_with(&lines));
         assert!(
-            is_a_start,
-            "{lines:?} does not begin {:?}: {context}",
-            forms[0]
+            expected.starts_with(&lines),
+            "{lines:?} does not begin {expected:?}: {context}"
         );
         None
     }
