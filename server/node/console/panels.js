@@ -82,8 +82,12 @@ function showErrors(nodes) {
   const earlierRows = [...new Map(failures.map((line) => [line.source, line])).values()]
     .filter(({ source, time }) => !isCounted(source) && time / 1e6 > now() - EARLIER_FAILURES_SECONDS)
     .map(({ source, time, text }) => ({ key: `${source} earlier`, cells: [source, "failed", `last at ${when(time / 1e6)}: ${text}`, "", ""], tone: "trouble" }));
-  showText(element("errors-note"), primaryOf(nodes) ? "since the voters started" : NO_PRIMARY);
-  showTable("errors", [["Call"], ["Outcome"], ["Reason", "prose"], ...numbers("A second", "In all")], [...timerRows, ...earlierRows, ...errors.map(row)], "None is known.");
+  // Each voter counts only the calls that ended while it led.
+  const voters = newestOf(nodes.filter(({ status }) => status?.voters.length))?.status.voters ?? [];
+  const missing = voters.filter(({ id }) => !answering(nodes).some(({ status }) => status.id === id)).map(({ id }) => `voter ${id}`);
+  const lacks = missing.length ? `, without those that ${missing.join(" or ")} ran as the primary, since this page gets no answer from there` : "";
+  showText(element("errors-note"), primaryOf(nodes) ? `since the voters started${lacks}` : NO_PRIMARY);
+  showTable("errors", [["Call"], ["Outcome"], ["Reason", "prose"], ...numbers("A second", "In all")], [...timerRows, ...earlierRows, ...errors.map(row)], missing.length ? "None is known to the voters that answer." : "None is known.");
 }
 
 function showCalls(primary) {

@@ -79,6 +79,7 @@ fn check_absent_voter(options: LocalOptions) {
     let link = world.run(&["console"]);
     let page = page_at(link.trim());
     assert!(page.contains("voter 3 is out until it answers"), "{page}");
+    assert!(page.contains("without those that voter 3 ran"), "{page}");
     assert!(!page.contains("a seat is empty"), "{page}");
 
     world.run_once_accepted(&["remove-voter", "3", "--accept-risk"]);
