@@ -12,6 +12,8 @@ use crate::{Api, ApiError, Role, Status};
 
 const POLL_PERIOD: Duration = Duration::from_millis(50);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
+/// A restart waits so long for the other voters to work, since a disk may stall for a moment.
+const WORK_WAIT: Duration = Duration::from_secs(20);
 
 /// Some of one world's nodes, as an administrator reaches them.
 pub struct Fleet {
@@ -257,7 +259,7 @@ impl Fleet {
                 Err(error) => return Err(FleetError::of_change(error)),
             }
         }
-        let (before, mut last) = (statuses, None);
+        let (before, mut last, mut hindered_since) = (statuses, None, None);
         loop {
             // Nodes crash and roles move while this runs, so each turn goes by a fresh look at all.
             let statuses = running.wait_for_turn(&run, last, progress)?;
@@ -280,6 +282,20 @@ impl Fleet {
             };
             self.check_restartable(&statuses)
                 .map_err(FleetError::Interrupted)?;
+            if let Some(reason) = stop_without(&statuses[next], &statuses) {
+                if hindered_since.is_none() {
+                    progress(&format!("waiting, since {reason}"));
+                }
+                if hindered_since.get_or_insert_with(Instant::now).elapsed() < WORK_WAIT {
+                    std::thread::sleep(POLL_PERIOD);
+                    continue;
+                }
+                return Err(match last {
+                    None => FleetError::Unsafe(reason),
+                    Some(_) => FleetError::Interrupted(reason),
+                });
+            }
+            hindered_since = None;
             waiting.retain(|node| *node != next);
             let (node, count) = (&running.nodes[next], self.nodes.len());
             let body = json!({ "run": run });
@@ -391,6 +407,19 @@ impl Fleet {
     }
 }
 
+/// Why the world would stop while this node restarts. A voter serves even though its disk hangs, so
+/// each that stays must find both itself and the other at work.
+fn stop_without(leaving: &Status, statuses: &[Status]) -> Option<String> {
+    let id = leaving.id.filter(|_| leaving.role.is_voter())?;
+    let staying =
+        (statuses.iter()).filter(|it| it.role.is_voter() && it.id.is_some_and(|it| it != id));
+    let idle = (staying.flat_map(|it| &it.voters)).find(|it| it.id != id && !it.is_working)?;
+    Some(format!(
+        "voter {} does not work, or is not heard, so the world would stop while voter {id} restarts",
+        idle.id
+    ))
+}
+
 fn not_serving(status: &Status) -> Option<String> {
     // The spare goes on serving while it takes a seat.
     (!status.serving || status.role == Role::Recovering)
@@ -481,4 +510,22 @@ fn keep_trying<T>(
         }
         std::thread::sleep(POLL_PERIOD);
     }
+}
+
+#[test]
+fn a_voter_is_restarted_only_while_the_other_two_find_each_other_at_work() {
+    // The voter `observer` does not find voter 3 at work.
+    let stop = |observer: u32, leaving: usize| {
+        let statuses = [1, 2, 3].map(|id| {
+            let voters = [1, 2, 3].map(
+                |it| json!({ "id": it, "address": "", "is_working": (id, it) != (observer, 3) }),
+            );
+            serde_json::from_value(json!({ "id": id, "role": "standby", "voters": voters }))
+                .unwrap()
+        });
+        stop_without(&statuses[leaving - 1], &statuses)
+    };
+    assert!(stop(3, 2).unwrap().contains("voter 3 does not work"));
+    assert!(stop(1, 2).is_some());
+    assert_eq!([stop(0, 2), stop(2, 2), stop(3, 3)], [None, None, None]);
 }

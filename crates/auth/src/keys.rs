@@ -56,6 +56,12 @@ impl WorldKeys {
         })
     }
 
+    /// Whether the two prove and accept the same members.
+    pub fn has_authority_of(&self, other: &WorldKeys) -> bool {
+        self.authority_key == other.authority_key
+            && self.authority_certificate == other.authority_certificate
+    }
+
     /// Writes and syncs the keys in a new `directory` that only its owner can read.
     fn save(directory: &Path, files: &[(&str, String)]) -> Result<(), KeyError> {
         let write_all = || {

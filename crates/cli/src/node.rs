@@ -10,7 +10,7 @@ use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use worldkeep_config::{Log, LogFormat, NodeConfig, Variables};
-use worldkeep_node::{Exit, Program};
+use worldkeep_node::{Exit, HeldWorld, Program};
 use worldkeep_schema::{NewerFormat, format_level_max};
 
 use crate::log_output::LOG_OUTPUT;
@@ -22,6 +22,8 @@ const OUT_OF_MEMORY: &str = "stopping: this node has run out of memory; give it 
 const HELD_PORTS: &str = "WORLDKEEP_HELD_PORTS";
 /// It also tells that check the world's format level, which an edge has on no disk.
 const FORMAT_LEVEL: &str = "WORLDKEEP_FORMAT_LEVEL";
+/// And it tells the world's size and its own memory, in bytes and with a comma between them.
+const SIZES: &str = "WORLDKEEP_SIZES";
 /// Set for a node that has restarted itself.
 const HAS_RESTARTED: &str = "WORLDKEEP_HAS_RESTARTED";
 
@@ -67,6 +69,12 @@ impl Node {
                 (held.as_ref()).is_none_or(|held| held.split(',').any(|it| it.parse() == Ok(port)))
             };
             worldkeep_node::check_files(&config, may_be_held).with_context(|| self.source())?;
+            let sizes = std::env::var(SIZES).unwrap_or_default();
+            let sizes = Vec::from_iter(sizes.split(',').map_while(|it| it.parse().ok()));
+            if let [world, memory] = sizes[..] {
+                worldkeep_node::check_room(&config, world, memory)
+                    .with_context(|| self.source())?;
+            }
             worldkeep_auth::check_providers(&config.sign_in)
                 .context("cannot fetch an OpenID provider's keys")?;
             if config.id.is_some() {
@@ -126,7 +134,7 @@ impl Node {
         let exit = worldkeep_node::run(
             config,
             crate::COMMIT,
-            Box::new(move |level| check_successor(&successor, &ports, level)),
+            Box::new(move |world| check_successor(&successor, &ports, world)),
             Box::new(read_file),
         );
         match exit.with_context(|| self.source())? {
@@ -135,6 +143,9 @@ impl Node {
                 LOG_OUTPUT.flush();
                 let mut command = this_command(&program);
                 command.env(HAS_RESTARTED, "1");
+                if worldkeep_node::give_up_stop_signals() {
+                    return Ok(());
+                }
                 let error = worldkeep_system::replace_process(command);
                 Err(error).with_context(|| format!("cannot run {} again", program.path.display()))
             }
@@ -149,14 +160,19 @@ fn this_command(program: &Program) -> Command {
 }
 
 /// Asks the program that is now on disk, since only it knows which keys it accepts.
-fn check_successor(program: &Program, held_ports: &str, level: Option<u32>) -> Result<(), String> {
+fn check_successor(
+    program: &Program,
+    held_ports: &str,
+    world: Option<HeldWorld>,
+) -> Result<(), String> {
     if cfg!(windows) {
         return Err("a node cannot restart itself on Windows; stop it, and start it again".into());
     }
     let output = (this_command(program)
         .arg("--check")
         .env(HELD_PORTS, held_ports)
-        .envs(level.map(|level| (FORMAT_LEVEL, level.to_string())))
+        .envs(world.map(|it| (FORMAT_LEVEL, it.format_level.to_string())))
+        .envs(world.map(|it| (SIZES, format!("{},{}", it.bytes, it.memory_bytes))))
         .output())
     .map_err(|error| format!("cannot run {}: {error}", program.path.display()))?;
     let complaint = String::from_utf8_lossy(&output.stderr);

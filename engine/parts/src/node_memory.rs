@@ -27,7 +27,7 @@ pub enum NodeMemory {
 }
 
 impl NodeMemory {
-    pub(crate) fn capacity(&self) -> Capacity {
+    pub fn capacity(&self) -> Capacity {
         match *self {
             NodeMemory::Voter { limit, bytes_max } => Capacity::Voter { limit, bytes_max },
             NodeMemory::Edge { bytes_max, .. } => Capacity::Edge(bytes_max),

@@ -74,13 +74,16 @@ impl Capacity {
 
     pub(crate) fn bytes_max(self, world: &World) -> usize {
         match self {
-            Capacity::Voter { .. } if self.has_no_say(world) => {
-                self.with_part_of_reserve(LENT_SHARE)
-            }
+            Capacity::Voter { .. } if self.has_no_say(world) => self.bytes_max_without_say(),
             Capacity::Voter { bytes_max, .. }
             | Capacity::Edge(bytes_max)
             | Capacity::Counted(bytes_max) => bytes_max,
         }
+    }
+
+    /// What it bears of a world that was sized for a larger node.
+    pub fn bytes_max_without_say(self) -> usize {
+        self.with_part_of_reserve(LENT_SHARE)
     }
 
     fn with_part_of_reserve(self, share: usize) -> usize {

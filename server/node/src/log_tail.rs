@@ -1,12 +1,12 @@
 //! An edge with no clients and no state, which hands what it receives to its caller.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 use worldkeep_auth::WorldKeys;
-use worldkeep_cluster::{DurableBatch, Effect, Event, Position, Replica, Restore};
+use worldkeep_cluster::{DurableBatch, Effect, Event, LinkOp, Peer, Position, Replica, Restore};
 use worldkeep_config::NodeConfig;
 use worldkeep_net::{Established, LinkSettings, Links, Mailbox};
 use worldkeep_schema::{Clock, Timestamp, WorldId};
@@ -18,6 +18,7 @@ use crate::{NodeError, clock};
 const TURN_MAX: Duration = Duration::from_secs(1);
 /// Catching up fails once this many images in a row have broken off.
 const BROKEN_IMAGES_MAX: u32 = 5;
+const KEYS_READ_PERIOD: Duration = Duration::from_secs(2);
 
 /// The next piece of a world's history.
 #[derive(Clone, Debug)]
@@ -33,6 +34,11 @@ pub enum TailItem {
 pub struct LogTail {
     replica: Replica,
     links: Links,
+    /// The addresses that the links dial.
+    dials: BTreeMap<Peer, String>,
+    config: NodeConfig,
+    /// Those of the links, and when their files were last looked at.
+    keys: (WorldKeys, Instant),
     poll: Poll,
     ready: Events,
     established: Arc<Mailbox<Established>>,
@@ -55,17 +61,12 @@ pub fn follow(config: &NodeConfig) -> Result<LogTail, NodeError> {
     let replica = Replica::edge(cluster_config(config), None)?;
     let poll = Poll::new()?;
     let established = Mailbox::for_poll(&poll)?;
-    let mailbox = Arc::clone(&established);
-    let settings = LinkSettings {
-        me: replica.id(),
-        keys,
-        encryption: config.peers.tls,
-        listener: None,
-    };
-    let links = Links::start(settings, poll.registry(), move |link| mailbox.send(link))?;
     Ok(LogTail {
+        links: start_links(config, keys.clone(), replica.id(), &poll, &established)?,
+        dials: BTreeMap::new(),
+        config: config.clone(),
+        keys: (keys, Instant::now()),
         replica,
-        links,
         poll,
         ready: Events::with_capacity(64),
         established,
@@ -77,6 +78,23 @@ pub fn follow(config: &NodeConfig) -> Result<LogTail, NodeError> {
         position: Position::default(),
         question: (0, clock::read()),
     })
+}
+
+fn start_links(
+    config: &NodeConfig,
+    keys: WorldKeys,
+    me: Peer,
+    poll: &Poll,
+    established: &Arc<Mailbox<Established>>,
+) -> std::io::Result<Links> {
+    let mailbox = Arc::clone(established);
+    let settings = LinkSettings {
+        me,
+        keys,
+        encryption: config.peers.tls,
+        listener: None,
+    };
+    Links::start(settings, poll.registry(), move |link| mailbox.send(link))
 }
 
 impl LogTail {
@@ -193,12 +211,43 @@ impl LogTail {
         self.replica.status().waiting_for.or_else(lacking)
     }
 
+    /// No rolling restart reaches a follower, so it takes up a new certificate authority by itself.
+    /// Files that are only half replaced are tried again later.
+    fn follow_keys(&mut self) {
+        let (known, read_at) = &mut self.keys;
+        if read_at.elapsed() < KEYS_READ_PERIOD {
+            return;
+        }
+        *read_at = Instant::now();
+        let (config, me) = (&self.config, self.replica.id());
+        if let Ok(keys) = WorldKeys::load(&config.keys)
+            && !keys.has_authority_of(known)
+            && let Ok(links) = start_links(config, keys.clone(), me, &self.poll, &self.established)
+        {
+            (self.links, *known) = (links, keys);
+            for (peer, address) in &self.dials {
+                self.links.dial(*peer, address.clone());
+                self.replica.handle(clock::now(), Event::LinkDown(*peer));
+            }
+        }
+    }
+
+    fn perform(&mut self, op: LinkOp) {
+        match &op {
+            LinkOp::Dial { peer, address } => _ = self.dials.insert(*peer, address.clone()),
+            LinkOp::HangUp(peer) => _ = self.dials.remove(peer),
+            _ => {}
+        }
+        self.links.perform(op);
+    }
+
     fn turn(&mut self, deadline: Instant) {
+        self.follow_keys();
         self.replica.set_wall_clock(clock::read());
         let wake = self.replica.advance(clock::now());
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
-                Effect::Link(op) => self.links.perform(op),
+                Effect::Link(op) => self.perform(op),
                 Effect::RouteChanged => self.has_new_route = true,
                 effect => self.pending.push_back(effect),
             }

@@ -21,7 +21,7 @@ use worldkeep_system::Limit;
 
 use crate::node::Node;
 use crate::threads::visit;
-use crate::{NodeError, process};
+use crate::{HeldWorld, NodeError, process};
 
 const MIB: u64 = 1 << 20;
 const USABLE_BYTES_MIN: u64 = 64 * MIB;
@@ -204,6 +204,23 @@ pub(crate) fn table_sizes(world: &World) -> Vec<TableSize> {
 }
 
 impl Node {
+    pub async fn held_world(&self) -> Option<HeldWorld> {
+        let is_voter = self.config.id.is_some();
+        let held = visit(&self.router.committed, move |committed| {
+            let world = committed.world()?;
+            let bytes = match is_voter {
+                true => world.least_voter_bytes(),
+                false => world.edge_bytes(),
+            };
+            Some((world.format_level(), bytes as u64))
+        });
+        held.await.map(|(format_level, bytes)| HeldWorld {
+            format_level,
+            bytes,
+            memory_bytes: BUDGET.get().expect("the node has started").usable_bytes,
+        })
+    }
+
     /// Has the world record this voter's limit, and forget those of voters that were replaced.
     pub async fn keep_memory_limit_known(self: Arc<Self>) {
         let budget = BUDGET.get().expect("the node has started");

@@ -160,6 +160,21 @@ pub fn check_files(
     Ok(())
 }
 
+/// Refuses settings that give a node less memory than it runs with, and too little for its world.
+pub fn check_room(config: &NodeConfig, bytes: u64, memory_bytes: u64) -> Result<(), NodeError> {
+    let threads = session_threads(config);
+    let budget = MemoryBudget::new(config.memory_mib, threads)?;
+    let capacity = memory::of_node(config, budget, threads).capacity();
+    let room = capacity.bytes_max_without_say() as u64;
+    match budget.usable_bytes < memory_bytes && bytes > room {
+        true => Err(NodeError::TooLittleMemory(
+            bytes.div_ceil(1 << 20),
+            room >> 20,
+        )),
+        false => Ok(()),
+    }
+}
+
 /// Whether no process can listen on both. The wildcard of IPv6 takes in IPv4 too.
 fn overlap(one: SocketAddr, other: SocketAddr) -> bool {
     let covers = |wide: SocketAddr, it: SocketAddr| {

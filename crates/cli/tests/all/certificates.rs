@@ -1,11 +1,15 @@
 //! Certificates and the authority change while the world runs.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 use worldkeep_admin::{Api, LocalCluster};
 use worldkeep_config::Encryption;
 
+use crate::backups::EndOnDrop;
+use crate::guild::following;
 use crate::world::{World, eventually, fails, options, program, succeeds};
 
 #[test]
@@ -97,6 +101,10 @@ fn the_authority_changes_in_rolling_restarts() {
         (config.peers.tls, config.clients.tls) = (Encryption::On, Encryption::On);
     }));
     let trusting_the_old = world.stranger(0);
+    let mut feed = following(&world, &["changes", "--follow"]);
+    let mut feed = EndOnDrop(feed.stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(feed.0.stdout.take().unwrap()).lines();
+    assert!(lines.next().unwrap().unwrap().contains("publish"));
     for step in ["add", "switch", "finish"] {
         world.run(&["authority", step]);
         // It goes on only while every node serves, and so knows the others.
@@ -106,6 +114,9 @@ fn the_authority_changes_in_rolling_restarts() {
     let player = (world.stranger(0)).with_token(&world.cluster.player_token("ann"));
     assert_eq!(player.call("buy", json!(["stall"])).unwrap()["value"], 1);
     assert!(trusting_the_old.get::<Value>("/health").is_err());
+    let reader = std::thread::spawn(move || lines.any(|it| it.unwrap().contains("stall")));
+    eventually("the feed to go on", || reader.is_finished().then_some(()));
+    assert!(reader.join().unwrap());
 }
 
 #[test]

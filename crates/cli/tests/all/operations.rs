@@ -6,9 +6,11 @@ use std::os::unix::fs::symlink;
 
 use serde_json::{Value, json};
 use worldkeep_admin::{Api, Fleet, FleetError, LocalOptions, ReservedPort, Role};
+use worldkeep_config::{Encryption, NodeConfig};
 
 use crate::load::Load;
 use crate::meddler::{self, Message};
+use crate::memory::hide_secrets;
 use crate::rollbacks::empty_all;
 use crate::world::{PROGRAM, World, eventually, fails, options, program, refusal};
 
@@ -202,6 +204,37 @@ fn a_rolling_restart_spares_a_node_that_could_not_start_again() {
 
     let status = edge.status().unwrap();
     assert_eq!((status.boot, status.draining), (boot, false));
+}
+
+fn change_files(world: &World, change: impl Fn(&mut NodeConfig)) {
+    for node in 0..world.cluster.node_count() {
+        let mut config = world.cluster.config(node).clone();
+        change(&mut config);
+        let file = world.cluster.node_directory(node).join("node.toml");
+        config.save(&file).unwrap();
+    }
+}
+
+#[test]
+fn a_rolling_restart_turns_tls_between_the_nodes_on_and_off() {
+    let world = World::without_module(options().edges(1));
+    for tls in [Encryption::On, Encryption::Off] {
+        change_files(&world, |it| it.peers.tls = tls);
+        world.run(&["rolling-restart"]);
+    }
+}
+
+#[test]
+fn a_rolling_restart_lowers_a_nodes_memory_only_as_far_as_the_world_fits() {
+    let world = World::start(options().voters(1));
+    hide_secrets(&world, 150);
+    let boot = || world.cluster.admin(0).status().unwrap().boot;
+    let before = boot();
+    change_files(&world, |it| it.memory_mib = Some(64));
+    fails(&mut world.command(&["rolling-restart"]), "`memory_mib`");
+    assert_eq!(boot(), before);
+    change_files(&world, |it| it.memory_mib = Some(512));
+    world.run(&["rolling-restart"]);
 }
 
 #[test]

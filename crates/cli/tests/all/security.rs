@@ -101,25 +101,20 @@ fn everything_works_over_tls_and_nothing_without() {
 }
 
 #[test]
-fn a_node_with_other_keys_or_without_tls_is_not_let_in() {
+fn a_node_with_other_keys_is_not_let_in() {
     let directory = tempfile::tempdir().unwrap();
     let other_keys = directory.path().join("keys");
     WorldKeys::create(&other_keys).unwrap();
     let cases = [
-        (Encryption::On, Encryption::On, true, "certificate"),
-        (
-            Encryption::Auto,
-            Encryption::Auto,
-            true,
-            "another world's keys",
-        ),
-        (Encryption::On, Encryption::Off, false, "does not use TLS"),
+        (Encryption::On, Encryption::On, "certificate"),
+        (Encryption::Auto, Encryption::Auto, "another world's keys"),
+        (Encryption::On, Encryption::Off, "does not use TLS"),
     ];
-    for (voters, intruder, foreign, complaint) in cases {
+    for (voters, intruder, complaint) in cases {
         let other_keys = other_keys.clone();
         let mut world = World::without_module(options().configure(move |node, config| {
             config.peers.tls = if node < 3 { voters } else { intruder };
-            if node == 3 && foreign {
+            if node == 3 {
                 config.keys = other_keys.clone();
             }
         }));
@@ -140,4 +135,17 @@ fn a_node_with_other_keys_or_without_tls_is_not_let_in() {
         assert_eq!((status.serving, status.world), (false, None));
         assert!(!world.cluster.log(0).contains("peer=edge"));
     }
+}
+
+#[test]
+fn a_node_that_dials_without_tls_is_let_in_only_with_it() {
+    let mut world = World::without_module(options().configure(|node, config| {
+        config.peers.tls = [Encryption::On, Encryption::Off][node / 3];
+    }));
+    let edge = world.cluster.add_edge().unwrap();
+    world.cluster.wait_until_serving().unwrap();
+    assert!(world.cluster.admin(edge).status().unwrap().serving);
+    eventually("the refusal of its first dial", || {
+        (0..3).find(|it| world.cluster.log(*it).contains("does not use TLS"))
+    });
 }

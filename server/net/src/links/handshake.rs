@@ -68,15 +68,34 @@ pub(super) struct Credentials {
 }
 
 impl Credentials {
+    /// A node that requires TLS hangs up on a dial without it. All nodes accept TLS, so trying that next
+    /// lets `peers.tls` change on one node at a time.
     pub async fn dial(
         &self,
         expected: Peer,
         lane: Lane,
         address: SocketAddr,
     ) -> io::Result<Proved> {
+        let uses_tls = self.must_encrypt(address);
+        match self.dial_once(expected, lane, address, uses_tls).await {
+            Err(error) if !uses_tls && error.kind() == ErrorKind::Unsupported => {
+                let again = self.dial_once(expected, lane, address, true).await;
+                again.map_err(|_| error)
+            }
+            result => result,
+        }
+    }
+
+    async fn dial_once(
+        &self,
+        expected: Peer,
+        lane: Lane,
+        address: SocketAddr,
+        uses_tls: bool,
+    ) -> io::Result<Proved> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let mut stream = if self.must_encrypt(address) {
+        let mut stream = if uses_tls {
             let connector = TlsConnector::from(self.tls.dial.clone());
             SetupStream::Tls(Box::new(
                 connector

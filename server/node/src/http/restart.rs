@@ -55,15 +55,15 @@ pub(super) struct Restart {
     run: Option<String>,
 }
 
-/// Refused if the new program cannot use the new file or the world's format level, since the node would not come back.
+/// Refused if the new program cannot use the new file or hold the world, since the node would not come back.
 pub(super) async fn restart(
     State(gateway): Shared,
     _: Admin,
     JsonBody(Restart { run }): JsonBody<Restart>,
 ) -> Answer {
     let checker = Arc::clone(&gateway);
-    let level = gateway.node.status().await.format_level;
-    tokio::task::spawn_blocking(move || (checker.check_successor)(level))
+    let world = gateway.node.held_world().await;
+    tokio::task::spawn_blocking(move || (checker.check_successor)(world))
         .await
         .expect("a panic ends the process")
         .map_err(|problem| {
