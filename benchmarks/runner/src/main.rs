@@ -20,6 +20,9 @@ fn main() -> Result<()> {
         match name.as_str() {
             "transfers" => transfers::throughput()?,
             "ticks" => ticks::run()?,
+            name if let Some(count) = name.strip_prefix("ticks/") => {
+                ticks::with_monsters(count.parse()?)?
+            }
             "outgoing" => outgoing::run()?,
             "sdks" => transfers::through_each_sdk()?,
             "size" => size::run(size::MILLIONS)?,

@@ -21,7 +21,7 @@ pub fn run() -> Result<()> {
 }
 
 /// Each player watches one zone, on one of the voters or an edge. One more client watches them all.
-fn with_monsters(count: u32) -> Result<()> {
+pub fn with_monsters(count: u32) -> Result<()> {
     let mut world = World::with_game("benchmarks/herd")?;
     let edge = world.cluster.add_edge()?;
     world.cluster.wait_until_serving()?;
