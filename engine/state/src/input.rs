@@ -67,15 +67,25 @@ impl Seen {
         }
     }
 
-    /// Whether a connection that came after this one may have attached since.
-    pub fn is_outdated(&self, world: &World, owner: Identity, stream: Option<&Stream>) -> bool {
+    /// Whether a connection that came after this one may have attached since. `signed_in` must include each of the
+    /// owner's streams that has this sign-in.
+    pub fn is_outdated(
+        &self,
+        world: &World,
+        (owner, signed_in): (Identity, &[StreamId]),
+        stream: Option<&Stream>,
+    ) -> bool {
+        let has_sign_in = |&id: &StreamId| {
+            id >= self.next_stream
+                && (world.session_details(id).sign_in_ids).contains(&self.sign_in_id)
+        };
         world.time().since(self.time) > OPEN_AGE_MAX
             || match stream {
                 Some(stream) => stream.epoch() != self.epoch,
-                None => (world.streams_of(owner, self.next_stream)).any(|stream| {
-                    let details = world.session_details(stream.session().stream);
-                    stream.epoch() > 1 || details.sign_in_ids.contains(&self.sign_in_id)
-                }),
+                None => {
+                    (world.streams_of(owner, self.next_stream)).any(|it| it.epoch() > 1)
+                        || signed_in.iter().any(has_sign_in)
+                }
             }
     }
 }

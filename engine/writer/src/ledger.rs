@@ -1,10 +1,11 @@
 //! The writer's world, and the records by which it is ahead of the durable log.
 
+use crate::stream_marks::{Mark, StreamMarks};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_logic::migration::Records;
-use worldkeep_schema::{CallId, Moment, StreamId, Timestamp};
+use worldkeep_schema::{CallId, Identity, Moment, StreamId, Timestamp};
 use worldkeep_state::{
     Cause, RecordError, SessionDetails, Transaction, TransactionError, Undo, World,
 };
@@ -32,6 +33,7 @@ pub(crate) struct Ledger {
     pub(crate) has_unrecorded_changes: bool,
     /// What the world's checksum was at the end of the durable log, if it was ever just there.
     pub(crate) durable_checksum: Option<u64>,
+    stream_marks: StreamMarks,
     batch: Vec<u8>,
     undo: Undo,
     ahead: VecDeque<Proposed>,
@@ -118,10 +120,16 @@ impl Ledger {
         let before = self.world.session_details(stream);
         let mut details = before.clone();
         change(&mut details);
+        (self.stream_marks).note(&self.world, stream, [&before, &details]);
         if details != before {
             let (transaction, batch) = self.begin();
             transaction.record_session_details(stream, &details, batch);
         }
+    }
+
+    /// Oldest first.
+    pub(crate) fn streams_marked(&mut self, player: Identity, mark: Mark) -> Vec<StreamId> {
+        self.stream_marks.find(&self.world, player, mark)
     }
 
     /// Commits changes that were made under an undo of their own, in a batch of their own.
@@ -207,6 +215,7 @@ impl Ledger {
         }
         (self.ahead_bytes, self.has_unrecorded_changes) = (0, false);
         self.proposals.clear();
+        self.stream_marks = StreamMarks::default();
     }
 }
 

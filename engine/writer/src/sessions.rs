@@ -14,11 +14,12 @@ use crate::admission::{admit_stream, is_newcomer};
 use crate::executor::Executor;
 use crate::ledger::Ledger;
 use crate::payer::Payer;
+use crate::stream_marks::Mark;
 use crate::timer_backlog::TimerBacklog;
 use crate::unread_inputs::UnreadInputs;
 use claims::{have_passed, session_attached_as};
+use endings::owes_logout;
 pub(crate) use endings::sessions_to_end;
-use endings::{owes_logout, sessions_that_owe_logouts};
 use hooks::{Arrival, When};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -333,15 +334,19 @@ impl SessionChanges<'_> {
         if let Some(reason) = self.ending_of_sign_in(principal.identity, seen.sign_in_id) {
             return Err(CloseReason::Denied(reason));
         }
-        let world = &self.executor.ledger.world;
         // To resume its session would be to get past the connect hook.
         if presence
             && !may_mend
-            && (sessions_that_owe_logouts(world, principal.identity).next()).is_some()
+            && !self
+                .sessions_that_owe_logouts(principal.identity)
+                .is_empty()
         {
             let reason = "the game has ended this player's last session, and its disconnect hook has yet to run";
             return Err(CloseReason::Unavailable(reason.into()));
         }
+        let sign_in = Mark::SignIn(seen.sign_in_id);
+        let signed_in = (self.executor.ledger).streams_marked(principal.identity, sign_in);
+        let world = &self.executor.ledger.world;
         if let Some(repeated) = world.stream_attached_as(attachment) {
             // Recording it again changes nothing, and repeats a receipt that may have been missed.
             return Ok(*repeated.session());
@@ -352,7 +357,7 @@ impl SessionChanges<'_> {
                 .ok_or(CloseReason::StreamGone)
         };
         let stream = stream.map(owned).transpose()?;
-        if seen.is_outdated(world, principal.identity, stream) {
+        if seen.is_outdated(world, (principal.identity, &signed_in), stream) {
             return Err(CloseReason::Superseded);
         }
         let (stream, epoch) = match stream.map(Stream::session) {

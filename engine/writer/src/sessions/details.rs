@@ -4,7 +4,7 @@ use super::NotYet;
 use super::SessionChanges;
 use super::claims::{have_passed, keep_claims, session_attached_as};
 use super::hooks::{Arrival, When};
-use worldkeep_schema::StreamId;
+use crate::stream_marks::Mark;
 use worldkeep_state::{Absence, Purpose, Seen, Session, SessionStatus};
 
 /// Each reload of a page adds one to a session. Only a client that has had no Welcome depends on them.
@@ -97,17 +97,17 @@ impl SessionChanges<'_> {
     }
 
     /// When the client signed in, unless it does so now.
-    fn earlier_sign_in(&self, session: &Session, seen: Seen) -> Option<u64> {
-        let (world, id) = (self.executor.world(), seen.sign_in_id);
+    fn earlier_sign_in(&mut self, session: &Session, seen: Seen) -> Option<u64> {
+        let (ledger, id) = (&mut self.executor.ledger, seen.sign_in_id);
         let details = match seen.purpose {
             Purpose::Continue(at @ 1..) => return Some(at),
-            Purpose::Continue(0) => Some(world.session_details(session.stream)),
+            Purpose::Continue(0) => Some(ledger.world.session_details(session.stream)),
             Purpose::Unknown => {
-                Some(world.session_details(session.stream)).filter(|it| it.has_timed_out())
+                Some(ledger.world.session_details(session.stream)).filter(|it| it.has_timed_out())
             }
-            Purpose::SignIn => (world.streams_of(session.owner, StreamId(0)))
-                .take_while(|_| id != 0)
-                .map(|it| world.session_details(it.session().stream))
+            Purpose::SignIn => (ledger.streams_marked(session.owner, Mark::SignIn(id)))
+                .into_iter()
+                .map(|it| ledger.world.session_details(it))
                 .find(|it| it.sign_in_ids.contains(&id)),
         };
         details.map(|it| it.signed_in_at)
@@ -116,10 +116,8 @@ impl SessionChanges<'_> {
     /// A client that has lost its Welcome, or left a stream, leaves a session behind. Ending that one
     /// must not shut it out.
     fn take_sign_in_from_other_streams(&mut self, session: &Session, id: u32) {
-        let streams =
-            (self.executor.world().streams_of(session.owner, StreamId(0))).take_while(|_| id != 0);
-        let others = (streams.map(|it| it.session().stream)).filter(|&it| it != session.stream);
-        for stream in Vec::from_iter(others) {
+        let streams = (self.executor.ledger).streams_marked(session.owner, Mark::SignIn(id));
+        for stream in streams.into_iter().filter(|&it| it != session.stream) {
             self.executor.ledger.change_details(stream, |details| {
                 let ended = details.ending.iter_mut().map(|it| &mut it.sign_in_ids);
                 (ended.chain([&mut details.sign_in_ids]))

@@ -7,6 +7,7 @@
 use super::details::add_sign_in;
 use super::hooks::{Arrival, When};
 use super::{NotYet, SessionChanges};
+use crate::stream_marks::Mark;
 use worldkeep_protocol::CloseReason;
 use worldkeep_schema::{Identity, StreamId};
 use worldkeep_state::{
@@ -50,13 +51,10 @@ impl SessionChanges<'_> {
     }
 
     /// On any stream, since a client whose Welcome was lost does not know its own.
-    pub(super) fn ending_of_sign_in(&self, player: Identity, id: u32) -> Option<String> {
-        let world = self.executor.world();
-        let streams = world
-            .streams_of(player, StreamId(0))
-            .take_while(|_| id != 0);
-        let mut endings =
-            streams.filter_map(|it| world.session_details(it.session().stream).ending);
+    pub(super) fn ending_of_sign_in(&mut self, player: Identity, id: u32) -> Option<String> {
+        let ledger = &mut self.executor.ledger;
+        let streams = ledger.streams_marked(player, Mark::SignIn(id)).into_iter();
+        let mut endings = streams.filter_map(|it| ledger.world.session_details(it).ending);
         Some(endings.find(|it| it.sign_in_ids.contains(&id))?.reason)
     }
 
@@ -112,9 +110,19 @@ impl SessionChanges<'_> {
 
     /// Comes before a login, so that the game sees its player leave before they come back.
     pub(super) fn make_owed_logouts(&mut self, player: Identity, when: When) -> Result<(), NotYet> {
-        let world = self.executor.world();
-        let owing = sessions_that_owe_logouts(world, player).filter(|it| !self.logout_waits(it));
-        (Vec::from_iter(owing).into_iter()).try_for_each(|session| self.log_out(session, when))
+        let mut owing = self.sessions_that_owe_logouts(player);
+        owing.retain(|it| !self.logout_waits(it));
+        (owing.into_iter()).try_for_each(|session| self.log_out(session, when))
+    }
+
+    pub(super) fn sessions_that_owe_logouts(&mut self, player: Identity) -> Vec<Session> {
+        let ledger = &mut self.executor.ledger;
+        if ledger.world.presences(player) == 0 {
+            return Vec::new();
+        }
+        let streams = ledger.streams_marked(player, Mark::Ended).into_iter();
+        let sessions = streams.filter_map(|it| Some(*ledger.world.stream(it)?.session()));
+        (sessions.filter(|it| owes_logout(&ledger.world, it))).collect()
     }
 }
 
@@ -124,19 +132,10 @@ pub(super) fn owes_logout(world: &World, session: &Session) -> bool {
         && (world.session_details(session.stream).ending).is_some_and(|it| it.is_latest)
 }
 
-pub(super) fn sessions_that_owe_logouts(
-    world: &World,
-    player: Identity,
-) -> impl Iterator<Item = Session> {
-    let is_online = world.presences(player) > 0;
-    let streams = (world.streams_of(player, StreamId(0))).take_while(move |_| is_online);
-    (streams.map(|it| *it.session())).filter(|it| owes_logout(world, it))
-}
-
 #[cold]
 pub(crate) fn sessions_to_end(world: &World, ending: &SessionEnding) -> Vec<Session> {
-    let streams = world.streams_of(ending.player, StreamId(0));
+    let streams = world.streams_of(ending.player, ending.only.unwrap_or(StreamId(0)));
     let sessions = streams.map(|stream| *stream.session());
     let is_meant = |session: &Session| ending.only.is_none_or(|only| only == session.stream);
-    sessions.filter(is_meant).collect()
+    sessions.take_while(is_meant).collect()
 }

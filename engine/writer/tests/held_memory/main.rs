@@ -1,5 +1,6 @@
 //! Compares a voter's limit with what its two copies of the world take from the allocator.
 
+mod logins;
 mod random_schemas;
 
 use fastrand::Rng;
