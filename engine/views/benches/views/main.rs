@@ -1,7 +1,8 @@
 //! Times the views alone, on one thread and without sockets.
 //!
-//! `cargo bench -p worldkeep-views [-- edge|game|grid|ranges|leaderboard|distance|large|market|weights]`
+//! `cargo bench -p worldkeep-views [-- edge|game|grid|ranges|leaderboard|distance|large|market|permits|herd|weights]`
 
+mod alone;
 mod game;
 mod grid;
 mod market;
@@ -43,7 +44,7 @@ struct Times(Vec<Duration>);
 
 fn main() {
     let chosen = std::env::args().skip(1).find(|word| !word.starts_with('-'));
-    let scenes: [(&str, fn()); 10] = [
+    let scenes: [(&str, fn()); 12] = [
         ("action", game::action),
         ("edge", game::edge),
         ("game", game::run),
@@ -53,6 +54,8 @@ fn main() {
         ("distance", shapes::distance),
         ("large", shapes::large),
         ("market", market::run),
+        ("permits", alone::permits),
+        ("herd", alone::herd),
         ("weights", weights::run),
     ];
     for (name, run) in scenes {
@@ -168,12 +171,14 @@ impl Bench {
     fn tick(&mut self, rows: impl Iterator<Item = (&'static str, Vec<Value>)>) -> Vec<u8> {
         let (mut undo, mut batch) = (Undo::default(), Vec::new());
         let mut transaction = self.primary.begin(&mut undo);
+        transaction.allow_bytes(8 << 20);
         rows.for_each(|(table, row)| put(&mut transaction, table, row));
         transaction.commit(&Cause::Timer(CallId(0)), &mut batch);
         batch
     }
 
     /// Applies a batch as a node does, or without the views. Returns the time of it all.
+    #[inline(never)]
     fn apply(&mut self, batch: &[u8], with_views: bool) -> Duration {
         let (mut reader, mut steps) = (Reader::new(batch), Vec::with_capacity(batch.len()));
         let start = Instant::now();
