@@ -44,6 +44,8 @@ struct Column {
     /// the bit `goes_on`. So finding its end needs no jump by its width. A compound one has 0.
     least_bytes: u8,
     goes_on: u8,
+    /// A compound value whose first byte is below this has so many more, as a short text does.
+    counted_below: u8,
     /// Boxed, so that the columns of a row lie in few cache lines.
     ty: Box<Type>,
 }
@@ -88,6 +90,11 @@ impl Column {
             },
             least_bytes,
             goes_on,
+            counted_below: match ty {
+                Type::String => 0x80,
+                Type::List(element) if matches!(**element, Type::U8 | Type::I8) => 0x80,
+                _ => 0,
+            },
             ty: Box::new(ty.clone()),
         }
     }
@@ -96,7 +103,10 @@ impl Column {
     #[inline(always)]
     fn end(&self, row: &[u8], start: usize) -> usize {
         if self.least_bytes == 0 {
-            return start + self.compound_length(&row[start..]);
+            return match row.get(start) {
+                Some(&length) if length < self.counted_below => start + 1 + usize::from(length),
+                _ => start + self.compound_length(&row[start..]),
+            };
         }
         let mut last = start + usize::from(self.least_bytes) - 1;
         while row[last] & self.goes_on != 0 {
