@@ -435,7 +435,7 @@ impl Table {
     #[inline]
     pub fn key_of(&self, row: &[u8], columns: ColumnMask) -> Key {
         let mut key = Key::new();
-        (self.values(row, columns)).for_each(|value| key.extend(value.iter().copied()));
+        (self.values(row, columns)).for_each(|value| key.extend_from_slice(value));
         key
     }
 

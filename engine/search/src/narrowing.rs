@@ -5,6 +5,7 @@ use crate::{SharedSearch, WorldAt};
 use std::collections::btree_map::{BTreeMap, Entry};
 use worldkeep_query::{AnchorRows, FOLLOWED_VALUES_MAX, Key, Selection};
 use worldkeep_schema::ColumnMask;
+use worldkeep_schema::short::copy;
 
 /// They lie side by side, so that dropping them takes no time.
 #[derive(Default)]
@@ -86,26 +87,32 @@ impl WorldAt<'_, '_> {
             return;
         }
         let table = self.catalog.table(selections[0].filter.table);
-        let work_of = |rows: &AnchorRows| -> usize {
-            let copied = rows
-                .iter()
-                .map(|row| table.values(row, used).map(<[u8]>::len).sum());
-            copied
-                .map(|bytes: usize| work::SORTED_ROW + bytes / work::BYTES_PER_ROW)
-                .sum()
-        };
+        let work_of = |key: &Key| work::SORTED_ROW + key.len() / work::BYTES_PER_ROW;
         // At an earlier offset, a row may be found both in the table and in the history.
         rows.sort_unstable();
         rows.dedup();
-        let all = work_of(rows);
-        if all > self.budget.left() {
-            self.budget.spend(self.budget.left() + 1);
-            return rows.clear();
+        let (mut keyed, mut all) = (Vec::with_capacity(rows.len()), 0);
+        for (position, row) in rows.drain(..).enumerate() {
+            let key = table.key_of(row, used);
+            all += work_of(&key);
+            if all > self.budget.left() {
+                self.budget.spend(self.budget.left() + 1);
+                return;
+            }
+            keyed.push((rank_of(&key), key, position, row));
         }
-        rows.sort_by_cached_key(|row| table.key_of(row, used));
-        rows.dedup_by_key(|row| table.key_of(row, used));
-        rows.truncate(FOLLOWED_VALUES_MAX + 1);
+        keyed.sort_unstable();
+        keyed.dedup_by(|later, first| later.0 == first.0 && later.1 == first.1);
+        keyed.truncate(FOLLOWED_VALUES_MAX + 1);
+        rows.extend(keyed.iter().map(|it| it.3));
         // The binding pays for the others.
-        self.budget.spend(all - work_of(rows));
+        (self.budget).spend(all - keyed.iter().map(|it| work_of(&it.1)).sum::<usize>());
     }
+}
+
+/// A key's first bytes, which order most keys without a call.
+fn rank_of(key: &[u8]) -> u64 {
+    let mut first = [0; 8];
+    copy(&mut first[..key.len().min(8)], &key[..key.len().min(8)]);
+    u64::from_be_bytes(first)
 }
