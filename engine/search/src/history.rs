@@ -145,7 +145,7 @@ impl History {
         &mut self,
         (offset, time): (Offset, Timestamp),
         tag: &[u8],
-        changes: impl Iterator<Item = RowPair<'a>>,
+        changes: impl ExactSizeIterator<Item = RowPair<'a>> + Clone,
         needed: impl FnOnce() -> Option<Offset>,
     ) {
         if (self.blocks.back()).is_none_or(|block| block.is_full(self.bytes_max)) {
@@ -162,6 +162,11 @@ impl History {
         });
         block.bytes.push(tag.len() as u8);
         append(&mut block.bytes, tag);
+        // It fills the block. Buffers that doubled would be copied, and their spare room would count too.
+        if changes.len() >= BLOCK_ENTRIES {
+            block.entries.reserve_exact(changes.len());
+            (block.bytes).reserve_exact(changes.clone().map(|it| it.bytes.len()).sum());
+        }
         for change in changes {
             block.entries.push(Entry {
                 start: block.bytes.len() as u32,
