@@ -59,6 +59,7 @@ pub(crate) struct StoredChange {
     pub(crate) new_start: usize,
     pub(crate) end: usize,
     pub(crate) columns: ColumnMask,
+    pub(crate) logged_bytes: u32,
 }
 
 /// A change's old row and then its new one, as the history and the router keep them.
@@ -135,6 +136,12 @@ impl Applied {
         }
     }
 
+    /// What the record had of that change: a whole row, a key, or a key with the columns that differ.
+    #[inline(always)]
+    pub fn logged_bytes(&self, position: usize) -> usize {
+        self.stored(position).0.logged_bytes as usize
+    }
+
     /// With whether it is an event.
     #[inline(always)]
     fn stored(&self, position: usize) -> (&StoredChange, bool) {
@@ -186,6 +193,7 @@ impl Applied {
             new_start: row.start,
             end: row.end,
             columns: ColumnMask::ALL,
+            logged_bytes: row.len() as u32,
         });
     }
 

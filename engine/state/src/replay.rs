@@ -169,7 +169,7 @@ impl World {
         applied: &mut Applied,
     ) -> Result<(), RecordError> {
         let table = table_to_change(&mut self.store, id, TableKind::Rows, applied)?;
-        let old_start = applied.bytes.len();
+        let (old_start, unread) = (applied.bytes.len(), reader.rest().len());
         let (mut new_start, mut columns) = (old_start, ColumnMask::ALL);
         match kind {
             op::INSERT => {
@@ -208,6 +208,7 @@ impl World {
                 new_start,
                 end,
                 columns,
+                logged_bytes: (unread - reader.rest().len()) as u32,
             });
         }
         applied.changes_runs |= id == RUNS;

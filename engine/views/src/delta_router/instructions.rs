@@ -162,11 +162,11 @@ impl Instructions {
         self.list.append(list);
     }
 
-    /// The router may write it once for each of so many `groups`, which are at least one. Returns the most that all but
-    /// the first can take, which must be counted when the commit [ends](Instructions::end_commit).
+    /// The router may write it once for each of so many `groups`, which are at least one, in `op_bytes` each. Returns the
+    /// most that all but the first can take, which must be counted when the commit [ends](Instructions::end_commit).
     #[inline(always)]
     #[must_use]
-    pub fn add_change(&mut self, change: RowPair, groups: usize) -> usize {
+    pub fn add_change(&mut self, change: RowPair, groups: usize, op_bytes: usize) -> usize {
         self.changes.push(PassedChange {
             columns: change.columns,
             start: self.rows.len() as u32,
@@ -174,7 +174,20 @@ impl Instructions {
             table: change.table,
         });
         append(&mut self.rows, change.bytes);
-        (groups - 1) * (change.bytes.len() + BYTES_PER_WRITING)
+        (groups - 1) * (op_bytes + BYTES_PER_WRITING)
+    }
+
+    /// Makes room for the open commit's changes to grow so many times, so that they are not copied again and again.
+    #[cold]
+    pub fn expect_growth(&mut self, times: usize) {
+        let open = &self.changes[self.committed_changes()..];
+        let (count, bytes) = (
+            open.len(),
+            open.first()
+                .map_or(0, |it| self.rows.len() - it.start as usize),
+        );
+        self.rows.reserve(bytes * times);
+        self.changes.reserve(count * times);
     }
 
     /// Whether any change has been added since the last keyed commit.

@@ -20,6 +20,12 @@ use worldkeep_search::{Lapses, WorldAt};
 use worldkeep_state::{Applied, Change, World};
 use worldkeep_store::SlotId;
 
+/// Of an operation for a client.
+const HEADER_BYTES_MAX: usize = 3;
+/// A large commit's first part in so many tells how much of it the router will need, if that part has this many rows.
+const GROWTH_FORESEEN: u32 = 8;
+const FORESEEING_ROWS_MIN: u32 = 1024;
+
 /// Kept from one commit to the next for its capacity.
 #[derive(Default)]
 pub(super) struct KeyedCommit {
@@ -76,14 +82,21 @@ impl SubscriberSet {
         look_ups.clear();
         anchors.clear();
         *repeated_bytes = 0;
-        for row in 0..applied.changes_and_events().len() as u32 {
+        let count = applied.changes_and_events().len() as u32;
+        for row in 0..count {
+            if row == count / GROWTH_FORESEEN && row >= FORESEEING_ROWS_MIN {
+                deltas.instructions.expect_growth(GROWTH_FORESEEN as usize);
+            }
             let rows = applied.row_pair(row as usize);
+            // An update that leaves its row in a topic is sent as it was logged, but for its header and columns left out.
+            let update_bytes = applied.logged_bytes(row as usize) + HEADER_BYTES_MAX;
             if let Some(updates) = self.topics.plain_updates(rows.table)
                 && updates.has(&rows)
             {
                 if updates.groups > 0 {
-                    bytes += updates.groups * rows.bytes.len() / 2;
-                    *repeated_bytes += deltas.instructions.add_change(rows, updates.groups);
+                    bytes += updates.groups * update_bytes.min(rows.bytes.len() / 2);
+                    *repeated_bytes +=
+                        (deltas.instructions).add_change(rows, updates.groups, update_bytes);
                 }
                 if bytes > bytes_max || *repeated_bytes > repeated_max {
                     return false;
@@ -100,12 +113,17 @@ impl SubscriberSet {
             {
                 return false;
             }
-            let mut groups = 0;
+            let (mut groups, mut op_bytes) = (0, update_bytes);
             for &id in &interest.selecting {
                 let (group, mut is_keyed) = (&self.topics[id], false);
                 if let Some(columns) = group.key_columns {
                     (is_keyed, groups) = (true, groups + 1);
-                    bytes += change.new.or(change.old).map_or(0, <[u8]>::len);
+                    let whole = change.new.or(change.old).map_or(0, <[u8]>::len);
+                    if change.old.and(change.new).is_some() && !change.columns.intersects(columns) {
+                        bytes += update_bytes.min(whole);
+                    } else {
+                        (bytes, op_bytes) = (bytes + whole, rows.bytes.len());
+                    }
                     if group.long_keys > 0 || may_resize((group, columns), table, &change) {
                         let are_short =
                             for_each_short_code((table, columns), &change, |code, sides| {
@@ -125,7 +143,7 @@ impl SubscriberSet {
                 }
             }
             if groups > 0 {
-                *repeated_bytes += deltas.instructions.add_change(rows, groups);
+                *repeated_bytes += deltas.instructions.add_change(rows, groups, op_bytes);
             }
             if bytes > bytes_max || *repeated_bytes > repeated_max {
                 return false;
