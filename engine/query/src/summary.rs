@@ -329,13 +329,17 @@ impl Summary {
     }
 
     pub fn fold(&self, rows: &Rows) -> Result<Rows> {
-        self.fold_within(rows, &Share::default())
+        self.fold_within(rows, &Share::default(), false)
     }
 
-    /// Reserves its memory as it goes, and fails if there is none.
-    pub fn fold_within(&self, rows: &Rows, share: &Share) -> Result<Rows> {
+    /// Reserves its memory as it goes, and fails if there is none. With a `LIMIT`, an administrator's may have
+    /// any number of groups, as it would in a [`TableScan`](crate::TableScan).
+    pub fn fold_within(&self, rows: &Rows, share: &Share, is_admin: bool) -> Result<Rows> {
         let (mut fold, layout) = (self.begin_fold(&rows.shape)?, rows.shape.layout());
         fold.reserve_from(share);
+        if is_admin {
+            fold.allow_any_number_of_groups();
+        }
         let mut reader = Reader::new(&rows.rows);
         for _ in 0..rows.count {
             fold.add(layout.read_row(&mut reader).expect("a query's own rows"))?;

@@ -3,7 +3,7 @@
 use crate::oracle::sqlite::to_sql;
 use crate::row;
 use crate::stage::{ADMIN, Stage, identity};
-use crate::tables::{schema, table};
+use crate::tables::{numbers, schema, table};
 use fastrand::Rng;
 use rusqlite::types::Value as Sql;
 use rusqlite::{Connection, params_from_iter};
@@ -294,4 +294,20 @@ fn the_best_of_any_number_of_groups_are_found_if_their_rows_fit_in_memory() {
     let refusal = |end, room_bytes| run(end, room_bytes).unwrap_err().reason;
     assert!(refusal("ORDER BY total DESC LIMIT 10", 1 << 19).contains("free memory"));
     assert!(refusal("ORDER BY total DESC", 64 << 20).contains("over 100000 groups"));
+}
+
+#[test]
+fn an_administrators_summary_with_a_limit_has_any_number_of_groups_however_it_was_read() {
+    let mut stage = Stage::new(schema([numbers("purse", "id gold")]));
+    stage.fill("purse", 101_000, |n| row![n, n % 100_003]);
+    let text = "SELECT id, MAX(gold) AS most FROM purse GROUP BY id ORDER BY most DESC LIMIT 2";
+    let summary = Summary::parse(text).unwrap().unwrap();
+    let query = Query::new(summary.rows_query(stage.world.schema()));
+    let rows = stage.rows(ADMIN, &query).unwrap();
+    let share = worldkeep_budget::Share::new(64 << 20);
+    let richest = [100_002_u32, 100_001].map(|it| (it, Some(it)).to_bytes());
+    let folded = summary.fold_within(&rows, &share, true).unwrap();
+    assert_eq!(folded.rows, richest.concat());
+    let refusal = summary.fold_within(&rows, &share, false).unwrap_err();
+    assert!(refusal.reason.contains("over 100000 groups"));
 }

@@ -78,11 +78,12 @@ pub(super) async fn query(
     let (text, own_answer) = (answer.text(), Arc::clone(&answer));
     // A summary's text can be many times as long as its rows.
     let is_inline = bytes * summary.as_ref().map_or(1, |_| 8) <= INLINE_BYTES_MAX;
+    let is_admin = caller.principal.admin;
     let write = move || {
         contain_panic(|| match summary {
             Some(summary) if is_inline => rows_json(&summary.fold(&rows)?, text),
             Some(summary) => {
-                let folded = summary.fold_within(&rows, &share)?;
+                let folded = summary.fold_within(&rows, &share, is_admin)?;
                 let _room = own_answer.reserve(folded.rows.capacity())?;
                 rows_json(&folded, text)
             }
