@@ -259,6 +259,16 @@ impl History {
         positions.map(move |it| block.change(&entries[it], catalog))
     }
 
+    /// Gives each of those positions with the table of its change.
+    pub fn tables_at(
+        &self,
+        offset: Offset,
+        positions: impl Iterator<Item = usize>,
+    ) -> impl Iterator<Item = (usize, TableId)> {
+        let entries = self.blocks[self.place_of(offset)].entries_of(offset);
+        positions.map(|it| (it, entries[it].table))
+    }
+
     /// How many changes a commit has.
     pub fn change_count(&self, offset: Offset) -> usize {
         self.blocks[self.place_of(offset)].entries_of(offset).len()

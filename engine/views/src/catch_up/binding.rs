@@ -8,8 +8,11 @@ use crate::{ConnectionId, Deltas, Fanout, Limits};
 use std::collections::VecDeque;
 use worldkeep_protocol::QueryError;
 use worldkeep_schema::Offset;
-use worldkeep_search::DeferredSearches;
+use worldkeep_search::{DeferredSearches, WorldAt, work};
+use worldkeep_state::Change;
 
+/// Following one small commit takes about as long as reading this many rows.
+const COMMIT_WORK: usize = 12;
 /// What the one connection of such a subscriber set is called.
 pub(super) const CONNECTION: ConnectionId = ConnectionId { group: 0, slot: 0 };
 
@@ -51,6 +54,21 @@ impl BoundSet {
 
     pub fn install(&mut self, subscriber: Subscriber) {
         self.change(|subscriber_set, deltas| subscriber_set.install(subscriber, deltas));
+    }
+
+    /// Takes a commit as [`SubscriberSet::commit_part`] does, and spends its work. Returns the connection's operations, and
+    /// whether it has bound queries again.
+    pub fn follow<'a, C: Iterator<Item = Change<'a>> + Clone>(
+        &mut self,
+        after: WorldAt<'a, '_>,
+        changes: (C, impl FnOnce(&Topics) -> Option<C>),
+    ) -> (Vec<u8>, bool) {
+        let ops = self.change(|set, deltas| set.commit_part(after, changes, deltas));
+        let set = &mut self.subscriber_set;
+        let [searched, tried, rebound] =
+            [&mut set.work, &mut set.tried, &mut set.bindings].map(std::mem::take);
+        (after.budget).spend(COMMIT_WORK + searched + tried + ops.len() / work::BYTES_PER_ROW);
+        (ops, rebound > 0)
     }
 
     /// Returns the operations that `change` has for the connection.

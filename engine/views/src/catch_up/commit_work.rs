@@ -21,7 +21,7 @@ pub(super) fn has_too_many_tries(topics: &Topics, changes: &[Change], most: usiz
     rows_by_table.into_iter().map(work_in).sum::<usize>() > most
 }
 
-fn tries_per_row(topics: &Topics, table: TableId) -> usize {
+pub(super) fn tries_per_row(topics: &Topics, table: TableId) -> usize {
     let interest = topics.interest(table);
     let reaches_others = !(interest.joining.is_empty() && interest.listing.is_empty());
     let is_tried = |&id: &TopicId| {

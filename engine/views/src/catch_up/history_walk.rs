@@ -4,6 +4,7 @@
 //! fewer changes than the connection has topics, it is shown them all instead.
 
 use super::binding::BoundSet;
+use super::commit_parts::CommitParts;
 use super::commit_work::{PAST_CHANGE_WORK, has_too_many_tries};
 use crate::Limits;
 use crate::deltas::TopicId;
@@ -12,11 +13,9 @@ use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use worldkeep_query::{Filter, SemiJoin};
 use worldkeep_schema::{Offset, TableId};
-use worldkeep_search::{Budget, WorldAt, work};
+use worldkeep_search::{Budget, WorldAt};
 use worldkeep_state::Change;
 
-/// Following one small commit takes about as long as reading this many rows.
-const COMMIT_WORK: usize = 12;
 /// Looking for the changes of new topics may take this much, besides what following them all would.
 const WIDENING_WORK: usize = 64;
 
@@ -55,7 +54,9 @@ impl Positions {
 pub(super) enum Walked {
     /// With the operations of that offset's commit, if it was visited in this step.
     UpTo(Offset, Vec<u8>),
-    /// It has reached the offset before this commit, which is too large to try.
+    /// It has reached the offset before a commit that takes several steps.
+    InParts(CommitParts),
+    /// The same if that commit cannot be divided, and is too large to try.
     TooLong(Offset),
     /// The same, but it has tried, and so has spoilt its subscriber set.
     Failed(Offset),
@@ -151,7 +152,8 @@ impl HistoryWalk {
             changes = take(None, topics);
         }
         let Some(changes) = changes else {
-            return Walked::TooLong(after.offset);
+            let parts = own.and_then(|own| CommitParts::new((after, own.iter()), bound, limits));
+            return parts.map_or(Walked::TooLong(after.offset), Walked::InParts);
         };
         let wider = std::cell::OnceCell::new();
         let widen = |topics: &Topics| {
@@ -163,23 +165,12 @@ impl HistoryWalk {
             };
             Some(changes.iter().copied())
         };
-        let ops = bound.change(|subscriber_set, deltas| {
-            subscriber_set.commit_part(after, (changes.iter().copied(), widen), deltas)
-        });
-        let subscriber_set = &mut bound.subscriber_set;
-        let [searched, tried, rebound] = [
-            &mut subscriber_set.work,
-            &mut subscriber_set.tried,
-            &mut subscriber_set.bindings,
-        ]
-        .map(std::mem::take);
-        after
-            .budget
-            .spend(COMMIT_WORK + searched + tried + ops.len() / work::BYTES_PER_ROW);
+        let (ops, has_rebound) = bound.follow(after, (changes.iter().copied(), widen));
+        let subscriber_set = &bound.subscriber_set;
         if !subscriber_set.evicted.is_empty() {
             return Walked::Failed(after.offset);
         }
-        if rebound > 0 {
+        if has_rebound {
             let is_new = |&id: &TopicId| subscriber_set.topics[id].born == after.offset;
             self.unsought
                 .extend(subscriber_set.topics.ids().filter(is_new));

@@ -2,11 +2,12 @@
 //!
 //! A [`CatchUp`] works in short steps, and can stop after any of them while commits go on. At its
 //! offset it can [read](read) a snapshot or a change of queries. From there it goes forward through
-//! the history. It [follows](history_walk) most commits with the live code, and reads the view on both
-//! sides of one that is too long for a step. A publish is read in that way too if it replaces only
+//! the history. It [follows](history_walk) most commits with the live code, and a long one [in parts](commit_parts).
+//! If that cannot be done, it reads the view on both sides. A publish is read in that way too if it replaces only
 //! some of the cache's tables. The view before it then lacks their queries.
 
 mod binding;
+mod commit_parts;
 mod commit_work;
 mod comparison;
 mod history_walk;
@@ -18,6 +19,7 @@ use crate::plans::Plans;
 use crate::subscriber_set::{SubscribedQuery, Subscriber, SubscriberSet};
 use crate::{ConnectionId, Deltas, Limits, RequestOps};
 use binding::{Binding, BoundSet, CONNECTION};
+use commit_parts::{CommitParts, Followed};
 use history_walk::{HistoryWalk, Walked};
 use read::ViewRead;
 use std::collections::{BTreeMap, BTreeSet};
@@ -76,6 +78,7 @@ pub(crate) struct CatchUp {
 enum Stage {
     Binding(Binding),
     HistoryWalk(HistoryWalk),
+    FollowingParts(CommitParts),
     ReadingCommit(ViewRead),
     ReadingRequest(ViewRead),
 }
@@ -171,7 +174,7 @@ impl CatchUp {
             Stage::ReadingCommit(read) | Stage::ReadingRequest(read) => {
                 Some(&read.binding.subscriber)
             }
-            Stage::HistoryWalk(_) => None,
+            Stage::HistoryWalk(_) | Stage::FollowingParts(_) => None,
         });
         self.bound_subscriber().into_iter().chain(coming)
     }
@@ -187,6 +190,7 @@ impl CatchUp {
         match self.stage() {
             Some(Stage::Binding(binding)) => binding.held_bytes(),
             Some(Stage::ReadingCommit(read) | Stage::ReadingRequest(read)) => read.held_bytes(),
+            Some(Stage::FollowingParts(parts)) => parts.held_bytes(),
             Some(Stage::HistoryWalk(_)) | None => 0,
         }
     }
@@ -292,7 +296,9 @@ impl CatchUp {
     /// All that it has done for each query.
     pub fn work_by_query(&self) -> BTreeMap<QueryId, usize> {
         let mut work = self.work_by_query.clone();
-        if let Some((bound, Stage::HistoryWalk(_))) = self.progress.as_deref() {
+        if let Some((bound, Stage::HistoryWalk(_) | Stage::FollowingParts(_))) =
+            self.progress.as_deref()
+        {
             for it in &bound.subscriber().subscriptions {
                 *work.entry(it.query.id).or_default() += bound.subscriber_set.work_for(it);
             }
@@ -367,17 +373,25 @@ impl CatchUp {
                 match history_walk.step(latest.at(self.offset), bound, (slice.limits, &self.tables))
                 {
                     Walked::UpTo(offset, found) => (self.offset, ops) = (offset, found),
+                    Walked::InParts(parts) => {
+                        self.offset = Offset(parts.offset.0 - 1);
+                        *stage = Stage::FollowingParts(parts);
+                    }
                     Walked::TooLong(offset) => {
                         self.offset = Offset(offset.0 - 1);
                         *stage = Stage::ReadingCommit(ViewRead::of_commit(offset, bound));
                     }
-                    Walked::Failed(offset) => {
-                        (self.offset, self.long_commit) = (Offset(offset.0 - 1), Some(offset));
-                        *bound = BoundSet::new(slice.limits);
-                        *stage = Stage::Binding(self.new_binding());
-                    }
+                    Walked::Failed(offset) => (*bound, *stage) = self.read_instead(offset, slice),
                 }
             }
+            Stage::FollowingParts(parts) => match parts.step(latest, bound, slice.limits) {
+                Followed::Part => {}
+                Followed::All(found) => {
+                    (self.offset, ops) = (parts.offset, found);
+                    *stage = Stage::HistoryWalk(HistoryWalk::new(self.offset));
+                }
+                Followed::Failed => (*bound, *stage) = self.read_instead(parts.offset, slice),
+            },
             Stage::ReadingCommit(read) => {
                 let (query, before) = (read.present_query(), latest.budget.spent());
                 let found = read.step(slice, bound)?;
@@ -415,6 +429,15 @@ impl CatchUp {
                 ops,
             })
         }))
+    }
+
+    /// Begins again before a commit that the live code has failed at.
+    fn read_instead(&mut self, commit: Offset, slice: &Slice) -> (BoundSet, Stage) {
+        (self.offset, self.long_commit) = (Offset(commit.0 - 1), Some(commit));
+        (
+            BoundSet::new(slice.limits),
+            Stage::Binding(self.new_binding()),
+        )
     }
 
     fn cache_rows(&self, latest: WorldAt, bound: &BoundSet, ops: Vec<u8>) -> CacheRows {

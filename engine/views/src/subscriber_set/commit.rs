@@ -10,7 +10,7 @@ use super::subscription::distinct;
 use super::unions::Unions;
 use super::view_move::ViewMove;
 use super::{SubscriberId, SubscriberSet, TopicIds, row_counts};
-use crate::deltas::{DeltaStep, Sides, Span, TopicId};
+use crate::deltas::{Sides, TopicId};
 use crate::topics::{Role, Topics};
 use crate::work_cause::WorkCause;
 use crate::{Deltas, Eviction};
@@ -150,16 +150,9 @@ impl SubscriberSet {
                 deltas,
             );
         }
-        // The order of their ids would show which others have made.
-        (matched.counts).sort_by_key(|it| self.topics.role(it.0).shape());
-        for &(topic, before) in &matched.counts {
-            let (group, counts) = (
-                self.topics.group_of(topic),
-                [Some(before), self.topics[topic].row_count()],
-            );
-            let write = |out: &mut Vec<u8>| group.encoder().write_count(group.table(), counts, out);
-            let op = Span::extending(&mut deltas.ops, write);
-            deltas.steps.push(DeltaStep::Row { topic, op });
+        match &mut self.deferred_counts {
+            Some(deferred) => deferred.append(&mut matched.counts),
+            None => self.write_shared_counts(&mut matched.counts, deltas),
         }
         self.hits = matched.hits;
         self.hits.clear();

@@ -71,6 +71,8 @@ pub(crate) struct SubscriberSet {
     /// How many of the loads' verdicts have been acted on.
     heeded_verdicts: u64,
     unions: Unions,
+    /// Set while a commit is shown in parts. A count may repeat.
+    deferred_counts: Option<counts::ChangedCounts>,
     /// Kept for their capacity.
     hits: Vec<Hit>,
     keyed: keyed::KeyedCommit,
@@ -97,6 +99,7 @@ impl SubscriberSet {
             by_connection: HashMap::new(),
             heeded_verdicts: 0,
             unions: Unions::default(),
+            deferred_counts: None,
             hits: Vec::new(),
             keyed: Default::default(),
             cells: Vec::new(),

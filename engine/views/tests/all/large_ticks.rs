@@ -3,10 +3,10 @@
 use crate::resumes::resume_after;
 use crate::row;
 use crate::stage::{SLICE_WORK_MAX, Stage, connection};
-use crate::tables::{numbers, schema};
+use crate::tables::{numbers, schema, table};
 use std::time::Duration;
 use worldkeep_protocol::{Query, QueryId};
-use worldkeep_schema::Moment;
+use worldkeep_schema::{Moment, Type};
 use worldkeep_views::{Has, Limits, Update, time_of};
 
 const PLOTS: u32 = 50_000;
@@ -42,9 +42,7 @@ fn a_tick_that_is_too_long_for_one_step_is_replayed_without_a_scan() {
     assert_ticks_are_replayed_without_scans(8000, &[]);
 }
 
-/// An open bug: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "a scan for each tick")]
 fn a_tick_of_which_a_client_sees_thousands_of_rows_is_replayed_without_a_scan() {
     let mut stage = Stage::new(schema([numbers("plot", "id zone age")]));
     stage.fill("plot", 10 * PLOTS, |n| row![n, n, 0]);
@@ -55,6 +53,125 @@ fn a_tick_of_which_a_client_sees_thousands_of_rows_is_replayed_without_a_scan() 
     assert_eq!(resumed, Ok(Some(1)));
     let work = stage.views.work();
     assert!(work < 10 * PLOTS as usize, "a scan for each tick: {work}");
+    assert!(stage.longest_slice < SLICE_WORK_MAX);
+}
+
+/// The work of replaying one more tick, each of which changes 8,000 of the rows that the query reads.
+fn work_of_another_tick(query: Query) -> usize {
+    let [one, three] = [1, 3].map(|ticks| {
+        let mut stage = Stage::new(schema([numbers("plot", "id zone age")]));
+        stage.fill("plot", 10 * PLOTS, |n| row![n, n, 0]);
+        let resumed = resume_after(&mut stage, std::slice::from_ref(&query), |stage| {
+            for age in 1..=ticks {
+                let rows = (0..8000).map(|n| row![n, n, age * n]);
+                stage.commit(|writes| rows.for_each(|row| writes.put("plot", row)));
+            }
+        });
+        assert_eq!(resumed, Ok(Some(ticks as usize)));
+        stage.views.work()
+    });
+    (three - one) / 2
+}
+
+#[test]
+fn a_tick_of_thousands_of_counted_rows_is_replayed_without_a_scan() {
+    let work = work_of_another_tick(Query::list("SELECT COUNT(*) FROM plot WHERE age < 5000"));
+    assert!(work < 10 * PLOTS as usize, "a scan for each tick: {work}");
+}
+
+/// An open bug: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "a scan for each tick")]
+fn a_tick_of_thousands_of_ranked_rows_is_replayed_without_a_scan() {
+    let work = work_of_another_tick(Query::new("SELECT * FROM plot ORDER BY age DESC LIMIT 9"));
+    assert!(work < 10 * PLOTS as usize, "a scan for each tick: {work}");
+}
+
+#[test]
+fn a_tick_that_is_replayed_in_parts_has_the_bytes_that_live_clients_got() {
+    const TEXTS: [&str; 9] = [
+        "SELECT * FROM orc WHERE zone = 2",
+        "SELECT * FROM orc WHERE hp < 6",
+        "SELECT id, hp FROM elf",
+        "SELECT COUNT(*) FROM orc WHERE hp > 3",
+        "SELECT COUNT(*) FROM elf WHERE zone < 2",
+        "SELECT COUNT(*) FROM purse",
+        "SELECT * FROM purse",
+        "SELECT * FROM bell",
+        "SELECT o.* FROM orc o JOIN elf me ON o.zone = me.zone WHERE me.id = 0",
+    ];
+    for seed in 0..200 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let tables = [
+            numbers("orc", "id zone hp").hashed("zone"),
+            numbers("elf", "id zone hp"),
+            numbers("purse", "id zone hp").rule("zone < 3"),
+            numbers("bell", "id zone hp").events(),
+        ];
+        let limits = Limits {
+            brief_work: rng.usize(60..400),
+            paced: false,
+            ..Limits::default()
+        };
+        let mut stage = Stage::limited(schema(tables), limits);
+        let query = |text: &str| match text.contains("COUNT") {
+            true => Query::list(text),
+            false => Query::new(text),
+        };
+        let queries = (0..).zip(TEXTS.map(query)).filter(|_| rng.u8(..3) > 0);
+        let queries = Vec::from_iter(queries.map(|(id, mut query): (u16, Query)| {
+            query.list = query.list.map(|_| id);
+            (QueryId(id.into()), query)
+        }));
+        stage.connect(1, &queries);
+        let (from, mut sent) = (stage.world.offset(), Vec::new());
+        for _ in 0..8 {
+            stage.commit(|writes| {
+                for _ in 0..rng.usize(1..400) {
+                    let table = ["purse", "bell"].get(rng.usize(..80)).copied();
+                    let table = table.unwrap_or(if rng.bool() { "orc" } else { "elf" });
+                    let id = rng.u32(..300);
+                    writes.put(table, row![id, rng.u32(..5), rng.u32(..9)]);
+                    if table != "bell" && rng.u8(..8) == 0 {
+                        writes.delete(table, id);
+                    }
+                }
+            });
+            stage.catch_up();
+            sent.push(stage.caches[&1].ops.clone());
+        }
+        sent.retain(|it| !it.is_empty());
+        let missed = stage.resume(2, &queries, from).unwrap().unwrap();
+        let missed = missed.transactions.iter().map(|it| &it.ops);
+        assert!(missed.eq(&sent), "seed {seed}");
+    }
+}
+
+/// The rows of its two groups would be too many bytes for one client, but it sends only the columns that differ.
+#[test]
+fn a_large_tick_of_small_changes_is_left_to_the_router() {
+    const ROWS: u32 = 20_000;
+    let columns = [
+        ("id", Type::U32),
+        ("zone", Type::U32),
+        ("name", Type::String),
+        ("hp", Type::U32),
+    ];
+    let mut stage = Stage::new(schema([table("orc", &columns).hashed("zone")]));
+    let name = "n".repeat(230);
+    stage.fill("orc", ROWS, |n| row![n, n % 100, &name[..], 0]);
+    stage.set(1, 0, "SELECT * FROM orc").unwrap();
+    stage.set(2, 0, "SELECT * FROM orc WHERE zone = 7").unwrap();
+    // The second makes each row longer.
+    for hp in [1, 1000] {
+        let before = stage.views.commit_work();
+        stage.commit(|writes| {
+            writes.0.allow_bytes(8 << 20);
+            (0..ROWS).for_each(|n| writes.put("orc", row![n, n % 100, &name[..], hp]));
+        });
+        assert_eq!(stage.views.commit_work(), before);
+        assert_eq!([1, 2].map(|it| stage.caches[&it].told.len()), [20_000, 200]);
+    }
 }
 
 #[test]
