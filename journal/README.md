@@ -67,6 +67,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Making a commit cost by the rows that it moves](shared-subqueries.md)
 - [What a crowd pays for a topic](crowds.md)
 - [A quicker committed thread](committed-thread.md)
+- [What had become slower in 0.4.0](what-had-become-slower.md)
 - [Cell tables and the router](cell-tables.md)
 - [A publish sends again only the tables that it alters](tables-kept-through-a-publish.md)
 - [Finding rows by position](grid-index.md)

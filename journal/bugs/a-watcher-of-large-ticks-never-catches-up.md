@@ -26,3 +26,15 @@ At ten ticks a second, four or five such clients who are behind together take al
 
 **Tests.** `engine/views/tests/all/large_ticks.rs` has one for the mend, and one for what was left. That passes since a catch-up
 [follows only its own changes](login-wave-beside-events-never-clears.md).
+
+## Ticks in parts
+
+The last option was built later, for the rows that need no whole commit. A public row that no join or ranking ties to others gives its operation by itself, and in the order of the commit.
+So a catch-up now shows such rows to the live code a slice at a time, and the commit's private rows and events in one last step. Counts are written once, at the end.
+
+- **The private rows go last.** In the first draft they went first. A later public row could then turn out to close a permission, after the player's condition had been tried on a value that it hides.
+- **A longer step was rejected.** It would cover rankings too, and is no longer than the tick's own commit. But a large commit stays in a quiet world's history, and one player could have it replayed without end.
+- **A commit that moves the view is still read on both sides.** The parts fail when they come to the followed row, and their work is lost.
+- **Rankings are left.** A boundary that moves crosses rows that the same tick wrote, and their operations belong among those of earlier parts.
+
+`a_tick_that_is_replayed_in_parts_has_the_bytes_that_live_clients_got` compares 200 random games. `a_tick_of_thousands_of_ranked_rows_is_replayed_without_a_scan` is expected to fail.
