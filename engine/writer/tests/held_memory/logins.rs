@@ -14,7 +14,8 @@ fn sign_in(voter: &mut Voter) -> StreamId {
             connection: voter.connections,
         },
         identity: Identity([7; 16]),
-        admin: false,
+        // So small a world would allow a player fewer streams.
+        admin: true,
         presence: true,
         stream: None,
         seen,
