@@ -185,7 +185,7 @@ impl Upstream {
             || (offer.has_room
                 && is_vacant
                 && !is_last_resort
-                && !present.is_quicker_than(offered));
+                && !present.is_quicker_than(offered.remembered()));
         let is_nearer = offered.is_nearer_than(present) && (is_vacant || !is_shunned);
         let suits = is_vacant && offered.suits_second_place_beside(present);
         ![self.main(), self.second()].contains(&Some(peer))

@@ -20,6 +20,8 @@ pub(super) struct Way {
     pub length: Duration,
     /// What a slow source, or a link that has just become slower, adds at present.
     delay: Duration,
+    /// The same if its machine were still as slow as in the last ten seconds.
+    remembered_delay: Duration,
     is_last_resort: bool,
     is_full: bool,
 }
@@ -57,17 +59,31 @@ impl Way {
     ) -> Self {
         let onward = source_status.map_or(Duration::ZERO, SourceStatus::distance);
         let is_last_resort = source_status.is_some_and(|it| it.is_last_resort);
-        let slowness = condition.map_or(Duration::ZERO, |it| it.slowness());
         // The edge's own stalls make its pings late. And if it is as slow as its relay, all edges may be.
         let own = longest_waits(cx.peers.own_slowness);
         let usual = 2 * own * u32::from(matches!(peer, Peer::Edge(_)));
-        let of_machine = longest_waits(slowness).saturating_sub(usual);
+        let of_link = cx.peers.recent_delay(peer).saturating_sub(own);
+        let delay = |slowness: Option<Duration>| {
+            of_link + longest_waits(slowness.unwrap_or_default()).saturating_sub(usual)
+        };
+        let remembered_delay = delay(condition.map(|it| it.remembered_slowness()));
         Self {
             length: length(cx, peer, onward, is_last_resort),
-            delay: of_machine + cx.peers.recent_delay(peer).saturating_sub(own),
+            // Where all machines are slow by turns, one good moment of the primary's draws no edges.
+            delay: match is_last_resort {
+                true => remembered_delay,
+                false => delay(condition.map(|it| it.slowness())),
+            },
+            remembered_delay,
             is_last_resort,
             is_full: condition.is_some_and(|it| !it.has_room),
         }
+    }
+
+    /// For moves that can wait, so that edges do not go back to a slow source in each lull.
+    pub fn remembered(self) -> Way {
+        let delay = self.remembered_delay;
+        Self { delay, ..self }
     }
 
     /// Delays vary by chance, so only what is over twice the other's counts. Where all machines are
@@ -85,12 +101,13 @@ impl Way {
     }
 
     pub fn is_as_good_as(self, other: Way) -> bool {
-        self.cost_beside(other) < other.cost_beside(self) + MARGIN / 2
+        let (this, other) = (self.remembered(), other.remembered());
+        this.cost_beside(other) < other.cost_beside(this) + MARGIN / 2
     }
 
     /// Better, and shorter.
     pub fn is_nearer_than(self, other: Way) -> bool {
-        self.length + MARGIN < other.length && self.is_better_than(other)
+        self.length + MARGIN < other.length && self.remembered().is_better_than(other.remembered())
     }
 
     /// Better, and the other is delayed.

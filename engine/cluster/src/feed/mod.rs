@@ -32,8 +32,8 @@ const BAND: Duration = Duration::from_millis(10);
 const RELAY_SLOWNESS_MAX: Duration = Duration::from_micros(1_250);
 /// Over a shorter time, one of two equally slow machines would often seem twice as slow.
 const SLOWNESS_WINDOW: Duration = Duration::from_secs(2);
-/// Where all machines are slow by turns, one good moment of the primary's is to draw no edges.
-const PRIMARYS_WINDOW: Duration = Duration::from_secs(10);
+/// A host withholds CPU time in spells, and this is longer than most lulls between them.
+const LONGER_WINDOW: Duration = Duration::from_secs(10);
 
 pub(crate) fn micros(duration: Duration) -> u32 {
     duration.as_micros().try_into().unwrap_or(u32::MAX)
@@ -50,6 +50,7 @@ pub(crate) struct Feed {
     fed: u64,
     next_review: Moment,
     slowness_taken_at: Option<Moment>,
+    longer_slowness: Duration,
     /// The longest wait on a link in the last second or so, and when it was seen.
     queue: (Duration, Moment),
     /// The route that the children were last told of, whether this node was lagging, and whether it had room.
@@ -108,6 +109,7 @@ impl Feed {
     pub fn condition(&self, cx: &Context, fanout_max: usize) -> Condition {
         Condition {
             slowness_micros: micros(cx.peers.own_slowness),
+            longer_slowness_micros: micros(self.longer_slowness),
             has_room: self.children() < self.fanout.at_most(fanout_max),
         }
     }
@@ -212,11 +214,8 @@ impl Feed {
     ) {
         if !cx.is_recent(self.slowness_taken_at, cx.tuning.heartbeat) {
             self.slowness_taken_at = Some(cx.now);
-            let slowness = |window| cx.stalls.lasting_wait(window);
-            let longer = source_status
-                .is_last_resort
-                .then(|| slowness(PRIMARYS_WINDOW));
-            cx.peers.own_slowness = slowness(SLOWNESS_WINDOW).max(longer.unwrap_or_default());
+            cx.peers.own_slowness = cx.stalls.lasting_wait(SLOWNESS_WINDOW);
+            self.longer_slowness = cx.stalls.lasting_wait(LONGER_WINDOW);
         }
         if self.children.is_empty() {
             return;

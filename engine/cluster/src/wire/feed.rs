@@ -32,8 +32,9 @@ pub(crate) struct Offer {
 /// How a source is doing at present.
 #[derive(Clone, Copy, Debug, Codec)]
 pub(crate) struct Condition {
-    /// Of its own machine.
+    /// Of its own machine: in the last moments, and over a longer time.
     pub slowness_micros: u32,
+    pub longer_slowness_micros: u32,
     /// It would keep one more edge.
     pub has_room: bool,
 }
@@ -41,6 +42,11 @@ pub(crate) struct Condition {
 impl Condition {
     pub fn slowness(&self) -> Duration {
         Duration::from_micros(self.slowness_micros.into())
+    }
+
+    /// The greater of the two.
+    pub fn remembered_slowness(&self) -> Duration {
+        Duration::from_micros(self.slowness_micros.max(self.longer_slowness_micros).into())
     }
 }
 

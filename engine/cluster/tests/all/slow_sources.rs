@@ -168,7 +168,7 @@ fn edges_leave_a_starved_standby_for_the_other_and_come_back() {
         played.assert_on_time(false, rhythm);
         assert_eq!(world.fed(), [0, edges as usize, 0], "{rhythm:?}");
         world.cure();
-        world.cluster.run_loaded(ms(6_000));
+        world.cluster.run(ms(14_000));
         let [on_primary, one, other] = world.fed();
         assert!(
             on_primary == 0 && one.abs_diff(other) < 2,
@@ -186,7 +186,7 @@ fn edges_leave_two_starved_standbys_for_the_primary_and_come_back() {
         world.adapt_and_play().assert_on_time(false, rhythm);
         assert_eq!(world.fed(), [edges as usize, 0, 0], "{rhythm:?}");
         world.cure();
-        world.cluster.run_loaded(ms(6_000));
+        world.cluster.run(ms(14_000));
         assert_eq!(world.fed()[0], 0, "{rhythm:?}");
     }
 }
@@ -314,6 +314,23 @@ fn the_primary_draws_no_edges_where_all_voters_are_slow_by_turns() {
         let starved = Vec::from_iter((1..=3).filter(|voter| *voter != 1 + turn % 3));
         world.starve(&starved, (12, 8));
         assert_eq!(world.play(ms(3_000)).most_on_primary, 0, "turn {turn}");
+    }
+}
+
+/// A host that withholds CPU time does so in spells, with lulls of a few seconds.
+#[test]
+fn edges_do_not_go_back_to_starved_standbys_in_each_lull() {
+    for starved in 1..=2 {
+        let mut world = World::new(100, 6);
+        let mut source_changes = 0;
+        for spell in 0..5 {
+            world.starve(&{ world.standbys }[..starved], (30, 20));
+            let in_spell = world.play(ms(5_000)).source_changes;
+            world.cure();
+            let in_lull = world.play(ms(4_000)).source_changes;
+            source_changes += in_lull + if spell > 0 { in_spell } else { 0 };
+        }
+        assert_eq!(source_changes, 0, "{starved} starved");
     }
 }
 
