@@ -6,6 +6,7 @@ mod game;
 mod long_calls;
 mod misses;
 mod rig;
+mod swings;
 mod way;
 
 use fastrand::Rng;

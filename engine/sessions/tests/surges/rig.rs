@@ -2,6 +2,7 @@
 
 use crate::game::{self, SPENT};
 use crate::way::{Batch, Part, Speed};
+use bytes::Bytes;
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -40,10 +41,13 @@ pub struct Rig {
     room: Room,
     writer: Writer,
     writer_free_at: Moment,
+    /// Until then the primary's process does not run, and its inputs wait here.
+    pub primary_stands_until: Moment,
+    inputs: Vec<Bytes>,
     committed: CommittedState,
     router: worldkeep_sessions::BatchRouter,
     group: ConnectionGroup,
-    disk: Part,
+    pub disk: Part,
     pub feed: Part,
     views: Part,
     distance: Duration,
@@ -135,6 +139,8 @@ impl Rig {
                 ..WriterConfig::default()
             }),
             writer_free_at: Moment(0),
+            primary_stands_until: Moment(0),
+            inputs: Vec::new(),
             router: Default::default(),
             committed: CommittedState::new(Config::default(), ViewsConfig::default(), 1),
             group: ConnectionGroup::new(0, Config::default(), Arc::new(Positions)),
@@ -182,15 +188,13 @@ impl Rig {
         self.group.poll(now, &mut from_group);
         (from_group.to_committed.into_iter())
             .for_each(|message| self.committed.handle(now, message));
-        (from_group.inputs.into_iter())
-            .for_each(|inputs| self.writer.inputs(clock_at(now), inputs));
+        self.inputs.extend(from_group.inputs);
 
-        let proposed = self.run_writer();
-        let durable = self.disk.run(now, STEP, proposed);
-        for batch in &durable {
-            self.writer.durable(&batch.records, TERM).unwrap();
-            self.writer.durable_at(now, batch.index);
-        }
+        let primary_runs = now >= self.primary_stands_until;
+        let durable = match primary_runs {
+            true => self.run_primary(),
+            false => Vec::new(),
+        };
         for batch in self.views.run(now, STEP, self.feed.run(now, STEP, durable)) {
             self.committed.apply(&batch.records).unwrap();
             self.applied = batch.index;
@@ -198,7 +202,7 @@ impl Rig {
         if now.0.is_multiple_of(REPORT_PERIOD_MICROS) {
             self.reports.push_back((now + self.distance, self.applied));
         }
-        while let Some((_, index)) = self.reports.pop_front_if(|report| report.0 <= now) {
+        while let Some((_, index)) = (self.reports).pop_front_if(|it| primary_runs && it.0 <= now) {
             let (earlier, until) = self.earlier_distance;
             let measured = if now < until { earlier } else { self.distance };
             self.writer.applied_at(now, index, 2 * measured);
@@ -247,6 +251,20 @@ impl Rig {
                 }
             }
         }
+    }
+
+    /// Returns the batches that have become durable.
+    fn run_primary(&mut self) -> Vec<Batch> {
+        for inputs in self.inputs.drain(..) {
+            self.writer.inputs(clock_at(self.now), inputs);
+        }
+        let proposed = self.run_writer();
+        let durable = self.disk.run(self.now, STEP, proposed);
+        for batch in &durable {
+            self.writer.durable(&batch.records, TERM).unwrap();
+            self.writer.durable_at(self.now, batch.index);
+        }
+        durable
     }
 
     fn run_writer(&mut self) -> Vec<Batch> {
