@@ -97,7 +97,10 @@ impl Turns {
 
 impl Writer {
     pub(crate) fn take_turns(&mut self) {
-        self.lead.turns.spent = Duration::ZERO;
+        self.lead.turns.spent = match self.lead.window.is_next_a_probe() {
+            true => SLICE - Duration::from_nanos(1),
+            false => Duration::ZERO,
+        };
         (self.lead.turns)
             .uncounted
             .take_bytes(self.executor.ledger.written_bytes());

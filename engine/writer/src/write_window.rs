@@ -13,8 +13,6 @@ use way::{QUEUE_TIME, Trip, Way};
 use worldkeep_schema::Moment;
 
 const BYTES_MIN: u64 = 16 << 10;
-/// So little is no queue to speak of.
-const ALONE_BYTES: u64 = 4 << 10;
 /// While records are on time, the window may be doubled, and raised by this much at least.
 const BURST_BYTES: u64 = 64 << 10;
 /// Room for a backlog of some 100,000 timers, which the nodes apply in a second or so.
@@ -40,6 +38,7 @@ pub(crate) struct WriteWindow {
     /// When the current [`HALF_TIME`] ends, and the position at its start.
     half: (Moment, u64),
     way: Way,
+    probe: Option<Probe>,
     waits_for_disks: bool,
     /// Adds [`WIDENED_BYTES`].
     pub(crate) is_widened: bool,
@@ -54,21 +53,28 @@ struct AppliedSpan {
 struct Slice {
     end: u64,
     at: Moment,
-    /// What had been applied then.
-    applied: u64,
+}
+
+#[derive(Clone, Copy, Eq, PartialEq)]
+enum Probe {
+    /// Nothing is written until the way is empty.
+    Due,
+    SentAt(Moment),
 }
 
 impl WriteWindow {
     pub(crate) fn wrote(&mut self, now: Moment, bytes: usize) {
-        if now >= self.half.0 {
+        if now >= self.half.0 || self.is_next_a_probe() {
             self.half = (now + HALF_TIME, self.written);
+        }
+        if self.is_next_a_probe() {
+            self.probe = Some(Probe::SentAt(now));
         }
         self.written += bytes as u64;
         if self.applied_index.is_some() {
             self.on_the_way.push_back(Slice {
                 end: self.written,
                 at: now,
-                applied: self.applied,
             });
         }
     }
@@ -106,10 +112,11 @@ impl WriteWindow {
         });
         let span = now.since(oldest.at).max(QUEUE_TIME);
         let trip = Trip {
-            written_at: oldest.at,
+            took: now.since(oldest.at),
+            bytes: self.applied - before,
             silence: now.since(start),
             rate: self.applied_since(now - span) as f64 / span.as_secs_f64(),
-            is_alone: self.applied - oldest.applied <= 2 * ALONE_BYTES,
+            is_probe: self.probe.take_if(|it| *it != Probe::Due).is_some(),
         };
         self.way.hear(now, trip);
     }
@@ -137,19 +144,29 @@ impl WriteWindow {
             })
     }
 
+    /// If so, the next slice should write as little as it can.
+    pub(crate) fn is_next_a_probe(&self) -> bool {
+        self.probe == Some(Probe::Due) && self.on_the_way.is_empty()
+    }
+
     /// A crowded writer gets no burst, since it would use every one.
-    pub(crate) fn is_full(&self, now: Moment, is_crowded: bool) -> bool {
-        if self.on_the_way.is_empty() {
-            return false;
+    pub(crate) fn is_full(&mut self, now: Moment, is_crowded: bool) -> bool {
+        match self.probe {
+            _ if self.on_the_way.is_empty() => return false,
+            Some(Probe::Due) if self.is_widened => self.probe = None,
+            Some(Probe::Due) => return true,
+            // It is to have a sync to itself.
+            Some(Probe::SentAt(at)) if now < at + HALF_TIME => return true,
+            _ => {}
         }
         let room = self.way.room_bytes();
-        let (least, burst) = match self.way.is_narrowed() {
-            true => (ALONE_BYTES, 0),
-            false => (BYTES_MIN, u64::from(!is_crowded) * room.max(BURST_BYTES)),
-        };
-        let size = room.max(least) + u64::from(self.is_widened) * WIDENED_BYTES;
-        self.written - self.applied > size + burst
-            || (is_crowded && now < self.half.0 && self.written - self.half.1 > size / 2)
+        let burst = u64::from(!is_crowded && !self.way.is_late()) * room.max(BURST_BYTES);
+        let size = room.max(BYTES_MIN) + u64::from(self.is_widened) * WIDENED_BYTES;
+        let is_full = self.written - self.applied > size + burst;
+        if is_full && self.probe.is_none() && self.way.needs_probe(now) {
+            self.probe = Some(Probe::Due);
+        }
+        is_full || (is_crowded && now < self.half.0 && self.written - self.half.1 > size / 2)
     }
 
     /// When a full window may have room again, though nothing more is applied.

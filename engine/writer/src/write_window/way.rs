@@ -1,7 +1,8 @@
-//! Tells a way that is long from one that is full, by what becomes of the records on it.
+//! What the writer knows of the way from itself, through the disks, to the nodes' states.
 //!
-//! Records are late on both. But a full way carries as much when less is put on it, and a long one does
-//! not. So late records narrow the window for a trip, and only if the rate then holds is there a queue.
+//! Records are late both on a way that has grown longer and on one that is full. Only a record that has
+//! no other before it tells which. So before late records count as load, the writer lets the way run
+//! empty and sends such a *probe*. No time that may include a queue is ever taken for the way's length.
 
 use std::time::Duration;
 use worldkeep_schema::Moment;
@@ -10,50 +11,42 @@ use worldkeep_schema::Moment;
 pub(super) const QUEUE_TIME: Duration = Duration::from_millis(50);
 /// Nodes' reports are this inexact.
 const LATE: Duration = Duration::from_millis(20);
-/// A way is full while it carries this share of what it did.
-const FULL_SHARE: f64 = 0.75;
-/// The highest rate and the delay fade over about this time. Syncs that swing, or nodes that stand still
-/// now and then, would otherwise find the window too small each time.
+/// A way that carries less than this share of its highest rate is not full.
+const FULL_SHARE: f64 = 0.6;
+/// The highest rate and the longest standstill fade over about this time and some trips. Syncs that
+/// swing would otherwise find the window too small each time.
 const MEMORY: Duration = Duration::from_secs(2);
+/// A probe holds for this time and some trips.
+const PROBE_LASTS: Duration = Duration::from_secs(1);
 
 /// What one report shows.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Trip {
     /// That of the oldest record in it.
-    pub(super) written_at: Moment,
-    /// For how long nothing had been applied before it.
-    pub(super) silence: Duration,
+    pub(super) took: Duration,
     /// The bytes a second that were applied meanwhile.
     pub(super) rate: f64,
-    /// Whether too little was on the way to make a queue.
-    pub(super) is_alone: bool,
+    /// The size of its records, and for how long nothing had been applied before them.
+    pub(super) bytes: u64,
+    pub(super) silence: Duration,
+    pub(super) is_probe: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Way {
     /// From writing to hearing that it is applied, with no queue on the way.
-    delay: Duration,
+    length: Duration,
+    probed_length: Duration,
     pub(super) round_trip: Duration,
-    latest_rate: f64,
+    /// The longest recent silence, less what its records take at the highest rate.
+    standstill: Duration,
     highest_rate: f64,
     heard_at: Option<Moment>,
-    guess: Option<Guess>,
-    narrowed: Option<Narrowed>,
+    /// The latest trip, if it was late.
+    late: Option<Trip>,
+    probe_holds_until: Moment,
     has_queue: bool,
-    queue_seen_until: Moment,
-}
-
-/// A silence that was taken for length.
-struct Guess {
-    at: Moment,
-    earlier_delay: Duration,
-}
-
-/// The trip that those written from `since` on are compared with.
-struct Narrowed {
-    since: Moment,
-    took: Duration,
-    rate: f64,
+    queue_seen_at: Option<Moment>,
 }
 
 impl Way {
@@ -61,89 +54,96 @@ impl Way {
         self.has_queue
     }
 
-    pub(super) fn is_narrowed(&self) -> bool {
-        self.narrowed.is_some()
+    pub(super) fn is_late(&self) -> bool {
+        self.late.is_some() || self.has_queue
     }
 
-    pub(super) fn delay(&self) -> Duration {
-        self.delay.max(self.round_trip)
+    pub(super) fn needs_probe(&self, now: Moment) -> bool {
+        (self.late).is_some_and(|trip| now >= self.probe_holds_until || !self.is_at_full_rate(trip))
     }
 
-    /// How much may be on it.
+    /// How much may be on it. A record may wait for the sync before its own, and a third trip lets the rate grow.
     pub(super) fn room_bytes(&self) -> u64 {
-        let (rate, trips) = match self.narrowed {
-            Some(_) => (self.latest_rate, 1),
-            None => (self.highest_rate, 3),
-        };
-        (rate * (QUEUE_TIME + trips * self.delay()).as_secs_f64()) as u64
+        let trips = if self.is_late() { 2 } else { 3 };
+        (self.highest_rate * (QUEUE_TIME + trips * self.delay()).as_secs_f64()) as u64
+    }
+
+    fn delay(&self) -> Duration {
+        self.length.max(self.round_trip) + self.standstill
+    }
+
+    fn on_time_max(&self) -> Duration {
+        2 * self.delay() - self.round_trip + LATE
+    }
+
+    fn is_at_full_rate(&self, trip: Trip) -> bool {
+        trip.rate >= FULL_SHARE * self.highest_rate
+    }
+
+    fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.highest_rate.max(1.0))
     }
 
     pub(super) fn hear(&mut self, now: Moment, trip: Trip) {
-        let took = now.since(trip.written_at);
         let Some(before) = self.heard_at.replace(now) else {
-            (self.delay, self.latest_rate, self.highest_rate) = (took, trip.rate, trip.rate);
+            (self.length, self.highest_rate) = (trip.took, trip.rate);
             return;
         };
-        let passed = now.since(before);
-        let kept = 1.0 / (1.0 + passed.div_duration_f64(MEMORY + 8 * self.delay()));
-        self.latest_rate = trip.rate;
+        let kept = 1.0 / (1.0 + (now.since(before)).div_duration_f64(MEMORY + 8 * self.delay()));
         self.highest_rate = trip.rate.max(self.highest_rate * kept);
-        (self.guess).take_if(|guess| now.since(guess.at) > MEMORY + 8 * self.delay);
-        if took < self.delay {
-            self.delay = took + (self.delay - took).mul_f64(kept);
+        self.standstill = self.standstill.mul_f64(kept);
+        let had_queue = (self.queue_seen_at).is_some_and(|at| now.since(at) < MEMORY);
+        if trip.is_probe {
+            return self.hear_probe(now, trip, had_queue);
         }
-        let delay = self.delay();
-        match &mut self.narrowed {
-            None if took <= 2 * delay + LATE => {
-                self.has_queue = false;
-                if trip.is_alone && took > self.delay {
-                    self.delay = (3 * self.delay + took) / 4;
-                }
-            }
-            None => self.hear_late(now, took, trip),
-            Some(_) if took <= delay + LATE => (self.narrowed, self.has_queue) = (None, false),
-            Some(before) if trip.written_at < before.since => {
-                (before.took, before.rate) = (took, trip.rate);
-            }
-            Some(_) if trip.is_alone => self.take_for_length(took),
-            Some(before) if trip.rate >= FULL_SHARE * before.rate => {
-                (before.took, before.rate) = (took, trip.rate.max(before.rate));
-                (self.has_queue, self.queue_seen_until) = (true, now + MEMORY / 2);
-                let earlier = self.guess.take().map(|guess| guess.earlier_delay);
-                self.delay = self
-                    .delay
-                    .mul_f64(kept)
-                    .min(earlier.unwrap_or(Duration::MAX));
-            }
-            // The way itself has changed, so the two trips cannot be compared.
-            Some(before) if took.mul_f64(FULL_SHARE) > before.took => {
-                (before.since, before.took, before.rate) = (now, took, trip.rate);
-                self.has_queue &= took < 4 * QUEUE_TIME;
-            }
-            Some(_) => self.take_for_length(took),
+        if trip.took < self.length {
+            self.length = (3 * self.length + trip.took) / 4;
         }
-    }
-
-    fn hear_late(&mut self, now: Moment, took: Duration, trip: Trip) {
-        let is_silence = trip.silence > LATE && trip.rate < FULL_SHARE * self.highest_rate;
-        let may_guess = now >= self.queue_seen_until
-            && (self.guess.as_ref()).is_none_or(|guess| now.since(guess.at) > 2 * self.delay);
-        if trip.is_alone || (is_silence && may_guess) {
-            let earlier_delay = (self.guess.take()).map_or(self.delay, |it| it.earlier_delay);
-            self.guess = Some(Guess {
-                at: now,
-                earlier_delay,
-            });
-            self.delay = took + trip.silence;
+        // A disk that lacks bandwidth is late again and again, after ever longer silences.
+        let was_late = self.late.is_some();
+        let mut is_late = trip.took > self.on_time_max();
+        if !had_queue && !(is_late && was_late) {
+            let unexplained = trip.silence.saturating_sub(self.time_for(trip.bytes));
+            self.standstill = (self.standstill).max(unexplained.saturating_sub(self.length));
+            is_late = trip.took > self.on_time_max();
+        }
+        self.late = is_late.then_some(trip);
+        if is_late {
+            self.judge(now, trip);
         } else {
-            let (since, rate) = (now, trip.rate);
-            self.narrowed = Some(Narrowed { since, took, rate });
-            self.has_queue = now < self.queue_seen_until;
+            // The head of a burst is on time even on a full way.
+            let seen_at = self.queue_seen_at.unwrap_or_default();
+            self.has_queue &= now.since(seen_at) < 2 * self.on_time_max();
         }
     }
 
-    fn take_for_length(&mut self, took: Duration) {
-        (self.delay, self.guess, self.narrowed) = (took, None, None);
-        (self.has_queue, self.queue_seen_until) = (false, Moment(0));
+    fn hear_probe(&mut self, now: Moment, probe: Trip, had_queue: bool) {
+        let measured = probe.took.saturating_sub(self.time_for(probe.bytes));
+        let before = std::mem::replace(&mut self.probed_length, measured);
+        // One probe may have met a standstill, and a full way would then get a long queue.
+        self.length = if had_queue {
+            measured.min(before)
+        } else {
+            measured
+        };
+        self.standstill = self.standstill.min(self.length);
+        self.probe_holds_until = now + PROBE_LASTS + 4 * self.length;
+        let late = (self.late.take()).filter(|trip| trip.took > self.on_time_max());
+        self.has_queue = false;
+        if let Some(trip) = late {
+            self.judge(now, trip);
+            // It has grown narrower.
+            if !self.has_queue && trip.took > 2 * measured + LATE {
+                self.highest_rate = trip.rate.max(self.highest_rate / 4.0);
+            }
+        }
+    }
+
+    fn judge(&mut self, now: Moment, late: Trip) {
+        let is_probed = now < self.probe_holds_until || self.has_queue;
+        self.has_queue = is_probed && self.is_at_full_rate(late);
+        if self.has_queue {
+            (self.queue_seen_at, self.standstill) = (Some(now), Duration::ZERO);
+        }
     }
 }
