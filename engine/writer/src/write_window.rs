@@ -1,19 +1,33 @@
 //! How far the writer may be ahead of what the nodes have applied.
 //!
 //! Whichever is narrowest of disks, feed, views and sockets, a queue before it only makes every
-//! call late. So the writer keeps about as much on the [way] as that carries in the time that it
+//! call late. So the writer keeps about as much on the way as that carries in the time that it
 //! takes, and a little more. The queue then stands before the writer, which can choose.
+//!
+//! The way has two stages, which are timed apart: the [disks], and from there to the [nodes]. Each
+//! knows what it takes when it is empty, and whether it has a queue. See journal/writers-window.md.
 
-mod way;
+mod disks;
+mod nodes;
+mod rate;
 
-use std::collections::VecDeque;
-use std::ops::Range;
+use disks::Disks;
+use nodes::Nodes;
+use rate::Rate;
 use std::time::Duration;
-use way::{QUEUE_TIME, Trip, Way};
 use worldkeep_schema::Moment;
 
+/// How much queue is allowed, beyond a few times what the way takes when it is empty.
+const QUEUE_TIME: Duration = Duration::from_millis(50);
+/// A record that takes this much longer than on an empty way is late.
+const LATE: Duration = Duration::from_millis(20);
+/// The highest rate and the longest sync fade over this time and a few trips. Syncs that swing, or
+/// nodes that stand still now and then, would otherwise find the window too small each time.
+const MEMORY: Duration = Duration::from_secs(2);
 const BYTES_MIN: u64 = 16 << 10;
-/// While records are on time, the window may be doubled, and raised by this much at least.
+/// So little is no queue to speak of.
+const ALONE_BYTES: u64 = 4 << 10;
+/// While records are on time, the window may be raised by a trip's bytes, and by this much at least.
 const BURST_BYTES: u64 = 64 << 10;
 /// Room for a backlog of some 100,000 timers, which the nodes apply in a second or so.
 const WIDENED_BYTES: u64 = 4 << 20;
@@ -29,37 +43,27 @@ pub(crate) struct WriteWindow {
     written: u64,
     durable: u64,
     applied: u64,
-    /// The log indexes of positions that are durable and not applied.
-    indexes: VecDeque<(u64, u64)>,
-    on_the_way: VecDeque<Slice>,
-    /// The recent moves of `applied`.
-    steps: VecDeque<AppliedSpan>,
-    stepped_at: Moment,
+    disks: Disks,
+    nodes: Nodes,
+    rate: Rate,
     /// When the current [`HALF_TIME`] ends, and the position at its start.
     half: (Moment, u64),
-    way: Way,
-    probe: Option<Probe>,
     waits_for_disks: bool,
     /// Adds [`WIDENED_BYTES`].
     pub(crate) is_widened: bool,
 }
 
-struct AppliedSpan {
-    /// From when the way could work on it until it was applied.
-    time: Range<Moment>,
-    positions: Range<u64>,
+/// Records that left a stage together.
+#[derive(Clone, Copy, Debug, Default)]
+struct Step {
+    bytes: u64,
+    /// From when the stage could work on them until they left.
+    time: Duration,
 }
 
-struct Slice {
-    end: u64,
-    at: Moment,
-}
-
-#[derive(Clone, Copy, Eq, PartialEq)]
-enum Probe {
-    /// Nothing is written until the way is empty.
-    Due,
-    SentAt(Moment),
+/// The share of a remembered figure that is left after this time.
+fn share_kept(passed: Duration, delay: Duration) -> f64 {
+    1.0 / (1.0 + passed.div_duration_f64(MEMORY + 4 * delay))
 }
 
 impl WriteWindow {
@@ -67,15 +71,9 @@ impl WriteWindow {
         if now >= self.half.0 || self.is_next_a_probe() {
             self.half = (now + HALF_TIME, self.written);
         }
-        if self.is_next_a_probe() {
-            self.probe = Some(Probe::SentAt(now));
-        }
         self.written += bytes as u64;
         if self.applied_index.is_some() {
-            self.on_the_way.push_back(Slice {
-                end: self.written,
-                at: now,
-            });
+            self.disks.wrote(now, self.written);
         }
     }
 
@@ -85,45 +83,38 @@ impl WriteWindow {
 
     /// All that is durable lies up to this index of the log.
     pub(crate) fn durable_at(&mut self, now: Moment, index: u64) {
-        self.indexes.push_back((index, self.durable));
+        self.disks.synced(now, self.durable, &mut self.rate);
+        self.nodes.fed(now, index, self.durable);
         self.move_on(now);
     }
 
     pub(crate) fn applied_at(&mut self, now: Moment, index: u64, round_trip: Duration) {
-        (self.applied_index, self.way.round_trip) = (Some(index), round_trip);
+        (self.applied_index, self.nodes.round_trip) = (Some(index), round_trip);
         self.move_on(now);
     }
 
     fn move_on(&mut self, now: Moment) {
-        let (before, applied_index) = (self.applied, self.applied_index);
-        while let Some((_, end)) = (self.indexes).pop_front_if(|it| Some(it.0) <= applied_index) {
-            self.applied = end;
-        }
-        let mut arrived =
-            std::iter::from_fn(|| self.on_the_way.pop_front_if(|it| it.end <= self.applied));
-        let Some(oldest) = arrived.next() else {
+        let Some(index) = self.applied_index else {
             return;
         };
-        arrived.for_each(drop);
-        let start = std::mem::replace(&mut self.stepped_at, now).max(oldest.at);
-        self.steps.push_back(AppliedSpan {
-            time: start..now,
-            positions: before..self.applied,
-        });
-        let span = now.since(oldest.at).max(QUEUE_TIME);
-        let trip = Trip {
-            took: now.since(oldest.at),
-            bytes: self.applied - before,
-            silence: now.since(start),
-            rate: self.applied_since(now - span) as f64 / span.as_secs_f64(),
-            is_probe: self.probe.take_if(|it| *it != Probe::Due).is_some(),
-        };
-        self.way.hear(now, trip);
+        let sync_time = self.disks.sync_time();
+        if let Some(applied) = self.nodes.applied(now, index, sync_time, &self.rate) {
+            self.rate.add(now, applied - self.applied, self.delay());
+            self.applied = applied;
+        }
+    }
+
+    fn has_bytes_on_the_way(&self) -> bool {
+        self.applied_index.is_some() && self.written > self.applied
+    }
+
+    fn delay(&self) -> Duration {
+        self.disks.sync_time() + self.nodes.delay()
     }
 
     /// Without one, a full window only has yet to grow, or waits out a standstill. Neither is load.
     pub(crate) fn has_queue(&self) -> bool {
-        self.way.has_queue()
+        self.disks.has_queue() || self.nodes.has_queue()
     }
 
     /// Whether the disks had more of what was on the way than the nodes, since this was last asked.
@@ -132,45 +123,42 @@ impl WriteWindow {
         std::mem::replace(&mut self.waits_for_disks, is_so)
     }
 
-    /// A step that began earlier counts in part. Otherwise one long sync would allow the next.
-    fn applied_since(&mut self, start: Moment) -> u64 {
-        while (self.steps.pop_front_if(|step| step.time.end <= start)).is_some() {}
-        self.steps
-            .front()
-            .map_or(0, |AppliedSpan { time, positions }| {
-                let earlier =
-                    start.0.saturating_sub(time.start.0) * (positions.end - positions.start);
-                self.applied - positions.start - earlier / (time.end.0 - time.start.0).max(1)
-            })
-    }
-
     /// If so, the next slice should write as little as it can.
     pub(crate) fn is_next_a_probe(&self) -> bool {
-        self.probe == Some(Probe::Due) && self.on_the_way.is_empty()
+        self.disks.is_next_a_probe()
     }
 
     /// A crowded writer gets no burst, since it would use every one.
     pub(crate) fn is_full(&mut self, now: Moment, is_crowded: bool) -> bool {
-        match self.probe {
-            _ if self.on_the_way.is_empty() => return false,
-            Some(Probe::Due) if self.is_widened => self.probe = None,
-            Some(Probe::Due) => return true,
-            // It is to have a sync to itself.
-            Some(Probe::SentAt(at)) if now < at + HALF_TIME => return true,
-            _ => {}
+        if !self.has_bytes_on_the_way() {
+            return false;
         }
-        let room = self.way.room_bytes();
-        let burst = u64::from(!is_crowded && !self.way.is_late()) * room.max(BURST_BYTES);
-        let size = room.max(BYTES_MIN) + u64::from(self.is_widened) * WIDENED_BYTES;
+        if self.disks.holds_writer(now) || self.nodes.holds_writer() {
+            return true;
+        }
+        let is_late = self.disks.is_late() || self.nodes.has_queue();
+        // A further trip lets the rate grow.
+        let trips = if is_late { 2 } else { 3 };
+        let time = QUEUE_TIME + trips * self.delay() + 2 * self.disks.sync_time();
+        // A window that a queue has closed lets the way run empty, so that its delay is measured anew.
+        let least = match self.has_queue() {
+            true => ALONE_BYTES,
+            false => BYTES_MIN,
+        };
+        let size = self.rate.bytes_in(time).max(least) + u64::from(self.is_widened) * WIDENED_BYTES;
+        let burst = match is_crowded || is_late {
+            true => 0,
+            false => (self.rate.bytes_in(QUEUE_TIME + self.delay())).max(BURST_BYTES),
+        };
         let is_full = self.written - self.applied > size + burst;
-        if is_full && self.probe.is_none() && self.way.needs_probe(now) {
-            self.probe = Some(Probe::Due);
+        if is_full {
+            self.disks.probe_if_late(now);
         }
         is_full || (is_crowded && now < self.half.0 && self.written - self.half.1 > size / 2)
     }
 
     /// When a full window may have room again, though nothing more is applied.
     pub(crate) fn next_wake(&self, now: Moment) -> Option<Moment> {
-        Some(self.half.0).filter(|&end| now < end && !self.on_the_way.is_empty())
+        Some(self.half.0).filter(|&end| now < end && self.has_bytes_on_the_way())
     }
 }
