@@ -37,25 +37,3 @@ fn rare_seeds_spare_calm_players() {
         assert!(missed.is_none(), "a rare seed misses an aim: {missed:?}");
     }
 }
-
-#[test]
-#[should_panic(expected = "the longer feed is left unused")]
-fn a_full_feed_that_grows_longer_stays_in_use() {
-    let random = &mut Rng::with_seed(2);
-    let surge = Surge {
-        later_sync_and_distance: Some([3, 50].map(Duration::from_millis)),
-        ..Surge::draw(Crowd::Even, Narrow::Feed, random)
-    };
-    let seconds = surge.play(random);
-    let commits = seconds[surge.crowd.before() + 3].commits as f64;
-    assert!(
-        commits >= 0.8 * surge.room,
-        "the longer feed is left unused: {commits}"
-    );
-}
-
-#[test]
-#[should_panic(expected = "slower disks get calls refused")]
-fn disks_that_grow_much_slower_get_nobody_refused_while_there_is_room() {
-    assert_slower_disks_get_nobody_refused(Duration::from_millis(200));
-}

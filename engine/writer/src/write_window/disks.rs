@@ -154,7 +154,7 @@ impl Disks {
         );
         self.late = self.late.filter(|sync| sync.is_late_for(probed));
         self.has_queue = self.late.is_some_and(|sync| sync.was_full(rate));
-        self.sync_time = match self.has_queue {
+        self.sync_time = match self.is_late() {
             true => earlier.clamp(probed, 2 * probed),
             false => earlier.max(probed),
         };

@@ -101,8 +101,7 @@ impl Nodes {
         let delay = self.delay.unwrap_or(took);
         let was_empty = newest.is_alone || (self.has_queue && oldest_at >= before);
         // It rises once for each trip, or it would follow a queue as that grows.
-        let may_rise =
-            was_empty && newest.at >= self.delay_rose_at && step.time - unexplained < took / 2;
+        let may_rise = was_empty && newest.at >= self.delay_rose_at;
         if may_rise || took <= delay {
             self.delay = Some((3 * delay + took) / 4);
         }
@@ -124,7 +123,7 @@ impl Nodes {
         }
         if self.has_queue {
             self.no_trial_until = now + TRIAL_REST;
-            if unexplained > LATE {
+            if unexplained > sync_time + LATE {
                 self.note_gap(now - step.time..now);
             }
         }
