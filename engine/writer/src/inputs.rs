@@ -55,6 +55,41 @@ pub(crate) enum ReadInput<'a> {
     Other(Box<Input>),
 }
 
+/// Inputs that were read and are to be read again. Their calls stay decoded and checked.
+#[derive(Default)]
+pub(crate) struct KeptInputs {
+    bytes: Vec<u8>,
+    calls: Vec<ReadCall>,
+}
+
+impl KeptInputs {
+    #[inline]
+    pub(crate) fn push_call(&mut self, call: &Call<'_>, encoded: &[u8], world: &World) {
+        let moved = |place: u32| place - call.start + self.bytes.len() as u32;
+        self.calls.push(ReadCall {
+            is_open_to_all: call.is_open_to_all_in(world),
+            start: moved(call.start),
+            arguments: (moved(call.read.arguments.0), moved(call.read.arguments.1)),
+            end: moved(call.end),
+            ..*call.read
+        });
+        self.bytes.extend_from_slice(encoded);
+    }
+
+    pub(crate) fn push_other(&mut self, encoded: &[u8]) {
+        self.bytes.extend_from_slice(encoded);
+    }
+
+    /// The world must still have the schema that it had for each call.
+    pub(crate) fn into_inputs(self, world: &World) -> Inputs {
+        Inputs {
+            calls: self.calls,
+            schema: Some(world.schema().clone()),
+            ..self.bytes.into()
+        }
+    }
+}
+
 impl ReadCall {
     /// Returns its arguments too. `end` is where in their batch the reader's bytes end. For anything but a
     /// call it returns `None`, and leaves the reader somewhere inside that.

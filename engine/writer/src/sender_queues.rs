@@ -7,6 +7,7 @@ mod accounts;
 
 use crate::payer::Payer;
 use crate::shares::SHARE_CLOCK_SCALE;
+use crate::stopwatch::nanos;
 use accounts::Accounts;
 use hashbrown::HashMap;
 use std::collections::{BTreeMap, VecDeque};
@@ -253,8 +254,10 @@ impl SenderQueues {
     #[inline]
     pub(crate) fn rank(&self, sender: Payer, weight: u32) -> Moment {
         let full_at = self.accounts.get(sender.number()).full_at();
-        let presumed = self.expected_cost.min(PRESUMED_COST_MAX);
-        full_at.max(self.clock) + presumed * (weight.saturating_sub(1) * SHARE_CLOCK_SCALE)
+        // A sifted call comes here, and arithmetic on a `Duration` is several times as slow.
+        let presumed = nanos(self.expected_cost.min(PRESUMED_COST_MAX));
+        let ahead = presumed * u64::from(weight.saturating_sub(1) * SHARE_CLOCK_SCALE) / 1000;
+        Moment(full_at.max(self.clock).0.saturating_add(ahead))
     }
 
     #[inline]

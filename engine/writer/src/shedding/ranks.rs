@@ -6,29 +6,33 @@ const SAMPLE: usize = 64;
 
 /// The [ranks](crate::sender_queues::SenderQueues::rank) of the latest calls.
 pub(super) struct Ranks {
-    /// Every x86-64 can compare several floats at once, but not integers of this width.
-    latest: [f64; SAMPLE],
+    latest: [Moment; SAMPLE],
     next: usize,
+    /// The best rank that counts as heavy, going by the last full sample.
+    heavy_from: Moment,
 }
 
 impl Default for Ranks {
     fn default() -> Self {
         Ranks {
-            // Until it is known who calls, nobody counts as heavy.
-            latest: [f64::INFINITY; SAMPLE],
+            latest: [Moment(0); SAMPLE],
             next: 0,
+            // Until it is known who calls, nobody counts as heavy.
+            heavy_from: Moment(u64::MAX),
         }
     }
 }
 
 impl Ranks {
-    /// Notes a call's rank, and returns the share of the latest calls that had a worse one.
+    /// Notes a call's rank, and returns whether less than this share of the latest calls had a worse one.
     #[inline]
-    pub(super) fn share_behind(&mut self, rank: Moment) -> f32 {
-        let rank = rank.0 as f64;
-        let behind = self.latest.iter().filter(|&&other| other > rank).count();
+    pub(super) fn is_heavy(&mut self, rank: Moment, share: f32) -> bool {
         self.latest[self.next] = rank;
         self.next = (self.next + 1) % SAMPLE;
-        behind as f32 / SAMPLE as f32
+        if self.next == 0 {
+            let lighter = SAMPLE.saturating_sub((share * SAMPLE as f32).ceil() as usize);
+            self.heavy_from = *self.latest.select_nth_unstable(lighter).1;
+        }
+        share > 1.0 || rank >= self.heavy_from
     }
 }

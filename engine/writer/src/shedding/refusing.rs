@@ -4,7 +4,7 @@
 //! Doing it before any of them runs means that no rows are fetched for a call that is refused.
 
 use crate::Writer;
-use crate::inputs::{Call, ReadInput};
+use crate::inputs::{Call, KeptInputs, ReadInput};
 use crate::payer::Payer;
 use crate::shares::WorkKind;
 use crate::turns::Reading;
@@ -42,18 +42,20 @@ impl Writer {
         }
         self.carry_out_endings();
         self.note_overload();
-        let (share, mut kept) = (share.max(SHARE_MIN), Vec::new());
+        let (share, mut kept) = (share.max(SHARE_MIN), KeptInputs::default());
         self.read_each(
             GROUP_INPUTS,
             Reading::ToSift,
             |writer, input, encoded, _| {
-                if !matches!(input, ReadInput::Call(call) if writer.refuse_if_heavy(&call, share)) {
-                    kept.extend_from_slice(encoded);
-                    writer.lead.shedding.sifted += 1;
+                match input {
+                    ReadInput::Call(call) if writer.refuse_if_heavy(&call, share) => return,
+                    ReadInput::Call(call) => kept.push_call(&call, encoded, writer.world()),
+                    ReadInput::Other(_) => kept.push_other(encoded),
                 }
+                writer.lead.shedding.sifted += 1;
             },
         );
-        let inputs = kept.into();
+        let inputs = kept.into_inputs(self.world());
         (self.lead.unread_inputs).push_front(Waiting { inputs, since });
         self.count_work(WorkKind::Players);
         true
@@ -72,7 +74,7 @@ impl Writer {
         };
         let player = Payer::Player(sender.principal.identity);
         let rank = self.lead.turns.players().rank(player, call.weight.into());
-        let is_heavy = self.lead.shedding.ranks.share_behind(rank) < share;
+        let is_heavy = self.lead.shedding.ranks.is_heavy(rank, share);
         if is_heavy {
             self.executor
                 .refuse(ticket, Some(call.id), Refusal::Overloaded);
