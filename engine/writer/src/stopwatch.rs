@@ -15,6 +15,8 @@ pub(crate) struct Stopwatch {
     read_cpu: Option<fn() -> Duration>,
     /// One instant, on this stopwatch and on the CPU clock.
     cpu_mark: Option<(u64, Duration)>,
+    /// The time since then that lay between polls, or that [`Stopwatch::take_stolen`] has returned.
+    accounted_for: u64,
 }
 
 #[inline]
@@ -33,6 +35,7 @@ impl Stopwatch {
             read: config.stopwatch,
             read_cpu: config.stopwatch.and(config.cpu_clock),
             cpu_mark: None,
+            accounted_for: 0,
             poll_start: 0,
             start: 0,
             last: 0,
@@ -45,7 +48,8 @@ impl Stopwatch {
     }
 
     pub(crate) fn begin_poll(&mut self) {
-        self.restart();
+        self.accounted_for += self.lap_nanos();
+        self.start = self.last;
         self.poll_start = self.last;
     }
 
@@ -82,6 +86,7 @@ impl Stopwatch {
     pub(crate) fn mark_cpu(&mut self) {
         if (self.cpu_mark).is_none_or(|(at, _)| between(at, self.last) > CPU_MARK_LASTS) {
             self.cpu_mark = self.read_cpu.map(|read| (self.last, read()));
+            self.accounted_for = 0;
         }
     }
 
@@ -91,6 +96,17 @@ impl Stopwatch {
         (self.read_cpu.zip(self.cpu_mark)).map_or(Duration::ZERO, |(read, (_, marked))| {
             read().saturating_sub(marked).min(lap)
         })
+    }
+
+    /// For how much of the last lap the machine ran something else. It errs toward none.
+    pub(crate) fn take_stolen(&mut self, lap: Duration) -> Duration {
+        let Some((read, (at, marked))) = self.read_cpu.zip(self.cpu_mark) else {
+            return Duration::ZERO;
+        };
+        let passed = between(at + self.accounted_for, self.last);
+        let stolen = passed.saturating_sub(read().saturating_sub(marked));
+        self.accounted_for += nanos(stolen);
+        stolen.min(lap)
     }
 
     /// From the restart to the last lap.

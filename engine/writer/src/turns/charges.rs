@@ -15,10 +15,14 @@ const CHARGE_WITH_ROOM_MAX: Duration = Duration::from_millis(2);
 /// While no player waits, briefer calls are charged in pieces of this size, each to whoever's call
 /// ends it. That is right on average, and spares most calls a look at their sender's account.
 const PIECE: Duration = Duration::from_micros(30);
+/// A longer lap is compared with the CPU clock, which takes a system call.
+const UNCHECKED_LAP_MAX: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Work {
     pub(crate) took: Duration,
+    /// The same without the time for which the thread did not run, if that was looked at.
+    own: Duration,
     pub(crate) bytes: u64,
     /// The time that it took, and the waits that its records cause.
     cost: Duration,
@@ -74,7 +78,13 @@ impl Writer {
         let cost = self.lead.load.add_work(took, bytes);
         self.lead.turns.spent += cost;
         self.lead.timers.overdue.note_work(took.min(WORK_MAX));
-        Work { took, bytes, cost }
+        let own = took;
+        Work {
+            took,
+            own,
+            bytes,
+            cost,
+        }
     }
 
     fn add_load_of(&mut self, kind: WorkKind, lap: (u64, u64)) -> Work {
@@ -127,7 +137,7 @@ impl Writer {
     fn charge_for_other_call(&mut self, payer: Payer, call: &ReadCall, lap: (u64, u64)) {
         let work = self.charge_by_weight(payer, call.weight, lap);
         if let Payer::Player(player) = payer {
-            self.lead.load.note_calls(1, work.took, work.bytes);
+            self.lead.load.note_calls(1, work.own, work.bytes);
             if work.took > BRIEF_CALL {
                 let ran = self.executor.stopwatch.cpu_time_within(work.took);
                 (self.lead.reserves).draw(self.executor.ledger.now, player, call.id, ran);
@@ -160,7 +170,12 @@ impl Writer {
     }
 
     fn charge_by_weight(&mut self, payer: Payer, weight: u8, lap: (u64, u64)) -> Work {
-        let work = self.add_load_of(payer.kind(), lap);
+        let mut work = self.add_load_of(payer.kind(), lap);
+        // A stall of the machine would put a random sender in a queue, and make all calls seem costly.
+        if work.took > UNCHECKED_LAP_MAX && matches!(payer, Payer::Player(_)) {
+            work.own -= self.executor.stopwatch.take_stolen(work.took);
+            work.cost -= work.took.min(WORK_MAX) - work.own.min(WORK_MAX);
+        }
         self.charge_if_long(payer.kind(), work.took);
         let cost = if self.charges_each_call() {
             work.cost * weight.into()

@@ -370,6 +370,18 @@ fn a_call_that_was_long_for_want_of_a_processor_costs_no_reserve() {
 }
 
 #[test]
+fn stalls_of_the_machine_are_not_charged_to_the_calls_that_meet_them() {
+    let (mut rig, _) = Rig::new();
+    let mut callers = players(&mut rig, 100, 500, 60);
+    let mut unlucky = Caller::new(rig.open(200, false), 4_000, 20);
+    unlucky.call = "be_starved";
+    callers.push(unlucky);
+    play(&mut rig, &mut callers, 3);
+    assert!(callers[..100].iter().all(|it| !it.refusals.is_empty()));
+    assert_eq!(callers[100].refusals, []);
+}
+
+#[test]
 fn long_calls_are_free_while_nobody_else_calls() {
     let (mut rig, _) = Rig::new();
     let mut callers = players(&mut rig, 1, 20_000, 10);
