@@ -85,6 +85,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Frames that wait for an overloaded thread](late-frames.md)
 - [A writer with a queue](queued-writer.md)
 - [Pressure travels back to the client](surges.md)
+- [A window that follows the syncs](writers-window.md)
 - [A limit on calls in flight, and weights](call-limit.md)
 - [Can overload do with fewer controllers?](fewer-controllers.md)
 - [Every refusal is an outcome in the log](refusals-through-the-log.md)
