@@ -83,8 +83,13 @@ impl WriteWindow {
 
     /// All that is durable lies up to this index of the log.
     pub(crate) fn durable_at(&mut self, now: Moment, index: u64) {
+        (self.nodes).fed(
+            now,
+            index,
+            self.disks.last_slice(self.durable),
+            self.durable,
+        );
         self.disks.synced(now, self.durable, &mut self.rate);
-        self.nodes.fed(now, index, self.durable);
         self.move_on(now);
     }
 

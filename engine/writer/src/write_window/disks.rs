@@ -100,6 +100,12 @@ impl Disks {
         self.slices.push_back((end, now));
     }
 
+    /// Where the last slice before this position begins.
+    pub(super) fn last_slice(&self, end: u64) -> u64 {
+        let earlier = self.slices.partition_point(|it| it.0 < end);
+        (earlier.checked_sub(1)).map_or(self.synced.1, |last| self.slices[last].0)
+    }
+
     pub(super) fn synced(&mut self, now: Moment, end: u64, rate: &mut Rate) {
         let Some(&(_, written_at)) = self.slices.front().filter(|it| it.0 <= end) else {
             return;

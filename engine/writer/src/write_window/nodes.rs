@@ -42,7 +42,7 @@ struct Fed {
     index: u64,
     end: u64,
     at: Moment,
-    /// Whether no more than [`ALONE_BYTES`] were before it.
+    /// Whether no more than [`ALONE_BYTES`] were before its last slice.
     is_alone: bool,
 }
 
@@ -66,10 +66,11 @@ impl Nodes {
         self.is_draining
     }
 
-    pub(super) fn fed(&mut self, at: Moment, index: u64, end: u64) {
+    /// `last_slice` is the position of the last slice before `end`.
+    pub(super) fn fed(&mut self, at: Moment, index: u64, last_slice: u64, end: u64) {
         let start = self.fed.back().map_or(self.applied.1, |it| it.end);
         if end > start {
-            let is_alone = start - self.applied.1 <= ALONE_BYTES;
+            let is_alone = last_slice.max(start) - self.applied.1 <= ALONE_BYTES;
             self.fed.push_back(Fed {
                 index,
                 end,
@@ -99,7 +100,8 @@ impl Nodes {
         // A slow way can only be told from a narrow one while it is nearly empty. The least time
         // would not do: behind nodes that often stall, the window would be far too small.
         let delay = self.delay.unwrap_or(took);
-        let was_empty = newest.is_alone || (self.has_queue && oldest_at >= before);
+        let is_small = step.time - unexplained < took / 3;
+        let was_empty = newest.is_alone || (self.has_queue && oldest_at >= before && is_small);
         // It rises once for each trip, or it would follow a queue as that grows.
         let may_rise = was_empty && newest.at >= self.delay_rose_at;
         if may_rise || took <= delay {
