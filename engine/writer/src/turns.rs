@@ -56,6 +56,8 @@ pub(crate) struct Turns {
     queues: [SenderQueues; KINDS.len()],
     /// What this slice has cost so far.
     spent: Duration,
+    /// It also ends when the ledger's written bytes reach this.
+    bytes_end: u64,
     /// How many of the latest turns have gone to reading.
     reading_turns: u32,
     uncounted: Uncounted,
@@ -97,10 +99,9 @@ impl Turns {
 
 impl Writer {
     pub(crate) fn take_turns(&mut self) {
-        self.lead.turns.spent = match self.lead.window.is_next_a_probe() {
-            true => SLICE - Duration::from_nanos(1),
-            false => Duration::ZERO,
-        };
+        self.lead.turns.spent = Duration::ZERO;
+        let bytes_max = (self.lead.window).slice_bytes_max(self.lead.load.is_crowded());
+        self.lead.turns.bytes_end = bytes_max.saturating_add(self.executor.ledger.written_bytes());
         (self.lead.turns)
             .uncounted
             .take_bytes(self.executor.ledger.written_bytes());
@@ -129,6 +130,7 @@ impl Writer {
     #[inline]
     pub(crate) fn slice_is_spent(&self) -> bool {
         self.lead.turns.spent >= SLICE
+            || self.executor.ledger.written_bytes() >= self.lead.turns.bytes_end
     }
 
     /// What this slice has cost so far.

@@ -68,7 +68,7 @@ fn share_kept(passed: Duration, delay: Duration) -> f64 {
 
 impl WriteWindow {
     pub(crate) fn wrote(&mut self, now: Moment, bytes: usize) {
-        if now >= self.half.0 || self.is_next_a_probe() {
+        if now >= self.half.0 {
             self.half = (now + HALF_TIME, self.written);
         }
         self.written += bytes as u64;
@@ -128,19 +128,20 @@ impl WriteWindow {
         std::mem::replace(&mut self.waits_for_disks, is_so)
     }
 
-    /// If so, the next slice should write as little as it can.
-    pub(crate) fn is_next_a_probe(&self) -> bool {
-        self.disks.is_next_a_probe()
+    /// A slice is to end once it has written this much. One of cheap calls could otherwise write many windows.
+    pub(crate) fn slice_bytes_max(&self, is_crowded: bool) -> u64 {
+        match self.applied_index {
+            None => u64::MAX,
+            Some(_) if self.disks.is_next_a_probe() => 1,
+            Some(_) => {
+                let (size, burst) = self.size_and_burst(is_crowded);
+                ((size + burst).saturating_sub(self.written - self.applied)).max(ALONE_BYTES)
+            }
+        }
     }
 
     /// A crowded writer gets no burst, since it would use every one.
-    pub(crate) fn is_full(&mut self, now: Moment, is_crowded: bool) -> bool {
-        if !self.has_bytes_on_the_way() {
-            return false;
-        }
-        if self.disks.holds_writer(now) || self.nodes.holds_writer() {
-            return true;
-        }
+    fn size_and_burst(&self, is_crowded: bool) -> (u64, u64) {
         let is_late = self.disks.is_late() || self.nodes.has_queue();
         // A further trip lets the rate grow.
         let trips = if is_late { 2 } else { 3 };
@@ -155,6 +156,17 @@ impl WriteWindow {
             true => 0,
             false => (self.rate.bytes_in(QUEUE_TIME + self.delay())).max(BURST_BYTES),
         };
+        (size, burst)
+    }
+
+    pub(crate) fn is_full(&mut self, now: Moment, is_crowded: bool) -> bool {
+        if !self.has_bytes_on_the_way() {
+            return false;
+        }
+        if self.disks.holds_writer() || self.nodes.holds_writer() {
+            return true;
+        }
+        let (size, burst) = self.size_and_burst(is_crowded);
         let is_full = self.written - self.applied > size + burst;
         if is_full {
             self.disks.probe_if_late(now);

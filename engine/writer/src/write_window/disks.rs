@@ -19,9 +19,12 @@ pub(super) struct Disks {
     slices: VecDeque<(u64, Moment)>,
     /// When the writer last heard of any that are, and where those end.
     synced: (Moment, u64),
-    latest: Synced,
+    /// Until then further news is of the same sync.
+    heard_until: Moment,
     /// What a small sync has lately taken at most.
     sync_time: Duration,
+    /// Whether the last one took longer than expected.
+    was_surprise: bool,
     /// The last sync that was late, unless a later one was on time.
     late: Option<Synced>,
     has_queue: bool,
@@ -29,24 +32,17 @@ pub(super) struct Disks {
     probe_holds_until: Moment,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Synced {
     step: Step,
-    heard_at: Moment,
-    /// How long ago its oldest record had been written then.
+    /// For how long its oldest record had been on the way.
     took: Duration,
-    /// Whether the disks had been idle before it.
-    is_first: bool,
-    /// [`Disks::sync_time`] without it.
-    earlier_sync_time: Duration,
-    /// Whether the one before it took longer than expected.
-    follows_surprise: bool,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 enum Probe {
     Due,
-    SentAt(Moment),
+    Sent,
 }
 
 impl Synced {
@@ -86,16 +82,13 @@ impl Disks {
     }
 
     /// A probe is to have a sync to itself.
-    pub(super) fn holds_writer(&self, now: Moment) -> bool {
-        self.probe.is_some_and(|probe| match probe {
-            Probe::Due => !self.slices.is_empty(),
-            Probe::SentAt(at) => now < at + HALF_TIME,
-        })
+    pub(super) fn holds_writer(&self) -> bool {
+        self.probe.is_some() && !self.slices.is_empty()
     }
 
     pub(super) fn wrote(&mut self, now: Moment, end: u64) {
         if self.is_next_a_probe() {
-            self.probe = Some(Probe::SentAt(now));
+            self.probe = Some(Probe::Sent);
         }
         self.slices.push_back((end, now));
     }
@@ -110,65 +103,57 @@ impl Disks {
         let Some(&(_, written_at)) = self.slices.front().filter(|it| it.0 <= end) else {
             return;
         };
-        while self.slices.pop_front_if(|it| it.0 <= end).is_some() {}
         let (before, start) = std::mem::replace(&mut self.synced, (now, end));
-        let (latest, is_first) = (&mut self.latest, written_at >= before);
-        // The writer may hear of one sync in several parts.
-        if is_first || now.since(latest.heard_at) > latest.step.time / 16 {
-            let took = now.since(written_at);
-            let kept = share_kept(now.since(before), self.sync_time);
-            let faded = self.sync_time.saturating_sub(took).mul_f64(1.0 - kept);
-            *latest = Synced {
-                step: Step {
-                    bytes: 0,
-                    time: now.since(before.max(written_at)),
-                },
-                heard_at: now,
-                took,
-                is_first,
-                earlier_sync_time: self.sync_time.saturating_sub(faded),
-                follows_surprise: latest.is_late_for(latest.earlier_sync_time),
-            };
+        let (began, is_first) = (before.max(written_at), written_at >= before);
+        let time = now.since(began);
+        // The voters' syncs are out of step, so one may have had more than has now become durable.
+        let waiting = self.slices.partition_point(|it| match is_first {
+            true => it.1 < began + HALF_TIME / 2,
+            false => it.1 < began,
+        });
+        let bytes = self.slices[waiting - 1].0.max(end) - start;
+        while self.slices.pop_front_if(|it| it.0 <= end).is_some() {}
+        // The writer hears of one sync in several parts.
+        if !is_first && now <= self.heard_until {
+            return;
         }
-        latest.step.bytes += end - start;
-        match self.probe.take_if(|it| *it != Probe::Due) {
-            Some(_) => self.judge_probe(now, rate),
-            None => self.judge_sync(now, rate),
+        self.heard_until = now + time / 16;
+        let took = now.since(written_at);
+        let faded = 1.0 - share_kept(now.since(before), self.sync_time);
+        self.sync_time -= self.sync_time.saturating_sub(took).mul_f64(faded);
+        let step = Step { bytes, time };
+        match self.probe.take_if(|it| *it == Probe::Sent) {
+            Some(_) => self.judge_probe(now, rate.unexplained(step), rate),
+            None => self.judge_sync(now, Synced { step, took }, is_first, rate),
         }
     }
 
-    fn judge_sync(&mut self, now: Moment, rate: &Rate) {
-        let sync = self.latest;
-        self.sync_time = sync.earlier_sync_time;
+    fn judge_sync(&mut self, now: Moment, sync: Synced, is_first: bool, rate: &Rate) {
         // On a disk that has lost bandwidth, each sync would allow a longer one.
-        if !(sync.follows_surprise && sync.is_late_for(self.sync_time)) {
+        let is_surprise = sync.is_late_for(self.sync_time);
+        if !(std::mem::replace(&mut self.was_surprise, is_surprise) && is_surprise) {
             self.sync_time = self.sync_time.max(rate.unexplained(sync.step));
         }
         let is_late = sync.is_late_for(self.sync_time);
         // The head of a burst is on time even on a full disk.
-        if is_late || !sync.is_first || self.slices.is_empty() {
+        if is_late || !is_first || self.slices.is_empty() {
             self.late = is_late.then_some(sync);
             let is_probed = self.has_queue || now < self.probe_holds_until;
             self.has_queue = is_late && is_probed && sync.was_full(rate);
         }
     }
 
-    fn judge_probe(&mut self, now: Moment, rate: &mut Rate) {
-        let (probed, earlier) = (
-            rate.unexplained(self.latest.step),
-            self.latest.earlier_sync_time,
-        );
+    fn judge_probe(&mut self, now: Moment, probed: Duration, rate: &mut Rate) {
         self.late = self.late.filter(|sync| sync.is_late_for(probed));
         self.has_queue = self.late.is_some_and(|sync| sync.was_full(rate));
         self.sync_time = match self.is_late() {
-            true => earlier.clamp(probed, 2 * probed),
-            false => earlier.max(probed),
+            true => self.sync_time.clamp(probed, 2 * probed),
+            false => self.sync_time.max(probed),
         };
         // Neither the disks' delay nor their known bandwidth explains that sync.
         if let Some(sync) = self.late.filter(|_| !self.has_queue) {
             rate.lower_to(sync.step);
         }
-        self.latest.earlier_sync_time = self.sync_time;
         self.probe_holds_until = now + PROBE_HOLDS.0 + PROBE_HOLDS.1 * self.sync_time;
     }
 }
