@@ -88,7 +88,8 @@ impl Disks {
 
     pub(super) fn wrote(&mut self, now: Moment, end: u64) {
         if self.is_next_a_probe() {
-            self.probe = Some(Probe::Sent);
+            // The wait for it is no load, and may be long.
+            (self.probe, self.has_queue) = (Some(Probe::Sent), false);
         }
         self.slices.push_back((end, now));
     }
