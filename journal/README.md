@@ -131,6 +131,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Edges: all the state, or only their clients' topics](edge-state.md)
 - [Feeding edges: from the primary, or through a tree](edge-feed.md)
 - [One well-chosen source, or two at once](two-sources.md)
+- [Feeding edges from a source that is on time](slow-sources.md)
 - [A feed that never caught up, and telling the writer](feed-collapse.md)
 - [Calls that fill the link up from an edge](full-uplink.md)
 - [Datagrams between nodes, and second copies on demand](long-links.md)
