@@ -15,7 +15,7 @@ use worldkeep_schema::Codec;
 /// A node is slow at once past the first of these, or if it is past the second in two periods running.
 const SLOW_AT_ONCE: Scale = Scale::new(1000, 15_000, 4.0);
 const SLOW: Scale = Scale::new(1000, 15_000, 2.0);
-/// It stays so down to this. A host delays an idle machine far less than a busy one.
+/// It stays so down to this. A host withholds less from a machine that has been emptied.
 const STILL_SLOW: Scale = Scale::new(250, 11_000, 1.0);
 /// A ping may meet a whole stall of the primary, which can be so many times as long as the mean wait for it.
 const TIMES_THE_PRIMARYS_WAIT: u32 = 6;
@@ -38,6 +38,9 @@ const PERIODS_AFTER_DELAY: u32 = 60;
 /// That doubles each time that the node is late again within so many times as long of its limit's end.
 const TIMES_ON_TRIAL: u32 = 2;
 const DOUBLINGS_MAX: u32 = 5;
+/// So many times the bound at which it is slow at once.
+const VERY_SLOW: f32 = 2.5;
+const PERIODS_TO_ACQUIT: u32 = 5;
 const SEVERITY_FADING: f32 = 0.9;
 
 #[derive(Clone, Copy, Codec, Debug, PartialEq)]
@@ -168,6 +171,10 @@ pub(super) struct Lateness {
     was_host: bool,
     norms: Norms,
     is_suspect: bool,
+    is_far_over: bool,
+    /// Set once it has been late again under this limit, perhaps for the players that it was given. It
+    /// shrinks while the node is slow without them.
+    blame: u32,
     last_delay: Duration,
     periods_late: u32,
     periods_on_time: u32,
@@ -186,27 +193,46 @@ impl Lateness {
         self.is_lasting() && self.finding.is_some_and(|it| it.cause != Cause::Delay)
     }
 
-    /// Whether this report would have its players leave, by the last period's norms.
-    pub fn has_grown_slow(&self, report: &Report) -> bool {
-        !self.is_slow() && report.is_open && report.players > 0 && self.is_clearly_slow(report)
+    /// Of a node with a limit, if the others lack room for the players of a later one.
+    pub fn may_take_players(&self) -> bool {
+        !self.is_suspect && self.blame == 0 && (self.is_slow() || !self.is_lasting())
     }
 
-    fn is_clearly_slow(&self, report: &Report) -> bool {
-        self.norms.find(report, &SLOW_AT_ONCE).is_some()
+    /// Whether it has a limit for symptoms that are gone.
+    pub fn is_well(&self) -> bool {
+        self.may_take_players() && self.periods_on_time > 0 && self.severity == 0.0
+    }
+
+    /// Whether its players would be better off even on nodes that are too full.
+    pub fn is_very_slow(&self) -> bool {
+        self.is_slow() && self.is_far_over
+    }
+
+    /// Whether this report would have its players leave, by the last period's norms.
+    pub fn has_grown_slow(&self, report: &Report) -> bool {
+        !self.is_slow()
+            && report.is_open
+            && report.players > 0
+            && self.norms.find(report, &SLOW_AT_ONCE).is_some()
     }
 
     fn advance(&mut self, report: &Report, is_excused: bool) {
         let was_slow = self.finding.is_some_and(|it| it.cause != Cause::Delay);
         let grave = self.norms.find(report, &SLOW);
+        let clear = self.norms.find(report, &SLOW_AT_ONCE);
+        self.is_far_over = clear.is_some_and(|it| it.severity() >= VERY_SLOW);
         let was_suspect = std::mem::replace(&mut self.is_suspect, grave.is_some());
         let mild = self.norms.find(report, &STILL_SLOW).filter(|_| was_slow);
         let last_delay = std::mem::replace(&mut self.last_delay, report.load.delay);
         self.severity *= SEVERITY_FADING;
         self.periods_on_trial = self.periods_on_trial.saturating_sub(1);
-        if let Some(finding) =
-            grave.filter(|_| was_slow || was_suspect || self.is_clearly_slow(report))
-        {
+        if let Some(finding) = grave.filter(|_| was_slow || was_suspect || clear.is_some()) {
             self.periods_late = PERIODS_TO_CONFIRM;
+            if report.players <= GIVEN_UP_MIN {
+                self.blame = self.blame.saturating_sub(1);
+            } else if self.limit.is_some() && !was_suspect {
+                self.blame = PERIODS_TO_ACQUIT;
+            }
             self.impose(0, finding);
         } else if mild.is_some() {
             // The limit stays as it is, and its severity fades.
@@ -234,6 +260,9 @@ impl Lateness {
         if self.is_lasting() {
             let part = GIVEN_UP * (self.periods_late - PERIODS_TO_CONFIRM + 1) as f32;
             let kept = self.limit.unwrap_or(u32::MAX).min(report.players);
+            if self.limit.is_some() && report.players > kept {
+                self.blame = PERIODS_TO_ACQUIT;
+            }
             let given_up = GIVEN_UP_MIN.max((part * kept as f32) as u32);
             let finding = Finding {
                 cause: Cause::Delay,
@@ -269,7 +298,7 @@ impl Lateness {
         self.severity *= f32::from(finding.cause == Cause::Delay);
         // Lateness without players, as during an import, does not show how many it can serve.
         if !self.was_host || self.periods_on_time > periods << self.doublings {
-            (self.limit, self.finding) = (None, None);
+            (self.limit, self.finding, self.blame) = (None, None, 0);
             self.periods_on_trial = TIMES_ON_TRIAL * periods * u32::from(self.was_host);
         } else if self.periods_on_time <= PERIODS_TO_CONFIRM {
             // Those who have not left by now need not.

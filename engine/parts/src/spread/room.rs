@@ -11,7 +11,9 @@ const TIMES_THE_SHARE_BLINDLY: f32 = 1.1;
 /// One that is nearly full takes this many, up to the second times those it can serve in time. Its frames then grow.
 const TIMES_THE_SHARE: f32 = 1.15;
 const STRETCHED: f32 = 1.25;
-/// Its machine may be the next to grow slow. So past this many times its share, it keeps as many times the room.
+/// Its machine may be the next to grow slow, and the fuller it is then, the worse. So it stops at the first
+/// times its share, or the second for very slow nodes, unless it would still have room for the second times as many.
+const TIMES_THE_SHARE_PRUDENTLY: f32 = 1.45;
 const TIMES_THE_SHARE_MAX: f32 = 1.52;
 /// Arrivals at a thread in a period: if its room is unknown, and the least and most otherwise.
 const PACE_BLINDLY: u32 = 150;
@@ -25,8 +27,10 @@ const GIVEN_BACK: f32 = 0.15;
 const PERIODS_REMEMBERED: u32 = 60;
 const GROWTH_OF_TRUST: f32 = 1.001;
 const DOUBLINGS_MAX: u32 = 5;
-/// A node with less of its even share knows too little of its own room, and is taken to be like the others.
-const TELLING_PART: f32 = 0.25;
+/// A node with less than the second part of its even share knows too little of its own room. It is taken to be like the others,
+/// unless it has over the first part and is nearly full by its own word.
+const TELLING_PART_MIN: f32 = 0.25;
+const TELLING_PART: f32 = 0.75;
 const NEWS_WEIGHT: f32 = 0.3;
 
 #[derive(Default)]
@@ -70,21 +74,27 @@ impl Room {
         self.periods_overloaded >= PERIODS_TO_CONFIRM
     }
 
-    /// `usual_max` is what the region's middle node could serve with as many threads.
-    pub fn estimate(&mut self, report: &Report, even: f32, usual_max: Option<f32>) -> f32 {
+    /// `usual_max` is what the region's middle node could serve with as many threads. The players of very slow
+    /// nodes would fit if all others took `times_needed` their shares.
+    pub fn estimate(
+        &mut self,
+        report: &Report,
+        even: f32,
+        usual_max: Option<f32>,
+        times_needed: f32,
+    ) -> f32 {
         let players = report.players as f32;
         self.players_max = match is_telling(report, even) {
             true => self.own_max,
             false => self.own_max.into_iter().chain(usual_max).reduce(f32::max),
         };
-        let most = self
-            .players_max
-            .map_or(TIMES_THE_SHARE_BLINDLY * even, |it| {
-                let prudent = it
-                    .min(TIMES_THE_SHARE_MAX * even)
-                    .max(it / TIMES_THE_SHARE_MAX);
-                prudent.max((TIMES_THE_SHARE * even).min(STRETCHED * it))
-            });
+        let at_least = |times: f32| even * times_needed.clamp(times, TIMES_THE_SHARE_MAX);
+        let with_room = |room: f32| {
+            let prudent = room.min(at_least(TIMES_THE_SHARE_PRUDENTLY));
+            let stretched = (STRETCHED * room).min(at_least(TIMES_THE_SHARE));
+            prudent.max(stretched).max(room / TIMES_THE_SHARE_MAX)
+        };
+        let most = (self.players_max).map_or(TIMES_THE_SHARE_BLINDLY * even, with_room);
         // It keeps those whom it has, or a wavering estimate would send them to and fro.
         let proven = self.proven_max.map_or(f32::INFINITY, |it| it.0);
         most.max(players).min(proven).max(even)
@@ -101,5 +111,13 @@ impl Room {
 }
 
 pub(super) fn is_telling(report: &Report, even: f32) -> bool {
-    report.players as f32 >= TELLING_PART * even
+    let players = report.players as f32;
+    let is_roomy = (report.players_max.0).is_some_and(|it| it as f32 > STRETCHED * players);
+    players
+        >= even
+            * if is_roomy {
+                TELLING_PART
+            } else {
+                TELLING_PART_MIN
+            }
 }

@@ -18,6 +18,8 @@ const TIMES_THE_MEAN_MAX: f32 = 1.5;
 /// A node that has been emptied stays so, unless one that is so many times as late needs the room.
 /// One that has been partly emptied stands between the two.
 const TIMES_AS_LATE: f32 = 3.0;
+/// Counts that differ by less than this part are taken for the same.
+const SLACK: f32 = 0.01;
 
 /// How many threads a player fills.
 #[derive(Clone, Copy)]
@@ -107,10 +109,16 @@ fn divide_among_limited<'a>(
     );
     known.sort_by(f32::total_cmp);
     let usual = known.get(known.len().saturating_sub(1) / 2);
+    let very_slow = sum(limited, |it| {
+        even(it) * f32::from(it.lateness.is_very_slow())
+    });
+    let times_needed = (1.0 + SLACK) * players.max(1.0) / (players - very_slow).max(1.0);
     let fullness_max = fullness_max(players * cost.now, others);
     for entry in others.iter_mut().chain(limited.iter_mut()) {
         let (even, usual_max) = (even(entry), usual.map(|it| it * threads(entry)));
-        let most = entry.known_room.estimate(&entry.report, even, usual_max);
+        let most = entry
+            .known_room
+            .estimate(&entry.report, even, usual_max, times_needed);
         entry.share_max = most.min(players_at(fullness_max, entry));
     }
     let least = |it: &Entry| {
@@ -128,14 +136,31 @@ fn divide_among_limited<'a>(
     let mut left_over = (leavers - sum(others, |it| it.share_max)).max(0.0);
     let harm = |it: &Entry| match it.share {
         0 => it.lateness.severity * TIMES_AS_LATE,
-        last if (last as f32) < 0.99 * even(it) => it.lateness.severity * TIMES_AS_LATE.sqrt(),
+        last if (last as f32) < (1.0 - SLACK) * even(it) => {
+            it.lateness.severity * TIMES_AS_LATE.sqrt()
+        }
         _ => it.lateness.severity,
     };
     limited.sort_by(|a, b| harm(a).total_cmp(&harm(b)));
-    for entry in limited.iter_mut() {
-        let kept = left_over.min((even(entry) - least(entry)).max(0.0));
-        left_over -= kept;
-        entry.share = (least(entry) + kept).round() as u32;
+    // A node looks better as soon as it is emptied. If it took players for that, they would go round for ever.
+    let ceilings: [&dyn Fn(&Entry) -> f32; 4] = [
+        &|it| even(it) * f32::from(it.lateness.is_well()),
+        &|it| it.share_max * f32::from(it.lateness.is_well()),
+        &|it| match it.lateness.may_take_players() {
+            true => even(it),
+            false => even(it).min(it.report.players as f32),
+        },
+        &even,
+    ];
+    let mut shares = Vec::from_iter(limited.iter().map(|it| least(it)));
+    for ceiling in ceilings {
+        for (entry, share) in limited.iter().zip(&mut shares) {
+            let kept = left_over.min((ceiling(entry) - *share).max(0.0));
+            (left_over, *share) = (left_over - kept, *share + kept);
+        }
+    }
+    for (entry, share) in limited.iter_mut().zip(shares) {
+        entry.share = share.round() as u32;
     }
     sum(limited, |it| it.share as f32)
 }

@@ -12,6 +12,8 @@ const LONG_RUNS_STEP: usize = 5;
 const STEP: f32 = 0.25;
 /// In seconds, as are all times here.
 const HOLD_MAX: f32 = 0.035;
+/// A real node estimates its room by this.
+const WAIT_MAX: f32 = 0.028;
 const FAILING_ATTEMPTS: f32 = 0.05;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -154,7 +156,7 @@ impl Cluster {
         (node.round_trips).add(seconds(0.002 * noise + link + node.backlog));
         let load = node.players as f32 / node.limit;
         let hold = HOLD_MAX * jitter * load * if node.hides_limit { 0.3 } else { 1.0 };
-        let wait = hold.max(0.002) + node.backlog;
+        let waited = (hold.max(0.002) + node.backlog) / WAIT_MAX;
         node.delays.rotate_right(1);
         node.delays[0] = hold.min(HOLD_MAX) + node.backlog + slowness.min(0.1);
         let least_delay = node.delays.into_iter().fold(f32::INFINITY, f32::min);
@@ -170,7 +172,9 @@ impl Cluster {
                 delay: seconds(node.delays.iter().sum::<f32>() * STEP),
                 lasting_delay: seconds(least_delay) * u32::from(growth >= 0.0),
             },
-            players_max: Later(Some((node.players.max(1) as f32 * HOLD_MAX / wait) as u32)),
+            players_max: Later(Some(
+                (node.players.max(1) as f32 / waited.max(waited.sqrt())) as u32,
+            )),
             symptoms: Later(Symptoms {
                 slowness: node.slowness.symptom(),
                 round_trip: node.round_trips.symptom().filter(|_| at > 0),
@@ -333,7 +337,7 @@ fn links_that_meet_the_stalls_of_a_slow_primary_are_not_slow() {
 #[test]
 fn few_players_are_on_slow_nodes_while_slowness_comes_and_goes() {
     for seed in SEEDS.step_by(LONG_RUNS_STEP) {
-        let mut cluster = Cluster::new(seed, 18..19, 1.7..2.2);
+        let mut cluster = Cluster::new(seed, 18..19, 2.1..2.75);
         let all = cluster.each * 18;
         let mut sick = cluster.sicken(5);
         let mut changed_at = 0;
@@ -428,7 +432,11 @@ fn nodes_that_are_late_only_because_they_are_full_make_no_other_late() {
             );
             seconds_behind += u32::from(cluster.nodes[1].backlog > 0.1);
         }
-        assert!(seconds_behind <= 60, "seed {seed}: {seconds_behind} s");
+        assert!(
+            seconds_behind <= 60,
+            "seed {seed}: {seconds_behind} s, {weak} of {:?}",
+            cluster.players()
+        );
         assert!(
             cluster.moves < 12 * each * weak as u32,
             "seed {seed}: {} moves",
