@@ -61,7 +61,7 @@ The last two rows include the new way of moving players, and their gain is mostl
 - **That edges should wait for room at the healthy standby.** With 60 edges, those that stayed had 11 ms more at the p99. Those that a full standby passed on to relays had 4.
 - **That a source which has been well for two seconds has recovered.** In one run on 58 machines, edges swung between two starved standbys and the primary for 35 s, because a host withholds time in spells.
   Each swing makes an edge send its open calls again. Edges now leave by the last 2 s and go back by the last 10. With simulated spells of 5 s and lulls of 4, changes fell from 55 to none. That has not run on separate machines.
-- **That the standbys were most of the time on links.** At the end of that run the primary and the one feeding standby each lost under half a core, and links still took 10 ms. The edges lost 0.7 to 1.9 of their four cores.
+- **That the standbys were most of the time on links.** At the end of that run the primary and the one feeding standby each lost under half a core, and links still took 10 ms. Over the whole run the middle edge lost 0.7 of its four cores, and the worst 1.9.
   So separate machines have shown that edges find the better source, and have shown no gain from it.
 
 ## What is left
