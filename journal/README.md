@@ -86,6 +86,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [A writer with a queue](queued-writer.md)
 - [Pressure travels back to the client](surges.md)
 - [A window that follows the syncs](writers-window.md)
+- [Why an overload shrank the writer's capacity](overloaded-writer.md)
 - [A limit on calls in flight, and weights](call-limit.md)
 - [Can overload do with fewer controllers?](fewer-controllers.md)
 - [Every refusal is an outcome in the log](refusals-through-the-log.md)

@@ -38,13 +38,29 @@ The model refuses a call that has waited 150 ms for load, and its clients never 
 Late syncs count as load only after a probe. The peak of the window became a peak of the rate, so a longer delay widens the window without first carrying more.
 A full feed has no gaps, so after four trips with one the writer lets it run empty, and the old rule times it anew.
 
-**In the rig,** 20 of the 24 worlds of swings had refusals, up to 52,599 calls, and none has now. Their p99 was up to 4.5 s, and is now about two syncs in most.
+**In the rig,** before the changes below, 20 of the 24 worlds of swings had refusals, up to 52,599 calls, and none has now. Their p99 was up to 4.5 s, and is now about two syncs in most.
 Both tests of disks and links that grow slower, which were expected to fail, pass. `slower-disks-close-the-writers-window` refused 0 of 107,405 calls on real nodes.
 
 **Cost.** A narrow disk's surge is noticed one drain later, so its p99 in the rig is 288 to 476 ms, where it was 283 to 363. With syncs that swing too, overloads have a p99 of 410 to 850 ms in place of 280 to 440,
-and use up to 10% more of the room. One such world takes 1,369 ms, against 851, and uses 74% of the room, against 37%. It misses the bound that the new test was given beforehand, and is listed as a known issue.
+and use up to 10% more of the room. One such world takes about 1,400 ms, against 851, and uses 72% of the room, against 37%. It misses the bound that the new test was given beforehand, and is listed as a known issue.
 
-**Wrong guesses.**
+## What the simulator then found
+
+The table's last column is from before this. The rig and the model have one disk, and passed. The simulator has three, and 9 of its first 60 surges did not recover, all with narrow disks.
+
+- The voters' syncs are out of step, so a long wait could end with few bytes durable, and passed for a slow sync. A wait is now explained by all the bytes that were waiting when it began.
+- Calls cost nothing there, so one slice wrote many windows, and a probe had 400 KB. A slice now ends at the window's edge.
+- A probe shared its sync with what was written 10 ms later. The writer now waits until the probe is durable, and that wait is no load.
+- In a surge with narrow views, a whole sync's records passed for one that was alone, and the nodes' delay grew with each trip.
+
+All 60 then passed. Of the 41 without faults, 17 had outcomes later than 500 ms, against 11 before this work.
+
+**Left.** With these changes the model refuses some calls in 3 of 400 worlds with ample room, in 3 of 80 with room for 2.5 times the load, and in 3 of 80 after a surge. They were not traced.
+Its worst case of a disk that suddenly loses bandwidth fell to 5,785 ms.
+
+On real nodes with 8,000 players, one run each with a slow disk on the primary, with slow disks everywhere, and with two starved voters and a slow disk refused no call.
+
+## Wrong guesses
 
 - The writer hears of one sync in several messages. Taking the first for the whole made every full sync look slow, and the queue grew without end.
 - We expected to mend [long calls on a narrow feed](bugs/long-calls-shut-out-calm-players.md) by not taking a long record's time for the way's delay. Calm calls then wait behind each long one at the writer, and were spared in 0 of 24 phases.
