@@ -26,7 +26,7 @@ These are thousands of commits a second in each run's last five steps, which off
 | And with stalls not charged | 40, 38, 39, 44, 52 | 0 to 0.3% |
 | The final code and that other seed, with the bots up to 2.6 s late | 28, 31, 28, 28, 27 | 0.4 to 1.9% |
 
-The rate no longer falls as more is offered. At about twice the best rate, the last two runs made 105% and 68% of the best step of 0cc837cd, and the second had the busier machine throughout.
+The rate no longer falls as more is offered. At about twice the best rate, the last two runs made 104% and 66% of the best step of 0cc837cd with the same seed, and the second had the busier machine throughout.
 A seventh run, of 30, 20, 47, 36 and 51, copied its program while that was being built, so its build is unknown. Three runs in turn on a quiet machine are still to be taken.
 
 We expected to need a stricter [limit on calls](call-limit.md). But in these profiles the functions that sift and refuse had under 2% of the samples, since clients already hold back most of what would be refused. So the limit is unchanged.
