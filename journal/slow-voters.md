@@ -34,6 +34,17 @@ But the harness gives the writer no work, while a real writer that stands still 
 A move needed the figure to halve. With syncs of 70, 45 and 1 ms, no move does that. So a standby whose own machine is twice as good now needs to gain only an eighth.
 That cannot go round in a circle, because it orders the machines.
 
+On separate machines, over two runs of the peak, a voter's figure followed what its host withheld. These are medians over 10 s, for voters of 8 cores:
+
+| Cores withheld | Commit time |
+| --- | --- |
+| Under 1 | 1.5 to 4 ms |
+| 1 to 2 | 2 to 6.4 ms, the higher ones when both other voters were starved |
+| 3 to 4.6 | 4.7 to 11.4 ms |
+
+So real stalls are far shorter than the scripts' 30 ms, and half a machine is a slowness of only 1 to 3 ms. By the first rules, which wanted a gain of 5 ms on top of a halving, such a primary would mostly have stayed.
+A slowness of 1 ms that is over three times the standby's is now a small gain. The primary was among the healthier voters in both runs, so no such move has been seen on separate machines.
+
 ## Comparing noisy figures
 
 The primary counts with the better of its last figure and its last second, and a standby with the worst of those and its last 5 s.

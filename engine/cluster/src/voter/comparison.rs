@@ -13,6 +13,8 @@ pub(super) const SMALL_GAIN: Duration = Duration::from_millis(5);
 const LARGE_GAIN: Duration = Duration::from_millis(40);
 /// Stalls make the slowest calls wait far longer than the mean, and cost the writer its time too.
 const LARGE_GAIN_OF_STALLS: Duration = Duration::from_millis(10);
+/// A host that withholds half of a machine's CPUs, in short stalls, adds only about twice this.
+const SMALL_GAIN_OF_STALLS: Duration = Duration::from_millis(3);
 /// Five seconds.
 const BLOCK_PERIODS: usize = 50;
 const BLOCKS: usize = 8;
@@ -63,9 +65,14 @@ impl Comparison {
         let (mut own, theirs) = (self.mean(0, 1)[0].min(own_mean), self.theirs());
         own.stalls = own.stalls.min(stalls);
         // Every commit needs a second voter, so a much better machine may make it only somewhat quicker.
-        let by_machine = clear_lead(own.machine(), theirs.machine())
-            .map(|_| (own_mean.disks_and_links + own.stalls).saturating_sub(their_mean.commit()))
-            .filter(|gain| *gain >= SMALL_GAIN.max(their_mean.commit() / 8));
+        let gain_needed = match own.stalls >= 3 * theirs.stalls + SMALL_GAIN_OF_STALLS {
+            true => Some(SMALL_GAIN_OF_STALLS / 2),
+            false => is_slower(own, theirs).then_some(SMALL_GAIN),
+        };
+        let mean_gain = (own_mean.disks_and_links + own.stalls).saturating_sub(their_mean.commit());
+        let by_machine = gain_needed
+            .filter(|needed| mean_gain >= (*needed).max(their_mean.commit() / 8))
+            .map(|_| mean_gain);
         let gain = clear_lead(own.commit(), theirs.commit()).max(by_machine);
         match clear_lead(own.stalls, theirs.stalls) {
             Some(lead) if gain.is_some() && lead >= LARGE_GAIN_OF_STALLS => Gain::Large,

@@ -212,6 +212,25 @@ fn the_one_healthy_voter_leads_within_three_seconds() {
     }
 }
 
+/// So a busy host treats a virtual machine.
+#[test]
+fn the_lead_leaves_many_short_stalls_but_not_for_as_many() {
+    let short = |stopped, running| Sickness {
+        starved: Some(Rhythm::random(ms(stopped), ms(running))),
+        ..Sickness::default()
+    };
+    for seed in seeds(0..3) {
+        let mut run = Run::sick(seed, [short(5, 5), short(5, 5), short(2, 20)]);
+        run.play(ms(10_000));
+        assert_eq!((run.leading_place(), run.moves()), (Some(2), 1));
+        for sickness in [short(5, 5), short(20, 250)] {
+            let mut run = Run::sick(seed, [sickness; 3]);
+            run.play(ms(30_000));
+            assert_eq!(run.moves(), 0, "seed {seed}");
+        }
+    }
+}
+
 #[test]
 fn the_lead_goes_to_the_best_disk_though_a_commit_needs_the_second_best() {
     for seed in seeds(0..4) {
