@@ -298,12 +298,9 @@ impl CommitTimes {
         })
     }
 
-    /// The same, but with no stalls if that voter cannot tell its own.
-    pub fn own_figures_beside(&self, cx: &Context, seat: Seat) -> Option<Figures> {
-        let tells_stalls = self.links[seat.0].checkup(cx)?.machine.0.is_some();
-        let mut figures = self.own_figures()?;
-        figures.stalls *= u32::from(tells_stalls);
-        Some(figures)
+    /// One of an earlier release does not, and may stall as much as this one.
+    pub fn tells_stalls(&self, cx: &Context, seat: Seat) -> bool {
+        (self.links[seat.0].checkup(cx)).is_some_and(|it| it.machine.0.is_some())
     }
 
     pub fn figures_of(&self, cx: &Context, seat: Seat) -> Option<Figures> {

@@ -151,12 +151,13 @@ impl Voter {
             return;
         };
         let stalls = STALLS_PER_COMMIT * cx.slowness().min(cx.stalls.mean_wait(STALLS_COUNT_FOR));
+        let is_idle = self.store.sync_time(cx).is_zero();
         let offers = primary.active(cx).filter_map(|(seat, health)| {
             let comparison = &mut placement.comparisons[seat.0];
-            comparison.note(
-                times.own_figures_beside(cx, seat)?,
-                times.figures_of(cx, seat)?,
-            );
+            // In an idle world, stalls keep nobody waiting, and a standby's disk is unknown.
+            let mut own = own;
+            own.stalls *= u32::from(!is_idle && times.tells_stalls(cx, seat));
+            comparison.note(own, times.figures_of(cx, seat)?);
             let asked = times.gain_asked_by(cx, seat).filter(|_| health.fit)?;
             let gain = Some(comparison.present_gain(stalls)).filter(|it| *it >= asked);
             let has_recurred = comparison.recurring_gain() >= asked;
@@ -165,18 +166,25 @@ impl Voter {
                 commit: comparison.theirs().commit(),
                 gain: gain.unwrap_or(Gain::None),
                 has_recurred,
+                asked,
             })
         });
-        // Between two that are about equal, the one with more of the log wins its election sooner.
+        // Between two that are about equal, one that has not given up the lead comes first. After that,
+        // the one with more of the log wins its election sooner.
         let best = offers.min_by_key(|it| {
             let steps = it.commit.as_micros() / SMALL_GAIN.as_micros();
             let matched = consensus.raft_core().matched(it.seat);
-            (!times.would_hold(cx, it.seat), steps, Reverse(matched))
+            (
+                !times.would_hold(cx, it.seat),
+                steps,
+                it.asked,
+                Reverse(matched),
+            )
         });
         let their_sync = best.and_then(|it| times.sync_time(cx, it.seat));
         let move_time = MOVE_SYNCS * their_sync.unwrap_or_default();
         let gain = best.map_or(Gain::None, |it| it.gain);
-        let has_lasted = placement.weigh(cx, gain, self.store.sync_time(cx).is_zero(), move_time);
+        let has_lasted = placement.weigh(cx, gain, is_idle, move_time);
         if let Some((best, primary)) = best.zip(consensus.primary_mut())
             && (has_lasted || best.has_recurred)
             && times.would_hold(cx, best.seat)
@@ -200,4 +208,5 @@ struct Offer {
     commit: Duration,
     gain: Gain,
     has_recurred: bool,
+    asked: Gain,
 }

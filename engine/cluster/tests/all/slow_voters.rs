@@ -344,6 +344,30 @@ fn a_hand_over_that_names_no_successor_passes_over_a_starved_standby() {
 }
 
 #[test]
+fn the_lead_does_not_return_to_a_voter_that_was_told_to_give_it_up_if_another_is_as_good() {
+    for seed in seeds(0..8) {
+        let (mut run, chosen) = (Run::new(seed), 1 + seed as usize % 2);
+        let to = Some(VoterId(run.voters[chosen]));
+        (run.cluster.command(run.voters[0], Command::HandOver { to })).unwrap();
+        run.play(ms(7_000));
+        run.infect(chosen, Sickness::starved(30, 20));
+        run.play(ms(3_000));
+        assert_eq!(run.leading_place(), Some(3 - chosen), "seed {seed}");
+    }
+}
+
+#[test]
+fn stalls_move_nothing_in_an_idle_world() {
+    let (starved, slow) = (
+        Sickness::starved(15, 15),
+        Sickness::default().with_sync(150),
+    );
+    let mut run = Run::sick(0, [starved, starved, slow]);
+    run.cluster.run(ms(60_000));
+    assert_eq!(run.moves(), 0);
+}
+
+#[test]
 fn a_move_holds_calls_up_only_briefly() {
     for seed in seeds(0..8) {
         let well = Sickness::default();
