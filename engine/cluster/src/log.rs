@@ -195,6 +195,20 @@ impl ReplicaLog {
         }
     }
 
+    /// Whether all entries after `index` are in memory, and weigh no more than `bytes_max`.
+    pub fn is_short_after(&self, index: u64, bytes_max: usize) -> bool {
+        let count = self.end().index.saturating_sub(index) as usize;
+        count <= self.tail.len()
+            && self
+                .tail
+                .iter()
+                .rev()
+                .take(count)
+                .map(weight)
+                .sum::<usize>()
+                <= bytes_max
+    }
+
     /// Entries from `first`, up to `last` or until they weigh `bytes_max`. May stop earlier.
     pub fn read(&self, first: u64, last: u64, bytes_max: usize) -> LogRead {
         assert!(

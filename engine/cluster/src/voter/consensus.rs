@@ -10,6 +10,7 @@ use worldkeep_log::{Entry, Position};
 use worldkeep_schema::Moment;
 
 use super::commit_times::CommitTimes;
+use super::comparison::is_slower;
 use super::early_commit::EarlyCommit;
 use super::election::ElectionTimer;
 use super::outbox::RaftOutbox;
@@ -121,6 +122,21 @@ impl Consensus {
     pub fn hand_over_while_loading(&mut self, cx: &mut Context) {
         if let Some(primary) = &mut self.primary {
             primary.hand_over_while_loading(cx, &self.raft_core);
+        }
+    }
+
+    /// Tells a primary what its standbys' machines and disks take.
+    pub fn note_figures(&mut self, cx: &Context, store: &VoterStore, times: &CommitTimes) {
+        let Some(primary) = self.primary.as_mut().filter(|_| !store.is_sole_voter()) else {
+            return;
+        };
+        for seat in self.seat.others() {
+            let [it, other] = [seat, self.seat.third(seat)].map(|it| times.figures_of(cx, it));
+            primary.standby(seat).is_slower = it
+                .zip(other)
+                .is_some_and(|(it, other)| is_slower(it, other));
+            let sync = it.unwrap_or_default().sync;
+            self.raft_core.size_window(cx, &store.log, seat, sync);
         }
     }
 

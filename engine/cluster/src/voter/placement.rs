@@ -136,15 +136,7 @@ impl Voter {
             return;
         }
         placement.review_resignation(cx, times);
-        let own_seat = consensus.seat();
-        if let Some(primary) = consensus.primary_mut() {
-            for seat in own_seat.others() {
-                let [it, other] = [seat, own_seat.third(seat)].map(|it| times.figures_of(cx, it));
-                primary.standby(seat).is_slower = it
-                    .zip(other)
-                    .is_some_and(|(it, other)| is_slower(it, other));
-            }
-        }
+        consensus.note_figures(cx, &self.store, times);
         let leading = consensus.primary().filter(|primary| primary.is_leading());
         let Some((primary, own)) = leading.zip(times.own_figures()) else {
             (placement.comparisons, placement.evidence) = Default::default();

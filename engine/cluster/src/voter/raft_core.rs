@@ -4,6 +4,8 @@
 //! randomness goes unused; it is never given a proposal to forward or a snapshot; its members change only
 //! from one to three; and it keeps no entries, since each call ends by moving them to the [`VoterStore`].
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, ConfChangeType, ConfState, HardState, MessageType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StateRole, StorageError};
@@ -21,6 +23,14 @@ use crate::wire::Raft;
 
 /// The library compares `election_elapsed` with this to see whether a primary's lease holds.
 const LEASE_TICKS: usize = 2;
+/// A busy primary sends so many in half a second.
+const SMALL_MESSAGES_MAX: usize = 1024;
+/// A standby whose syncs are quicker never has a window of messages waiting for one.
+const SLOW_SYNC: Duration = Duration::from_millis(8);
+
+fn full_messages_max(cx: &Context) -> usize {
+    (cx.tuning.window_bytes / cx.tuning.entry_bytes_max).clamp(2, 256)
+}
 
 pub(super) struct RaftCore {
     /// Its storage is the store's log during a call, and an empty one otherwise.
@@ -33,7 +43,7 @@ impl RaftCore {
             election_tick: LEASE_TICKS,
             heartbeat_tick: 1,
             max_size_per_msg: cx.tuning.entry_bytes_max as u64,
-            max_inflight_msgs: (cx.tuning.window_bytes / cx.tuning.entry_bytes_max).clamp(2, 256),
+            max_inflight_msgs: full_messages_max(cx),
             check_quorum: true,
             pre_vote: true,
             skip_bcast_commit: true,
@@ -221,6 +231,18 @@ impl RaftCore {
         self.call(cx, store, |raft| {
             assert!(raft.append_entry(&mut [entry]), "no limit is set")
         });
+    }
+
+    /// The library's window counts messages, as if each were full. A standby with a slow disk would then
+    /// get small entries only after each `sync`, and be late with commits that the other has made durable.
+    pub fn size_window(&mut self, cx: &Context, log: &ReplicaLog, to: Seat, sync: Duration) {
+        let is_wide =
+            sync >= SLOW_SYNC && log.is_short_after(self.matched(to), cx.tuning.window_bytes / 4);
+        let messages = match is_wide {
+            true => SMALL_MESSAGES_MAX,
+            false => full_messages_max(cx),
+        };
+        self.raft.adjust_max_inflight_msgs(raft_id(to), messages);
     }
 
     /// Sends a standby as much of the log as its window takes.

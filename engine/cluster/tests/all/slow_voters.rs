@@ -368,6 +368,21 @@ fn stalls_move_nothing_in_an_idle_world() {
 }
 
 #[test]
+fn a_standby_with_a_slow_disk_has_commits_as_soon_as_the_other() {
+    let well = Sickness::default();
+    let mut run = Run::sick(0, [well, well.with_sync(70), well]);
+    for _ in 0..2 {
+        run.cluster.latencies.clear();
+        for _ in 0..2_000 {
+            run.cluster.submit(run.voters[1], 50);
+            run.cluster.run(ms(1));
+        }
+    }
+    let longest = *run.cluster.latencies.iter().max().unwrap();
+    assert!(longest < ms(6), "{longest:?}");
+}
+
+#[test]
 fn a_move_holds_calls_up_only_briefly() {
     for seed in seeds(0..8) {
         let well = Sickness::default();
