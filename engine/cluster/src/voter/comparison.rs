@@ -59,8 +59,8 @@ impl Comparison {
         latest.max(second).max(block)
     }
 
-    /// `stalls` is the most that the primary's stalls may count for.
-    pub fn present_gain(&self, stalls: Duration) -> Gain {
+    /// `stalls` is the most that the primary's stalls may count for, and `distance` the round trip to the standby.
+    pub fn present_gain(&self, stalls: Duration, distance: Duration) -> Gain {
         let [own_mean, their_mean] = self.mean(0, MEAN_PERIODS as usize);
         let (mut own, theirs) = (self.mean(0, 1)[0].min(own_mean), self.theirs());
         own.stalls = own.stalls.min(stalls);
@@ -69,7 +69,9 @@ impl Comparison {
             true => Some(SMALL_GAIN_OF_STALLS / 2),
             false => is_slower(own, theirs).then_some(SMALL_GAIN),
         };
-        let mean_gain = (own_mean.disks_and_links + own.stalls).saturating_sub(their_mean.commit());
+        // Calls may have to go that much further, which could outweigh so small a gain.
+        let mean_gain =
+            (own_mean.disks_and_links + own.stalls).saturating_sub(their_mean.commit() + distance);
         let by_machine = gain_needed
             .filter(|needed| mean_gain >= (*needed).max(their_mean.commit() / 8))
             .map(|_| mean_gain);

@@ -151,7 +151,9 @@ impl Voter {
             own.stalls *= u32::from(!is_idle && times.tells_stalls(cx, seat));
             comparison.note(own, times.figures_of(cx, seat)?);
             let asked = times.gain_asked_by(cx, seat).filter(|_| health.fit)?;
-            let gain = Some(comparison.present_gain(stalls)).filter(|it| *it >= asked);
+            let voter = self.store.roster()?.voter(seat)?;
+            let distance = cx.peers.round_trip(voter).unwrap_or_default();
+            let gain = Some(comparison.present_gain(stalls, distance)).filter(|it| *it >= asked);
             let has_recurred = comparison.recurring_gain() >= asked;
             (gain.is_some() || has_recurred).then(|| Offer {
                 seat,

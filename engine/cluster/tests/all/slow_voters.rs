@@ -357,6 +357,21 @@ fn the_lead_does_not_return_to_a_voter_that_was_told_to_give_it_up_if_another_is
 }
 
 #[test]
+fn the_lead_does_not_go_far_away_for_a_small_gain() {
+    let starved = Sickness::starved(30, 20);
+    let mut run = Run::new(0);
+    let [near @ .., far] = run.voters;
+    run.cluster.network.separate(&[far], &near, ms(16));
+    run.play(ms(11_000));
+    for place in 0..2 {
+        run.infect(place, starved);
+        run.play(ms(16));
+    }
+    run.play(ms(20_000));
+    assert_eq!(run.moves(), 0);
+}
+
+#[test]
 fn stalls_move_nothing_in_an_idle_world() {
     let (starved, slow) = (
         Sickness::starved(15, 15),
