@@ -63,6 +63,40 @@ An older test demands that five stalls within 15 s move nothing, which bounds th
 The general test first compared mean times. One run of 30 then missed its bound: the lead stayed on a disk of 51 ms, with a mean of 84 ms against 35 under a starved voter. By the p99, which is what the benchmarks score,
 that is 143 against 98. The test now goes by the p99, and that run still does not move.
 
+## What a tester found
+
+| Find | Mend |
+| --- | --- |
+| In an idle world, the lead left a starved voter for one whose syncs took 150 ms, since an idle disk has no figure. | Stalls count only while the primary commits. |
+| After an ordered hand-over, the lead went back to the voter that it was taken from, though the third was as well. | Between equals, one that has not given up the lead comes first. |
+| The lead left two starved voters for one that was 20 ms away, and calls got slower. | The round trip to the standby is taken off a gain that is less than a halving. |
+
+## A standby with a slow disk
+
+After the lead had left a slow disk, the p99 stayed at 45 ms against a usual 26 to 31. The first guess was that edges had only to leave that standby, but it was still 45 once they could.
+Raft's window was 32 messages of any size, and a busy primary sends that many in 16 to 32 ms. So that standby got the rest only after each sync, and was late with commits that the other standby had made durable.
+
+The window is now 1,024 messages for a standby whose syncs take 8 ms or more, while it lacks no more than 2 MiB. In the harness, the slowest call through such a standby went from 50 ms to under 6.
+The runs with real processes were made at a load of 100 to 220, and showed nothing either way. A starved standby beside a healthy one delays no commit in the harness.
+
+## Runs
+
+Emberfall played 8,000 players on three voters and three edges, on 16 cores of a machine whose other work kept its load at about 100. The sickness lasted 15 s. A starved node was stopped for 30 ms of every 50, and a slow disk took 70 ms.
+A cell has the median second's p99 in ms, before and during the sickness, and the share of the sick time's calls that were refused. Each is a single run, with a clean audit. The hosts withheld 2.6 to 4.1 cores in the first column.
+
+| Sickness | Before | The new placement alone | With the first changes to the feed and to moving players |
+| --- | --- | --- | --- |
+| A starved primary | 28; 59, with no move | 28; 52 | 65; 45, in a noisy run |
+| A slow disk on the primary | 30; 45 | 31; 45 | 26; 45 |
+| Both, and a starved standby | 34; 133; 1.8%, with the lead on the starved standby | 29; 112; 4.1% | 24; 52; 0.9% |
+
+So the placement alone gains little: the old primary stays slow, and goes on feeding edges and serving players. The refusals all came in the three seconds from the sickness's start. None of these runs had the new writer's window.
+
+The lead moved 2.1 to 2.6 s after the sickness began. The successor was elected 1 to 20 ms later. In the harness, no call of a run with a move took over 100 ms with a starved primary, or 300 ms with a slow disk.
+
+The three scripts that showed the bugs passed, in one run each. With two starved voters, 0.9% of calls were refused where 12 to 14% had been. The lead went to the healthy standby six times of six, and left the stuttering disk at its second stall.
+Eight healthy worlds ran for 150 s each at a load of 105 to 135, half of them without the right to raise priorities, and none had an election.
+
 ## What it does not see
 
 Busy programs that share the primary's CPUs hardly delay a thread that only sleeps, since Linux prefers such a thread. That is a [known issue](../docs/known-issues.md#a-node-is-short-of-cpu-time-or-bandwidth).
