@@ -1,6 +1,6 @@
 # A surge on a narrow network to the clients drops players
 
-**Open.** Script: `surge-on-a-narrow-network-drops-players`. The model that built the limit on calls admitted that no such surge had been played. A
+**Partly mended** by [spacing](../spacing-frames.md), so its script now has 26 Mbit/s in place of 40. Script: `surge-on-a-narrow-network-drops-players`. The model that built the limit on calls admitted that no such surge had been played. A
 model that mended narrow links played one.
 
 1,000 Emberfall players shared 40 Mbit/s from the nodes, with a round trip of 20 ms and a queue of 200 ms, and made eight times their usual calls for
