@@ -35,6 +35,10 @@ pub struct Link {
     pub narrows_in: f64,
     /// In the spell the players call and change the world so many times as often.
     pub surge: f64,
+    /// In the spell the route is this much longer each way.
+    pub detour_ms: u64,
+    /// From then on, no datagram passes towards the node and towards the players.
+    pub blocked_from_ms: [u64; 2],
     /// Whether nothing passes in this millisecond.
     pub is_stalled: fn(u64) -> bool,
 }
@@ -48,6 +52,8 @@ pub const WIDE: Link = Link {
     queue_ms: 1000.0,
     narrows_in: 2.0,
     surge: 1.0,
+    detour_ms: 0,
+    blocked_from_ms: [u64::MAX; 2],
     is_stalled: |_| false,
 };
 
@@ -231,7 +237,10 @@ impl Crowd {
             }
             self.busy_until_ms = leaves_ms;
         }
-        if self.random.f64() >= link.loss {
+        let is_blocked =
+            matches!(packet, Packet::Datagram(_)) && self.ms >= link.blocked_from_ms[to];
+        if self.random.f64() >= link.loss && !is_blocked {
+            leaves_ms += (link.detour_ms * u64::from(SPELL_MS.contains(&self.ms))) as f64;
             let at = leaves_ms as u64 + link.delay_ms + self.random.u64(..=link.jitter_ms);
             self.under_way
                 .insert((at, self.packets), (player, to, packet));

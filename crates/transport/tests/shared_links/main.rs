@@ -78,6 +78,36 @@ fn loss_jitter_and_single_stalls_space_no_frames() {
 }
 
 #[test]
+fn the_websocket_takes_over_in_time_from_datagrams_that_are_spaced() {
+    for (detour_ms, blocked_from_ms) in [
+        (35, [10_000; 2]),
+        (95, [10_000; 2]),
+        (95, [u64::MAX, 10_000]),
+        (150, [12_345; 2]),
+    ] {
+        let link = Link {
+            detour_ms,
+            blocked_from_ms,
+            ..WIDE
+        };
+        let crowd = Crowd::play(link, 1);
+        assert_eq!(crowd.silent_for(SILENCE_MAX_MS - 200), 0, "{link:?}");
+        assert_eq!(crowd.on_datagrams(), 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a longer route passes for a queue")]
+fn a_route_that_grows_longer_spaces_no_frames_for_long() {
+    let link = Link {
+        detour_ms: 35,
+        ..WIDE
+    };
+    let wait = Crowd::play(link, 1).wait_ms(SPELL_MS.start + 5000..SPELL_MS.end, 99);
+    assert!(wait < 70, "a longer route passes for a queue: {wait} ms");
+}
+
+#[test]
 #[should_panic(expected = "players are dropped")]
 fn a_link_that_suddenly_passes_a_quarter_of_the_packets_costs_only_delay() {
     let link = Link {

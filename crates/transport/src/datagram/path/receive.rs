@@ -20,7 +20,10 @@ impl<A: Copy + Eq> Path<A> {
             return Err(Violation::Gap);
         }
         self.heard_websocket();
-        self.sending.is_missing_pieces |= piece.1.is_empty();
+        if piece.1.is_empty() {
+            self.sending.is_missing_pieces = true;
+            self.end_spaced_patience();
+        }
         self.take_piece(now, piece, deliver)
     }
 

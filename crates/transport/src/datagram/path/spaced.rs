@@ -65,6 +65,13 @@ impl<A: Copy + Eq> Path<A> {
         self.sending.passed_at + SPACED_PATIENCE + 2 * self.spacing.queue()
     }
 
+    /// The client says that it hears no datagrams. Its frames may be far apart, so it also gets a sign
+    /// of life by WebSocket, which lasts it until that takes over.
+    pub(super) fn end_spaced_patience(&mut self) {
+        self.sending.passed_at = Moment(0);
+        self.check.owes_sign |= self.spacing.is_spaced() && self.route.is_some();
+    }
+
     /// How many bytes of earlier pieces may ride with a spaced one of this length. A loss would
     /// make its client report the gap again and again, for as long as the repair queues.
     pub(super) fn room_for_copies(&self, now: Moment, length: u64) -> u64 {
