@@ -56,7 +56,8 @@ These ran in turn with 0.4.0 and its bots, on 16 cores of a machine whose load w
 | --- | --- | --- |
 | 3,000 players become 6,000, and a quarter share 18,000 packets a second, which is 12 each: healthy clients dropped | 430, 363, 685 | 0, 0, 0 |
 | Its p99 while they are too many, in s | 21, 21, 21 | 2.1, 2.0, 1.0 |
-| The same with the bots of 0.4.0 on both sides: dropped. The first pair is of an early form, on the seed that we tuned with | 760, not run | 39, 0 |
+| The same with the bots of 0.4.0 on both sides, an early form, and the seed that we began with: dropped | 760 | 39 |
+| The later form with those bots: dropped | | 0 |
 | 6,000 players, of whom a quarter share 45,000 packets a second, for 10 s: dropped | 176, 181, 161 | 0, 0, 0 |
 | Its p99, in ms | 4,751, 5,439, 5,374 | 140, 159, 147 |
 | 4,500 players on three edges, and each node's link passes 16,000 packets: dropped. One run of an early form, which refused 73,000 calls against 19,000 | 2,480 | 0 |
@@ -71,12 +72,23 @@ The CPUs waited 6.1, 7.7 and 1.1 s for the host in the old runs, and 9.3, 1.3 an
 
 **At 5% loss we found no slowdown to mend.** With 2,500 such players on an edge that had one CPU and was stopped for 30 ms of every 50, 0.4.0 dropped 1,117 and this version 37, in one run each. Those runs were not compared with 0.3.0.
 
+**At the plain peak on separate machines,** two runs with spacing dropped 2,427 and 884 clients, where 0.4.0 dropped none. Those runs also had the first form of the new moves, which filled edges to 4,000 players.
+After [the mend of the verdict](bugs/a-late-node-is-called-lost.md) and a limit on those moves, one run on other machines dropped nobody. Its phases had a p99 of 74, 119, 90 and 59 ms.
+
+## What a tester found
+
+A model that tested the change found that [blocked datagrams now disconnected a spaced client](bugs/blocked-datagrams-drop-a-spaced-client.md). **All figures above are from before that mend.**
+It changes none of the model's runs that dropped nobody into one that does. Those that already failed became worse, and the next section has them as they are now.
+
+It also found that a route which grows longer passes for a queue, until the old least round trip is forgotten after 30 to 60 s. A step from 5 to 40 ms each way gave a p99 of 174 ms, where 0.4.0 had about 100. That is open.
+Taking a steady delay for the new least would end it. But a shared queue that spacing holds steady looks the same, and each such step would bring it nearer to 200 ms. There was no time to try it.
+
 ## What stands in the way
 
-- **A sudden fall to under half.** The queue passes 200 ms in about a tenth of a second, before any answer can come. In the model, a fall at once to 18 packets still drops 24 to 62 players of 100, and one to 12 drops nearly all.
+- **A sudden fall to under half.** The queue passes 200 ms in about a tenth of a second, before any answer can come. In the model, a fall at once to 18 packets still drops 34 to 88 players of 100, and one to 12 drops nearly all.
   A client would have to count a datagram behind a gap as a sign of life. That changes what three SDKs take for a dead WebSocket, and was not tried.
-- **More changes than the link carries.** Spacing saves only headers. Past that, the streams go to TCP, whose timeouts drop 78 to 95 of 100. Datagrams would need a window of their own, with the rest kept in the outbox.
-- **A queue of only 30 ms that passes 12 packets** drops 36. It overflows before it shows much delay, and each loss brings reports.
+- **More changes than the link carries.** Spacing saves only headers. Past that, the streams go to TCP, whose timeouts drop 78 to 90 of 100. Datagrams would need a window of their own, with the rest kept in the outbox.
+- **A queue of only 30 ms that passes 12 packets** drops 72. It overflows before it shows much delay, and each loss brings reports.
 - **Players who never had datagrams** are not spaced.
 
 ## WebTransport
