@@ -121,7 +121,9 @@ impl Rig {
         ignores_limit: fn(usize) -> bool,
     ) -> Self {
         let client = |position: usize| {
-            Client::new(worldkeep_client::Config::new(["node"]).token(position.to_string()))
+            let mut config = worldkeep_client::Config::new(["node"]).token(position.to_string());
+            config.seed = Some(position as u64);
+            Client::new(config)
         };
         let mut rig = Rig {
             now: Moment(0),

@@ -138,8 +138,8 @@ fn swings_of_syncs_and_stalls_of_the_primary_get_nobody_refused_while_there_is_r
 }
 
 /// Plays the worlds whose narrow part is a disk that also has long syncs, or else the others.
-fn assert_short_queues(of_slow_disks: bool) {
-    let missed = seeds(12).filter_map(|seed| {
+fn assert_short_queues(seeds: std::ops::Range<u64>, of_slow_disks: bool) {
+    let missed = seeds.filter_map(|seed| {
         let random = &mut Rng::with_seed(seed);
         let swings = Swings {
             room: 0.4 + 0.4 * random.f64(),
@@ -161,14 +161,21 @@ fn assert_short_queues(of_slow_disks: bool) {
 
 #[test]
 fn a_way_that_lacks_bandwidth_keeps_a_short_queue_though_its_syncs_swing() {
-    assert_short_queues(false);
+    assert_short_queues(seeds(12), false);
+}
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "the queue is long")]
+fn a_rare_way_that_lacks_bandwidth_keeps_a_short_queue_though_its_syncs_swing() {
+    assert_short_queues(12..13, false);
 }
 
 /// Expected to fail, as docs/known-issues.md says.
 #[test]
 #[should_panic(expected = "the queue is long")]
 fn a_disk_that_lacks_bandwidth_and_has_long_syncs_keeps_a_short_queue() {
-    assert_short_queues(true);
+    assert_short_queues(seeds(24), true);
 }
 
 #[test]
