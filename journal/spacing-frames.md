@@ -80,7 +80,7 @@ After [the mend of the verdict](bugs/a-late-node-is-called-lost.md) and a limit 
 A model that tested the change found that [blocked datagrams now disconnected a spaced client](bugs/blocked-datagrams-drop-a-spaced-client.md). **All figures above are from before that mend.**
 It changes none of the model's runs that dropped nobody into one that does. Those that already failed became worse, and the next section has them as they are now.
 
-It also found that a route which grows longer passes for a queue, until the old least round trip is forgotten after 30 to 60 s. A step from 5 to 40 ms each way gave a p99 of 174 ms, where 0.4.0 had about 100. That is open.
+It also found that a route which grows longer passes for a queue, until the old least round trip is forgotten after 30 to 60 s. A step from 5 to 40 ms each way gave a p99 of 174 ms, where 0.4.0 had about 100. One to 100 ms gave 525 against 210. That is open.
 Taking a steady delay for the new least would end it. But a shared queue that spacing holds steady looks the same, and each such step would bring it nearer to 200 ms. There was no time to try it.
 
 ## What stands in the way
