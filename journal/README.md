@@ -141,6 +141,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Moving players between nodes](moving-players.md)
 - [Getting a failed node's players back](returning-players.md)
 - [Relieving a node that keeps its players waiting](late-nodes.md)
+- [Getting all players off slow nodes](players-on-slow-nodes.md)
 
 ## Frames and the network
 

@@ -444,3 +444,14 @@ fn nodes_that_are_late_only_because_they_are_full_make_no_other_late() {
         );
     }
 }
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "the slightly slow node keeps")]
+fn a_node_whose_host_withholds_a_third_of_its_time_in_short_stalls_is_emptied() {
+    let mut cluster = Cluster::new(0, 6..7, 3.0..4.0);
+    cluster.nodes[1].sickness = Sickness::Starved(0.0005);
+    cluster.run(20.0);
+    let players = cluster.nodes[1].players;
+    assert!(players <= 1, "the slightly slow node keeps {players} players");
+}
