@@ -49,6 +49,8 @@ The hosts' load differed from run to run, and the bots' machines lost up to two 
 | The first form again | 179, 135, 367, 154 | 56,200 | 884 |
 | With more slack, on other machines | 74, 119, 90, 59 | 20,500 | 0 |
 | 0.4.0, on those | 189,204 calls refused, then 97, 127, 58 | 1,000 | 0 |
+| The last form | 50, 56, 60, 53 | | 0 |
+| 0.4.0, beside it | 96, 72, 114, 121 | | |
 
 We had guessed that a starved machine's timers would be several milliseconds late. They are far less so. These are medians of the third run, for edges of four cores with up to 2,600 players.
 
@@ -64,4 +66,22 @@ A receiver's machine may also be the next to slow down. The 884 drops came when 
 
 ## On one machine
 
-RUNS
+Three voters and three edges had 9,000 players on 16 cores of a machine that builds kept overloaded. A starved node is stopped for 30 ms of every 50, for 15 s. The new side has the changes to the lead and the feed too.
+A cell has the median second's p99 before and during that, and then the worst second from the fifth on. Nobody was dropped or refused, and all audits were clean.
+
+| Sickness | 0.4.0 | Now |
+| --- | --- | --- |
+| A standby and an edge are starved, in turn with 0.4.0 | 26, 90; 132 | 28, 30; 44 |
+| | 25, 88; 150 | 24, 29; 44 |
+| | 22, 77; 113 | 238, 55; 578. The machine was stalling before the sickness began |
+| The primary is starved | | 28, 27; 40 |
+| An edge shares one CPU with three busy loops | | 27, 32; 35. Its players needed about 5 s, and 8 s in the first form |
+| All six nodes are stopped at random | | 26, 118; 166, with no move |
+| None | | 47, 47; 836, on the stalling machine |
+| One of four edges' round trips is 150 ms longer, with 2,000 players and the first form | About 460 in every second, with no move | 418, 424, 58, and then about 25 |
+
+With 20,000 players on all 32 cores, the form with more slack took 6 s to empty the standby and the edge, since the others' room showed only as they filled: 37, 44; 94. Receivers now stretch further for very slow nodes, which was not timed at that size.
+
+Two runs without a sickness had 230 and 586 moves, and no node was judged late in either. With slow disks and 8,000 players there were 1,294, and 1,332 in 0.4.0. In that pair the primary was giving its players to roomy nodes, from before the sickness on.
+
+In the model, seven tests fail without the bound on room, and seven without the timers and pings. With all 40 seeds in place of every fifth, one weak node stayed behind for 94 s of 600 where the test allows 60. That was not traced.

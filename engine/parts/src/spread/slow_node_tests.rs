@@ -453,5 +453,8 @@ fn a_node_whose_host_withholds_a_third_of_its_time_in_short_stalls_is_emptied() 
     cluster.nodes[1].sickness = Sickness::Starved(0.0005);
     cluster.run(20.0);
     let players = cluster.nodes[1].players;
-    assert!(players <= 1, "the slightly slow node keeps {players} players");
+    assert!(
+        players <= 1,
+        "the slightly slow node keeps {players} players"
+    );
 }

@@ -283,14 +283,18 @@ fn a_node_that_was_late_before_any_player_came_keeps_those_who_come() {
 
 #[test]
 fn many_late_nodes_do_not_overload_those_that_look_roomy() {
-    let mut model = Model::new(&[1000; 13]);
-    model.nodes[0].report.players = 0;
-    for (at, node) in model.nodes.iter_mut().enumerate() {
-        node.keeps_up_with = if at % 3 == 0 && at > 0 { 200.0 } else { 1300.0 };
-    }
-    for _ in 0..50 {
-        let players = model.run(1);
-        assert!(players.iter().all(|&it| it < 1300), "{players:?}");
+    // The primary may take more if it really has room.
+    for first_limited in [0, 1] {
+        let mut model = Model::new(&[1000; 13]);
+        model.nodes[0].report.players = 0;
+        for (at, node) in model.nodes.iter_mut().enumerate().skip(first_limited) {
+            node.keeps_up_with = if at % 3 == 0 && at > 0 { 200.0 } else { 1300.0 };
+        }
+        for _ in 0..50 {
+            let players = model.run(1);
+            let limited = &players[first_limited..];
+            assert!(limited.iter().all(|&it| it < 1300), "{players:?}");
+        }
     }
 }
 
