@@ -221,10 +221,13 @@ fn a_confirmed_tunnel_carries_full_datagrams_until_it_is_closed() {
     let id = rig.open_confirmed();
     let quic = &mut rig.clients[0].quic;
     let request = quic.streams().open(Dir::Bi).unwrap();
-    quic.send_stream(request).write(&[1, 0]).unwrap();
-    rig.run(10_000);
+    // As long as a browser's request. A far shorter one could pass for an acknowledgement.
+    let headers = [&[1, 60][..], &[0; 60]].concat();
+    quic.send_stream(request).write(&headers).unwrap();
+    rig.run(20);
     let mut stream = rig.clients[0].quic.recv_stream(request);
     assert!(stream.read(true).unwrap().next(9).unwrap().is_some());
+    rig.run(10_000);
     rig.say(0, &[3; 1200]);
     assert_eq!(rig.outside.delivered, [(id, vec![3; 1200])]);
     assert!(rig.reaches(id, 0));
