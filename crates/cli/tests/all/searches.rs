@@ -166,6 +166,24 @@ fn a_search_by_key_keeps_to_one_row_as_the_feed_does() {
 }
 
 #[test]
+fn a_search_by_key_notices_that_an_archives_first_commit_gave_its_row_another_key() {
+    let modules = ["grid", "grid-next"].map(guild::build);
+    let (world, (_directory, place)) = (World::without_module(options()), archive_place());
+    let admin = world.cluster.admin(0);
+    admin.publish(&modules[0], guild::as_developer()).unwrap();
+    let rows = "INSERT INTO mount (id, owner) VALUES (1, 2), (2, 1)";
+    world.run(&["edit", rows]);
+    world.run(&["edit", "INSERT INTO hero (id, gold) VALUES (1, 7)"]);
+    store(&world, &place);
+    admin.publish(&modules[1], guild::as_developer()).unwrap();
+    let ann = player_identity("ann").to_string();
+    store(&world, &place);
+    // The filter hides the publish itself.
+    let search = ["changes", "mount", "1", "--caller", &ann];
+    fails(program(&search).args(["--backup", &place]), "another key");
+}
+
+#[test]
 fn a_subject_is_read_in_every_way_or_the_search_says_that_it_knows_no_such_player() {
     let (world, (directory, place)) = (guild::start(), archive_place());
     store(&world, &place);

@@ -114,8 +114,8 @@ impl<'a> Index<'a> {
         let (changes, first) = (self.changes, stretch.epoch.first);
         let mut search = self.search(stretch, vec![vec![Term::PUBLISH]]);
         let is_feed = changes.after.is_some();
-        // A feed of one row must notice if that gets another key, even by a publish that it does not show.
-        let needs_all = is_feed && changes.key.is_some();
+        // A search for one row must notice if that gets another key, even by a publish that it does not show.
+        let needs_all = changes.key.is_some();
         let lacks_earlier = stretch.earlier.is_none() && first > Offset(1);
         if changes.filters.call.is_some() && !needs_all || !is_feed && !lacks_earlier {
             return Ok(false);
