@@ -540,10 +540,26 @@ fn a_promoted_voter_that_can_read_nothing_at_one_start_keeps_its_world() {
 
 #[test]
 fn a_promoted_voter_keeps_its_world_whichever_files_it_cannot_read() {
+    assert_world_is_kept_whichever_files_are_unreadable(|_| {});
+}
+
+#[test]
+fn a_promoted_disk_of_an_earlier_release_keeps_its_world_whichever_files_it_cannot_read() {
+    assert_world_is_kept_whichever_files_are_unreadable(remove_mark);
+}
+
+/// Leaves voter 5's disk as release 0.4.0 would.
+fn remove_mark(cluster: &mut Cluster) {
+    let disk = &cluster.machine(5).disk;
+    disk.remove(&format!("world-{}", "02".repeat(16))).unwrap();
+}
+
+fn assert_world_is_kept_whichever_files_are_unreadable(prepare: impl Fn(&mut Cluster)) {
     for has_new_checkpoint in [false, true] {
         let mut chosen = 1;
         loop {
             let mut cluster = beside_the_old_world();
+            prepare(&mut cluster);
             if !has_new_checkpoint {
                 remove_later_checkpoints(&mut cluster, 5);
             }
@@ -570,8 +586,7 @@ fn a_promoted_voter_keeps_its_world_whichever_files_it_cannot_read() {
 #[test]
 fn a_disk_of_an_earlier_release_that_can_read_nothing_takes_no_world() {
     let mut cluster = beside_the_old_world();
-    let disk = cluster.machine(5).disk.clone();
-    disk.remove(&format!("world-{}", "02".repeat(16))).unwrap();
+    remove_mark(&mut cluster);
     start_blind(&mut cluster, 5);
     assert_world_is_kept(cluster);
 }

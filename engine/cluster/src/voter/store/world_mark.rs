@@ -16,7 +16,7 @@ use crate::voter::metadata::Lineage;
 #[derive(Clone, Copy)]
 pub(super) enum HiddenWorld {
     Marked(WorldId),
-    /// There is a checkpoint and no mark, as a release up to 0.4.0 leaves a disk.
+    /// There is no mark, as a release up to 0.4.0 leaves a disk.
     Unknown,
 }
 
@@ -30,7 +30,11 @@ impl VoterStore {
     pub(super) fn compare_mark(&mut self, cx: &mut Context, disk: &Recovered) {
         self.hidden_world = None;
         let Some(mark) = &disk.mark else {
-            let is_hidden = self.lineage().is_none() && disk.has_unread_checkpoint;
+            let is_hidden = match self.lineage() {
+                None => disk.has_unread_checkpoint,
+                // Only a promotion gives a disk another world, and no disk with a seat is promoted.
+                Some(_) => self.was_opened_with_damage && self.seat().is_none(),
+            };
             self.hidden_world = is_hidden.then_some(HiddenWorld::Unknown);
             return self.mark_world(cx);
         };
