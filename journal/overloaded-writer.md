@@ -31,6 +31,22 @@ A seventh run, of 30, 20, 47, 36 and 51, copied its program while that was being
 
 We expected to need a stricter [limit on calls](call-limit.md). But in these profiles the functions that sift and refuse had under 2% of the samples, since clients already hold back most of what would be refused. So the limit is unchanged.
 
+## On separate machines
+
+The [peak's machines](where-the-time-goes.md) played steps of 4 s, with the writer on a core of its own. A cell has thousands of commits a second. All audits were clean, and nobody was dropped.
+
+| Thousands of calls offered | 351 | 437 | 545 | 870 |
+| --- | --- | --- | --- | --- |
+| 0cc837cd | 293 | 391 | 438 | not played |
+| An earlier form of this work, on the same machines | 348 | 432 | 429 | not played |
+| 0cc837cd, on other machines | 293 | 315 | 332 | 285 |
+| d73f5f0b, twelve minutes later | 302 | 294 | 311 | 258 |
+| 0cc837cd | 239 | 288 | 312 | 295 |
+| d73f5f0b | 263 | 258 | 301 | 281 |
+
+**So on real nodes 0.4.0 did not fall to a third, and this work shows no gain there.** Clients hold back most of what would be refused. The last two steps were 4 to 9% slower with the new code, and outcomes took up to 2.4 s against 1.5. We have not traced either.
+One further run of the new code was stopped by hand before it had a report.
+
 ## In `emberfall-writer-bench queued`: sifting
 
 That benchmark has no clients, so every call that is offered needs a record. With 200,000 players, a profile put sifting at about 15% of a call for each call offered.

@@ -54,3 +54,90 @@ The primary computed on 0.5 cores and was in the kernel on 1.7, and its writer's
 - The two slowest machines of bots lost 1.4 to 2.4 cores themselves. No server can mend that, and each of them has 2.8% of the players, which is enough to decide a p99.
 
 So the work is to move the slow machines' share elsewhere: the lead, the feed and the players. A stall must also cost only delay.
+
+## After the work on slow machines
+
+The changes are those to [the lead](slow-voters.md), [the feed](slow-sources.md), [the players](players-on-slow-nodes.md), [the writer's window](writers-window.md) and [the spacing of frames](spacing-frames.md).
+This is the middle one, by its score, of three runs of commit d73f5f0b on other machines of the same kind. Its audit was clean, nothing was refused or dropped, and the clocks' error was at most 6 ms.
+
+| ms | The limit | Steady | Market storm | Slow readers | Reconnects |
+| --- | --- | --- | --- | --- | --- |
+| Own result: typical; p99 | 6 | 14; 58 | 15; 57 | 13; 57 | 15; 64 |
+| Changes nearby: typical; p99 | 17; 28 | 23; 66 | 23; 64 | 20; 62 | 22; 71 |
+| The score | 28 | 67 | 67 | 64 | 74 |
+| The score by machine of bots: the middle one; at 90%; the last | 28 | 43; 81; 408 | 50; 76; 120 | 48; 82; 191 | 47; 108; 291 |
+| Cores of 8 that the host withheld from the primary; from the standbys | 0 | 0.5; 0.9, 0.8 | 0.4; 5.0, 0.7 | 0.2; 4.8, 0.2 | 0.5; 4.5, 0.2 |
+
+| Over the whole run | The limit | The middle edge | At 90% | The last |
+| --- | --- | --- | --- | --- |
+| Mean ms to leave the edge | 0 | 1.1 | 1.2 | 1.4 |
+| At the writer | 0 | 1.0 | 1.0 | 1.1 |
+| Becoming durable | 1 | 1.2 | 1.3 | 1.3 |
+| On links between nodes | 3 | 5.1 | 7.5 | 8.2 |
+| Applying and routing | 0 | 1.2 | 2.5 | 2.5 |
+| Waiting for a watcher's frame | 11 | 11.6 | 16.7 | 20.7 |
+| Cores of 4 that computed | | 0.9 | 1.0 | 1.1 |
+| That were in the kernel, as for sending | | 1.3 | 1.5 | 1.6 |
+| That waited for a disk | | 0 | 0 | 0 |
+| That were idle | | 1.5 | 1.8 | 1.9 |
+| That the host withheld | 0 | 0.2 | 0.8 | 0.9 |
+| Share of the time that a session thread ran; waited for a CPU | | 31%; 21% | 36%; 31% | 40%; 32% |
+
+**Why the last were last.** A typical change takes 1.2 to 1.4 times the limit, and the middle machine's p99 is within twice the limit. The score is 2.3 to 2.6 times it.
+
+- One standby lost 5 of its 8 cores from the second phase on. All edges had left it by the next sample, 4 s later, and the links became no slower. The first table's standby kept its edges.
+- The four slowest machines of bots each lost 1.6 cores or more in some phase. Each has 2.8% of the players, so one of them is enough to decide the p99.
+- Two edges lost about a core, and their calls spent 7 to 8 ms on links where the best spent 4. One was emptied once it lost 1.9 cores. The other never passed the bound, and kept its players.
+
+### Every run
+
+A row has the p99 of the four phases. Rows with the same letter had the same machines, and are in order. All audits that ran to their end were clean.
+
+| Machines | Code | p99 | Moves | Healthy clients dropped | Calls refused |
+| --- | --- | --- | --- | --- | --- |
+| A | ff381bf9 | 80, 95, 260, 98 | 1,020 | 0 | 5,300 |
+| B | The first form of all changes | 148, 148, 147, 297 | 59,504 | 2,427 | 0 |
+| B | 0.4.0 | 154, 106, 153, 177 | 3,068 | 0 | 0 |
+| B | The first form again | 179, 135, 367, 154 | 56,205 | 884 | 0 |
+| C | With more slack for receivers, and patience with late nodes | 74, 119, 90, 59 | 20,513 | 0 | 0 |
+| C | 0.4.0, whose primary lost up to 4.9 cores | No score, 97, 127, 58 | 985 | 0 | 189,204 |
+| D | 0.4.0 | 96, 72, 114, 121 | 3,049 | 0 | 0 |
+| D | d73f5f0b | 50, 56, 60, 53 | 5,843 | 0 | 0 |
+| D | 0.4.0 | Lost | | | |
+| D | d73f5f0b | 67, 67, 64, 74 | 2,443 | 0 | 0 |
+| D | 0.4.0 | 94, 66, 79, 91 | 3,109 | 0 | 0 |
+| D | d73f5f0b | Lost | | | |
+| D | 0.4.0 | 93, 59, 52, 64 | 2,908 | 0 | 0 |
+| D | d73f5f0b | 78, 125, 86, 112 | 12,875 | 0 | 0 |
+
+The two lost runs were played to their end. Our schedule then stopped their audits, after 19 and 30 s, and so they have no report. The manual's second pair is made of the two runs between them.
+
+**The first form did harm, and only these machines showed it.** It passed its model and the runs on one machine. Here a host's withholding follows the node's own load, so an emptied node looked well and was filled again, while the receivers grew to 4,600 players.
+
+### What stands in the way
+
+The aim was half of 0.4.0's p99 in each pair, or 50 ms. One pair of three met it, and the last pair was a third worse.
+
+- **The bots' own machines.** In the worst phase of the last run, two machines of bots that lost 2 cores had p99s of 473 and 212 ms, and the third slowest had 112. The score is of all players, so it measures those machines too.
+- **Nodes that are only somewhat slow.** They lose a core of four in short stalls, which hardly shows in their timers. They keep their players, and each has over 5% of all. A lower bound is untried, and the first form showed what eagerness costs.
+- **Moves are not free.** The last run had four edges that came and went, and made 12,875 moves. Its middle machine of bots was slower than 0.4.0's in three phases of four. We did not separate the moves' share in that from the hosts'.
+- **The lead never moved** in these runs, since the primary happened to be on a good machine. So only one machine has shown that it does. In a run with twice the players, the primary lost 2.9 of 8 cores for the last 30 s while both standbys lost 0.6 or less, and it kept the lead.
+- **The edges' packets.** An edge passes about 100,000 frames a second, which sets the 22 ms between a player's frames. Every player that is moved to it lengthens that wait.
+
+The changes were not timed one by one on these machines, whose noise is larger than any one gain. Each has its own figures on its page, from one machine or a simulation.
+The servers use about 1.3 cores more than with 0.4.0, of 24. We have not traced that. Every node now has a thread that wakes 200 times a second, and waking is costly on these hosts.
+
+### Twice the players
+
+A pair on the same machines, of which three edges lost about 2 cores, dropped 1,635 healthy clients with 0.4.0 and 772 with the new code. A second run of the new code dropped one, and our schedule cut its partner off before the report.
+The 772 left within one phase, in which one edge that lost 2.4 cores went from 646 players to none. We did not confirm that they were its players. While the second 40,000 arrive, the healthy edges have no known room, so the starved ones are given players again.
+On the machines of the first table, ff381bf9 dropped nobody, with a p99 of 211 ms.
+
+### On one machine
+
+With sicknesses that are plain and last, the changes work: [the manual](../docs/performance.md#when-a-machine-is-slow) has three runs of `scripts/sick-machine` for each release, in turn. With one sick node the p99 stays at 20 to 26 ms, where 0.4.0 has 34 to 57.
+The host withheld 81, 205 and 28 s of CPU time from the new code's three rounds of 307 s, and 43, 15 and 32 s from those of 0.4.0. With two starved voters 50 ms remain, since every commit needs one of them.
+
+### The runs of 0.4.0 that the manual had
+
+These were of commit a5aaf8fe against 0.3.0, and each machine of bots knew only two edges. [The parts of the peak](parts-of-the-peak.md#what-they-answered) has them.
