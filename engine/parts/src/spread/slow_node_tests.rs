@@ -337,7 +337,7 @@ fn links_that_meet_the_stalls_of_a_slow_primary_are_not_slow() {
 #[test]
 fn few_players_are_on_slow_nodes_while_slowness_comes_and_goes() {
     for seed in SEEDS.step_by(LONG_RUNS_STEP) {
-        let mut cluster = Cluster::new(seed, 18..19, 2.1..2.75);
+        let mut cluster = Cluster::new(seed, 18..19, 1.7..2.2);
         let all = cluster.each * 18;
         let mut sick = cluster.sicken(5);
         let mut changed_at = 0;
