@@ -96,8 +96,8 @@ impl Run {
         });
     }
 
-    /// Returns the p99 of the calls that ended.
-    fn play(&mut self, duration: Duration) -> Duration {
+    /// Returns the mean and the p99 of the calls that ended.
+    fn play(&mut self, duration: Duration) -> [Duration; 2] {
         let (cluster, step) = (&mut self.cluster, ms(4));
         cluster.latencies.clear();
         for _ in 0..duration.as_millis() / step.as_millis() {
@@ -118,7 +118,9 @@ impl Run {
         }
         cluster.latencies.sort();
         let p99 = cluster.latencies.get(cluster.latencies.len() * 99 / 100);
-        p99.copied().unwrap_or_default()
+        let total: Duration = cluster.latencies.iter().sum();
+        let mean = total.checked_div(cluster.latencies.len() as u32);
+        [mean, p99.copied()].map(Option::unwrap_or_default)
     }
 
     fn moves(&self) -> usize {
@@ -130,8 +132,8 @@ impl Run {
     }
 }
 
-/// The p99 of a call if the voter in `place` leads. The others apply nothing, so it keeps the lead.
-fn time_under(place: usize, seed: u64, mut sicknesses: [Sickness; 3]) -> Duration {
+/// A call's mean and p99 if the voter in `place` leads. The others apply nothing, so it keeps the lead.
+fn time_under(place: usize, seed: u64, mut sicknesses: [Sickness; 3]) -> [Duration; 2] {
     sicknesses.swap(0, place);
     let mut run = Run::new(seed);
     for standby in &run.voters[1..] {
@@ -164,21 +166,25 @@ fn the_lead_settles_where_commits_are_about_as_quick_as_they_can_be() {
             _ => Sickness::default(),
         });
         let times = [0, 1, 2].map(|place| time_under(place, seed, sicknesses));
-        let best = *times.iter().min().unwrap();
         let mut run = Run::sick(seed, sicknesses);
         run.play(ms(3_000));
-        let early = run.leading_place().map_or(Duration::MAX, |it| times[it]);
+        let early_place = run.leading_place();
         run.play(ms(17_000));
-        let (late, moves) = (times[run.leading_place().unwrap()], run.moves());
-        let is_much_to_gain = times[0] > 3 * best + ms(100);
-        if moves > 2
-            || late > 2 * best + ms(20)
-            || late > times[0].mul_f64(1.2) + ms(1)
-            || (is_much_to_gain && early >= times[0])
-        {
-            misses.push(format!(
+        let (late_place, moves) = (run.leading_place().unwrap(), run.moves());
+        for times in [0, 1].map(|measure| times.map(|it| it[measure])) {
+            let best = *times.iter().min().unwrap();
+            let early = early_place.map_or(Duration::MAX, |it| times[it]);
+            let late = times[late_place];
+            let is_much_to_gain = times[0] > 3 * best + ms(100);
+            if moves > 2
+                || late > 2 * best + ms(20)
+                || late > times[0].mul_f64(1.2) + ms(1)
+                || (is_much_to_gain && early >= times[0])
+            {
+                misses.push(format!(
                 "seed {seed}: {moves} moves, {early:?} and then {late:?} of {times:?} with {sicknesses:?}"
             ));
+            }
         }
     }
     assert!(misses.is_empty(), "{}", misses.join("\n"));
@@ -292,7 +298,9 @@ fn nothing_moves_for_a_short_spell_or_for_slow_standbys() {
     let usual = run.play(ms(5_000));
     run.infect(1, starved.with_sync(70));
     let beside_one = run.play(ms(20_000));
-    assert!(beside_one < usual.mul_f64(1.2), "{beside_one:?}, {usual:?}");
+    for (beside_one, usual) in beside_one.into_iter().zip(usual) {
+        assert!(beside_one < usual.mul_f64(1.2), "{beside_one:?}, {usual:?}");
+    }
     run.infect(2, starved);
     run.play(ms(40_000));
     assert_eq!(run.moves(), 0);
