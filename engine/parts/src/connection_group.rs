@@ -32,8 +32,7 @@ impl ConnectionGroupPart {
     fn tell_occupancy(&mut self, now: Moment, mail_out: &mut MailOut) -> Option<Moment> {
         let occupancy = Some(self.sessions.occupancy()).filter(|it| *it != self.told.0)?;
         let due = self.told.1 + OCCUPANCY_PERIOD;
-        let urgent = |it: Occupancy| (it.is_draining, it.suspect.is_some());
-        if now < due && urgent(occupancy) == urgent(self.told.0) {
+        if now < due && occupancy.is_draining == self.told.0.is_draining {
             return Some(due);
         }
         self.told = (occupancy, now);
@@ -60,6 +59,7 @@ impl Part for ConnectionGroupPart {
             }
             ToConnectionGroup::Directions(directions) => self.sessions.follow(directions),
             ToConnectionGroup::NodeLost(node) => self.sessions.node_is_lost(clock.now, node),
+            ToConnectionGroup::NodeUnknown(node) => self.sessions.node_is_unknown(node),
         }
     }
 
@@ -77,6 +77,8 @@ impl Part for ConnectionGroupPart {
                 output.to_committed,
             )));
         }
+        let tell = |suspicion| Mail::Replica(ToReplica::Suspicion(self.number, suspicion));
+        mail_out.extend(output.suspicions.into_iter().map(tell));
         let told_at = self.tell_occupancy(clock.now, mail_out);
         wake.into_iter().chain(told_at).min()
     }

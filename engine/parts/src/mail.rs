@@ -57,6 +57,7 @@ pub enum ToReplica {
     CommittedReached(Watermark),
     /// From the connection group of this number.
     Occupancy(u16, Occupancy),
+    Suspicion(u16, worldkeep_sessions::Suspicion),
     /// From the driver, several times a second. Without it, every node is taken to have room.
     Load(crate::NodeLoad),
     /// From committed state, which has given up the world. This says what the node waits for.
@@ -102,6 +103,7 @@ pub enum ToConnectionGroup {
     Directions(Directions),
     /// A majority of the voters cannot reach this node.
     NodeLost(worldkeep_protocol::NodeId),
+    NodeUnknown(worldkeep_protocol::NodeId),
 }
 
 impl From<Event> for Mail {

@@ -185,6 +185,7 @@ impl Part for ReplicaPart {
             ToReplica::Event(event) => return self.replica.handle(clock.now, event),
             ToReplica::WriterChecksum(..) => {}
             ToReplica::Occupancy(group, occupancy) => self.spread.set_occupancy(group, occupancy),
+            ToReplica::Suspicion(group, suspicion) => self.spread.suspect(group, suspicion),
             ToReplica::NoRoom(reason) => {
                 self.replica.set_time(clock.now);
                 self.replica.give_up_world(reason);

@@ -22,11 +22,11 @@ use lateness::Finding;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use symptoms::{Pings, SAMPLE_PERIOD, Samples, Symptom, Symptoms};
-use verdict::{Verdicts, Word};
+use verdict::{Verdict, Verdicts, Word};
 use worldkeep_cluster::{Peer, Replica, Role, Status, VoterId};
 use worldkeep_schema::{Codec, DecodeError, Moment, Reader};
 use worldkeep_sessions::{
-    DIRECTIONS_PERIOD as PERIOD, Destination, Directions, Occupancy, Survivors,
+    DIRECTIONS_PERIOD as PERIOD, Destination, Directions, Occupancy, Survivors, Suspicion,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -183,6 +183,10 @@ impl Spread {
         }
     }
 
+    pub fn suspect(&mut self, group: u16, suspicion: Suspicion) {
+        self.verdicts.suspect(group, suspicion);
+    }
+
     /// For news that the primary should have by its next period. Its own reports set those periods.
     fn report_soon(&mut self) {
         if !self.directory.is_leading() {
@@ -226,8 +230,7 @@ impl Spread {
             self.report_due = now + PERIOD;
             self.report(now, replica, mail_out);
         }
-        let suspect = self.occupancy.iter().find_map(|it| it.suspect);
-        let ask_at = self.verdicts.ask(now, suspect);
+        let ask_at = self.verdicts.ask(now);
         self.send_words(now, replica, mail_out);
         ask_at
     }
@@ -243,8 +246,12 @@ impl Spread {
     }
 
     fn hear(&mut self, now: Moment, from: Peer, word: Word, mail_out: &mut MailOut) {
-        if let Some(node) = self.verdicts.hear(now, from, word) {
-            let tell = |group| Mail::ConnectionGroup(group, ToConnectionGroup::NodeLost(node));
+        if let Some(verdict) = self.verdicts.hear(now, from, word) {
+            let message = || match verdict {
+                Verdict::Lost(node) => ToConnectionGroup::NodeLost(node),
+                Verdict::Unknown(node) => ToConnectionGroup::NodeUnknown(node),
+            };
+            let tell = |group| Mail::ConnectionGroup(group, message());
             mail_out.extend((0..self.occupancy.len() as u16).map(tell));
         }
     }

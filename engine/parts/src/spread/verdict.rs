@@ -4,18 +4,24 @@
 //! and again, and each of those probes the suspect. The node is *lost* once a majority has had no answer.
 //! A voter says so of one node at a time, so a struggling cluster cannot send all its players around.
 //!
+//! Anyone may ask, about any name. So each suspect is asked about by itself, and one that the voters do not
+//! know costs one round of questions.
+//!
 //! A node that is overloaded or starved answers late, and its clients hear it late too. So it tells the voters
 //! beforehand how late it may be, and they wait that much longer. One that fails in good health is lost as soon as ever.
 //!
 //! A wrong verdict costs a reconnect, and never an answer: the next login fences the last connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use worldkeep_cluster::Peer;
 use worldkeep_protocol::NodeId;
 use worldkeep_schema::{Codec, Moment};
+use worldkeep_sessions::Suspicion;
 
 const ASK_PERIOD: Duration = Duration::from_millis(25);
+/// So many are asked about again in one period. Voters of 0.4.0 never say that a node is unknown.
+const SUSPECTS_MAX: usize = 64;
 const PROBE_GAP_MIN: Duration = Duration::from_millis(20);
 /// A node is lost to a voter once it has answered none of so many probes, in this time and two round
 /// trips. Counting them keeps the voter's own pause from looking like the suspect's.
@@ -46,6 +52,15 @@ pub(super) enum Word {
     Probe,
     /// From a voter, in answer to `Suspect`.
     Lost(NodeId),
+    /// The same, of a node that has not greeted it lately.
+    Unknown(NodeId),
+}
+
+/// What a majority of the voters has said.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Verdict {
+    Lost(NodeId),
+    Unknown(NodeId),
 }
 
 pub(super) fn id_of(node: Peer) -> NodeId {
@@ -59,6 +74,7 @@ pub(super) struct Verdicts {
     /// What this node adds to those, and what it last told.
     lateness: Duration,
     told_lateness: Duration,
+    suspects: BTreeMap<NodeId, Suspect>,
     next_ask: Moment,
     /// Of which node each voter has last said that it is lost, and when.
     answers: BTreeMap<Peer, (NodeId, Moment)>,
@@ -67,6 +83,13 @@ pub(super) struct Verdicts {
     last_lost: Option<(NodeId, Moment)>,
     /// Some may be for this node itself.
     pub outbox: Vec<(Peer, Word)>,
+}
+
+#[derive(Default)]
+struct Suspect {
+    /// The connection groups whose clients wait for word of it.
+    groups: BTreeSet<u16>,
+    unknown_to: BTreeSet<Peer>,
 }
 
 struct Acquaintance {
@@ -108,18 +131,34 @@ impl Verdicts {
         self.outbox.extend(self.voters.iter().map(greet));
     }
 
+    pub fn suspect(&mut self, group: u16, Suspicion { node, is_held }: Suspicion) {
+        let groups = &mut self.suspects.entry(node).or_default().groups;
+        if is_held && groups.is_empty() {
+            self.outbox.extend(questions(&self.voters, node));
+        }
+        match is_held {
+            true => groups.insert(group),
+            false => groups.remove(&group),
+        };
+        if groups.is_empty() {
+            self.suspects.remove(&node);
+        }
+    }
+
     /// Returns when to call it again, if clients here wait for word of any node.
-    pub fn ask(&mut self, now: Moment, suspect: Option<NodeId>) -> Option<Moment> {
-        let word = Word::Suspect(suspect?);
+    pub fn ask(&mut self, now: Moment) -> Option<Moment> {
+        if self.suspects.is_empty() {
+            return None;
+        }
         if now >= self.next_ask {
             self.next_ask = now + ASK_PERIOD;
-            (self.outbox).extend(self.voters.iter().map(|&(voter, _)| (voter, word)));
+            let suspects = self.suspects.keys().take(SUSPECTS_MAX);
+            (self.outbox).extend(suspects.flat_map(|&node| questions(&self.voters, node)));
         }
         Some(self.next_ask)
     }
 
-    /// Returns a node that a majority of the voters has lost.
-    pub fn hear(&mut self, now: Moment, from: Peer, word: Word) -> Option<NodeId> {
+    pub fn hear(&mut self, now: Moment, from: Peer, word: Word) -> Option<Verdict> {
         match word {
             Word::Present(round_trip) => {
                 let acquaintance = Acquaintance {
@@ -135,6 +174,9 @@ impl Verdicts {
                 let round_trip = voter.map_or(Duration::ZERO, |it| it.1);
                 (self.outbox).push((from, Word::Present(round_trip + self.lateness)));
             }
+            Word::Suspect(node) if !self.acquaintances.contains_key(&node) => {
+                self.outbox.push((from, Word::Unknown(node)));
+            }
             Word::Suspect(node) => {
                 if self.probe(now, node) && self.may_call_lost(now, node) {
                     self.outbox.push((from, Word::Lost(node)));
@@ -147,7 +189,13 @@ impl Verdicts {
                         .is_some_and(|&(lost, at)| lost == node && now.since(at) < RECENT)
                 };
                 let agreeing = self.voters.iter().filter(agrees).count();
-                return (2 * agreeing > self.voters.len()).then_some(node);
+                return (2 * agreeing > self.voters.len()).then_some(Verdict::Lost(node));
+            }
+            Word::Unknown(node) => {
+                let unknown_to = &mut self.suspects.get_mut(&node)?.unknown_to;
+                unknown_to.insert(from);
+                return (2 * unknown_to.len() > self.voters.len())
+                    .then_some(Verdict::Unknown(node));
             }
         }
         None
@@ -181,6 +229,10 @@ impl Verdicts {
     }
 }
 
+fn questions(voters: &[(Peer, Duration)], node: NodeId) -> impl Iterator<Item = (Peer, Word)> {
+    (voters.iter()).map(move |&(voter, _)| (voter, Word::Suspect(node)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -198,6 +250,7 @@ mod tests {
         cut_links: Vec<[usize; 2]>,
         one_way: Duration,
         on_their_way: Vec<(Moment, usize, usize, Word)>,
+        words: usize,
     }
 
     fn peer(at: usize) -> Peer {
@@ -216,6 +269,7 @@ mod tests {
                 cut_links: Vec::new(),
                 one_way,
                 on_their_way: Vec::new(),
+                words: 0,
             };
             cluster.run(1500, &[]);
             cluster
@@ -228,6 +282,13 @@ mod tests {
         /// Each pair is a node and the one that its clients ask about. Returns the verdicts, with their times.
         fn run(&mut self, ms: u32, suspicions: &[(usize, usize)]) -> BTreeMap<usize, u32> {
             let mut verdicts = BTreeMap::new();
+            let tell = |nodes: &mut [Verdicts], is_held| {
+                for &(asker, suspect) in suspicions {
+                    let node = id_of(peer(suspect));
+                    nodes[asker].suspect(0, Suspicion { node, is_held });
+                }
+            };
+            tell(&mut self.nodes, true);
             for passed in 0..ms {
                 self.now = self.now + MS;
                 let now = self.now;
@@ -237,17 +298,27 @@ mod tests {
                         let voters = (0..3).map(|it| (peer(it), 2 * self.one_way));
                         node.greet(now, voters.collect());
                     }
-                    let suspect = suspicions.iter().find(|it| it.0 == at).map(|it| it.1);
-                    node.ask(now, suspect.map(|it| id_of(peer(it))));
+                    node.ask(now);
                     let arrived =
                         (self.on_their_way).extract_if(.., |it| it.0 <= now && it.2 == at);
                     for (_, from, _, word) in Vec::from_iter(arrived) {
-                        if let Some(lost) = node.hear(now, peer(from), word) {
-                            let lost = (0..6).find(|&it| id_of(peer(it)) == lost).unwrap();
-                            verdicts.entry(lost).or_insert(passed);
+                        match node.hear(now, peer(from), word) {
+                            Some(Verdict::Lost(lost)) => {
+                                let lost = (0..6).find(|&it| id_of(peer(it)) == lost).unwrap();
+                                verdicts.entry(lost).or_insert(passed);
+                            }
+                            Some(Verdict::Unknown(unknown)) => node.suspect(
+                                0,
+                                Suspicion {
+                                    node: unknown,
+                                    is_held: false,
+                                },
+                            ),
+                            None => {}
                         }
                     }
                     for (to, word) in node.outbox.drain(..) {
+                        self.words += 1;
                         let to = (0..6).find(|&it| peer(it) == to).unwrap();
                         if !self.cut_links.contains(&[at.min(to), at.max(to)]) {
                             self.on_their_way.push((now + self.one_way, at, to, word));
@@ -255,6 +326,7 @@ mod tests {
                     }
                 }
             }
+            tell(&mut self.nodes, false);
             verdicts
         }
     }
@@ -322,6 +394,17 @@ mod tests {
         let mut cluster = Cluster::new(MS);
         (4..6).for_each(|node| cluster.pause(node, 5000));
         assert_eq!(cluster.run(1500, &[(ASKER, 4), (1, 5)]).len(), 1);
+    }
+
+    #[test]
+    fn questions_about_other_nodes_hold_up_no_verdict_and_made_up_ones_soon_end() {
+        let mut cluster = Cluster::new(MS);
+        cluster.pause(4, 1000);
+        // All the real nodes, and a thousand that are made up.
+        let suspicions = Vec::from_iter((0..1006).map(|suspect| (ASKER, suspect)));
+        let verdicts = cluster.run(1000, &suspicions);
+        assert!(verdicts.len() == 1 && verdicts[&4] < 160, "{verdicts:?}");
+        assert!(cluster.words < 9000, "{}", cluster.words);
     }
 
     #[test]

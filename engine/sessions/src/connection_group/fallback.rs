@@ -8,7 +8,7 @@
 //! traffic, so only a client that gets frames all the time anyway is promised them.
 
 use super::moves::{Destination, MoveArrival, drained};
-use super::{ConnectionGroup, Phase};
+use super::{ConnectionGroup, ConnectionSlot, Phase};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +41,13 @@ pub struct Survivors {
     pub nodes: Arc<[Destination]>,
 }
 
+/// Whether any client of a group now waits to hear if this node is lost.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Suspicion {
+    pub node: NodeId,
+    pub is_held: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Fallbacks {
     survivors: Option<Survivors>,
@@ -50,6 +57,8 @@ pub(super) struct Fallbacks {
     edition: u32,
     /// The connections that wait to hear whether a node is lost.
     waiting: BTreeMap<NodeId, BTreeSet<u32>>,
+    /// The nodes that have entered or left `waiting` since the last poll.
+    changed: BTreeSet<NodeId>,
     verdict: Option<(NodeId, Moment)>,
 }
 
@@ -90,10 +99,18 @@ impl Fallbacks {
         (self.survivors, self.edition) = (Some(survivors), self.edition.wrapping_add(1));
     }
 
-    /// The node that the most clients are asking about.
-    pub fn suspect(&self) -> Option<NodeId> {
-        let most = self.waiting.iter().max_by_key(|(_, slots)| slots.len());
-        most.map(|(node, _)| *node)
+    #[inline]
+    pub fn take_suspicions(&mut self, suspicions: &mut Vec<Suspicion>) {
+        while let Some(node) = self.changed.pop_first() {
+            let is_held = self.waiting.contains_key(&node);
+            suspicions.push(Suspicion { node, is_held });
+        }
+    }
+
+    fn take_waiting(&mut self, node: NodeId) -> BTreeSet<u32> {
+        let slots = self.waiting.remove(&node);
+        self.changed.extend(slots.is_some().then_some(node));
+        slots.unwrap_or_default()
     }
 
     /// Once a sweep, for a live client that has had no frame for so long. Returns what it has yet to be told.
@@ -147,7 +164,7 @@ impl Fallbacks {
             && slots.remove(&slot)
             && slots.is_empty()
         {
-            self.waiting.remove(&node);
+            self.take_waiting(node);
         }
     }
 }
@@ -179,7 +196,9 @@ impl ConnectionGroup {
             }
             _ => {
                 connection.vigil.awaits = Some(node);
-                (self.fallbacks.waiting.entry(node).or_default()).insert(slot);
+                let slots = self.fallbacks.waiting.entry(node).or_default();
+                (self.fallbacks.changed).extend(slots.is_empty().then_some(node));
+                slots.insert(slot);
             }
         }
         Ok(())
@@ -188,9 +207,17 @@ impl ConnectionGroup {
     /// A majority of the voters cannot reach that node.
     pub fn node_is_lost(&mut self, now: Moment, node: NodeId) {
         self.fallbacks.verdict = Some((node, now));
-        for slot in self.fallbacks.waiting.remove(&node).unwrap_or_default() {
+        for slot in self.fallbacks.take_waiting(node) {
             self.connections[slot as usize].vigil.awaits = None;
             self.take_in(now, slot);
+        }
+    }
+
+    /// A majority of the voters knows no such node, so no verdict can come.
+    pub fn node_is_unknown(&mut self, node: NodeId) {
+        for slot in self.fallbacks.take_waiting(node) {
+            let reason = CloseReason::Unavailable("the voters know no such node".into());
+            self.close(ConnectionSlot(slot), reason);
         }
     }
 

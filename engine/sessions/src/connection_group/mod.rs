@@ -27,7 +27,7 @@ mod votes;
 mod world_time;
 mod write;
 
-pub use fallback::Survivors;
+pub use fallback::{Survivors, Suspicion};
 pub use moves::{DIRECTIONS_PERIOD, Destination, Directions, Occupancy};
 pub use pacer::LinkReport;
 pub use shared_bytes::SharedFrame;
@@ -124,6 +124,7 @@ pub struct GroupOutput {
     pub inputs: Vec<Bytes>,
     pub to_committed: Vec<FromConnection>,
     pub traces: Vec<TraceStep>,
+    pub suspicions: Vec<Suspicion>,
 }
 
 /// Counts are totals since the start.
@@ -371,6 +372,7 @@ impl ConnectionGroup {
         let sweep_at = self.sweep(now);
         self.uplink.take_inputs(&mut output.inputs);
         output.to_committed.append(&mut self.to_committed);
+        self.fallbacks.take_suspicions(&mut output.suspicions);
         self.advance_traces(now, &mut output.traces);
         let has_work = !self.closing.is_empty()
             || !self.thinned.is_empty()

@@ -10,7 +10,7 @@ use super::{ConnectionGroup, Phase, Survivors};
 use crate::messages::Intent;
 use std::sync::Arc;
 use std::time::Duration;
-use worldkeep_protocol::{CloseReason, Move, MoveRequest, NodeId, ServerMessage};
+use worldkeep_protocol::{CloseReason, Move, MoveRequest, ServerMessage};
 use worldkeep_schema::{Codec, Moment};
 
 /// A node gives its groups new [`Directions`] this often.
@@ -64,8 +64,6 @@ pub struct Occupancy {
     pub is_draining: bool,
     /// Whether it has lately refused a call for lack of room.
     pub is_refusing: bool,
-    /// A node of which clients here wait to hear whether it is lost.
-    pub suspect: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -235,7 +233,6 @@ impl ConnectionGroup {
         Occupancy {
             is_refusing: refused_at > Moment(0)
                 && self.moves.credited_at < refused_at + DIRECTIONS_PERIOD,
-            suspect: self.fallbacks.suspect(),
             ..self.moves.occupancy
         }
     }

@@ -130,7 +130,7 @@ fn a_client_is_taken_only_once_its_own_node_is_lost() {
     let [lost, stalled] = [NodeId(2), NodeId(3)];
     let [first, gone, hasty, other, own] =
         [lost, lost, lost, stalled, OWN].map(|node| ask_about(&mut rig, node));
-    assert_eq!(rig.group.occupancy().suspect, Some(lost));
+    assert_eq!(rig.suspects, [lost, stalled].into());
     rig.hang_up(gone);
     rig.send(hasty, &ClientMessage::Hello(hello(3, &[])));
     rig.run_ms(500);
@@ -151,7 +151,20 @@ fn a_client_is_taken_only_once_its_own_node_is_lost() {
     assert!(!is_accepted(&rig, much_later));
     rig.hang_up(other);
     rig.hang_up(much_later);
-    assert_eq!(rig.group.occupancy().suspect, None);
+    rig.run_ms(1);
+    assert!(rig.suspects.is_empty());
+}
+
+#[test]
+fn a_question_about_a_node_that_the_voters_do_not_know_is_refused() {
+    let mut rig = Rig::new(Config::default());
+    name_survivors(&mut rig, &[]);
+    let [real, made_up] = [NodeId(2), NodeId(3)];
+    let [player, stranger] = [real, made_up].map(|node| ask_about(&mut rig, node));
+    rig.group.node_is_unknown(made_up);
+    rig.run_ms(1);
+    assert!(rig.wire(stranger).closed && !rig.wire(player).closed);
+    assert_eq!(rig.suspects, [real].into());
 }
 
 fn longest_gap(rig: &mut Rig, peer: Peer, frames: std::ops::Range<usize>) -> Duration {

@@ -26,6 +26,8 @@ pub struct Rig {
     pub unapplied: Option<Vec<u8>>,
     /// The size of each piece of inputs that the connection group has passed on.
     pub pieces: Vec<usize>,
+    /// The nodes that the connection group wants the voters asked about.
+    pub suspects: std::collections::BTreeSet<NodeId>,
 }
 
 /// One connection, as its client sees it. Numbered apart from ids, which are reused.
@@ -164,6 +166,7 @@ impl Rig {
             has_primary: true,
             unapplied: None,
             pieces: Vec::new(),
+            suspects: Default::default(),
         };
         rig.committed.load(WORLD, World::new());
         rig.committed.set_serving(true);
@@ -314,6 +317,12 @@ impl Rig {
         let (mut from_group, mut from_committed) =
             (GroupOutput::default(), CommittedOutput::default());
         self.group.poll(now, &mut from_group);
+        for suspicion in from_group.suspicions {
+            match suspicion.is_held {
+                true => self.suspects.insert(suspicion.node),
+                false => self.suspects.remove(&suspicion.node),
+            };
+        }
         for message in from_group.to_committed {
             self.committed.handle(now, message);
         }
