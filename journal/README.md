@@ -207,6 +207,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [A trial of the guides by a model that had not seen the project](a-newcomer-tries-0.4.0.md)
 - [Auditing every client, with bots that stay cheap](emberfall-audit-and-bots.md)
 - [The manual against the code](manual-against-the-code.md)
+- [Where the documents of 0.4.0 contradicted each other](contradictions-of-0.4.0.md)
 - [What we assume of libraries and the kernel](what-we-rely-on.md)
 - [Where the tests' time went](test-time.md)
 - [Names, and files that can be read alone](names.md)
