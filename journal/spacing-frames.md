@@ -80,13 +80,15 @@ After [the mend of the verdict](bugs/a-late-node-is-called-lost.md) and a limit 
 A model that tested the change found that [blocked datagrams now disconnected a spaced client](bugs/blocked-datagrams-drop-a-spaced-client.md). **All figures above are from before that mend.**
 It changes none of the model's runs that dropped nobody into one that does. Those that already failed became worse, and the next section has them as they are now.
 
-It also found that a route which grows longer passes for a queue, until the old least round trip is forgotten after 30 to 60 s. A step from 5 to 40 ms each way gave a p99 of 174 ms, where 0.4.0 had about 100. One to 100 ms gave 525 against 210. That is open.
-Taking a steady delay for the new least would end it. But a shared queue that spacing holds steady looks the same, and each such step would bring it nearer to 200 ms. There was no time to try it.
+It also found that a route which grows longer passes for a queue, until the old least round trip is forgotten after 30 to 60 s. A step from 5 to 40 ms each way gave a p99 of 174 ms, where 0.4.0 had about 100. One to 100 ms gave 525 against 210.
+Taking a steady delay for the new least would end it. But a shared queue that spacing holds steady looks the same, and each such step would bring it nearer to 200 ms. [The mend](bugs/a-longer-route-passes-for-a-queue.md) tries that gradually, and takes it back.
 
 ## What stands in the way
 
 - **A sudden fall to under half.** The queue passes 200 ms in about a tenth of a second, before any answer can come. In the model, a fall at once to 18 packets still drops 34 to 88 players of 100, and one to 12 drops nearly all.
   A client would have to count a datagram behind a gap as a sign of life. That changes what three SDKs take for a dead WebSocket, and was not tried.
+- **Twelve packets are the edge of what works.** The table's cells are of one seed. On three others, a gradual fall to 12 dropped nobody once, and about 70 twice. With the longest gap a player still takes about 9.5 packets.
+  Going to a gap of 280 ms at a queue of 110 ms, in place of 165, saved all in four seeds of five. But a longer route with jitter then had a p99 of 350 ms in place of 212, so we left it. A quicker rise saved three seeds of five.
 - **More changes than the link carries.** Spacing saves only headers. Past that, the streams go to TCP, whose timeouts drop 78 to 90 of 100. Datagrams would need a window of their own, with the rest kept in the outbox.
 - **A queue of only 30 ms that passes 12 packets** drops 72. It overflows before it shows much delay, and each loss brings reports.
 - **Players who never had datagrams** are not spaced.

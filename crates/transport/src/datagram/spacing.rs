@@ -37,6 +37,45 @@ const LOSS_MIN: f32 = 0.01;
 /// After so long without a sample, the gap halves each second.
 const FRESH_FOR: f32 = 2000.0;
 
+/// A delay that has not risen for so long begins to be excused.
+const STEADY_FOR: f32 = 500.0;
+/// All of it is excused after this much more.
+const EXCUSED_IN: f32 = 2000.0;
+/// After a wrong excuse, none is made for this long.
+const REST: f32 = 20_000.0;
+
+/// Tells a route that has grown longer from a queue that spacing holds steady. Only the queue grows when frames
+/// come closer together. So a steady delay is excused bit by bit, and no longer once it has risen.
+#[derive(Default)]
+struct Detour {
+    level: f32,
+    steady_for: f32,
+    excused: f32,
+    rest: f32,
+}
+
+impl Detour {
+    /// Returns how much of the delay is no queue.
+    fn follow(&mut self, span: f32, delay: f32, margin: f32) -> f32 {
+        self.rest = (self.rest - span).max(0.0);
+        if delay > self.level + margin {
+            if std::mem::take(&mut self.excused) > 0.0 {
+                self.rest = REST;
+            }
+            (self.level, self.steady_for) = (delay, 0.0);
+        } else if delay < self.level - margin {
+            (self.level, self.steady_for) = (delay, 0.0);
+        } else if self.level > QUEUE_IGNORED {
+            self.steady_for += span;
+            if self.steady_for > STEADY_FOR && self.rest <= 0.0 {
+                self.excused += self.level * span / EXCUSED_IN;
+            }
+        }
+        self.excused = self.excused.min(self.level);
+        self.excused
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Spacing {
     /// The gap for a queue that stands, and for one that only the last sample shows.
@@ -44,6 +83,7 @@ pub(crate) struct Spacing {
     passing: f32,
     /// The last three samples, newest first. Each packet left after the sample before it was known.
     queues: [f32; 3],
+    detour: Detour,
     jitter: f32,
     loss: f32,
     /// For how long the node itself stood still before the next sample.
@@ -74,21 +114,25 @@ impl Spacing {
             self.counted_at = now;
         }
         self.queues[0] = (ms(queue) - std::mem::take(&mut self.stall)).max(0.0);
+        let span = ms(now.since(std::mem::replace(&mut self.heard_at, now)));
+        let margin = RISE_MIN + 2.0 * self.jitter;
+        let excused = self
+            .detour
+            .follow(span, self.queues[0].min(self.queues[1]), margin);
         let [last, second, third] = self.queues;
         let standing = (last.min(second).min(third)).max(last.min(second) - DOUBT_OF_TWO);
         let noise = JITTERS * self.jitter;
-        let mut wanted = gap_for(standing);
+        let mut wanted = gap_for(standing - excused);
         if standing > RISE_MIN + self.jitter {
             wanted = wanted.max(GAP_FOR_LOSS * (self.loss - LOSS_IGNORED));
         }
-        let span = ms(now.since(std::mem::replace(&mut self.heard_at, now)));
         let time = if wanted > self.lasting {
             RISES_IN
         } else {
             FALLS_IN
         };
         self.lasting += (wanted.min(GAP_MAX) - self.lasting) * span / (span + time);
-        self.passing = gap_for(last - noise);
+        self.passing = gap_for(last - excused - noise);
         self.is_in_doubt = last > RISE_MIN + noise && last > 2.0 * third;
         // One long queue must not pass for jitter.
         let step = (last - second).abs().min(2.0 * self.jitter + RISE_MIN);

@@ -97,14 +97,40 @@ fn the_websocket_takes_over_in_time_from_datagrams_that_are_spaced() {
 }
 
 #[test]
-#[should_panic(expected = "a longer route passes for a queue")]
 fn a_route_that_grows_longer_spaces_no_frames_for_long() {
+    for (detour_ms, wait_max_ms) in [(35, 70), (95, 140)] {
+        let link = Link { detour_ms, ..WIDE };
+        let wait = Crowd::play(link, 1).wait_ms(SPELL_MS.start + 5000..SPELL_MS.end, 99);
+        assert!(
+            wait < wait_max_ms,
+            "a longer route passes for a queue: {wait} ms"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "a longer route passes for a queue")]
+fn a_longer_route_with_jitter_spaces_no_frames_for_long() {
     let link = Link {
-        detour_ms: 35,
+        detour_ms: 60,
+        jitter_ms: 30,
         ..WIDE
     };
     let wait = Crowd::play(link, 1).wait_ms(SPELL_MS.start + 5000..SPELL_MS.end, 99);
-    assert!(wait < 70, "a longer route passes for a queue: {wait} ms");
+    assert!(wait < 130, "a longer route passes for a queue: {wait} ms");
+}
+
+#[test]
+#[should_panic(expected = "players are dropped")]
+fn a_link_that_slowly_falls_to_a_quarter_of_the_packets_never_drops_players() {
+    let link = Link {
+        packets: 12.0,
+        ..WIDE
+    };
+    for seed in 11..16 {
+        let dropped = Crowd::play(link, seed).silent_for(SILENCE_MAX_MS);
+        assert!(dropped == 0, "{dropped} players are dropped");
+    }
 }
 
 #[test]
