@@ -97,7 +97,7 @@ pub struct Recovered {
     /// Synced data that could not be read, one sentence a finding. Pruning through the log's end
     /// deletes the files.
     pub damage: Vec<String>,
-    /// The last [`Job::Mark`].
+    /// The last [`Job::Mark`], unless another has been put beside it.
     pub mark: Option<WorldMark>,
     /// Whether a later checkpoint than `checkpoint` is there, and was of no use.
     pub has_unread_checkpoint: bool,
@@ -220,6 +220,13 @@ pub enum Job {
 }
 
 impl Job {
+    pub(crate) fn is_retry(&self) -> bool {
+        matches!(
+            self,
+            Job::Upkeep(Upkeep(Chore::ForLog(LogChore::RetryWrite)))
+        )
+    }
+
     /// The lane that must perform this job.
     pub fn lane(&self) -> Lane {
         match self {

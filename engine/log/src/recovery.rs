@@ -9,10 +9,10 @@ use bytes::Bytes;
 
 use crate::checkpoint::{self, Saved};
 use crate::checks::Worlds;
-use crate::disk::{BULK_SYNC_BYTES, Directory};
+use crate::disk::Directory;
 use crate::index::EntryIndex;
 use crate::job::SegmentExtent;
-use crate::log::{Active, Content};
+use crate::log::{Active, Content, Opening, Place};
 use crate::reread::KeptNote;
 use crate::scan::SegmentScan;
 use crate::{
@@ -39,6 +39,16 @@ pub(crate) fn recover<D: Disk>(
         scan.read_segment(&directory, number, &mut worlds)?;
     }
     scan.finish(&directory, &mut worlds);
+    let mut kept_note = KeptNote::find(&directory)?;
+    if scan.segments.is_empty()
+        && (kept_note.is_some()
+            || scan.unused.iter().any(|number| *number > 1)
+            || directory.list()?.iter().any(|it| it == synced_end::NAME)
+            || world_mark::exists(&directory)?
+            || !directory.numbered(checkpoint::PREFIX)?.is_empty())
+    {
+        scan.miss_all(&directory);
+    }
     let found = scan.metadata.as_deref().map_or(0, checks.level_of_log);
     if found > checks.level_max {
         let (path, supported) = (directory.0.path(""), checks.level_max);
@@ -62,7 +72,6 @@ pub(crate) fn recover<D: Disk>(
     let mut passed_over = directory.numbered(checkpoint::PREFIX)?;
     passed_over.retain(|index| *index > position.index);
     let reached = reached(&scan, position);
-    let mut kept_note = KeptNote::find(&directory)?;
     // An older program may have replaced the record of the loss.
     if let Some(note) = kept_note.take_if(|_| reached != Position::UNKNOWN) {
         note.delete(&directory)?;
@@ -86,7 +95,19 @@ pub(crate) fn recover<D: Disk>(
     // In a segment of format 1, the program that wrote it would take newer records for damage.
     let follows_format_1 = !scan.segments.is_empty() && scan.tail.prepared_bytes.is_none();
     let goes_on = is_sound && !follows_format_1;
-    let active = active_segment(&directory, config, &scan, goes_on)?;
+    let last = scan.segments.back().map(|start| start.number);
+    let last_if_open = last.filter(|_| goes_on);
+    let stated_bytes = match last_if_open {
+        Some(_) => (scan.tail.prepared_bytes).expect("no log goes on in format 1"),
+        None => config.segment_bytes_min,
+    };
+    let active = Active {
+        number: last_if_open.unwrap_or(scan.next_number()),
+        file: None,
+        used_bytes: last_if_open.map_or(0, |_| scan.tail.used_bytes),
+        prepared_bytes: stated_bytes,
+        stated_bytes,
+    };
     let (index, mut stranded) = split_off_log(scan.current, scan.earlier, position);
     let lost_through = if reached > index.last() {
         reached
@@ -117,15 +138,31 @@ pub(crate) fn recover<D: Disk>(
         stranded: stranded.iter().map(as_piece).collect(),
         torn_bytes: if is_sound { scan.tail.torn_bytes } else { 0 },
         damage,
-        mark,
+        mark: mark.clone(),
         has_unread_checkpoint: !passed_over.is_empty(),
     };
-    let is_new = active.used_bytes == 0;
-    let ended = (scan.segments.back().filter(|_| is_new)).map(|start| SegmentExtent {
-        number: start.number,
+    let ended = last.filter(|_| !goes_on).map(|number| SegmentExtent {
+        number,
         used_bytes: scan.tail.used_bytes,
     });
-    let unsealed = Vec::from_iter(scan.unsealed.into_iter().chain(ended));
+    let unsealed = scan.unsealed.into_iter().chain(ended);
+    let opening = Opening {
+        place: match last_if_open {
+            Some(_) => Place::LastSegment {
+                torn_bytes: scan.tail.torn_bytes,
+                is_overtaken: !is_current,
+            },
+            None => Place::NewSegment {
+                previous_bytes: scan.tail.used_bytes,
+                follows_format_1,
+                is_end_unread: scan.is_in_gap,
+            },
+        },
+        unused: scan.unused,
+        // A damaged log is soon pruned, and stays as it is until then.
+        unsealed: unsealed.filter(|_| !is_log_damaged).collect(),
+        waiting: Vec::new(),
+    };
     let content = Content {
         index,
         stranded,
@@ -133,27 +170,20 @@ pub(crate) fn recover<D: Disk>(
         committed: scan.committed,
         lost_through,
         kept_note,
+        mark,
         segments: scan.segments,
         checkpoint_index: position.index,
     };
-    let mut log = Log::new(directory.clone(), config, content, active);
-    if is_new {
-        log.start_segment(scan.tail.used_bytes);
-        if follows_format_1 {
-            // Its program sees a segment's version only if it can decode all of the first group.
-            log.end_group()?;
-        }
-        log.state_size();
-    } else if !is_current {
-        log.restate_end();
-    }
-    if is_new && scan.is_in_gap {
-        log.keep_note()?;
-    }
-    log.settle(is_log_damaged, scan.synced_end)?;
-    // A damaged log is soon pruned, and stays as it is until then.
-    for extent in unsealed.into_iter().filter(|_| !is_log_damaged) {
-        segment::seal(&directory, extent)?;
+    let mut log = Log::new(
+        directory.clone(),
+        config,
+        content,
+        active,
+        opening,
+        is_log_damaged,
+    );
+    if recovered.damage.is_empty() {
+        log.open()?;
     }
     let saved = Vec::from_iter(older.into_iter().chain(saved));
     Ok(Storage {
@@ -202,45 +232,6 @@ fn split_off_log(
     index.prove_base(checkpoint);
     earlier.retain(|piece| piece.last() != piece.base());
     (index, earlier)
-}
-
-/// The last segment if the log `goes_on` in it, or else a new one.
-fn active_segment<D: Disk>(
-    directory: &Directory<D>,
-    config: Config,
-    scan: &SegmentScan,
-    goes_on: bool,
-) -> Result<Active<D>, Error> {
-    for &number in scan.unused.iter().rev() {
-        directory.remove(&segment::name(number))?;
-    }
-    let last = scan.segments.back().map(|start| start.number);
-    if let Some(number) = last.filter(|_| goes_on) {
-        let (file, used_bytes) = (
-            directory.open(&segment::name(number))?,
-            scan.tail.used_bytes,
-        );
-        // What is left of a torn group must not mix with the next one.
-        file.fill_with_zeros(
-            used_bytes..used_bytes + scan.tail.torn_bytes,
-            BULK_SYNC_BYTES,
-        )?;
-        return Ok(Active {
-            number,
-            used_bytes,
-            prepared_bytes: file.size()?,
-            stated_bytes: (scan.tail.prepared_bytes).expect("no log goes on in format 1"),
-            file,
-        });
-    }
-    let (number, prepared_bytes) = (last.unwrap_or(0) + 1, config.segment_bytes_min);
-    Ok(Active {
-        number,
-        file: segment::prepare(directory, number, prepared_bytes)?,
-        used_bytes: 0,
-        prepared_bytes,
-        stated_bytes: prepared_bytes,
-    })
 }
 
 /// After a failed sync, Linux keeps the data in its cache and marks it as written. It would be read

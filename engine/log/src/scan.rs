@@ -157,6 +157,22 @@ impl SegmentScan {
         self.tail = Tail::default();
     }
 
+    /// The number for a new segment. None that is missing has had it, so that one can be put back.
+    pub fn next_number(&self) -> u64 {
+        let last = self.segments.back().map_or(0, |start| start.number);
+        let noted = self.synced_end.map_or(0, |end| end.number);
+        noted.max(last + u64::from(self.tail.is_sealed)) + 1
+    }
+
+    /// For a directory with no segment, whose other files show that it has had one.
+    pub fn miss_all<D: Disk>(&mut self, directory: &Directory<D>) {
+        self.found(format!(
+            "the log in {} is missing or blank",
+            directory.0.path("")
+        ));
+        self.is_in_gap = true;
+    }
+
     /// Looks for signs that the log went on after the last whole group.
     pub fn finish<D: Disk>(&mut self, directory: &Directory<D>, worlds: &mut Worlds) {
         let Some(last) = self.segments.back().map(|start| start.number) else {

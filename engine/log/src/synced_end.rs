@@ -50,8 +50,4 @@ impl<D: Disk> SyncedEnd<D> {
             result => result,
         }
     }
-
-    pub fn sync(&self) -> Result<(), Error> {
-        self.0.as_ref().map_or(Ok(()), File::sync)
-    }
 }

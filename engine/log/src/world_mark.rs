@@ -6,13 +6,18 @@
 use bytes::Bytes;
 
 use crate::disk::Directory;
-use crate::{Disk, Error, WorldMark, checkpoint, segment};
+use crate::{Disk, Error, WorldMark};
 
 const PREFIX: &str = "world-";
 
-fn file_name<D: Disk>(directory: &Directory<D>) -> Result<Option<String>, Error> {
-    let names = directory.list()?.into_iter();
-    Ok(names.filter(|name| is_mark(name)).min())
+fn file_names<D: Disk>(directory: &Directory<D>) -> Result<Vec<String>, Error> {
+    let mut names = directory.list()?;
+    names.retain(|name| is_mark(name));
+    Ok(names)
+}
+
+pub(crate) fn exists<D: Disk>(directory: &Directory<D>) -> Result<bool, Error> {
+    Ok(!file_names(directory)?.is_empty())
 }
 
 fn is_mark(name: &str) -> bool {
@@ -20,16 +25,11 @@ fn is_mark(name: &str) -> bool {
     name.strip_prefix(PREFIX).is_some_and(is_id)
 }
 
-/// Deletes a mark that is all that is left of its world.
+/// Two marks, as a snapshot leaves that is copied over a directory, say no more than none.
 pub(crate) fn read<D: Disk>(directory: &Directory<D>) -> Result<Option<WorldMark>, Error> {
-    let Some(name) = file_name(directory)? else {
+    let Ok([name]) = <[String; 1]>::try_from(file_names(directory)?) else {
         return Ok(None);
     };
-    if directory.numbered(segment::PREFIX)?.is_empty()
-        && directory.numbered(checkpoint::PREFIX)?.is_empty()
-    {
-        return directory.remove(&name).map(|()| None);
-    }
     let read_detail = || {
         let file = directory.open(&name).ok()?;
         let content = file.read(0, file.size().ok()?).ok()?;
@@ -48,8 +48,8 @@ pub(crate) fn read<D: Disk>(directory: &Directory<D>) -> Result<Option<WorldMark
 pub(crate) fn write<D: Disk>(directory: &Directory<D>, mark: &WorldMark) -> Result<(), Error> {
     let name = format!("{PREFIX}{:032x}", u128::from_be_bytes(mark.world));
     let write = || {
-        if let Some(earlier) = file_name(directory)?.filter(|earlier| *earlier != name) {
-            directory.rename(&earlier, &name)?;
+        for earlier in file_names(directory)?.iter().filter(|it| **it != name) {
+            directory.rename(earlier, &name)?;
         }
         let file = directory.create(&name)?;
         directory.sync()?;

@@ -130,12 +130,10 @@ impl Voter {
         self.uploads.expire(cx);
         // The next checkpoint would have the log pruned up to the newest.
         let newest = self.checkpoints.position().unwrap_or_default().index;
-        self.checkpoints.advance(
-            cx,
-            &self.store,
-            &mut self.gate,
-            self.uploads.is_busy() || self.feed.needs(newest),
-        );
+        if !self.store.hides_its_world() {
+            let is_needed = self.uploads.is_busy() || self.feed.needs(newest);
+            (self.checkpoints).advance(cx, &self.store, &mut self.gate, is_needed);
+        }
         if cx.tick(&mut self.next_space_check, cx.tuning.space_check_period()) {
             cx.disk(Job::CheckSpace);
             cx.disk(Job::TellFreeBytes);

@@ -80,6 +80,8 @@ pub(super) struct VoterStore {
     was_opened_with_damage: bool,
     marked_world: Option<WorldId>,
     hidden_world: Option<HiddenWorld>,
+    /// Changes that wait until the world is no longer hidden.
+    held_changes: Vec<Job>,
     /// Pruning that waits while the disk [is in doubt](Self::is_in_doubt).
     prune_due: Option<u64>,
     latest: SyncTicket,
@@ -132,7 +134,8 @@ impl VoterStore {
             is_loss_covered: false,
             was_opened_with_damage: !disk.damage.is_empty(),
             marked_world: None,
-            // Nothing is marked until all files have had their say.
+            held_changes: Vec::new(),
+            // Nothing is written until all files have had their say.
             hidden_world: Some(HiddenWorld::Unknown),
             prune_due: None,
             newcomers: Newcomers::default(),
@@ -173,7 +176,7 @@ impl VoterStore {
         if let Some(reread) = &disk.reread {
             store.take_back(cx, reread)?;
         }
-        store.compare_mark(cx, disk);
+        store.compare_mark(cx, disk, is_listed_as_copy);
         store.adopt_term(cx, disk.last().term);
         // Format 1 recorded no runs, so the voters' next ones would pass for those of newcomers.
         if store.incarnations() == Incarnations::default()
@@ -234,7 +237,10 @@ impl VoterStore {
     }
 
     fn change(&mut self, cx: &mut Context, job: Job) -> SyncTicket {
-        cx.disk(job);
+        match self.hidden_world {
+            Some(_) => self.held_changes.push(job),
+            None => cx.disk(job),
+        }
         self.latest.0 += 1;
         self.latest
     }

@@ -43,3 +43,4 @@ mod two_histories;
 mod two_voters;
 mod upgrades;
 mod voters;
+mod world_marks;

@@ -10,7 +10,7 @@ use crate::harness::{Cluster, FIRST_EDGE, Name, member, ms, tiny};
 use crate::losses::assert_waits_for_operator;
 use crate::read_errors::start_blind;
 
-const NEW: WorldId = WorldId([2; 16]);
+pub const NEW: WorldId = WorldId([2; 16]);
 
 pub fn order(cluster: &Cluster, world: WorldId, voters: &[Name]) -> Command {
     Command::Promote {
@@ -22,7 +22,7 @@ pub fn order(cluster: &Cluster, world: WorldId, voters: &[Name]) -> Command {
 
 /// The first of `voters` is given the command.
 #[track_caller]
-fn promote(cluster: &mut Cluster, world: WorldId, voters: &[Name]) {
+pub fn promote(cluster: &mut Cluster, world: WorldId, voters: &[Name]) {
     cluster.run(ms(2_100));
     let kept = cluster.process(voters[0]).app.committed.unwrap().records;
     cluster.referee.accept_loss_after(kept);
@@ -454,7 +454,7 @@ fn kill_before_its_first_checkpoint(cluster: &mut Cluster, name: Name) {
     remove_later_checkpoints(cluster, name);
 }
 
-fn remove_later_checkpoints(cluster: &mut Cluster, name: Name) {
+pub fn remove_later_checkpoints(cluster: &mut Cluster, name: Name) {
     let disk = cluster.machine(name).disk.clone();
     let mut checkpoints = disk.list().unwrap();
     checkpoints.retain(|it| it.starts_with("checkpoint-"));
@@ -500,95 +500,6 @@ fn a_promoted_voter_knows_its_world_even_before_its_first_checkpoint() {
     let mut cluster = promoted_alone(23);
     kill_before_its_first_checkpoint(&mut cluster, 5);
     assert_old_world_stays_stopped(cluster);
-}
-
-/// Copy 5 was promoted alone and has confirmed a call. It is down, and the old voters serve again.
-fn beside_the_old_world() -> Cluster {
-    let mut cluster = with_copies(24, Default::default(), &[1, 2, 3]);
-    cluster.run(ms(100));
-    lose_region(&mut cluster);
-    let old_referee = cluster.referee.clone();
-    promote(&mut cluster, NEW, &[5]);
-    cluster.settle();
-    cluster.round_trip(5);
-    COPIES.into_iter().for_each(|name| cluster.kill(name));
-    let new_referee = std::mem::replace(&mut cluster.referee, old_referee);
-    cluster.referees.insert(NEW, new_referee);
-    (1..=3).for_each(|voter| cluster.start(voter));
-    cluster.run(ms(10_000));
-    cluster
-}
-
-/// The referee requires every record of the new world.
-fn assert_world_is_kept(mut cluster: Cluster) {
-    (1..=3).for_each(|voter| cluster.machine(voter).may_stop = true);
-    cluster.start(5);
-    let world = cluster.status(5).world;
-    assert_eq!(world, Some(NEW), "its own world is erased");
-    assert_stop(&mut cluster, &[1, 2, 3]);
-    cluster.referee = cluster.referees.remove(&NEW).unwrap();
-    cluster.settle();
-    cluster.round_trip(5);
-}
-
-#[test]
-fn a_promoted_voter_that_can_read_nothing_at_one_start_keeps_its_world() {
-    let mut cluster = beside_the_old_world();
-    start_blind(&mut cluster, 5);
-    assert_world_is_kept(cluster);
-}
-
-#[test]
-fn a_promoted_voter_keeps_its_world_whichever_files_it_cannot_read() {
-    assert_world_is_kept_whichever_files_are_unreadable(|_| {});
-}
-
-#[test]
-fn a_promoted_disk_of_an_earlier_release_keeps_its_world_whichever_files_it_cannot_read() {
-    assert_world_is_kept_whichever_files_are_unreadable(remove_mark);
-}
-
-/// Leaves voter 5's disk as release 0.4.0 would.
-fn remove_mark(cluster: &mut Cluster) {
-    let disk = &cluster.machine(5).disk;
-    disk.remove(&format!("world-{}", "02".repeat(16))).unwrap();
-}
-
-fn assert_world_is_kept_whichever_files_are_unreadable(prepare: impl Fn(&mut Cluster)) {
-    for has_new_checkpoint in [false, true] {
-        let mut chosen = 1;
-        loop {
-            let mut cluster = beside_the_old_world();
-            prepare(&mut cluster);
-            if !has_new_checkpoint {
-                remove_later_checkpoints(&mut cluster, 5);
-            }
-            let disk = cluster.machine(5).disk.clone();
-            let names = disk.list().unwrap();
-            if chosen >> names.len() > 0 {
-                break;
-            }
-            for (_, name) in (names.iter().enumerate()).filter(|(bit, _)| chosen >> bit & 1 == 1) {
-                println!("files {chosen:b}: {name} cannot be read");
-                disk.make_unreadable(name, 0);
-            }
-            (1..=3).for_each(|voter| cluster.machine(voter).may_stop = true);
-            cluster.start(5);
-            disk.heal_reads();
-            cluster.run(ms(4_000));
-            cluster.kill(5);
-            assert_world_is_kept(cluster);
-            chosen += 1;
-        }
-    }
-}
-
-#[test]
-fn a_disk_of_an_earlier_release_that_can_read_nothing_takes_no_world() {
-    let mut cluster = beside_the_old_world();
-    remove_mark(&mut cluster);
-    start_blind(&mut cluster, 5);
-    assert_world_is_kept(cluster);
 }
 
 #[test]

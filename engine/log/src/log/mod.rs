@@ -4,6 +4,7 @@
 //! `fdatasync`. Creating and deleting files is left to the background lane, and never waited for:
 //! while the next segment is not ready, the current one grows.
 
+mod opening;
 mod read;
 
 use std::collections::{VecDeque, vec_deque};
@@ -21,6 +22,8 @@ use crate::{
     Config, Disk, Done, Entry, Error, Job, Output, Position, Upkeep, WorldMark, world_mark,
 };
 
+pub(crate) use opening::{Opening, Place};
+
 /// A group this large is written even if nobody has asked for a sync, and its buffer is not kept.
 const GROUP_BYTES_KEPT: usize = 4 << 20;
 
@@ -32,12 +35,14 @@ pub struct Log<D: Disk> {
     pub(crate) extents: Extents,
     pub(crate) pace: Pace,
     active: Active<D>,
+    opening: Option<Opening>,
     synced_end: SyncedEnd<D>,
     next: NextSegment,
     /// The group being gathered, with room for its header. Empty if nothing has changed.
     group: Vec<u8>,
     waiting_syncs: Vec<u64>,
-    waiting_mark: Option<WorldMark>,
+    /// The directory lacks [`Content::mark`].
+    owes_mark: bool,
     /// The disk is too full to take `group`.
     stalled: bool,
     /// Where the log ends without the group that is being staged.
@@ -58,7 +63,8 @@ pub(crate) struct Content {
     pub committed: Option<Position>,
     pub lost_through: Position,
     pub kept_note: Option<KeptNote>,
-    /// Oldest first. The last is the active one.
+    pub mark: Option<WorldMark>,
+    /// Oldest first. The last is the active one, once the log is open.
     pub segments: VecDeque<SegmentStart>,
     pub checkpoint_index: u64,
 }
@@ -86,11 +92,18 @@ impl SegmentStart {
 /// The segment that is being written.
 pub(crate) struct Active<D: Disk> {
     pub number: u64,
-    pub file: File<D>,
+    /// Set once the log is [open](opening).
+    pub file: Option<File<D>>,
     pub used_bytes: u64,
     pub prepared_bytes: u64,
     /// The size that its records state. The file may have grown since.
     pub stated_bytes: u64,
+}
+
+impl<D: Disk> Active<D> {
+    fn file(&self) -> &File<D> {
+        self.file.as_ref().expect("the log is open")
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -101,13 +114,22 @@ enum NextSegment {
 }
 
 impl<D: Disk> Log<D> {
+    /// Damage that the start has found is not reported a second time.
     pub(crate) fn new(
         directory: Directory<D>,
         config: Config,
         content: Content,
         active: Active<D>,
+        opening: Opening,
+        has_found_damage: bool,
     ) -> Self {
         Log {
+            unwanted: if has_found_damage {
+                active.number - 1
+            } else {
+                0
+            },
+            opening: Some(opening),
             directory,
             config,
             last_synced: content.index.last(),
@@ -119,11 +141,10 @@ impl<D: Disk> Log<D> {
             next: NextSegment::NotAsked,
             group: Vec::new(),
             waiting_syncs: Vec::new(),
-            waiting_mark: None,
+            owes_mark: false,
             stalled: false,
             prune_allowed: None,
             pruned: None,
-            unwanted: 0,
             owes_segment_ended: false,
         }
     }
@@ -134,6 +155,18 @@ impl<D: Disk> Log<D> {
     ///
     /// On a job of the other lane, or an append that would leave a gap.
     pub fn perform(
+        &mut self,
+        jobs: impl IntoIterator<Item = Job>,
+        output: &mut Output,
+    ) -> Result<(), Error> {
+        if self.opening.is_none() {
+            return self.perform_now(jobs, output);
+        }
+        let jobs = self.open_for(jobs, output)?;
+        self.perform_now(jobs, output)
+    }
+
+    fn perform_now(
         &mut self,
         jobs: impl IntoIterator<Item = Job>,
         output: &mut Output,
@@ -159,7 +192,7 @@ impl<D: Disk> Log<D> {
                     self.stage(Record::LostThrough(position));
                     self.content.lost_through = position;
                 }
-                Job::Mark(mark) => self.waiting_mark = Some(mark),
+                Job::Mark(mark) => (self.content.mark, self.owes_mark) = (Some(mark), true),
                 Job::Sync { token } => self.waiting_syncs.push(token),
                 Job::Read {
                     token,
@@ -189,6 +222,9 @@ impl<D: Disk> Log<D> {
         let is_awaited = !self.waiting_syncs.is_empty() || self.owes_segment_ended;
         if is_awaited || self.group.len() > GROUP_BYTES_KEPT || self.stalled {
             self.flush(output)?;
+        }
+        if self.opening.is_some() {
+            return Ok(());
         }
         // Nothing more need come in an idle world, so the new segment must not wait for a job. It
         // can only begin once the old one's last group is written.
@@ -308,7 +344,7 @@ impl<D: Disk> Log<D> {
     }
 
     /// Opens the active segment with all that recovery needs once earlier segments are gone.
-    pub(crate) fn start_segment(&mut self, previous_bytes: u64) {
+    fn start_segment(&mut self, previous_bytes: u64) {
         let last = self.content.index.last();
         self.content.segments.push_back(SegmentStart {
             number: self.active.number,
@@ -328,43 +364,14 @@ impl<D: Disk> Log<D> {
     }
 
     /// Says in the active segment how large its file was begun, and the latest commit.
-    pub(crate) fn state_size(&mut self) {
+    fn state_size(&mut self) {
         let (bytes, committed) = (self.active.stated_bytes, self.content.committed);
         self.stage(Record::Prepared { bytes, committed });
     }
 
     /// Says in the active segment that the log ends elsewhere than its records so far suggest.
-    pub(crate) fn restate_end(&mut self) {
+    fn restate_end(&mut self) {
         self.stage(Record::EndAt(self.content.index.last()));
-    }
-
-    /// For a start that could not read the log's end. An earlier one's note covers this one's loss too.
-    pub(crate) fn keep_note(&mut self) -> Result<(), Error> {
-        if self.content.kept_note.is_none() {
-            self.end_group()?;
-            self.content.kept_note = KeptNote::keep(&self.directory, self.active.number)?;
-        }
-        Ok(())
-    }
-
-    /// The last step of recovery. Damage that it `found` is not reported a second time.
-    pub(crate) fn settle(
-        &mut self,
-        found_damage: bool,
-        noted: Option<SegmentExtent>,
-    ) -> Result<(), Error> {
-        if found_damage {
-            self.unwanted = self.active.number - 1;
-        }
-        self.end_group()?;
-        self.synced_end = SyncedEnd::open(&self.directory)?;
-        self.note_synced_end()?;
-        // A note of segments that are gone would report their loss again, after it is made up for.
-        if noted.is_some_and(|noted| noted.number >= self.active.number) {
-            self.synced_end.sync()?;
-        }
-        self.publish_extents();
-        Ok(())
     }
 
     fn note_synced_end(&self) -> Result<(), Error> {
@@ -372,15 +379,6 @@ impl<D: Disk> Log<D> {
             number: self.active.number,
             used_bytes: self.active.used_bytes,
         })
-    }
-
-    /// Syncs what has been staged. Only recovery may wait for that, or fail on a full disk.
-    pub(crate) fn end_group(&mut self) -> Result<(), Error> {
-        if !self.group.is_empty() {
-            self.write_group()?;
-            self.sync_group()?;
-        }
-        Ok(())
     }
 
     fn flush(&mut self, output: &mut Output) -> Result<(), Error> {
@@ -405,8 +403,10 @@ impl<D: Disk> Log<D> {
                 }));
             }
         }
-        if let Some(mark) = self.waiting_mark.take() {
-            world_mark::write(&self.directory, &mark)?;
+        if std::mem::take(&mut self.owes_mark)
+            && let Some(mark) = &self.content.mark
+        {
+            world_mark::write(&self.directory, mark)?;
         }
         output.done.extend(
             self.waiting_syncs
@@ -424,11 +424,13 @@ impl<D: Disk> Log<D> {
             self.active.used_bytes,
             records_bytes,
         ));
-        self.active.file.write(self.active.used_bytes, &self.group)
+        self.active
+            .file()
+            .write(self.active.used_bytes, &self.group)
     }
 
     fn sync_group(&mut self) -> Result<(), Error> {
-        self.active.file.sync()?;
+        self.active.file().sync()?;
         self.last_synced = self.content.index.last();
         self.content.index.thin(&self.config);
         self.active.used_bytes += self.group.len() as u64;
@@ -480,12 +482,13 @@ impl<D: Disk> Log<D> {
         };
         self.active = Active {
             number: number + 1,
-            file,
+            file: Some(file),
             used_bytes: 0,
             prepared_bytes: bytes,
             stated_bytes: bytes,
         };
-        // It may have been deleted with the directory.
+        // These two may have been deleted with the directory.
+        self.owes_mark |= !world_mark::exists(&self.directory)?;
         self.synced_end = SyncedEnd::open(&self.directory)?;
         self.start_segment(used_bytes);
         self.state_size();

@@ -94,8 +94,9 @@ impl<D: Disk> Log<D> {
         let first = &run[0];
         let bytes = run[run.len() - 1].end() - first.offset;
         let opened;
-        let file = if first.segment == self.active.number {
-            &self.active.file
+        let active = self.active.file.as_ref();
+        let file = if let Some(file) = active.filter(|_| first.segment == self.active.number) {
+            file
         } else {
             opened = self.directory.open(&segment::name(first.segment))?;
             &opened

@@ -475,8 +475,11 @@ fn an_end_that_could_not_be_read_is_known_again_until_the_loss_is_restated() {
     let metadata = Job::Metadata("members".into());
     run(&mut storage, vec![metadata, Job::Sync { token: 0 }]).unwrap();
     disk.fail_reads();
-    let blind = open(&disk).recovered;
+    let mut storage = open(&disk);
     disk.heal_reads();
+    let metadata = Job::Metadata("fewer members".into());
+    run(&mut storage, vec![metadata, Job::Sync { token: 0 }]).unwrap();
+    let blind = storage.recovered;
     assert_eq!(
         (blind.lost_through, blind.reread),
         (Position::UNKNOWN, None)

@@ -216,3 +216,19 @@ fn a_rushed_checkpoint_is_saved_in_far_fewer_operations() {
     assert!(usual.is_none());
     assert_eq!(rushed.unwrap().data_bytes, 190 * 66_000);
 }
+
+#[test]
+fn an_empty_directory_on_a_full_disk_waits_for_room() {
+    let disk = MemoryDisk::default();
+    disk.set_capacity(Some(0));
+    let mut storage = Storage::open(disk.clone(), SMALL).unwrap();
+    let jobs = vec![Job::Metadata("members".into()), Job::Sync { token: 7 }];
+    let synced = Done::Synced { token: 7 };
+    assert!(!run(&mut storage, jobs).unwrap().contains(&synced));
+    disk.set_capacity(None);
+    let done = run(&mut storage, vec![Job::CheckSpace]).unwrap();
+    assert!(done.contains(&synced));
+    let recovered = Storage::open(disk, SMALL).unwrap().recovered;
+    assert_eq!(recovered.metadata.as_deref(), Some(&b"members"[..]));
+    assert_eq!(recovered.damage, [""; 0]);
+}

@@ -75,7 +75,7 @@ impl VoterStore {
     /// Whether files that could not be read may hold the only copy of a commit. The fault may pass, so
     /// nothing is deleted until another voter covers the loss or an operator accepts it.
     pub fn is_in_doubt(&self) -> bool {
-        self.lost_through > self.log.end() && !self.is_loss_covered
+        self.lost_through > self.log.end() && !self.is_loss_covered || self.hides_its_world()
     }
 
     /// Whether the disk shows no world, but is not empty either.

@@ -27,7 +27,7 @@ impl VoterStore {
         {
             self.record_committed(cx);
         }
-        if self.requested < self.latest && self.is_sync_due(cx) {
+        if self.requested < self.latest && !self.hides_its_world() && self.is_sync_due(cx) {
             self.next_sync = cx.now + self.sync_gap(cx);
             self.requested = self.latest;
             self.syncs.push_back(Sync {

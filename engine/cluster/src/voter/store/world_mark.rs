@@ -3,6 +3,9 @@
 //! Such a start goes on from an older checkpoint, or from nothing, and so looks like a disk of an
 //! earlier world, or an empty one. It would copy whatever world it heard, and delete its own as
 //! damaged. The [`WorldMark`] needs no read, and is on disk before anything is acknowledged.
+//!
+//! Until a start knows the world, it writes nothing. Whatever it wrote would be later than the files
+//! that it could not read, and so would overrule them at the next start.
 
 use worldkeep_log::{Job, Position, Recovered, WorldMark};
 use worldkeep_schema::{Codec, WorldId};
@@ -27,15 +30,23 @@ fn lineage_in(mark: &WorldMark) -> Option<Lineage> {
 
 impl VoterStore {
     /// The last step of opening. It compares what the log and the checkpoint have said with the mark.
-    pub(super) fn compare_mark(&mut self, cx: &mut Context, disk: &Recovered) {
-        self.hidden_world = None;
+    pub(super) fn compare_mark(
+        &mut self,
+        cx: &mut Context,
+        disk: &Recovered,
+        is_listed_as_copy: bool,
+    ) {
         let Some(mark) = &disk.mark else {
+            // Only a promotion gives a disk another world, and only a copy is promoted.
             let is_hidden = match self.lineage() {
-                None => disk.has_unread_checkpoint,
-                // Only a promotion gives a disk another world, and no disk with a seat is promoted.
+                None => {
+                    self.may_hide_a_world() && (disk.has_unread_checkpoint || is_listed_as_copy)
+                }
                 Some(_) => self.was_opened_with_damage && self.seat().is_none(),
             };
-            self.hidden_world = is_hidden.then_some(HiddenWorld::Unknown);
+            if !is_hidden {
+                self.end_hiding(cx);
+            }
             return self.mark_world(cx);
         };
         let (world, marked) = (WorldId(mark.world), lineage_in(mark));
@@ -53,9 +64,15 @@ impl VoterStore {
                 self.marked_world = Some(world);
                 self.learn(cx, marked.expect("only its roster shows a later world"));
             }
-            _ => self.hidden_world = Some(HiddenWorld::Marked(world)),
+            _ => return self.hidden_world = Some(HiddenWorld::Marked(world)),
         }
+        self.end_hiding(cx);
         self.mark_world(cx);
+    }
+
+    fn end_hiding(&mut self, cx: &mut Context) {
+        self.hidden_world = None;
+        self.held_changes.drain(..).for_each(|job| cx.disk(job));
     }
 
     /// Has the mark name the store's world with the next sync.
@@ -69,7 +86,8 @@ impl VoterStore {
                 world: world.0,
                 detail: lineage.to_bytes().into(),
             };
-            (self.marked_world, self.hidden_world) = (Some(world), None);
+            self.marked_world = Some(world);
+            self.end_hiding(cx);
             self.lineage_ticket = self.change(cx, Job::Mark(mark));
         }
     }

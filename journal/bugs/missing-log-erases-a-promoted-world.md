@@ -1,0 +1,31 @@
+# A missing log, or going back after a read error, erased a promoted world
+
+**Found by** a model that tested [the second mend of this kind](read-error-at-the-upgrade-erases-a-promoted-world.md) on real processes.
+
+**How it showed.** A copy had been promoted alone under 0.4.0, had confirmed 7 calls, and the old voters were back.
+
+| At its first start with 0.5.0 | What followed |
+| --- | --- |
+| Its only segment was missing. | It reported no damage, copied the old world, and wrote that into a new file of the same name. |
+| Its segment could not be read, and it then went back to 0.4.0. | That release read everything, took the old world, and pruned the calls. |
+
+**Cause.** A directory without segments counted as a new one, whatever else it held. And every start wrote at once: it began a segment, and put into it the best metadata that it could find. That guess was later than the files that it had not read, so it overruled them.
+Both earlier mends had only kept the node from hearing other worlds.
+
+**Fix.** A start that does not know its world writes nothing. The log puts off its first write after any damage, until the voter changes something, and the voter holds back all changes while its world is hidden.
+Any file of ours in a directory without segments is a sign of damage, and a missing segment's number is not used again.
+
+| Other option, only reasoned about | Why not |
+| --- | --- |
+| Exit without opening the directory | A marked voter whose files are all bad must still repair itself, and `status` would say nothing. |
+| Begin the segment in a format that 0.4.0 refuses | A voter with one bad sector could not go back. |
+| Begin the segment without metadata | The second start would see no missing file, so the doubt would need a record of its own. |
+
+Three smaller faults went with it. A mark that was all that was left was deleted, and is now kept. Of two marks the smaller ID won, and now they count as none. A directory that was deleted under a running voter gets its mark again.
+Putting off the first write also lets an empty voter wait for room on a full disk, where it used to exit.
+
+**What is left.** Release 0.4.0 does not rename a mark. So a copy that goes back to it, is promoted there, and then cannot read the end of its log at its next upgrade, still trusts the mark of the old world.
+
+**Cost.** One listing of the directory for each new segment. A directory must be emptied whole, since one that keeps its mark takes no other world.
+
+**Tests.** Those in `engine/cluster/tests/all/world_marks.rs` start twice without each set of files, with and without read errors. They require every record, and that a node which names another world has changed no byte. `an_empty_directory_on_a_full_disk_waits_for_room` is in the log's tests.
