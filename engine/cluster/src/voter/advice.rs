@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use worldkeep_log::Position;
 
 use super::Voter;
+use super::fork::Fork;
 use super::membership::Membership;
 use super::newcomers::coming_in_best_log;
 use super::store::VoterStore;
@@ -133,6 +134,11 @@ impl Voter {
 
     pub(super) fn wait_for_answers(&self, cx: &Context, voters: Vec<VoterId>) -> Wait<'static> {
         match voters[..] {
+            // It runs, but answers nothing until an operator has chosen a history.
+            [voter] if self.restart.set_aside.asker(cx) == Some(voter) => {
+                let fork = Fork::BestIsForeign(voter);
+                Wait::Fork { fork, unread: None }
+            }
             [voter] if self.membership.hearing.is_silent(cx, voter) => {
                 Wait::SilentVoter(voter, self.advise(cx, voter))
             }

@@ -461,6 +461,18 @@ fn with_and_without_a_running_voter(seeds: u64) -> impl Iterator<Item = (u64, &'
 /// Without a running voter, the same disks could be two erased ones and a current one.
 #[track_caller]
 fn assert_does_not_win(cluster: &Cluster, restarted: &[u32]) {
+    // A voter keeps its seat unless the erased disk knows of a later run in it. It then shows all that this disk is foreign.
+    if !restarted.contains(&2) && cluster.status(2).role != Role::Recovering {
+        for voter in VOTERS {
+            let words = cluster.status(voter).waiting_for.unwrap();
+            assert!(
+                words.starts_with("an operator: voter 3 holds a history"),
+                "{words}"
+            );
+            assert!(!cluster.is_serving(voter));
+        }
+        return;
+    }
     for voter in VOTERS {
         assert_needs_operator(cluster, voter);
         let words = cluster.status(voter).waiting_for.unwrap();
@@ -531,7 +543,7 @@ fn a_disk_of_the_erased_history_is_kept_out_however_far_it_has_pruned_and_the_ot
 
 #[test]
 fn a_disk_of_the_erased_history_is_kept_out_though_it_took_a_checkpoint_across_the_fork() {
-    for (seed, restarted) in with_and_without_a_running_voter(4) {
+    for (seed, restarted) in with_and_without_a_running_voter(8) {
         let mut cluster = Cluster::new(seed, tiny(), 0);
         let put_back = snapshot_all(&mut cluster);
         pass_terms(&mut cluster, 4);
