@@ -21,6 +21,25 @@ writer's last file does. Such a file now stays until the archive has caught up w
 
 If all of another archive is copied over this one, both manifests and their files are there. This archive's older files then pass for those of a killed erasure, and were deleted until [each file's name came to show its archive](bugs/an-archive-copied-over-another-deletes-its-files.md).
 
+## No manifest is an order
+
+A copy of the same archive that had dropped its past [then did the same](bugs/a-shortened-copy-deletes-an-archives-past.md). If the original has not gone on since the copy was made, the mixed folder equals that of a killed
+erasure byte for byte. So no rule about names or contents can both finish that erasure and spare the original.
+
+| Option | Verdict |
+| --- | --- |
+| Mark the manifest while deletions are owed, or write a list of them | Not built. A copy that was killed has the mark too. |
+| Delete no stray at all | Not built. A command that is killed during each first image would fill the disk. |
+| Compare a stray's records with the archive's | Not built. A file has no directory without its manifest, and blocks end at other places in each run. |
+| Delete a stray only if the archive provably has all of it, or if this run's own options ask for that | Chosen. |
+
+The proof has three parts. The stray is of the run that wrote the manifest, so it is of the same history of the world. It begins at or after the latest image, from where the new run has read every file. And that run has caught up without a new start.
+The old rule lacked all three, and also deleted a copy's merged file that began before the manifest's end and reached past it.
+
+A killed expiry is still finished, since `--keep-days` is given to each run. A killed erasure never reported success, and the guide already said to run it again.
+
+One case is left. Both manifests are put back by a few seconds, and the voters then lose the very commits of the one later file. That looks just like a kill before those commits were stored.
+
 ## Where the rules live
 
 The rules for conditional writes were in the command's S3 code, where only a stand-in server could reach them. They moved to `Bucket`, over a trait whose methods are single requests. A test now lets two writers take turns between any two

@@ -1,14 +1,14 @@
 //! Keeps up an archive's hold on the voters' log. It has a thread and links of its own, because the
 //! archive's other threads may wait for its store for any length of time.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use worldkeep_cluster::HoldReceipts;
 use worldkeep_config::NodeConfig;
-use worldkeep_schema::WorldId;
+use worldkeep_schema::{Timestamp, WorldId};
 
 use crate::{LogTail, NodeError, follow};
 
@@ -28,6 +28,7 @@ pub struct NeededLog {
 /// It lapses 15 minutes after that run has ended.
 pub struct LogHold {
     is_ending: Arc<AtomicBool>,
+    time: Arc<Mutex<Option<Timestamp>>>,
     thread: JoinHandle<Result<Holder, NodeError>>,
 }
 
@@ -53,13 +54,26 @@ impl LogHold {
         holder.tail.replica().follow_nothing(None);
         let is_ending = Arc::new(AtomicBool::new(false));
         let is_to_end = Arc::clone(&is_ending);
+        let time = Arc::<Mutex<_>>::default();
+        let told = Arc::clone(&time);
         let thread = std::thread::Builder::new().spawn(move || {
             while !is_to_end.load(Relaxed) {
                 holder.turn()?;
+                *told.lock().expect("no holder panics") = holder.tail.time_now();
             }
             Ok(holder)
         })?;
-        Ok(LogHold { is_ending, thread })
+        Ok(LogHold {
+            is_ending,
+            time,
+            thread,
+        })
+    }
+
+    /// Reads a time that both this machine's clock and the voters' have reached, once they have told theirs.
+    pub fn clock(&self) -> impl Fn() -> Option<Timestamp> + Send + Sync + use<> {
+        let time = Arc::clone(&self.time);
+        move || *time.lock().expect("no holder panics")
     }
 
     /// Renews it for the last time. Returns whether a majority confirmed that within `patience`.

@@ -129,7 +129,16 @@ impl LogTail {
     /// A time that both this machine's clock and the voters' had reached at the latest
     /// [`LogTail::catch_up`]. `None` if no voter has told the time.
     pub fn asked_at(&self) -> Option<Timestamp> {
-        let (agreed, asked) = (self.replica.agreed_time()?, self.question.1);
+        self.time_at(self.question.1)
+    }
+
+    /// The same for this moment.
+    pub(crate) fn time_now(&self) -> Option<Timestamp> {
+        self.time_at(clock::read())
+    }
+
+    fn time_at(&self, asked: Clock) -> Option<Timestamp> {
+        let agreed = self.replica.agreed_time()?;
         let later = agreed.at.since(asked.now).as_micros() as i64;
         let earliest = agreed.earliest + asked.now.since(agreed.at);
         Some(asked.wall.min(Timestamp(earliest.0.saturating_sub(later))))

@@ -85,11 +85,9 @@ impl Folder {
             fs::rename(self.path.join(NEXT_MANIFEST), self.path.join(name))?;
             sync_directory(&self.path)
         };
-        let replaced = replace().or_else(|error| match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
-                lock.set_len(0).and_then(|()| replace())
-            }
-            _ => Err(error),
+        let replaced = replace().or_else(|error| match is_full(&error) {
+            true => lock.set_len(0).and_then(|()| replace()),
+            false => Err(error),
         });
         replaced.map_err(failed)
     }
@@ -108,6 +106,10 @@ impl Folder {
             _ => failed(error),
         }
     }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    [ErrorKind::StorageFull, ErrorKind::QuotaExceeded].contains(&error.kind())
 }
 
 fn failed(error: io::Error) -> StoreError {
@@ -175,11 +177,13 @@ impl Store for Folder {
     }
 
     fn write(&self, name: &str, bytes: &Bytes) -> StoreResult<()> {
-        self.reserve_room(self.check_lock()?).map_err(failed)?;
-        (self
-            .fill(name, bytes)
-            .and_then(|()| sync_directory(&self.path)))
-        .map_err(failed)
+        let written = (self.reserve_room(self.check_lock()?))
+            .and_then(|()| self.fill(name, bytes))
+            .and_then(|()| sync_directory(&self.path));
+        written.map_err(|error| match is_full(&error) {
+            true => StoreError::Full(error.to_string()),
+            false => failed(error),
+        })
     }
 
     fn delete(&self, name: &str) -> StoreResult<()> {

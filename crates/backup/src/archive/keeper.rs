@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use worldkeep_schema::{Offset, Timestamp};
+use worldkeep_schema::Timestamp;
 
 use super::collector::{Piece, Work};
+use super::deletions::Deletions;
 use super::manifest::LogFile;
 use super::part::{Part, PartFile, compress};
+use super::strays::Strays;
 use super::takeover::take_over;
 use super::{
     Archive, ArchiveError, Epoch, Image, Job, Manifest, Mark, Result, Sizes, Store, StoreError,
@@ -17,26 +19,27 @@ use super::{
 
 const ERASE_TRIES_MAX: u32 = 5;
 
+/// How far back an archive must reach.
+pub struct Retention {
+    pub keep: Duration,
+    /// A time that both the voters' clocks and this machine's have reached, if it is known. No job can
+    /// bring that while the disk is full.
+    pub time_now: Box<dyn Fn() -> Option<Timestamp> + Send + Sync>,
+}
+
 /// After an error it must be thrown away. The archive is then as of its last manifest.
 pub struct Keeper {
     store: Arc<dyn Store>,
     manifest: Manifest,
     sizes: Sizes,
-    /// How far back the archive must reach, unless it keeps all.
-    keep: Option<Duration>,
-    /// Where the archive ended when it was taken over.
-    end_at_start: Offset,
+    /// Unless it keeps all.
+    retention: Option<Retention>,
     files_named: u64,
     /// The one whose files are being written.
     image: Option<Image>,
     /// Files to delete once the stored manifest no longer names them.
-    dropped: Vec<String>,
-    /// Files that the manifest does not name, and that may hold what its missing files did.
-    spared: Vec<String>,
-    /// Others that it does not name, and that may hold commits which it lacks.
-    unproved: Vec<String>,
-    /// Data files that no writer of this archive is known to have written. Only an erasure deletes them.
-    foreign: Vec<String>,
+    dropped: Deletions,
+    strays: Strays,
     /// The numbers of those for whose sake the files before them must stay.
     damaged_images: Vec<u64>,
     damage: Option<ArchiveError>,
@@ -49,32 +52,26 @@ impl Keeper {
     pub fn open(
         store: Arc<dyn Store>,
         sizes: Sizes,
-        keep: Option<Duration>,
+        retention: Option<Retention>,
         run: u64,
         clock: impl FnOnce() -> Timestamp,
     ) -> Result<Keeper> {
         let takeover = take_over(&*store, run)?;
         let mut keeper = Keeper {
             store,
-            end_at_start: takeover.manifest.end.offset,
             manifest: takeover.manifest,
             sizes,
-            keep,
+            retention,
             files_named: 0,
             image: None,
-            dropped: takeover.probes,
-            spared: Vec::new(),
-            unproved: Vec::new(),
-            foreign: takeover.foreign,
+            dropped: Deletions::default(),
+            strays: takeover.strays,
             damaged_images: Vec::new(),
             damage: None,
             mended: takeover.mended,
         };
-        match takeover.lacks_files {
-            true => keeper.spared = takeover.strays,
-            false => keeper.unproved = takeover.strays,
-        }
-        keeper.drop_needless_strays(false);
+        keeper.dropped.add(takeover.probes);
+        (keeper.dropped).add(keeper.strays.take_unfinished_image(&keeper.manifest));
         keeper.finish_commit(&keeper.manifest.seal())?;
         let now = clock();
         // A clock that was fast wrote that, so it does not tell how far the archive reaches.
@@ -82,8 +79,7 @@ impl Keeper {
         if is_in_future {
             keeper.manifest.covered_until = Timestamp::default();
         }
-        // On a full disk, nothing can be added until this is done.
-        if keeper.expire(now)? || is_in_future {
+        if keeper.expire(now.min(keeper.manifest.end.time))? || is_in_future {
             keeper.commit()?;
         }
         Ok(keeper)
@@ -99,9 +95,14 @@ impl Keeper {
         self.mended.as_ref()
     }
 
-    /// The data files that it found and leaves alone, since they may be another archive's.
-    pub fn foreign_files(&self) -> &[String] {
-        &self.foreign
+    /// The data files that it found and leaves alone, since they may hold commits that it lacks.
+    pub fn unexplained_files(&self) -> Vec<&String> {
+        self.strays.kept().collect()
+    }
+
+    /// Set while files that it has dropped cannot be deleted.
+    pub fn deletion_fault(&self) -> Option<ArchiveError> {
+        self.dropped.fault()
     }
 
     /// `None` until it has an image.
@@ -147,16 +148,19 @@ impl Keeper {
     fn erase_past(&mut self) -> Result<()> {
         self.start_at(self.manifest.images.len() - 1);
         self.commit()?;
+        self.strays = Strays::default();
         for tries in 1.. {
-            self.dropped = self.manifest.strays(&self.store.list()?);
-            let left = self.dropped.first().cloned();
+            let strays = self.manifest.strays(&self.store.list()?);
+            let left = strays.first().cloned();
+            self.dropped = Deletions::default();
+            self.dropped.add(strays);
             // This shows that no later writer's files were listed. It also makes the deletions
             // so far outlast a power cut.
             self.commit()?;
             match left {
                 None => break,
                 Some(name) if tries == ERASE_TRIES_MAX => {
-                    return Err(ArchiveError::NotDeleted(name));
+                    return Err((self.dropped.fault()).unwrap_or(ArchiveError::NotDeleted(name)));
                 }
                 Some(_) => {}
             }
@@ -188,8 +192,8 @@ impl Keeper {
         (self.manifest.end, self.manifest.position) = (piece.after, piece.position);
         if let Some(time) = piece.covered_until {
             self.manifest.covered_until = time;
-            self.drop_needless_strays(true);
-            self.expire(time)?;
+            self.dropped.add(self.strays.take_covered(&self.manifest));
+            self.expire(time.min(self.manifest.end.time))?;
         }
         self.commit()?;
         let pieces = &self.manifest.logs[self.first_piece()..];
@@ -216,8 +220,8 @@ impl Keeper {
 
     /// A search reads a few pages of every file, and the manifest names each. So they must be few.
     fn merge_pieces(&mut self) -> Result<()> {
-        let first = self.first_piece();
-        let pieces = self.manifest.logs.split_off(first);
+        // They stay in the manifest for now, since a full disk has that stored during a write.
+        let pieces = self.manifest.logs[self.first_piece()..].to_vec();
         let read = |it: &LogFile| Part::read(&*self.store, &it.file);
         let parts =
             (pieces.len() > 1).then(|| pieces.par_iter().map(read).collect::<Result<Vec<_>>>());
@@ -228,9 +232,10 @@ impl Keeper {
                     merged.blocks.extend(part.blocks);
                     merged.history.extend(part.history);
                 }
-                (self.dropped).extend(pieces.iter().map(|it| it.file.name.clone()));
+                let file = self.write(&merged, pieces[0].before, "log")?;
+                (self.dropped).add(pieces.iter().map(|it| it.file.name.clone()));
                 vec![LogFile {
-                    file: self.write(&merged, pieces[0].before, "log")?,
+                    file,
                     blocks: merged.blocks.len() as u32,
                     plain_bytes: pieces.iter().map(|it| it.plain_bytes).sum(),
                     after: pieces[pieces.len() - 1].after,
@@ -245,6 +250,7 @@ impl Keeper {
             Some(Err(error)) => return Err(error),
             None => pieces,
         };
+        self.manifest.logs.truncate(self.first_piece());
         (self.manifest.logs).extend(logs.into_iter().map(|it| LogFile {
             is_piece: false,
             ..it
@@ -254,7 +260,7 @@ impl Keeper {
 
     fn begin_image(&mut self) -> Result<()> {
         let abandoned = self.image.take().into_iter().flat_map(|it| it.files);
-        self.dropped.extend(abandoned.map(|it| it.name));
+        self.dropped.add(abandoned.map(|it| it.name));
         // No file may hold log from both sides of an image, or its older half could not be erased.
         self.merge_pieces()?;
         self.image = Some(Image {
@@ -290,46 +296,34 @@ impl Keeper {
         });
     }
 
-    /// Both the world's clock and this machine's must have passed, so that one wrong clock deletes nothing.
-    /// Returns whether it has dropped anything.
+    /// Both the world's clock and this machine's must have reached `now`, so that one wrong clock deletes
+    /// nothing. Returns whether it has dropped anything.
     fn expire(&mut self, now: Timestamp) -> Result<bool> {
-        let Some(keep) = self.keep else {
+        let Some(Retention { keep, .. }) = self.retention else {
             return Ok(false);
         };
-        let keep = i64::try_from(keep.as_micros()).unwrap_or(i64::MAX);
-        let oldest = now.min(self.manifest.end.time).0.saturating_sub(keep);
+        let oldest = (now.0).saturating_sub(i64::try_from(keep.as_micros()).unwrap_or(i64::MAX));
         let may_be_first =
             |it: &Image| it.at.time.0 <= oldest && !self.damaged_images.contains(&it.number);
-        let Some(first @ 1..) = self.manifest.images.iter().rposition(may_be_first) else {
+        let Some(first) = self.manifest.images.iter().rposition(may_be_first) else {
             return Ok(false);
         };
-        // If this image is damaged, only the files before it lead to the points after it.
         let image = &self.manifest.images[first];
-        match (image.files.iter()).try_for_each(|it| it.read_blocks(&*self.store).map(drop)) {
+        // If this image is damaged, only the files before it lead to the points after it.
+        let mut checked = image.files.iter().filter(|_| first > 0);
+        match checked.try_for_each(|it| it.read_blocks(&*self.store).map(drop)) {
             Err(error) if error.is_damage() => {
                 self.damaged_images.push(image.number);
                 self.damage = Some(error);
-                self.expire(now)
+                return self.expire(now);
             }
-            read => read.map(|()| self.start_at(first)).map(|()| true),
+            read => read?,
         }
-    }
-
-    /// Drops the files that the manifest does not name, as soon as it has all that they can hold.
-    fn drop_needless_strays(&mut self, has_caught_up: bool) {
-        let manifest = &self.manifest;
-        // A file from before the archive's start stands in for nothing, and may hold erased rows.
-        let start = manifest.images.first().map(|it| it.at.offset);
-        let is_past = |name: &mut String| PartFile::offset_in(name) < start;
-        // A killed writer's last file looks just like one that only a later manifest names.
-        let is_covered = |name: &mut String| {
-            let offset = PartFile::offset_in(name);
-            (has_caught_up || offset < Some(self.end_at_start))
-                && manifest.gaps().all(|(gap, _)| offset != Some(gap.after))
-        };
-        self.dropped.extend(self.spared.extract_if(.., is_past));
-        self.dropped
-            .extend(self.unproved.extract_if(.., is_covered));
+        let strays = self.strays.take_before(image.at.offset);
+        let has_dropped = first > 0 || !strays.is_empty();
+        self.dropped.add(strays);
+        self.start_at(first);
+        Ok(has_dropped)
     }
 
     /// Drops all before this image.
@@ -344,21 +338,32 @@ impl Keeper {
         let old_logs = logs.drain(..logs.partition_point(|it| it.first_block < next_block));
         let files =
             (images.drain(..image).flat_map(|it| it.files)).chain(old_logs.map(|it| it.file));
-        self.dropped.extend(files.map(|it| it.name));
+        self.dropped.add(files.map(|it| it.name));
         epochs.drain(
             ..epochs
                 .partition_point(|it| it.first <= offset)
                 .saturating_sub(1),
         );
-        self.drop_needless_strays(false);
     }
 
     fn write(&mut self, part: &Part, after: Mark, kind: &str) -> Result<PartFile> {
         self.files_named += 1;
         let (run, number) = (self.manifest.run, self.files_named);
         let (file, bytes) = part.encode(PartFile::name_of(after.offset, run, number, kind));
-        self.store.write(&file.name, &bytes)?;
-        Ok(file)
+        loop {
+            match self.store.write(&file.name, &bytes) {
+                Err(StoreError::Full(_)) => self.make_room()?,
+                written => return Ok(written.map(|()| file)?),
+            }
+        }
+    }
+
+    fn make_room(&mut self) -> Result<()> {
+        let now = self.retention.as_ref().and_then(|it| (it.time_now)());
+        match now.map(|now| self.expire(now)).transpose()? {
+            Some(true) => self.commit(),
+            _ => Ok(()),
+        }
     }
 
     fn commit(&mut self) -> Result<()> {
@@ -370,10 +375,8 @@ impl Keeper {
     /// The copy comes before any deletion, so that it too names only files that exist.
     fn finish_commit(&mut self, sealed: &Bytes) -> Result<()> {
         (self.store.replace_manifest_copy(sealed)).map_err(of_replacing)?;
-        let dropped = std::mem::take(&mut self.dropped);
-        Ok(dropped
-            .par_iter()
-            .try_for_each(|name| self.store.delete(name))?)
+        self.dropped.perform(&*self.store);
+        Ok(())
     }
 }
 

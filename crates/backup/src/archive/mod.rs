@@ -8,6 +8,7 @@
 mod bucket;
 mod choice;
 mod collector;
+mod deletions;
 mod folder;
 mod history;
 mod keeper;
@@ -16,6 +17,7 @@ mod part;
 mod patient;
 mod search;
 mod store;
+mod strays;
 mod stream;
 mod takeover;
 #[cfg(test)]
@@ -31,7 +33,7 @@ pub use bucket::{Bucket, Objects, Over};
 pub use collector::{Collector, Job, Sizes};
 pub use folder::Folder;
 pub use history::Term;
-pub use keeper::Keeper;
+pub use keeper::{Keeper, Retention};
 pub use manifest::{Epoch, Image, LogPosition, MANIFEST, MANIFEST_COPY, Manifest, Mark};
 pub use patient::{Patience, Patient};
 pub use search::Search;
@@ -67,6 +69,12 @@ pub enum ArchiveError {
     Unexplained(String),
     #[error("the store still lists `{0}`, though it says that it has deleted it")]
     NotDeleted(String),
+    #[error("it cannot delete {files} old files, such as `{name}`: {problem}")]
+    CannotDelete {
+        files: usize,
+        name: String,
+        problem: String,
+    },
     #[error("the archive is in format {0}, which this program cannot read")]
     Version(u8),
     #[error("the archive has no complete image of the world yet")]

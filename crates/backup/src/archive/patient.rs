@@ -10,6 +10,10 @@ use super::{MANIFEST, MANIFEST_COPY, Store, StoreError, StoreResult};
 
 /// A disk that gives one read error has not yet lost the file.
 const READS_OF_DAMAGE: u32 = 3;
+/// Then the writer is told, so that it can make room.
+const WRITES_TO_A_FULL_DISK: u32 = 5;
+/// The writer goes on, and comes back to that file later.
+const TRIES_TO_DELETE: u32 = 3;
 
 /// Hears of each step, in words such as "write `manifest`". Several may be under way at once.
 pub trait Patience: Send + Sync {
@@ -28,11 +32,22 @@ pub struct Patient {
 
 impl Patient {
     fn until_done<T>(&self, step: &str, attempt: impl Fn() -> StoreResult<T>) -> StoreResult<T> {
+        self.try_often(step, u32::MAX, attempt)
+    }
+
+    fn try_often<T>(
+        &self,
+        step: &str,
+        tries_max: u32,
+        attempt: impl Fn() -> StoreResult<T>,
+    ) -> StoreResult<T> {
         self.patience.begins(step);
         let (mut failures, mut damaged_reads) = (0, 0);
         let result = loop {
             let error = match attempt() {
+                answer if failures + 1 == tries_max => break answer,
                 Err(error @ (StoreError::Passing(_) | StoreError::Refused(_))) => error,
+                Err(error @ StoreError::Full(_)) if failures + 1 < WRITES_TO_A_FULL_DISK => error,
                 Err(error @ StoreError::Damaged(_)) if damaged_reads + 1 < READS_OF_DAMAGE => {
                     damaged_reads += 1;
                     error
@@ -73,7 +88,12 @@ impl Store for Patient {
     }
 
     fn delete(&self, name: &str) -> StoreResult<()> {
-        self.until_done(&format!("delete `{name}`"), || self.store.delete(name))
+        // A refusal is not worth a second try, nor a warning that the archive falls behind.
+        let attempt = || match self.store.delete(name) {
+            refused @ Err(StoreError::Refused(_)) => Ok(refused),
+            answer => answer.map(Ok),
+        };
+        self.try_often(&format!("delete `{name}`"), TRIES_TO_DELETE, attempt)?
     }
 
     fn claim_manifest(&self) -> StoreResult<Bytes> {

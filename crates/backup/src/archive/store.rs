@@ -21,6 +21,9 @@ pub enum StoreError {
     /// It will fail again until an operator does something, such as giving it the rights.
     #[error("{0}")]
     Refused(String),
+    /// The disk has no room for a data file.
+    #[error("{0}")]
+    Full(String),
     /// Anything else. The step may have taken effect, or may yet.
     #[error("{0}")]
     Passing(String),

@@ -1,12 +1,11 @@
-//! How a writer begins, and which of the files that it finds it may delete.
+//! How a writer begins.
 
 use std::collections::HashSet;
-
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::bucket::is_probe;
 use super::choice::{Choice, has_any};
 use super::part::PartFile;
+use super::strays::{Strays, signed_run};
 use super::{ArchiveError, Manifest, Result, Store, StoreError};
 
 /// A running writer replaces the manifest every two seconds, so on a slow link a try may be too late.
@@ -16,11 +15,7 @@ pub(super) struct Takeover {
     /// It is stored, and its copy is yet to be.
     pub manifest: Manifest,
     pub mended: Option<ArchiveError>,
-    /// The data files that it does not name, and that its own writers wrote.
-    pub strays: Vec<String>,
-    /// The others, which may be all that is left of another archive.
-    pub foreign: Vec<String>,
-    pub lacks_files: bool,
+    pub strays: Strays,
     /// What killed writers have left of their tests of the store.
     pub probes: Vec<String>,
 }
@@ -46,41 +41,23 @@ pub(super) fn take_over(store: &dyn Store, run: u64) -> Result<Takeover> {
         };
         let strays = manifest.strays(&listed);
         check_strays(store, &manifest, &strays)?;
-        let (strays, foreign) = split_by_writer(&manifest, strays);
-        let manifest = Manifest {
+        let taken = Manifest {
             run: signed_run(manifest.id, run),
-            ..manifest
+            ..manifest.clone()
         };
-        match store.replace_manifest(&manifest.seal()) {
+        match store.replace_manifest(&taken.seal()) {
             Err(StoreError::Conflict) => continue,
             replaced => replaced?,
         }
+        let lacks_files = !strays.is_empty() && lacks_files(store, &manifest, &listed)?;
         return Ok(Takeover {
-            lacks_files: !strays.is_empty() && lacks_files(store, &manifest, &listed)?,
-            manifest,
+            strays: Strays::sort(strays, &manifest, lacks_files),
+            manifest: taken,
             mended,
-            strays,
-            foreign,
             probes,
         });
     }
     Err(ArchiveError::TakenOver)
-}
-
-/// Keeps the lower half of `run`, and derives the upper from that and the archive's id. A file is named
-/// for its run, so its name shows its archive even when no manifest names it any more.
-fn signed_run(archive: u64, run: u64) -> u64 {
-    let random = run as u32;
-    xxh3_64_with_seed(&random.to_le_bytes(), archive) << 32 | u64::from(random)
-}
-
-/// The files that a writer of this archive wrote, and the rest. Up to 0.4.0 runs were not signed, so
-/// of those only the ones count that the manifest shows.
-fn split_by_writer(manifest: &Manifest, files: Vec<String>) -> (Vec<String>, Vec<String>) {
-    let named = manifest.files().filter_map(|it| PartFile::run_in(&it.name));
-    let shown = HashSet::<u64>::from_iter(named.chain([manifest.id, manifest.run]));
-    let is_own = |run| shown.contains(&run) || signed_run(manifest.id, run) == run;
-    (files.into_iter()).partition(|name| PartFile::run_in(name).is_some_and(is_own))
 }
 
 /// A killed writer leaves no file that begins past its manifest's end, and leaves those that it names.

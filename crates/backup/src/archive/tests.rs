@@ -7,6 +7,7 @@ mod format;
 mod kills;
 mod memory_store;
 mod misplaced;
+mod mixtures;
 mod source;
 
 use std::ops::Range;
@@ -56,9 +57,13 @@ impl Writer {
         keep: Option<Duration>,
         left_out: &[&str],
     ) -> Result<Writer> {
-        let mut keeper = Keeper::open(Arc::new(store), TINY, keep, source.rng.u64(..), || {
-            source.world.time()
-        })?;
+        let (run, now) = (source.rng.u64(..), source.world.time());
+        let clock = Arc::clone(&source.clock);
+        let retention = keep.map(|keep| Retention {
+            keep,
+            time_now: Box::new(move || Some(Timestamp(clock.load(Relaxed)))),
+        });
+        let mut keeper = Keeper::open(Arc::new(store), TINY, retention, run, || now)?;
         let archive = keeper.archive();
         let wants_image = Arc::new(AtomicBool::new(false));
         let wanted = Arc::clone(&wants_image);

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use worldkeep_backup::archive::{
-    self, ArchiveError, Collector, Job, Keeper, LogPosition, Manifest, Patient, Sizes,
+    self, ArchiveError, Collector, Job, Keeper, LogPosition, Manifest, Patient, Retention, Sizes,
 };
 use worldkeep_backup::{BackupError, Gap, utc};
 use worldkeep_cluster::{Fatal, Position, Restore as ImageStep};
@@ -30,6 +30,7 @@ use waits::Waits;
 const STORE_PERIOD: Duration = Duration::from_secs(2);
 const TURN: Duration = Duration::from_millis(50);
 const REPORT_PERIOD: Duration = Duration::from_secs(10);
+const DELETION_WARNING_PERIOD: Duration = Duration::from_mins(10);
 /// Each may hold 32 MiB.
 const JOBS_AHEAD: usize = 2;
 /// The voters may be stopped together with the command.
@@ -99,25 +100,35 @@ impl Archive {
         self.once || self.erase_past
     }
 
-    fn open_keeper(&self, stored: &Progress, stop: &Arc<AtomicBool>) -> Result<Keeper> {
+    fn open_keeper(
+        &self,
+        hold: &LogHold,
+        stored: &Progress,
+        stop: &Arc<AtomicBool>,
+    ) -> Result<Keeper> {
         let waits = Waits::watch(self.is_brief(), Arc::clone(stop), stored.clone())?;
         let store = Arc::new(Patient {
             store: place::store_for_writer(&self.place)?,
             patience: Arc::<Waits>::clone(&waits),
         });
-        let keep = (self.keep_days).map(|days| Duration::from_hours(24 * u64::from(days)));
+        let retention = self.keep_days.map(|days| Retention {
+            keep: Duration::from_hours(24 * u64::from(days)),
+            time_now: Box::new(hold.clock()),
+        });
         let run = u64::from_le_bytes(worldkeep_auth::random_bytes());
-        let keeper = Keeper::open(store, Sizes::default(), keep, run, now)?;
+        let keeper = Keeper::open(store, Sizes::default(), retention, run, now)?;
         waits.end_start();
         if let Some(fault) = keeper.mended() {
             progress(&format!(
                 "warning: {fault}, so it has been written again from its copy"
             ));
         }
-        if let all @ [first, ..] = keeper.foreign_files() {
+        if let all @ [first, ..] = &keeper.unexplained_files()[..]
+            && !self.erase_past
+        {
             progress(&format!(
-                "warning: {} data files here, such as `{first}`, may be another archive's, so only \
-                 --erase-past deletes them; if that archive's manifests were overwritten, put them back",
+                "warning: it keeps {} data files that its manifest does not name, such as `{first}`. If an \
+                 erasure was interrupted, run --erase-past again; if the manifests were overwritten, put them back",
                 all.len()
             ));
         }
@@ -146,7 +157,7 @@ impl Archive {
         stored: Progress,
         stop: &Arc<AtomicBool>,
     ) -> Result<()> {
-        let keeper = self.open_keeper(&stored, stop)?;
+        let keeper = self.open_keeper(&hold, &stored, stop)?;
         let archive = keeper.archive();
         self.metrics.map(|it| stored.serve(it)).transpose()?;
 
@@ -170,7 +181,8 @@ impl Archive {
         let result = resumed.and_then(|()| self.follow(&mut archiving, stop));
         let (gap, stored) = (archiving.gap, archiving.stored);
         archiving.collector.end();
-        let manifest = keeping.join().expect("the keeper does not panic")?;
+        let keeper = keeping.join().expect("the keeper does not panic")?;
+        let manifest = keeper.manifest();
         result.map_err(explain)?;
         self.end_hold(hold)?;
         let (first, last) = (manifest.images[0].at.offset, manifest.end.offset);
@@ -179,7 +191,10 @@ impl Archive {
             None if stored.lock().damage_found_at != Timestamp(0) => bail!(
                 "it reaches offset {last}, but has met a damaged file; `restore --check` names any that are left"
             ),
-            None => progress(&format!("the archive holds offsets {first} to {last}")),
+            None => match keeper.deletion_fault() {
+                Some(fault) => bail!("it reaches offset {last}, but {fault}"),
+                None => progress(&format!("the archive holds offsets {first} to {last}")),
+            },
         }
         Ok(())
     }
@@ -246,7 +261,8 @@ fn store_all(
     mut keeper: Keeper,
     jobs: mpsc::Receiver<(Job, Option<Instant>)>,
     stored: &Progress,
-) -> Result<Manifest> {
+) -> Result<Keeper> {
+    let mut warned_at: Option<Instant> = None;
     for (job, covers) in jobs {
         keeper
             .perform(job)
@@ -255,10 +271,16 @@ fn store_all(
             stored.note_damage(&damage);
             stored.lock().wants_image = true;
         }
+        if let Some(fault) = keeper.deletion_fault()
+            && warned_at.is_none_or(|it| it.elapsed() > DELETION_WARNING_PERIOD)
+        {
+            warned_at = Some(Instant::now());
+            progress(&format!("warning: {fault}; it goes on, and tries again"));
+        }
         stored.note(keeper.manifest(), covers);
         stored.lock().jobs_left -= 1;
     }
-    Ok(keeper.manifest().clone())
+    Ok(keeper)
 }
 
 struct Archiving<S> {

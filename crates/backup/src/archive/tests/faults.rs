@@ -30,6 +30,8 @@ struct Server {
     rng: fastrand::Rng,
     conditions: Conditions,
     ignores_deletions: bool,
+    /// What it answers when asked to delete a file whose name has this text.
+    deletion_error: Option<(&'static str, fn(String) -> StoreError)>,
     bad_reads_of_logs: u32,
     /// Writes of a manifest that are still on their way.
     late: Vec<Request>,
@@ -139,6 +141,11 @@ impl Objects for Faulty {
     }
 
     fn delete(&self, name: &str) -> StoreResult<()> {
+        if let Some((text, error)) = self.server().deletion_error
+            && name.contains(text)
+        {
+            return Err(error("it is locked".into()));
+        }
         let is_ignored = self.server().ignores_deletions;
         self.request(|files| Ok(_ = (!is_ignored).then(|| files.remove(name))))
     }
@@ -303,6 +310,33 @@ fn an_erasure_fails_if_its_files_stay() {
         writer.collector.erase_past(),
         Err(ArchiveError::NotDeleted(_))
     ));
+}
+
+#[test]
+fn a_deletion_that_fails_for_good_holds_up_no_commit_and_no_other_deletion() {
+    let errors: [fn(String) -> StoreError; 2] = [StoreError::Refused, StoreError::Passing];
+    for (text, error) in errors.into_iter().flat_map(|it| [(".", it), ("2.", it)]) {
+        let (bucket, mut source) = (Faulty::new(1), Source::new(1));
+        bucket.server().deletion_error = Some((text, error));
+        let mut writer = Writer::start(bucket.store(), &mut source, None, &[]).unwrap();
+        let mut strays_after = |writer: &mut Writer, batches| {
+            for _ in 0..batches {
+                source.add_batch();
+                writer.follow(&source).unwrap();
+                writer.collector.flush(None).unwrap();
+            }
+            let files = bucket.server().files.clone();
+            let archive = open(files.clone()).unwrap();
+            assert_eq!(archive.manifest().end.offset, source.world.offset());
+            (archive.manifest()).strays(&Vec::from_iter(files.into_keys()))
+        };
+        let left = strays_after(&mut writer, 60);
+        assert!(!left.is_empty() && left.iter().all(|it| it.contains(text)));
+        let erased = writer.collector.erase_past();
+        assert!(erased.is_err_and(|it| it.to_string().contains("it is locked")));
+        bucket.server().deletion_error = None;
+        assert_eq!(strays_after(&mut writer, 40), [""; 0]);
+    }
 }
 
 #[test]

@@ -221,6 +221,35 @@ fn old_files_are_deleted_once_a_later_image_is_old_enough() {
     assert_eq!(store.copy().len(), archive.manifest().files().count() + 2);
 }
 
+/// The disk fills at each of the writer's steps in turn, and the world goes on without it.
+#[test]
+fn a_writer_on_a_full_disk_deletes_the_files_that_have_grown_old_meanwhile() {
+    let keep = Duration::from_secs(1000);
+    for batches in 60..100 {
+        let (mut source, store) = (Source::new(1), MemoryStore::default());
+        let process = store.for_process(Some(100_000));
+        let mut writer = Writer::start(process.clone(), &mut source, Some(keep), &[]).unwrap();
+        let mut step = |source: &mut Source| {
+            source.add_batch();
+            writer.follow(source).unwrap();
+            writer.collector.advance_image().unwrap();
+            writer.collector.flush(Some(source.world.time())).unwrap();
+        };
+        (0..batches).for_each(|_| step(&mut source));
+        let size = open(&store).unwrap().manifest().size_bytes() as usize;
+        *process.room.lock().unwrap() = Some(size + batches % 4 * 700);
+        for _ in 0..12 {
+            let later = Timestamp(source.world.time().0 + keep.as_micros() as i64);
+            source.clock.fetch_max(later.0, Relaxed);
+            step(&mut source);
+        }
+        let archive = open(&store).unwrap();
+        assert!(archive.start().offset > Offset(0));
+        assert_eq!(archive.manifest().end.offset, source.world.offset());
+        check(&archive, &mut source);
+    }
+}
+
 #[test]
 fn readers_go_on_while_the_writer_merges_the_files_that_they_were_to_read() {
     for seed in seeds(0..8) {

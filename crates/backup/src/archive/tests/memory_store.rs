@@ -16,6 +16,8 @@ pub struct MemoryStore {
     claimed: Arc<Mutex<Option<Bytes>>>,
     /// Each change takes two: one before it is made, and one after.
     steps_left: Arc<Mutex<Option<usize>>>,
+    /// How many bytes of data files fit, if they are limited.
+    pub room: Arc<Mutex<Option<usize>>>,
     /// Runs before each read of a data file.
     pub before_read: Option<Arc<dyn Fn() + Send + Sync>>,
 }
@@ -75,6 +77,14 @@ impl Store for MemoryStore {
     }
 
     fn write(&self, name: &str, bytes: &Bytes) -> StoreResult<()> {
+        if let Some(room) = *self.room.lock().unwrap() {
+            let data = self.copy().into_iter();
+            let data = data.filter(|(name, _)| !name.starts_with(MANIFEST));
+            if data.map(|(_, it)| it.len()).sum::<usize>() + bytes.len() > room {
+                self.step()?;
+                return Err(StoreError::Full("no room".into()));
+            }
+        }
         self.change(|files| {
             // Until the write has returned, any part of the file may be there.
             let earlier = files.insert(name.into(), bytes.slice(..bytes.len() / 2));

@@ -104,8 +104,9 @@ fn an_operators_files_are_never_deleted() {
     assert!(names.iter().all(|it| store.copy().contains_key(*it)));
 }
 
+/// Its files cannot be told from those of an original over which an erased copy was copied.
 #[test]
-fn a_killed_erasure_is_finished_although_a_file_is_missing() {
+fn a_killed_erasure_is_reported_and_finished_by_an_order_although_a_file_is_missing() {
     let (mut source, before) = sample(1);
     let store = MemoryStore::of(before.clone());
     let mut writer = Writer::start(store.clone(), &mut source, None, &[]).unwrap();
@@ -120,9 +121,17 @@ fn a_killed_erasure_is_finished_although_a_file_is_missing() {
             .filter(|(it, _)| !it.starts_with(MANIFEST)),
     );
     files.extend(erased.clone());
-    let store = MemoryStore::of(files);
-    Writer::start(store.clone(), &mut source, None, &[]).unwrap();
-    assert!(store.copy().keys().all(|it| !erased.contains_key(it)));
+    for keep in [None, Some(Duration::ZERO)] {
+        let store = MemoryStore::of(files.clone());
+        let keeper = Keeper::open(Arc::new(store.clone()), TINY, None, 1, Timestamp::default);
+        let reported = keeper.as_ref().unwrap().unexplained_files();
+        assert!(erased.keys().all(|it| reported.contains(&it)));
+        let mut writer = Writer::start(store.clone(), &mut source, keep, &[]).unwrap();
+        if keep.is_none() {
+            writer.collector.erase_past().unwrap();
+        }
+        assert!(store.copy().keys().all(|it| !erased.contains_key(it)));
+    }
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! A world that makes random commits, and keeps a plain record of them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use worldkeep_schema::{
     CallId, Codec, Field, IndexDef, IndexKind, Offset, Schema, TableDef, TableId, TableKind,
@@ -38,6 +40,8 @@ impl Recorded {
 pub struct Source {
     pub rng: fastrand::Rng,
     pub world: World,
+    /// The time of its latest commit, as the voters would tell it.
+    pub clock: Arc<AtomicI64>,
     pub batches: Vec<Vec<u8>>,
     /// The first is that of offset 1.
     pub commits: Vec<Recorded>,
@@ -77,6 +81,7 @@ impl Source {
             checksums: vec![world.checksum()],
             oldest_image: (0, world.image().collect()),
             world,
+            clock: Arc::default(),
             batches: Vec::new(),
             commits: Vec::new(),
             rows: BTreeMap::new(),
@@ -93,6 +98,7 @@ impl Source {
         for _ in 0..self.rng.usize(1..6) {
             let offset = self.world.offset().next();
             let time = Timestamp(offset.0 as i64 * 1_000_000);
+            self.clock.fetch_max(time.0, Relaxed);
             self.world.record(&Cause::Time(time), &mut undo, &mut batch);
             let (mut transaction, mut changes) = (self.world.begin(&mut undo), Vec::new());
             let tables = [&[ITEM][..], &[POSITION], &[ITEM, POSITION]];
