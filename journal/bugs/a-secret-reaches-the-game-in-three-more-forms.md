@@ -9,7 +9,7 @@
 | A retry got the service's kept answer, which quoted the key from before a change. | Only the present value was sought. | Each node remembers a secret's last eight values. Standbys read the files every two seconds, so they know them after a failover. A value under 8 bytes is forgotten, since a placeholder would spoil honest answers. |
 
 **What is left.** A node that restarts forgets the former values. Keeping them on disk would break the promise that no secret is stored. A hash in the log would find only the plain form, and would let a backup's reader guess a weak secret.
-The script `answer-leaks-the-key-from-before-a-restart` shows it.
+That was [mended later](a-former-secret-reaches-the-game-after-a-restart.md).
 
 **Cost.** A binary body takes six more searches, and each former value as much as a secret.
 

@@ -25,6 +25,7 @@ mod key_set;
 mod keys;
 mod oidc;
 mod player_keys;
+mod sealing;
 pub mod tls;
 mod token;
 mod token_check;

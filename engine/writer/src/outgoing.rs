@@ -37,6 +37,8 @@ pub struct Attempt {
     pub request: Request,
     /// How many attempts of the request have failed.
     pub failures: u32,
+    /// When the game made the request.
+    pub asked: Timestamp,
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
@@ -163,6 +165,7 @@ impl Attempts {
                 request: request_of(&outgoing),
                 key: outgoing.summary.key,
                 failures: outgoing.summary.attempts,
+                asked: outgoing.summary.asked,
             });
         }
     }

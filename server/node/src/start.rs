@@ -58,7 +58,7 @@ pub fn run(
     let keys = load_keys(&config)?;
     let certificate = Certificate::watch(&keys, &config.clients)?;
     let listener = listen("clients.listen", config.clients.listen)?;
-    outgoing::start(&config)?;
+    outgoing::start(&config, &keys)?;
     let admission = admission(&config)?;
     let (mut engine, budget) = (engine_config(&config), budget?);
     if budget.is_small() {
@@ -71,6 +71,7 @@ pub fn run(
     let udp = listen_for_datagrams(&config, listener.local_addr()?);
     let takes_datagrams = !udp.is_empty();
     let router = start_engine(&config, engine, keys, doorkeeper.clone(), udp)?;
+    outgoing::watch_secrets();
     tracing::info!(
         role = ?config.role,
         id = config.id,

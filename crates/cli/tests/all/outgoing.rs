@@ -45,6 +45,7 @@ impl Host {
             match uri.path() {
                 "/redirect" => return Redirect::temporary(uri.query().unwrap()).into_response(),
                 "/large" => return "x".repeat(300_000).into_response(),
+                "/first" => return seen.lock().unwrap()[0][2].clone().into_response(),
                 "/slow" => drop(gate.lock().await),
                 _ => {}
             }
@@ -172,5 +173,48 @@ fn requests_reach_only_allowed_hosts_outlive_the_primary_and_leave_no_secret_beh
         config.to_str().unwrap(),
     ]);
     assert_no_secret_in(&backup);
+    (0..3).for_each(|node| assert_no_secret_in(world.cluster.node_directory(node)));
+}
+
+#[test]
+fn a_secret_from_before_a_restart_of_all_voters_is_removed_from_an_answer() {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(1).enable_all().build().unwrap();
+    let (store, directory) = (Host::start(&runtime), tempfile::tempdir().unwrap());
+    let secret_file = directory.path().join("store.key");
+    std::fs::write(&secret_file, SECRET).unwrap();
+    let host = OutgoingHost {
+        host: store.url.clone(),
+        secrets: [("KEY".into(), SecretSource::File(secret_file.clone()))].into(),
+        ..Default::default()
+    };
+    let game = concat!(env!("CARGO_MANIFEST_DIR"), "/../../benchmarks/mailer");
+    let module = worldkeep_devtools::test_game(game);
+    let options = options().configure(move |_, config| config.outgoing = vec![host.clone()]);
+    let mut world = World::without_module(options);
+    (world.cluster.admin(0).publish(&module, Default::default())).unwrap();
+    let ask = |world: &mut World, letter: usize| {
+        world.cluster.wait_until_agreed().unwrap();
+        let arguments = json!([format!("{}/first", store.url), letter, 1, 0]);
+        // On a starved machine a call may miss its deadline.
+        eventually("the call", || {
+            let ended = world.player(0, "ada").call("send", arguments.clone());
+            (!ended.ok()?.to_string().contains("deadline")).then_some(())
+        });
+        let query = format!("SELECT text FROM answer WHERE letter = {letter}");
+        let answer = eventually("the answer", || {
+            let answer = world.cluster.admin(0).query(&query, json!({})).ok()?;
+            answer["rows"].get(0).cloned()
+        });
+        assert_eq!(answer["text"], "Bearer ~KEY~");
+    };
+    ask(&mut world, 0);
+
+    (0..3).for_each(|node| world.cluster.kill(node));
+    std::fs::write(&secret_file, "the-next-key").unwrap();
+    (0..3).for_each(|node| world.cluster.restart(node).unwrap());
+    ask(&mut world, 1);
+    let last = store.seen.lock().unwrap().pop().unwrap();
+    assert_eq!(last[2], "Bearer the-next-key");
     (0..3).for_each(|node| assert_no_secret_in(world.cluster.node_directory(node)));
 }

@@ -1,6 +1,8 @@
 //! One attempt at a request, with its redirects. It only reports what happened: the writer decides
 //! whether there is another.
 
+use std::path::Path;
+
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
@@ -11,14 +13,17 @@ use hyper::header::{
 use hyper::{Method, Version};
 use tokio::sync::Mutex;
 use url::Url;
-use worldkeep_auth::web;
+use worldkeep_auth::{WorldKeys, web};
 use worldkeep_config::OutgoingHost;
 use worldkeep_logic::outgoing::{Filled, RESPONSE_BYTES_MAX, Response};
+use worldkeep_schema::Timestamp;
 use worldkeep_writer::{Attempt, AttemptError, AttemptResult};
 
 use super::connections::{Connections, Resolver};
 use super::failures::{self, in_words};
-use super::secrets::{Secrets, SeenValues};
+use super::secrets::Secrets;
+use super::seen_values::SeenValues;
+use crate::clock;
 
 const REDIRECTS_MAX: usize = 5;
 
@@ -47,18 +52,27 @@ impl Host {
             seen_values: Default::default(),
             cleaning: Mutex::default(),
         };
-        host.read_secrets()?;
+        host.read_secrets(Timestamp::default())?;
         Ok(host)
     }
 
-    /// With their former values, which it learns only so.
-    pub fn read_secrets(&self) -> Result<Secrets, String> {
-        let secrets = Secrets::read(&self.settings.secrets)?;
-        Ok((self.seen_values.lock().expect("nothing panics under it")).complete(secrets))
+    /// Takes up the values that its secrets had before this node started.
+    pub fn remember_secrets(&mut self, data: &Path, keys: &WorldKeys) {
+        self.seen_values = SeenValues::load(data, self.url.as_str(), keys).into();
+    }
+
+    /// With the former values that the answer to a request of that time may quote. It learns them only so.
+    pub fn read_secrets(&self, asked: Timestamp) -> Result<Secrets, String> {
+        let mut secrets = Secrets::read(&self.settings.secrets)?;
+        let mut seen = self.seen_values.lock().expect("nothing panics under it");
+        seen.note(&secrets, clock::read().wall);
+        seen.save();
+        secrets.former = seen.former(asked);
+        Ok(secrets)
     }
 
     pub async fn attempt(&self, attempt: &Attempt) -> AttemptResult {
-        let secrets = self.read_secrets().map_err(AttemptError::Passing)?;
+        let secrets = (self.read_secrets(attempt.asked)).map_err(AttemptError::Passing)?;
         let timeout = attempt.request.timeout;
         let result = tokio::time::timeout(timeout, self.exchange(attempt, &secrets)).await;
         let late = |_| {

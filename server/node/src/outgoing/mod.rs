@@ -8,6 +8,7 @@ mod escapes;
 mod failures;
 mod host;
 mod secrets;
+mod seen_values;
 #[cfg(test)]
 mod tests;
 mod wide_text;
@@ -17,9 +18,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
+use worldkeep_auth::WorldKeys;
 use worldkeep_config::{NodeConfig, NodeKind, OutgoingHost};
 use worldkeep_logic::outgoing::host_of;
 use worldkeep_parts::ToWriter;
+use worldkeep_schema::Timestamp;
 use worldkeep_writer::{Attempt, AttemptError, AttemptResult, HOST_ATTEMPTS_MAX};
 
 use crate::NodeError;
@@ -50,24 +53,31 @@ pub(crate) fn check(config: &NodeConfig) -> Result<(), NodeError> {
     load_hosts(config).map(drop)
 }
 
-pub(crate) fn start(config: &NodeConfig) -> Result<(), NodeError> {
-    let hosts = load_hosts(config)?;
+pub(crate) fn start(config: &NodeConfig, keys: &WorldKeys) -> Result<(), NodeError> {
+    let mut hosts = load_hosts(config)?;
+    if let Some(data) = &config.data {
+        (hosts.values_mut()).for_each(|host| host.remember_secrets(data, keys));
+    }
     if !hosts.is_empty() {
         worldkeep_net::FileUse::set_aside(files_needed(config) as u64);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(1).thread_name("outgoing");
         let runtime = runtime.enable_all().build()?;
-        let (hosts, runtime) = SENDER.get_or_init(|| (hosts, runtime));
-        runtime.spawn(watch_secrets(hosts));
+        SENDER.get_or_init(|| (hosts, runtime));
     }
     Ok(())
 }
 
-/// After a failover, this node may be quoted a value that only another has sent.
-async fn watch_secrets(hosts: &Hosts) {
-    loop {
-        tokio::time::sleep(SECRETS_READ_PERIOD).await;
-        hosts.values().for_each(|host| drop(host.read_secrets()));
+/// After a failover, this node may be quoted a value that only another has sent. It must hold its data
+/// directory by now.
+pub(crate) fn watch_secrets() {
+    if let Some((hosts, runtime)) = SENDER.get() {
+        runtime.spawn(async move {
+            loop {
+                (hosts.values()).for_each(|host| drop(host.read_secrets(Timestamp::default())));
+                tokio::time::sleep(SECRETS_READ_PERIOD).await;
+            }
+        });
     }
 }
 

@@ -2,8 +2,9 @@
 //!
 //! Only whole secrets are sought. Nothing tells which part of one is public, and honest answers repeat that part.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE, Engine};
 use worldkeep_config::SecretSource;
@@ -17,37 +18,19 @@ use super::wide_text::Wide;
 const ESCAPE_LAYERS_MAX: usize = 3;
 /// A text can take 80 passes, on the thread that sends. Other attempts go on between those of a longer one.
 const UNINTERRUPTED_BYTES_MAX: usize = 4 << 10;
-/// The Base64 or hex of a shorter secret would turn up by chance.
-const ENCODED_BYTES_MIN: usize = 8;
+/// A shorter text, or its Base64 or hex, would turn up by chance.
+pub(super) const DISTINCT_BYTES_MIN: usize = 8;
 /// A password of only these is no secret, as in `KEY:api_token`.
 const FIXED_WORDS: [&str; 8] = ["", "x", "api", "auth", "oauth", "basic", "key", "token"];
 
-/// So many values of each secret are sought besides the present one.
-const FORMER_VALUES_MAX: usize = 8;
+/// Tells the game that a response is not as the service sent it, and names the secrets.
+const REMOVED_HEADER: &str = "worldkeep-removed-secrets";
 
-/// Names and values. A name's present value comes first.
-pub(super) struct Secrets(Vec<(String, String)>);
-
-/// The values that each secret has had while this process ran, oldest first. A service that keeps its
-/// answers by `Idempotency-Key` quotes the one that it was first sent.
-#[derive(Default)]
-pub(super) struct SeenValues(BTreeMap<String, VecDeque<String>>);
-
-impl SeenValues {
-    /// Notes the present values, and adds the former ones to them.
-    pub fn complete(&mut self, mut secrets: Secrets) -> Secrets {
-        for (name, value) in secrets.0.clone() {
-            let seen = self.0.entry(name.clone()).or_default();
-            seen.retain(|it| *it != value);
-            seen.drain(..seen.len().saturating_sub(FORMER_VALUES_MAX));
-            (secrets.0).extend(seen.iter().map(|it| (name.clone(), it.clone())));
-            // A short placeholder would go on spoiling honest answers after it was corrected.
-            if value.len() >= ENCODED_BYTES_MIN {
-                seen.push_back(value);
-            }
-        }
-        secrets
-    }
+/// Names and values.
+pub(super) struct Secrets {
+    pub present: Vec<(String, String)>,
+    /// They are only sought.
+    pub former: Vec<(String, String)>,
 }
 
 impl Secrets {
@@ -68,11 +51,14 @@ impl Secrets {
                 value => secrets.push((name.clone(), value.to_owned())),
             }
         }
-        Ok(Secrets(secrets))
+        Ok(Secrets {
+            present: secrets,
+            former: Vec::new(),
+        })
     }
 
     pub fn get(&self, name: &str) -> Option<String> {
-        let found = self.0.iter().find(|(each, _)| each == name);
+        let found = self.present.iter().find(|(each, _)| each == name);
         found.map(|(_, value)| value.clone())
     }
 
@@ -80,14 +66,22 @@ impl Secrets {
     pub async fn remove_from(&self, mut result: AttemptResult) -> AttemptResult {
         let forms = self.forms();
         match &mut result {
-            _ if self.0.is_empty() => {}
+            _ if forms.0.is_empty() => {}
             Ok(response)
             | Err(AttemptError::TooLarge(response) | AttemptError::Unreadable(response, _)) => {
                 for (name, value) in &mut response.headers {
                     forms.clean(name).await;
                     forms.clean(value).await;
                 }
-                response.body = forms.cleaned(&response.body).await;
+                let body = forms.cleaned(&response.body).await;
+                if std::mem::replace(&mut response.body, body).len() != response.body.len() {
+                    response
+                        .headers
+                        .retain(|(name, _)| name != "content-length");
+                }
+                if let names @ [_, ..] = &forms.names_found()[..] {
+                    (response.headers).insert(0, (REMOVED_HEADER.into(), names.join(", ")));
+                }
             }
             Err(AttemptError::Passing(error) | AttemptError::Final(error)) => {
                 forms.clean(error).await
@@ -97,19 +91,32 @@ impl Secrets {
     }
 
     fn forms(&self) -> Forms<'_> {
-        let forms = self.0.iter().flat_map(|(name, value)| {
-            forms_of(value)
-                .into_iter()
-                .map(|form| (name.as_str(), form))
+        let forms = (self.present.iter().chain(&self.former)).flat_map(|(name, value)| {
+            forms_of(value).into_iter().map(|text| Form {
+                name,
+                text,
+                is_found: AtomicBool::new(false),
+            })
         });
         Forms(forms.collect())
     }
 }
 
-/// The texts that give a secret away, each with that secret's name.
-struct Forms<'a>(Vec<(&'a str, Vec<u8>)>);
+/// A text that gives a secret away.
+struct Form<'a> {
+    name: &'a str,
+    text: Vec<u8>,
+    is_found: AtomicBool,
+}
+
+struct Forms<'a>(Vec<Form<'a>>);
 
 impl Forms<'_> {
+    fn names_found(&self) -> Vec<&str> {
+        let found = self.0.iter().filter(|it| it.is_found.load(Relaxed));
+        Vec::from_iter(BTreeSet::from_iter(found.map(|it| it.name)))
+    }
+
     async fn clean(&self, text: &mut String) {
         *text = String::from_utf8_lossy(&self.cleaned(text.as_bytes()).await).into();
     }
@@ -128,9 +135,11 @@ impl Forms<'_> {
 
     fn find_plain(&self, text: &[u8]) -> Vec<(Range<usize>, &str)> {
         let mut found = Vec::new();
-        for (name, form) in &self.0 {
-            let starts = memchr::memmem::find_iter(text, form);
-            found.extend(starts.map(|start| (start..start + form.len(), *name)));
+        for form in &self.0 {
+            for start in memchr::memmem::find_iter(text, &form.text) {
+                form.is_found.store(true, Relaxed);
+                found.push((start..start + form.text.len(), form.name));
+            }
         }
         found
     }
@@ -186,7 +195,7 @@ fn forms_of(secret: &str) -> BTreeSet<Vec<u8>> {
     let parts = login.iter().flat_map(|it| [secret_half(it), it]);
     for text in parts
         .chain([key])
-        .filter(|it| it.len() >= ENCODED_BYTES_MIN)
+        .filter(|it| it.len() >= DISTINCT_BYTES_MIN)
         .chain([secret])
     {
         let bytes = text.as_bytes();
@@ -205,7 +214,7 @@ fn forms_of(secret: &str) -> BTreeSet<Vec<u8>> {
                 .map(u8::try_from)
                 .collect::<Result<Vec<_>, _>>(),
         );
-        if bytes.len() >= ENCODED_BYTES_MIN {
+        if bytes.len() >= DISTINCT_BYTES_MIN {
             forms.extend([text.to_lowercase(), text.to_uppercase()].map(Vec::from));
             // A host may encode the request as it was sent.
             for sent in [text, &escape(text)] {
@@ -265,10 +274,15 @@ fn in_base64(bytes: &[u8]) -> Vec<Vec<u8>> {
 mod tests {
     use super::*;
 
+    fn secrets_of(present: Vec<(String, String)>) -> Secrets {
+        let former = Vec::new();
+        Secrets { present, former }
+    }
+
     #[tokio::test]
     async fn a_secret_is_removed_however_a_url_or_json_spells_it() {
         let secrets = [("LONG", "a/b c%25"), ("SHORT", "a/b")];
-        let secrets = Secrets(secrets.map(|(name, it)| (name.into(), it.into())).into());
+        let secrets = secrets_of(secrets.map(|(name, it)| (name.into(), it.into())).into());
         for (text, expected) in [
             ("aa/b c%25a/b", "a~LONG~~SHORT~"),
             ("?k=a%2fb+c%2525&", "?k=~LONG~&"),
@@ -294,7 +308,7 @@ mod tests {
             "AC0123456789abcdef0123456789:KEY",
         ] {
             let secret = BASE64_STANDARD.encode(login.replace("KEY", key));
-            let secrets = Secrets(vec![("K".into(), secret)]);
+            let secrets = secrets_of(vec![("K".into(), secret)]);
             let text = login.replace(':', " and ");
             let cleaned = secrets
                 .forms()
@@ -308,7 +322,7 @@ mod tests {
     }
 
     async fn cleaned(secret: &str, text: &str) -> String {
-        let secrets = Secrets(vec![("K".into(), secret.into())]);
+        let secrets = secrets_of(vec![("K".into(), secret.into())]);
         String::from_utf8(secrets.forms().cleaned(text.as_bytes()).await).unwrap()
     }
 
@@ -359,7 +373,7 @@ mod tests {
             },
         ];
         for secret in [KEY, "pä/ss€😀"] {
-            let secrets = Secrets(vec![("K".into(), secret.into())]);
+            let secrets = secrets_of(vec![("K".into(), secret.into())]);
             for (number, spell) in spellings.iter().enumerate() {
                 for around in ["KEY", "\u{feff}<a>KEY</a>", "鍵😀KEY鍵KEY"] {
                     for quoted in [secret.into(), escape(secret), hex::encode(secret)] {
@@ -373,25 +387,8 @@ mod tests {
             }
         }
         let binary = Vec::from_iter((0..9_999u32).map(|it| (it * it / 7 % 4 * 85) as u8));
-        let secrets = Secrets(vec![("K".into(), KEY.into())]);
+        let secrets = secrets_of(vec![("K".into(), KEY.into())]);
         assert_eq!(secrets.forms().cleaned(&binary).await, binary);
-    }
-
-    #[tokio::test]
-    async fn the_last_values_of_a_secret_are_removed_too_unless_they_are_short() {
-        let mut seen = SeenValues::default();
-        let mut change = |value: &str| seen.complete(Secrets(vec![("K".into(), value.into())]));
-        for number in (0..=FORMER_VALUES_MAX).flat_map(|it| [it; 3]) {
-            change(&format!("password{number}"));
-        }
-        change("todo");
-        let secrets = change(KEY);
-        assert_eq!(secrets.get("K").unwrap(), KEY);
-        let text = b"password0 password1 password8 todo";
-        assert_eq!(
-            secrets.forms().cleaned(text).await,
-            b"password0 ~K~ ~K~ todo"
-        );
     }
 
     #[tokio::test]
@@ -424,7 +421,7 @@ mod tests {
                 r"\ud83d \u00 &#99999999; %",
             ),
         ] {
-            let secrets = Secrets(vec![("K".into(), secret.into())]);
+            let secrets = secrets_of(vec![("K".into(), secret.into())]);
             let cleaned = secrets.forms().cleaned(text.as_bytes()).await;
             assert_eq!(String::from_utf8_lossy(&cleaned), expected);
         }

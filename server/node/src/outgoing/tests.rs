@@ -33,6 +33,7 @@ async fn ask(host: &Host, method: &str, path: &str, failures: u32) -> AttemptRes
         request: Request::new(method, format!("{}{path}", host.url))
             .timeout(Duration::from_secs(20)),
         failures,
+        asked: Default::default(),
     };
     host.attempt(&attempt).await
 }
@@ -131,6 +132,7 @@ async fn a_service_that_answers_before_it_reads_costs_few_sockets() {
             .body(vec![0; 250_000])
             .timeout(Duration::from_secs(3)),
         failures: 0,
+        asked: Default::default(),
     };
     tokio::select! {
         () = serving => panic!("over {sockets_max} connections are open"),

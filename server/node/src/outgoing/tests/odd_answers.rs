@@ -206,6 +206,24 @@ async fn an_answer_loses_the_secret_from_before_a_change() {
     assert_eq!(result.unwrap().body, b"paid with ~KEY~");
 }
 
+#[tokio::test]
+async fn an_answer_says_so_exactly_if_a_secret_was_removed_from_it() {
+    let token = format!("eyJh.{}.c2ln", hex::encode(KEY));
+    for (header, body, is_altered) in [
+        ("a: b", "paid", false),
+        ("a: b", &token, true),
+        (&format!("location: /?key={KEY}"), "", true),
+    ] {
+        let response = result_of(&with_body(header, body.as_bytes()))
+            .await
+            .unwrap();
+        let names = response.header("worldkeep-removed-secrets");
+        assert_eq!(names, is_altered.then_some("KEY"));
+        let length = response.header("content-length");
+        assert!(length.is_none_or(|it| it == response.body.len().to_string()));
+    }
+}
+
 /// Answers the first request with status 200 and this header. No library would send it.
 async fn answer_over_http2(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
