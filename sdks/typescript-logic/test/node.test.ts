@@ -1,5 +1,6 @@
 // A program that builds gives the result that Node gives, or fails with its file and line.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { expectAsInNode, expectBodiesAsInNode } from "./programs/compare.js";
 import { Dice, seeds } from "./programs/dice.js";
@@ -74,14 +75,40 @@ test("a library may have `import.meta` in code that the game does not use", () =
     'import { price } from "prices";',
   ));
 
-const todo = "the bundler renames a module's top-level variables, which `eval` cannot know";
-test("a direct `eval` in a library that is a module finds its variables", { todo }, () =>
-  expectBodiesAsInNode(
-    ["return cost()"],
+test("a direct `eval` in a library that is a module fails the call that runs it, even inside a `try`", async () => {
+  const library = {
+    "node_modules/formula/package.json": '{"type": "module", "main": "index.js"}',
+    "node_modules/formula/index.js":
+      'export const call = 2, indirect = () => (0, eval)("typeof call") + eval?.("typeof call");\nexport const cost = () => eval("call");',
+  };
+  await assert.rejects(
+    expectBodiesAsInNode(["return cost()"], library, 'import { cost } from "formula";'),
+    { message: /EvalError at src\/main.ts:2: .* direct eval/ },
+  );
+  await expectBodiesAsInNode(["return indirect()"], library, 'import { indirect } from "formula";');
+});
+
+test("a direct `eval` in a CommonJS library finds its own variables and the globals, and no others", () => {
+  const library = `var call = 2, list = require("./list.js");
+    exports.run = function (code, hours) { var local = 5; return eval(code) };`;
+  const codes = [
+    "call",
+    "++local",
+    "local",
+    "hours",
+    "list.sword",
+    "cases",
+    "secret",
+    "escape(' ')",
+    "table",
+    "typeof module",
+  ];
+  return expectBodiesAsInNode(
+    codes.map((code) => `return [formula.run(${JSON.stringify(code)}, 7), secret, escape]`),
     {
-      "node_modules/formula/package.json": '{"type": "module", "main": "index.js"}',
-      "node_modules/formula/index.js": 'const call = 2; export const cost = () => eval("call");',
+      "node_modules/formula/index.js": library,
+      "node_modules/formula/list.js": "exports.sword = 900;",
     },
-    'import { cost } from "formula";',
-  ),
-);
+    'import formula from "formula"; const secret = [1], escape = [2];',
+  );
+});

@@ -3,12 +3,12 @@
 use crate::call::{self, Phase};
 use crate::quickjs::{self, HasNative, Name, Native, Thrown, Value, throw_type_error};
 use crate::values::identity;
-use crate::{game, host, promises, requests};
+use crate::{failures, game, host, promises, requests};
 use worldkeep_module::abi::{Op, Subject};
 
 type Function = fn(&Value, &Value) -> Result<Value, Thrown>;
 
-const FUNCTIONS: [(&str, Function); 17] = [
+const FUNCTIONS: [(&str, Function); 18] = [
     ("request", |declared, _| requests::declare(declared)),
     ("finish", |game, _| {
         game::finish(game).map(|()| Value::UNDEFINED)
@@ -42,6 +42,13 @@ const FUNCTIONS: [(&str, Function); 17] = [
             quickjs::make_constants(variables);
         }
         Ok(Value::UNDEFINED)
+    }),
+    // The build puts it in the place of a module's direct `eval`. A library could catch an error, and go on wrongly.
+    ("refuseEval", |_, _| {
+        failures::fail_here(
+            "EvalError",
+            "a library that is an ES module cannot use a direct eval, which would read other files' variables",
+        )
     }),
     ("encodeText", |text, _| text.with_text(Value::bytes)),
     ("decodeText", |bytes, _| {

@@ -14,8 +14,6 @@ const LINE_END = /\r\n?|[\n\u2028\u2029]/;
 const EMPTY_MAP = '\n//# sourceMappingURL=data:application/json,{"version":3}';
 /** Stands for `import.meta`, which the bundler would empty in silence. It may be in code that nothing uses. */
 export const IMPORT_META = "__worldkeep_import_meta";
-/** The bundler only warns of these, and then gives the program another meaning. */
-const CHANGES_OF_MEANING = ["direct-eval"];
 
 /** In the bundle. Lines count from 1, and columns from 0. */
 export interface Position {
@@ -81,8 +79,6 @@ export async function bundle(root: string, main: string, inputs: Set<string>): P
       if (!failure.errors) throw failure;
       return refuse(failure.errors);
     });
-  const changes = result.warnings.filter((it) => CHANGES_OF_MEANING.includes(it.id));
-  if (changes.length > 0) await refuse(changes);
   const output = (ending: string) =>
     result.outputFiles.find((it) => it.path.endsWith(ending))?.text ?? "";
   return withPlaces(root, output(".js"), output(".map"), Object.keys(result.metafile.inputs));

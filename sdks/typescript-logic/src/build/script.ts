@@ -3,6 +3,7 @@
 import * as acorn from "acorn";
 import type { Bundle } from "./bundle.js";
 import { BuildError } from "./error.js";
+import { confineEval } from "./eval.js";
 import { keepModuleRules, refuseImportMeta } from "./modules.js";
 import { keepNames, keepPrivateNames } from "./names.js";
 import { topLevelOf } from "./top-level.js";
@@ -25,6 +26,7 @@ export function scriptOf(bundle: Bundle): Script {
   refuseImportMeta(tokens, bundle);
   const topLevel = topLevelOf(program, bundle);
   const edits = [
+    ...confineEval(program, topLevel, bundle),
     ...keepModuleRules(program, topLevel, bundle),
     ...keepNames(program, bundle),
     ...keepPrivateNames(tokens, bundle),
