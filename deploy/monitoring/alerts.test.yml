@@ -18,6 +18,11 @@ tests:
       - { series: 'worldkeep_survives{job="worldkeep", loss="region"}', values: 0x60 }
       - { series: 'worldkeep_copy_lag_seconds{job="worldkeep", copy="5"}', values: 0.2x60 }
       - { series: 'worldkeep_copy_working{job="worldkeep", copy="5"}', values: 1x60 }
+      - { series: 'worldkeep_held{job="worldkeep", instance="a"}', values: 0x60 }
+      - { series: 'worldkeep_calls_refused_by_clients_total{job="worldkeep", instance="a"}', values: 0+3x60 }
+      - { series: 'worldkeep_outgoing_attempts_total{job="worldkeep", host="h", result="2xx"}', values: 0+9x60 }
+      - { series: 'worldkeep_outgoing_attempts_total{job="worldkeep", host="h", result="4xx"}', values: 0+90x60 }
+      - { series: 'worldkeep_outgoing_attempts_total{job="worldkeep", host="h", result="5xx"}', values: 0+9x60 }
       - { series: 'worldkeep_world_bytes{job="worldkeep", instance="b"}', values: 100x60 }
       - { series: 'worldkeep_world_max_bytes{job="worldkeep", instance="b"}', values: 0x60 }
     promql_expr_test:
@@ -53,6 +58,20 @@ tests:
         exp_alerts:
           - exp_labels: { job: worldkeep, call: buy, reason: panic, severity: warning }
             exp_annotations: { summary: "The call buy fails by a panic. The module's log says where." }
+
+  - name: troubles in which no node refuses or fails a call
+    interval: 30s
+    input_series:
+      - { series: 'worldkeep_held{job="worldkeep", instance="a"}', values: 1x90 }
+      - { series: 'worldkeep_calls_refused_by_clients_total{job="worldkeep", instance="a"}', values: 0+900x90 }
+      - { series: 'worldkeep_outgoing_attempts_total{job="worldkeep", host="h", result="error"}', values: 0+1x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="WorldkeepHeld"}', value: 1 }
+          - { labels: '{alertname="WorldkeepClientsRefuseCalls"}', value: 1 }
+          - { labels: '{alertname="WorldkeepRequestsFail"}', value: 1 }
 
   - name: a call that fails only once is told of, for a while
     interval: 30s

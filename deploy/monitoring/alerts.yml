@@ -14,6 +14,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Calls are refused as {{ $labels.reason }}."
+      - alert: WorldkeepClientsRefuseCalls
+        # Any client can report any number, so this alone wakes nobody.
+        expr: sum by (job) (rate(worldkeep_calls_refused_by_clients_total[1m])) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Clients say that they refuse calls as overloaded, under their nodes' limits. `worldkeep status` says what is full."
       - alert: WorldkeepCallsFail
         # A call's first failure makes a new series, in which `rate` sees no rise.
         expr: >-
@@ -55,6 +62,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No call can run. `worldkeep status` says what the voters wait for."
+      - alert: WorldkeepHeld
+        expr: max by (job) (worldkeep_held) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The world is still held after its restore, so no player gets in. Run `worldkeep open` once it is mended."
       - alert: WorldkeepVoterSilent
         expr: min by (job, voter) (worldkeep_voter_silent_seconds) > 10
         for: 1m
@@ -132,6 +145,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Failed timers wait for `worldkeep timer retry` or `cancel`."
+      - alert: WorldkeepRequestsFail
+        expr: >-
+          sum by (job, host) (rate(worldkeep_outgoing_attempts_total{result=~"error|5xx"}[5m]))
+          / sum by (job, host) (rate(worldkeep_outgoing_attempts_total[5m])) > 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Most of the game's requests to {{ $labels.host }} fail. The tables `$requests` and `$failed_requests` say why."
   - name: worldkeep-nodes
     rules:
       - alert: WorldkeepNodeDown

@@ -67,12 +67,14 @@ spec:
     - { name: clients, port: 7400 }
     - { name: peers, port: 7500 }
 ---
-{{- end }}
+# Copies have one too, since a promotion makes them the voters.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
-  name: {{ .Release.Name }}-voters
+  name: {{ $.Release.Name }}-{{ .group }}
 spec:
   maxUnavailable: 1
   selector:
-    matchLabels: {{- include "worldkeep.labels" (list . "voter") | nindent 6 }}
+    matchLabels: {{- include "worldkeep.labels" (list $ .role) | nindent 6 }}
+---
+{{- end }}
