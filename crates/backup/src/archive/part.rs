@@ -73,6 +73,10 @@ impl Span {
         }
     }
 
+    pub fn packed_bytes(&self) -> usize {
+        self.length as usize
+    }
+
     fn end(&self) -> u64 {
         self.start.saturating_add(self.length.into())
     }

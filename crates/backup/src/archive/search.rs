@@ -1,6 +1,7 @@
 //! Finds commits in an archive's history, with no copy of the world.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rayon::prelude::*;
 use worldkeep_schema::{Offset, Reader, Timestamp};
@@ -12,7 +13,11 @@ use crate::{Commit, RowChange};
 
 /// So many are read at once, which bounds the memory that a search takes.
 const FILES_AHEAD: usize = 16;
+/// A block holds whole commits, so its size has no bound. No further one is begun once so much was read.
+const PLAIN_BYTES_AHEAD: usize = 16 << 20;
 const BLOCKS_AHEAD: usize = 128;
+/// What a block is taken to hold while it is being read, for each of its compressed bytes.
+const USUAL_COMPRESSION: usize = 4;
 
 pub struct Search<'a> {
     /// All of `offsets` lie in it.
@@ -89,25 +94,34 @@ impl Archive {
             pending.push(Candidate::End(last.after.offset));
             pending.reverse();
         }
-        let next = pending.split_off(pending.len().saturating_sub(BLOCKS_AHEAD));
-        let read = |candidate: &Candidate| match candidate {
+        let bytes = AtomicUsize::new(0);
+        let has_room = |candidate: &(usize, &Candidate)| {
+            let expected = match candidate.1 {
+                Candidate::Block(_, span, _) => span.packed_bytes() * USUAL_COMPRESSION,
+                Candidate::End(_) => 0,
+            };
+            bytes.fetch_add(expected, Relaxed) < PLAIN_BYTES_AHEAD
+        };
+        let read = |(number, candidate): (usize, &Candidate)| match candidate {
             Candidate::Block(file, span, commits) => {
                 let plain = file.read(&*self.store, *span)?;
-                judge_block(&plain, commits.first, search, tables, judge)
-                    .ok_or_else(|| file.damaged())
+                let expected = span.packed_bytes() * USUAL_COMPRESSION;
+                bytes.fetch_add(plain.len().saturating_sub(expected), Relaxed);
+                let found = judge_block(&plain, commits.first, search, tables, judge);
+                Ok((number, found.ok_or_else(|| file.damaged())?))
             }
-            Candidate::End(_) => Ok(Vec::new()),
+            Candidate::End(_) => Ok((number, Vec::new())),
         };
-        let found = next.par_iter().rev().map(read).collect::<Result<_>>()?;
-        let (Candidate::Block(
-            ..,
-            Commits {
-                last: Mark { offset, .. },
-                ..
-            },
-        )
-        | Candidate::End(offset)) = next[0];
-        Ok((found, Some(offset)))
+        // The threads take the blocks in order, so those that are read are the next ones.
+        let next = pending.iter().rev().take(BLOCKS_AHEAD).enumerate();
+        let next = next.take_while(has_room).fuse().par_bridge();
+        let mut found: Vec<_> = next.map(read).collect::<Result<_>>()?;
+        found.sort_by_key(|(number, _)| *number);
+        let done = match pending.split_off(pending.len() - found.len())[0] {
+            Candidate::Block(.., commits) => commits.last.offset,
+            Candidate::End(offset) => offset,
+        };
+        Ok((found.into_iter().map(|(_, it)| it).collect(), Some(done)))
     }
 
     /// The blocks of a file whose filters let the search pass.

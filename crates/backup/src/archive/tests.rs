@@ -5,6 +5,7 @@ mod damage;
 mod faults;
 mod format;
 mod kills;
+mod large_commits;
 mod memory_store;
 mod misplaced;
 mod mixtures;
