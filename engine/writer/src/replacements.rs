@@ -10,6 +10,9 @@ use worldkeep_schema::limits::whole_rows_bytes_max;
 use worldkeep_schema::{Codec, Outcome, Reader, Refusal, TableKind, write_bytes};
 use worldkeep_state::{Table, Transaction, World};
 
+/// What the tables may hold before they are replaced.
+const OLD_BYTES_MAX: usize = whole_rows_bytes_max(Replacement::BYTES_MAX);
+
 /// It copies no row, since its memory is counted only once it is complete.
 struct Difference<'a> {
     /// Without rows.
@@ -66,7 +69,8 @@ impl Executor {
         let reject = |problem| Outcome::Rejected(EditError::Replacement(problem).to_bytes());
         let (edits, report) = differences(self.world(), tables).map_err(reject)?;
         let (mut transaction, batch) = self.ledger.begin();
-        transaction.allow_bytes(Replacement::BYTES_MAX);
+        // Besides the new rows it holds the keys of those that go, and a few bytes for each change.
+        transaction.allow_bytes(2 * Replacement::BYTES_MAX + OLD_BYTES_MAX);
         transaction.watch_growth();
         self.memory.limit(&mut transaction);
         transaction.count_held(tables.iter().map(|it| it.rows.len()).sum());
@@ -121,7 +125,7 @@ fn differences<'a>(
         }
         if edits.len() == Replacement::TABLES_MAX
             || old_rows.max(new_rows) > Replacement::ROWS_MAX
-            || old_bytes > whole_rows_bytes_max(Replacement::BYTES_MAX)
+            || old_bytes > OLD_BYTES_MAX
         {
             return Err(too_large());
         }
@@ -166,9 +170,11 @@ fn difference<'a>(
 
 fn too_large() -> String {
     format!(
-        "one replacement holds at most {} tables, {} rows and {} MiB; use `import` for more",
+        "one replacement holds at most {} tables, {} rows and {} MiB, and the tables may hold as many rows and {} MiB \
+         before it; use `import` to add more, and `edit` to delete more",
         Replacement::TABLES_MAX,
         Replacement::ROWS_MAX,
-        Replacement::BYTES_MAX >> 20
+        Replacement::BYTES_MAX >> 20,
+        OLD_BYTES_MAX >> 20
     )
 }

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::guild::{self, call, following, json_lines};
-use crate::world::{fails, succeeds};
+use crate::world::{World, fails, options, succeeds};
 
 const MEMBERS: &str = "id,name,gold,steps,luck,active,rank,motto,friends\n";
 
@@ -55,4 +55,23 @@ fn several_tables_become_their_files_in_one_transaction_or_not_at_all() {
         world.player(0, "ed").call("join", json!(["Ed"])).unwrap()["value"],
         10
     );
+}
+
+#[test]
+fn the_keys_of_the_rows_that_go_do_not_count_against_a_files_size() {
+    let (mut world, folder) = (World::start(options()), tempfile::tempdir().unwrap());
+    let path = folder.path().join("till.csv");
+    let write = |rows: std::ops::Range<u32>| {
+        let rows = rows.map(|number| format!("{number:01000},1\n"));
+        std::fs::write(&path, format!("name,sales\n{}", String::from_iter(rows))).unwrap();
+        path.to_str().unwrap()
+    };
+    world.run(&["import", "till", write(0..30_000)]);
+    let report = world.run(&["replace", write(30_000..38_000)]);
+    assert_eq!(report, "till: 8000 added, 0 changed, 30000 deleted\n");
+
+    world.cluster.restart(0).unwrap();
+    world.cluster.wait_until_agreed().unwrap();
+    let count = world.run(&["query", "SELECT COUNT(*) AS n FROM till"]);
+    assert_eq!(count.split_whitespace().last(), Some("8000"));
 }
