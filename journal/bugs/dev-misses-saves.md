@@ -25,3 +25,6 @@ that has a script, and the files that scripts have named. Cargo keeps no output 
 Adding these files to the usual ones was only reasoned about: `dev > log` would build without end, and a world's data in the crate would leave no quiet period. So they are kept apart, and one
 that has changed during three builds in a row causes no more. A file outside the package that a script does not name is unknown to Cargo too.
 Tests: `the_input_of_a_build_script_that_has_never_succeeded_is_watched` and the two after it.
+
+**A file that a script reads without naming it** was watched only after a failed build. The package is now watched after every build, in the same way. The list of known issues also blamed `publish DIR`, but that compiles every local package from nothing.
+The cost is a needless build when another file of such a package is saved. Test: `a_file_that_a_build_script_reads_is_published_whatever_else_the_script_names`.

@@ -93,7 +93,7 @@ pub(crate) struct Findings {
     /// The local files that went into it or, if it failed, those that its errors name. Any may be a
     /// directory, or nothing that exists.
     pub inputs: Vec<PathBuf>,
-    /// If it failed: the local packages that have build scripts, and the inputs that those name.
+    /// The local packages that have build scripts, and the inputs that those name.
     pub script_inputs: BTreeSet<PathBuf>,
     /// When the last build script of a local package had ended, if there was one.
     pub scripts_ended: Option<SystemTime>,
@@ -324,13 +324,13 @@ impl<'a> Cargo<'a> {
         if !unfinished.is_empty() {
             findings.scripts_ended = Some(SystemTime::now());
         }
-        if status.success() {
-            return Ok(messages);
-        }
         // Cargo shows what a failed script printed only on standard error, which went to the user.
         let again = (!unfinished.is_empty()).then(|| build.stderr(Stdio::piped()).output().ok());
         let complaints = again.flatten().map(|it| it.stderr).unwrap_or_default();
         findings.script_inputs = script_inputs(&messages, &String::from_utf8_lossy(&complaints));
+        if status.success() {
+            return Ok(messages);
+        }
         let directory = dunce::canonicalize(self.directory).map_err(file_error(self.directory))?;
         let named = messages.iter().flat_map(|it| it.message.files());
         let files = named.flat_map(|file| directory.ancestors().map(move |root| root.join(file)));

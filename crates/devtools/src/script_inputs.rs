@@ -1,4 +1,4 @@
-//! Watches what build scripts may have read in a build that failed, for which Cargo lists no inputs.
+//! Watches what build scripts may have read. Cargo lists only what they name, and nothing after a failure.
 //!
 //! That is all of their packages, which may also hold a log of `dev` itself or a world's data. So these
 //! files are kept apart from the known sources, and one that keeps changing by itself causes no build.

@@ -392,6 +392,22 @@ fn the_input_of_a_build_script_that_has_never_succeeded_is_watched() {
 }
 
 #[test]
+fn a_file_that_a_build_script_reads_is_published_whatever_else_the_script_names() {
+    for named in ["cargo::rerun-if-changed=build.rs", ""] {
+        let script = MAP_SCRIPT.replace("cargo::rerun-if-changed=map", named);
+        let files = [
+            ("game/Cargo.toml", ALONE),
+            ("game/build.rs", &script),
+            ("game/map", "the-first-map"),
+            ("game/src/lib.rs", &showing("env!(\"MAP\")")),
+        ];
+        let saves = [("game/map", "the-second-map")];
+        let builds = develop(&files, &saves, &["the-first-map", "the-second-map"]);
+        assert_eq!(builds, 2);
+    }
+}
+
+#[test]
 fn the_input_of_a_build_script_whose_code_has_never_compiled_is_watched() {
     let script = r#"fn main() {
         println!("cargo::rerun-if-changed=../map");
