@@ -11,7 +11,7 @@ use worldkeep_admin::{LocalCluster, LocalError, LocalOptions, PublishOptions, St
 use worldkeep_config::{OutgoingHost, SecretSource};
 
 use crate::requests::read_module;
-use crate::target::{NODES_FILE, remember_nodes};
+use crate::target::remember_nodes;
 use crate::terminal::{progress, stop_flag};
 
 const WATCH_PERIOD: Duration = Duration::from_millis(100);
@@ -95,12 +95,7 @@ impl Layout {
         } else {
             options.first_port(self.port)
         };
-        let started = LocalCluster::start(options).inspect_err(|error| {
-            // The nodes may have new addresses now, and a list of others would pass for a real world's.
-            if !matches!(error, LocalError::InUse(_)) {
-                _ = std::fs::remove_file(directory.join(NODES_FILE));
-            }
-        });
+        let started = LocalCluster::start(options);
         let failure = match &started {
             Err(LocalError::Exited { log, .. }) if ends_with_taken_port(log) => {
                 "cannot start the cluster on these ports, so stop what uses them, or choose others with --port"

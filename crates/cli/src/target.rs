@@ -11,7 +11,7 @@ use worldkeep_auth::{AUTHORITY_CERTIFICATE_FILE, Signer};
 
 pub const DEFAULT_KEYS: &str = ".worldkeep/keys";
 /// Beside the keys' directory: the nodes' URLs, one a line.
-pub const NODES_FILE: &str = "nodes";
+const NODES_FILE: &str = "nodes";
 const DEFAULT_NODE: &str = "127.0.0.1:7400";
 const NO_KEY: &str = "no administrators' key; give --keys or --token";
 
@@ -115,7 +115,7 @@ impl Target {
             }
         };
         Ok(Fleet {
-            nodes: self.urls().iter().map(connect).collect::<Result<_>>()?,
+            nodes: self.urls()?.iter().map(connect).collect::<Result<_>>()?,
         })
     }
 
@@ -134,11 +134,17 @@ impl Target {
             .collect()
     }
 
-    fn urls(&self) -> Vec<String> {
-        [self.nodes.clone(), self.listed_urls()]
-            .into_iter()
-            .find(|urls| !urls.is_empty())
-            .unwrap_or(vec![DEFAULT_NODE.to_owned()])
+    fn urls(&self) -> Result<Vec<String>> {
+        let mut given = [self.nodes.clone(), self.listed_urls()].into_iter();
+        // A local cluster lists its nodes only once they serve, and the default port may be another world's.
+        let urls = (given.find(|urls| !urls.is_empty()))
+            .or_else(|| LocalCluster::urls_in(&self.keys.with_file_name(".")))
+            .unwrap_or(vec![DEFAULT_NODE.to_owned()]);
+        ensure!(
+            !urls.is_empty(),
+            "the local cluster has started no node yet"
+        );
+        Ok(urls)
     }
 }
 

@@ -91,6 +91,13 @@ impl LocalCluster {
         Self::node_file_in(directory).exists()
     }
 
+    /// The addresses of the nodes that have files there so far, unless `directory` is no local cluster's.
+    pub fn urls_in(directory: &Path) -> Option<Vec<String>> {
+        let is_local =
+            directory.join(LOCK_FILE).exists() && Self::check_directory(directory).is_ok();
+        is_local.then(|| own_urls(directory).unwrap_or_default())
+    }
+
     /// How many voters the world has that is kept in `directory`.
     pub fn voters_in(directory: &Path) -> Option<usize> {
         let load = |id| NodeConfig::load(&directory.join(format!("voter{id}/node.toml"))).ok();
@@ -129,11 +136,22 @@ fn lists_only_own_nodes(directory: &Path) -> io::Result<bool> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(true),
         listed => listed?,
     };
-    let configs = (names_in(directory)?.into_iter())
-        .filter_map(|name| NodeConfig::load(&directory.join(name).join("node.toml")).ok());
-    let own = Vec::from_iter(configs.map(|config| format!("http://{}", config.clients.listen)));
+    let own = own_urls(directory)?;
     let mut urls = listed.trim_start_matches('\u{feff}').split_whitespace();
     Ok(urls.all(|url| own.iter().any(|own| own == url)))
+}
+
+fn own_urls(directory: &Path) -> io::Result<Vec<String>> {
+    let mut names = names_in(directory)?;
+    names.sort_by_key(|name| (!name.starts_with("voter"), name.clone()));
+    let load = |name: &String| NodeConfig::load(&directory.join(name).join("node.toml")).ok();
+    let url = |config: NodeConfig| format!("http://{}", config.clients.listen);
+    Ok(names.iter().filter_map(load).map(url).collect())
+}
+
+/// The nodes are about to get new addresses, and a list of others would pass for a real world's.
+pub(super) fn forget_addresses(directory: &Path) {
+    _ = fs::remove_file(directory.join("nodes"));
 }
 
 fn is_part_of_world(name: &str) -> bool {

@@ -91,6 +91,7 @@ impl LocalCluster {
             ports,
             _temporary: temporary,
         };
+        directory::forget_addresses(&cluster.directory);
         directory::provide_keys(&cluster.keys())?;
         let voter_count = cluster.options.voters;
         let addresses = (0..voter_count + cluster.options.copies).map(|_| cluster.reserve_port());

@@ -65,6 +65,18 @@ fn one_command_runs_a_world_that_lasts_and_leaves_no_process() {
         succeeds(&mut here(&["query", "SELECT * FROM till"])),
         "name   sales\nstall  1\n"
     );
+
+    // So the directory is while a cluster starts, before and after it has written its nodes' files.
+    let world = directory.path().join(".worldkeep");
+    std::fs::remove_file(world.join("nodes")).unwrap();
+    assert_eq!(
+        succeeds(&mut here(&["status"])).matches("serving").count(),
+        3
+    );
+    for voter in ["voter1", "voter2", "voter3"] {
+        std::fs::remove_file(world.join(voter).join("node.toml")).unwrap();
+    }
+    fails(&mut here(&["status"]), "has started no node yet");
 }
 
 #[test]
