@@ -28,3 +28,8 @@ subject that has no commit at any time fails the search, which says how to get t
 **Cost.** A search for an identity without a commit exits with 1.
 
 **Test.** `a_subject_is_read_in_every_way_or_the_search_says_that_it_knows_no_such_player`.
+
+## The last case
+
+A follower that was given 32 hexadecimal digits only warned, and then showed nothing for good if those were a provider's subject. It now fails as for any other subject.
+Waiting for an identity has a spelling of its own, `id:IDENTITY`, which the error gives. The same test covers it.

@@ -204,7 +204,12 @@ fn a_subject_is_read_in_every_way_or_the_search_says_that_it_knows_no_such_playe
         assert_eq!(offsets(search("ann").args(["--after", "3"])), [0; 0]);
         fails(&mut search("108234567890"), "OpenID Connect");
         fails(search("108234567890").arg("--follow"), "OpenID Connect");
-        fails(&mut search(&account.replace('2', "3")), "OpenID Connect");
+        let unseen = account.replace('2', "3");
+        fails(&mut search(&unseen), "OpenID Connect");
+        fails(search(&unseen).arg("--follow"), "OpenID Connect");
+        assert_eq!(offsets(&mut search(&format!("id:{unseen}"))), [0; 0]);
+        let marked = format!("id:{}", player_identity(account));
+        assert_eq!(offsets(&mut search(&marked)), [offset]);
     }
 
     let follow = ["changes", "--follow", "--backup", &file, "--caller", "ann"];

@@ -7,6 +7,9 @@ use worldkeep_schema::Identity;
 use super::Changes;
 use crate::terminal::progress;
 
+/// Marks an identity, which is then sought even if the history has no commit of it yet.
+const IDENTITY_PREFIX: &str = "id:";
+
 pub struct Caller<'a> {
     /// Each reading of the text. A subject can look like an identity, and each issuer gives it another.
     pub identities: Vec<Identity>,
@@ -19,7 +22,11 @@ impl<'a> Caller<'a> {
         let Some(text) = changes.filters.caller.as_deref() else {
             return Ok(None);
         };
-        let (exact, providers) = (text.parse::<Identity>().ok(), changes.source.providers()?);
+        let marked = text
+            .strip_prefix(IDENTITY_PREFIX)
+            .and_then(|it| it.parse().ok());
+        let exact = marked.or(text.parse::<Identity>().ok());
+        let providers = changes.source.providers()?;
         let mut identities = vec![player_identity(text)];
         identities.extend((providers.iter().flatten()).map(|issuer| identity_of(issuer, text)));
         // An identity that has lost a digit would otherwise just find nothing.
@@ -33,7 +40,7 @@ impl<'a> Caller<'a> {
         identities.extend(exact);
         Ok(Some(Caller {
             identities,
-            unproven: providers.is_none().then_some(text),
+            unproven: (providers.is_none() && marked.is_none()).then_some(text),
         }))
     }
 
@@ -49,28 +56,24 @@ impl<'a> Caller<'a> {
         self.unproven = None;
     }
 
-    /// A follower may wait for the first commit of an identity, but a provider's subject would never have one.
-    pub fn check_before_waiting(&mut self) -> Result<()> {
-        let may_be_identity = |text: &mut &str| text.parse::<Identity>().is_ok();
-        if let Some(text) = self.unproven.take_if(may_be_identity) {
-            progress(&format!("warning: {}", not_found(text)));
-        }
-        self.check()
-    }
-
     pub fn check(&self) -> Result<()> {
         self.unproven.map_or(Ok(()), |text| bail!(not_found(text)))
     }
 }
 
 fn not_found(text: &str) -> String {
-    let readings = match text.parse::<Identity>() {
-        Ok(_) => "that identity, or by a token",
-        Err(_) => "a token",
+    let (readings, if_identity) = match text.parse::<Identity>() {
+        Ok(_) => (
+            "that identity, or by a token",
+            format!(
+                "if it is an identity that may have no commit yet, give `{IDENTITY_PREFIX}{text}`; "
+            ),
+        ),
+        Err(_) => ("a token", String::new()),
     };
     format!(
         "found no commit by {readings} of the world's own with the subject `{text}`, at any time; \
-         for a player of an OpenID Connect provider, give the identity, which \
+         {if_identity}for a player of an OpenID Connect provider, give the identity, which \
          `printf '%s\\0%s' ISSUER SUBJECT | sha256sum | cut -c1-32` prints"
     )
 }

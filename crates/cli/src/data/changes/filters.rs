@@ -6,7 +6,7 @@ use worldkeep_schema::Timestamp;
 #[derive(Args)]
 #[command(next_help_heading = "What to search for")]
 pub struct Filters {
-    /// Only what this player did: an identity, or else a token's subject
+    /// Only what this player did: an identity or a token's subject; id:IDENTITY also allows one that has no commit
     #[arg(long, value_name = "PLAYER")]
     pub caller: Option<String>,
     /// Only what this call or timer did

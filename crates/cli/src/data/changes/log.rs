@@ -75,7 +75,7 @@ pub fn print(changes: &Changes, caller: Option<Caller<'_>>, out: impl Write) -> 
             Step::Idle => {
                 matcher.check()?;
                 out.flush(true)?;
-                (matcher.caller.as_mut()).map_or(Ok(()), Caller::check_before_waiting)?;
+                (matcher.caller.as_ref()).map_or(Ok(()), Caller::check)?;
             }
             Step::End => break,
         }
