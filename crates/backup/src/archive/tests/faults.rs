@@ -22,6 +22,7 @@ enum Conditions {
     TagsNeverMatch,
 }
 
+type ErrorOfText = fn(String) -> StoreError;
 type Request = Box<dyn Fn(&mut Files) + Send>;
 
 #[derive(Default)]
@@ -31,7 +32,7 @@ struct Server {
     conditions: Conditions,
     ignores_deletions: bool,
     /// What it answers when asked to delete a file whose name has this text.
-    deletion_error: Option<(&'static str, fn(String) -> StoreError)>,
+    deletion_error: Option<(&'static str, ErrorOfText)>,
     bad_reads_of_logs: u32,
     /// Writes of a manifest that are still on their way.
     late: Vec<Request>,
@@ -314,7 +315,7 @@ fn an_erasure_fails_if_its_files_stay() {
 
 #[test]
 fn a_deletion_that_fails_for_good_holds_up_no_commit_and_no_other_deletion() {
-    let errors: [fn(String) -> StoreError; 2] = [StoreError::Refused, StoreError::Passing];
+    let errors: [ErrorOfText; 2] = [StoreError::Refused, StoreError::Passing];
     for (text, error) in errors.into_iter().flat_map(|it| [(".", it), ("2.", it)]) {
         let (bucket, mut source) = (Faulty::new(1), Source::new(1));
         bucket.server().deletion_error = Some((text, error));
