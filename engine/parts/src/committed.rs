@@ -5,8 +5,9 @@ use crate::restore::Restorer;
 use crate::{Config, Mail, MailOut, Part, ToCommitted, ToReplica, TraceNote};
 use std::collections::VecDeque;
 use std::time::Duration;
+use worldkeep_budget::Share;
 use worldkeep_cluster::{DurableBatch, Effect, Event, ImageId, Restore, Watermark};
-use worldkeep_schema::{Clock, Codec, Moment, Offset};
+use worldkeep_schema::{Clock, Codec, Moment, Offset, TableId};
 use worldkeep_sessions::{CommittedOutput, CommittedState, CommittedStatus};
 use worldkeep_state::{Change, Input, NoRoom, RecordError, World};
 
@@ -75,6 +76,16 @@ impl CommittedPart {
     /// The caller may take images of it, and must change nothing else.
     pub fn world_for_images(&mut self) -> Option<&mut World> {
         self.committed.world_mut()
+    }
+
+    /// See [`CommittedState::begin_table_scan`].
+    pub fn begin_table_scan(
+        &mut self,
+        image: worldkeep_state::ImageId,
+        table: TableId,
+        share: &Share,
+    ) {
+        self.committed.begin_table_scan(image, table, share);
     }
 
     pub fn changes_at(&self, offset: Offset) -> Option<impl Iterator<Item = Change<'_>>> {
@@ -281,7 +292,9 @@ impl Part for CommittedPart {
             mail_out.push(Event::Clients(clients.unwrap_or(u32::MAX)).into());
         }
         let can_go_on = self.stepping_since.is_some()
-            || !(self.waiting.is_empty() || self.committed.is_backlogged());
+            || !(self.waiting.is_empty()
+                || self.committed.is_backlogged()
+                || self.committed.awaits_table_scan());
         let watermarks_wake = self.return_watermarks(clock.now, mail_out);
         let report_wake = self.report_memory(clock.now, mail_out);
         [

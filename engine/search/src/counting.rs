@@ -83,6 +83,10 @@ impl Counting {
         }
     }
 
+    pub fn noted_bytes(&self) -> usize {
+        self.reading.as_ref().map_or(0, Reading::noted_bytes)
+    }
+
     /// Its last step returns the count.
     pub fn step(&mut self, world_at: WorldAt, rows_max: usize) -> Option<usize> {
         let Some(selection) = self.selections.last() else {

@@ -58,6 +58,14 @@ impl DeferredSearches {
         self.found_bytes + self.most_bytes
     }
 
+    /// As [`SlicedSearch::noted_bytes`](crate::SlicedSearch::noted_bytes).
+    pub fn noted_bytes(&self) -> usize {
+        self.under_way.as_ref().map_or(0, |it| match &it.1 {
+            UnderWay::Rows(search, ..) => search.noted_bytes(),
+            UnderWay::Count(counting) => counting.noted_bytes(),
+        })
+    }
+
     /// Makes an attempt, which may search for `work`, or takes a step of the search that the last one
     /// wanted. Returns the result of the first attempt that had all its searches.
     pub fn step<T>(

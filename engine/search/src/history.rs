@@ -41,6 +41,8 @@ pub struct History {
     bytes_max: usize,
     /// What it may take beyond that, to keep [`KEPT_TIME`].
     extra_bytes_max: usize,
+    /// The same, to keep what readers want.
+    wanted_bytes_max: usize,
     /// The oldest offset that has been read since the last block was opened.
     wanted: Cell<Option<Offset>>,
     filing_work: Cell<usize>,
@@ -83,6 +85,7 @@ impl History {
             blocks: VecDeque::new(),
             bytes_max,
             extra_bytes_max: 0,
+            wanted_bytes_max: (STORM_GROWTH - 1) * bytes_max,
             wanted: Cell::new(None),
             filing_work: Cell::new(0),
         }
@@ -114,10 +117,12 @@ impl History {
         self.blocks.iter().map(Block::size).sum()
     }
 
-    /// Lets it grow by so much to keep a few seconds. Returns how much of that it takes now.
-    pub fn allow_extra_bytes(&mut self, bytes: usize) -> usize {
-        self.extra_bytes_max = bytes;
-        self.bytes().saturating_sub(self.bytes_max).min(bytes)
+    /// Lets it grow by so much to keep a few seconds, and at most by so much for its readers. Returns how much it
+    /// has grown.
+    pub fn allow_extra_bytes(&mut self, for_time: usize, for_readers: usize) -> usize {
+        self.extra_bytes_max = for_time;
+        self.wanted_bytes_max = for_readers.min((STORM_GROWTH - 1) * self.bytes_max);
+        self.bytes().saturating_sub(self.bytes_max)
     }
 
     /// Forgets only the changes to `tables`, up to the latest commit, which is at `start`. They stay
@@ -191,7 +196,7 @@ impl History {
                     .commits
                     .last()
                     .is_some_and(|it| time < it.time + KEPT_TIME);
-                !(is_wanted && bytes + expected <= STORM_GROWTH * self.bytes_max
+                !(is_wanted && bytes + expected <= self.bytes_max + self.wanted_bytes_max
                     || is_recent && bytes + expected <= self.bytes_max + self.extra_bytes_max)
             })
         {

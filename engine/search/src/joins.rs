@@ -3,9 +3,9 @@
 use crate::WorldAt;
 use crate::access_path::Sought;
 use crate::budget::work;
+use crate::key_set::KeySet;
 use crate::stored_rows::Stored;
-use hashbrown::HashSet;
-use worldkeep_query::{Filter, IndexPath, Key, Selection, SemiJoin, SemiJoinTurn};
+use worldkeep_query::{Filter, IndexPath, Selection, SemiJoin, SemiJoinTurn};
 use worldkeep_schema::ColumnMask;
 
 /// A range is counted this far, to choose the side of a semi-join to start from.
@@ -13,9 +13,13 @@ const COUNTED_ROWS_MAX: usize = 256;
 
 /// Turns the partners of a semi-join into a list of keys.
 #[derive(Default)]
-pub(crate) struct JoinedKeys(HashSet<Key>);
+pub(crate) struct JoinedKeys(KeySet);
 
 impl JoinedKeys {
+    pub fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+
     /// The selection's filter for the rows of `partner`, unless an earlier partner had the same.
     pub fn filter_for(
         &mut self,

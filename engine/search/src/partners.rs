@@ -7,8 +7,9 @@
 use crate::WorldAt;
 use crate::budget::{Budget, SHORT_WORK_MAX, work};
 use crate::joins::is_narrowed_by;
+use crate::key_set::KeySet;
 use crate::sliced_search::Reading;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use worldkeep_query::{Filter, Key, Selection, SemiJoin, Table};
 
 /// Longer values are not kept, since no budget counts their bytes.
@@ -21,7 +22,7 @@ pub(crate) struct Known {
     /// search that had to pass over any is not repeated.
     pub values: BTreeMap<(usize, Key), bool>,
     /// All the values that have a partner.
-    lists: BTreeMap<usize, BTreeSet<Key>>,
+    lists: BTreeMap<usize, KeySet>,
     /// How much more a semi-join's searches may pass over before its values are listed.
     work_left: BTreeMap<usize, usize>,
     /// Whether a long search is left to [`Known::step`]. Its row fails until then, and must be tried again.
@@ -36,7 +37,7 @@ struct PutOff {
     reading: Option<Reading>,
     /// Whether those are all, and not only the row's.
     is_for_all: bool,
-    found: BTreeSet<Key>,
+    found: KeySet,
 }
 
 impl Known {
@@ -56,7 +57,7 @@ impl Known {
             }
             let partners = world_at.scan(&semi_join.filter);
             let keys = partners.flat_map(|it| joined_keys(world_at, (table, semi_join), it));
-            self.lists.insert(at, keys.collect());
+            self.lists.entry(at).or_default().extend(keys);
         }
         let listed = self
             .lists
@@ -144,10 +145,18 @@ impl Known {
             partners: partners.into(),
             reading: None,
             is_for_all,
-            found: BTreeSet::new(),
+            found: KeySet::default(),
         }));
         assert!(earlier.is_none(), "such rows are tried one at a time");
         false
+    }
+
+    pub fn noted_bytes(&self) -> usize {
+        let put_off = self
+            .put_off
+            .iter()
+            .map(|it| it.found.bytes() + it.reading.as_ref().map_or(0, Reading::noted_bytes));
+        self.lists.values().map(KeySet::bytes).chain(put_off).sum()
     }
 
     pub fn has_put_off(&self) -> bool {

@@ -69,6 +69,14 @@ impl Pass {
         }
     }
 
+    pub fn noted_bytes(&self) -> usize {
+        let tests = self.waiting.last().map_or(0, Filter::test_bytes);
+        self.waiting.capacity() * size_of::<Filter>()
+            + self.waiting.len() * tests
+            + (self.partners.as_ref()).map_or(0, |it| it.keys.bytes() + it.written.bytes())
+            + self.known.noted_bytes()
+    }
+
     /// Must be given all commits after its offset, since a partner that is gone by now still leads
     /// to the rows that it had.
     pub fn note_commits(

@@ -51,6 +51,11 @@ impl SharedSearch {
         self.own.bytes
     }
 
+    /// As [`SlicedSearch::noted_bytes`].
+    pub fn noted_bytes(&self) -> usize {
+        self.own.noted_bytes()
+    }
+
     /// The next row, once it is done. A search for all rows gives them earlier if they are too many to
     /// share, and may then give one twice.
     pub fn take_row(&mut self) -> Option<Box<[u8]>> {

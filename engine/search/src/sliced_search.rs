@@ -38,6 +38,7 @@ pub(crate) struct Reading {
     written: WrittenRows,
     /// Rows that pass its filter, and whose semi-joins are yet to be tried.
     untried: Vec<Box<[u8]>>,
+    untried_bytes: usize,
     /// How many of its filters had lapsed when its routes were chosen.
     lapses: usize,
 }
@@ -55,6 +56,12 @@ impl SlicedSearch {
             rows: BTreeSet::new(),
             bytes: 0,
         }
+    }
+
+    /// The memory of its *notes*: the partners that it has found, and what has been written since its offset. They
+    /// can be of hidden rows, so they may delay a read, and never refuse it.
+    pub fn noted_bytes(&self) -> usize {
+        self.reading.as_ref().map_or(0, Reading::noted_bytes)
     }
 
     /// Those found since this was last called. A row can come twice, or after it has enough of the first.
@@ -118,8 +125,14 @@ impl Reading {
             known_until: world_at.offset,
             written: WrittenRows::default(),
             untried: Vec::new(),
+            untried_bytes: 0,
             lapses: count_lapses(world_at, selection),
         }
+    }
+
+    pub fn noted_bytes(&self) -> usize {
+        let untried = self.untried.capacity() * size_of::<Box<[u8]>>() + self.untried_bytes;
+        self.written.bytes() + untried + self.pass.noted_bytes()
     }
 
     /// As [`SlicedSearch::step`]. It may visit a row twice.
@@ -137,8 +150,10 @@ impl Reading {
             *self = Reading::new(world_at, selection, self.pass.first.take());
         } else if self.pass.known.has_put_off() {
             let row = (self.pass.known).step(world_at, (table, &selection.semi_joins), rows_max);
+            self.untried_bytes += row.as_ref().map_or(0, |it| it.len());
             self.untried.extend(row);
         } else if let Some(row) = self.untried.pop() {
+            self.untried_bytes -= row.len();
             if self.selects(world_at, selection, &row) {
                 visit(&row);
             }
@@ -180,6 +195,7 @@ impl Reading {
         self.known_until = offsets.1;
         let selected = (&selection.filter, &selection.semi_joins[..]);
         (self.written).add(world_at, selected, offsets, |row| {
+            self.untried_bytes += row.len();
             self.untried.push(row.into())
         });
         self.pass.note_commits(world_at, selection, offsets);

@@ -1,13 +1,13 @@
 //! The rows of one filter that have been written since the offset of a read in slices.
 
 use crate::WorldAt;
-use hashbrown::HashSet;
+use crate::key_set::KeySet;
 use worldkeep_query::{Filter, Key, SemiJoin, Table};
 use worldkeep_schema::Offset;
 
 /// The primary keys of those that a cursor could meet.
 #[derive(Default)]
-pub(crate) struct WrittenRows(HashSet<Key>);
+pub(crate) struct WrittenRows(KeySet);
 
 impl WrittenRows {
     /// Takes the next commits, and visits the rows that they are the first to write, as they were.
@@ -37,6 +37,10 @@ impl WrittenRows {
     #[inline]
     pub fn has(&self, table: &Table, row: &[u8]) -> bool {
         !self.0.is_empty() && self.0.contains(&primary_key(table, row))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.bytes()
     }
 }
 

@@ -7,6 +7,7 @@ mod loading;
 
 pub use loading::{ImageChecker, ImageError, ImageLoader};
 
+use crate::footprint::Footprint;
 use crate::system::COUNTERS;
 use crate::{Module, PIECE_BYTES_MAX, World};
 use bytes::Bytes;
@@ -228,6 +229,21 @@ impl World {
             self.cancel_image(id);
         }
         Some((rows, has_more))
+    }
+
+    /// The memory that such an image holds apart from the world.
+    pub fn table_image_kept_bytes(&self, id: ImageId) -> usize {
+        let image = self.images.open.iter().find(|image| image.id == id);
+        match image.and_then(|image| image.tables.last()) {
+            Some((_, Source::Store(table))) => {
+                (self.store.table(*table)).map_or(0, |it| it.captured_bytes(id.capture()))
+            }
+            Some((_, Source::Kept(table))) => {
+                let table = table.lock().expect("no reader panics");
+                Footprint::of_table(&table).edge + table.captured_bytes(id.capture())
+            }
+            None => 0,
+        }
     }
 
     /// Whether [`World::image_slice`] has another chunk to give.

@@ -28,7 +28,10 @@ pub(crate) struct Capture<T> {
     end: u32,
     /// One bit for each slot that has changed since the start.
     changed: Vec<u64>,
+    /// Only the last piece has room to spare.
     early: Vec<Vec<u8>>,
+    /// The memory of those pieces.
+    early_bytes: usize,
     form: Form<T>,
 }
 
@@ -46,9 +49,11 @@ struct Form<T> {
 // Deriving it would ask the same of the items.
 impl<T> Clone for Capture<T> {
     fn clone(&self) -> Self {
+        let early = self.early.clone();
         Capture {
             changed: self.changed.clone(),
-            early: self.early.clone(),
+            early_bytes: early.iter().map(Vec::capacity).sum(),
+            early,
             form: Form {
                 conversions: self.form.conversions.clone(),
                 ..self.form
@@ -80,6 +85,7 @@ impl<T> Capture<T> {
             end,
             changed: vec![0; end.div_ceil(64) as usize],
             early: Vec::new(),
+            early_bytes: 0,
             form: Form {
                 conversions: Vec::new(),
                 write: T::write_captured,
@@ -103,14 +109,28 @@ impl<T> Capture<T> {
         }
         self.changed[slot.0 as usize / 64] |= 1 << (slot.0 % 64);
         let Some(item) = item else { return };
-        if self
-            .early
-            .last()
-            .is_none_or(|piece| piece.len() >= PIECE_BYTES)
-        {
-            self.early.push(Vec::new());
+        let mut piece = self.take_piece().unwrap_or_default();
+        if piece.len() >= PIECE_BYTES {
+            // It has grown by doubling, and an allocator may not shrink it in place.
+            self.keep_piece(piece.clone());
+            piece.clear();
         }
-        (self.form).write(item, self.early.last_mut().expect("a piece was just added"));
+        self.form.write(item, &mut piece);
+        self.keep_piece(piece);
+    }
+
+    fn take_piece(&mut self) -> Option<Vec<u8>> {
+        (self.early.pop()).inspect(|it| self.early_bytes -= it.capacity())
+    }
+
+    fn keep_piece(&mut self, piece: Vec<u8>) {
+        self.early_bytes += piece.capacity();
+        self.early.push(piece);
+    }
+
+    /// Of the items that have changed and are yet to be read.
+    pub(crate) fn kept_bytes(&self) -> usize {
+        self.early_bytes
     }
 
     /// Returns whether anything is left.
@@ -118,7 +138,7 @@ impl<T> Capture<T> {
         let bytes_max = bytes_max.max(1);
         let full = out.len().saturating_add(bytes_max);
         while out.len() < full
-            && let Some(piece) = self.early.pop()
+            && let Some(piece) = self.take_piece()
         {
             out.extend_from_slice(&piece);
         }

@@ -248,6 +248,12 @@ impl<T> Slab<T> {
         more
     }
 
+    /// The memory that a capture takes for the items that have changed and are yet to be read.
+    pub fn captured_bytes(&self, id: CaptureId) -> usize {
+        let capture = self.captures.iter().find(|capture| capture.id == id);
+        capture.map_or(0, Capture::kept_bytes)
+    }
+
     pub fn end_capture(&mut self, id: CaptureId) {
         self.captures.retain(|capture| capture.id != id);
     }

@@ -63,6 +63,15 @@ impl SlicedAnswer {
         }
     }
 
+    /// As [`SlicedSearch::noted_bytes`].
+    pub fn noted_bytes(&self) -> usize {
+        match &self.stage {
+            Stage::Binding(deferred) => deferred.noted_bytes(),
+            Stage::Reading(reading) => reading.search.noted_bytes(),
+            Stage::Joining(..) => 0,
+        }
+    }
+
     /// Takes steps until it has the rows, or `latest`'s budget, which must have no limit, has spent `work`.
     /// It may spend more once it has begun again.
     pub fn advance(

@@ -72,6 +72,61 @@ fn large_reads_wait_for_each_other_and_all_end() {
 }
 
 #[test]
+fn reads_that_find_little_wait_for_each_other_too_while_their_table_is_rewritten() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let mut stage = Stage::limited(schema([numbers("unit", "id x")]), limits());
+    stage.fill("unit", 200_000, |n| row![n, 0u32]);
+    let query = |n: u32| Query::new("SELECT * FROM unit WHERE x = :n").bind("n", n);
+    for client in CROWD {
+        stage.connect(client, &[]);
+        let (drop, set) = (Vec::new(), vec![(QueryId(0), query(client))]);
+        match client % 2 {
+            0 => (stage.views).change(connection(client), &QueryChange { drop, set }),
+            _ => assert!(stage.answer_slice(client, &query(client)).is_none()),
+        }
+        (0..3).for_each(|_| _ = stage.slice(client));
+    }
+    stage.fill("unit", 200_000, |n| row![n, 1u32]);
+    let (region, mut waiting, mut peak) = (Region::new(ALLOCATOR), Vec::from_iter(CROWD), 0);
+    while !waiting.is_empty() {
+        waiting.retain(|&client| {
+            peak = peak.max(taken(&region));
+            if client % 2 == 1 {
+                let answer = stage.answer_slice(client, &query(client));
+                return answer.map(|it| assert_eq!(it.unwrap().count, 0)).is_none();
+            }
+            let (updates, need) = stage.slice(client);
+            assert!(matches!(updates[..], [] | [Update::Changed(Ok(_))]));
+            need != Need::Nothing
+        });
+    }
+    assert!(peak < 2 * SHARE, "{peak}");
+}
+
+#[test]
+fn a_history_that_is_being_read_counts_its_growth_and_keeps_to_the_share() {
+    let _alone = ONE_AT_A_TIME.lock();
+    let post = table("post", &[("id", Type::U32), ("text", Type::String)]);
+    let mut stage = Stage::limited(schema([post]), limits());
+    stage.views.allow_extra_history(0);
+    stage.fill("post", 100_000, |n| row![n, ""]);
+    stage.connect(1, &[]);
+    let query = Query::new("SELECT * FROM post WHERE text = 'rare'");
+    assert!(stage.answer_slice(1, &query).is_none());
+    let (usual, mut peak) = (limits().history_bytes_max, 0);
+    for n in 0..1000 {
+        stage.put("post", row![0u32, format!("{n:60000}")]);
+        let bytes = stage.views.statistics().history_bytes;
+        assert_eq!(
+            stage.views.allow_extra_history(0),
+            bytes.saturating_sub(usual)
+        );
+        peak = peak.max(bytes);
+    }
+    assert!(peak.abs_diff(usual + SHARE) < 1 << 20, "{peak}");
+}
+
+#[test]
 fn large_reads_that_take_seconds_give_way_to_a_quick_one_and_still_end() {
     let _alone = ONE_AT_A_TIME.lock();
     let post = table("post", &[("id", Type::U32), ("text", Type::String)]);

@@ -28,11 +28,11 @@ pub struct Taken {
 impl CommittedState {
     /// Takes the records of a durable batch. After an error the world is not to be trusted.
     pub fn apply(&mut self, records: &[u8]) -> Result<(), RecordError> {
-        self.apply_up_to(records, usize::MAX).map(drop)
+        self.apply_until(records, |_| false).map(drop)
     }
 
-    /// Like [`CommittedState::apply`], but stops when the connection groups have enough to read. Poll before
-    /// passing it the rest.
+    /// Like [`CommittedState::apply`], but stops when the connection groups or a scan have enough to read. Poll
+    /// before passing it the rest.
     pub fn apply_while_room(&mut self, records: &[u8]) -> Result<Taken, RecordError> {
         self.delta_batches.reclaim();
         if self.is_backlogged() {
@@ -41,20 +41,23 @@ impl CommittedState {
         let turn_bytes = self.config.delta_batch_bytes_max / TURNS_MIN;
         let taken = match self.delta_batches.open.size() > DELTA_BATCH_BYTES {
             true => Taken::default(),
-            false => self.apply_up_to(records, turn_bytes)?,
+            false => self.apply_until(records, |it| {
+                it.delta_batches.open.size() > turn_bytes || it.awaits_table_scan()
+            })?,
         };
         let bytes = self.bytes_since_turn + self.delta_batches.open.size();
-        self.is_amid_backlog = taken.bytes < records.len() && bytes <= turn_bytes;
+        self.is_amid_backlog =
+            taken.bytes < records.len() && bytes <= turn_bytes && !self.awaits_table_scan();
         Ok(taken)
     }
 
-    fn apply_up_to(
+    fn apply_until(
         &mut self,
         records: &[u8],
-        delta_batch_bytes: usize,
+        must_stop: impl Fn(&mut Self) -> bool,
     ) -> Result<Taken, RecordError> {
         let (mut reader, mut taken) = (Reader::new(records), Taken::default());
-        while !reader.is_empty() && self.delta_batches.open.size() <= delta_batch_bytes {
+        while !reader.is_empty() && !must_stop(self) {
             let loaded = self
                 .loaded
                 .as_mut()

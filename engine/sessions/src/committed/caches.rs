@@ -96,7 +96,9 @@ impl CommittedState {
             return 0;
         };
         loaded.views.set_subscription_bytes_max(bytes);
-        let history = (loaded.views).allow_extra_history(EXTRA_HISTORY_BYTES_MAX.min(bytes / 4));
+        // An allocator rounds the history's blocks up by as much as a quarter.
+        let extra_bytes = EXTRA_HISTORY_BYTES_MAX.min(bytes / 4) / 5 * 4;
+        let history = loaded.views.allow_extra_history(extra_bytes) / 4 * 5;
         self.shed_subscriptions();
         self.views().subscription_bytes() + history
     }

@@ -15,6 +15,7 @@ mod players;
 mod reads;
 mod schemas;
 mod suspended;
+mod table_scan;
 mod turns;
 mod unissued_streams;
 mod welcome;
@@ -41,7 +42,7 @@ use worldkeep_schema::{Moment, Offset, Timestamp, WorldId};
 use worldkeep_state::{Applied, Change, World};
 use worldkeep_views::{ConnectionId, QueryCost, Views};
 
-/// How soon to look again whether the connection groups have caught up.
+/// How soon to look again whether the connection groups, or a scan, have caught up.
 const BACKLOG_RECHECK: Duration = Duration::from_millis(1);
 /// And whether downloads have left.
 const DOWNLOADS_RECHECK: Duration = Duration::from_millis(5);
@@ -93,6 +94,7 @@ struct Loaded {
     views: Views,
     schemas: Schemas,
     stream_starts: history::StreamStarts,
+    table_scans: Vec<table_scan::TableScan>,
 }
 
 #[derive(Default)]
@@ -183,6 +185,7 @@ impl CommittedState {
         self.loaded = Some(Loaded {
             id,
             stream_starts: history::StreamStarts::new(&world),
+            table_scans: Vec::new(),
             world,
             views,
             schemas,
@@ -282,6 +285,7 @@ impl CommittedState {
             self.filing_turns > 0 || self.players.waiting() > 0 || !self.queues.is_empty();
         let work_at = [
             has_work.then_some(now),
+            self.awaits_table_scan().then_some(now + BACKLOG_RECHECK),
             (!self.download_line.is_empty()).then_some(now + DOWNLOADS_RECHECK),
             check_at,
             release_at,

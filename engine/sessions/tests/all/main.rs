@@ -26,5 +26,6 @@ mod requests;
 mod rig;
 mod stalls;
 mod suspended;
+mod table_scans;
 mod time;
 mod versions;

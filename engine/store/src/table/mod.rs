@@ -516,6 +516,11 @@ impl Table {
         self.rows.read_capture(id, bytes_max, out)
     }
 
+    /// As [`Slab::captured_bytes`].
+    pub fn captured_bytes(&self, id: CaptureId) -> usize {
+        self.rows.captured_bytes(id)
+    }
+
     pub fn end_capture(&mut self, id: CaptureId) {
         self.rows.end_capture(id);
     }

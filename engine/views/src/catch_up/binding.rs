@@ -99,6 +99,10 @@ impl Binding {
         self.deferred.held_bytes()
     }
 
+    pub fn noted_bytes(&self) -> usize {
+        self.deferred.noted_bytes()
+    }
+
     /// Takes the query that is under way.
     pub fn take_first(&mut self) -> Option<SubscribedQuery> {
         self.deferred = DeferredSearches::default();

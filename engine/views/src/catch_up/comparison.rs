@@ -190,6 +190,10 @@ impl Comparison {
             + self.ops.capacity()
     }
 
+    pub fn noted_bytes(&self) -> usize {
+        self.search.as_ref().map_or(0, |it| it.0.noted_bytes())
+    }
+
     fn is_of_commit(&self) -> bool {
         self.offsets[BEFORE] < self.offsets[AFTER]
     }

@@ -195,6 +195,15 @@ impl CatchUp {
         }
     }
 
+    /// As [`SlicedSearch::noted_bytes`](worldkeep_search::SlicedSearch::noted_bytes).
+    pub fn noted_bytes(&self) -> usize {
+        match self.stage() {
+            Some(Stage::Binding(binding)) => binding.noted_bytes(),
+            Some(Stage::ReadingCommit(read) | Stage::ReadingRequest(read)) => read.noted_bytes(),
+            Some(Stage::FollowingParts(_) | Stage::HistoryWalk(_)) | None => 0,
+        }
+    }
+
     pub fn boundary_bytes(&self) -> usize {
         (self.progress.as_deref()).map_or(0, |it| it.0.subscriber_set.topics.boundary_bytes())
     }

@@ -56,6 +56,10 @@ impl ViewRead {
         self.binding.held_bytes() + self.comparison.as_ref().map_or(0, |it| it.held_bytes())
     }
 
+    pub fn noted_bytes(&self) -> usize {
+        self.binding.noted_bytes() + self.comparison.as_ref().map_or(0, |it| it.noted_bytes())
+    }
+
     /// The one that the next step works for.
     pub fn present_query(&self) -> Option<QueryId> {
         let binding = self.binding.unbound.front().map(|it| it.id);

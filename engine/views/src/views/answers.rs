@@ -30,7 +30,7 @@ impl Views {
         let bytes = self
             .answers
             .get(&connection)
-            .map_or(0, SlicedAnswer::held_bytes);
+            .map_or(0, |it| it.held_bytes() + it.noted_bytes());
         self.read_room.set(Reader::Answer(connection), bytes);
         (self.read_room).count_work(Reader::Answer(connection), budget.spent(), result.is_some());
         result.inspect(|_| self.rest_answer(connection))

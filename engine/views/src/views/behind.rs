@@ -70,11 +70,12 @@ impl Behind {
         })
     }
 
-    /// Of the rows that its reads have gathered.
+    /// Of the rows that its reads have gathered, and of their notes.
     pub fn read_bytes(&self) -> usize {
+        let own = self.catch_up.read_bytes() + self.catch_up.noted_bytes();
         match &self.cache {
-            Cache::Lost(it) => self.catch_up.read_bytes() + it.events.read_bytes(),
-            _ => self.catch_up.read_bytes(),
+            Cache::Lost(it) => own + it.events.read_bytes(),
+            _ => own,
         }
     }
 

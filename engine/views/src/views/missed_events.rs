@@ -80,7 +80,7 @@ impl MissedEvents {
     }
 
     pub fn read_bytes(&self) -> usize {
-        self.catch_up.read_bytes()
+        self.catch_up.read_bytes() + self.catch_up.noted_bytes()
     }
 
     pub fn rest_unless_following(&mut self) {

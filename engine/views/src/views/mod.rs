@@ -334,9 +334,10 @@ impl Views {
         self.past.purged_at = world.offset();
     }
 
-    /// Lets the history grow by so much when commits come quickly. Returns how much of that it takes now.
+    /// Lets the history grow by so much when commits come quickly. While it is being read, it may grow by as much as
+    /// subscriptions may take. Returns how much it has grown.
     pub fn allow_extra_history(&mut self, bytes: usize) -> usize {
-        self.past.history.allow_extra_bytes(bytes)
+        (self.past.history).allow_extra_bytes(bytes, self.limits.subscription_bytes_max)
     }
 
     /// The oldest offset that may still be read.

@@ -1,4 +1,4 @@
-//! Bounds the rows that all long reads have gathered.
+//! Bounds the rows that all long reads have gathered, and their notes of what has been written meanwhile.
 //!
 //! Once they have their share, one large read at a time goes on, and the other large ones wait. None is refused.
 

@@ -18,7 +18,7 @@ use crate::threads::visit;
 /// Committed state takes a fifth of a millisecond for this.
 const SLICE_BYTES: usize = 256 << 10;
 
-/// Each scan may hold a copy of its table's changed rows, so they take turns.
+/// Each scan keeps its table's changed rows, and commits wait when those fill their room. So they take turns.
 static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 /// Ends the image also when the caller hangs up.
@@ -70,13 +70,16 @@ impl Planned {
         let (Planned { mut scan, schema }, id) = (self, ImageId::unused());
         scan.reserve_from(&node.load_budget.http);
         let (table, _image) = (scan.table(), OpenImage(node, id));
-        let begin = move |world: &mut World| {
-            (world.schema().tables == schema.tables).then(|| {
-                world.begin_table_image(id, table);
-                world.offset()
-            })
+        let share = node.load_budget.http.clone();
+        let begin = move |part: &mut CommittedPart| {
+            let (world, is_planned) = part
+                .world()
+                .map(|it| (it, it.schema().tables == schema.tables))?;
+            let offset = is_planned.then(|| world.offset());
+            Some(offset.inspect(|_| part.begin_table_scan(id, table, &share)))
         };
-        let Some(offset) = in_world(node, begin).await? else {
+        let begun = visit(&node.router.committed, begin).await;
+        let Some(offset) = begun.ok_or_else(reloaded)? else {
             return Ok(None);
         };
         let read = || in_world(node, move |world| world.table_image_slice(id, SLICE_BYTES));

@@ -140,6 +140,16 @@ fn memory_apart_from_the_history_levels_off_on_large_nodes() {
     });
 }
 
+#[test]
+fn a_default_node_with_the_usual_allocator_keeps_to_its_history_and_a_fixed_rest() {
+    /// The history's usual size and most growth. Then the program, the log, the frames and what has just been freed.
+    const NODE_BYTES_MAX: u64 = (32 + 512 + 384) << 20;
+    assert_levels_off(LocalOptions::for_tests(), |status| {
+        assert!(status.rss_bytes <= NODE_BYTES_MAX, "{status:?}");
+        0
+    });
+}
+
 fn assert_levels_off(options: LocalOptions, memory_of: fn(&worldkeep_admin::Status) -> u64) {
     const ROUNDS: u8 = 100;
     const LENGTH: u32 = 40_000;
