@@ -116,4 +116,8 @@ impl<'a> Anchors<'a> for OneOffAnchors<'a, '_> {
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
         self.worst_case.add_steps(steps)
     }
+
+    fn begin_again(&mut self) {
+        self.worst_case = WorstCase::default();
+    }
 }

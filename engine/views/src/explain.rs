@@ -411,4 +411,8 @@ impl<'a> Anchors<'a> for Notes<'a, '_> {
         self.world_at.budget.spend(steps);
         self.world_at.budget.check()
     }
+
+    fn begin_again(&mut self) {
+        self.steps.clear();
+    }
 }

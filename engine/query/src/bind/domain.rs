@@ -325,10 +325,10 @@ impl Domains<'_> {
     }
 
     /// Adds the cells that a box on the axes of the table's grid touches, so that the grid can find its rows.
-    /// It takes them from `cells_left`, and does nothing if they are more.
-    pub fn add_cells_of_box(&mut self, cells_left: &mut usize) {
+    /// It takes them from `cells_left`, and does nothing if they are more. Returns whether it has added them.
+    pub fn add_cells_of_box(&mut self, cells_left: &mut usize) -> bool {
         let Some((grid, axes)) = self.table.layout().grid() else {
-            return;
+            return false;
         };
         let cells_along = |&axis: &u16| {
             let (_, domain) = self.columns.iter().find(|it| it.0 == usize::from(axis))?;
@@ -337,7 +337,7 @@ impl Domains<'_> {
             Some([cell(&domain.low)?, cell(&domain.high)?].map(i128::from))
         };
         let Some(ends) = Option::<SmallVec<[_; 3]>>::from_iter(axes.iter().map(cells_along)) else {
-            return;
+            return false;
         };
         let is_grid = |path: &&IndexPath| path.cells.is_some();
         let equal = self
@@ -356,21 +356,17 @@ impl Domains<'_> {
             || !self.listed().includes(equal)
             || self.table.is_indexed_by(self.listed() & !equal)
         {
-            return;
+            return false;
         }
         *cells_left -= cells as usize;
         for (column, [low, high]) in (FIRST_CELL_COLUMN..).zip(ends) {
             self.of(column)
                 .keep_only((low..=high).map(Scalar::Integer).collect());
         }
+        true
     }
 
-    /// `to_be_listed` are columns that will be fixed later, each taken as having one value.
-    pub fn settle(&mut self, to_be_listed: ColumnMask) {
-        self.settle_without(to_be_listed, ColumnMask(0));
-    }
-
-    /// The same for what a rule opens. A column of which it only excludes values is not listed, or
+    /// [Settles](Domains::settle_without) what a rule opens. A column of which it only excludes values is not listed, or
     /// one looked-up value would turn one range into every other value of an optional byte.
     /// Nor are the `flagged` columns, whose ranges the branch's indexes have applied.
     pub fn settle_permit(&mut self, to_be_listed: ColumnMask, flagged: ColumnMask) {
@@ -383,12 +379,13 @@ impl Domains<'_> {
         self.settle_without(to_be_listed, ColumnMask(unlisted) | flagged);
     }
 
-    /// No window on the `unlisted` columns becomes a list of cells.
-    pub fn settle_without(&mut self, to_be_listed: ColumnMask, unlisted: ColumnMask) {
+    /// `to_be_listed` are columns that will be fixed later, each taken as having one value. Returns whether
+    /// any window has become a list of cells, which none on the `unlisted` columns does.
+    pub fn settle_without(&mut self, to_be_listed: ColumnMask, unlisted: ColumnMask) -> bool {
         for (column, domain) in &mut self.columns {
             domain.settle(self.table.column_type(*column));
         }
-        self.list_windows(ColumnMask(self.listed().0 | to_be_listed.0), unlisted);
+        self.list_windows(ColumnMask(self.listed().0 | to_be_listed.0), unlisted)
     }
 
     /// The settled domains of `columns`, as tests.
@@ -472,8 +469,8 @@ impl Domains<'_> {
         }
     }
 
-    /// Turns narrow ranges of integers into lists, if that lets an index find them as cells.
-    fn list_windows(&mut self, listed: ColumnMask, unlisted: ColumnMask) {
+    /// Turns narrow ranges of integers into lists, if that lets an index find them as cells. Returns whether it does.
+    fn list_windows(&mut self, listed: ColumnMask, unlisted: ColumnMask) -> bool {
         if self
             .columns
             .iter()
@@ -482,12 +479,12 @@ impl Domains<'_> {
                 .table
                 .is_identified_by(ColumnMask(listed.0 & !self.nulls().0))
         {
-            return;
+            return false;
         }
         let paths = (self.table.paths().iter()).filter(|path| !path.mask.intersects(unlisted));
         let usable = paths.filter(|path| self.is_worth_listing(path, listed));
         let Some(path) = usable.max_by_key(|path| path.columns.len()) else {
-            return;
+            return false;
         };
         for (column, domain) in &mut self.columns {
             let window = domain.window(self.table.column_type(*column));
@@ -495,6 +492,7 @@ impl Domains<'_> {
                 domain.keep_only((low..=high).map(Scalar::Integer).collect());
             }
         }
+        true
     }
 
     fn is_worth_listing(&self, path: &IndexPath, listed: ColumnMask) -> bool {

@@ -23,7 +23,7 @@ use permits::Permits;
 use smallvec::SmallVec;
 use std::rc::Rc;
 use step::{Conditions, Join, Purpose};
-use worldkeep_protocol::QueryError;
+use worldkeep_protocol::{QueryError, QueryErrorKind};
 use worldkeep_schema::{ColumnMask, Identity, TableId, Type, Value};
 
 /// The most selections that one query may bind to.
@@ -40,8 +40,7 @@ const SORTED_BYTES_PER_STEP: usize = 64;
 const PRUNED_MAX: usize = 32;
 /// So are their filters and tests, if there are this few in all.
 const PRUNED_CONDITIONS_MAX: usize = 256;
-/// For all of a query's exact boxes. Each cell is a selection, so without a bound, a publish that adds a grid
-/// could take a query with many boxes past its limits.
+/// For all of a query's exact boxes. Each cell is a selection.
 const BOX_CELLS_MAX: usize = 64;
 /// A cell and its neighbours.
 const SELECTIONS_EXPECTED: usize = 9;
@@ -79,6 +78,20 @@ pub trait Anchors<'r> {
 
     /// Pays on [`Meter::Open`] for steps that may follow. Fails if that is too much.
     fn pay(&mut self, steps: usize) -> Result<()>;
+
+    /// Forgets what it has counted toward the binding's limits, since that begins again.
+    fn begin_again(&mut self) {}
+}
+
+/// Into how many selections a query is divided. Its rows are the same.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub enum Grain {
+    /// A narrow range becomes cells if an index can find those, and a joined table has a filter for each
+    /// listed value. That is quick and shared, but the numbers multiply, and so a new index could pass a limit.
+    #[default]
+    Fine,
+    /// Both stay tests.
+    Coarse,
 }
 
 /// What a query means to one viewer at one offset.
@@ -90,6 +103,8 @@ pub struct Bound {
     pub limit: Option<(usize, Order)>,
     /// Set if it asks only for the cells around a followed row. It is that of the last such row.
     pub window: Option<Window>,
+    /// Whether [`Grain::Coarse`] may make fewer selections. No hidden row decides this.
+    pub may_be_coarser: bool,
 }
 
 fn too_many_selections() -> QueryError {
@@ -107,12 +122,31 @@ impl Plan {
         viewer: Identity,
         anchors: &mut dyn Anchors<'r>,
     ) -> Result<Bound> {
+        self.bind_from(Grain::Fine, catalog, parameters, viewer, anchors)
+    }
+
+    /// The same, but no finer than `grain`. It is coarse if it would otherwise be too large.
+    pub fn bind_from<'r>(
+        &self,
+        grain: Grain,
+        catalog: &Catalog,
+        parameters: &[(impl AsRef<str>, Value)],
+        viewer: Identity,
+        anchors: &mut dyn Anchors<'r>,
+    ) -> Result<Bound> {
         anchors.charge(parameters.len(), Meter::Open);
         let arguments = &self.arguments(parameters)?;
         let mut binder = Binder::new(catalog, (self, arguments), viewer, anchors, Meter::Open);
+        binder.grain = grain;
         let bound = self.bind_with(&mut binder);
         binder.finish();
-        bound
+        match bound {
+            Err(error) if error.kind == QueryErrorKind::TooLarge && binder.may_be_coarser() => {
+                anchors.begin_again();
+                self.bind_from(Grain::Coarse, catalog, parameters, viewer, anchors)
+            }
+            bound => bound,
+        }
     }
 
     fn bind_with<'a>(&'a self, binder: &mut Binder<'a, '_, '_>) -> Result<Bound> {
@@ -153,6 +187,7 @@ impl Plan {
             selections,
             limit,
             window,
+            may_be_coarser: binder.may_be_coarser(),
         })
     }
 }
@@ -193,6 +228,9 @@ struct Binder<'a, 'b, 'r> {
     /// The current row of each anchor so far, with its source.
     rows: SmallVec<[(usize, &'a Table, &'r [u8]); 4]>,
     steps: usize,
+    grain: Grain,
+    /// Whether the fine grain has divided any step that meets no rule.
+    has_divided: bool,
     box_cells_left: usize,
     scratch: Vec<u8>,
 }
@@ -222,8 +260,22 @@ impl<'a, 'b, 'r> Binder<'a, 'b, 'r> {
             permits: SmallVec::new(),
             rows: SmallVec::new(),
             steps: 0,
+            grain: Grain::Fine,
+            has_divided: false,
             box_cells_left: BOX_CELLS_MAX,
             scratch: Vec::new(),
+        }
+    }
+
+    fn may_be_coarser(&self) -> bool {
+        self.grain == Grain::Fine && (self.has_divided || self.plan.has_rules())
+    }
+
+    /// The columns whose narrow ranges must not become cells.
+    fn kept_ranges(&self) -> ColumnMask {
+        match self.grain {
+            Grain::Fine => ColumnMask(0),
+            Grain::Coarse => ColumnMask::ALL,
         }
     }
 

@@ -182,7 +182,8 @@ impl<'a> Binder<'a, '_, '_> {
         give: &mut dyn FnMut(Selection),
     ) -> Result<Selected> {
         let Some(rule) = self.plan.rule(own.domains.table.id()) else {
-            own.domains.settle(ColumnMask(0));
+            own.domains
+                .settle_without(ColumnMask(0), self.kept_ranges());
             let selected = self.price(own, (&NO_RULE, Opened::new(&NO_RULE, &[])), purpose)?;
             if selected.most > 0 {
                 own.multiply(&mut self.scratch, give);
@@ -216,12 +217,15 @@ impl<'a> Binder<'a, '_, '_> {
             let tests = parts.guard.gate.flag.iter().flat_map(|flag| &flag.tests);
             let flagged = ColumnMask::from_iter(tests.map(Test::columns)) & !parts.guard.compared;
             // Each key or cell that could not steer a search would pass over the same rows.
-            own.domains.settle_without(shape.equal, unsteered);
+            own.domains
+                .settle_without(shape.equal, unsteered | self.kept_ranges());
             own.domains.test_lists(unsteered);
             keyed = keyed & own.domains.listed();
-            permits
-                .iter_mut()
-                .for_each(|permit| permit.domains.settle_permit(listed, flagged));
+            permits.iter_mut().for_each(|permit| {
+                permit
+                    .domains
+                    .settle_permit(listed, flagged | self.kept_ranges())
+            });
             let opened = Opened::new(shape, &permits);
             let selected = self.price(own, (shape, opened), purpose)?;
             let mut made = 0;
@@ -349,6 +353,7 @@ impl<'a> Binder<'a, '_, '_> {
         // A rule has no parameters, so it looks at no arguments.
         let plan = (&rule.plan, self.arguments);
         let mut binder = Binder::new(self.catalog, plan, self.viewer, self.anchors, Meter::Rule);
+        binder.grain = self.grain;
         let mut by_branch = Vec::new();
         let bound =
             (rule.plan.branches.chunks(1).zip(&rule.shapes)).try_for_each(|(branch, shape)| {

@@ -1,7 +1,7 @@
 //! Turns one table's conditions into selections.
 
 use super::domain::Domains;
-use super::{Binder, Meter, SELECTIONS_MAX, too_many_selections};
+use super::{Binder, Grain, Meter, SELECTIONS_MAX, too_many_selections};
 use crate::error::Result;
 use crate::plan::{PlanStep, SemiJoinStep};
 use crate::{Filter, Scalar, Selection, SemiJoin, SemiJoinKind, Table, Test};
@@ -256,6 +256,13 @@ impl<'a> Binder<'a, '_, '_> {
     ) -> Result<Selected> {
         let conditions = &mut Conditions::new(self.catalog.table(step.table));
         self.fill(conditions, (step, &[]), Purpose::Partners)?;
+        // A rule's keys must stay keys.
+        if self.meter != Meter::Rule && self.plan.rule(step.table).is_none() {
+            match self.grain {
+                Grain::Fine => self.has_divided |= conditions.domains.measure(&[]).0 > 1,
+                Grain::Coarse => conditions.domains.test_lists(ColumnMask::ALL),
+            }
+        }
         self.select(conditions, Purpose::Partners, |found| {
             filters.push(found.filter)
         })
@@ -279,10 +286,10 @@ impl<'a> Binder<'a, '_, '_> {
         if is_hidden {
             return self.select_hidden(conditions, purpose, &mut give);
         }
-        conditions
-            .domains
-            .add_cells_of_box(&mut self.box_cells_left);
-        conditions.domains.settle(ColumnMask(0));
+        let domains = &mut conditions.domains;
+        self.has_divided |=
+            self.grain == Grain::Fine && domains.add_cells_of_box(&mut self.box_cells_left);
+        self.has_divided |= domains.settle_without(ColumnMask(0), self.kept_ranges());
         let keys = self.pay_for_filters(conditions)?;
         let mut selected = Selected {
             bytes: conditions.bytes(),

@@ -128,10 +128,23 @@ impl Binding {
         check_followed(self.deferred.bytes()).map_err(|error| blame(query.id, error))?;
         if let Some(subscription) = bound {
             world_at.budget.spend(self.subscriber.subscriptions.len());
-            self.subscriber
-                .add(subscription?, world_at.catalog, slice.limits)?;
-            self.take_first();
+            self.subscriber.add(subscription?, world_at.catalog)?;
+            match self.subscriber.check(slice.limits) {
+                Ok(()) => _ = self.take_first(),
+                Err(error) => self.make_room(error)?,
+            }
         }
+        Ok(())
+    }
+
+    /// Takes back the query that is under way, and has one bound coarsely before it is tried again.
+    fn make_room(&mut self, error: QueryError) -> Result<(), QueryError> {
+        let (id, coarse) = (self.unbound[0].id, self.subscriber.make_room());
+        (self.subscriber.subscriptions).pop_if(|it| it.query.id == id);
+        let coarse = coarse.ok_or_else(|| blame(id, error))?;
+        self.unbound.pop_front_if(|it| it.id == coarse.id);
+        self.unbound.push_front(coarse);
+        self.deferred = DeferredSearches::default();
         Ok(())
     }
 }

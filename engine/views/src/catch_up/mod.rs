@@ -24,6 +24,7 @@ use history_walk::{HistoryWalk, Walked};
 use read::ViewRead;
 use std::collections::{BTreeMap, BTreeSet};
 use worldkeep_protocol::{QueryError, QueryId, TableShape};
+use worldkeep_query::Grain;
 use worldkeep_schema::{Offset, Principal, TableId, Timestamp};
 use worldkeep_search::{Lapses, WorldAt};
 
@@ -365,6 +366,7 @@ impl CatchUp {
             Stage::Binding(binding) => {
                 binding.subscriber.may_be_uncounted = true;
                 bound.install(binding.subscriber.clone());
+                self.take_grains_of(bound.subscriber());
                 if !self.outdated.is_empty() {
                     let mut read = ViewRead::of_commit(self.offset.next(), bound);
                     let outdated = self.served.iter().filter(|it| self.is_outdated(it));
@@ -409,6 +411,7 @@ impl CatchUp {
                 }
                 if let Some(found) = found {
                     (self.offset, ops) = (self.offset.next(), found);
+                    self.take_grains_of(bound.subscriber());
                     self.tables = tables_of(bound.subscriber());
                     *stage = Stage::HistoryWalk(HistoryWalk::new(self.offset));
                     if !self.outdated.is_empty() {
@@ -471,6 +474,14 @@ impl CatchUp {
         let mut binding = Binding::new(subscriber, &self.served);
         binding.unbound.retain(|it| !self.is_outdated(it));
         binding
+    }
+
+    fn take_grains_of(&mut self, subscriber: &Subscriber) {
+        let queries = subscriber.subscriptions.iter().map(|it| &it.query);
+        for coarse in queries.filter(|it| it.grain == Grain::Coarse) {
+            let served = self.served.iter_mut().find(|it| it.id == coarse.id);
+            served.expect("it was bound from those").grain = Grain::Coarse;
+        }
     }
 
     fn take_queries_of(&mut self, subscriber: &Subscriber) {

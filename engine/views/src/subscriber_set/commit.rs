@@ -333,18 +333,20 @@ impl SubscriberSet {
                 movers.push(position);
             }
         }
-        let (new, fits) = (
-            subscriber.topics(),
-            bound.and(subscriber.check(&self.limits)).is_ok(),
-        );
+        let eviction = match bound.map(|()| subscriber.check(&self.limits)) {
+            Ok(Ok(())) => None,
+            Ok(Err(_)) if subscriber.may_make_room() => Some(Eviction::TooLong),
+            _ => Some(Eviction::after(&budget)),
+        };
+        let new = subscriber.topics();
         self.rehold(id, &old, &new, deltas);
         let holding = new.len() * work::HELD_TOPIC;
         self.bindings += 1;
         self.work += budget.spent();
         self.tried += holding;
         self.count_move(id, &movers, budget.spent() + holding);
-        if !fits {
-            self.evict(id, Eviction::after(&budget), deltas);
+        if let Some(eviction) = eviction {
+            self.evict(id, eviction, deltas);
             return None;
         }
         let [old, new]: [TopicIds; 2] = [old, new].map(|held| self.watched(&held).collect());

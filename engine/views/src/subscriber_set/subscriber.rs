@@ -7,7 +7,7 @@ use crate::{ConnectionId, Limits};
 use hashbrown::HashSet;
 use std::collections::BTreeMap;
 use worldkeep_protocol::{QUERIES_BYTES_MAX, QueryError, QueryErrorKind, QueryId, TableShape};
-use worldkeep_query::Catalog;
+use worldkeep_query::{Catalog, Grain};
 use worldkeep_schema::limits::{QUERIES_MAX, SNAPSHOT_BYTES_MAX};
 use worldkeep_schema::{Identity, Principal, TableId};
 
@@ -79,13 +79,9 @@ impl Subscriber {
         (self.subscriptions.iter().map(|it| &it.query)).chain(&self.suspended)
     }
 
-    /// Adds one that is bound, if it goes with the others.
-    pub fn add(
-        &mut self,
-        subscription: Subscription,
-        catalog: &Catalog,
-        limits: &Limits,
-    ) -> Result<(), QueryError> {
+    /// Adds one that is bound, if it goes with the others. Unless it [fits](Subscriber::check), it must then
+    /// [make room](Subscriber::make_room).
+    pub fn add(&mut self, subscription: Subscription, catalog: &Catalog) -> Result<(), QueryError> {
         let (id, shape) = (subscription.query.id, subscription.shape_id());
         let mut others = self
             .subscriptions
@@ -105,17 +101,30 @@ impl Subscriber {
                 reason,
             });
         }
-        self.subscriptions.push(subscription);
-        let shapes = self.subscriptions.iter().map(|it| it.shape_bytes as usize);
-        let fits = at_most(
-            shapes.sum(),
+        let all = self.subscriptions.iter().chain([&subscription]);
+        let shape_bytes = all.map(|it| it.shape_bytes as usize).sum();
+        at_most(
+            shape_bytes,
             SNAPSHOT_BYTES_MAX,
             "bytes of their lists' types",
-        );
-        fits.and_then(|()| self.check(limits)).map_err(|error| {
-            self.subscriptions.pop();
-            blame(id, error)
-        })
+        )
+        .map_err(|error| blame(id, error))?;
+        self.subscriptions.push(subscription);
+        Ok(())
+    }
+
+    /// Whether it might keep to its limits if some query were bound coarsely.
+    pub fn may_make_room(&self) -> bool {
+        self.subscriptions.iter().any(|it| it.may_be_coarser)
+    }
+
+    /// Takes out the query that has most topics of those that may be coarser. It must be bound again.
+    pub fn make_room(&mut self) -> Option<SubscribedQuery> {
+        let fine = (self.subscriptions.iter().enumerate()).filter(|it| it.1.may_be_coarser);
+        let (at, _) = fine.max_by_key(|(_, it)| (it.topic_count(), it.query.id))?;
+        let mut query = self.subscriptions.remove(at).query;
+        query.grain = Grain::Coarse;
+        Some(query)
     }
 
     /// Checks the limits on its memory and its topics.

@@ -15,8 +15,8 @@ use worldkeep_protocol::{
     FIRST_LIST_SHAPE, Query, QueryError, QueryErrorKind, QueryId, TableShape,
 };
 use worldkeep_query::{
-    AnchorRows, AnchorSelections, Anchors, Bound, Catalog, Filter, Guard, HiddenSearch, Meter,
-    Order, Selection, Window,
+    AnchorRows, AnchorSelections, Anchors, Bound, Catalog, Filter, Grain, Guard, HiddenSearch,
+    Meter, Order, Selection, Window,
 };
 use worldkeep_schema::{
     Codec, ColumnMask, DecodeError, Identity, Principal, Reader, TableId, Value,
@@ -35,6 +35,9 @@ pub(crate) struct SubscribedQuery {
     pub text: Arc<str>,
     /// Its number, if it is a list.
     pub list: Option<u16>,
+    /// It is coarse once it has had to make room for its connection's other queries. It stays so, since the order
+    /// of rows must not show when it was bound.
+    pub grain: Grain,
     /// Encoded, which is their smallest form.
     parameters: SmallVec<[u8; 24]>,
 }
@@ -51,6 +54,7 @@ pub(crate) struct Subscription {
     /// For a list: what each block takes to describe it.
     pub(super) shape_bytes: u32,
     pub(super) follows_hidden: bool,
+    pub(super) may_be_coarser: bool,
     /// The publish that has just evicted its connection gives it other rows.
     pub(super) is_outdated: bool,
     pub(super) move_work: usize,
@@ -73,6 +77,7 @@ impl SubscribedQuery {
         SubscribedQuery {
             id: *id,
             list: query.list,
+            grain: Grain::Fine,
             text: query.text[..].into(),
             parameters: query.parameters.to_bytes()[..].into(),
         }
@@ -120,6 +125,7 @@ impl SubscribedQuery {
             window: None,
             shape_bytes: 0,
             follows_hidden: false,
+            may_be_coarser: false,
             is_outdated: false,
         };
         let plan = &subscription.prepared.plan;
@@ -245,7 +251,7 @@ impl Subscription {
             worst_case: WorstCase::default(),
         };
         let bound = self.find_topics(&mut finder, connection);
-        self.window = bound.map_err(|error| blame(self.query.id, error))?;
+        (self.window, self.may_be_coarser) = bound.map_err(|error| blame(self.query.id, error))?;
         self.topics = distinct(finder.found)[..].into();
         self.follows_hidden = follows_hidden(finder.topics, &self.prepared, &self.topics);
         if !self.prepared.plan.has_rules() {
@@ -256,19 +262,21 @@ impl Subscription {
         Ok(())
     }
 
+    /// Returns its window, and whether it [may be coarser](Bound::may_be_coarser).
     fn find_topics(
         &self,
         finder: &mut TopicFinder,
         connection: Identity,
-    ) -> Result<Option<Window>, QueryError> {
+    ) -> Result<(Option<Window>, bool), QueryError> {
         let (plan, world_at) = (&self.prepared.plan, finder.world_at);
         (world_at.budget).spend(self.query.parameters.len() / DECODED_BYTES_PER_STEP);
         let Bound {
             selections,
             limit,
             window,
-            ..
-        } = plan.bind(
+            may_be_coarser,
+        } = plan.bind_from(
+            self.query.grain,
             world_at.catalog,
             &self.query.parameters(),
             connection,
@@ -309,7 +317,7 @@ impl Subscription {
                 finder.add_ranking(self.role(), spec);
             }
         }
-        world_at.budget.check().map(|()| window)
+        world_at.budget.check().map(|()| (window, may_be_coarser))
     }
 }
 
@@ -438,6 +446,11 @@ impl<'a> Anchors<'a> for TopicFinder<'a, '_, '_> {
 
     fn pay(&mut self, steps: usize) -> Result<(), QueryError> {
         self.worst_case.add_steps(steps)
+    }
+
+    fn begin_again(&mut self) {
+        self.found.clear();
+        (self.count, self.bytes, self.worst_case) = Default::default();
     }
 }
 

@@ -111,7 +111,8 @@ impl Turn<'_> {
 
     /// For a change that `subscriber` has just made.
     fn has_missed_events(&self, change: &Change, subscriber: &Subscriber) -> bool {
-        let mut added = subscriber.subscriptions.iter().rev().take(change.set.len());
+        let mut added = (subscriber.subscriptions.iter())
+            .filter(|it| change.set.iter().any(|query| query.id == it.query.id));
         let catalog = self.slice.latest.catalog;
         change.is_overtaken
             && added.any(|it| catalog.table(it.prepared.plan.table()).holds_events())
@@ -126,11 +127,15 @@ impl Turn<'_> {
         let (limits, principal) = (self.slice.limits, subscriber.principal);
         let budget = Budget::new(limits.work_at_once());
         let latest = self.slice.latest.spending(&budget);
+        let mut must_make_room = false;
         let bound = set.iter().try_for_each(|query| {
             let mut subscription = query.plan(latest, self.slice.plans, principal)?;
             subscription.bind(latest, &mut self.live.topics, principal.identity)?;
             budget.spend(subscriber.subscriptions.len() / 8);
-            subscriber.add(subscription, latest.catalog, limits)
+            subscriber.add(subscription, latest.catalog)?;
+            let fits = subscriber.check(limits);
+            must_make_room = fits.is_err() && subscriber.may_make_room();
+            fits.map_err(|error| blame(query.id, error))
         });
         let rows = bound
             .and_then(|()| self.live.rows_for(latest, &mut subscriber, self.deltas))
@@ -151,7 +156,7 @@ impl Turn<'_> {
                 .plans
                 .count_work(text, budget.spent() / set.len());
         }
-        (!budget.is_exhausted()).then_some(rows)
+        (!budget.is_exhausted() && !must_make_room).then_some(rows)
     }
 
     fn begin_change(&mut self, catch_up: &mut CatchUp) {

@@ -15,6 +15,7 @@ mod lists;
 mod loads;
 mod long_reads;
 mod memory;
+mod new_indexes;
 mod oracle;
 mod pages;
 mod parts;

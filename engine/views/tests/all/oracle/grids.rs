@@ -319,7 +319,7 @@ fn ids(rows: impl Iterator<Item = (TableId, Vec<u8>)>) -> Vec<(u16, u32)> {
     Vec::from_iter(rows.map(|it| (it.0.0, u32::decode(&mut Reader::new(&it.1)).unwrap())))
 }
 
-fn play(seed: u64, tally: &mut Tally) {
+fn play(seed: u64, topics_max: Option<usize>, tally: &mut Tally) {
     let rng = &mut Rng::with_seed(seed);
     let mut count = |what, count: usize| *tally.entry(what).or_default() += count;
     // The codes of cells grow on the way, or the cells come to an end.
@@ -340,7 +340,14 @@ fn play(seed: u64, tally: &mut Tally) {
         brief_work: rng.choice([50, Limits::default().brief_work]).unwrap(),
         ..limits(rng)
     };
-    let mut stage = Stage::limited(game.redefine(), limits);
+    let topics_max = topics_max.unwrap_or(limits.topics_max);
+    let mut stage = Stage::limited(
+        game.redefine(),
+        Limits {
+            topics_max,
+            ..limits
+        },
+    );
     stage.commit(|writes| game.write(writes, 200));
     let mut asks = BTreeMap::new();
     for client in CLIENTS {
@@ -431,9 +438,15 @@ fn play(seed: u64, tally: &mut Tally) {
 #[test]
 fn views_by_position_have_the_rows_of_a_plain_scan() {
     let mut tally = Tally::new();
-    seeds(200).for_each(|seed| play(seed, &mut tally));
+    seeds(200).for_each(|seed| play(seed, None, &mut tally));
     assert!(
         tally.values().min() > Some(&seeds(200).count()),
         "{tally:?}"
     );
+}
+
+/// The limit has room for three negated boxes under a rule of two branches, and for few cells.
+#[test]
+fn no_grid_takes_a_client_past_its_limit_on_keys() {
+    seeds(200).for_each(|seed| play(seed, Some(64), &mut Tally::new()));
 }
