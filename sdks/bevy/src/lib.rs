@@ -38,9 +38,7 @@ impl Worldkeep {
 }
 
 impl From<Connection> for Worldkeep {
-    fn from(mut connection: Connection) -> Self {
-        // A system may save before the first frame's poll.
-        connection.expect_polls();
+    fn from(connection: Connection) -> Self {
         Self(Mutex::new(connection))
     }
 }
