@@ -36,9 +36,7 @@ pub use event::{Cause, Event, Finished, QueryRows, Ticket, Update};
 pub use interpolator::Interpolator;
 pub use looked_up::LookedUp;
 #[cfg(feature = "net")]
-pub use net::{
-    ClientId, Conditions, Connection, ListenerRole, Pool, SocketOptions, Traffic, Trust, Waker,
-};
+pub use net::{ClientId, Conditions, Connection, Pool, SocketOptions, Traffic, Trust, Waker};
 #[cfg(feature = "net")]
 #[doc(hidden)]
 pub use net::{OpenTunnel, Tunnel};

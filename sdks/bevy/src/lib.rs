@@ -38,7 +38,9 @@ impl Worldkeep {
 }
 
 impl From<Connection> for Worldkeep {
-    fn from(connection: Connection) -> Self {
+    fn from(mut connection: Connection) -> Self {
+        // A system may save before the first frame's poll.
+        connection.expect_polls();
         Self(Mutex::new(connection))
     }
 }

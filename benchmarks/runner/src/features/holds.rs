@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use worldkeep_bench_module::{Cargo, Echo, RestockAll};
 use worldkeep_client::schema::Value;
-use worldkeep_client::{Connection, Event, ListenerRole, Publish, Query};
+use worldkeep_client::{Connection, Event, Publish, Query};
 
 /// Visits every row of `cargo`, in steps.
 pub fn job(scene: &Scene, name: &str) -> Result<()> {
@@ -80,7 +80,7 @@ fn beside_a_player(
     let mut player = connect(scene.world.player("bystander"))?;
     let disconnections = Arc::new(AtomicU32::new(0));
     let counted = Arc::clone(&disconnections);
-    player.on_event(ListenerRole::Watches, move |_, event| {
+    player.on_event(move |_, event| {
         counted.fetch_add(matches!(event, Event::Disconnected { .. }).into(), Relaxed);
     });
     std::thread::scope(|scope| {

@@ -57,7 +57,7 @@ fn a_cancel_leaves_the_stream_of_a_connected_client_alone() {
     let answer: Value = world.player(0, "ann").post(&cancel, &json!({})).unwrap();
     assert_eq!(answer["outcome"], "committed");
 
-    game.on_event(worldkeep_client::ListenerRole::Watches, |_, event| {
+    game.on_event(|_, event| {
         assert!(!matches!(
             event,
             worldkeep_client::Event::Disconnected { .. }

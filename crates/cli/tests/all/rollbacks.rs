@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Barrier};
 
 use serde_json::{Value, json};
-use worldkeep_client::{CloseReason, Event, ListenerRole, Reason};
+use worldkeep_client::{CloseReason, Event, Reason};
 
 use crate::backups::backup_place;
 use crate::guild::following;
@@ -68,7 +68,7 @@ fn neither_a_cache_nor_a_request_id_carries_over_into_the_new_history() {
 
     let was_told = Arc::new(AtomicBool::new(false));
     let flag = Arc::clone(&was_told);
-    game.on_event(ListenerRole::Watches, move |_, event| {
+    game.on_event(move |_, event| {
         if let Event::Disconnected { reason, .. } = event {
             flag.fetch_or(
                 **reason == Reason::Node(CloseReason::OtherWorld),

@@ -25,16 +25,6 @@ const BACKLOG_BYTES: u64 = 16 << 10;
 
 type Listener = Box<dyn FnMut(&mut Client, &Event<'_>) + Send>;
 
-/// Whether the program has had an outcome once its listener has heard it. That matters only with
-/// manual acknowledgement, and the SDK cannot tell it from what the program does.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum ListenerRole {
-    /// An outcome that comes while a request waits stays in saves until a poll's handler has had it.
-    Watches,
-    /// Later saves lack an outcome that it has heard, so the program need not poll.
-    RecordsOutcomes,
-}
-
 trait PoolHandler: FnMut(ClientId, &mut Client, Event<'_>) {}
 
 impl<F: FnMut(ClientId, &mut Client, Event<'_>)> PoolHandler for F {}
@@ -92,13 +82,14 @@ impl Connection {
     }
 
     /// Sees every event as it happens, even while a request waits.
-    pub fn on_event(
-        &mut self,
-        role: ListenerRole,
-        listener: impl FnMut(&mut Client, &Event<'_>) + Send + 'static,
-    ) {
+    pub fn on_event(&mut self, listener: impl FnMut(&mut Client, &Event<'_>) + Send + 'static) {
         self.listener = Some(Box::new(listener));
-        (self.client_mut().unseen()).await_poll(role == ListenerRole::Watches);
+    }
+
+    /// Says that the program polls, as its first poll does too. An outcome that the listener hears
+    /// while a request waits then stays in saves until a poll's handler has had it.
+    pub fn expect_polls(&mut self) {
+        self.client_mut().unseen().await_poll(true);
     }
 
     pub fn client(&self) -> &Client {
@@ -322,6 +313,7 @@ impl Connection {
         mut timeout: Duration,
         mut handler: impl FnMut(&mut Client, Event<'_>),
     ) -> Result<(), Error> {
+        self.expect_polls();
         if !self.held.is_empty() {
             self.deliver_held(Duration::MAX, &mut handler);
             if self.client().status() == Status::Stopped {
@@ -338,6 +330,7 @@ impl Connection {
         mut budget: Duration,
         mut handler: impl FnMut(&mut Client, Event<'_>),
     ) -> Result<bool, Error> {
+        self.expect_polls();
         if !self.held.is_empty() {
             budget = self.deliver_held(budget, &mut handler);
             if !self.held.is_empty() || self.client().status() == Status::Stopped {

@@ -14,7 +14,7 @@ mod traffic;
 mod tunnel;
 mod websocket;
 
-pub use blocking::{Connection, ListenerRole};
+pub use blocking::Connection;
 pub use pool::{ClientId, Pool, Waker};
 pub use shaped_link::Conditions;
 pub use socket::SocketOptions;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use worldkeep_client::protocol::ServerMessage;
 use worldkeep_client::schema::limits::REQUESTS_IN_FLIGHT_MAX;
 use worldkeep_client::schema::{Offset, Outcome, Type};
-use worldkeep_client::{Client, Config, Event, ListenerRole, Saved};
+use worldkeep_client::{Client, Config, Event, Saved};
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -125,7 +125,8 @@ const BURST: u64 = REQUESTS_IN_FLIGHT_MAX + 44;
 /// The game's listener only logs. It receives in blocking requests, and reads one outcome at a time.
 fn die_in_a_burst_after(steps: &[Step]) -> Remains {
     let (mut game, _answers) = paying_node_with(1, |it| it.manual_acknowledge = true);
-    game.on_event(ListenerRole::Watches, |_, _| {});
+    game.on_event(|_, _| {});
+    game.expect_polls();
     game.wait_until(Client::is_synced).unwrap();
     for label in 1..=BURST {
         (game.client_mut().call_labelled(&Pay { amount: 1 }, label)).unwrap();

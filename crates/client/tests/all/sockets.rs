@@ -15,8 +15,7 @@ use worldkeep_client::protocol::{
 };
 use worldkeep_client::schema::{Call, CallId, Codec, Offset, Outcome, Reader, Refusal, Type};
 use worldkeep_client::{
-    Client, Conditions, Config, Connection, Error, Event, ListenerRole, Pool, SocketOptions,
-    Status, Trust,
+    Client, Conditions, Config, Connection, Error, Event, Pool, SocketOptions, Status, Trust,
 };
 
 /// Enough for a snapshot of many reads and many TLS records.
@@ -256,7 +255,7 @@ fn bad_addresses_fail_at_once() {
 fn a_listener_that_panics_keeps_no_event_from_the_handler() {
     let client = Client::new(node(None));
     let mut connection = Connection::start(client, SocketOptions::default(), PATIENCE).unwrap();
-    connection.on_event(ListenerRole::Watches, |_, _| panic!("a slip"));
+    connection.on_event(|_, _| panic!("a slip"));
     let (started, mut panics, mut seen) = (Instant::now(), 0, Vec::new());
     while panics < 2 {
         assert!(started.elapsed() < PATIENCE);

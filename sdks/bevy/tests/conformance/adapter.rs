@@ -42,7 +42,7 @@ fn main() -> anyhow::Result<()> {
     let has_bindings = game.options["bindings"].is_null();
     let shared = Arc::new(Mutex::new((game, News::default())));
     let listeners_share = shared.clone();
-    keep.lock().on_event(worldkeep_client::ListenerRole::Watches, move |client, event| {
+    keep.lock().on_event(move |client, event| {
         let (game, heard) = &mut *listeners_share.lock().unwrap();
         heard.note(event, has_bindings);
         catch_slip(|| game.handle(client, event));
