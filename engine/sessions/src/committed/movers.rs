@@ -23,7 +23,8 @@ const PLACE_KEPT: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Movers {
     waiting: VecDeque<(ConnectionId, WorldId, Offset)>,
-    accepted: BTreeMap<ConnectionId, Moment>,
+    /// When each was accepted, and the offset of the last purge before that.
+    accepted: BTreeMap<ConnectionId, (Moment, Offset)>,
     widening: usize,
 }
 
@@ -37,6 +38,13 @@ impl Movers {
         self.accepted.remove(&connection);
     }
 
+    /// A client that is between its nodes counts as connected, so a later purge takes no events from it.
+    pub fn purge_before(&self, connection: ConnectionId) -> Option<Offset> {
+        self.accepted
+            .get(&connection)
+            .map(|&(_, purged_at)| purged_at)
+    }
+
     fn places(&self) -> usize {
         (WINDOW_MIN + self.widening / STEPS_PER_PLACE).saturating_sub(self.accepted.len())
     }
@@ -48,7 +56,7 @@ impl CommittedState {
         if movers.waiting.is_empty() {
             return;
         }
-        movers.accepted.retain(|&connection, at| {
+        movers.accepted.retain(|&connection, (at, _)| {
             now.since(*at)
                 < self
                     .logins
@@ -61,10 +69,14 @@ impl CommittedState {
             let answer = match loaded {
                 None => ToConnection::Close(not_serving()),
                 Some(loaded) if loaded.id != world => ToConnection::Close(CloseReason::OtherWorld),
+                // It could not resume here, and will have passed the purge when it is next asked to move.
+                Some(loaded) if offset < loaded.views.purged_at() => ToConnection::Close(
+                    CloseReason::Unavailable("the world has just been purged".into()),
+                ),
                 Some(loaded) if loaded.world.offset() < offset || places == 0 => return true,
-                Some(_) => {
+                Some(loaded) => {
                     places -= 1;
-                    movers.accepted.insert(connection, now);
+                    (movers.accepted).insert(connection, (now, loaded.views.purged_at()));
                     ToConnection::MoveAccepted
                 }
             };

@@ -63,9 +63,11 @@ impl CommittedState {
                 .map_err(CloseReason::OverLimit),
         };
         let add = |()| {
-            self.views()
-                .add(connection, &arrival)
-                .map_err(CloseReason::BadQuery)
+            let added = match self.movers.purge_before(connection) {
+                Some(purged_at) => self.views().add_as_of(connection, &arrival, purged_at),
+                None => self.views().add(connection, &arrival),
+            };
+            added.map_err(CloseReason::BadQuery)
         };
         if let Err(reason) = may_watch.and_then(add) {
             return self.welcome(connection, &greeting).and(Err(reason));

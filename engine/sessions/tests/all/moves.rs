@@ -102,6 +102,58 @@ fn a_node_that_is_behind_answers_once_it_has_caught_up() {
 }
 
 #[test]
+fn a_move_across_a_purge_is_resumed_or_does_not_begin() {
+    for is_accepted_first in [true, false] {
+        let mut rig = Rig::new(Config::default());
+        let [player, admin] = [mobile(1), hello(0, &[])].map(|it| rig.join(it));
+        let (stream, mark) = (
+            rig.heard(player).welcome().stream,
+            rig.world().history_mark(),
+        );
+        let ask = |rig: &mut Rig| {
+            let request = MoveRequest {
+                token: "1".into(),
+                world: WORLD,
+                offset: mark.offset,
+                is_urgent: true,
+            };
+            let peer = rig.connect();
+            rig.send(peer, &ClientMessage::MoveRequest(request));
+            rig.run_ms(3);
+            peer
+        };
+        let early = is_accepted_first.then(|| ask(&mut rig));
+        rig.write(admin, 1, 1);
+        rig.request(admin, Action::Purge);
+        rig.run_ms(3);
+        let peer = early.unwrap_or_else(|| ask(&mut rig));
+        assert_eq!(is_accepted(&rig, peer), is_accepted_first);
+        if !is_accepted_first {
+            let later = request(&mut rig, "1", 0, true);
+            assert!(rig.wire(peer).closed && is_accepted(&rig, later));
+            continue;
+        }
+        let resume = Resume {
+            world: WORLD,
+            stream,
+            acknowledged: 0,
+            offset: Some(mark.offset),
+        };
+        let hello = Hello {
+            resume: Some(resume),
+            history: Some(mark),
+            has_new_queries: false,
+            ..mobile(1)
+        };
+        rig.send(peer, &ClientMessage::Hello(hello));
+        rig.run_ms(50);
+        let heard = rig.heard(peer);
+        let is_resumed = |it: &ServerMessage| matches!(it, ServerMessage::Resumed { .. });
+        assert!(heard.messages.iter().any(is_resumed) && !heard.has_block());
+    }
+}
+
+#[test]
 fn a_crowd_is_let_in_as_fast_as_it_is_welcomed_or_gives_up_its_places() {
     let mut rig = Rig::new(Config::default());
     let peers = Vec::from_iter((0..40).map(|it| request(&mut rig, &it.to_string(), 0, true)));

@@ -334,6 +334,10 @@ impl Views {
         self.past.purged_at = world.offset();
     }
 
+    pub fn purged_at(&self) -> Offset {
+        self.past.purged_at
+    }
+
     /// Lets the history grow by so much when commits come quickly. While it is being read, it may grow by as much as
     /// subscriptions may take. Returns how much it has grown.
     pub fn allow_extra_history(&mut self, bytes: usize) -> usize {

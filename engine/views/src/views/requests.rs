@@ -107,13 +107,23 @@ impl Change {
 impl Views {
     /// Its first update will be a resume, a snapshot or a refusal.
     pub fn add(&mut self, connection: ConnectionId, arrival: &Arrival) -> Result<(), QueryError> {
+        self.add_as_of(connection, arrival, self.past.purged_at)
+    }
+
+    /// For a client that has been on its way here since the last purge was the one at `purged_at`.
+    pub fn add_as_of(
+        &mut self,
+        connection: ConnectionId,
+        arrival: &Arrival,
+        purged_at: Offset,
+    ) -> Result<(), QueryError> {
         check_ids(arrival.queries.iter().map(|(id, _)| *id))?;
         let (Has::Cache(from) | Has::UnfitCache(from) | Has::NoCache { since: from, .. }) =
             arrival.has;
         let mut behind = Behind::new(CatchUp::new(
             connection,
             arrival.principal,
-            from.max(self.past.purged_at),
+            from.max(purged_at),
         ));
         behind.catch_up.served = arrival.queries.iter().map(SubscribedQuery::new).collect();
         behind.catch_up.suspend(arrival.suspended);
@@ -122,7 +132,7 @@ impl Views {
             Has::NoCache { .. } => {
                 behind.lose_cache(EVENTS_WORK_MAX).may_lack_events = true;
             }
-            _ if from < self.past.purged_at => {
+            _ if from < purged_at => {
                 behind.lose_cache(AWAY_EVENTS_WORK_MAX).may_lack_events = true;
             }
             Has::UnfitCache(_) => _ = behind.lose_cache(AWAY_EVENTS_WORK_MAX),
