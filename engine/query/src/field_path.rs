@@ -19,7 +19,8 @@ pub struct FieldPath {
 #[derive(Clone, Debug)]
 pub(crate) struct TypeAt {
     pub path: FieldPath,
-    /// Where only equality is tested, these names stand for a value that equals no row's.
+    /// Where only equality is tested, a value with one of these equals no row's. Each is the rest of
+    /// its enum's place, and its name, as in `.kind:Axe`.
     pub dropped_variants: Vec<String>,
 }
 

@@ -113,13 +113,14 @@ impl Scalar {
         Scalar::read_present(&Type::String, &text.to_owned().to_bytes())
     }
 
-    /// It sorts after all of an enum's values, and has no encoding.
-    pub(crate) fn no_variant() -> Scalar {
-        let (position, mut key) = (u32::MAX.to_bytes(), Vec::new());
-        (Type::U32.write_query_key(&mut Reader::new(&position), &mut key)).expect("a valid value");
-        Scalar::Other {
-            key_length: key.len() as u32,
-            bytes: key.into(),
+    /// For a value that has a place in its column's order, but that no row can have.
+    pub(crate) fn without_encoding(self) -> Scalar {
+        match self {
+            Scalar::Other { bytes, key_length } => Scalar::Other {
+                bytes: bytes[..key_length as usize].into(),
+                key_length,
+            },
+            other => other,
         }
     }
 
@@ -142,7 +143,7 @@ impl Scalar {
             Scalar::Null => optional,
             Scalar::Other { bytes, key_length } => {
                 out.extend_from_slice(&bytes[*key_length as usize..]);
-                // Only `no_variant` has a key without an encoding.
+                // A value with a dropped variant has a key without an encoding.
                 bytes.is_empty() || bytes.len() > *key_length as usize
             }
             number => (number.as_integer())

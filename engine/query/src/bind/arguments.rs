@@ -1,6 +1,7 @@
 //! Checks a client's parameters against the plan, before any row is read.
 
 use super::SELECTIONS_MAX;
+use super::dropped_variants::with_dropped_variants;
 use crate::error::{Result, invalid, too_large};
 use crate::field_path::TypeAt;
 use crate::parse::VIEWER;
@@ -186,19 +187,15 @@ fn scalar_with(value: &Value, kind: &ValueKind, stand_ins: &mut StandIns) -> Opt
 }
 
 fn typed(value: &Value, ty: &TypeAt, stand_ins: &mut StandIns) -> Option<Scalar> {
-    let is_dropped = match value {
-        Value::String(name) => ty.dropped_variants.contains(name),
-        Value::Named(parts) => {
-            matches!(&parts[..], [(name, _)] if ty.dropped_variants.contains(name))
-        }
-        _ => false,
+    let encoded = |value: &Value, ty: &Type, stand_ins: &mut StandIns| {
+        let mut bytes = Vec::new();
+        resolved(value, ty, stand_ins)?.write(ty, &mut bytes).ok()?;
+        Some(Scalar::read_present(ty, &bytes))
     };
-    if is_dropped {
-        return Some(Scalar::no_variant());
-    }
-    let mut bytes = Vec::new();
-    resolved(value, ty, stand_ins)?.write(ty, &mut bytes).ok()?;
-    Some(Scalar::read_present(ty, &bytes))
+    encoded(value, ty, stand_ins).or_else(|| {
+        let (value, ty) = with_dropped_variants(value, ty)?;
+        Some(encoded(&value, &ty, stand_ins)?.without_encoding())
+    })
 }
 
 /// `value` with its names and strings replaced by what they stand for in `ty`.

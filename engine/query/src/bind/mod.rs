@@ -3,6 +3,7 @@
 mod arguments;
 mod constants;
 mod domain;
+mod dropped_variants;
 mod permits;
 mod step;
 mod window;

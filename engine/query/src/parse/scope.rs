@@ -290,7 +290,7 @@ impl<'c> Scope<'c> {
         }
     }
 
-    /// The variants that publishes have dropped, if one of these names an enum in a table.
+    /// The variants that publishes have dropped, at any depth of the column or field that one of these names.
     pub fn dropped_variants<'e>(
         &self,
         expressions: impl IntoIterator<Item = &'e Expr>,
@@ -300,11 +300,12 @@ impl<'c> Scope<'c> {
             return Vec::new();
         };
         let table = self.source_of(column).1.table.definition();
-        let dropped = table.dropped_variants().filter(|(place, _)| {
-            self.author != Author::Rule
-                && *place == path.place(&table.columns[column.position].name)
+        let own = path.place(&table.columns[column.position].name);
+        let dropped = table.dropped_variants().filter_map(|(place, name)| {
+            let rest = place.strip_prefix(&own)?;
+            (rest.is_empty() || rest.starts_with('.')).then(|| format!("{rest}:{name}"))
         });
-        dropped.map(|(_, name)| name.into()).collect()
+        dropped.filter(|_| self.author != Author::Rule).collect()
     }
 
     /// The one source that `select` chooses from, and the chosen columns with its key.

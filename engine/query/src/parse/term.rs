@@ -155,7 +155,7 @@ impl Scope<'_> {
     ) -> Result<Option<ValueKind>> {
         let mut kind = self.kind(expressions.clone())?;
         if let Some(ValueKind::Typed(ty)) = &mut kind
-            && matches!(**ty, Type::Enum(_))
+            && ty.contains(&|it| matches!(it, Type::Enum(_)))
         {
             ty.dropped_variants = self.dropped_variants(expressions.into_iter().map(unnested));
         }

@@ -113,19 +113,40 @@ fn a_name_that_a_publish_has_given_to_another_table_needs_its_table() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it is refused")]
 fn a_whole_struct_with_a_dropped_variant_equals_no_rows() {
     let kind = Type::enumeration("Kind", vec![Field::new("Sword", Type::unit())]);
-    let gear = Type::structure("Gear", vec![Field::new("kind", kind)]);
-    let mut schema = schema([table("offer", &[("id", Type::U32), ("item", gear)])]);
-    schema.tables[0].set_dropped_variants(&[(".item.kind", "Axe")]);
-    let mut stage = Stage::new(schema);
-    let mut ask = |kind: &str| {
-        let gear = Value::Named(vec![("kind".into(), kind.into())]);
-        stage.ask(1, offers("item = :wanted", &gear))
-    };
-    assert!(ask("Sword").is_ok());
-    assert!(ask("Axe").is_ok(), "known issue: it is refused");
+    let fields = [("level", Type::U32), ("kinds", Type::List(kind.into()))];
+    let gear = Type::structure("Gear", fields.map(|(name, ty)| Field::new(name, ty)).into());
+    let offer = || table("offer", &[("id", Type::U32), ("item", gear.clone())]);
+    for offer in [offer(), offer().hashed("item"), offer().ordered("item id")] {
+        let mut schema = schema([offer]);
+        schema.tables[0].set_dropped_variants(&[(".item.kinds", "Axe")]);
+        let mut stage = Stage::new(schema);
+        for (id, swords) in [(1u32, 1), (2, 2)] {
+            let sword = Value::Enum(0, Value::Struct(Vec::new()).into());
+            let item = Value::Struct(vec![u32::MAX.into(), Value::List(vec![sword; swords])]);
+            stage.put("offer", vec![id.into(), item]);
+        }
+        for (last, counts) in [
+            ("Sword", [Some(1); 2]),
+            ("Axe", [Some(0), Some(2)]),
+            ("Ax", [None; 2]),
+        ] {
+            let kinds = Value::List(vec!["Sword".into(), last.into()]);
+            let wanted = Value::Named(vec![
+                ("level".into(), u32::MAX.into()),
+                ("kinds".into(), kinds),
+            ]);
+            let found = ["item = :wanted", "item <> :wanted", "item > :wanted"].map(|it| {
+                stage
+                    .ask(1, offers(it, &wanted))
+                    .map(|rows| rows.len())
+                    .ok()
+            });
+            assert_eq!(found[..2], counts, "{last}");
+            assert_eq!(found[2].is_some(), last == "Sword");
+        }
+    }
 }
 
 #[test]
