@@ -55,7 +55,7 @@ pub enum Error {
     /// The client has given up, because trying again would not help.
     #[error("{0}")]
     Stopped(Reason),
-    /// Holds the last failure to connect, if the client is offline.
+    /// Holds the last failure to connect, if the client is offline, or else why its calls are held.
     #[error("timed out{}", .0.as_ref().map_or(String::new(), |last| format!(": {last}")))]
     TimedOut(Option<String>),
     /// A blocking call ran out of time while it read what the node had sent before. It is safe to repeat.

@@ -66,6 +66,11 @@ impl Unseen {
         self.withholds = withholds;
     }
 
+    #[cfg(feature = "net")]
+    pub fn fills_the_stream(&self) -> bool {
+        self.untaken().count() as u64 >= worldkeep_schema::limits::REQUESTS_IN_FLIGHT_MAX
+    }
+
     /// Returns the setting that it replaces.
     #[cfg(feature = "net")]
     pub fn await_poll(&mut self, awaits: bool) -> bool {

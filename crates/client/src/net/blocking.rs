@@ -301,9 +301,14 @@ impl Connection {
         polled.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    fn time_left(&self, started: Instant) -> Result<Duration, Error> {
-        let left = self.timeout.checked_sub(started.elapsed());
-        left.ok_or_else(|| Error::TimedOut(self.last_failure.clone()))
+    fn time_left(&mut self, started: Instant) -> Result<Duration, Error> {
+        self.timeout.checked_sub(started.elapsed()).ok_or_else(|| {
+            let is_full = self.client_mut().unseen().fills_the_stream();
+            let advice = is_full.then(|| {
+                "calls wait until earlier outcomes are taken; poll, or have the listener call `take_outcome`".into()
+            });
+            Error::TimedOut(self.last_failure.clone().or(advice))
+        })
     }
 
     /// Waits up to `timeout` for anything to happen, and handles one round of it. Events that came

@@ -110,7 +110,10 @@ fn a_program_whose_listener_only_hears_outcomes_need_not_poll_again() {
             connection.set_timeout(Duration::from_secs(1));
         }
         let waited = connection.wait_until(|it| it.pending_calls() == 0);
-        assert!(waited.is_ok(), "call {number} waits");
+        if let Err(error) = waited {
+            assert!(error.to_string().contains("`take_outcome`"), "{error}");
+            panic!("call {number} waits");
+        }
         connection.client_mut().acknowledge();
     }
 }
