@@ -5,7 +5,7 @@ use super::correspondence::Correspondence;
 use super::names::{Name, match_names};
 use super::recode::{Recode, Source, between, changes_nothing};
 use super::timers::{self, Successor};
-use super::{Plan, clients};
+use super::{Plan, clients, former_signatures};
 use crate::Description;
 use crate::chained_step::{is_chained, own_parameters};
 use std::collections::BTreeMap;
@@ -84,6 +84,7 @@ pub(super) fn plan(
     for old in &world.schema().calls {
         clients::plan_call(world, old, kept.get(&old.id), plan);
     }
+    former_signatures::limit_size(&mut plan.schema.calls);
     Ok(())
 }
 

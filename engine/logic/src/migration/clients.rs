@@ -4,19 +4,17 @@
 //! It also leaves in the schema what those clients cannot work out: which names are gone, and the
 //! signatures under which their requests may be on their way.
 
-use super::Plan;
 use super::correspondence::{Correspondence, Kind, Level};
 use super::earlier_publishes::Fact;
 use super::gone::{GoneName, dropped_variants, merged};
 use super::tables::KeptTables;
+use super::{Plan, former_signatures};
 use worldkeep_schema::{
-    Access, CALL_PARTS, CallDef, Crossing, Field, KeyRecodes, Offset, Recode, TableDef, TableKind,
-    Type, Visibility, position_known_as,
+    Access, CALL_PARTS, CallDef, Crossing, Field, KeyRecodes, Recode, TableDef, TableKind, Type,
+    Visibility, position_known_as,
 };
 use worldkeep_state::World;
 
-/// Every client is sent these. A request outlives a signature only while it has no outcome, or is in a save.
-const FORMER_SIGNATURES_MAX: usize = 4;
 const ARGUMENTS: &str = CALL_PARTS[0];
 
 pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan) {
@@ -29,10 +27,7 @@ pub(super) fn plan_tables(world: &World, kept: &KeptTables<'_>, plan: &mut Plan)
             let gone = merged(&old.gone, gone, &Vec::from_iter(&table.names.0));
             let new = &mut plan.schema.tables[at];
             new.gone = gone;
-            new.set_dropped_variants(&match table.is_converted {
-                true => Vec::new(),
-                false => dropped_variants(old, &table.names),
-            });
+            new.set_dropped_variants(&dropped_variants(old, &table.names, table.is_converted));
             for (before, now) in table.names.0.iter().flat_map(Level::kept) {
                 if table.is_converted && before.name != now.name {
                     new.mark_as_converted(&before.name);
@@ -184,7 +179,7 @@ pub(super) fn plan_call(
         let gone = merged(&old.gone, gone.collect(), &levels);
         let new = &mut plan.schema.calls[kept.position];
         new.gone = gone;
-        new.former = former_signatures(old, new, world.offset());
+        new.former = former_signatures::of(old, new, world);
         new.id
     });
     if old.access != Access::Anyone {
@@ -281,24 +276,6 @@ fn note_forgotten(plan: &mut Plan, subject: &str, name: &str, event: &str) {
     ));
 }
 
-/// `now` lets a client tell a result that ran in the `old` version from one that was cut down to it.
-fn former_signatures(old: &CallDef, new: &CallDef, now: Offset) -> Vec<CallDef> {
-    let retired = (old.versions()).filter(|it| it.id != new.id && new.access != Access::Timer);
-    let former = retired.map(|it| {
-        let (mut value, mut error) = (it.value.clone(), it.error.clone());
-        value.grow_towards(&new.value);
-        error.grow_towards(&new.error);
-        let former = CallDef {
-            access: new.access,
-            ..CallDef::new(it.id, &it.name, it.parameters.clone(), value, error)
-        };
-        former.with_current_until(it.current_until().or((it.id == old.id).then_some(now)))
-    });
-    (former.filter(|it| new.recodes_for(&it.signature()).is_ok()))
-        .take(FORMER_SIGNATURES_MAX)
-        .collect()
-}
-
 /// A wider number may be only room for later, but an option is there to be `None`.
 fn check_usual_values_fit(recode: &Recode) -> Result<(), String> {
     match recode {
@@ -330,10 +307,10 @@ fn names_gone(
         let additions = still_added.map(|(_, new)| new).chain(level.added());
         (plan.to_remember).extend(additions.map(|new| added(owner, &level.path, new)));
 
-        let has_moved = is_converted || level.changes_depth();
+        let has_moved = level.changes_depth();
         let is_lost = level.path.is_empty() && !level.old_path.is_empty();
         let lost = (level.lost().into_iter())
-            .filter(|old| has_moved || old.default.is_none() && !was_added(old));
+            .filter(|old| is_converted || has_moved || old.default.is_none() && !was_added(old));
         let renamed = level.kept().filter(|(old, new)| old.name != new.name);
         let freed = (lost.chain(renamed.map(|(old, _)| old)))
             .filter(|old| level.new.iter().all(|new| new.name != old.name));

@@ -2,8 +2,8 @@
 //!
 //! A conversion stays in the source after its release, and a rollback can bring back the columns
 //! that it takes. So the world remembers each function's name that was ever published for a table.
-//! A new name runs or the publish is refused. A known name never runs, and refuses the publish
-//! where it may be new code under an old name.
+//! A new name runs or the publish is refused. A known name refuses the publish where it may be new
+//! code under an old name. It runs again only in a rollback, whose module nobody can edit, and with consent.
 
 use super::Plan;
 use super::earlier_publishes::Fact;
@@ -102,6 +102,7 @@ pub(super) struct Choice<'a> {
     /// The table's conversions, with their positions in the module.
     own: Vec<(u32, &'a Conversion)>,
     columns_change: bool,
+    is_rollback: bool,
 }
 
 impl<'a> Choice<'a> {
@@ -109,6 +110,7 @@ impl<'a> Choice<'a> {
         world: &'a World,
         (running, module): (&'a Description, &'a Description),
         (old, new): (&'a TableDef, &TableDef),
+        is_rollback: bool,
     ) -> Self {
         let (stored, row) = (old.row_type(), new.row_type());
         Choice {
@@ -121,22 +123,24 @@ impl<'a> Choice<'a> {
             ),
             columns_change: !is_same(&stored, &row),
             stored,
+            is_rollback,
         }
     }
 
     pub fn has_one_to_run(&self) -> bool {
-        matches!(self.narrowest_new(), Ok(Some(_)))
+        matches!(self.one_to_run(), Ok(Some(_)))
     }
 
     /// Returns the conversion's position in the module.
     pub fn make(&self, plan: &mut Plan) -> Result<Option<u32>, String> {
-        let chosen = self.narrowest_new()?;
+        let chosen = self.one_to_run()?;
         for &(position, conversion) in &self.own {
             let (table, function) = (&conversion.table, &conversion.function);
             match chosen {
-                Some(chosen) if chosen == position => {
-                    ask_if_it_may_have_run(self.old, conversion, plan)
-                }
+                Some(chosen) if chosen == position => match self.is_new(conversion) {
+                    true => ask_if_it_may_have_run(self.old, conversion, plan),
+                    false => ask_to_run_again(self.old, conversion, plan),
+                },
                 Some(_) => plan.note(format!(
                     "do not run `{function}`, since another conversion of `{table}` runs"
                 )),
@@ -185,12 +189,22 @@ impl<'a> Choice<'a> {
             || running.any(|it| takes(it) == takes(conversion))
     }
 
-    /// Of the new conversions that read the stored rows, the one that all the others would read too.
-    fn narrowest_new(&self) -> Result<Option<u32>, String> {
+    fn one_to_run(&self) -> Result<Option<u32>, String> {
+        match self.narrowest(|it| self.is_new(it))? {
+            // Only what the rollback brings back: the running module's own have made the stored rows.
+            None if self.is_rollback => {
+                self.narrowest(|it| self.namesakes_running(it).next().is_none())
+            }
+            new => Ok(new),
+        }
+    }
+
+    /// Of those that may run and read the stored rows, the one that all the others would read too.
+    fn narrowest(&self, may_run: impl Fn(&Conversion) -> bool) -> Result<Option<u32>, String> {
         if !self.columns_change {
             return Ok(None);
         }
-        let is_able = |it: &Conversion| self.is_new(it) && takes(it).reads(&self.stored);
+        let is_able = |it: &Conversion| may_run(it) && takes(it).reads(&self.stored);
         let able = Vec::from_iter(self.own.iter().filter(|(_, it)| is_able(it)));
         let is_narrowest = |it| able.iter().all(|(_, other)| takes(other).reads(&takes(it)));
         let narrowest = Vec::from_iter(able.iter().filter(|(_, it)| is_narrowest(it)));
@@ -278,14 +292,24 @@ impl<'a> Choice<'a> {
 
 fn ask_if_it_may_have_run(old: &TableDef, conversion: &Conversion, plan: &mut Plan) {
     if u64::from(old.id.0) < plan.first_named_table {
-        let (table, function) = (&conversion.table, name(conversion));
-        // Consent is given in ASCII, and a function's name may have other characters.
-        let is_plain = |c: &char| c.is_ascii_alphanumeric() || *c == '_';
-        let plain = String::from_iter(function.chars().filter(is_plain));
-        let text = format!(
-            "run `{function}` on `{table}`, although an earlier version of Worldkeep kept no sure \
-             record of whether it has run; if it has, this converts the values twice"
-        );
-        plan.add_loss(format!("convert:{table}.{plain}"), text);
+        let doubt = "an earlier version of Worldkeep kept no sure record of whether it has run; \
+                     if it has, this converts the values twice";
+        ask(conversion, doubt, plan);
     }
+}
+
+fn ask_to_run_again(old: &TableDef, conversion: &Conversion, plan: &mut Plan) {
+    let doubt = "it was in an earlier publish; values that it converted then, and that no \
+                 rollback has converted back, are converted twice";
+    ask(conversion, doubt, plan);
+    (plan.conversions_run_again).push((old.id, name(conversion).into()));
+}
+
+fn ask(conversion: &Conversion, doubt: &str, plan: &mut Plan) {
+    let (table, function) = (&conversion.table, name(conversion));
+    // Consent is given in ASCII, and a function's name may have other characters.
+    let is_plain = |c: &char| c.is_ascii_alphanumeric() || *c == '_';
+    let plain = String::from_iter(function.chars().filter(is_plain));
+    let text = format!("run `{function}` on `{table}`, although {doubt}");
+    plan.add_loss(format!("convert:{table}.{plain}"), text);
 }

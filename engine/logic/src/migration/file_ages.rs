@@ -163,6 +163,9 @@ pub(super) fn plan(world: &World, running: &Description, module: &Description, p
             add_to_stamp(table, conversions::name(conversion));
         }
     }
+    for (table, name) in &plan.conversions_run_again {
+        add_to_stamp(*table, name);
+    }
     plan.stamps = counters;
 
     // What a table loses may come back with a conversion, and is then no sign of a newer file.

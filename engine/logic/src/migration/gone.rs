@@ -61,11 +61,12 @@ fn place(path: &str) -> String {
     names.flat_map(|name| [".", name]).collect()
 }
 
-/// Those that no row can have, whatever an older client's query calls them. A conversion, or a rename
-/// that is forgotten, may have left such rows under another name.
+/// Those that no row can have, whatever an older client's query calls them. A conversion that adds
+/// a variant, or a rename that is forgotten, may have left such rows under a name that the client lacks.
 pub(super) fn dropped_variants<'a>(
     old: &'a TableDef,
     names: &'a Correspondence<'_>,
+    is_converted: bool,
 ) -> Vec<(&'a str, &'a str)> {
     let mut dropped = Vec::new();
     for level in (names.0.iter()).filter(|it| it.kind == Kind::Enum && !it.new.is_empty()) {
@@ -74,7 +75,8 @@ pub(super) fn dropped_variants<'a>(
             .filter(|(path, _)| *path == level.old_path);
         // After a rollback, a client still reads the variant that has its former name as its own.
         let is_back = |old: &Field| level.new.iter().any(|it| old.answers_to(&it.name));
-        let lost = level.lost().into_iter().filter(|it| !is_back(it));
+        let may_have_heir = is_converted && !level.added().is_empty();
+        let lost = (level.lost().into_iter()).filter(|it| !is_back(it) && !may_have_heir);
         let lost = lost.flat_map(|it| it.was.iter().chain([&it.name]));
         let all = earlier
             .map(|(_, name)| name)

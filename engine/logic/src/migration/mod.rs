@@ -14,6 +14,7 @@ mod converted_rows;
 mod correspondence;
 mod earlier_publishes;
 mod file_ages;
+mod former_signatures;
 mod gone;
 mod in_place;
 mod memory;
@@ -42,6 +43,7 @@ use name_ledger::NameLedger;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use tables::Rewrite;
+use worldkeep_schema::statements::PREVIOUS_MODULE;
 use worldkeep_schema::{Codec, Schema, TableId};
 use worldkeep_state::{Footprint, Migration, RuleIndexes, Run, Table, Transaction, Undo, World};
 
@@ -74,6 +76,10 @@ pub struct Plan {
     to_remember: BTreeSet<Fact>,
     /// The tables with lower ids may have gone through conversions whose names the world lacks.
     first_named_table: u64,
+    /// The module is the one that ran before the running one.
+    is_rollback: bool,
+    /// By their tables and names.
+    conversions_run_again: Vec<(TableId, String)>,
     /// The counters that make up the tables' [`Stamp`]s.
     stamps: BTreeMap<Vec<u8>, u64>,
     added_tables: Vec<TableId>,
@@ -115,6 +121,8 @@ pub fn plan(
         names: Default::default(),
         to_remember: BTreeSet::from_iter(conversions::facts(running, world.schema())),
         first_named_table: conversions::first_named_table(world, running, tables_numbered),
+        is_rollback: submission.consent.contains(PREVIOUS_MODULE),
+        conversions_run_again: Vec::new(),
         stamps: BTreeMap::new(),
         added_tables: Vec::new(),
         timers: Vec::new(),

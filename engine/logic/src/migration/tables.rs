@@ -167,7 +167,12 @@ impl<'a> TableChange<'a> {
             plan.note(format!("rename table `{}` to `{name}`", old.name));
         }
         let matches = self.match_columns()?;
-        let choice = conversions::Choice::new(world, (self.running, self.module), (old, new));
+        let choice = conversions::Choice::new(
+            world,
+            (self.running, self.module),
+            (old, new),
+            plan.is_rollback,
+        );
         let conversion = match rows {
             0 => None,
             _ => choice.make(plan)?,

@@ -1,6 +1,8 @@
 //! A conversion runs exactly once, or the publish is refused.
 
 use crate::rig::{Rig, assert_mentions, native};
+use worldkeep_logic::migration::Stamp;
+use worldkeep_schema::statements::PREVIOUS_MODULE;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Gold becomes copper, if the conversion is listed.
@@ -67,6 +69,21 @@ fn it_does_not_run_again_after_a_rollback() {
         let refusal = rig.publish(native(module)).unwrap_err();
         assert_mentions(&refusal, "`to_copper` was in an earlier publish");
     }
+}
+
+#[test]
+fn a_second_rollback_runs_it_again_with_consent() {
+    let mut rig = world();
+    rig.publish(native(&copper::MODULE)).unwrap();
+    rig.stated = vec![PREVIOUS_MODULE.into()];
+    rig.publish(native(&gold::MODULE)).unwrap();
+    let table = rig.world.schema().tables[0].id;
+    let of_exports_in_gold = Stamp::of(&rig.world, table);
+    let plan = rig.publish(native(&copper::MODULE)).unwrap();
+    assert_eq!(plan.consent_needed(), ["convert:hero.to_copper"]);
+    assert_mentions(&plan.to_string(), "converted twice");
+    assert_eq!(rig.rows::<copper::Hero>()[0].money, 70_000);
+    assert_ne!(Stamp::of(&rig.world, table), of_exports_in_gold);
 }
 
 #[test]
@@ -213,6 +230,6 @@ fn the_new_schema_is_the_same_with_and_without_rows() {
         silver: 2,
     }]);
     let filled = rig.plan(&*native(&one_coin::MODULE)).unwrap();
-    assert_eq!(filled.schema.tables[0].gone, ["silver"]);
+    assert_eq!(filled.schema.tables[0].gone, [".silver", "silver"]);
     assert_eq!(empty.schema, filled.schema);
 }

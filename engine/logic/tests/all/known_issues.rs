@@ -26,67 +26,14 @@ release! { with_axe, [Hero], [],
     #[table(public)] pub struct Hero { #[key] pub id: u32, pub weapon: Weapon, pub pet: Pet }
 }
 
-/// Drops the variant and the pet's name.
-mod converted {
-    use worldkeep_module::prelude::*;
-    #[data]
-    pub enum Weapon {
-        Sword,
-    }
-    #[data]
-    pub struct Pet {
-        pub level: u8,
-    }
-    #[table(public)]
-    pub struct Hero {
-        #[key]
-        pub id: u32,
-        pub weapon: Weapon,
-        pub pet: Pet,
-    }
-    fn simplify(old: super::with_axe::Hero) -> Hero {
-        let (id, level, weapon) = (old.id, old.pet.level, Weapon::Sword);
-        Hero {
-            id,
-            weapon,
-            pet: Pet { level },
-        }
-    }
-    module! { tables: [Hero], conversions: [simplify] }
-}
-
 release! { hero_with_name, [Hero], [],
-    use super::converted::{Pet, Weapon};
+    use super::simplified::{Pet, Weapon};
     #[table(public)] pub struct Hero { #[key] pub id: u32, pub weapon: Weapon, pub pet: Pet, #[default] pub name: String }
 }
 
-fn converted_heroes() -> worldkeep_schema::TableDef {
-    let mut rig = Rig::new(native(&with_axe::MODULE));
-    rig.insert_bytes("hero", [vec![1, 0, 3, 0]]);
-    let mut plan = rig.publish(native(&converted::MODULE)).unwrap();
-    plan.schema.tables.remove(0)
-}
-
-/// A query may name only the variants that the table has or lists as dropped.
-#[test]
-#[should_panic(expected = "a query that names `Axe` is refused")]
-fn a_query_may_name_a_variant_that_no_row_had_when_a_conversion_dropped_it() {
-    let is_listed = converted_heroes()
-        .dropped_variants()
-        .any(|it| it == (".weapon", "Axe"));
-    assert!(is_listed, "a query that names `Axe` is refused");
-}
-
-#[test]
-#[should_panic(expected = "the field `name` is gone")]
-fn a_field_that_a_conversion_dropped_stops_no_client_that_has_its_name_elsewhere() {
-    let worlds = converted_heroes();
-    let own = hero_with_name::MODULE.describe().schema.tables[0].row_type();
-    (Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own)).unwrap();
-}
-
 release! { simplified, [Hero], [],
-    use super::converted::{Pet, Weapon};
+    #[data] pub enum Weapon { Sword }
+    #[data] pub struct Pet { pub level: u8 }
     #[table(public)] pub struct Hero { #[key] pub id: u32, pub weapon: Weapon, pub pet: Pet }
 }
 
