@@ -27,6 +27,20 @@ So a purchase that is sent after the update commits, and its result is an error 
 
 The note is the offset at which the publish was planned, which is a lower bound. Doubt always gives `Undecodable`, never a default.
 
+## Arguments that cross a publish
+
+A client that is ahead rounds or cuts its arguments for the module that it knows, and [a publish may overtake them](bugs/publish-overtakes-a-rounded-argument.md). Only the last option was built.
+
+| Option | Trouble |
+| --- | --- |
+| Refuse every `f64` that is no `f32` | It refuses nearly all calls of such a client until the publish. |
+| The writer refuses any floating call whose `f32` it would widen | It needs no new field, but misses a default that has changed. Extended to defaults, it refuses the commonest case, a new parameter that has its default. |
+| Send the client's types and its own bytes too | It is exact and refuses nothing. But each call would carry its types, and the writer would match types that a player has chosen. |
+| Send a fingerprint of the client's own bytes | Chosen. The usual client is of the very release that is being published, so the converted bytes are its own if nothing was lost. |
+
+The general test had exempted this case, and took its expected values from the matching that it tested. It now goes by each field's first name, renames fields twice, changes defaults, rejects with enums and plays saves of 0.4.0.
+It then failed at 12 of 24 seeds.
+
 ## Cost
 
 A call whose types are the world's does no more work than before. The reader compares types once for each saved or looked-up result. Nothing was timed.

@@ -8,6 +8,7 @@ Found by a model that tested the Rust and TypeScript clients.
 
 **Fix.** The client takes `calls`, as it takes `tables`, and reads each saved result as the call that it has become.
 
-**Cost.** A page must pass `calls`. Without them the SDK cannot know the page's types, and gives the saved ones as before.
+**Cost.** A page must pass `calls`. At first the SDK gave the saved types without them, which left the bug in every page that overlooked the changelog.
+`new Client` now throws if it gets `saved` without `calls`, even a `null`, so the mistake shows at the first start. Comparing the save with the world's types would have missed a page that is ahead of its module.
 
 **Test.** `travels.rs` in `compare-sdk`.

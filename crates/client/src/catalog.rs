@@ -321,14 +321,21 @@ fn address_in(version: &CallDef, own: &Type, arguments: &[u8]) -> Option<(CallId
     Some((version.id, sending(version, own)?.convert(arguments).ok()?))
 }
 
-/// Whether this version takes the arguments only as other values.
-fn rounds(version: &CallDef, own: &Type, arguments: &[u8]) -> bool {
-    let and_back = || {
-        let recode = sending(version, own).filter(Recode::is_lossy)?;
-        let back = Crossing::Reading(&[]).recode(&version.arguments_type(), own);
-        back.ok()?.convert(&recode.convert(arguments).ok()?).ok()
+/// Whether the module would get other arguments by way of this version, which rounds or cuts them, than
+/// it would get directly.
+fn alters(version: &CallDef, current: &CallDef, own: &Type, arguments: &[u8]) -> bool {
+    let Some(send) = sending(version, own).filter(Recode::is_lossy) else {
+        return false;
     };
-    and_back().is_some_and(|it| it != arguments)
+    let onward = |sent: Vec<u8>| address_in(current, &version.arguments_type(), &sent);
+    let through = send.convert(arguments).ok().and_then(onward);
+    let direct = address_in(current, own, arguments);
+    // What the program did not give may have the default of either version.
+    let given = |address: &Option<(CallId, Vec<u8>)>| {
+        let back = Crossing::Reading(&[]).recode(&current.arguments_type(), own);
+        back.ok()?.convert(&address.as_ref()?.1).ok()
+    };
+    through != direct && given(&through).is_none_or(|it| Some(it) != given(&direct))
 }
 
 impl Catalog {
@@ -398,20 +405,27 @@ impl Catalog {
         // A later version may take the arguments, and give the bytes that a save expects.
         let later = known.versions.iter().take_while(|it| it.id != version.id);
         let alike = later.filter(|it| answers_in(it, &signature));
-        // A save of release 0.4.0 may name a version that rounds what the module would now take as it is.
-        let is_needlessly_rounded = |version: &CallDef| {
-            version.id != current
-                && rounds(version, &signature[0], arguments)
-                && !rounds(&known.versions[0], &signature[0], arguments)
+        // A save of release 0.4.0 may name a version that loses what the module would now take as it is.
+        let is_altered_by = |version: &CallDef| {
+            version.id != current && alters(version, &known.versions[0], &signature[0], arguments)
         };
         let candidates = std::iter::once(version).chain(alike);
         candidates
-            .filter(|it| !is_needlessly_rounded(it))
+            .filter(|it| !is_altered_by(it))
             .find_map(|version| {
                 let address = address_in(version, &signature[0], arguments)?;
                 target.ask_for(Some(version));
                 Some(address)
             })
+    }
+
+    /// Whether the target asks for the current version, and that may round or cut its arguments.
+    pub fn narrows_arguments(&self, target: &Target) -> bool {
+        !target.needs_no_conversion()
+            && (self.call_for(target).map(|it| &it.versions[0]))
+                .filter(|current| Some(current.id) == target.id)
+                .and_then(|current| sending(current, &target.own_signature()[0]))
+                .is_some_and(|it| it.is_lossy())
     }
 
     /// Whether [`Catalog::address`] finds a version that takes all such arguments as they are, and whose

@@ -257,9 +257,18 @@ pub struct Request {
     /// Whether a call is to be answered in the version that is current when it runs, and not in the
     /// one that it names.
     pub floats: bool,
+    /// If a call's arguments were cut or rounded for the version that it names: the
+    /// [fingerprint](Request::fingerprint_of) of those that the program gave. Otherwise it is 0.
+    pub fingerprint: u32,
 }
 
 impl Request {
+    /// It is FNV-1a, and odd so that it is never 0.
+    pub fn fingerprint_of(arguments: &[u8]) -> u32 {
+        let step = |hash: u32, byte: &u8| (hash ^ u32::from(*byte)).wrapping_mul(0x0100_0193);
+        arguments.iter().fold(0x811c_9dc5, step) | 1
+    }
+
     /// One that was numbered on this connection.
     pub fn new(sequence: u64, acknowledged: u64, action: Action) -> Self {
         Request {
@@ -269,6 +278,7 @@ impl Request {
             action,
             counted_ms: 0,
             floats: false,
+            fingerprint: 0,
         }
     }
 
@@ -276,7 +286,9 @@ impl Request {
     fn write(&self, out: &mut Vec<u8>) {
         (REQUEST, self.sequence, self.acknowledged, self.mark).encode(out);
         self.action.encode(out);
-        if self.floats {
+        if self.fingerprint != 0 {
+            (self.counted_ms, self.floats, self.fingerprint).encode(out);
+        } else if self.floats {
             (self.counted_ms, true).encode(out);
         } else if self.counted_ms > 0 {
             self.counted_ms.encode(out);
@@ -297,6 +309,10 @@ impl Request {
                 false => 0,
             },
             floats: has_more(reader) && bool::decode(reader)?,
+            fingerprint: match has_more(reader) {
+                true => Codec::decode(reader)?,
+                false => 0,
+            },
         })
     }
 }

@@ -140,6 +140,7 @@ fn damaged_messages_are_refused_or_read_as_something_that_can_be_sent() {
         action: Action::Publish(Publish::new(vec![1; 130])),
         counted_ms: 0,
         floats: false,
+        fingerprint: 77,
     });
     let part = [&Parts::prefix(true), &frame_items()[..]].concat();
     let samples = [hello().to_bytes(), request.to_bytes(), frame_items(), part];

@@ -79,6 +79,17 @@ impl Refusal {
         }))
     }
 
+    /// For a call whose arguments were cut or rounded for a version that a publish has since replaced.
+    pub fn call_changed() -> Self {
+        Refusal::Other(Box::new(OtherReason {
+            name: "CallChanged".into(),
+            is_temporary: true,
+            message:
+                "a publish changed the call's parameters while it was on its way; make it again"
+                    .into(),
+        }))
+    }
+
     pub fn is_expired(&self) -> bool {
         matches!(self, Refusal::Other(reason) if reason.name == EXPIRED)
     }

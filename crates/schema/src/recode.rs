@@ -120,6 +120,52 @@ impl Recode {
         })
     }
 
+    /// Whether this very conversion gives a field its default, or an `f32` more digits.
+    pub fn makes_up_here(&self) -> bool {
+        match self {
+            Recode::Struct { new, .. } => new.iter().any(|it| matches!(it, Source::Constant(_))),
+            Recode::Number { from, .. } => *from == Type::F32,
+            _ => false,
+        }
+    }
+
+    /// Whether it [makes up](Recode::makes_up_here) any part of this value, which may therefore have
+    /// been another before it was put in the old type.
+    pub fn makes_up_part_of(&self, bytes: &[u8]) -> bool {
+        self.find_made_up(&mut Reader::new(bytes)).unwrap_or(false)
+    }
+
+    /// Reads the whole value unless it finds such a part.
+    fn find_made_up(&self, old: &mut Reader<'_>) -> Result<bool, RecodeError> {
+        let (inner, count) = match self {
+            _ if self.makes_up_here() => return Ok(true),
+            Recode::Wrap(inner) | Recode::DropsDefaults(inner) => (&**inner, 1),
+            Recode::Unwrap(inner) | Recode::Option(inner) => (&**inner, bool::decode(old)?.into()),
+            Recode::List(inner) => (&**inner, old.length()?),
+            Recode::Array(inner, length) => (&**inner, *length),
+            Recode::Enum(variants) => match variants.get(u32::decode(old)? as usize) {
+                Some((_, Some((_, payload)))) => (payload, 1),
+                _ => return Err(RecodeError::UnknownVariant("a variant is gone".into())),
+            },
+            Recode::Struct { old: fields, new } => {
+                let values = fields.iter().map(|it| old.span(|value| it.ty.skip(value)));
+                let values = values.collect::<Result<Vec<_>, _>>()?;
+                return Ok(new.iter().any(
+                    |it| matches!(it, Source::Old(at, inner) if inner.makes_up_part_of(values[*at])),
+                ));
+            }
+            Recode::Copy(ty) | Recode::Number { from: ty, .. } | Recode::Unknown(ty) => {
+                return Ok(ty.skip(old).map(|()| false)?);
+            }
+        };
+        for _ in 0..count {
+            if inner.find_made_up(old)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// For one value that fills `bytes`.
     pub fn convert(&self, bytes: &[u8]) -> Result<Vec<u8>, RecodeError> {
         let (mut old, mut out) = (Reader::new(bytes), Vec::new());

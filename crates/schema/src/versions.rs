@@ -179,6 +179,17 @@ fn check_unmatched(clients: &[Field], worlds: &[Field], gone: &[String]) -> Resu
     if let Some(field) = clients.iter().find(is_gone) {
         return Err(format!("the field `{}` is gone", field.name));
     }
+    // A client that is two renames ahead has no name left in common with the world.
+    let is_alone = |field, fields, others| counterpart(field, fields, others).is_none();
+    let renamed = (clients.iter()).find(|it| it.was.is_some() && is_alone(it, clients, worlds));
+    if let Some(field) = renamed
+        && let Some(other) = worlds.iter().find(|it| is_alone(it, worlds, clients))
+    {
+        return Err(format!(
+            "the field `{}` may once have been `{}`",
+            field.name, other.name
+        ));
+    }
     // The payload of `Loot(Reward)` is the reward itself, and that of `Loot(Reward, bool)` a tuple.
     let [is_tuple, worlds_is_tuple] = [clients, worlds].map(|it| Some(it.first()?.name == "0"));
     if is_tuple

@@ -8,7 +8,7 @@ use crate::tokens::Names;
 use std::sync::Arc;
 use std::time::Duration;
 use worldkeep_logic::{CompileError, Compiler, LogLine, Logic, NativeCompiler};
-use worldkeep_schema::{Clock, Codec, Moment, Timestamp, WorldId};
+use worldkeep_schema::{Clock, Codec, Moment, Timestamp, WorldId, format_level_max};
 use worldkeep_sessions::{
     BatchRouter, CommittedOutput, CommittedState, Config, ConnectionGroup, GroupOutput, Sockets,
     ViewsConfig,
@@ -46,6 +46,9 @@ impl Node {
             ..WriterConfig::default()
         });
         writer.lead(game, TERM);
+        // A new world has the program's highest level.
+        let raise = Input::RaiseFormatLevel(format_level_max());
+        writer.inputs(game, raise.to_bytes().into());
         let sessions = Config {
             hold_max: Duration::ZERO,
             ..Config::default()

@@ -112,6 +112,7 @@ pub struct DeltaBatch {
     pub(crate) time: Timestamp,
     pub(crate) slow_until: Timestamp,
     pub(crate) memory_limit: Option<MemoryLimit>,
+    pub(crate) format_level: u32,
 }
 
 pub(crate) enum BatchEntry {

@@ -165,6 +165,10 @@ pub enum Input {
 impl Input {
     /// Marks a request that [floats](worldkeep_protocol::Request::floats). It shares the weight's byte.
     pub const FLOATS: u8 = 32;
+    /// Marks a call whose arguments end in its [fingerprint](worldkeep_protocol::Request::fingerprint).
+    pub const HAS_FINGERPRINT: u8 = 64;
+    /// The format level from which a call may have that mark.
+    pub const FINGERPRINTS_LEVEL: u32 = 6;
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -200,6 +204,7 @@ pub struct CallInput<'a> {
     pub mark: u64,
     pub weight: u8,
     pub floats: bool,
+    pub fingerprint: u32,
     pub call: CallId,
     pub arguments: &'a [u8],
     pub expires: Option<Timestamp>,
@@ -224,6 +229,12 @@ impl<'a> CallInput<'a> {
             return Ok(None);
         }
         let (call, arguments) = (CallId::decode(reader)?, reader.bytes()?);
+        let (arguments, fingerprint) = match weight & Input::HAS_FINGERPRINT {
+            0 => (arguments, 0),
+            _ => (arguments.split_last_chunk()).map_or((arguments, 0), |(own, last)| {
+                (own, u32::from_le_bytes(*last))
+            }),
+        };
         let expires = (variant == EXPIRING_CALL_VARIANT).then(|| Timestamp::decode(reader));
         Ok(Some(CallInput {
             stream,
@@ -231,8 +242,9 @@ impl<'a> CallInput<'a> {
             sequence,
             acknowledged,
             mark,
-            weight: weight & !Input::FLOATS,
+            weight: weight & !(Input::FLOATS | Input::HAS_FINGERPRINT),
             floats: weight & Input::FLOATS != 0,
+            fingerprint,
             call,
             arguments,
             expires: expires.transpose()?,
@@ -251,8 +263,22 @@ impl<'a> CallInput<'a> {
             .encode(out);
         let variant = self.expires.map_or(CALL_VARIANT, |_| EXPIRING_CALL_VARIANT);
         let weight = self.weight | if self.floats { Input::FLOATS } else { 0 };
-        (self.mark, weight, variant, self.call).encode(out);
-        write_bytes(out, self.arguments);
+        if self.fingerprint == 0 {
+            (self.mark, weight, variant, self.call).encode(out);
+            write_bytes(out, self.arguments);
+        } else {
+            (
+                self.mark,
+                weight | Input::HAS_FINGERPRINT,
+                variant,
+                self.call,
+            )
+                .encode(out);
+            write_bytes(
+                out,
+                &[self.arguments, &self.fingerprint.to_le_bytes()].concat(),
+            );
+        }
         self.expires.inspect(|time| time.encode(out));
     }
 }

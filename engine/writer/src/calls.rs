@@ -6,9 +6,11 @@ use crate::inputs::Call;
 use crate::prefetch::CallPrefetch;
 use worldkeep_logic::{Context, Entry, Failure};
 use worldkeep_protocol::Origin;
+use worldkeep_protocol::Request;
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
-    Access, CallId, Outcome, Principal, Refusal, RequestId, StreamId, Timestamp,
+    Access, CallDef, CallId, Crossing, Outcome, Principal, Recode, Refusal, RequestId, StreamId,
+    Timestamp,
 };
 use worldkeep_state::{
     CallInput, Cause, Input, PlaceHints, Session, SessionStatus, Transaction, write_kept,
@@ -115,6 +117,35 @@ impl Executor {
         checked.map(drop)
     }
 
+    /// For arguments that their client has cut or rounded. A later version may take more of them, so they
+    /// must become the client's own again in some recent version, and come from there to the same.
+    #[cold]
+    pub(crate) fn check_arguments_are_whole(&self, call: &Call<'_>) -> Result<(), Refusal> {
+        const VERSIONS_TRIED_MAX: usize = 5;
+        let Some((current, named)) = self.current_and_former(call.id) else {
+            return Ok(());
+        };
+        let converted = |from, to, arguments| sending(from, to)?.convert(arguments).ok();
+        let given = converted(named, current, call.arguments);
+        let is_clients_own = |version| {
+            converted(named, version, call.arguments).is_some_and(|own| {
+                Request::fingerprint_of(&own) == call.fingerprint
+                    && sending(version, current).and_then(|it| it.convert(&own).ok()) == given
+            })
+        };
+        let later = current.versions().take_while(|it| it.id != named.id);
+        let is_whole = given.is_none()
+            || !sending(named, current).is_some_and(|it| it.makes_up_part_of(call.arguments))
+            || later.take(VERSIONS_TRIED_MAX).any(is_clients_own);
+        is_whole.then_some(()).ok_or_else(Refusal::call_changed)
+    }
+
+    /// `None` unless the id is that of a former version.
+    fn current_and_former(&self, id: CallId) -> Option<(&CallDef, &CallDef)> {
+        let mut calls = self.world().schema().calls.iter();
+        calls.find_map(|current| Some((current, current.former.iter().find(|it| it.id == id)?)))
+    }
+
     /// Its outcome is then kept with that version's id. If the arguments do not convert, it fails as any
     /// call of a former version does.
     #[cold]
@@ -124,11 +155,14 @@ impl Executor {
         sender: Sender,
         prefetch: &mut CallPrefetch,
     ) {
-        let converted = self.world().schema().calls.iter().find_map(|current| {
-            let named = current.former.iter().find(|it| it.id == call.id)?;
-            let [takes, ..] = current.recodes_for(&named.signature()).ok()?;
-            Some((current.id, takes.convert(call.arguments).ok()?))
-        });
+        let converted = self
+            .current_and_former(call.id)
+            .and_then(|(current, named)| {
+                Some((
+                    current.id,
+                    sending(named, current)?.convert(call.arguments).ok()?,
+                ))
+            });
         match converted {
             Some((id, arguments)) => self.run_call(
                 &Call::new(&call.converted(id), &arguments),
@@ -302,4 +336,9 @@ pub(crate) fn shortened(mut text: String) -> String {
         text.push_str(CUT);
     }
     text
+}
+
+/// How the arguments of one version of a call become those of a later one.
+fn sending(from: &CallDef, to: &CallDef) -> Option<Recode> {
+    (Crossing::Sending(&to.gone).recode(&from.arguments_type(), &to.arguments_type())).ok()
 }

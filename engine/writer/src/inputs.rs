@@ -30,6 +30,7 @@ pub(crate) struct ReadCall {
     pub(crate) id: CallId,
     pub(crate) weight: u8,
     pub(crate) floats: bool,
+    pub(crate) fingerprint: u32,
     /// Whether its batch's schema lets anyone make it, with these arguments.
     pub(crate) is_open_to_all: bool,
     /// Places in its batch.
@@ -106,6 +107,7 @@ impl ReadCall {
             id: call.call,
             weight: call.weight,
             floats: call.floats,
+            fingerprint: call.fingerprint,
             is_open_to_all: false,
             start: start as u32,
             arguments: (arguments as u32, (arguments + call.arguments.len()) as u32),

@@ -46,8 +46,8 @@ export interface ClientOptions {
   /** Generated tables. Others are cached with whatever columns the world sends. */
   readonly tables?: readonly TableDef[] | Readonly<Record<string, TableDef>>;
   /**
-   * Generated calls. Give them with `saved`: a save may be of an earlier release, and the result of a
-   * call that is not among these has the types that it was saved with.
+   * Generated calls, which `saved` needs: a save may be of an earlier release, and its results are
+   * read as these. A program without bindings gives `[]`, and gets the types that were saved.
    */
   readonly calls?: readonly CallDef[] | Readonly<Record<string, CallDef>>;
   /** Whether the session counts as its identity being online. Default: true. */
@@ -104,6 +104,9 @@ export class Client {
 
   /** Starts to connect, and keeps at it until `close()`. */
   constructor(options: ClientOptions) {
+    // A `null` counts, so that the mistake shows at the first start and not when a call is at stake.
+    if (options.saved !== undefined && !options.calls)
+      throw new TypeError("`saved` needs the bindings' `calls`, by which its results are read");
     const saved = options.saved ? readSave(options.saved) : null;
     const clock = new ServerClock();
     this.state = {

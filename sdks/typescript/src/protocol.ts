@@ -185,19 +185,25 @@ const requestStart = c.struct({
   mark: c.option(c.u64),
   action,
 });
-/** Its last two fields are left out while they are 0 and false. */
-const request: c.Codec<
-  c.ValueOf<typeof requestStart> & { readonly countedMs: number; readonly floats: boolean }
-> = {
+type RequestEnd = {
+  readonly countedMs: number;
+  readonly floats: boolean;
+  readonly fingerprint: number;
+};
+/** Its last fields are left out while they are 0 and false. */
+const request: c.Codec<c.ValueOf<typeof requestStart> & RequestEnd> = {
   read(reader) {
     const start = requestStart.read(reader);
     const countedMs = reader.left > 0 ? c.counter.read(reader) : 0;
-    return { ...start, countedMs, floats: reader.left > 0 && c.bool.read(reader) };
+    const floats = reader.left > 0 && c.bool.read(reader);
+    return { ...start, countedMs, floats, fingerprint: reader.left > 0 ? c.u32.read(reader) : 0 };
   },
   write(writer, request) {
+    const { countedMs, floats, fingerprint } = request;
     requestStart.write(writer, request);
-    if (request.floats || request.countedMs > 0) c.counter.write(writer, request.countedMs);
-    if (request.floats) c.bool.write(writer, true);
+    if (fingerprint || floats || countedMs > 0) c.counter.write(writer, countedMs);
+    if (fingerprint || floats) c.bool.write(writer, floats);
+    if (fingerprint) c.u32.write(writer, fingerprint);
   },
 };
 

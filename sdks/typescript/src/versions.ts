@@ -80,6 +80,16 @@ export function convert(recode: Recode, bytes: Uint8Array): Uint8Array {
   return writer.finish();
 }
 
+/** `null` if there is no way or no value, or the second type has no such value. */
+export function converted(recode: Recode | null, bytes: Uint8Array | null): Uint8Array | null {
+  try {
+    return recode && bytes && convert(recode, bytes);
+  } catch (error) {
+    if (error instanceof DecodeError) return null;
+    throw error;
+  }
+}
+
 /** Reads the world's bytes as the program's values. */
 export function readerAcross(worlds: Type, ours: Type, gone: readonly string[]) {
   const codec = codecFor(ours);
@@ -100,6 +110,8 @@ export class Crossing {
     private readonly direction: "reading" | "sending",
     /** A field of the program's with one of these names needs its counterpart. */
     private readonly gone: readonly string[],
+    /** Called whenever a conversion gives a field its default, or an `f32` more digits. */
+    private readonly onMadeUp?: () => void,
   ) {}
 
   /** Throws a `Mismatch`. */
@@ -114,7 +126,7 @@ export class Crossing {
     if (isEmpty(to)) return this.drop(["0", from]);
     if (isOption(to)) {
       return isEmpty(from) && !isEmpty(to.option)
-        ? { apply: (_, writer) => writer.byte(0) }
+        ? this.makingUp({ apply: (_, writer) => writer.byte(0) })
         : after((_, writer) => writer.byte(1), this.recode(from, to.option));
     }
     if (isOption(from)) return after(requireValue, this.recode(from.option, to));
@@ -123,8 +135,13 @@ export class Crossing {
     if (fromElement && toElement) {
       return repeated((reader) => reader.length(), this.recode(fromElement, toElement));
     }
+    if (from === "f32" && isNumber(to)) return this.makingUp(number(from, to));
     if (isNumber(from) && isNumber(to)) return number(from, to);
     throw new Mismatch(`${JSON.stringify(from)} does not become ${JSON.stringify(to)}`);
+  }
+
+  private makingUp(recode: Recode): Recode {
+    return this.onMadeUp ? after(this.onMadeUp, recode) : recode;
   }
 
   private fields(from: readonly Field[], to: readonly Field[]): Recode {
@@ -136,7 +153,7 @@ export class Crossing {
       if (old) return this.part(old, field);
       const bytes = standIn(field);
       if (!bytes) throw new Mismatch(`the field \`${field[0]}\` has no value and no default`);
-      return { apply: (_, writer) => writer.raw(bytes) } as Recode;
+      return this.makingUp({ apply: (_, writer) => writer.raw(bytes) });
     });
     const isInOrder = from.length === to.length && found.every((old, at) => old === at);
     const skipped = from.map((it, at) => (found.includes(at) ? passOver(it[1]) : this.drop(it)));
@@ -214,7 +231,8 @@ export class Crossing {
   private part(from: Field, to: Field): Recode {
     const [worlds] = this.direction === "reading" ? from : to;
     try {
-      return new Crossing(this.direction, goneInside(this.gone, worlds)).recode(from[1], to[1]);
+      const inside = new Crossing(this.direction, goneInside(this.gone, worlds), this.onMadeUp);
+      return inside.recode(from[1], to[1]);
     } catch (error) {
       throw error instanceof Mismatch ? new Mismatch(`\`${to[0]}\`: ${error.message}`) : error;
     }
@@ -223,6 +241,10 @@ export class Crossing {
   private checkUnmatched(ours: readonly Field[], worlds: readonly Field[]): void {
     const gone = ours.find((it) => counterpart(it, ours, worlds) < 0 && isGone(it, this.gone));
     if (gone) throw new Mismatch(`the field \`${gone[0]}\` is gone`);
+    // A client that is two renames ahead has no name left in common with the world.
+    const renamed = ours.find((it) => it.was !== undefined && counterpart(it, ours, worlds) < 0);
+    const other = renamed && worlds.find((it) => counterpart(it, worlds, ours) < 0);
+    if (other) throw new Mismatch(`the field \`${renamed[0]}\` may once have been \`${other[0]}\``);
     // The payload of `Loot(Reward)` is the reward itself, and that of `Loot(Reward, bool)` a tuple.
     const isOneATuple = ours[0] && worlds[0] && (ours[0][0] === "0") !== (worlds[0][0] === "0");
     if (isOneATuple && ours.every((it) => counterpart(it, ours, worlds) < 0)) {

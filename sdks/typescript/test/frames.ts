@@ -150,7 +150,7 @@ export class Scripted {
       this.dialled(socket);
       return socket as unknown as Socket;
     };
-    const defaults = { nodes: ["a", "b"], tables: [heroes], silenceMaxMs: 60_000 };
+    const defaults = { nodes: ["a", "b"], tables: [heroes], calls: [], silenceMaxMs: 60_000 };
     this.client = new Client({ ...defaults, ...options, openSocket });
   }
 

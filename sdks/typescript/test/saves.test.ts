@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { CallDef, type Finished } from "worldkeep";
+import { CallDef, Client, type Finished } from "worldkeep";
 import { setClocks } from "./clocks.js";
 import { type FakeSocket, Frame, Scripted } from "./frames.js";
 
@@ -107,6 +107,11 @@ test("a call after a long sleep is not written into the dead connection", async 
 
 test("a damaged save is named as the cause", () => {
   assert.throws(() => new Scripted({ saved: FIRST_RELEASE_SAVE.slice(0, -2) }), /`saved` is not/);
+});
+
+test("a save is refused without the calls that its results are read by, even before there is one", () => {
+  for (const saved of [FIRST_RELEASE_SAVE, null])
+    assert.throws(() => new Client({ nodes: ["a"], saved }), /needs the bindings' `calls`/);
 });
 
 test("a call under a token that was never welcomed does not run under the next", async (context) => {

@@ -284,6 +284,7 @@ fn a_name_that_is_not_the_tokens_is_not_shown() {
             action,
             counted_ms: 0,
             floats: false,
+            fingerprint: 0,
         });
         socket.send(request.to_bytes().into()).unwrap();
     }

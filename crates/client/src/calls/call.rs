@@ -163,6 +163,9 @@ impl PendingCall {
                 let expiry = self.expiry.time(now, clock);
                 request.counted_ms = expiry.map_or(0, |it| it.counted_ms);
                 request.floats = self.floats;
+                if address.is_some() && catalog.is_some_and(|it| it.narrows_arguments(target)) {
+                    request.fingerprint = Request::fingerprint_of(arguments);
+                }
                 let (call, arguments) =
                     address.unwrap_or_else(|| (NO_SUCH_CALL, arguments.clone()));
                 request.action = match expiry.map(|it| it.time) {

@@ -1,33 +1,27 @@
 //! What a value can lose by passing through another version of its type.
 
-use worldkeep_schema::{Crossing, Recode, Source, Type};
+use worldkeep_schema::{Crossing, Recode, Type};
 
-/// Whether a value of `wider` may come back from `through` as another, without an error:
-/// a field is cut off, or a float is rounded.
-pub(super) fn loses(through: &Type, wider: &Type) -> bool {
-    differs(through, wider, &loses_here)
+/// Whether this value of `through` may have been another in `wider`: a field was cut off, or a float
+/// was rounded.
+pub(super) fn may_have_lost(through: &Type, wider: &Type, value: &[u8]) -> bool {
+    differs(through, wider, |it| it.makes_up_part_of(value))
 }
 
 /// Whether `through` may lose something of a value of `wider`, or may be unable to hold it.
 pub(super) fn narrows(through: &Type, wider: &Type) -> bool {
-    differs(through, wider, &|it| match it {
-        Recode::Number { from, to, .. } => !holds(from, to),
-        Recode::Wrap(_) => true,
-        _ => loses_here(it),
+    differs(through, wider, |recode| {
+        recode.contains(&|it| match it {
+            Recode::Number { from, to, .. } => !holds(from, to),
+            Recode::Wrap(_) => true,
+            _ => it.makes_up_here(),
+        })
     })
 }
 
-fn differs(through: &Type, wider: &Type, test: &impl Fn(&Recode) -> bool) -> bool {
+fn differs(through: &Type, wider: &Type, test: impl Fn(&Recode) -> bool) -> bool {
     through.is_empty() && !wider.is_empty()
-        || (Crossing::Reading(&[]).recode(through, wider)).map_or(true, |it| it.contains(test))
-}
-
-fn loses_here(recode: &Recode) -> bool {
-    match recode {
-        Recode::Struct { new, .. } => new.iter().any(|it| matches!(it, Source::Constant(_))),
-        Recode::Number { from, .. } => *from == Type::F32,
-        _ => false,
-    }
+        || (Crossing::Reading(&[]).recode(through, wider)).map_or(true, |it| test(&it))
 }
 
 /// Whether every number of the second type is exactly one of the first.

@@ -1,7 +1,7 @@
 //! The one way from a result's version to the program's present bindings, whether the call is live,
 //! comes from a save or was looked up.
 
-use super::narrowing::loses;
+use super::narrowing::may_have_lost;
 use super::{Catalog, KnownCall, NameUse, Own, Target, signature_of};
 use std::borrow::Cow;
 use worldkeep_protocol::Origin;
@@ -58,7 +58,8 @@ impl Target {
             [self.signature(), reader.own_signature()].map(|it| answer.type_in(it));
         if let Some(known) = &self.known
             && (self.is_reordered_for(known, reader)
-                || self.may_be_cut(known, answer, &written) && loses(&written, &wanted))
+                || self.may_be_cut(known, answer, &written)
+                    && may_have_lost(&written, &wanted, answer.bytes))
         {
             return None;
         }
@@ -96,7 +97,7 @@ impl Target {
             .take_while(|it| Some(it.id) != self.id);
         !self.has_floated
             && !ran_before
-            && later.any(|it| loses(written, &answer.type_in(it.signature())))
+            && later.any(|it| may_have_lost(written, &answer.type_in(it.signature()), answer.bytes))
     }
 }
 

@@ -152,16 +152,6 @@ fn a_call_that_an_earlier_sdk_has_pinned_is_not_sent_rounded() {
     assert_eq!(sent(PRICE), None);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_request_that_is_on_its_way_at_the_publish_keeps_its_float() {
-    let [first, second] = sales();
-    let (world, mut target) = (world_of(&first, &[]), Target::described(second.into()));
-    world.choose_version(&mut target, false);
-    let (_, sent) = world.address(&mut target, &PRICE.to_bytes()).unwrap();
-    assert_eq!(sent, PRICE.to_bytes(), "known issue: it has only the f32");
-}
-
 /// What updated bindings read of a saved sale, in a world that was published after offset 10.
 fn sale_after_the_update(offset: Option<u64>) -> Option<Vec<u8>> {
     let [first, second] = sales();

@@ -77,6 +77,7 @@ impl DeltaBatches {
         self.open.time = world.map(World::time).unwrap_or_default();
         self.open.slow_until = world.map(World::slow_until).unwrap_or_default();
         self.open.memory_limit = world.and_then(World::memory_limit);
+        self.open.format_level = world.map_or(0, World::format_level);
         let spare = self.spares.pop();
         self.spare_bytes -= spare.as_ref().map_or(0, DeltaBatch::capacity);
         let (next, room) = (

@@ -114,6 +114,7 @@ impl ConnectionGroup {
         self.seal_overflowed(now);
         self.offset = delta_batch.offset;
         self.memory_limit = delta_batch.memory_limit;
+        self.format_level = delta_batch.format_level;
         delta_batch.entries.len()
     }
 

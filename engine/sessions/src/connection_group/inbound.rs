@@ -9,6 +9,7 @@ use worldkeep_protocol::{
     Action, ClientMessage, CloseReason, DECODED_BYTES_MAX, Features, Hello, ServerMessage, VERSION,
 };
 use worldkeep_schema::{Clock, Codec, DecodeError, Moment, Reader};
+use worldkeep_state::Input;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Messages that change nothing, in one sweep's time. A reconnect repeats a window of requests.
@@ -192,6 +193,9 @@ impl ConnectionGroup {
                         0 => time.correct(self.clock, told.known(connection.written_at), *expires),
                         counted_ms => time.correct_counted(self.clock, told, counted_ms, *expires),
                     };
+                }
+                if self.format_level < Input::FINGERPRINTS_LEVEL {
+                    request.fingerprint = 0;
                 }
                 self.status.requests += 1;
                 // A publish may take minutes, and no player waits for it.

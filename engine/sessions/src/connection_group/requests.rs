@@ -12,7 +12,7 @@ use crate::messages::CallWindow;
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use worldkeep_protocol::{CloseReason, Discard, Features, Request, Welcome};
+use worldkeep_protocol::{Action, CloseReason, Discard, Features, Request, Welcome};
 use worldkeep_schema::limits::{LARGE_REQUEST_BYTES_MIN, REQUESTS_IN_FLIGHT_MAX};
 use worldkeep_schema::{Burst, CacheLine, Codec, Moment, StreamId};
 use worldkeep_state::Input;
@@ -180,8 +180,9 @@ impl Requests {
             sequence,
             acknowledged,
             mark,
-            action,
+            mut action,
             floats,
+            fingerprint,
             ..
         } = request;
         let expected = self.next_sequence();
@@ -209,6 +210,14 @@ impl Requests {
             self.pass_on_discard(uplink);
         }
         let (stream, epoch, acknowledged) = (self.stream, self.epoch, self.acknowledged);
+        let mut marks = if floats { Input::FLOATS } else { 0 };
+        if fingerprint != 0
+            && let Action::Call { arguments, .. } | Action::ExpiringCall { arguments, .. } =
+                &mut action
+        {
+            arguments.extend(fingerprint.to_le_bytes());
+            marks |= Input::HAS_FINGERPRINT;
+        }
         let inputs = uplink.inputs();
         let start = inputs.len();
         Input::Request {
@@ -217,7 +226,7 @@ impl Requests {
             sequence,
             acknowledged,
             mark: mark.unwrap_or(self.mark),
-            weight: self.rate.weigh(now) | if floats { Input::FLOATS } else { 0 },
+            weight: self.rate.weigh(now) | marks,
             action,
         }
         .encode(inputs);

@@ -60,6 +60,7 @@ fn a_protocol_violation_ends_that_connection_with_its_cause() {
             action,
             counted_ms: 0,
             floats: false,
+            fingerprint: 0,
         })
         .to_bytes()
     };
@@ -157,6 +158,7 @@ fn damaged_messages_never_harm_another_client() {
             action: rig.writing(1, vec![1, 2]),
             counted_ms: 0,
             floats: false,
+            fingerprint: 0,
         }),
         ClientMessage::Change(QueryChange {
             drop: vec![QueryId(0)],

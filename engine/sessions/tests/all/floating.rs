@@ -101,3 +101,34 @@ fn a_result_is_in_the_version_that_its_request_or_its_node_names() {
         );
     }
 }
+
+#[test]
+fn a_call_that_was_cut_for_the_last_version_runs_only_if_it_has_lost_nothing() {
+    for (key, is_upgraded, runs) in [
+        (None, true, true),
+        (Some(3u8), true, false),
+        (Some(3), false, true),
+    ] {
+        let mut rig = Rig::new(Config::default());
+        if is_upgraded {
+            rig.finish_upgrade();
+        }
+        rig.publish(native_module(&first::MODULE).to_vec());
+        let (player, call) = (rig.join(hello(1, &[])), open_id(&rig));
+        rig.publish(native_module(&second::MODULE).to_vec());
+        let arguments = vec![7];
+        let request = Request {
+            floats: true,
+            fingerprint: Request::fingerprint_of(&(key, 7u8).to_bytes()),
+            ..Request::new(0, 0, Action::Call { call, arguments })
+        };
+        rig.send_next(player, request);
+        rig.run_ms(3);
+        // A primary of the last release could not read a fingerprint.
+        match &rig.heard(player).outcomes[..] {
+            [Outcome::Committed { value, .. }] if runs => assert_eq!(value, &[7, 1, 50]),
+            [Outcome::Refused(refusal)] if !runs => assert!(refusal.is_temporary()),
+            other => panic!("{key:?}: {other:?}"),
+        }
+    }
+}

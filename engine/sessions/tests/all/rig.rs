@@ -201,6 +201,12 @@ impl Rig {
         self.committed.set_serving(true);
     }
 
+    pub fn finish_upgrade(&mut self) {
+        let raise = worldkeep_state::Input::RaiseFormatLevel(worldkeep_schema::format_level_max());
+        self.run_writer([raise.to_bytes().into()]);
+        self.run_ms(3);
+    }
+
     pub fn begin_term(&mut self, term: u64) {
         self.writer.lead(self.clock, term);
         self.run_ms(3);

@@ -50,8 +50,9 @@ fn a_later_clients_features_fields_and_messages_are_passed_over() {
             mark: None,
             action: rig.writing(1, vec![1]),
             counted_ms: 0,
-            // Further fields can only follow this one.
             floats: true,
+            // Further fields can only follow this one.
+            fingerprint: 1,
         }),
     ];
     let longer = messages.map(|message| {

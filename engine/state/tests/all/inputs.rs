@@ -22,6 +22,7 @@ fn the_borrowed_form_of_a_call_has_the_same_encoding() {
         mark: 1,
         weight: 1,
         floats: false,
+        fingerprint: 0,
         call: CallId(200),
         arguments: &[1, 2],
         expires: None,

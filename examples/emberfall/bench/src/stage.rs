@@ -177,6 +177,7 @@ pub fn write_call<C: Call>(
         mark: 1,
         weight: 1,
         floats: false,
+        fingerprint: 0,
         expires: None,
         call: id,
         arguments,

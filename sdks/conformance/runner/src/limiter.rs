@@ -143,6 +143,7 @@ mod tests {
             action: Action::Publish(Publish::new([])),
             counted_ms: 0,
             floats: false,
+            fingerprint: 0,
         });
         let others = masked_frame(&[ClientMessage::Ping, ClientMessage::Acknowledge(0)]);
         let request = masked_frame(&[ClientMessage::Acknowledge(0), request]);

@@ -35,8 +35,8 @@ namespace Worldkeep
         }
 
         /// <summary>Whether it may have run in a later version, whose result the world cut down to `written`. An error has no offset.</summary>
-        public bool MayBeCut(WireType written, ulong? offset) =>
-            !(offset <= CurrentUntil) && later.Any(it => Narrowing.Loses(written, offset == null ? it.Error : it.Value));
+        public bool MayBeCut(WireType written, byte[] result, ulong? offset) =>
+            !(offset <= CurrentUntil) && later.Any(it => Narrowing.MayHaveLost(written, offset == null ? it.Error : it.Value, result));
 
         /// <summary>An offset up to which its version was the current one. Release 0.4.0 noted none.</summary>
         private ulong? CurrentUntil => own?.Gone.FirstOrDefault(it => it.StartsWith(UntilMark, StringComparison.Ordinal)) is string mark

@@ -11,8 +11,8 @@ namespace Worldkeep
         /// <summary>Has the types of the result. They are the game's very own if they are the same, so that nothing is converted.</summary>
         public readonly Signature Types;
         private readonly Recode send;
-        /// <summary>Set if `send` can make two values one.</summary>
-        private readonly Recode sendBack;
+        /// <summary>The world's type of the arguments.</summary>
+        private readonly WireType takes;
         private readonly bool takesOwnBytes;
 
         /// <param name="worlds">It has no arguments if it comes from a save.</param>
@@ -26,12 +26,11 @@ namespace Worldkeep
                 Present = present,
             };
             if (worlds.Arguments == null) return;
-            takesOwnBytes = own.Arguments.IsSameAs(worlds.Arguments);
+            (takes, takesOwnBytes) = (worlds.Arguments, own.Arguments.IsSameAs(worlds.Arguments));
             send = Crossing.Sending(worlds.Gone).TryRecode(own.Arguments, worlds.Arguments);
             var reading = Crossing.Reading(worlds.Gone);
             Fits = send != null && reading.TryRecode(worlds.Value, own.Value) != null && reading.TryRecode(worlds.Error, own.Error) != null;
-            if (send?.IsLossy == true) sendBack = Crossing.Reading().TryRecode(worlds.Arguments, own.Arguments);
-            IsNarrow = send?.IsLossy == true || Narrowing.Narrows(worlds.Value, own.Value) || Narrowing.Narrows(worlds.Error, own.Error);
+            IsNarrow = IsLossy || Narrowing.Narrows(worlds.Value, own.Value) || Narrowing.Narrows(worlds.Error, own.Error);
         }
 
         /// <summary>Whether there is a way for the arguments and for the results.</summary>
@@ -43,23 +42,23 @@ namespace Worldkeep
         public bool Serves(byte[] arguments) => !IsNarrow && Convert(arguments) != null;
 
         /// <summary>The arguments in the world's types, or null if those have no such value.</summary>
-        public byte[] Convert(byte[] arguments) => takesOwnBytes ? arguments : Converted(send, arguments);
+        public byte[] Convert(byte[] arguments) => takesOwnBytes ? arguments : send?.TryConvert(arguments);
 
-        /// <summary>Whether it takes these arguments only as other values.</summary>
-        public bool Rounds(byte[] arguments) =>
-            sendBack != null && Converted(sendBack, Convert(arguments))?.SequenceEqual(arguments) == false;
+        /// <summary>Whether it may round or cut the arguments.</summary>
+        public bool IsLossy => send?.IsLossy == true;
 
-        private static byte[] Converted(Recode recode, byte[] bytes)
+        /// <summary>Whether the module would get other arguments by way of this version than it would get directly.</summary>
+        public bool Alters(byte[] arguments, Target current)
         {
-            try
-            {
-                return bytes == null ? null : recode?.Convert(bytes);
-            }
-            catch (DecodeException)
-            {
-                return null;
-            }
+            if (!IsLossy) return false;
+            byte[] through = Crossing.Sending(current.Types.Gone).TryRecode(takes, current.takes)?.TryConvert(Convert(arguments));
+            byte[] direct = current.Convert(arguments);
+            // What the game did not give may have the default of either version.
+            var back = Crossing.Reading().TryRecode(current.takes, Types.Arguments);
+            return !AreEqual(through, direct) && !(back?.TryConvert(through) is byte[] given && AreEqual(given, back.TryConvert(direct)));
         }
+
+        private static bool AreEqual(byte[] left, byte[] right) => left == null || right == null ? left == right : left.SequenceEqual(right);
 
         /// <summary>Whether a result has the bytes that it would have in the other types.</summary>
         public bool AnswersIn(Signature other) => EncodeAlike(Types.Value, other.Value) && EncodeAlike(Types.Error, other.Error);
@@ -181,8 +180,8 @@ namespace Worldkeep
 
         private static Target Taker(Target[] versions, int position, Signature types, byte[] arguments)
         {
-            // A save of release 0.4.0 may name a version that rounds what the module would now take as it is.
-            bool Takes(Target it) => it.Convert(arguments) != null && (!it.Rounds(arguments) || versions[0].Rounds(arguments));
+            // A save of release 0.4.0 may name a version that loses what the module would now take as it is.
+            bool Takes(Target it) => it.Convert(arguments) != null && (it == versions[0] || !it.Alters(arguments, versions[0]));
             // A later version may take the arguments, and give the bytes that a save expects.
             return Takes(versions[position]) ? versions[position] : versions.Take(position).FirstOrDefault(it => it.AnswersIn(types) && Takes(it));
         }
@@ -193,6 +192,9 @@ namespace Worldkeep
         /// </summary>
         public Target CurrentIfFitting(Signature own, Target asked, byte[] arguments) =>
             (asked == null || WithId(own, asked.Id) != null) && Current(own)?.Convert(arguments) != null ? Current(own) : asked;
+
+        /// <summary>Whether the target is the current version, and may round or cut the call's arguments.</summary>
+        public bool NarrowsArguments(Signature own, Target target) => target.IsLossy && target == VersionsOf(own).FirstOrDefault();
 
         private Definition Find(string name) =>
             Array.Find(calls, it => it.Signature.Name == name) ?? Array.Find(calls, it => it.Was == name);

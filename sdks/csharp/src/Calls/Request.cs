@@ -1,4 +1,5 @@
 using System;
+using System.Linq;
 
 namespace Worldkeep
 {
@@ -155,9 +156,14 @@ namespace Worldkeep
             writer.Count((int)(expiry == null ? RequestAction.Call : RequestAction.ExpiringCall));
             writer.Varint(arguments == null ? Catalog.NoSuchCall : target.Id).Bytes(arguments ?? Body);
             if (expiry != null) writer.Zigzag(expiry.Value.Micros);
-            if (Floats || expiry?.CountedMillis > 0) writer.Varint(expiry?.CountedMillis ?? 0);
-            if (Floats) writer.Bool(true);
+            bool isNarrowed = arguments != null && catalog.NarrowsArguments(Signature, target);
+            if (isNarrowed || Floats || expiry?.CountedMillis > 0) writer.Varint(expiry?.CountedMillis ?? 0);
+            if (isNarrowed || Floats) writer.Bool(Floats);
+            if (isNarrowed) writer.Varint(Fingerprint);
         }
+
+        /// <summary>Lets the world tell whether a later version would get what the game gave.</summary>
+        private uint Fingerprint => Body.Aggregate(0x811c_9dc5u, (hash, part) => unchecked((hash ^ part) * 0x0100_0193)) | 1;
 
         public void TakeFound(FoundAnswer answer, Catalog catalog)
         {

@@ -21,6 +21,19 @@ namespace Worldkeep
             reader.Finish();
             return writer.ToArray();
         }
+
+        /// <summary>Null if there is no value, or the second type has no such value.</summary>
+        public byte[] TryConvert(byte[] bytes)
+        {
+            try
+            {
+                return bytes == null ? null : Convert(bytes);
+            }
+            catch (DecodeException)
+            {
+                return null;
+            }
+        }
     }
 
     /// <summary>Two types differ in a way that cannot be bridged.</summary>
@@ -39,7 +52,13 @@ namespace Worldkeep
         /// <summary>A field of the game's with one of these names needs its counterpart.</summary>
         private readonly string[] gone;
 
-        private Crossing(bool isReading, string[] gone) => (this.isReading, this.gone) = (isReading, gone);
+        private readonly Action onMadeUp;
+
+        private Crossing(bool isReading, string[] gone, Action onMadeUp = null) =>
+            (this.isReading, this.gone, this.onMadeUp) = (isReading, gone, onMadeUp);
+
+        /// <summary>For reading. It tells whenever a conversion gives a field its default, or an `f32` more digits.</summary>
+        public static Crossing Watched(Action onMadeUp) => new Crossing(true, Array.Empty<string>(), onMadeUp);
 
         public static Crossing Reading(params string[] gone) => new Crossing(true, gone);
 
@@ -50,7 +69,7 @@ namespace Worldkeep
         {
             if (gone.Length == 0 || char.IsDigit(field[0])) return this;
             var places = gone.Where(it => it.StartsWith($".{field}.", StringComparison.Ordinal)).Select(it => it.Substring(field.Length + 1));
-            return new Crossing(isReading, gone.Where(it => !it.StartsWith(".", StringComparison.Ordinal) && !HasPlace(it)).Concat(places).ToArray());
+            return new Crossing(isReading, gone.Where(it => !it.StartsWith(".", StringComparison.Ordinal) && !HasPlace(it)).Concat(places).ToArray(), onMadeUp);
         }
 
         /// <summary>A name that is gone counts at every depth, unless the list has its places too, as in `.pet.name`.</summary>
@@ -83,22 +102,25 @@ namespace Worldkeep
             if (to.Kind == TypeKind.Option)
             {
                 return from.IsEmpty && !to.Inner.IsEmpty
-                    ? new Recode((_, writer) => writer.Bool(false))
+                    ? MakingUp(new Recode((_, writer) => writer.Bool(false)))
                     : After((_, writer) => writer.Bool(true), Recode(from, to.Inner));
             }
             if (from.Kind == TypeKind.Option) return After(RequireValue, Recode(from.Inner, to));
             if (from.Kind == to.Kind && to.Kind != TypeKind.List || (from.Kind, to.Kind) == (TypeKind.String, TypeKind.Bytes))
                 return new Recode(from.Copy, isCopy: true);
             if (from.Element != null && to.Element != null) return Repeated(from, Recode(from.Element, to.Element));
+            if (from.Kind == TypeKind.F32 && to.IsNumber) return MakingUp(Numbers.Recode(from, to));
             if (from.IsNumber && to.IsNumber) return Numbers.Recode(from, to);
             throw new MismatchException($"{from} does not become {to}");
         }
+
+        private Recode MakingUp(Recode recode) => onMadeUp == null ? recode : After((_, _) => onMadeUp(), recode);
 
         private Recode Fields(Member[] from, Member[] to)
         {
             CheckUnmatched(isReading ? to : from, isReading ? from : to);
             int[] found = Matches(from, to), starts = new int[from.Length];
-            var parts = to.Select((field, at) => found[at] < 0 ? StandIn(field) : Part(from[found[at]], field)).ToArray();
+            var parts = to.Select((field, at) => found[at] < 0 ? MakingUp(StandIn(field)) : Part(from[found[at]], field)).ToArray();
             var skipped = from.Select((field, at) => found.Contains(at) ? PassOver(field.Type) : Drop(field)).ToArray();
             bool isInOrder = found.SequenceEqual(Enumerable.Range(0, from.Length));
             void Apply(Reader reader, Writer writer)
@@ -162,6 +184,10 @@ namespace Worldkeep
         {
             if (Array.Find(ours, it => it.Counterpart(ours, worlds) < 0 && IsGone(it)) is Member lost)
                 throw new MismatchException($"the field `{lost.Name}` is gone");
+            // A client that is two renames ahead has no name left in common with the world.
+            if (Array.Find(ours, it => it.Was != null && it.Counterpart(ours, worlds) < 0) is Member renamed
+                && Array.Find(worlds, it => it.Counterpart(worlds, ours) < 0) is Member other)
+                throw new MismatchException($"the field `{renamed.Name}` may once have been `{other.Name}`");
             // The payload of `Loot(Reward)` is the reward itself, and that of `Loot(Reward, bool)` a tuple.
             bool isOneATuple = ours.Length > 0 && worlds.Length > 0 && (ours[0].Name == "0") != (worlds[0].Name == "0");
             if (isOneATuple && ours.All(it => it.Counterpart(ours, worlds) < 0))

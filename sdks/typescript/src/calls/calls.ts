@@ -141,6 +141,7 @@ export class Calls {
       action: call.action(address, expiry),
       countedMs: expiry?.countedMs ?? 0,
       floats: address !== null && call.floats,
+      fingerprint: call.fingerprint(address, this.catalog),
     };
     return { tag: "Request", value };
   }

@@ -7,7 +7,7 @@ import type { Schema } from "../protocol.js";
 import type { Field, Type } from "../types.js";
 import {
   Crossing,
-  convert,
+  converted,
   formerOrders,
   ifMatching,
   isSameType,
@@ -59,14 +59,13 @@ export class Target {
   readonly isNarrow: boolean;
   private readonly send: Recode | null = null;
   private readonly takesOwnBytes: boolean = false;
-  /** Set if `send` can make two values one. */
-  private readonly sendBack: Recode | null = null;
 
   constructor(
-    { signature: [takes, value, error] }: CallDef,
+    private readonly call: CallDef,
     readonly version: Version,
-    gone: readonly string[] = [],
+    private readonly gone: readonly string[] = [],
   ) {
+    const [takes, value, error] = call.signature;
     this.readers = {
       value: readerFor(version.value, value, gone),
       error: readerFor(version.error, error, gone),
@@ -75,12 +74,9 @@ export class Target {
       const worlds = { struct: version.parameters };
       this.send = ifMatching(() => new Crossing("sending", gone).recode(takes, worlds));
       this.takesOwnBytes = this.send !== null && isSameType(takes, worlds);
-      if (this.send?.isLossy)
-        this.sendBack = ifMatching(() => new Crossing("reading", []).recode(worlds, takes));
     }
     this.fits = this.send !== null && !Object.values(this.readers).includes(OTHER_TYPES);
-    this.isNarrow =
-      this.send?.isLossy || narrows(version.value, value) || narrows(version.error, error);
+    this.isNarrow = this.isLossy || narrows(version.value, value) || narrows(version.error, error);
   }
 
   /** The arguments in the world's types, or `null` if those have no such value. */
@@ -88,20 +84,30 @@ export class Target {
     return this.takesOwnBytes ? bytes : converted(this.send, bytes);
   }
 
-  /** Whether it takes these arguments only as other values. */
-  rounds(bytes: Uint8Array): boolean {
-    const back = this.sendBack && converted(this.sendBack, this.convert(bytes));
-    return back !== null && toHex(back) !== toHex(bytes);
+  /** Whether it may round or cut the arguments. */
+  get isLossy(): boolean {
+    return this.send?.isLossy === true;
+  }
+
+  /** Whether the module would get other arguments by way of this version than it would get directly. */
+  alters(bytes: Uint8Array, current: Target): boolean {
+    if (!this.isLossy) return false;
+    const [from, to] = [this.takes, current.takes];
+    const onward = ifMatching(() => new Crossing("sending", this.gone).recode(from, to));
+    const [through, direct] = [converted(onward, this.convert(bytes)), current.convert(bytes)];
+    // What the program did not give may have the default of either version.
+    const back = ifMatching(() => new Crossing("reading", []).recode(to, this.call.signature[0]));
+    const given = converted(back, through);
+    return !areEqual(through, direct) && !(given && areEqual(given, converted(back, direct)));
+  }
+
+  private get takes(): Type {
+    return { struct: this.version.parameters ?? [] };
   }
 }
 
-function converted(recode: Recode | null, bytes: Uint8Array | null): Uint8Array | null {
-  try {
-    return recode && bytes && convert(recode, bytes);
-  } catch (error) {
-    if (error instanceof DecodeError) return null;
-    throw error;
-  }
+function areEqual(left: Uint8Array | null, right: Uint8Array | null): boolean {
+  return (left && toHex(left)) === (right && toHex(right));
 }
 
 /** The versions of the world's calls that a program's call may mean, each with its current one first. */
@@ -147,9 +153,10 @@ export class Catalog {
     const found = this.withId(call, asked?.id) ?? versions.find(isAlike) ?? null;
     const position = found ? versions.indexOf(found) : -1;
     if (!found || position <= 0) return found;
-    // A save of release 0.4.0 may name a version that rounds what the module would now take as it is.
+    // A save of release 0.4.0 may name a version that loses what the module would now take as it is.
+    const current = versions[0] as Target;
     const takes = (it: Target) =>
-      it.convert(bytes) && (!it.rounds(bytes) || versions[0]?.rounds(bytes));
+      it.convert(bytes) && (it === current || !it.alters(bytes, current));
     if (takes(found)) return found;
     // A later version may take the arguments, and give the bytes that a save expects.
     return versions.slice(0, position).find((it) => isAlike(it) && takes(it)) ?? null;
@@ -163,6 +170,11 @@ export class Catalog {
     if (asked && !this.withId(call, asked.version.id)) return asked;
     const current = this.current(call);
     return current?.convert(bytes) ? current : asked;
+  }
+
+  /** Whether the target is the current version, and may round or cut the call's arguments. */
+  narrowsArguments(call: CallDef, target: Target | null): boolean {
+    return target?.isLossy === true && target === this.versionsOf(call)[0];
   }
 
   /** The current one first. */

@@ -1,42 +1,47 @@
 /** What a value can lose by passing through another version of its type. */
 
 import { type Field, isOption, type Type } from "../types.js";
-import { counterpart, elementOf, isEmpty, isNumber, widensInPlace } from "../versions.js";
+import {
+  Crossing,
+  converted,
+  counterpart,
+  elementOf,
+  ifMatching,
+  isEmpty,
+  isNumber,
+  widensInPlace,
+} from "../versions.js";
 
 /**
- * Whether a value of `wider` may come back from `through` as another, without an error: a field is
- * cut off, or a float is rounded.
+ * Whether this value of `through` may have been another in `wider`: a field was cut off, or a float
+ * was rounded.
  */
-export function loses(through: Type, wider: Type): boolean {
-  return differs(through, wider, (one, other) => one === "f32" && isNumber(other));
+export function mayHaveLost(through: Type, wider: Type, value: Uint8Array): boolean {
+  let isMadeUp = isEmpty(through) && !isEmpty(wider);
+  const crossing = new Crossing("reading", [], () => {
+    isMadeUp = true;
+  });
+  const recode = ifMatching(() => crossing.recode(through, wider));
+  converted(recode, value);
+  return !recode || isMadeUp;
 }
 
 /** Whether `through` may lose something of a value of `wider`, or may be unable to hold it. */
 export function narrows(through: Type, wider: Type): boolean {
-  // The world widens a former version's integers as far as that keeps their bytes.
-  return differs(
-    through,
-    wider,
-    (one, other) =>
-      isOption(other) ||
-      (isNumber(one) && isNumber(other) && !holds(one, other) && !widensInPlace(one, other)),
-  );
-}
-
-/** Whether `through` lacks a field, or `test` holds for a pair of parts of different kinds. */
-function differs(through: Type, wider: Type, test: (one: Type, other: Type) => boolean): boolean {
   if (through === wider) return false;
   if (isEmpty(through)) return !isEmpty(wider);
-  if (isOption(through))
-    return differs(through.option, isOption(wider) ? wider.option : wider, test);
-  if (isOption(wider)) return test(through, wider) || differs(through, wider.option, test);
+  if (isOption(through)) return narrows(through.option, isOption(wider) ? wider.option : wider);
+  if (isOption(wider)) return true;
   const [element, widerElement] = [through, wider].map(elementOf);
-  if (element && widerElement) return differs(element, widerElement, test);
-  if (typeof through !== "object" || typeof wider !== "object") return test(through, wider);
+  if (element && widerElement) return narrows(element, widerElement);
+  // The world widens a former version's integers as far as that keeps their bytes.
+  if (isNumber(through) && isNumber(wider))
+    return !holds(through, wider) && !widensInPlace(through, wider);
+  if (typeof through !== "object" || typeof wider !== "object") return false;
   const inParts = (theirs: readonly Field[], own: readonly Field[], ifMissing: boolean) =>
     own.some((field) => {
       const other = theirs[counterpart(field, own, theirs)];
-      return other ? differs(other[1], field[1], test) : ifMissing;
+      return other ? narrows(other[1], field[1]) : ifMissing;
     });
   if ("struct" in through && "struct" in wider) return inParts(through.struct, wider.struct, true);
   return "enum" in through && "enum" in wider && inParts(through.enum, wider.enum, false);

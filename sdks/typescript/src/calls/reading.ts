@@ -2,6 +2,7 @@
 
 import type { CallDef } from "../definitions.js";
 import type { WireOutcome } from "../protocol.js";
+import type { Type } from "../types.js";
 import { formerOrders } from "../versions.js";
 import {
   type Catalog,
@@ -11,7 +12,7 @@ import {
   type Version,
   versionsIn,
 } from "./catalog.js";
-import { loses } from "./narrowing.js";
+import { mayHaveLost } from "./narrowing.js";
 
 /** How a result came to be. */
 export interface Written {
@@ -55,12 +56,15 @@ export function readersOf(
   if (version.id !== undefined && isReordered(reader, call?.gone, own !== undefined))
     return UNREADABLE;
 
+  if (outcome.tag !== "Committed" && outcome.tag !== "Rejected") return UNREADABLE;
   const part = outcome.tag === "Committed" ? "value" : "error";
   const [written, wanted] = [version[part], reader.signature[part === "value" ? 1 : 2]];
   const ranBefore = outcome.tag === "Committed" && outcome.value.offset <= currentUntil(own?.gone);
   // It may have run in a later version, whose result the world cut down to this one.
   const later = hasFloated || ranBefore ? [] : own ? versions.slice(0, position) : versions;
-  if (later.some((it) => loses(written, it[part])) && loses(written, wanted)) return UNREADABLE;
+  const bytes = outcome.tag === "Committed" ? outcome.value.value : outcome.value;
+  const isLostOf = (wider: Type) => mayHaveLost(written, wider, bytes);
+  if (later.some((it) => isLostOf(it[part])) && isLostOf(wanted)) return UNREADABLE;
   return { ...UNREADABLE, [part]: readerFor(written, wanted, own ? call?.gone : []) };
 }
 

@@ -10,6 +10,7 @@ pub const RELEASES: usize = 3;
 const ORDER: usize = 0;
 const VALUE: usize = 1;
 const ERROR: usize = 2;
+const RENAMED: &str = "_renamed_in_";
 
 thread_local! {
     /// The modules are compiled, so this is how they learn their types and what to return.
@@ -28,6 +29,8 @@ pub struct Run {
 pub struct Game {
     pub releases: Vec<Release>,
     pub rejects: bool,
+    /// The last release renames fields a second time, so it need not meet the first.
+    pub renames_twice: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -45,10 +48,15 @@ impl Game {
     pub fn install(seed: u64) -> Game {
         let random = &mut Rng::with_seed(seed);
         let (rejects, renamed_from) = (seed % 4 == 3, random.usize(1..2 * RELEASES));
+        let renames_twice = seed % 3 == 2;
         let mut types = [(); 3].map(|()| any_struct(random, 1));
+        if seed % 8 == 7 {
+            let variants = ["a", "b"].map(|name| Field::new(name, any_struct(random, 0)));
+            types[ERROR] = Type::enumeration("Refusal", variants.into());
+        }
         let releases = (0..RELEASES).map(|release| {
             if release > 0 {
-                (types.iter_mut()).for_each(|ty| change(random, ty, release));
+                (types.iter_mut()).for_each(|ty| change(random, ty, release, renames_twice));
             }
             Release {
                 is_renamed: release >= renamed_from,
@@ -58,7 +66,11 @@ impl Game {
             }
         });
         let releases = releases.collect();
-        let game = Game { releases, rejects };
+        let game = Game {
+            releases,
+            rejects,
+            renames_twice,
+        };
         GAME.set(Some(game.clone()));
         game
     }
@@ -73,12 +85,31 @@ impl Game {
         }
     }
 
-    pub fn order_type(&self, release: usize) -> &Type {
-        &self.releases[release].types[ORDER]
+    pub fn order_type(&self, release: usize) -> Type {
+        self.with_first_names(release, ORDER)
     }
 
-    pub fn result_type(&self, release: usize) -> &Type {
-        &self.releases[release].types[VALUE + usize::from(self.rejects)]
+    pub fn result_type(&self, release: usize) -> Type {
+        self.with_first_names(release, VALUE + usize::from(self.rejects))
+    }
+
+    /// The value's type and the error's.
+    pub fn both_result_types(&self, release: usize) -> [Type; 2] {
+        [VALUE, ERROR].map(|which| self.with_first_names(release, which))
+    }
+
+    /// So what is expected does not depend on how an SDK follows a rename.
+    fn with_first_names(&self, release: usize, which: usize) -> Type {
+        let mut ty = self.releases[release].types[which].clone();
+        ty.change_fields(|field| {
+            (field.name, field.was) = (first_name(&field.name).into(), None);
+        });
+        ty
+    }
+
+    /// Whether a field may have names in these two releases that no `was` ties together.
+    pub fn may_not_meet(&self, one: usize, other: usize) -> bool {
+        self.renames_twice && one.abs_diff(other) > 1
     }
 
     /// An adapter's option `described`.
@@ -109,26 +140,43 @@ fn any_type(random: &mut Rng, depth: u32) -> Type {
 
 fn any_struct(random: &mut Rng, depth: u32) -> Type {
     let name = format!("Part{}", random.u32(..));
-    let fields = ["a", "b"].map(|name| Field::new(name, any_type(random, depth)));
+    let fields = ["a", "b"].map(|name| {
+        let ty = any_type(random, depth);
+        Field {
+            default: (ty.is_integer() && random.bool()).then(|| vec![0]),
+            ..Field::new(name, ty)
+        }
+    });
     Type::structure(name, fields.into())
 }
 
-/// Adds, renames, reorders and widens, none of which needs consent.
-fn change(random: &mut Rng, ty: &mut Type, release: usize) {
+fn first_name(name: &str) -> &str {
+    name.split_once(RENAMED).map_or(name, |(first, _)| first)
+}
+
+/// Adds, renames, reorders, widens and changes defaults, none of which needs consent.
+fn change(random: &mut Rng, ty: &mut Type, release: usize, renames_twice: bool) {
     match ty {
-        Type::Option(inner) | Type::List(inner) => change(random, inner, release),
+        Type::Option(inner) | Type::List(inner) => change(random, inner, release, renames_twice),
+        Type::Enum(inner) => change(random, &mut inner.fields[0].ty, release, renames_twice),
         Type::Struct(inner) => {
             let fields = &mut inner.fields;
-            (fields.iter_mut()).for_each(|field| change(random, &mut field.ty, release));
-            match random.u8(..5) {
-                0 => fields.push(Field {
+            for field in &mut *fields {
+                change(random, &mut field.ty, release, renames_twice);
+                if field.default.is_some() && random.bool() {
+                    field.default = Some(vec![release as u8]);
+                }
+            }
+            let is_renamed_again = renames_twice && fields[0].was.is_some();
+            match random.u8(..4) {
+                choice if is_renamed_again || choice == 0 && fields[0].was.is_none() => {
+                    let name = format!("{}{RENAMED}{release}", first_name(&fields[0].name));
+                    fields[0].was = Some(std::mem::replace(&mut fields[0].name, name));
+                }
+                1 => fields.push(Field {
                     default: Some(vec![0]),
                     ..Field::new(format!("added_in_{release}"), Type::U32)
                 }),
-                1 if fields[0].was.is_none() => {
-                    let name = format!("renamed_in_{release}");
-                    fields[0].was = Some(std::mem::replace(&mut fields[0].name, name));
-                }
                 2 => fields.reverse(),
                 _ => {}
             }
@@ -147,6 +195,11 @@ fn any_value(random: &mut Rng, ty: &Type, is_order: bool) -> Vec<u8> {
     let number = match ty {
         Type::Option(inner) | Type::List(inner) => {
             return [vec![1], any_value(random, inner, is_order)].concat();
+        }
+        Type::Enum(inner) => {
+            let at = random.usize(..inner.fields.len());
+            let payload = any_value(random, &inner.fields[at].ty, is_order);
+            return [vec![at as u8], payload].concat();
         }
         Type::Struct(inner) => {
             let part = |field: &Field| match &field.default {

@@ -10,7 +10,8 @@ use crate::random_releases::{Game, RELEASES, RUNS, Run};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
 use worldkeep_client::Saved;
-use worldkeep_schema::{Codec, Crossing, Recode, Source, Type};
+use worldkeep_protocol::ClientMessage;
+use worldkeep_schema::{Codec, Crossing, Reader, Recode, Source, Type};
 use worldkeep_testkit::TestWorld;
 
 /// Only reached when something never ends.
@@ -40,10 +41,18 @@ pub fn play_all(pair: &mut Pair, seed: u64) -> Result<()> {
     for order in permutations(&steps) {
         // The client may be shipped ahead of its module.
         for bindings in [0, 1] {
-            pair.steps.clear();
-            if let Err(error) = play(pair, &game, bindings, &order) {
-                println!("{}", pair.steps.join("\n"));
-                return Err(error.context(format!("{order:?}, from the bindings {bindings}")));
+            let is_sent_from_save = order.windows(2).any(|it| it == [Step::Save, Step::Update]);
+            for has_older_save in [false, true]
+                .into_iter()
+                .filter(|&it| !it || is_sent_from_save)
+            {
+                pair.steps.clear();
+                if let Err(error) = play(pair, &game, bindings, has_older_save, &order) {
+                    println!("{}", pair.steps.join("\n"));
+                    let save = ["", ", with a save of 0.4.0"][usize::from(has_older_save)];
+                    let case = format!("{order:?}, from the bindings {bindings}{save}");
+                    return Err(error.context(case));
+                }
             }
         }
     }
@@ -61,7 +70,13 @@ fn permutations(steps: &[Step]) -> Vec<Vec<Step>> {
     }
 }
 
-fn play(pair: &mut Pair, game: &Game, bindings: usize, order: &[Step]) -> Result<()> {
+fn play(
+    pair: &mut Pair,
+    game: &Game,
+    bindings: usize,
+    has_older_save: bool,
+    order: &[Step],
+) -> Result<()> {
     RUNS.take();
     let world = TestWorld::new(game.module(0));
     let mut play = Play {
@@ -72,13 +87,14 @@ fn play(pair: &mut Pair, game: &Game, bindings: usize, order: &[Step]) -> Result
         is_dialling: false,
         on_their_way: Vec::new(),
         saved: Value::Null,
+        has_older_save,
         now: Releases {
             bindings,
             module: 0,
             known: 0,
         },
         made: None,
-        sent_for: None,
+        first_sent: None,
         reports: Vec::new(),
     };
     play.start()?;
@@ -107,10 +123,12 @@ struct Play<'a> {
     /// Each with the release that the client knew of when it sent it.
     on_their_way: Vec<(Vec<u8>, usize)>,
     saved: Value,
+    /// The first save is as an SDK of 0.4.0 wrote it.
+    has_older_save: bool,
     now: Releases,
     made: Option<Releases>,
-    /// The release that the client knew of when it sent the request that the logic ran.
-    sent_for: Option<usize>,
+    /// For the first request that reached the world: the release that the client knew of, and the world's.
+    first_sent: Option<(usize, usize)>,
     /// Each outcome that was reported or found, with the bindings that it was read by.
     reports: Vec<(Value, usize)>,
 }
@@ -124,7 +142,14 @@ impl Play<'_> {
                 let arguments = hex::encode(&self.game.releases[self.now.bindings].order);
                 self.command(json!({
                     "do": "call", "name": name, "arguments": arguments, "label": 1, "save": true,
-                }))
+                }))?;
+                if self.has_older_save && self.was_pinned_by_0_4_0() {
+                    let mut saved = Saved::from_bytes(&bytes_of(&self.saved)?)?;
+                    let calls = saved.requests.iter_mut().flat_map(|it| &mut it.call);
+                    calls.for_each(|call| call.floats = false);
+                    self.saved = hex::encode(saved.to_bytes()).into();
+                }
+                Ok(())
             }
             Step::Publish => {
                 self.now.module += 1;
@@ -142,6 +167,14 @@ impl Play<'_> {
                 self.exchange()
             }
         }
+    }
+
+    /// That release pinned a call whose arguments fitted, unless its results lacked a field.
+    fn was_pinned_by_0_4_0(&self) -> bool {
+        let made = self.made.expect("it was made");
+        self.order_in(made.known).is_some()
+            && !self.game.may_not_meet(made.known, made.bindings)
+            && !self.results_lack(made.known, made.bindings, &fills_in)
     }
 
     /// The call's ID, or one of no stream if it has not been made.
@@ -193,8 +226,11 @@ impl Play<'_> {
     fn send(&mut self) {
         for (bytes, known) in self.on_their_way.drain(..) {
             (self.link.connection.iter()).for_each(|connection| connection.send(&bytes));
-            if RUNS.with_borrow(|runs| !runs.is_empty()) {
-                self.sent_for.get_or_insert(known);
+            let mut reader = Reader::new(&bytes);
+            while let Ok(message) = ClientMessage::decode(&mut reader) {
+                if matches!(message, ClientMessage::Request(_)) {
+                    self.first_sent.get_or_insert((known, self.now.module));
+                }
             }
         }
     }
@@ -214,7 +250,6 @@ impl Play<'_> {
     }
 
     fn check(&self) -> Result<()> {
-        let made = self.made.expect("each order makes the call");
         let [.., (finished, _), (found, _)] = &self.reports[..] else {
             bail!("the call never finished");
         };
@@ -227,11 +262,7 @@ impl Play<'_> {
         );
         let run = match &RUNS.take()[..] {
             [] => {
-                let fits = self.order_in(made.known).is_some();
-                ensure!(
-                    !fits && finished["refusal"] == "UnknownCall",
-                    "it never ran: {finished}"
-                );
+                ensure!(self.may_be_refused(finished), "it never ran: {finished}");
                 return Ok(());
             }
             [run] => self.check_arguments(run).map(|()| run.release)?,
@@ -246,17 +277,34 @@ impl Play<'_> {
         Ok(())
     }
 
+    fn may_be_refused(&self, finished: &Value) -> bool {
+        let made = self.made.expect("it was made");
+        let (sent_for, worlds) = self.first_sent.expect("it has finished");
+        let is_altered = |release| self.order_through(release, worlds) != self.order_in(worlds);
+        match finished["refusal"].as_str() {
+            Some("UnknownCall") => {
+                self.order_in(sent_for).is_none()
+                    || self.game.may_not_meet(made.bindings, sent_for)
+                    || self.has_older_save && is_altered(made.known)
+            }
+            // Its client is ahead, and the release that came meanwhile has more than it was sent for.
+            // The world can tell that nothing is lost only once it has had the client's own.
+            Some("Other") => {
+                sent_for < worlds
+                    && sent_for < made.bindings
+                    && (is_altered(sent_for) || made.bindings > worlds)
+            }
+            _ => false,
+        }
+    }
+
     fn check_arguments(&self, run: &Run) -> Result<()> {
-        // A request that was on its way at the publish has the floats of the release that it was sent for.
-        let sent_for = self.sent_for.expect("it has run");
-        let (from, to) = [sent_for, run.release]
-            .map(|it| self.game.order_type(it))
-            .into();
-        let as_sent = self.order_in(sent_for).context("it did not fit")?;
-        let expected = Crossing::Sending(&[]).recode(from, to).ok();
-        let expected = expected.and_then(|it| it.convert(&as_sent).ok());
+        let own = self.made.expect("it was made").bindings;
+        let expected = self.order_in(run.release).context("it does not fit")?;
+        // What the program did not give may have the default of any release.
+        let given = |order: &[u8]| self.sending(run.release, own.min(run.release), order, true);
         ensure!(
-            expected.as_ref() == Some(&run.order),
+            given(&run.order).is_some_and(|it| Some(it) == given(&expected)),
             "the logic got {run:?}, not {expected:?}"
         );
         Ok(())
@@ -264,30 +312,50 @@ impl Play<'_> {
 
     /// The call's argument, if this release can take it.
     fn order_in(&self, release: usize) -> Option<Vec<u8>> {
-        let (game, own) = (self.game, self.made?.bindings);
-        let recode = Crossing::Sending(&[]).recode(game.order_type(own), game.order_type(release));
-        recode.ok()?.convert(&game.releases[own].order).ok()
+        let own = self.made?.bindings;
+        self.sending(own, release, &self.game.releases[own].order, false)
+    }
+
+    fn order_through(&self, through: usize, release: usize) -> Option<Vec<u8>> {
+        self.sending(through, release, &self.order_in(through)?, false)
+    }
+
+    fn sending(&self, from: usize, to: usize, order: &[u8], cuts: bool) -> Option<Vec<u8>> {
+        let [from, to] = [from, to].map(|it| self.game.order_type(it));
+        let crossing = [Crossing::Sending(&[]), Crossing::Reading(&[])][usize::from(cuts)];
+        crossing.recode(&from, &to).ok()?.convert(order).ok()
     }
 
     fn check_result(&self, report: &Value, ran_in: usize, bindings: usize) -> Result<()> {
         let (game, made) = (self.game, self.made.expect("it was made"));
-        let read = |release| (self.reading(ran_in, release)).convert(&game.releases[ran_in].result);
+        let result = &game.releases[ran_in].result;
+        let read = |release| self.reading(ran_in, release).convert(result);
         // The world answers a client in the version that it asked for, if that held all of its types.
-        let is_pinned = !loses(&self.reading(made.known, made.bindings));
+        let is_pinned = !loses(&self.reading(made.known, made.bindings))
+            || self.has_older_save && self.was_pinned_by_0_4_0();
         let is_converted = is_pinned && ran_in > made.known;
+        let written_in = if is_converted { made.known } else { ran_in };
         let (outcome, field) = match game.rejects {
             true => ("rejected", "error"),
             false => ("committed", "value"),
         };
         let is_right = match report["outcome"].as_str() {
             // It is undone, since the caller could not have read its result.
-            Some("failed") => is_converted && read(made.bindings).is_err(),
+            Some("failed") => {
+                let asked_for = if self.has_older_save {
+                    made.known
+                } else {
+                    made.bindings
+                };
+                is_converted && read(asked_for).is_err()
+            }
             Some("undecodable") => {
                 // A rejection has no offset, which would tell in which release it ran.
                 let is_in_doubt = game.rejects && ran_in < RELEASES - 1;
                 read(bindings).is_err()
-                    || is_converted && loses(&self.reading(made.known, bindings))
-                    || is_in_doubt && loses(&self.reading(ran_in, bindings))
+                    || game.may_not_meet(written_in, bindings)
+                    || (is_converted || is_in_doubt)
+                        && self.lacks_a_part(ran_in, written_in, bindings)
             }
             kind => {
                 kind == Some(outcome)
@@ -299,17 +367,47 @@ impl Play<'_> {
         Ok(())
     }
 
+    /// Whether the bindings have more of the result than the release that it is written in. Only its own
+    /// variant counts.
+    fn lacks_a_part(&self, ran_in: usize, written_in: usize, bindings: usize) -> bool {
+        match self.reading(written_in, bindings) {
+            Recode::Enum(variants) => {
+                let (_, way) = &variants[usize::from(self.game.releases[ran_in].result[0])];
+                way.as_ref().is_some_and(|(_, payload)| loses(payload))
+            }
+            recode => loses(&recode),
+        }
+    }
+
+    fn results_lack(&self, worlds: usize, clients: usize, test: &impl Fn(&Recode) -> bool) -> bool {
+        let [from, to] = [worlds, clients].map(|it| self.game.both_result_types(it));
+        (from.iter().zip(&to)).any(|(from, to)| reading(from, to).contains(test))
+    }
+
     fn reading(&self, worlds: usize, clients: usize) -> Recode {
         let [from, to] = [worlds, clients].map(|it| self.game.result_type(it));
-        (Crossing::Reading(&[]).recode(from, to)).expect("no release stops a client")
+        reading(&from, &to)
     }
+}
+
+fn reading(from: &Type, to: &Type) -> Recode {
+    (Crossing::Reading(&[]).recode(from, to)).expect("no release drops a field")
 }
 
 /// Whether the second type has a field or a precision that the first lacks.
 fn loses(recode: &Recode) -> bool {
-    recode.contains(&|it| match it {
-        Recode::Struct { new, .. } => new.iter().any(|it| matches!(it, Source::Constant(_))),
-        Recode::Number { from, .. } => *from == Type::F32,
-        _ => false,
+    recode.contains(&|it| {
+        fills_in(it)
+            || matches!(
+                it,
+                Recode::Number {
+                    from: Type::F32,
+                    ..
+                }
+            )
     })
+}
+
+fn fills_in(recode: &Recode) -> bool {
+    matches!(recode, Recode::Struct { new, .. } if new.iter().any(|it| matches!(it, Source::Constant(_))))
 }
