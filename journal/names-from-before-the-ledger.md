@@ -43,3 +43,21 @@ An operator who prefers errors can rename the new call, and remove that `was` in
 A call's former signatures show up to four earlier orders, so some of these reorders could be found. But `[8, 600]` is a valid request in both orders, and neither is less likely. Refusing it would stop the callers
 that work today, at an unrelated publish. An operator who prefers errors can publish any reorder now, which refuses arrays for good.
 The test is `an_array_is_refused_if_an_earlier_version_reordered_its_fields`, which is expected to fail.
+
+## Can only the ambiguous request be refused?
+
+A review said that the meaning cannot be known, but that the request can be refused. Each way to narrow that refusal was judged by reading, and none was built.
+
+| Refuse only | Trouble |
+| --- | --- |
+| Requests whose two readings differ | That is every such request of a client from after the publish too, which is ordinary use. |
+| Those from an SDK that is old enough to predate the publish | A game that stayed on that SDK shipped its later clients with it as well. It spares rebuilt clients, and stops players who are served rightly today. |
+| Those of clients whose bindings lack the newer column or call | Nothing that a shipped client sends shows its bindings. The Hello's schema hash is of the last schema that a node sent it. |
+| Those that would give other rows under the other reading | It needs both answers for every commit, and again stops the later client, only at a time that nobody can foresee. |
+
+The same review disputed four limits nearby.
+
+- *Refuse two unnamed fields of one type at the first publish.* That refuses `Position(f32, f32)`, and a call that takes gems for gold would still pass.
+- *Remember a refused module, and have bindings state theirs.* A refusal is also how a publish asks for consent, so most refused modules are published a minute later, or differ from the next by a `was`. Their clients would be stopped for nothing.
+- *Give a second tab its own stream by a Web Lock.* Its restored calls must still finish on the first stream, which is [the trouble that was found before](who-releases-an-outcome.md#where-another-clients-outcome-still-goes-early). A game can take that lock itself, and give each tab a save.
+- *A bare `await` with `manualAcknowledge`.* The review agrees that the repeat cannot be avoided.

@@ -27,3 +27,6 @@ With the same seed, the slowest calls in the two power cuts then took 3.5 and 3.
 **What is left.** A client that reaches no node at all still sleeps, and misses one that starts, serves and dies meanwhile. A node that has just started cannot call its clients.
 
 **Tests.** "A long delay is spent at a node that holds the Hello" in all three SDKs, and `a_node_that_does_not_serve_holds_a_hello_for_a_while_if_it_is_asked_to`.
+
+**Looked at again for 0.5.0.** Catching any second of service means a sleep of under a second, so two and a half times the attempts. Doing that only while no node is reached sounds free, but a client cannot tell a dead node from
+one whose queue of connections overflows, and a browser is not even told that a port is closed. So the extra attempts would fall on a cluster that is recovering. That was not built, since it could not be measured with a crowd.

@@ -34,3 +34,7 @@ node. Opening a session reads the stream's last outcome, and `stream_gone` costs
 **Tests.** `a_stream_that_went_back_gives_no_erased_id_to_another_call` and `a_worker_that_is_ahead_of_a_restored_world_loses_its_stream` are again as the last release had them.
 New are `a_stream_that_was_ended_gets_no_session_from_any_primary`, `any_request_ends_a_stream_that_may_have_gone_back_and_none_runs_on_it` and
 `a_skipped_id_ends_no_games_stream_and_names_no_id_that_may_be_erased`. The last holds what the earlier mend had gained, so it passes without this one.
+
+**Looked at again for 0.5.0.** A worker that skips an ID just after a failover still loses its stream, and the reference now names failovers. Sparing it needs proof that the new term erased nothing.
+A new primary cannot give that after a cold start, since the disks may be old, and trusting it could run an erased ID again. An election among voters that have all run since the last term could prove it,
+but the votes would have to say so, and a mistake there would run a purchase twice. The bug takes a worker's own mistake, and costs it a new stream, so that was not built.

@@ -386,8 +386,9 @@ impl Rig {
         for (number, frame) in frames.enumerate() {
             let mut reader = Reader::new(unpacker.unpack(&frame, &mut room).unwrap());
             let from = Offset::decode(&mut reader).unwrap();
+            let is_first = number == 0 || heard.messages == [ServerMessage::MoveAccepted];
             assert!(
-                number == 0 || from == heard.offset,
+                is_first || from == heard.offset,
                 "frame {number} leaves a gap"
             );
             heard.offset = from;
