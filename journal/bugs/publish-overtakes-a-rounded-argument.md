@@ -8,7 +8,8 @@ The extended general test found a second form: an argument that equalled the cli
 **Cause.** The SDK converts arguments for the version that it knows, and the world converts them on to the current one. Neither end could see that the two steps lose what one step would keep.
 
 **Fix.** A request whose arguments may have lost something carries a fingerprint of the originals. If a later version makes up any part of them, they must have that fingerprint again in a recent version, or the call is refused for the moment.
-At first only the current version counted, and `orders.rs` showed a sound purchase refused when two publishes overtook it.
+At first only the current version counted, and the hash was of the bytes as they were. `orders.rs` showed a sound purchase refused when two publishes overtook it, and then when the publish reordered its parameters.
+So the hash now takes fields in the order of their names.
 [The design](../reading-results-across-releases.md#arguments-that-cross-a-publish) has the other options.
 
 **Cost.** Up to five bytes for each call of a client that is ahead, and one branch for every call in the writer. It needs format level 6. A client whose own release is not yet published may be refused at that moment although nothing was lost.

@@ -258,17 +258,11 @@ pub struct Request {
     /// one that it names.
     pub floats: bool,
     /// If a call's arguments were cut or rounded for the version that it names: the
-    /// [fingerprint](Request::fingerprint_of) of those that the program gave. Otherwise it is 0.
+    /// [fingerprint](crate::fingerprint) of those that the program gave. Otherwise it is 0.
     pub fingerprint: u32,
 }
 
 impl Request {
-    /// It is FNV-1a, and odd so that it is never 0.
-    pub fn fingerprint_of(arguments: &[u8]) -> u32 {
-        let step = |hash: u32, byte: &u8| (hash ^ u32::from(*byte)).wrapping_mul(0x0100_0193);
-        arguments.iter().fold(0x811c_9dc5, step) | 1
-    }
-
     /// One that was numbered on this connection.
     pub fn new(sequence: u64, acknowledged: u64, action: Action) -> Self {
         Request {

@@ -9,6 +9,7 @@ pub mod consent;
 mod discard;
 mod edit;
 mod features;
+mod fingerprint;
 mod framing;
 mod history;
 mod millis;
@@ -26,6 +27,7 @@ pub use client::{
 pub use discard::{Discard, Gap};
 pub use edit::{Edit, EditEffect, EditError, RowEdit};
 pub use features::Features;
+pub use fingerprint::fingerprint;
 pub use history::HistoryMark;
 pub use millis::Millis;
 pub use parts::Parts;

@@ -6,7 +6,7 @@ use crate::inputs::Call;
 use crate::prefetch::CallPrefetch;
 use worldkeep_logic::{Context, Entry, Failure};
 use worldkeep_protocol::Origin;
-use worldkeep_protocol::Request;
+use worldkeep_protocol::fingerprint;
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
     Access, CallDef, CallId, Crossing, Outcome, Principal, Recode, Refusal, RequestId, StreamId,
@@ -125,11 +125,11 @@ impl Executor {
         let Some((current, named)) = self.current_and_former(call.id) else {
             return Ok(());
         };
-        let converted = |from, to, arguments| sending(from, to)?.convert(arguments).ok();
-        let given = converted(named, current, call.arguments);
-        let is_clients_own = |version| {
-            converted(named, version, call.arguments).is_some_and(|own| {
-                Request::fingerprint_of(&own) == call.fingerprint
+        let converted = |to: &CallDef| sending(named, to)?.convert(call.arguments).ok();
+        let given = converted(current);
+        let is_clients_own = |version: &CallDef| {
+            converted(version).is_some_and(|own| {
+                fingerprint(&version.arguments_type(), &own) == call.fingerprint
                     && sending(version, current).and_then(|it| it.convert(&own).ok()) == given
             })
         };

@@ -10,7 +10,7 @@ use crate::queued_outcome::Receipt;
 use crate::{Finished, Intent, SavedCall, SavedRequest, Ticket};
 use std::cell::Cell;
 use std::time::Duration;
-use worldkeep_protocol::{Action, Found, Origin, Request, Welcome};
+use worldkeep_protocol::{Action, Found, Origin, Request, Welcome, fingerprint};
 use worldkeep_schema::{CallId, Identity, Moment, Outcome, Refusal, RequestId, StreamId};
 
 /// No module has this call, so the world refuses it, and that refusal is the request's fence.
@@ -164,7 +164,7 @@ impl PendingCall {
                 request.counted_ms = expiry.map_or(0, |it| it.counted_ms);
                 request.floats = self.floats;
                 if address.is_some() && catalog.is_some_and(|it| it.narrows_arguments(target)) {
-                    request.fingerprint = Request::fingerprint_of(arguments);
+                    request.fingerprint = fingerprint(&target.own_signature()[0], arguments);
                 }
                 let (call, arguments) =
                     address.unwrap_or_else(|| (NO_SUCH_CALL, arguments.clone()));

@@ -3,7 +3,7 @@
 use crate::rig::{Peer, Rig, WORLD, hello};
 use worldkeep_logic::native_module;
 use worldkeep_protocol::*;
-use worldkeep_schema::{CallId, Codec, Outcome};
+use worldkeep_schema::{CallId, Codec, Outcome, Typed};
 use worldkeep_sessions::Config;
 
 macro_rules! release {
@@ -119,7 +119,7 @@ fn a_call_that_was_cut_for_the_last_version_runs_only_if_it_has_lost_nothing() {
         let arguments = vec![7];
         let request = Request {
             floats: true,
-            fingerprint: Request::fingerprint_of(&(key, 7u8).to_bytes()),
+            fingerprint: fingerprint(&second::Open::ty(), &(key, 7u8).to_bytes()),
             ..Request::new(0, 0, Action::Call { call, arguments })
         };
         rig.send_next(player, request);

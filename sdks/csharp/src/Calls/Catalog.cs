@@ -14,6 +14,7 @@ namespace Worldkeep
         /// <summary>The world's type of the arguments.</summary>
         private readonly WireType takes;
         private readonly bool takesOwnBytes;
+        private Fingerprinter fingerprinter;
 
         /// <param name="worlds">It has no arguments if it comes from a save.</param>
         public Target(Signature own, uint id, Signature worlds, Signature present = null)
@@ -46,6 +47,8 @@ namespace Worldkeep
 
         /// <summary>Whether it may round or cut the arguments.</summary>
         public bool IsLossy => send?.IsLossy == true;
+
+        public uint Fingerprint(byte[] arguments) => (fingerprinter ??= new Fingerprinter(Types.Arguments)).Of(arguments);
 
         /// <summary>Whether the module would get other arguments by way of this version than it would get directly.</summary>
         public bool Alters(byte[] arguments, Target current)

@@ -1,5 +1,4 @@
 using System;
-using System.Linq;
 
 namespace Worldkeep
 {
@@ -159,11 +158,8 @@ namespace Worldkeep
             bool isNarrowed = arguments != null && catalog.NarrowsArguments(Signature, target);
             if (isNarrowed || Floats || expiry?.CountedMillis > 0) writer.Varint(expiry?.CountedMillis ?? 0);
             if (isNarrowed || Floats) writer.Bool(Floats);
-            if (isNarrowed) writer.Varint(Fingerprint);
+            if (isNarrowed) writer.Varint(target.Fingerprint(Body));
         }
-
-        /// <summary>Lets the world tell whether a later version would get what the game gave.</summary>
-        private uint Fingerprint => Body.Aggregate(0x811c_9dc5u, (hash, part) => unchecked((hash ^ part) * 0x0100_0193)) | 1;
 
         public void TakeFound(FoundAnswer answer, Catalog catalog)
         {

@@ -14,6 +14,7 @@ import {
   type Recode,
   readerAcross,
 } from "../versions.js";
+import { fingerprinter } from "./fingerprint.js";
 import { narrows } from "./narrowing.js";
 
 type WorldsCall = Schema["calls"][number];
@@ -59,6 +60,7 @@ export class Target {
   readonly isNarrow: boolean;
   private readonly send: Recode | null = null;
   private readonly takesOwnBytes: boolean = false;
+  private fingerprintOf: ((bytes: Uint8Array) => number) | undefined;
 
   constructor(
     private readonly call: CallDef,
@@ -87,6 +89,11 @@ export class Target {
   /** Whether it may round or cut the arguments. */
   get isLossy(): boolean {
     return this.send?.isLossy === true;
+  }
+
+  fingerprint(bytes: Uint8Array): number {
+    this.fingerprintOf ??= fingerprinter(this.call.signature[0]);
+    return this.fingerprintOf(bytes);
   }
 
   /** Whether the module would get other arguments by way of this version than it would get directly. */
@@ -173,8 +180,8 @@ export class Catalog {
   }
 
   /** Whether the target is the current version, and may round or cut the call's arguments. */
-  narrowsArguments(call: CallDef, target: Target | null): boolean {
-    return target?.isLossy === true && target === this.versionsOf(call)[0];
+  narrowsArguments(call: CallDef, target: Target): boolean {
+    return target.isLossy && target === this.versionsOf(call)[0];
   }
 
   /** The current one first. */

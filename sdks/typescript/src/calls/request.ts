@@ -250,13 +250,13 @@ export class Request implements PendingCall {
     return { call: id, arguments: converted ?? work.arguments };
   }
 
-  /** Lets the world tell whether a later version would get what the program gave. It is 0 or odd. */
+  /** It is 0 unless the arguments may have been rounded or cut. */
   fingerprint(address: Address | null, catalog: Catalog): number {
     const { work, definition, target } = this;
     if (!work || "module" in work || !address || address.call === NO_SUCH_CALL) return 0;
-    if (!catalog.narrowsArguments(definition, target)) return 0;
-    const step = (hash: number, byte: number) => Math.imul(hash ^ byte, 0x0100_0193);
-    return (work.arguments.reduce(step, 0x811c_9dc5) | 1) >>> 0;
+    return target && catalog.narrowsArguments(definition, target)
+      ? target.fingerprint(work.arguments)
+      : 0;
   }
 
   action(value: Address | null, expiry: Expiry | null): wire.Action {
