@@ -132,7 +132,9 @@ impl Credentials {
 
     pub async fn accept(&self, socket: TcpStream, from: SocketAddr) -> io::Result<Handshake> {
         let mut first = [0];
-        socket.peek(&mut first).await?;
+        if socket.peek(&mut first).await? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
         let mut stream = if first == [TLS_HANDSHAKE_RECORD] {
             SetupStream::Tls(Box::new(
                 TlsAcceptor::from(self.tls.accept.clone())
