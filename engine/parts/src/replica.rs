@@ -190,7 +190,7 @@ impl Part for ReplicaPart {
                 self.replica.set_time(clock.now);
                 self.replica.give_up_world(reason);
             }
-            ToReplica::Load(load) => self.spread.load = load,
+            ToReplica::Load(load) => self.spread.set_load(load),
             ToReplica::WriterReached(watermark) => self.writer_reached = Some(watermark),
             ToReplica::CommittedReached(watermark) => self.committed_reached = Some(watermark),
         }
@@ -205,6 +205,8 @@ impl Part for ReplicaPart {
     fn poll(&mut self, clock: Clock, mail_out: &mut MailOut) -> Option<Moment> {
         self.replica.set_wall_clock(clock);
         let wake = self.replica.advance(clock.now);
+        let is_writer_behind = self.has_writer() && self.writer_reached < self.committed_reached;
+        (self.spread.writer).set_behind(is_writer_behind.then_some(self.writer_reached));
         let ask_at = self.spread.advance(clock.now, &mut self.replica, mail_out);
         let wake = ask_at.map_or(wake, |at| at.min(wake));
         self.tell_agreed_time(mail_out);

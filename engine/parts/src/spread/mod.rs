@@ -10,6 +10,7 @@ mod room;
 mod shares;
 #[cfg(test)]
 mod slow_node_tests;
+mod standstill;
 mod survivors;
 mod symptoms;
 #[cfg(test)]
@@ -19,11 +20,12 @@ mod verdict;
 use crate::{Config, Mail, MailOut, ToConnectionGroup};
 use directory::Directory;
 use lateness::Finding;
+use standstill::Standstill;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use symptoms::{Pings, SAMPLE_PERIOD, Samples, Symptom, Symptoms};
 use verdict::{Verdict, Verdicts, Word};
-use worldkeep_cluster::{Peer, Replica, Role, Status, VoterId};
+use worldkeep_cluster::{Peer, Replica, Role, Status, VoterId, Watermark};
 use worldkeep_schema::{Codec, DecodeError, Moment, Reader};
 use worldkeep_sessions::{
     DIRECTIONS_PERIOD as PERIOD, Destination, Directions, Occupancy, Survivors, Suspicion,
@@ -121,7 +123,8 @@ struct Advice {
 }
 
 pub(crate) struct Spread {
-    pub load: NodeLoad,
+    load: NodeLoad,
+    pub writer: Standstill<Option<Watermark>>,
     pub slack: Duration,
     pub players_slack: Duration,
     names: Vec<String>,
@@ -151,6 +154,7 @@ impl Spread {
     pub fn new(config: &Config) -> Self {
         Spread {
             load: NodeLoad::default(),
+            writer: Standstill::default(),
             slack: Duration::ZERO,
             players_slack: Duration::ZERO,
             names: config.client_names.clone(),
@@ -169,6 +173,10 @@ impl Spread {
             directory: Directory::new(config.imbalance_ignored),
             verdicts: Verdicts::default(),
         }
+    }
+
+    pub fn set_load(&mut self, load: NodeLoad) {
+        self.load = self.writer.discount(load, self.load);
     }
 
     pub fn set_occupancy(&mut self, group: u16, occupancy: Occupancy) {
@@ -265,6 +273,7 @@ impl Spread {
 
     fn sample(&mut self, now: Moment, window: Duration, replica: &mut Replica) {
         let status = replica.status();
+        self.writer.sample();
         let is_machines_fault = status.serving && !self.load.fills_its_cores;
         self.time_lost = replica.stalls().stood(PERIOD).div_duration_f32(PERIOD);
         let slowness = replica.stalls().mean_wait(window);
@@ -349,7 +358,8 @@ impl Spread {
         if status.role == Role::Primary {
             self.directory.lead(now, status.id);
             self.directory.note(now, status.id, report);
-            let advice = self.directory.advise_for_period(now);
+            let mut advice = self.directory.advise_for_period(now);
+            (advice.iter_mut()).for_each(|(_, it)| it.send = self.writer.allow_moves(it.send));
             self.players_slack = self.directory.players_slack();
             return self.hand_out(advice, replica, mail_out);
         }
