@@ -32,6 +32,10 @@ const THREAD_DATA_BYTES: u64 = WasmCompiler::THREAD_STACK_BYTES as u64 + 3 * MIB
 const THREAD_ADDRESS_BYTES: u64 = 64 * MIB;
 /// For the program, the heaps of small threads, and the instances of modules.
 const OTHER_ADDRESS_BYTES: u64 = 1024 * MIB;
+/// What a busy thread's half-used huge pages take.
+const THREAD_HUGE_PAGE_BYTES: u64 = 5 * MIB;
+/// No share of memory counts those, so they must fit in this part, which is half of the least reserve.
+const HUGE_PAGES_PART: u64 = 16;
 const CHECK_PERIOD: Duration = Duration::from_millis(200);
 const TABLES_SHOWN_MAX: usize = 10;
 
@@ -62,6 +66,8 @@ pub(crate) fn unused_bytes() -> u64 {
 struct Reserves {
     data_bytes: u64,
     address_bytes: u64,
+    /// These are resident, and no limit is charged for them ahead.
+    huge_page_bytes: u64,
 }
 
 impl Reserves {
@@ -72,6 +78,7 @@ impl Reserves {
         Reserves {
             data_bytes,
             address_bytes: data_bytes + threads * THREAD_ADDRESS_BYTES + OTHER_ADDRESS_BYTES,
+            huge_page_bytes: threads * THREAD_HUGE_PAGE_BYTES,
         }
     }
 }
@@ -116,9 +123,9 @@ impl MemoryBudget {
         })
     }
 
-    /// Whether it cannot spare the 40 to 60 MiB that the threads' half-used huge pages take.
+    /// Whether it cannot spare what an allocator keeps for each thread: half-used huge pages, and freed memory.
     pub fn is_small(self) -> bool {
-        self.usable_bytes < 512 * MIB
+        self.usable_bytes < HUGE_PAGES_PART * self.reserves.huge_page_bytes
     }
 
     pub fn edge_bytes_max(self) -> u64 {

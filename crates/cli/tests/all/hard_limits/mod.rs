@@ -28,10 +28,10 @@ fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
     std::env::var(name).ok().map(parse)
 }
 
-fn play(seed: u64, mib: u64, loads: &[(&str, Load)]) {
+fn play(seed: u64, mib: u64, threads_min: usize, loads: &[(&str, Load)]) {
     let (mut rng, mib) = (Rng::with_seed(seed), setting("MIX_MIB").unwrap_or(mib));
     let names = Vec::from_iter(loads.iter().map(|it| it.0));
-    let (threads, has_ulimit) = (rng.usize(1..=3), rng.bool());
+    let (threads, has_ulimit) = (rng.usize(1..=3).max(threads_min), rng.bool());
     println!("seed {seed}: {mib} MiB, {threads} session threads, ulimit {has_ulimit}, {names:?}");
     let mut stage = Stage::new(mib, threads, has_ulimit);
     stage.fill();
@@ -71,13 +71,30 @@ fn play_random_mixes(seeds: Range<u64>) {
             Some(names) => loads.retain(|it| names.split(',').any(|name| name == it.0)),
             None => loads.truncate(rng.usize(2..=LOADS.len())),
         }
-        play(seed, rng.choice(SIZES_MIB).unwrap(), &loads);
+        let mib = rng.choice(SIZES_MIB).unwrap();
+        play(seed, mib, rng.choice([1, 1, 16]).unwrap(), &loads);
     }
 }
 
 #[test]
 fn small_voters_bear_all_loads_at_once() {
-    play(0, 256, LOADS);
+    play(0, 256, 1, LOADS);
+}
+
+#[test]
+fn many_threads_leave_small_voters_their_reserve() {
+    let mut stage = Stage::new(512, 16, false);
+    stage.fill();
+    let status = stage.world.cluster.admin(0).status().unwrap();
+    let (held, most) = (stage.held_mib(), (status.world_bytes >> 20) + 80);
+    assert!(held.iter().all(|&it| it <= most), "{held:?} of {most} MiB");
+}
+
+/// Expected to fail in most runs, as docs/known-issues.md says.
+#[test]
+#[ignore = "fails in most runs, but not in all"]
+fn voters_with_many_threads_bear_all_loads_at_once() {
+    play(1, 512, 16, LOADS);
 }
 
 #[test]
