@@ -31,11 +31,18 @@ pub struct Tick {
     pub id: u64,
 }
 
+impl Tick {
+    /// It follows all ticks that are due by then, and no other.
+    pub fn last_at(due: Timestamp) -> Self {
+        Tick { due, id: u64::MAX }
+    }
+}
+
 /// See [`World::watch_ticks`].
 #[derive(Debug, Default)]
 pub(crate) struct Watch {
     until: Option<Timestamp>,
-    ticks: Vec<Tick>,
+    ticks: Vec<(Tick, bool)>,
 }
 
 pub(crate) fn columns() -> Vec<Field> {
@@ -107,21 +114,11 @@ impl World {
         self.row_with_id(TIMERS, id)
     }
 
-    /// The ticks that are due after `time`, or all of them, in order.
-    pub fn ticks_after(&self, time: Option<Timestamp>) -> impl Iterator<Item = Tick> {
-        let start = time.map_or(Bound::Unbounded, Bound::Excluded);
-        self.rows_from(TIMERS, start).map(tick_of)
-    }
-
-    /// Those of [`World::ticks_after`] that are due by `until`, and whose timers do not repeat.
-    pub fn one_shot_ticks(
-        &self,
-        after: Option<Timestamp>,
-        until: Timestamp,
-    ) -> impl Iterator<Item = Tick> {
-        let rows = self.rows_from(TIMERS, after.map_or(Bound::Unbounded, Bound::Excluded));
-        let due = rows.take_while(move |row| tick_of(row).due <= until);
-        due.filter(|row| !repeats(row)).map(tick_of)
+    /// The ticks that follow this one, or all of them, in order. Each comes with whether its timer repeats.
+    pub fn ticks_after(&self, tick: Option<Tick>) -> impl Iterator<Item = (Tick, bool)> {
+        let start = tick.map_or(Bound::Unbounded, |it| Bound::Excluded((it.due, it.id)));
+        self.rows_from(TIMERS, start)
+            .map(|row| (tick_of(row), repeats(row)))
     }
 
     /// Whether its timer still waits for this tick.
@@ -131,9 +128,9 @@ impl World {
     }
 
     /// From now on, notes each tick that a transaction sets and that is due by `until`. Returns those
-    /// that it has noted since the last call, even if they were undone.
-    pub fn watch_ticks(&mut self, until: Option<Timestamp>) -> Vec<Tick> {
-        self.watch.until = until;
+    /// that it has noted since the last call, even if they were undone, as [`World::ticks_after`] does.
+    pub fn watch_ticks(&mut self, until: Timestamp) -> Vec<(Tick, bool)> {
+        self.watch.until = Some(until);
         std::mem::take(&mut self.watch.ticks)
     }
 
@@ -143,7 +140,7 @@ impl World {
     }
 
     pub fn next_timer_due(&self) -> Option<Timestamp> {
-        Some(self.ticks_after(None).next()?.due)
+        Some(tick_of(self.rows_in_order(TIMERS).next()?).due)
     }
 
     /// Each table of scheduled work has one index, which is ordered.
@@ -151,15 +148,15 @@ impl World {
         (self.known_table(table)).range(0, Bound::Unbounded, Bound::Unbounded)
     }
 
-    /// For a table whose index starts with a time.
+    /// For a table whose index is on a time. `start` is a time, which an id may follow.
     pub(crate) fn rows_from(
         &self,
         table: TableId,
-        start: Bound<Timestamp>,
+        start: Bound<impl Codec>,
     ) -> impl Iterator<Item = &[u8]> {
         let (table, mut key) = (self.known_table(table), Vec::new());
-        let start = start.map(|time| {
-            let written = table.write_sort_key(0, &time.to_bytes(), &mut key);
+        let start = start.map(|start| {
+            let written = table.write_sort_key(0, &start.to_bytes(), &mut key);
             written.expect("the index starts with a time");
             &key[..]
         });
@@ -266,7 +263,7 @@ impl Transaction<'_> {
     pub fn put_timer(&mut self, timer: &Timer) -> Result<(), TransactionError> {
         let (watch, &Timer { due, id, .. }) = (&mut self.world.watch, timer);
         if Some(due) <= watch.until {
-            watch.ticks.push(Tick { due, id });
+            watch.ticks.push((Tick { due, id }, timer.repeat.is_some()));
         }
         self.put_encoded(TIMERS, timer)
     }

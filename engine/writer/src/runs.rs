@@ -16,7 +16,7 @@ use waiters::Waiters;
 use worldkeep_logic::Failure;
 use worldkeep_protocol::TimerCommand;
 use worldkeep_schema::{Allowance, Moment, Refusal};
-use worldkeep_state::{FAILURES_MAX, Run, Timer};
+use worldkeep_state::{FAILURES_MAX, Run, Tick, Timer};
 
 /// Steps take one part in this many of the time of the writer, or of the node that is slowest.
 const STEP_SHARE: u32 = 4;
@@ -171,7 +171,7 @@ impl Timers {
         executor.stats.runs_given_up += 1;
         if !executor.memory.has_room_for_failure(executor.world()) {
             if run.timer.repeat.is_none() && run.rows == 0 && run.place.is_none() {
-                return executor.keep_as_timer(run.timer);
+                return self.keep_as_timer(executor, &run.timer);
             }
             run.error = None;
         }
@@ -191,20 +191,20 @@ impl Timers {
         };
         executor.log_for_call(call, text);
     }
+
+    /// A failure is larger than its timer, which is all that the world has made room for.
+    fn keep_as_timer(&mut self, executor: &mut Executor, timer: &Timer) {
+        let &Timer { due, id, call, .. } = timer;
+        (executor.ledger).record_timers(call, |change| change.put_timer_back(timer));
+        let end = executor.ledger.time + UNKEPT_FAILURE_PAUSE;
+        self.rests.begin(Tick { due, id }, end);
+        let text =
+            format!("$failures has no room, so timer {id} is put off by {UNKEPT_FAILURE_PAUSE:?}");
+        executor.log_for_call(call, text);
+    }
 }
 
 impl Executor {
-    /// A failure is larger than its timer, which is all that the world has made room for.
-    fn keep_as_timer(&mut self, mut timer: Timer) {
-        timer.due = self.ledger.time + UNKEPT_FAILURE_PAUSE;
-        self.ledger
-            .record_timers(timer.call, |change| change.put_timer_back(&timer));
-        let id = timer.id;
-        let text =
-            format!("$failures has no room, so timer {id} is put off by {UNKEPT_FAILURE_PAUSE:?}");
-        self.log_for_call(timer.call, text);
-    }
-
     pub(crate) fn command_timer(
         &mut self,
         ticket: RequestTicket,

@@ -51,6 +51,7 @@ impl Stopwatch {
         self.accounted_for += self.lap_nanos();
         self.start = self.last;
         self.poll_start = self.last;
+        self.mark_cpu();
     }
 
     /// From the poll's start to the last lap.

@@ -8,18 +8,15 @@
 //! backlog that would take hours.
 
 use crate::calls::RequestTicket;
+use crate::load::WORK_MAX;
+use crate::time_account::Outage;
 use crate::timers::{Round, SLEEP_MAX, SLICE_TIMERS_MAX};
 use crate::turns::Turn;
 use crate::unread_inputs::Waiting;
 use crate::{SLICE, Writer};
-use std::time::Duration;
 use worldkeep_protocol::Action;
 use worldkeep_schema::{Codec, Reader, Timestamp};
 use worldkeep_state::Input;
-
-/// While there are timers, the writer looks at them more often than this. A longer gap is an outage
-/// without a takeover: a pause, a wait for the log, a migration, or a jump of world time.
-const OUTAGE_MIN: Duration = SLEEP_MAX.saturating_mul(2);
 
 #[derive(Default)]
 pub(crate) enum TimerBacklog {
@@ -44,12 +41,6 @@ pub(crate) struct Firing {
     progress: Option<Progress>,
 }
 
-#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
-enum Outage {
-    WaitForLog,
-    Other,
-}
-
 /// On slow disks the backlog's own records make it wait again and again. It would never end if
 /// each such wait brought back the timers that it has fired or set.
 struct Progress {
@@ -66,18 +57,12 @@ impl Writer {
             self.end_backlog(TimerBacklog::Uncounted);
             return false;
         }
-        let checked_at = std::mem::replace(
-            &mut self.lead.timers.timers_checked_at,
-            self.executor.ledger.time,
-        );
-        let gap = self.executor.ledger.time.since(checked_at);
-        let waited = std::mem::take(&mut self.lead.timers.waited_for_log);
-        let outage = (gap > OUTAGE_MIN).then(|| match gap.saturating_sub(waited) > OUTAGE_MIN {
-            true => Outage::Other,
-            false => Outage::WaitForLog,
-        });
-        let (world, now) = (&self.executor.ledger.world, self.executor.ledger.time);
-        self.lead.timers.overdue.list(world, now);
+        let now = self.executor.ledger.time;
+        let interval = self.lead.timers.account.look(now);
+        let outage = interval.outage;
+        (self.lead.timers.overdue).advance(self.executor.world(), interval.overdue_until);
+        let has_overdue = self.lead.timers.first_overdue(&mut self.executor).is_some();
+        let world = self.executor.world();
         let mut has_round = match &self.lead.backlog {
             TimerBacklog::Firing(firing) => firing.has_round,
             TimerBacklog::Uncounted => true,
@@ -85,9 +70,7 @@ impl Writer {
         };
         has_round |= outage.is_some();
         match &mut self.lead.backlog {
-            TimerBacklog::Cleared if !has_round && !self.lead.timers.overdue.hold_calls(world) => {
-                return false;
-            }
+            TimerBacklog::Cleared if !has_round && !has_overdue => return false,
             // Beginning anew at once would get nowhere if counting took as long as an outage.
             TimerBacklog::Firing(firing) if firing.has_round => {
                 firing.outage = firing.outage.max(outage);
@@ -96,14 +79,14 @@ impl Writer {
             }
             _ if has_round => {
                 let blames_large_tick = outage == Some(Outage::WaitForLog)
-                    && checked_at.since(self.lead.timers.last_large_tick)
+                    && interval.start.since(self.lead.timers.last_large_tick)
                         <= self.executor.config.run_ahead_max + SLEEP_MAX;
                 self.lead.timers.round = Round::at(world, now, |tick| {
                     self.lead.timers.rests.holds_back(tick, now)
                         || (blames_large_tick && self.lead.timers.after_large_ticks.contains(&tick))
                 });
             }
-            TimerBacklog::Firing(_) => self.lead.window.is_widened |= !waited.is_zero(),
+            TimerBacklog::Firing(_) => self.lead.window.is_widened |= interval.has_waited_for_log,
             _ => {}
         }
         for _ in 0..SLICE_TIMERS_MAX {
@@ -111,7 +94,10 @@ impl Writer {
             let of_round = has_round
                 .then(|| self.lead.timers.round.next(world))
                 .flatten();
-            let Some(timer) = of_round.or_else(|| self.lead.timers.overdue.next(world)) else {
+            let Some(timer) = of_round.or_else(|| {
+                let tick = self.lead.timers.first_overdue(&mut self.executor)?;
+                self.executor.world().timer(tick.id)
+            }) else {
                 break;
             };
             let (call, id) = (timer.call, timer.id);
@@ -124,7 +110,10 @@ impl Writer {
             // Not on the load clock, so that this wait gets no call refused.
             let took = self.executor.stopwatch.lap();
             self.executor.add_cost(call, took);
-            self.end_tick(id, took);
+            // The timers that are not part of it wait meanwhile. But one long tick is no outage.
+            let worked = self.executor.work_within(took);
+            (self.lead.timers.account).note_work(worked.saturating_sub(WORK_MAX));
+            self.end_tick(id, took, worked);
             if self.executor.stopwatch.elapsed() >= SLICE {
                 break;
             }
@@ -133,11 +122,7 @@ impl Writer {
             self.add_timers_of_later_outage();
         }
         let is_in_round = has_round && !self.lead.timers.round.is_over();
-        match is_in_round
-            || (self.lead.timers)
-                .overdue
-                .hold_calls(&self.executor.ledger.world)
-        {
+        match is_in_round || self.lead.timers.first_overdue(&mut self.executor).is_some() {
             true => self.hold_inputs(has_round),
             false => self.end_backlog(TimerBacklog::Cleared),
         }

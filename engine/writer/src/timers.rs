@@ -9,10 +9,12 @@ use crate::executor::Executor;
 use crate::failing_ticks::FailingTicks;
 use crate::overdue_timers::OverdueTimers;
 use crate::runs::Runs;
+use crate::time_account::TimeAccount;
 use crate::timer_rests::TimerRests;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use worldkeep_logic::{Entry, Failure, Firing, TimerId};
+use worldkeep_schema::limits::TRANSACTION_BYTES_MAX;
 use worldkeep_schema::{Identity, Moment, Principal, Refusal, Timestamp};
 use worldkeep_state::{Cause, Run, Tick, Timer, Transaction, TransactionError, World};
 
@@ -37,10 +39,7 @@ const NOBODY: Principal = Principal {
 /// What a primary knows of the timers and runs beyond the world.
 #[derive(Default)]
 pub(crate) struct Timers {
-    /// World time when timers last had the chance to fire.
-    pub(crate) timers_checked_at: Timestamp,
-    /// How much of the time since then went to waiting for the log or the nodes.
-    pub(crate) waited_for_log: Duration,
+    pub(crate) account: TimeAccount,
     pub(crate) round: Round,
     pub(crate) overdue: OverdueTimers,
     /// The ticks whose timers' last ones were [large](Timers::note_if_large).
@@ -65,7 +64,8 @@ pub(crate) struct Round(VecDeque<u64>);
 
 impl Round {
     pub(crate) fn at(world: &World, time: Timestamp, leaves_out: impl Fn(Tick) -> bool) -> Self {
-        let due = world.ticks_after(None).take_while(|tick| tick.due <= time);
+        let ticks = world.ticks_after(None).map(|(tick, _)| tick);
+        let due = ticks.take_while(|tick| tick.due <= time);
         let free = due.filter(|&tick| !leaves_out(tick));
         Round(free.map(|tick| tick.id).collect())
     }
@@ -85,6 +85,25 @@ impl Round {
 }
 
 impl Timers {
+    /// Tells both cursors of the timers that have been set. It comes before any use of either.
+    #[inline]
+    fn hear_of_new_ticks(&mut self, executor: &mut Executor) {
+        let (world, now) = (&mut executor.ledger.world, executor.ledger.time);
+        for (tick, repeats) in world.watch_ticks(now) {
+            self.rests.others.note_set(tick, world);
+            if !repeats {
+                self.overdue.note_set(tick, world, now);
+            }
+        }
+    }
+
+    /// The next one-shot timer that calls wait for.
+    #[inline]
+    pub(crate) fn first_overdue(&mut self, executor: &mut Executor) -> Option<Tick> {
+        self.hear_of_new_ticks(executor);
+        self.overdue.first(executor.world(), &self.rests)
+    }
+
     pub(crate) fn timers_are_due(&mut self, executor: &mut Executor) -> bool {
         let next = self.next_firing(executor);
         next.is_some_and(|time| time <= executor.ledger.time) && executor.can_fire_timers()
@@ -92,7 +111,8 @@ impl Timers {
 
     /// No timer fires before this time. That is later than its due time for one that rests.
     pub(crate) fn next_firing(&mut self, executor: &mut Executor) -> Option<Timestamp> {
-        let (rests, world) = (&mut self.rests, &mut executor.ledger.world);
+        self.hear_of_new_ticks(executor);
+        let (rests, world) = (&mut self.rests, executor.world());
         let other = rests.first_other(world, executor.ledger.time);
         let rested = rests.first(world).map(|(end, _)| end);
         other.map(|tick| tick.due).into_iter().chain(rested).min()
@@ -111,18 +131,21 @@ impl Timers {
         if !executor.can_fire_timers() {
             return None;
         }
-        let rested = self.rests.first(&executor.ledger.world);
+        self.hear_of_new_ticks(executor);
+        let rested = self.rests.first(executor.world());
         let rested = rested.filter(|&(end, _)| end <= executor.ledger.time);
         if (rested.is_none() || !self.rests.owed_to_others.is_zero())
             && let Some(timer) = self.next_other_timer(executor)
         {
             return Some((timer, false));
         }
-        Some((executor.world().timer(rested?.1)?, true))
+        let (_, tick) = rested?;
+        self.rests.note_try(tick);
+        Some((executor.world().timer(tick.id)?, true))
     }
 
-    fn next_other_timer(&mut self, executor: &mut Executor) -> Option<Timer> {
-        let (world, now) = (&mut executor.ledger.world, executor.ledger.time);
+    fn next_other_timer(&mut self, executor: &Executor) -> Option<Timer> {
+        let (world, now) = (executor.world(), executor.ledger.time);
         if let Some(timer) = self.round.next(world) {
             return Some(timer);
         }
@@ -186,6 +209,25 @@ impl Timers {
             .record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
 
+    /// A large tick can itself keep the log busy for as long as an outage, each time. So after a wait
+    /// for the log that follows one, calls do not wait for its `next`.
+    /// `written` is the ledger's count before it.
+    #[inline]
+    fn note_if_large(
+        &mut self,
+        executor: &mut Executor,
+        id: u64,
+        next: Option<Timestamp>,
+        written: u64,
+    ) {
+        let is_large = executor.ledger.written_bytes() - written > TRANSACTION_BYTES_MAX as u64;
+        if let Some(due) = next.filter(|_| is_large) {
+            (self.after_large_ticks).retain(|&tick| executor.ledger.world.awaits(tick));
+            self.last_large_tick = executor.ledger.time;
+            self.after_large_ticks.insert(Tick { due, id });
+        }
+    }
+
     /// Returns the tick at which a timer that repeats goes on.
     pub(crate) fn pause_after_failure(
         &mut self,
@@ -212,7 +254,7 @@ impl Timers {
         )
     }
 
-    /// A firing that found no memory waits as a run, which keeps its due time. A run is larger than
+    /// A firing that found no memory waits as a run, where administrators see why. A run is larger than
     /// a timer, so when there are many the timer itself waits.
     fn put_off(&mut self, executor: &mut Executor, timer: Timer, refusal: &Refusal) {
         let now = executor.ledger.time;
@@ -233,16 +275,18 @@ impl Timers {
     }
 
     fn move_on(&mut self, executor: &mut Executor, mut timer: Timer, refusal: &Refusal) {
-        let later = executor.ledger.time + MEMORY_PAUSE;
+        let (due, id, now) = (timer.due, timer.id, executor.ledger.time);
         executor.log_for_call(timer.call, format!("put off: {refusal}"));
-        if timer.catches_up() {
-            let Timer { due, id, .. } = timer;
-            return self.rests.begin(Tick { due, id }, later);
+        match timer.tick_after(now + MEMORY_PAUSE) {
+            _ if timer.catches_up() => self.rests.begin(Tick { due, id }, now + MEMORY_PAUSE),
+            None => {
+                self.hear_of_new_ticks(executor);
+                self.rests.put_off(Tick { due, id }, executor.world(), now);
+            }
+            next => executor
+                .ledger
+                .record_timers(timer.call, |change| change.move_timer(&mut timer, next)),
         }
-        let next = timer.tick_after(later).or(Some(later));
-        executor
-            .ledger
-            .record_timers(timer.call, |change| change.move_timer(&mut timer, next));
     }
 }
 

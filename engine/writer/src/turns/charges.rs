@@ -22,7 +22,7 @@ const UNCHECKED_LAP_MAX: Duration = Duration::from_micros(100);
 pub(crate) struct Work {
     pub(crate) took: Duration,
     /// The same without the time for which the thread did not run, if that was looked at.
-    own: Duration,
+    pub(crate) own: Duration,
     pub(crate) bytes: u64,
     /// The time that it took, and the waits that its records cause.
     cost: Duration,
@@ -58,12 +58,14 @@ impl Uncounted {
 }
 
 impl Writer {
-    /// Comes after the call has been charged as any other. Returns its time, if it was long.
+    /// Comes after the call has been charged as any other. Returns whether it was long.
     #[inline]
-    pub(crate) fn charge_if_long(&mut self, kind: WorkKind, took: Duration) -> Option<Duration> {
-        let own = (self.lead.timers).allow_for_long_call(&mut self.executor, took)?;
-        self.lead.turns.charge_kind(kind, own - WORK_MAX);
-        Some(own)
+    pub(crate) fn charge_if_long(&mut self, kind: WorkKind, worked: Duration) -> bool {
+        let is_long = worked > WORK_MAX;
+        if is_long {
+            self.lead.turns.charge_kind(kind, worked - WORK_MAX);
+        }
+        is_long
     }
 
     /// The nanoseconds and the bytes of records since the last lap.
@@ -77,8 +79,8 @@ impl Writer {
         let took = Duration::from_nanos(took);
         let cost = self.lead.load.add_work(took, bytes);
         self.lead.turns.spent += cost;
-        self.lead.timers.overdue.note_work(took.min(WORK_MAX));
-        let own = took;
+        let own = self.executor.work_within(took);
+        self.lead.timers.account.note_work(own);
         Work {
             took,
             own,
@@ -173,10 +175,12 @@ impl Writer {
         let mut work = self.add_load_of(payer.kind(), lap);
         // A stall of the machine would put a random sender in a queue, and make all calls seem costly.
         if work.took > UNCHECKED_LAP_MAX && matches!(payer, Payer::Player(_)) {
-            work.own -= self.executor.stopwatch.take_stolen(work.took);
+            work.own = work
+                .own
+                .saturating_sub(self.executor.stopwatch.take_stolen(work.took));
             work.cost -= work.took.min(WORK_MAX) - work.own.min(WORK_MAX);
         }
-        self.charge_if_long(payer.kind(), work.took);
+        self.charge_if_long(payer.kind(), work.own);
         let cost = if self.charges_each_call() {
             work.cost * weight.into()
         } else if !self.is_charged_in_pieces(payer, nanos(work.cost)) {

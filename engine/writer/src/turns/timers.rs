@@ -5,28 +5,27 @@ use crate::shares::WorkKind;
 use crate::timers::SLICE_TIMERS_MAX;
 use crate::{SLICE, Writer};
 use std::time::Duration;
-use worldkeep_logic::limits;
 use worldkeep_state::{Tick, Timer};
 
 impl Writer {
     /// A long tick that outlasts its period would run again as soon as no call waits, and every call
     /// would then wait for one. So its timer rests for as long as it ran.
     #[inline]
-    pub(crate) fn end_tick(&mut self, id: u64, took: Duration) {
-        let Some(own) = self.charge_if_long(WorkKind::Timers, took) else {
+    pub(crate) fn end_tick(&mut self, id: u64, took: Duration, worked: Duration) {
+        if !self.charge_if_long(WorkKind::Timers, worked) {
             return;
-        };
+        }
         self.lead.timers.has_run_long_tick = true;
         if let Some(Timer {
             due,
             repeat: Some(repeat),
             ..
         }) = self.world().timer(id)
-            && own >= repeat.period
+            && worked >= repeat.period
         {
             (self.lead.timers.rests).begin(
                 Tick { due, id },
-                due.max(self.executor.ledger.time + 2 * own),
+                due.max(self.executor.ledger.time + took + worked),
             );
         }
     }
@@ -53,7 +52,7 @@ impl Writer {
         if now < allowed_at {
             return;
         }
-        let (mut steps, mut allowed) = (0, limits::CALL.time);
+        let (mut steps, mut stood_still) = (0, Duration::ZERO);
         while steps < SLICE_TIMERS_MAX
             && self.executor.stopwatch.elapsed() < SLICE / 2
             && let Some(run) = (self.lead.timers.runs.waiters)
@@ -64,11 +63,10 @@ impl Writer {
             // Steps go on whatever the shares say, so a kind that paid for them could be starved.
             let work = self.measure_work();
             self.executor.add_cost(call, work.took);
-            (self.lead.timers).allow_for_long_call(&mut self.executor, work.took);
-            allowed = allowed.max(self.executor.time_allowed());
+            stood_still += work.took - work.own;
             steps += 1;
         }
-        let took = self.executor.end_turn().min(allowed);
+        let took = self.executor.end_turn().saturating_sub(stood_still);
         if steps > 0 {
             self.lead.timers.runs.end_turn(now, took);
         }
@@ -91,7 +89,7 @@ impl Writer {
             self.lead.timers.fire(&mut self.executor, timer);
             let work = self.count_work(WorkKind::Timers);
             self.executor.add_cost(call, work.took);
-            self.end_tick(id, work.took);
+            self.end_tick(id, work.took, work.own);
             // Without a stopwatch the two simply go in turn.
             let took = work.took.max(Duration::from_micros(1));
             let owed = &mut self.lead.timers.rests.owed_to_others;

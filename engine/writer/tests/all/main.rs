@@ -28,4 +28,5 @@ mod sessions;
 mod statics;
 mod ticks;
 mod timers;
+mod true_time;
 mod waiters;

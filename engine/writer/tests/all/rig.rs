@@ -38,6 +38,10 @@ pub fn starve(time: Duration) {
     STARVED.set(STARVED.get() + time);
 }
 
+pub fn cpu_time() -> Duration {
+    SPENT.get() - STARVED.get()
+}
+
 pub fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
@@ -123,7 +127,7 @@ impl Rig {
     pub fn without_module(config: WriterConfig) -> Self {
         let config = WriterConfig {
             stopwatch: Some(|| SPENT.get()),
-            cpu_clock: Some(|| SPENT.get() - STARVED.get()),
+            cpu_clock: Some(cpu_time),
             ..config
         };
         let mut rig = Rig {
@@ -204,6 +208,7 @@ impl Rig {
             .with(&crate::moves::game::MODULE)
             .with(&crate::order::game::MODULE)
             .with(&crate::ticks::game::MODULE)
+            .with(&crate::true_time::game::MODULE)
             .with(&crate::outgoing_endings::game::MODULE)
             .with(&crate::waiters::game::MODULE)
             .with(&crate::migrations::reordered::MODULE)
