@@ -29,6 +29,8 @@ pub(crate) struct Scenario {
     pub has_swap: bool,
     /// Whether memory runs short, and timers come in bursts.
     pub is_cramped: bool,
+    /// Whether calls expire, and clocks go wrong together.
+    pub has_lost_time: bool,
     pub action_gap_max: Duration,
     pub turn_delay_max: Duration,
     pub network_delay_max: Duration,
@@ -61,6 +63,7 @@ impl Scenario {
             has_stand_in: false,
             has_swap: false,
             is_cramped: false,
+            has_lost_time: false,
             action_gap_max: millis(agenda.pick(&[100, 200, 400, 1_500])),
             turn_delay_max: Duration::from_micros(agenda.pick(&[20, 300, 3_000])),
             network_delay_max: Duration::from_micros(agenda.pick(&[200, 2_000, 15_000])),
@@ -107,6 +110,8 @@ impl Scenario {
 thread_local! {
     /// The writers' stopwatch, and how far each reading moves it, which is what a call costs.
     static STOPWATCH: Cell<(Duration, Duration)> = Cell::default();
+    /// For how long writers have stood still inside calls, and the next call will.
+    static PAUSES: Cell<(Duration, Duration)> = Cell::default();
 }
 
 fn read_stopwatch() -> Duration {
@@ -119,6 +124,27 @@ pub(crate) fn set_stopwatch(node: &mut Config, lap: Duration) {
     node.writer.stopwatch = Some(read_stopwatch);
     node.writer.cpu_clock = None;
     STOPWATCH.set((Duration::ZERO, lap));
+    PAUSES.take();
+}
+
+pub(crate) fn set_cpu_clock(node: &mut Config) {
+    node.writer.cpu_clock = Some(|| writers_time() - writers_pauses());
+}
+
+pub(crate) fn pause_in_next_call(length: Duration) {
+    PAUSES.set((writers_pauses(), length));
+}
+
+/// Comes inside each call. Returns whether it stood still.
+pub(crate) fn take_pause() -> bool {
+    let ((past, next), (reading, step)) = (PAUSES.get(), STOPWATCH.get());
+    PAUSES.set((past + next, Duration::ZERO));
+    STOPWATCH.set((reading + next, step));
+    !next.is_zero()
+}
+
+pub(crate) fn writers_pauses() -> Duration {
+    PAUSES.get().0
 }
 
 /// What the writers have taken so far.

@@ -12,8 +12,8 @@ use crate::cramped::FIRST_CRAMPED_SEED;
 use crate::faults::{
     Copies, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED, FIRST_SPARE, FIRST_SPARE_SEED,
     FIRST_STAND_IN_SEED, FIRST_SWAP_SEED, FaultEvent, Faults, Growth, NOTICE_TIME, Operator,
-    SEEDS_WITH_COPIES, SEEDS_WITH_GROWTH, SEEDS_WITH_STARVATION, SEEDS_WITH_TRUST,
-    SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Trust, Upgrade,
+    SEEDS_WITH_COPIES, SEEDS_WITH_GROWTH, SEEDS_WITH_LOST_TIME, SEEDS_WITH_STARVATION,
+    SEEDS_WITH_TRUST, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Trust, Upgrade,
 };
 use crate::machines::{Connection, Machine, MachineEvent, Network, VOTER_MACHINES};
 use crate::players::{Player, PlayerEvent};
@@ -150,6 +150,9 @@ impl Simulation {
         } else {
             0
         };
+        if (SEEDS_WITH_LOST_TIME..SEEDS_WITH_STARVATION).contains(&within_kind) {
+            simulation.add_lost_time();
+        }
         if (SEEDS_WITH_STARVATION..SEEDS_WITH_TRUST).contains(&within_kind) {
             simulation.add_starvation();
         }
@@ -216,6 +219,7 @@ impl Simulation {
         self.check_outboxes()?;
         self.move_memory_limit();
         self.advance_upgrade()?;
+        self.raise_level_for_expiries();
         if self.phase == Phase::Outage && self.players_are_done().is_ok() {
             self.note_players_back();
         }

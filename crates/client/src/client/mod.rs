@@ -399,7 +399,9 @@ impl Client {
         Ok(ticket)
     }
 
-    fn expire_within(&mut self, ticket: Ticket, patience: Duration) {
+    /// For the simulator, whose calls have labels too.
+    #[doc(hidden)]
+    pub fn expire_within(&mut self, ticket: Ticket, patience: Duration) {
         let now = self.exact_time(self.now());
         self.rest.clock.expect_deadline();
         let expiry = Expiry {

@@ -5,6 +5,7 @@
 //! voter has really synced.
 
 mod devices;
+mod expiries;
 mod leases;
 pub(crate) mod model;
 mod oracle;

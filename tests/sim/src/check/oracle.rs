@@ -13,6 +13,7 @@ use worldkeep_schema::{
 };
 use worldkeep_state::{Applied, Receipt, World};
 
+use super::expiries::Expiries;
 use super::model::{Ending, Model, Row};
 use super::unkept_responses::UnkeptResponses;
 use super::{Leases, Shop, Syncs, Verdict, broken, check};
@@ -65,6 +66,7 @@ pub(crate) struct Oracle {
     pub syncs: Syncs,
     pub leases: Leases,
     pub shop: Shop,
+    pub expiries: Expiries,
     unkept_responses: UnkeptResponses,
     pub model: Model,
     /// Only decodes the records; the model says what they should have been.
@@ -97,6 +99,7 @@ impl Oracle {
             syncs: Syncs::default(),
             leases: Leases::default(),
             shop: Shop::default(),
+            expiries: Expiries::default(),
             unkept_responses: UnkeptResponses::default(),
             model: Model::default(),
             replica,
@@ -400,7 +403,9 @@ impl Oracle {
 
         match (self.asks.get(&request), outcome) {
             (_, Outcome::Refused(refusal))
-                if refusal.is_temporary() || *refusal == Refusal::Cancelled => {}
+                if refusal.is_temporary()
+                    || refusal.is_expired()
+                    || *refusal == Refusal::Cancelled => {}
             (Some(Ask::Publish(_)), Outcome::Refused(Refusal::BadModule(_))) => {}
             (Some(Ask::Publish(edition)), Outcome::Committed { .. }) => {
                 self.model.publish(*edition)
@@ -420,6 +425,7 @@ impl Oracle {
                 );
                 self.model
                     .check_no_timer_is_overtaken(self.replica.time())?;
+                self.expiries.ran(serial, self.replica.time())?;
                 let expected = self.model.play(player, step, self.replica.time());
                 let is_right = match (&expected, outcome) {
                     (Ending::Commits { value: expected }, Outcome::Committed { value, .. }) => {
@@ -489,6 +495,7 @@ fn outcome_kind(outcome: &Outcome) -> &'static str {
         Outcome::Refused(Refusal::MemoryFull(_)) => "requests refused: memory full",
         Outcome::Refused(Refusal::Cancelled) => "requests refused: cancelled",
         Outcome::Refused(Refusal::BadModule(_)) => "requests refused: not published",
+        Outcome::Refused(it) if it.is_expired() => "requests refused: expired",
         Outcome::Refused(_) => "requests refused: load",
     }
 }

@@ -12,6 +12,7 @@ mod growth;
 #[cfg(test)]
 mod known_issues;
 mod links;
+mod lost_time;
 mod one_voter;
 mod operator;
 mod outage;
@@ -34,6 +35,7 @@ pub(crate) use copies::Copies;
 pub use copies::SEEDS_WITH_COPIES;
 pub(crate) use growth::Growth;
 pub use growth::SEEDS_WITH_GROWTH;
+pub use lost_time::SEEDS_WITH_LOST_TIME;
 pub use one_voter::FIRST_ONE_VOTER_SEED;
 pub(crate) use operator::Operator;
 pub use read_errors::FIRST_READ_ERROR_SEED;
@@ -62,6 +64,10 @@ macro_rules! faults {
             ReadErrors,
             /// Likewise.
             Starve,
+            /// These three in the seeds with lost time.
+            SetClocks,
+            Freeze,
+            PauseInCall,
         }
 
         impl Fault {
@@ -72,6 +78,9 @@ macro_rules! faults {
                     $(Fault::$fault => concat!("fault: ", $name),)+
                     Fault::ReadErrors => "fault: read errors at one start",
                     Fault::Starve => "fault: machine starved",
+                    Fault::SetClocks => "fault: all clocks stepped",
+                    Fault::Freeze => "fault: all voters paused",
+                    Fault::PauseInCall => "fault: pause in the next call",
                 }
             }
         }
@@ -305,6 +314,9 @@ impl Simulation {
                 let rhythm = self.draw_rhythm();
                 self.starve(machine, rhythm, until)
             }
+            Fault::SetClocks => self.set_clocks(),
+            Fault::Freeze => self.freeze_voters(until),
+            Fault::PauseInCall => crate::scenario::pause_in_next_call(length),
             Fault::Isolate => self.isolate(machine, until),
             Fault::CutOneWay => self.cut_one_way(machine, other, until),
             Fault::CutLink => self.cut_both_ways(machine, other, until),

@@ -36,7 +36,7 @@ impl Simulation {
     /// The highest level of the program that a machine is about to start.
     pub fn choose_program(&mut self, machine: usize) -> u32 {
         let is_newer = match self.phase {
-            _ if self.upgrade.is_none() => false,
+            _ if self.upgrade.is_none() => self.scenario.has_lost_time,
             Phase::Founding => self.agenda.one_in(2),
             Phase::Storm => !self.agenda.one_in(5),
             _ => true,

@@ -1,4 +1,6 @@
-//! Lets the game miss its deadline, which a native module cannot do by itself.
+//! Lets the game miss its deadline, or stand still inside a call, which a native module cannot do by itself.
+
+use std::time::Duration;
 
 use worldkeep_logic::{
     CompileError, Compiler, Context, Description, Entry, Failure, LogLine, Logic, NativeCompiler,
@@ -9,13 +11,24 @@ use worldkeep_schema::{CallId, Schema};
 use worldkeep_state::Transaction;
 
 use crate::game::TOO_SLOW;
+use crate::scenario::take_pause;
 
 /// Turns a panic with the text [`TOO_SLOW`] into a missed deadline.
-pub(super) struct Deadlines<T>(pub T);
+pub(super) struct Deadlines<T> {
+    inner: T,
+    has_paused: bool,
+}
+
+impl<T> Deadlines<T> {
+    pub fn new(inner: T) -> Self {
+        let has_paused = false;
+        Deadlines { inner, has_paused }
+    }
+}
 
 impl Compiler for Deadlines<NativeCompiler> {
     fn compile(&self, module: &[u8]) -> Result<Box<dyn Logic>, CompileError> {
-        Ok(Box::new(Deadlines(self.0.compile(module)?)))
+        Ok(Box::new(Deadlines::new(self.inner.compile(module)?)))
     }
 }
 
@@ -28,7 +41,11 @@ impl Logic for Deadlines<Box<dyn Logic>> {
         transaction: &mut Transaction<'_>,
         reply: &mut Vec<u8>,
     ) -> Result<(), Failure> {
-        match (self.0).invoke(entry, context, arguments, transaction, reply) {
+        self.has_paused = matches!(entry, Entry::Call(_)) && take_pause();
+        match self
+            .inner
+            .invoke(entry, context, arguments, transaction, reply)
+        {
             Err(Failure::Failed(text)) if text.contains(TOO_SLOW) => {
                 Err(Failure::Failed(limits::PAST_DEADLINE.into()))
             }
@@ -36,39 +53,47 @@ impl Logic for Deadlines<Box<dyn Logic>> {
         }
     }
 
+    /// A pause is hardest to tell from work in a call that has declared a long deadline.
+    fn time_allowed(&self) -> Duration {
+        match self.has_paused {
+            true => Duration::from_secs(1),
+            false => limits::CALL.time,
+        }
+    }
+
     fn description(&self) -> &Description {
-        self.0.description()
+        self.inner.description()
     }
 
     fn bind(&mut self, schema: &Schema) {
-        self.0.bind(schema);
+        self.inner.bind(schema);
     }
 
     fn limit_migrations(&mut self, limits: worldkeep_logic::limits::Limits) {
-        self.0.limit_migrations(limits);
+        self.inner.limit_migrations(limits);
     }
 
     fn reset(&mut self) {
-        self.0.reset();
+        self.inner.reset();
     }
 
     fn convert(&mut self, conversion: u32, row: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
-        self.0.convert(conversion, row, out)
+        self.inner.convert(conversion, row, out)
     }
 
     fn set_apart(&mut self, apart: bool) {
-        self.0.set_apart(apart);
+        self.inner.set_apart(apart);
     }
 
     fn take_log(&mut self) -> Vec<LogLine> {
-        self.0.take_log()
+        self.inner.take_log()
     }
 
     fn is_job(&self, call: CallId) -> bool {
-        self.0.is_job(call)
+        self.inner.is_job(call)
     }
 
     fn first_scan(&self) -> Option<Subject> {
-        self.0.first_scan()
+        self.inner.first_scan()
     }
 }

@@ -215,7 +215,7 @@ impl Simulation {
                     .fold(NativeCompiler::new(), |all, edition| {
                         all.with(edition.module(self.devices.is_some()))
                     });
-                let compiler = Arc::new(deadlines::Deadlines(compiler));
+                let compiler = Arc::new(deadlines::Deadlines::new(compiler));
                 Parts::voter(id, &config, storage, compiler, &tokens)
                     .map(|(parts, voter)| (parts, Some(voter)))
             }

@@ -10,7 +10,7 @@ use worldkeep_schema::{Clock, Moment, Timestamp};
 use super::{Death, Machine, Process, Thread};
 use crate::agenda::millis;
 use crate::check::{Oracle, Verdict, broken, check};
-use crate::scenario::writers_time;
+use crate::scenario::{writers_pauses, writers_time};
 use crate::simulation::{Phase, Simulation};
 
 /// The wall clock at the start of a run: some time in 2027.
@@ -44,7 +44,7 @@ impl Simulation {
                 return Ok(());
             }
         }
-        let writers_time_before = writers_time();
+        let (writers_time_before, pauses_before) = (writers_time(), writers_pauses());
         let clock = Clock {
             now: Moment(now.0.wrapping_add(process.clock_lead_micros)),
             wall: Timestamp(EPOCH_MICROS + now.0 as i64 + machine.wall_skew_micros),
@@ -118,6 +118,9 @@ impl Simulation {
             let since = migrated_at.unwrap_or(Timestamp(EPOCH_MICROS + now.0 as i64));
             *migrated_at = has_migrated.then_some(since);
         }
+        if writers_pauses() > pauses_before {
+            self.end_turn_late(number, writers_pauses() - pauses_before);
+        }
         if (number, thread) == (0, Thread::Replica) {
             self.watch_growth();
         }
@@ -163,6 +166,12 @@ impl Simulation {
             .expect("it has posted mail");
         let tally = &mut self.agenda.tally;
         let true_time = Timestamp(EPOCH_MICROS + self.agenda.now.0 as i64);
+        if let Mail::Replica(ToReplica::Event(ReplicaEvent::Propose { .. })) = mail
+            && let Some(voter) = process.voter.as_ref()
+            && self.scenario.has_lost_time
+        {
+            (self.oracle.expiries).proposed(voter.writer.time(), self.agenda.now);
+        }
         match mail {
             Mail::Writer(ToWriter::Effect(Effect::Time(Some(bounds)))) => {
                 process.time_check.vouched_for(bounds.earliest, true_time)

@@ -124,10 +124,16 @@ impl Simulation {
             self.calls_made,
             self.phase == Phase::Storm && self.surge.is_none() && self.agenda.one_in(30),
         );
+        let (patience, now) = (self.draw_patience(), self.agenda.now);
+        patience.inspect(|&it| self.oracle.expiries.made(serial, now + it));
         let client = self.client(number);
         let ticket = client
             .call_labelled(&Play { serial, step }, serial)
             .expect("a running client takes calls");
+        if let Some(patience) = patience {
+            client.note_time(now);
+            client.expire_within(ticket, patience);
+        }
         if regrets {
             // The call before it may well be on its way already.
             client.cancel(worldkeep_client::Ticket(ticket.0 - 1));
