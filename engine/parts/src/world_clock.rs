@@ -15,6 +15,8 @@ const LAG_MAX: Duration = Duration::from_millis(300);
 /// One slow answer leaves the bounds wide for a while. Two clocks that disagree do so for good, and
 /// must not stop the world.
 const DOUBT_LASTS: Duration = Duration::from_secs(2);
+/// A smaller loss leaves calls within their promised lateness.
+const LOSS_MIN: Duration = Duration::from_millis(20);
 
 /// It must be read more often than [`STEP_MAX`], as the arrival of bounds sees to.
 #[derive(Default)]
@@ -26,6 +28,10 @@ pub(crate) struct WorldClock {
     /// The earliest and the latest time that two clocks allow, as of `read_at`.
     bounds: Option<(Timestamp, Timestamp)>,
     doubt: Doubt,
+    /// While there is doubt, the reading before the first step that was cut short.
+    before_doubt: Option<Clock>,
+    last_time: Timestamp,
+    has_lost_time: bool,
 }
 
 /// What is known of the time that a step lost when it was cut short.
@@ -44,9 +50,15 @@ impl WorldClock {
         let step = now.since(self.read_at);
         if step > STEP_MAX {
             self.doubt = Doubt::Unread;
+            let (now, wall) = (self.read_at, self.last_time);
+            self.before_doubt.get_or_insert(Clock { now, wall });
         }
-        let step = step.min(STEP_MAX);
         self.read_at = self.read_at.max(now);
+        self.last_time = self.advance(step.min(STEP_MAX));
+        self.last_time
+    }
+
+    fn advance(&mut self, step: Duration) -> Timestamp {
         self.elapsed += step;
         let steady = self.base + self.elapsed;
         let Some((earliest, latest)) = &mut self.bounds else {
@@ -72,6 +84,14 @@ impl WorldClock {
                 Doubt::Wide(_) | Doubt::None => Doubt::None,
             };
         }
+        if let Some(before) = self.before_doubt.take_if(|_| self.doubt == Doubt::None) {
+            self.has_lost_time |= before.at(now).wall.since(self.read(now)) > LOSS_MIN;
+        }
+    }
+
+    /// Whether the clocks have failed to make up for a step that was cut short, since this was last asked.
+    pub fn take_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost_time)
     }
 
     /// While it may, timers may be due that do not seem so.
@@ -195,6 +215,17 @@ mod tests {
         }
         vouch(&mut clock, 600, 1_600, 1_600);
         assert!(!clock.may_be_behind());
+    }
+
+    #[test]
+    fn a_pause_loses_time_only_if_the_clocks_do_not_show_it() {
+        for (shown, is_lost) in [(1_600, false), (1_599, true), (900, true)] {
+            let mut clock = WorldClock::default();
+            vouch(&mut clock, 0, 1_000, 1_000);
+            clock.read(at(600));
+            vouch(&mut clock, 600, shown, shown);
+            assert_eq!([clock.take_loss(), clock.take_loss()], [is_lost, false]);
+        }
     }
 
     #[test]

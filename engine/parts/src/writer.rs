@@ -141,6 +141,8 @@ impl WriterPart {
             } => {
                 self.writer.lead(clock, term);
                 self.writer.set_unbroken_after(unbroken_after);
+                // This voter cannot know how far the last primary's time had come.
+                self.writer.doubt_time();
             }
             Effect::Follow => self.writer.follow(),
             Effect::DiskFull(full) => self.writer.set_refusing(full),
@@ -177,6 +179,9 @@ impl Part for WriterPart {
         // The bounds that end this wait come as mail.
         if self.world_clock.may_be_behind() && self.writer.term().is_some() {
             return None;
+        }
+        if self.world_clock.take_loss() {
+            self.writer.doubt_time();
         }
         (self.writer).set_time_runs_slow(self.world_clock.is_ahead(clock.wall));
         let wake = self.writer.poll(clock);

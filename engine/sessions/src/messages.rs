@@ -111,6 +111,7 @@ pub struct DeltaBatch {
     /// And its time.
     pub(crate) time: Timestamp,
     pub(crate) slow_until: Timestamp,
+    pub(crate) clock_era: worldkeep_state::ClockEra,
     pub(crate) memory_limit: Option<MemoryLimit>,
     pub(crate) format_level: u32,
 }

@@ -58,6 +58,11 @@ impl Proposed {
 
 impl Ledger {
     #[cold]
+    pub(crate) fn begins_slowdown(&self) -> bool {
+        self.world.slow_until() + SLOWDOWN_NOTED_FOR < self.time
+    }
+
+    #[cold]
     pub(crate) fn note_slowdown(&mut self) {
         if self.world.slow_until() <= self.time {
             let until = self.time + SLOWDOWN_NOTED_FOR;

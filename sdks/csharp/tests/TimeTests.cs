@@ -47,6 +47,23 @@ namespace Worldkeep.Tests
             }
         }
 
+        public static void TheClockIsReadAgainAfterAnExpiryAndAfterAWelcomeThatIsBehindIt()
+        {
+            var (clock, now) = (new ServerClock(), 0L);
+            foreach (var (held, lost) in new[] { (0, 0), (900, 0), (900, 700) })
+            {
+                clock.Greeted(now);
+                now += held;
+                clock.Welcomed(now, 1000 * (9000 + now - lost), answersPings: true);
+                Check.Equal((lost > 0, true), (clock.IsVague, clock.Asks(now, hasCompany: false)));
+                clock.Answered(now, 1000 * (9000 + now - lost));
+                Check.Equal(false, clock.IsVague);
+            }
+            Check.Equal(false, clock.Asks(now + 1100, hasCompany: false));
+            clock.NoteExpiry();
+            Check.Equal(true, clock.Asks(now + 1100, hasCompany: false));
+        }
+
         public static void AnExpiryIsNeverLateAndEarlyOnlyIfEveryAnswerWasSlow()
         {
             var random = new Random(1);

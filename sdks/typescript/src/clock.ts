@@ -17,6 +17,8 @@ const PONGS_AWAITED_MAX = 3;
 const DRIFT = 5000;
 /** An exchange that misses the bounds by more shows that a clock has jumped. */
 const JUMP_MIN_MS = 20;
+/** The world may have lost time while a Hello was held, if its Welcome is this far below the bounds. */
+const UNCONFIRMED_MIN_MS = 50;
 /** A shorter sleep makes no call expire early by more than is allowed. */
 const SLEEP_MIN_MS = 50;
 /**
@@ -64,6 +66,10 @@ export class ServerClock {
   private askedAt: number | null = null;
   private sleptSinceAskingMs = 0;
   private due = 0;
+  /** Whether a call has expired since the last `Pong`. */
+  private hasSeenExpiry = false;
+  /** Whether the bounds are from an earlier connection, and only a `Pong` can tell if they still hold. */
+  private isUnconfirmed = false;
   private hasHadDeadline = false;
   /** The time of day when `performance.now()` was 0, as of the last look. */
   private startedOn = Date.now() - performance.now();
@@ -97,6 +103,12 @@ export class ServerClock {
     this.hasHadDeadline = true;
   }
 
+  /** A call was refused as expired, as all would be after the world's time has jumped. */
+  noteExpiry(): void {
+    this.due = Math.min(this.due, this.measuredAt + EARLY_PERIOD_MS);
+    this.hasSeenExpiry = true;
+  }
+
   private awaitMorePongs(): void {
     this.bounds &&= { ...this.bounds, pongs: Math.min(this.bounds.pongs, 1) };
   }
@@ -114,7 +126,8 @@ export class ServerClock {
 
   get isVague(): boolean {
     this.allowForSleep();
-    return this.canPing && this.isWide && (this.bounds?.pongs ?? 0) < PONGS_AWAITED_MAX;
+    const mayNarrow = this.isWide && (this.bounds?.pongs ?? 0) < PONGS_AWAITED_MAX;
+    return this.canPing && (this.isUnconfirmed || mayNarrow);
   }
 
   private get isWide(): boolean {
@@ -141,7 +154,8 @@ export class ServerClock {
   /** Whether to send a `Ping` now. Only the first few are worth a packet of their own. */
   asks(hasCompany: boolean): boolean {
     if (!this.canPing || this.askedAt !== null) return false;
-    const isDue = this.pongs === 0 || this.isVague || (hasCompany && this.due <= performance.now());
+    const isWorthIt = hasCompany || this.hasSeenExpiry;
+    const isDue = this.pongs === 0 || this.isVague || (isWorthIt && this.due <= performance.now());
     if (isDue) this.ask();
     return isDue;
   }
@@ -150,6 +164,7 @@ export class ServerClock {
     if (this.askedAt === null) return;
     this.roundTrip = performance.now() - this.askedAt;
     this.narrow(time, 1);
+    this.hasSeenExpiry = false;
     const isEarly = ++this.pongs < EARLY_PONGS || this.isWide;
     this.due = this.measuredAt + (isEarly ? EARLY_PERIOD_MS : PERIOD_MS);
   }
@@ -179,6 +194,7 @@ export class ServerClock {
     } else {
       this.bounds = { earliest, latest, readAt: micros, pongs };
     }
+    this.isUnconfirmed = pongs === 0 && this.bounds.earliest > earliest + UNCONFIRMED_MIN_MS;
     this.askedAt = null;
   }
 }

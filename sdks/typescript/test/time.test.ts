@@ -126,3 +126,26 @@ test("an expiry is never late, and early only if every answer was slow", async (
     node.stop();
   }
 });
+
+test("the clock is read again after an expiry, and after a Welcome that is behind it", (context) => {
+  let now = 0;
+  setClocks(context, () => now);
+  const clock = new ServerClock();
+  const logIn = (heldMs: number, lostMs: number) => {
+    clock.greeted();
+    now += heldMs;
+    const time = BigInt(1000 * (9000 + now - lostMs));
+    clock.welcomed({ time, features: Feature.Clock } as Parameters<ServerClock["welcomed"]>[0]);
+    const wasVague = clock.isVague;
+    assert(clock.asks(false));
+    clock.answered(time);
+    return [wasVague, clock.isVague];
+  };
+  assert.deepEqual(logIn(0, 0), [false, false]);
+  assert.deepEqual(logIn(900, 0), [false, false]);
+  assert.deepEqual(logIn(900, 700), [true, false]);
+  now += 1100;
+  assert(!clock.asks(false));
+  clock.noteExpiry();
+  assert(clock.asks(false));
+});

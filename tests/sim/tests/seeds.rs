@@ -6,8 +6,9 @@ use std::process::Command;
 use worldkeep_sim::{
     FIRST_CRAMPED_SEED, FIRST_ONE_DEVICE_SEED, FIRST_ONE_VOTER_SEED, FIRST_READ_ERROR_SEED,
     FIRST_SPARE_SEED, FIRST_STAND_IN_SEED, FIRST_STEEP_SURGE_SEED, FIRST_SURGE_SEED,
-    FIRST_SWAP_SEED, SEEDS_WITH_COPIES, SEEDS_WITH_GROWTH, SEEDS_WITH_STARVATION, SEEDS_WITH_TRUST,
-    SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Tally, Violation, run_seed, run_seeds,
+    FIRST_SWAP_SEED, SEEDS_WITH_COPIES, SEEDS_WITH_GROWTH, SEEDS_WITH_LOST_TIME,
+    SEEDS_WITH_STARVATION, SEEDS_WITH_TRUST, SEEDS_WITH_UPGRADE, SEEDS_WITH_ZONES, Tally,
+    Violation, run_seed, run_seeds,
 };
 
 /// If one of these stops happening, the seeds pass for the wrong reason.
@@ -71,6 +72,20 @@ fn the_fixed_seeds_with_a_spare_keep_every_promise() {
         "voters told to go on without one",
     ];
     assert_kept(FIRST_SPARE_SEED..FIRST_SPARE_SEED + 150, must_happen);
+}
+
+#[test]
+fn the_fixed_seeds_with_lost_time_keep_every_promise() {
+    let must_happen = [
+        "fault: all clocks stepped",
+        "fault: all voters paused",
+        "pauses inside a call",
+        "requests refused: expired",
+    ];
+    for kind in [0, FIRST_CRAMPED_SEED, FIRST_ONE_VOTER_SEED] {
+        let first = kind + SEEDS_WITH_LOST_TIME;
+        assert_kept(first..first + 80, must_happen);
+    }
 }
 
 #[test]

@@ -295,6 +295,9 @@ impl Client {
         if matches!(outcome, Outcome::Committed { offset, .. } if offset > self.cache.offset) {
             return Err(broken("a call's result came before its changes"));
         }
+        if matches!(&outcome, Outcome::Refused(refusal) if refusal.is_expired()) {
+            self.rest.clock.note_expiry();
+        }
         if let Some(call) = self.settle(sequence, outcome)? {
             self.report(&call, handler);
         }

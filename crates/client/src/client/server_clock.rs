@@ -18,6 +18,8 @@ const PONGS_AWAITED_MAX: usize = 3;
 const DRIFT: u32 = 5000;
 /// An exchange that misses the bounds by more shows that a clock has jumped.
 const JUMP_MIN: Duration = Duration::from_millis(20);
+/// The world may have lost time while a Hello was held, if its Welcome is this far below the bounds.
+const UNCONFIRMED_MIN: Duration = Duration::from_millis(50);
 /// The first exchanges may be slow, while the game is loading, so a few follow each other soon.
 /// More do for as long as the bounds are wide.
 const EARLY_PONGS: usize = 4;
@@ -36,6 +38,10 @@ pub(crate) struct ServerClock {
     asked_at: Option<Moment>,
     slept_since_asking: Duration,
     due: Moment,
+    /// Whether a call has expired since the last `Pong`.
+    has_seen_expiry: bool,
+    /// Whether the bounds are from an earlier connection, and only a `Pong` can tell if they still hold.
+    is_unconfirmed: bool,
     has_had_deadline: bool,
 }
 
@@ -87,7 +93,7 @@ impl ServerClock {
 
     pub fn is_vague(&self) -> bool {
         let is_vague = |it: Bounds| it.width() > VAGUE_WIDTH && it.pongs < PONGS_AWAITED_MAX;
-        self.can_ping && self.bounds.is_some_and(is_vague)
+        self.can_ping && (self.is_unconfirmed || self.bounds.is_some_and(is_vague))
     }
 
     /// A call is about to get a deadline. The `Pong`s before the first may only have seemed slow,
@@ -107,6 +113,14 @@ impl ServerClock {
         self.slept_since_asking += time;
         self.due = Moment(0);
         self.await_more_pongs();
+    }
+
+    /// A call was refused as expired, as all would be after the world's time has jumped.
+    pub fn note_expiry(&mut self) {
+        if let Some(bounds) = self.bounds {
+            (self.due, self.has_seen_expiry) =
+                (self.due.min(bounds.measured_at + EARLY_PERIOD), true);
+        }
     }
 
     fn await_more_pongs(&mut self) {
@@ -129,7 +143,8 @@ impl ServerClock {
 
     /// Whether to send a `Ping` now. Only the first few are worth a packet of their own.
     pub fn asks(&mut self, now: Moment, has_company: bool) -> bool {
-        let is_due = self.pongs == 0 || self.is_vague() || has_company && self.due <= now;
+        let is_worth_it = has_company || self.has_seen_expiry;
+        let is_due = self.pongs == 0 || self.is_vague() || is_worth_it && self.due <= now;
         let asks = is_due && self.can_ping && self.asked_at.is_none();
         if asks {
             (self.asked_at, self.slept_since_asking) = (Some(now), Duration::ZERO);
@@ -140,6 +155,7 @@ impl ServerClock {
     pub fn answered(&mut self, now: Moment, time: Timestamp) {
         if let Some(round_trip) = self.narrow(now, time, 1) {
             (self.pongs, self.round_trip) = (self.pongs + 1, Some(round_trip));
+            self.has_seen_expiry = false;
             let is_early =
                 self.pongs < EARLY_PONGS || self.bounds.is_some_and(|it| it.width() > VAGUE_WIDTH);
             self.due = now + if is_early { EARLY_PERIOD } else { PERIOD };
@@ -154,6 +170,8 @@ impl ServerClock {
         let agrees =
             |old: &Bounds| old.earliest <= latest + JUMP_MIN && earliest <= old.latest + JUMP_MIN;
         let old = self.bounds.map(|it| it.aged(now)).filter(agrees);
+        self.is_unconfirmed =
+            pongs == 0 && old.is_some_and(|it| it.earliest > earliest + UNCONFIRMED_MIN);
         self.bounds = Some(Bounds {
             earliest: old.map_or(earliest, |it| it.earliest.clamp(earliest, latest)),
             latest: old.map_or(latest, |it| it.latest.clamp(earliest, latest)),

@@ -4,7 +4,7 @@ use crate::frames::{Frame, welcome};
 use crate::harness::{Harness, Pay, config, schema};
 use std::time::Duration;
 use worldkeep_client::protocol::{Action, ClientMessage, Features, ServerMessage};
-use worldkeep_client::schema::{Moment, Timestamp, Type};
+use worldkeep_client::schema::{Moment, Outcome, Refusal, Timestamp, Type};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -126,4 +126,64 @@ fn a_call_names_the_reading_that_gave_its_lower_bound_even_after_a_restart() {
             assert!((named..named + MS).contains(&expected), "{wait}");
         }
     }
+}
+
+/// Has the client log in, and returns once it has sent its first `Ping`. The world has `lost` so much.
+fn log_in_with_clock(harness: &mut Harness, wait: Duration, lost: Duration) {
+    let from = harness.greet().resume.and_then(|it| it.offset);
+    harness.now = harness.now + wait;
+    let mut greeting = welcome(1, 1, 0);
+    if let ServerMessage::Welcome(welcome) = &mut greeting {
+        (welcome.features, welcome.time) = (Features::CLOCK, world_time(harness.now) - lost);
+    }
+    let greeting = Frame::from(from.unwrap_or_default().0)
+        .message(greeting)
+        .message(schema(7, Type::U32));
+    harness.receive(greeting.block(10, true, &[], Frame::default()));
+    assert_eq!(harness.sent(), [ClientMessage::Ping]);
+}
+
+fn pong(harness: &mut Harness, time: Timestamp) {
+    harness.receive(Frame::from(10).message(ServerMessage::Pong(time)));
+}
+
+/// Makes a call, and returns how late its expiry is against `time`, if it is sent at once.
+fn lateness_ms(harness: &mut Harness, time: Timestamp) -> Option<i64> {
+    harness.client.note_time(harness.now);
+    (harness.client.call_within(&Pay { amount: 1 }, 500 * MS)).unwrap();
+    harness.sent().into_iter().find_map(|sent| match sent {
+        ClientMessage::Request(request)
+            if let Action::ExpiringCall { expires, .. } = request.action =>
+        {
+            Some((expires.0 - time.0) / 1000 - 500)
+        }
+        _ => None,
+    })
+}
+
+#[test]
+fn a_call_waits_for_a_pong_if_the_world_may_have_lost_time_while_the_hello_was_held() {
+    for (lost, lateness) in [(0, Some(0)), (700, None)] {
+        let mut harness = Harness::new(config());
+        log_in_with_clock(&mut harness, Duration::ZERO, Duration::ZERO);
+        harness.cut();
+        log_in_with_clock(&mut harness, 900 * MS, lost * MS);
+        let time = world_time(harness.now) - lost * MS;
+        assert_eq!(lateness_ms(&mut harness, time), lateness);
+    }
+}
+
+#[test]
+fn a_client_reads_the_clock_again_once_a_call_has_expired() {
+    let mut harness = Harness::new(config());
+    log_in_with_clock(&mut harness, Duration::ZERO, Duration::ZERO);
+    let time = world_time(harness.now);
+    pong(&mut harness, time);
+    assert_eq!(lateness_ms(&mut harness, time), Some(0));
+    harness.now = harness.now + 1100 * MS;
+    harness.receive(Frame::from(10).outcome(1, Outcome::Refused(Refusal::expired())));
+    assert!(harness.sent().contains(&ClientMessage::Ping));
+    let time = world_time(harness.now) + 3000 * MS;
+    pong(&mut harness, time);
+    assert_eq!(lateness_ms(&mut harness, time), Some(0));
 }

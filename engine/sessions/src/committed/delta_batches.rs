@@ -5,7 +5,7 @@ use crate::messages::DeltaBatch;
 use std::collections::VecDeque;
 use worldkeep_budget::{Reservation, Share};
 use worldkeep_schema::Offset;
-use worldkeep_state::World;
+use worldkeep_state::{ClockEra, World};
 
 /// A finished delta batch's buffers are used again unless they are larger than this.
 const REUSED_BYTES_MAX: usize = 1 << 20;
@@ -20,6 +20,7 @@ pub(super) struct DeltaBatches {
     spares: Vec<DeltaBatch>,
     spare_bytes: usize,
     last_offset: Offset,
+    last_era: ClockEra,
     closed: u64,
 }
 
@@ -32,6 +33,7 @@ impl DeltaBatches {
             spares: Vec::new(),
             spare_bytes: 0,
             last_offset: Offset(0),
+            last_era: ClockEra::default(),
             closed: 0,
         }
     }
@@ -68,11 +70,13 @@ impl DeltaBatches {
     pub fn close(&mut self, world: Option<&World>, has_clients: bool) -> Option<UnfinishedBatch> {
         let offset = world.map_or(Offset(0), World::offset);
         let is_empty = self.open.entries.is_empty() && !self.open.deltas.is_unfinished();
-        if is_empty && (offset == self.last_offset || !has_clients) {
+        let era = world.map_or(self.last_era, World::clock_era);
+        if is_empty && era == self.last_era && (offset == self.last_offset || !has_clients) {
             self.open.clear();
             return None;
         }
-        self.last_offset = offset;
+        (self.last_offset, self.last_era) = (offset, era);
+        self.open.clock_era = era;
         self.open.offset = offset;
         self.open.time = world.map(World::time).unwrap_or_default();
         self.open.slow_until = world.map(World::slow_until).unwrap_or_default();

@@ -12,7 +12,7 @@ use crate::event_tables::EventTables;
 use crate::messages::{BatchEntry, DeltaBatch, DownloadRoom, RequestOutcome, ToConnection};
 use bytes::Bytes;
 use worldkeep_protocol::{ServerMessage, Welcome, ops};
-use worldkeep_schema::{CallId, Clock, Moment, Offset, Outcome, Refusal};
+use worldkeep_schema::{CallId, Moment, Offset, Outcome, Refusal};
 use worldkeep_store::CacheLine;
 use worldkeep_views::DeltaSteps;
 
@@ -44,9 +44,7 @@ impl ConnectionGroup {
     ) -> usize {
         if from == 0 {
             self.prefetch_frames(delta_batch);
-            let wall = delta_batch.time;
-            self.world_time.note_logged(Clock { now, wall });
-            self.world_time.slow_until = delta_batch.slow_until;
+            self.follow_world_time(now, delta_batch);
         }
         let mut transaction = TransactionHead::default();
         for (number, entry) in (from..).zip(&delta_batch.entries[from..]) {

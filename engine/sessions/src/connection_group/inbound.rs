@@ -185,14 +185,11 @@ impl ConnectionGroup {
                 if let Some(grant) = &connection.grant {
                     request.action = grant.screen(request.action, &live.event_tables.schema);
                 }
-                if let Action::ExpiringCall { expires, .. } = &mut request.action
-                    && self.world_time.has_run_slow()
-                {
-                    let (time, told) = (&self.world_time, &live.told_times);
-                    *expires = match request.counted_ms {
-                        0 => time.correct(self.clock, told.known(connection.written_at), *expires),
-                        counted_ms => time.correct_counted(self.clock, told, counted_ms, *expires),
-                    };
+                if let Action::ExpiringCall { expires, .. } = &mut request.action {
+                    let told = (&*live.told_times, connection.written_at);
+                    let deadline =
+                        (self.world_time).convert(self.clock, told, request.counted_ms, expires);
+                    live.requests.expect_deadline(request.sequence, deadline);
                 }
                 if self.format_level < Input::FINGERPRINTS_LEVEL {
                     request.fingerprint = 0;

@@ -14,8 +14,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use worldkeep_protocol::{Action, CloseReason, Discard, Features, Request, Welcome};
 use worldkeep_schema::limits::{LARGE_REQUEST_BYTES_MIN, REQUESTS_IN_FLIGHT_MAX};
-use worldkeep_schema::{Burst, CacheLine, Codec, Moment, StreamId};
-use worldkeep_state::Input;
+use worldkeep_schema::{Burst, CacheLine, Codec, Moment, Reader, StreamId, Timestamp};
+use worldkeep_state::{CallInput, Input};
 
 /// A connection passes on no more once this much is on its way, since other players wait behind it.
 const SENT_BYTES_MAX: usize = 512 << 10;
@@ -47,6 +47,8 @@ pub(super) struct Requests {
     /// The encoded inputs of the requests after `settled`, back to back, and their sizes.
     pending: VecDeque<u8>,
     sizes: VecDeque<u32>,
+    /// For those of them that expire, by sequence number: when they do on this node's steady clock.
+    deadlines: VecDeque<(u64, Moment)>,
     /// How many of them have been passed on, and their bytes. The rest wait for the window.
     sent: usize,
     sent_bytes: usize,
@@ -99,6 +101,7 @@ impl Requests {
             discards: Discards::new(welcome),
             pending: VecDeque::new(),
             sizes: VecDeque::new(),
+            deadlines: VecDeque::new(),
             sent: 0,
             sent_bytes: 0,
             after_changes: VecDeque::new(),
@@ -357,6 +360,7 @@ impl Requests {
             .pop_front()
             .expect("only this connection has the stream's epoch");
         self.pending.drain(..size as usize);
+        self.deadlines.pop_front_if(|it| it.0 == sequence);
         (self.settled, self.waits_max) = (sequence, FIRST_WAITS_MAX);
         self.waiting_since = now;
         (self.sent, self.sent_bytes) = (self.sent - 1, self.sent_bytes - size as usize);
@@ -459,6 +463,7 @@ impl Requests {
 
     /// Sends what was held back or has waited too long, and gives back memory that is not in use.
     pub fn retry(&mut self, now: Moment, after: Duration, uplink: &mut GroupUplink) {
+        self.expire_late_calls(now, uplink);
         self.note_closed_time(now);
         (self.limit).advance(now, uplink.refused_at, self.sent < self.sizes.len());
         // On a full link, a request is far more likely to be waiting than lost, and repeats that
@@ -482,15 +487,73 @@ impl Requests {
         if self.is_idle() {
             self.pending.shrink_to(256);
             self.after_changes.shrink_to(4);
+            self.deadlines.shrink_to(4);
         }
     }
 
     pub fn resend(&mut self, now: Moment, uplink: &mut GroupUplink) {
+        self.expire_late_calls(now, uplink);
         self.waiting_since = now;
         (self.throttled, self.is_probing) = (false, false);
         self.pass_on_discard(uplink);
         self.repeat(self.sent, uplink);
         self.send_held(uplink);
+    }
+
+    /// Comes just before that request is [accepted](Requests::accept).
+    #[inline]
+    pub fn expect_deadline(&mut self, sequence: u64, deadline: Moment) {
+        if sequence == self.next_sequence() {
+            self.deadlines.push_back((sequence, deadline));
+        }
+    }
+
+    /// Sends the calls that expire again, each with what `expiry` makes of its deadline and its last expiry.
+    pub fn renew_expiries(
+        &mut self,
+        now: Moment,
+        expiry: impl Fn(Moment, Timestamp) -> Timestamp,
+        uplink: &mut GroupUplink,
+    ) {
+        if !self.deadlines.is_empty() {
+            self.change_expiries(expiry, uplink);
+            self.resend(now, uplink);
+        }
+    }
+
+    /// Makes the writer refuse the calls whose deadlines have passed, whatever its own time is.
+    fn expire_late_calls(&mut self, now: Moment, uplink: &mut GroupUplink) {
+        if self.deadlines.iter().any(|it| it.1 < now) {
+            let expiry = |deadline, old| if deadline < now { Timestamp(0) } else { old };
+            self.change_expiries(expiry, uplink);
+            self.deadlines.retain(|it| now <= it.1);
+        }
+    }
+
+    fn change_expiries(
+        &mut self,
+        expiry: impl Fn(Moment, Timestamp) -> Timestamp,
+        uplink: &mut GroupUplink,
+    ) {
+        let (mut rest, mut changed) = (&*self.pending.make_contiguous(), Vec::new());
+        let mut deadlines = self.deadlines.iter().peekable();
+        for (sequence, size) in (self.settled + 1..).zip(&mut self.sizes) {
+            let request = rest.split_off(..*size as usize).expect("it has its bytes");
+            let start = changed.len();
+            // It may have become a refusal.
+            if let Some(&(_, deadline)) = deadlines.next_if(|it| it.0 == sequence)
+                && let Ok(Some(mut call)) = CallInput::read(&mut Reader::new(request))
+            {
+                call.expires = call.expires.map(|old| expiry(deadline, old));
+                call.encode(&mut changed);
+            } else {
+                changed.extend(request);
+            }
+            *size = (changed.len() - start) as u32;
+        }
+        self.pending = changed.into();
+        self.sent_bytes = self.sizes.range(..self.sent).map(|&it| it as usize).sum();
+        self.recount(uplink);
     }
 
     pub fn abandon(&mut self, uplink: &mut GroupUplink) {
@@ -499,5 +562,6 @@ impl Requests {
         self.free_places(self.sent.saturating_sub(1));
         self.pending.clear();
         self.sizes.clear();
+        self.deadlines.clear();
     }
 }

@@ -5,11 +5,16 @@
 //! A client counts on from a time that it was told, at its own steady pace. After two clocks were set
 //! back the world runs slower than that, so the node takes the difference off each expiry. A call
 //! says which time that was. For clients of 0.3.0 and earlier, the node assumes the last.
+//!
+//! The world may also lose a step at once, when [an era](ClockEra) begins. So the node keeps each call's deadline
+//! on its own steady clock too, and works the expiry out again from that.
 
-use super::ConnectionGroup;
+use super::{ConnectionGroup, Phase};
+use crate::messages::DeltaBatch;
 use std::collections::VecDeque;
 use std::time::Duration;
 use worldkeep_schema::{Clock, Moment, Timestamp};
+use worldkeep_state::ClockEra;
 
 /// The agreed time takes shorter steps back while this machine's steady clock is fast.
 const SET_BACK_MIN: Duration = Duration::from_millis(250);
@@ -17,6 +22,10 @@ const SET_BACK_MIN: Duration = Duration::from_millis(250);
 const UNNOTICED_LOSS_MAX: Duration = Duration::from_millis(70);
 /// A slowdown that is forgotten counts as part of the next one, which makes no call late.
 const PAST_SLOWDOWNS_MAX: usize = 8;
+/// The same for lost steps.
+const STEPS_MAX: usize = 8;
+/// Other nodes go on telling the time in an outage. One that did not see it allows for this much.
+const UNSEEN_OUTAGE_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct WorldTime {
@@ -31,7 +40,20 @@ pub(super) struct WorldTime {
     /// The node may have missed a slowdown before this.
     first_welcome: Option<Timestamp>,
     /// The world's own note of its last slowdown.
-    pub slow_until: Timestamp,
+    slow_until: Timestamp,
+    era: ClockEra,
+    /// The latest time that the node has read in this era, whatever it has learnt since.
+    highest: Clock,
+    /// The steps that the world has lost, oldest first.
+    steps: VecDeque<Step>,
+    /// When the last era began that the node did not serve before.
+    unseen_step: Option<Timestamp>,
+}
+
+struct Step {
+    /// The latest time that this node would have told before it.
+    told_until: Timestamp,
+    lost: Duration,
 }
 
 /// At `since` the world was `lead` ahead of the voters' clocks, which it loses from then on.
@@ -68,34 +90,95 @@ fn most_lost(from: Timestamp, to: Timestamp) -> Duration {
     to.since(from) / (Clock::WORLD_SLEW - 1)
 }
 
+/// The least that the world's time can be in the same era.
+fn slowed(from: Clock, now: Moment) -> Timestamp {
+    let passed = now.since(from.now);
+    from.wall + (passed - passed / Clock::WORLD_SLEW)
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Reading {
     pub clock: Clock,
     lost: Duration,
+    era: ClockEra,
 }
 
-/// The last two readings that one client was sent.
-pub(super) struct ToldTimes([Reading; 2]);
+/// The readings that one client was sent.
+pub(super) struct ToldTimes {
+    last_two: [Reading; 2],
+    /// The first in the era of the last.
+    first: Timestamp,
+}
 
 impl ToldTimes {
     pub fn new(first: Reading) -> Self {
-        ToldTimes([first; 2])
+        ToldTimes {
+            last_two: [first; 2],
+            first: first.clock.wall,
+        }
     }
 
     pub fn push(&mut self, reading: Reading) {
-        self.0 = [self.0[1], reading];
+        if reading.era != self.last_two[1].era {
+            self.first = reading.clock.wall;
+        }
+        self.last_two = [self.last_two[1], reading];
+    }
+
+    fn named(&self, read_at: Timestamp) -> Option<Reading> {
+        let named = read_at..read_at + Duration::from_millis(1);
+        (self.last_two.into_iter()).find(|it| named.contains(&it.clock.wall))
+    }
+
+    /// Whether this may be one of those that were sent in that era.
+    fn may_include(&self, read_at: Timestamp, era: ClockEra) -> bool {
+        let last = self.last_two[1];
+        let first = self.first - Duration::from_millis(1);
+        last.era == era && (first..=last.clock.wall).contains(&read_at)
     }
 
     /// The last one that can have reached the client.
-    pub fn known(&self, written_at: Moment) -> Reading {
-        self.0[usize::from(self.0[1].clock.now <= written_at)]
+    fn known(&self, written_at: Moment) -> Reading {
+        self.last_two[usize::from(self.last_two[1].clock.now <= written_at)]
     }
 }
 
 impl WorldTime {
+    #[cold]
+    fn begin_era(&mut self, own: Clock, logged: Timestamp, era: ClockEra) {
+        self.note_highest(own.now);
+        let told_until = self.highest.wall;
+        self.note_logged(Clock {
+            wall: logged,
+            ..own
+        });
+        (self.era, self.highest) = (era, self.read(own).clock);
+        let lost = told_until.since(self.highest.wall);
+        if self.first_welcome.is_none() {
+            self.unseen_step = Some(era.start());
+        } else if !lost.is_zero() {
+            self.steps.push_back(Step { told_until, lost });
+        }
+        if self.steps.len() > STEPS_MAX
+            && let Some(oldest) = self.steps.pop_front()
+        {
+            self.steps[0].lost += oldest.lost;
+            self.steps[0].told_until = self.steps[0].told_until.max(oldest.told_until);
+        }
+    }
+
+    /// Comes before all that may take the node's reading back.
     #[inline]
-    pub fn note_logged(&mut self, logged: Clock) {
+    fn note_highest(&mut self, now: Moment) {
+        let agreed = self.agreed.map(|it| it.at(now).wall).unwrap_or_default();
+        let wall = slowed(self.highest, now).max(self.slowed(now)).max(agreed);
+        self.highest = Clock { now, wall };
+    }
+
+    #[inline]
+    fn note_logged(&mut self, logged: Clock) {
         if logged.wall != self.logged {
+            self.note_highest(logged.now);
             (self.logged, self.reached) = (logged.wall, logged);
             self.measure_lead(logged.now);
         }
@@ -124,38 +207,92 @@ impl WorldTime {
 
     /// After two clocks were set back, the world stays ahead of them for a while, and runs slow.
     fn slowed(&self, now: Moment) -> Timestamp {
-        let passed = now.since(self.reached.now);
-        self.reached.wall + (passed - passed / Clock::WORLD_SLEW)
+        slowed(self.reached, now)
+    }
+
+    /// By the world's own word, which may come before the node has read the voters' clocks again.
+    fn runs_slow(&self, now: Moment) -> bool {
+        self.slowed(now) < self.slow_until
     }
 
     /// This machine's clock counts only if no voter's has been read.
     pub fn read(&self, own: Clock) -> Reading {
         let now = own.now;
-        let wall = (self.agreed).map_or(own.wall, |it| self.slowed(now).max(it.at(now).wall));
+        let wall = match self.agreed {
+            Some(_) if self.runs_slow(now) => self.slowed(now),
+            Some(agreed) => self.slowed(now).max(agreed.at(now).wall),
+            None => own.wall,
+        };
         Reading {
             clock: Clock { now, wall },
             lost: self.slowdown.lost(now),
+            era: self.era,
         }
     }
 
+    /// Gives a call the expiry that the writer is to go by, and returns its deadline. Its client was last
+    /// written to at the given moment.
     #[inline]
-    pub fn has_run_slow(&self) -> bool {
-        self.slowdown.since.now != Moment::default() || self.slow_until != Timestamp::default()
-    }
-
-    /// As [`WorldTime::correct`], by the time that the call names. Any node may have told it.
-    pub fn correct_counted(
+    pub fn convert(
         &self,
         own: Clock,
-        told: &ToldTimes,
+        (told, written_at): (&ToldTimes, Moment),
         counted_ms: u64,
-        expires: Timestamp,
-    ) -> Timestamp {
-        let read_at = expires - Duration::from_millis(counted_ms);
-        let named = read_at..read_at + Duration::from_millis(1);
-        if let Some(&told) = told.0.iter().find(|it| named.contains(&it.clock.wall)) {
-            return self.correct(own, told, expires);
-        }
+        expires: &mut Timestamp,
+    ) -> Moment {
+        let (read_at, now) = (
+            *expires - Duration::from_millis(counted_ms),
+            self.read(own).clock,
+        );
+        let reading = match counted_ms {
+            0 => Some(told.known(written_at)),
+            _ => told.named(read_at),
+        };
+        let has_gone_back = slowed(self.highest, own.now) > now.wall + SET_BACK_MIN;
+        let corrected = match reading {
+            Some(reading) if reading.era == self.era && !has_gone_back => {
+                self.correct(own, reading, *expires)
+            }
+            Some(reading) => {
+                let lost = reading.clock.at(now.now).wall.since(now.wall);
+                self.slow_down(own, *expires - lost, now.wall)
+            }
+            None if told.may_include(read_at, self.era) => {
+                self.correct_counted(own, read_at, *expires)
+            }
+            None => match self.steps_since(read_at, now.wall) {
+                Some(lost) => self.correct_counted(own, read_at - lost, *expires - lost),
+                None => Timestamp::default(),
+            },
+        };
+        // The writer may not yet have followed the clocks forward.
+        *expires = match corrected + UNNOTICED_LOSS_MAX < now.wall {
+            true => Timestamp::default(),
+            false => self.era.name_in(corrected),
+        };
+        now.now + corrected.since(now.wall)
+    }
+
+    /// What the world has lost in steps since some node told this time, if this one can know.
+    fn steps_since(&self, read_at: Timestamp, now: Timestamp) -> Option<Duration> {
+        let was_ahead = |at: Timestamp| {
+            read_at.min(at) <= self.slow_until || self.slowdown.since.now != Moment::default()
+        };
+        let is_unseen = |at: Timestamp| read_at < at + UNSEEN_OUTAGE_MAX && was_ahead(at);
+        let later = self.steps.iter().filter(|it| read_at <= it.told_until);
+        let lost = later.map(|it| it.lost).sum::<Duration>();
+        let is_ahead = read_at - lost > now + SET_BACK_MIN;
+        (!is_ahead && !self.unseen_step.is_some_and(is_unseen)).then_some(lost)
+    }
+
+    /// Takes off what the world may lose from `now` until then.
+    fn slow_down(&self, own: Clock, expires: Timestamp, now: Timestamp) -> Timestamp {
+        let left = expires.since(now);
+        expires - left / Clock::WORLD_SLEW * u32::from(self.runs_slow(own.now))
+    }
+
+    /// As [`WorldTime::correct`], by a time that any node may have told.
+    fn correct_counted(&self, own: Clock, read_at: Timestamp, expires: Timestamp) -> Timestamp {
         // This node's steady clock was not read then, so each doubt goes towards an earlier expiry.
         let mut clock = self.read(own).clock;
         clock.wall = clock.wall + most_lost(read_at, clock.wall);
@@ -165,7 +302,8 @@ impl WorldTime {
             .fold(Duration::ZERO, Duration::max);
         let unseen_until = self.first_welcome.unwrap_or(read_at).min(self.slow_until);
         let missed = most_lost(read_at, unseen_until);
-        self.correct(own, Reading { clock, lost }, expires - missed)
+        let era = self.era;
+        self.correct(own, Reading { clock, lost, era }, expires - missed)
     }
 
     pub fn note_welcome(&mut self, told: Reading) {
@@ -173,11 +311,11 @@ impl WorldTime {
     }
 
     /// The world's time when a client that counts on from `told` reaches `expires`.
-    pub fn correct(&self, own: Clock, told: Reading, expires: Timestamp) -> Timestamp {
+    fn correct(&self, own: Clock, told: Reading, expires: Timestamp) -> Timestamp {
         if self.slowdown.lost_before + self.slowdown.lead == told.lost {
             return expires;
         }
-        let Reading { clock, lost } = self.read(own);
+        let Reading { clock, lost, .. } = self.read(own);
         // This machine's steady clock may be fast, so it counts only as far as the lead bears it out.
         let behind = told.clock.at(clock.now).wall.since(clock.wall);
         let expires = expires - behind.min(lost.saturating_sub(told.lost) + UNNOTICED_LOSS_MAX);
@@ -187,9 +325,31 @@ impl WorldTime {
 }
 
 impl ConnectionGroup {
+    #[inline]
+    pub(super) fn follow_world_time(&mut self, now: Moment, batch: &DeltaBatch) {
+        let (time, wall, era) = (&mut self.world_time, batch.time, batch.clock_era);
+        time.slow_until = batch.slow_until;
+        if era == time.era {
+            return time.note_logged(Clock { now, wall });
+        }
+        let own = self.clock.at(now);
+        time.begin_era(own, wall, era);
+        let world_now = time.read(own).clock.wall;
+        let expiry = |deadline: Moment, old: Timestamp| {
+            let expires = time.slow_down(own, world_now + deadline.since(now), world_now);
+            era.name_in(expires.min(old))
+        };
+        for connection in &mut self.connections {
+            if let Phase::Live(live) = &mut connection.phase {
+                (live.requests).renew_expiries(now, expiry, &mut self.uplink);
+            }
+        }
+    }
+
     /// The time on which the voters' clocks agree. If only two can be read, it may be up to `spread` later.
     pub fn set_agreed_time(&mut self, time: Clock, spread: Duration) {
         let world_time = &mut self.world_time;
+        world_time.note_highest(time.now);
         // The log of a quiet world does not show how far its time had come.
         if let Some(before) = world_time.agreed.map(|it| it.at(time.now))
             && before.wall.since(time.wall + spread) > SET_BACK_MIN

@@ -8,7 +8,7 @@ use crate::payer::Payer;
 use crate::shares::WorkKind;
 use worldkeep_protocol::Action;
 use worldkeep_schema::limits::KEPT_OUTCOME_BYTES_MAX;
-use worldkeep_schema::{Principal, Refusal, RequestId, StreamId};
+use worldkeep_schema::{Principal, Refusal, RequestId, StreamId, Timestamp};
 
 impl Writer {
     #[inline]
@@ -17,6 +17,9 @@ impl Writer {
         let Some(sender) = self.executor.sender_in_turn(ticket) else {
             return self.keep_if_early(ticket, encoded, turn);
         };
+        if self.is_of_other_era(call.expires) {
+            return;
+        }
         let payer = payer_of(sender.principal, call.stream());
         if !self.may_run(payer, turn) {
             return self.set_aside(payer, encoded, turn);
@@ -38,6 +41,13 @@ impl Writer {
             false => self.executor.run_call(call, sender, prefetch, false),
         }
         self.charge_for_call(payer, call);
+    }
+
+    /// Such an expiry may be too late. Its node sends the call again when it hears of this era.
+    #[inline]
+    fn is_of_other_era(&self, expires: Timestamp) -> bool {
+        (self.executor.ledger.time..Timestamp(i64::MAX)).contains(&expires)
+            && !self.lead.clock_era.is_named_in(expires)
     }
 
     /// A request for whose refusal the log has no room is left unread, and its node sends it again.

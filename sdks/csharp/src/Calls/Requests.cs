@@ -108,7 +108,9 @@ namespace Worldkeep
             bool isNew = Stream.Advance(sequence, Pending.FirstUnsent is { HasNumber: true } unsent ? unsent.Id.Sequence : null);
             var request = Pending.Oldest?.Id.Sequence == sequence ? Pending.Oldest : null;
             Kept.Add(sequence, outcome, request, isNew);
-            return request == null ? null : FinishOldest(outcome);
+            var finished = request == null ? null : FinishOldest(outcome);
+            if (finished?.IsExpired == true) clock.NoteExpiry();
+            return finished;
         }
 
         /// <summary>

@@ -29,6 +29,8 @@ namespace Worldkeep
         private const double Drift = 5000;
         /// <summary>An exchange that misses the bounds by more shows that a clock has jumped.</summary>
         private const double JumpMin = 20;
+        /// <summary>The world may have lost time while a Hello was held, if its Welcome is this far below the bounds.</summary>
+        private const double UnconfirmedMin = 50;
         /// <summary>A shorter sleep makes no call expire early by more than is allowed.</summary>
         private const double SleepMin = 50;
         /// <summary>
@@ -58,10 +60,14 @@ namespace Worldkeep
         /// <summary>The time of day when <see cref="Clock.Now"/> was 0, as of the last look.</summary>
         private double? startedOn;
         private bool hasHadDeadline;
+        /// <summary>Whether a call has expired since the last `Pong`.</summary>
+        private bool hasSeenExpiry;
+        /// <summary>Whether the bounds are from an earlier connection, and only a `Pong` can tell if they still hold.</summary>
+        private bool isUnconfirmed;
 
         public TimeSpan? RoundTrip { get; private set; }
 
-        public bool IsVague => canPing && IsWide && bounds?.Pongs < PongsAwaitedMax;
+        public bool IsVague => canPing && (isUnconfirmed || IsWide && bounds?.Pongs < PongsAwaitedMax);
 
         private bool IsWide => bounds?.Latest - bounds?.Earliest > VagueWidth;
 
@@ -97,6 +103,9 @@ namespace Worldkeep
             (sleptSinceAsking, due) = (sleptSinceAsking + slept, 0);
         }
 
+        /// <summary>A call was refused as expired, as all would be after the world's time has jumped.</summary>
+        public void NoteExpiry() => (due, hasSeenExpiry) = (Math.Min(due, measuredAt + EarlyPeriod), true);
+
         /// <summary>Widens the bounds, and awaits more `Pong`s if they are wide then.</summary>
         private void Doubt(double added)
         {
@@ -114,7 +123,7 @@ namespace Worldkeep
         /// <summary>Whether to send a `Ping` now. Only the first few are worth a packet of their own.</summary>
         public bool Asks(double now, bool hasCompany)
         {
-            bool asks = canPing && askedAt == null && (pongs == 0 || IsVague || hasCompany && due <= now);
+            bool asks = canPing && askedAt == null && (pongs == 0 || IsVague || (hasCompany || hasSeenExpiry) && due <= now);
             if (asks) (askedAt, sleptSinceAsking) = (now, 0);
             return asks;
         }
@@ -124,6 +133,7 @@ namespace Worldkeep
             if (askedAt is not double asked) return;
             RoundTrip = TimeSpan.FromTicks((long)((now - asked) * TimeSpan.TicksPerMillisecond));
             Narrow(now, micros, 1);
+            hasSeenExpiry = false;
             due = now + (++pongs < EarlyPongs || IsWide ? EarlyPeriod : Period);
         }
 
@@ -146,6 +156,7 @@ namespace Worldkeep
             bounds = fitsOld
                 ? (Clamp(oldEarliest.Value), Clamp(oldLatest.Value), bounds.Value.Pongs + newPongs)
                 : (earliest, latest, newPongs);
+            isUnconfirmed = newPongs == 0 && bounds?.Earliest > earliest + UnconfirmedMin;
             (measuredAt, askedAt) = (now, null);
         }
     }

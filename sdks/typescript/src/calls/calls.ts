@@ -2,7 +2,7 @@
 
 import type { ServerClock } from "../clock.js";
 import type { CallDef } from "../definitions.js";
-import { CallError, type ConnectionError, type Outcome } from "../errors.js";
+import { CallError, type ConnectionError, isExpired, type Outcome } from "../errors.js";
 import type { Pacer } from "../pacer.js";
 import * as wire from "../protocol.js";
 import type { Questions, Subscriptions } from "../subscriptions.js";
@@ -158,7 +158,9 @@ export class Calls {
     const isNew = this.stream.advance(sequence, firstUnsent?.sequence ?? null);
     const call = oldest?.sequence === sequence ? oldest : undefined;
     this.kept.add(sequence, outcome, call, isNew);
-    return call ? this.finishOldest(call.read(outcome, this.catalog)) : null;
+    const finished = call ? this.finishOldest(call.read(outcome, this.catalog)) : null;
+    if (finished && isExpired(finished.outcome)) this.clock.noteExpiry();
+    return finished;
   }
 
   /**

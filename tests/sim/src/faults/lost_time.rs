@@ -18,8 +18,8 @@ impl Simulation {
         use Fault::*;
         self.scenario.has_lost_time = true;
         let faults = &mut self.scenario.faults;
-        // A node whose steady clock jumps cannot time a call, and its clients must move to learn that.
-        faults.retain(|it| *it != MonotonicJump);
+        // Expiries are promised only while steady clocks are steady, and the voters' clocks agree.
+        faults.retain(|it| !matches!(it, MonotonicJump | WrongClock | WallClockJump));
         let count = faults.len().max(4);
         let added = [SetClocks, Freeze, PauseInCall, Blackout];
         faults.extend(added.into_iter().cycle().take(count));
@@ -49,6 +49,8 @@ impl Simulation {
     pub(super) fn set_clocks(&mut self) {
         self.faults.has_upset_time = true;
         let millis = self.agenda.pick(&[-30_000, -30_000, -2_000, -500, 3_000]);
+        self.agenda
+            .trace(format_args!("CLOCKS stepped by {millis} ms"));
         (self.machines.iter_mut()).for_each(|it| it.wall_skew_micros += 1_000 * millis);
     }
 

@@ -47,6 +47,8 @@ impl Logic for Deadlines<Box<dyn Logic>> {
             .invoke(entry, context, arguments, transaction, reply)
         {
             Err(Failure::Failed(text)) if text.contains(TOO_SLOW) => {
+                // Its retry would be charged the long deadline, and the checks count on all retries.
+                self.has_paused = false;
                 Err(Failure::Failed(limits::PAST_DEADLINE.into()))
             }
             ran => ran,

@@ -125,7 +125,7 @@ impl Simulation {
             self.phase == Phase::Storm && self.surge.is_none() && self.agenda.one_in(30),
         );
         let (patience, now) = (self.draw_patience(), self.agenda.now);
-        patience.inspect(|&it| self.oracle.expiries.made(serial, now + it));
+        patience.inspect(|&it| self.oracle.expiries.made(serial, number, now + it));
         let client = self.client(number);
         let ticket = client
             .call_labelled(&Play { serial, step }, serial)
