@@ -359,3 +359,18 @@ fn a_call_expires_on_time_on_a_node_that_started_after_the_world_caught_up() {
         assert_eq!(ran, [false, true, false], "{to_lose}, {is_new}");
     }
 }
+
+/// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "it ran late")]
+fn a_saved_call_expires_though_no_node_saw_the_clocks_go_back() {
+    let mut world = SlowWorld::new(Duration::ZERO);
+    world.names_reading = true;
+    world.run_ms(1000);
+    let saved = world.step(1000);
+    world.rig.clock.now = world.rig.clock.now + 2000 * MS;
+    world.rig.restart_node();
+    (world.rig.group).set_agreed_time(world.rig.clock, Duration::ZERO);
+    [world.ticker, world.player] = [1, 2].map(|player| world.rig.join(hello(player, &[])));
+    assert!(!world.runs(saved), "it ran late");
+}
