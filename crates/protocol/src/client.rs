@@ -146,6 +146,9 @@ pub struct Hello {
     pub sign_in_id: u32,
     /// That of the client's first Welcome. It is 0, and not sent, without [`Features::CONTINUES`].
     pub signed_in_at: u64,
+    /// How long ago that Welcome came, by the client's own clocks. It is 0, and not sent, without
+    /// [`Features::SIGN_IN_AGE`].
+    pub sign_in_age_ms: u64,
 }
 
 impl Codec for Hello {
@@ -167,6 +170,9 @@ impl Codec for Hello {
         }
         if self.features.has(Features::CONTINUES) {
             self.signed_in_at.encode(out);
+        }
+        if self.features.has(Features::SIGN_IN_AGE) {
+            self.sign_in_age_ms.encode(out);
         }
     }
 
@@ -193,6 +199,10 @@ impl Codec for Hello {
                 true => Codec::decode(reader)?,
                 false => 0,
             },
+            sign_in_age_ms: match features.has(Features::SIGN_IN_AGE) {
+                true => Codec::decode(reader)?,
+                false => 0,
+            },
         })
     }
 }
@@ -215,6 +225,7 @@ impl Hello {
             build: 0,
             sign_in_id: 0,
             signed_in_at: 0,
+            sign_in_age_ms: 0,
         }
     }
 }

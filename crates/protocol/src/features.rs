@@ -34,6 +34,8 @@ impl Features {
     pub const FALLBACKS: Features = Features(4096);
     /// The node may send `TablesKept`.
     pub const KEPT_TABLES: Features = Features(8192);
+    /// Only in a Hello that continues, which then has `sign_in_age_ms`.
+    pub const SIGN_IN_AGE: Features = Features(16384);
     /// All that a node offers.
     pub const OFFERED: Features = Features(
         Self::SHORT_PARTS.0

@@ -15,6 +15,9 @@ use worldkeep_state::MemoryLimit;
 use worldkeep_state::{Purpose, World};
 use worldkeep_views::{ConnectionId, DeltaSteps, Deltas, RequestOps};
 
+/// A node's idea of the world's time, and a client's clock, may be off by this much.
+const SIGN_IN_SLACK: Duration = Duration::from_secs(1);
+
 /// From a connection group. A connection's id is not reused until its `Leave` has been answered.
 #[derive(Debug)]
 pub struct FromConnection {
@@ -56,21 +59,37 @@ impl Greeting {
             .is_some_and(|stream| stream.session().keeps_online())
     }
 
-    pub fn purpose(&self) -> Purpose {
+    /// `idle` is for how long the world's time has stood still.
+    pub fn purpose(&self, now: Moment, world: &World, idle: Duration) -> Purpose {
         let Hello {
             features,
             presence,
             build,
-            signed_in_at,
             ..
         } = self.hello;
         if features.has(Features::CONTINUES) || self.is_moving {
-            Purpose::Continue(signed_in_at)
+            Purpose::Continue(self.signed_in_at(now, world, idle))
         } else if features.has(Features::SIGN_INS) || presence && build == 0 {
             // A client that knows no build has never been welcomed.
             Purpose::SignIn
         } else {
             Purpose::Unknown
+        }
+    }
+
+    /// A sign-in that this world does not remember may be from an erased history whose clocks were fast. It
+    /// would then pass for later than those that have followed it, so its age counts instead.
+    fn signed_in_at(&self, now: Moment, world: &World, idle: Duration) -> u64 {
+        let (hello, claimed) = (&self.hello, self.hello.signed_in_at);
+        let is_remembered = (hello.resume.as_ref())
+            .is_some_and(|it| claimed <= world.session_details(it.stream).signed_in_at);
+        let age = Duration::from_millis(hello.sign_in_age_ms)
+            + now.since(self.accepted_at + self.came_after);
+        let by_age = (world.time() + idle - age).0.max(1).cast_unsigned();
+        let is_too_late = claimed > by_age + SIGN_IN_SLACK.as_micros() as u64;
+        match hello.features.has(Features::SIGN_IN_AGE) && !is_remembered && is_too_late {
+            true => by_age,
+            false => claimed,
         }
     }
 }

@@ -15,6 +15,8 @@ pub struct SessionEnding {
     /// `None` for all of them.
     pub only: Option<StreamId>,
     pub reason: String,
+    /// Whether the session is one that the same client has opened, whose login gave this order.
+    pub is_of_same_client: bool,
 }
 
 impl Transaction<'_> {
@@ -76,6 +78,7 @@ impl Transaction<'_> {
             player,
             only,
             reason,
+            is_of_same_client: false,
         });
         Ok(())
     }
@@ -86,6 +89,13 @@ impl World {
     #[inline]
     pub fn has_endings(&self) -> bool {
         !self.pending.committed_endings.is_empty()
+    }
+
+    /// Marks the orders for this stream as [`SessionEnding::is_of_same_client`].
+    pub fn note_same_client(&mut self, stream: StreamId) {
+        for ending in &mut self.pending.committed_endings {
+            ending.is_of_same_client |= ending.only == Some(stream);
+        }
     }
 
     pub fn take_endings(&mut self) -> Vec<SessionEnding> {

@@ -65,6 +65,7 @@ export class ServerClock {
   /** When the Hello or the `Ping` that is on its way was sent. */
   private askedAt: number | null = null;
   private sleptSinceAskingMs = 0;
+  private signedIn = { steady: 0, timeOfDay: 0 };
   private due = 0;
   /** Whether a call has expired since the last `Pong`. */
   private hasSeenExpiry = false;
@@ -132,6 +133,16 @@ export class ServerClock {
 
   private get isWide(): boolean {
     return this.bounds !== null && this.bounds.latest - this.bounds.earliest > VAGUE_WIDTH_MS;
+  }
+
+  noteSignIn(): void {
+    this.signedIn = { steady: performance.now(), timeOfDay: Date.now() };
+  }
+
+  /** The steady clock may have stood still in a sleep. */
+  get signInAgeMs(): number {
+    const { steady, timeOfDay } = this.signedIn;
+    return Math.floor(Math.max(0, performance.now() - steady, Date.now() - timeOfDay));
   }
 
   greeted(): void {

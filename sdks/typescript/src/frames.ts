@@ -268,6 +268,7 @@ export class FrameReader {
   private welcome(welcome: wire.Welcome): void {
     const { state } = this;
     state.clock.welcomed(welcome);
+    if (state.calls.stream.signedInAt === null) state.clock.noteSignIn();
     state.calls.welcomed(welcome);
     state.calls.lookUpLeft(state.questions);
     state.history.enterTerm(welcome.term);

@@ -25,7 +25,7 @@ export function helloFor(state: State, presence: boolean, mayBeHeld: boolean) {
       wire.Feature.ResultVersions |
       wire.Feature.Refusals |
       wire.Feature.KeptTables |
-      (calls.stream.signedInAt !== null ? wire.Feature.Continues : 0n) |
+      (calls.stream.signedInAt !== null ? wire.Feature.Continues | wire.Feature.SignInAge : 0n) |
       (mayBeHeld ? wire.Feature.HoldHello : 0n),
     token,
     presence,
@@ -39,5 +39,6 @@ export function helloFor(state: State, presence: boolean, mayBeHeld: boolean) {
     build: state.nodeBuild,
     signInId: calls.stream.signInId,
     signedInAt: calls.stream.signedInAt ?? 0,
+    signInAgeMs: state.clock.signInAgeMs,
   };
 }

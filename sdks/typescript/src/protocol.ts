@@ -30,6 +30,7 @@ export const Feature = {
   Refusals: 2048n,
   Fallbacks: 4096n,
   KeptTables: 8192n,
+  SignInAge: 16384n,
 } as const;
 
 /** The low three bits of an item's header. */
@@ -164,18 +165,24 @@ const helloStart = c.struct({
   build: c.u64,
 });
 const hello: c.Codec<
-  c.ValueOf<typeof helloStart> & { readonly signInId: number; readonly signedInAt: number }
+  c.ValueOf<typeof helloStart> & {
+    readonly signInId: number;
+    readonly signedInAt: number;
+    readonly signInAgeMs: number;
+  }
 > = {
   read(reader) {
     const start = helloStart.read(reader);
     const signInId = start.features & Feature.SignIns ? c.u32.read(reader) : 0;
     const signedInAt = start.features & Feature.Continues ? c.counter.read(reader) : 0;
-    return { ...start, signInId, signedInAt };
+    const signInAgeMs = start.features & Feature.SignInAge ? c.counter.read(reader) : 0;
+    return { ...start, signInId, signedInAt, signInAgeMs };
   },
-  write(writer, { signInId, signedInAt, ...start }) {
+  write(writer, { signInId, signedInAt, signInAgeMs, ...start }) {
     helloStart.write(writer, start);
     if (start.features & Feature.SignIns) c.u32.write(writer, signInId);
     if (start.features & Feature.Continues) c.counter.write(writer, signedInAt);
+    if (start.features & Feature.SignInAge) c.counter.write(writer, signInAgeMs);
   },
 };
 

@@ -154,6 +154,9 @@ impl Client {
         welcome: Welcome,
         handler: &mut impl Handler,
     ) -> Result<(), Reason> {
+        if self.rest.calls.stream.signed_in_at().is_none() {
+            self.rest.clock.note_sign_in(now);
+        }
         self.rest
             .calls
             .welcomed(&welcome, self.rest.catalog.as_deref())?;

@@ -44,8 +44,10 @@ impl Client {
         };
         hello.features.0 |=
             (Features::MOVES.0 | Features::FALLBACKS.0) * u64::from(rest.allows_moves);
-        hello.features.0 |=
-            Features::CONTINUES.0 * u64::from(rest.calls.stream.signed_in_at().is_some());
+        if rest.calls.stream.signed_in_at().is_some() {
+            hello.features.0 |= Features::CONTINUES.0 | Features::SIGN_IN_AGE.0;
+            hello.sign_in_age_ms = rest.clock.sign_in_age(now).as_millis() as u64;
+        }
         if may_hold {
             hello.features.0 |= Features::HOLD_HELLO.0;
             self.session.patience = self.session.patience.saturating_add(HELLO_HOLD);

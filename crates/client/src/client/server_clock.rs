@@ -37,6 +37,8 @@ pub(crate) struct ServerClock {
     /// When the Hello or the `Ping` that is on its way was sent.
     asked_at: Option<Moment>,
     slept_since_asking: Duration,
+    signed_in: Moment,
+    slept_since_sign_in: Duration,
     due: Moment,
     /// Whether a call has expired since the last `Pong`.
     has_seen_expiry: bool,
@@ -111,6 +113,7 @@ impl ServerClock {
             bounds.latest = bounds.latest + time;
         }
         self.slept_since_asking += time;
+        self.slept_since_sign_in += time;
         self.due = Moment(0);
         self.await_more_pongs();
     }
@@ -125,6 +128,14 @@ impl ServerClock {
 
     fn await_more_pongs(&mut self) {
         (self.bounds.iter_mut()).for_each(|it| it.pongs = it.pongs.min(1));
+    }
+
+    pub fn note_sign_in(&mut self, now: Moment) {
+        (self.signed_in, self.slept_since_sign_in) = (now, Duration::ZERO);
+    }
+
+    pub fn sign_in_age(&self, now: Moment) -> Duration {
+        now.since(self.signed_in) + self.slept_since_sign_in
     }
 
     pub fn round_trip(&self) -> Option<Duration> {

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use worldkeep_protocol::Features;
 use worldkeep_schema::{Codec, Identity, Moment, Principal, StreamId};
-use worldkeep_state::{Attachment, Input, Seen, SessionStatus, World};
+use worldkeep_state::{Attachment, Input, Purpose, Seen, SessionStatus, World};
 use worldkeep_views::{ConnectionId, FlatMap};
 
 const LEASE_RENEWAL: Duration = Duration::from_secs(1);
@@ -57,6 +57,7 @@ pub(super) enum LoginStage {
 struct Opening {
     connection: ConnectionId,
     greeting: Box<Greeting>,
+    purpose: Purpose,
     since: Moment,
     /// Whether its Hello was held up, and starts a session. If its connection has gone too, the
     /// client gave up long ago, and a grace period would keep a player online who has left.
@@ -70,7 +71,7 @@ impl Opening {
         } = &*self.greeting;
         let stream = hello.resume.as_ref().map(|resume| resume.stream);
         let mut seen = Seen::of(world, stream).after_idling(idle);
-        seen.purpose = self.greeting.purpose();
+        seen.purpose = self.purpose;
         seen.sign_in_id = hello.sign_in_id;
         Input::Open {
             attachment: Attachment {
@@ -171,6 +172,7 @@ impl Logins {
         );
         let opening = Opening {
             may_be_given_up: greeting.came_after >= PROMPT && !greeting.resumes_session(world),
+            purpose: greeting.purpose(now, world, idle),
             connection,
             greeting,
             since: now,

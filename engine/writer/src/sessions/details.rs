@@ -118,6 +118,7 @@ impl SessionChanges<'_> {
     fn take_sign_in_from_other_streams(&mut self, session: &Session, id: u32) {
         let streams = (self.executor.ledger).streams_marked(session.owner, Mark::SignIn(id));
         for stream in streams.into_iter().filter(|&it| it != session.stream) {
+            self.executor.ledger.world.note_same_client(stream);
             self.executor.ledger.change_details(stream, |details| {
                 let ended = details.ending.iter_mut().map(|it| &mut it.sign_in_ids);
                 (ended.chain([&mut details.sign_in_ids]))

@@ -81,17 +81,26 @@ impl SessionChanges<'_> {
 
     /// Returns whether it was not over yet. Unless it `may_hook`, a hook is left to the sweep.
     #[cold]
-    pub(crate) fn end_session(&mut self, session: Session, reason: &str, may_hook: bool) -> bool {
-        let ledger = &mut self.executor.ledger;
+    pub(crate) fn end_session(
+        &mut self,
+        session: Session,
+        ending: &SessionEnding,
+        may_hook: bool,
+    ) -> bool {
+        let (ledger, reason) = (&mut self.executor.ledger, &ending.reason);
         if let SessionStatus::Ended(_) = session.status {
             if ledger.world.session_details(session.stream).absence == Absence::SentForHook {
                 self.keep_reason(&session, reason);
             }
             return false;
         }
-        let denial = CloseReason::Denied(reason.into());
-        ledger.record(&Cause::OpenRefused(session.attachment, denial));
-        self.keep_reason(&session, reason);
+        // Nothing tells which of a client's two Hellos is the late one. If it is on this session, it
+        // finds that ended without a reason, and comes back.
+        if !ending.is_of_same_client {
+            let denial = CloseReason::Denied(reason.clone());
+            ledger.record(&Cause::OpenRefused(session.attachment, denial));
+            self.keep_reason(&session, reason);
+        }
         let when = match may_hook {
             _ if self.executor.world().format_level() < OWED_LOGOUTS_LEVEL => When::Now,
             true => When::BeforeOverdueTimers,

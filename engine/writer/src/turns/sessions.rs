@@ -87,7 +87,7 @@ impl Writer {
                 for session in sessions_to_end(self.world(), &ending) {
                     self.executor.measure_memory(false);
                     let may_hook = self.executor.ledger.written_bytes() < written_max;
-                    if (self.session_changes()).end_session(session, &ending.reason, may_hook) {
+                    if (self.session_changes()).end_session(session, &ending, may_hook) {
                         self.count_work(WorkKind::Logins);
                     }
                 }

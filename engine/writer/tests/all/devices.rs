@@ -259,6 +259,32 @@ fn the_last_sign_in_plays_through_timeouts_and_lost_welcomes() {
 }
 
 #[test]
+fn the_last_sign_in_plays_whichever_of_its_own_hellos_comes_late() {
+    for seed in 0..30 {
+        let (mut random, mut rig) = (fastrand::Rng::with_seed(seed), rig_with_hook());
+        let (mut device, mut lost_hellos) = (Device::new(1, None), Vec::new());
+        for id in 2..40 {
+            match random.u8(..6) {
+                0 => {
+                    rig.run_seconds(1);
+                    (device, lost_hellos) = (Device::new(id, None), Vec::new());
+                }
+                1 => device.stream = None,
+                2 => rig.fail_over(0),
+                _ => {
+                    _ = random
+                        .choice(&lost_hellos)
+                        .map(|&it: &Device| { it }.connect(&mut rig))
+                }
+            }
+            lost_hellos.push(device);
+            assert!(device.connect(&mut rig), "seed {seed}");
+            assert_eq!(rig.committed.presences(identity(1)), 1);
+        }
+    }
+}
+
+#[test]
 fn a_device_that_slept_until_its_stream_expired_gives_way_to_a_later_sign_in() {
     let mut rig = rig_with_hook();
     let [mut laptop, mut phone] = [1, 2].map(|id| Device::new(id, None));

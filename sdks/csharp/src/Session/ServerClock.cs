@@ -51,6 +51,8 @@ namespace Worldkeep
         /// </summary>
         private long readAt;
         private double measuredAt, due;
+        /// <summary>It moves back by the time that the steady clock has slept since.</summary>
+        private double signedInAt;
         private bool canPing;
         /// <summary>On this connection.</summary>
         private int pongs;
@@ -100,6 +102,7 @@ namespace Worldkeep
             startedOn = clockStartedOn;
             if (slept <= SleepMin) return;
             Doubt(slept);
+            signedInAt -= slept;
             (sleptSinceAsking, due) = (sleptSinceAsking + slept, 0);
         }
 
@@ -111,6 +114,10 @@ namespace Worldkeep
         {
             if (bounds is var (earliest, latest, counted)) bounds = (earliest, latest + added, Math.Min(counted, 1));
         }
+
+        public void NoteSignIn(double now) => signedInAt = now;
+
+        public ulong SignInAge(double now) => (ulong)Math.Max(0, now - signedInAt);
 
         public void Greeted(double now) => (askedAt, sleptSinceAsking) = (now, 0);
 

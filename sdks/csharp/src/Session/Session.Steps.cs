@@ -141,6 +141,7 @@ namespace Worldkeep
         public void Welcomed(Welcome welcome)
         {
             ServerClock.Welcomed(Clock.Now, welcome.Time, (welcome.Features & Wire.ClockFeature) != 0);
+            if (Requests.Stream.SignedInAt == null) ServerClock.NoteSignIn(Clock.Now);
             Requests.Welcomed(welcome);
             Requests.LookUpLeft(Questions);
             EnterTerm(welcome.Term);

@@ -236,7 +236,7 @@ namespace Worldkeep
             ulong features = Wire.ClockFeature | Wire.PackedFeature | Wire.MovesFeature | (Dialer.MayHoldHello ? Wire.HoldHelloFeature : 0);
             features |= Wire.WholeCountsFeature | Wire.SignInsFeature | Wire.ResultVersionsFeature | Wire.RefusalsFeature | Wire.FallbacksFeature;
             features |= Wire.KeptTablesFeature;
-            if (Requests.Stream.SignedInAt != null) features |= Wire.ContinuesFeature;
+            if (Requests.Stream.SignedInAt != null) features |= Wire.ContinuesFeature | Wire.SignInAgeFeature;
             if (link.HearsOnlyWholeMessages) features |= Wire.ShortPartsFeature;
             outgoing.Count((int)ClientMessage.Hello).Count(Wire.Version).Varint(features);
             outgoing.String(token).Bool(options.Presence);
@@ -244,7 +244,7 @@ namespace Worldkeep
             Subscriptions.WriteHello(outgoing.Varint(Requests.Catalog?.Hash ?? 0), isResumable);
             Subscriptions.WriteHelloEnd(HistoryMark.Write(outgoing, History).Varint(Requests.Stream.Settled));
             outgoing.Varint(nodeBuild).Varint(Requests.Stream.SignInId);
-            if (Requests.Stream.SignedInAt is ulong signedInAt) outgoing.Varint(signedInAt);
+            if (Requests.Stream.SignedInAt is ulong signedInAt) outgoing.Varint(signedInAt).Varint(ServerClock.SignInAge(Clock.Now));
             Questions.AskAgain();
             ServerClock.Greeted(Clock.Now);
             Send(outgoing.Length);

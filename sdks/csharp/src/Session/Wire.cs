@@ -26,6 +26,7 @@ namespace Worldkeep
         public const double HelloHold = 1500;
         public const ulong ShortPartsFeature = 1, SignInsFeature = 128, ContinuesFeature = 256, WholeCountsFeature = 512;
         public const ulong ResultVersionsFeature = 1024, RefusalsFeature = 2048, FallbacksFeature = 4096, KeptTablesFeature = 8192;
+        public const ulong SignInAgeFeature = 16384;
         public const string Path = "/v1/connect";
         public const int MessageBytesMax = 256 << 10;
         /// <summary>All queries must fit in one Hello, beside a token.</summary>

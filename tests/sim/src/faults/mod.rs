@@ -8,9 +8,9 @@ mod ambush;
 mod copies;
 mod disks;
 mod erased_disk;
-mod growth;
 #[cfg(test)]
-mod known_issues;
+mod fixed_orders;
+mod growth;
 mod links;
 mod lost_time;
 mod one_voter;
