@@ -26,6 +26,9 @@ use worldkeep_state::{Cause, MODULE_REST, Module, NodeKind, PIECE_BYTES_MAX, Und
 
 const PARKED_BYTES_MAX: usize = 2 * MODULE_BYTES_MAX;
 
+/// All calls wait while a dry run converts its samples, which usually takes a millisecond.
+const SAMPLING_MAX: Duration = Duration::from_millis(50);
+
 const HELD_WRITER: &str = "The writer was held for ";
 
 /// A publish's outcome is logged before any node has applied the migration, so it can tell only of
@@ -297,8 +300,17 @@ impl Publisher {
         let prepared = preparing.map(Preparing::finish).transpose()?;
         let context = executor.context(publishing.publisher);
         let mut plan = executor.plan(publishing, &context)?;
-        let report = publishing.approve(&plan)?;
         let logic = ready(&mut executor.modules, publishing)?;
+        if publishing.dry_run {
+            let stopwatch = &executor.stopwatch;
+            let end = stopwatch.in_poll_now() + SAMPLING_MAX;
+            let is_late = || stopwatch.in_poll_now() > end;
+            let converted = plan.convert_samples(&executor.ledger.world, logic, is_late);
+            // Its lines would tell of a migration that did not happen.
+            logic.take_log();
+            converted.map_err(|problem| refusal_of(logic, problem))?;
+        }
+        let report = publishing.approve(&plan)?;
         match prepared {
             Some(prepared) => prepared.hand_over(&mut plan).map_err(bad_module)?,
             None => match Preparation::begin(

@@ -5,8 +5,10 @@
 
 use super::Plan;
 use super::recode::Source;
+use crate::{Logic, limits};
+use std::collections::BTreeMap;
 use worldkeep_schema::limits::SCHEMA_BYTES_MAX;
-use worldkeep_schema::{Codec, Grid, IndexDef, Schema, TableDef};
+use worldkeep_schema::{Codec, Grid, IndexDef, Schema, TableDef, TableId};
 use worldkeep_state::{Footprint, Table, World};
 
 #[derive(Clone, Copy, Default)]
@@ -16,14 +18,21 @@ struct Estimate {
     least: Footprint,
 }
 
+/// What the module's code has made of each table's [sample](Table::sample).
+type Converted = BTreeMap<TableId, Vec<Vec<u8>>>;
+
 /// Returns what a dry run is to say, if the plan probably does not fit.
 pub(super) fn check(world: &World, plan: &Plan) -> Result<Option<String>, String> {
+    check_with(world, plan, &Converted::new())
+}
+
+fn check_with(world: &World, plan: &Plan, converted: &Converted) -> Result<Option<String>, String> {
     let (mut all, mut doubt) = (Estimate::default(), None);
     for new in &plan.schema.tables {
         if let Some(table) = world.table(new.id).filter(|table| !table.is_empty())
             && world.draft(new.id).is_none()
         {
-            let built = memory_for(table, &plan.as_prepared(new), plan);
+            let built = memory_for(table, &plan.as_prepared(new), plan, converted.get(&new.id));
             let in_place = plan.in_place.get(&new.id);
             let growth = in_place.map(|it| Footprint::of_growth(table, &it.wider, &it.fills));
             let growth = growth.unwrap_or_default();
@@ -75,7 +84,12 @@ pub(super) fn check_schema(world: &World, schema: &Schema) -> Result<(), String>
 }
 
 /// The old table and indexes stay until the new ones take over.
-fn memory_for(table: &Table, new: &TableDef, plan: &Plan) -> Estimate {
+fn memory_for(
+    table: &Table,
+    new: &TableDef,
+    plan: &Plan,
+    converted: Option<&Vec<Vec<u8>>>,
+) -> Estimate {
     let old = &mut table.def().clone();
     (old.indexes).extend(table.extra_indexes().map(|(_, index)| index.clone()));
     let rewrite = plan.rewrites.get(&new.id);
@@ -107,7 +121,10 @@ fn memory_for(table: &Table, new: &TableDef, plan: &Plan) -> Estimate {
         Some(rows) => scaled(new, &rows),
         None => Estimate {
             least: Footprint::default(),
-            ..scaled(&with_indexes_like(table.def(), new), &sample)
+            ..match converted {
+                Some(rows) => scaled(new, rows),
+                None => scaled(&with_indexes_like(table.def(), new), &sample),
+            }
         },
     };
     Estimate {
@@ -137,12 +154,37 @@ fn with_indexes_like(old: &TableDef, new: &TableDef) -> TableDef {
 }
 
 impl Plan {
+    /// For a dry run: runs the module's conversions on a sample of each table, and estimates again.
+    /// A table that is left when it `is_late` keeps the estimate from its old rows.
+    pub fn convert_samples(
+        &mut self,
+        world: &World,
+        logic: &mut dyn Logic,
+        mut is_late: impl FnMut() -> bool,
+    ) -> Result<(), String> {
+        logic.limit_migrations(limits::for_migration(self.room.voter));
+        let mut converted = Converted::new();
+        for (&id, rewrite) in self.rewrites.iter().filter(|it| it.1.runs_code()) {
+            let sample = world.table(id).map(Table::sample).unwrap_or_default();
+            let rows = sample.iter().take_while(|_| !is_late()).map(|old_row| {
+                let mut row = Vec::new();
+                rewrite.convert(old_row, logic, &mut row).map(|()| row)
+            });
+            let rows = rows.collect::<Result<Vec<_>, _>>()?;
+            converted.extend((rows.len() == sample.len()).then_some((id, rows)));
+        }
+        if !converted.is_empty() {
+            self.likely_shortage = check_with(world, self, &converted)?;
+        }
+        Ok(())
+    }
+
     /// What a dry run must say of the tables that the module's own code converts.
     pub fn unchecked_memory(&self) -> Option<String> {
         let runs_code = self.rewrites.values().any(|it| it.runs_code());
         (runs_code && self.room.voter < isize::MAX as usize).then(|| {
             format!(
-                "A dry run executes no conversion, so it has only estimated the size of the converted \
+                "A dry run converts only a sample, so it has only estimated the size of the converted \
                  rows and their indexes. The publish is refused if it needs over {} MiB of each voter's memory.",
                 self.room.voter >> 20
             )

@@ -344,9 +344,7 @@ fn a_rules_index_on_a_converted_table_is_counted_as_it_is_built() {
     assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");
 }
 
-/// Expected to fail, as docs/known-issues.md says. The dry run indexes a sample of the old rows.
 #[test]
-#[should_panic(expected = "the dry run passed")]
 fn a_dry_run_counts_an_index_on_values_that_its_conversion_changes() {
     let (mut rig, mut admin) = filled();
     let size = rig.committed.memory_bytes();
