@@ -33,7 +33,7 @@ pub(crate) struct Ledger {
     pub(crate) has_unrecorded_changes: bool,
     /// What the world's checksum was at the end of the durable log, if it was ever just there.
     pub(crate) durable_checksum: Option<u64>,
-    stream_marks: StreamMarks,
+    pub(crate) stream_marks: StreamMarks,
     batch: Vec<u8>,
     undo: Undo,
     ahead: VecDeque<Proposed>,

@@ -75,15 +75,17 @@ pub(crate) struct Memory {
 
 impl Memory {
     /// Once in a slice is enough, since a [large transaction](large_transactions) measures for itself.
-    pub(crate) fn measure(&mut self, world: &World, module_bytes: usize) {
+    /// `index_bytes` are those of the primary's [index of streams](crate::stream_marks), which count as the streams'.
+    pub(crate) fn measure(&mut self, world: &World, module_bytes: usize, index_bytes: usize) {
         (self.limit, self.module_bytes) = (world.memory_limit(), module_bytes);
         let Some(limit) = self.limit else {
             (self.level, self.streams_are_crowded, self.ration) = (Level::Roomy, false, None);
             (self.refuses_streams, self.outcomes, self.size_max) = (false, None, None);
             return (self.streams_that_fit, self.unfiled_bytes_max) = (None, usize::MAX);
         };
-        let (footprint, of_streams) = (world.footprint(), world.stream_memory_bytes());
-        let (size, edge) = (footprint.voter, world.edge_limit());
+        let (footprint, of_streams) =
+            (world.footprint(), world.stream_memory_bytes() + index_bytes);
+        let (size, edge) = (footprint.voter + index_bytes, world.edge_limit());
         self.large_bytes = limit.large;
         self.streams_are_crowded = size >= limit.nearly_full && of_streams > limit.large;
         self.ration = self.streams_are_crowded.then(|| world.ration()).flatten();

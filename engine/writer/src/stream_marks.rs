@@ -12,6 +12,9 @@ use worldkeep_state::{SessionDetails, SessionStatus, World};
 const UNINDEXED_MAX: u32 = 4;
 /// A debug build checks the index of a player with up to so many.
 const CHECKED_MAX: u32 = 64;
+/// What a mark and a player take at most, in trees whose nodes may be half empty.
+const MARK_BYTES: usize = 40;
+const PLAYER_BYTES: usize = 320;
 
 /// Something that a stream's details say.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -25,6 +28,7 @@ pub(crate) enum Mark {
 #[derive(Default)]
 pub(crate) struct StreamMarks {
     players: BTreeMap<Identity, Filed>,
+    mark_count: usize,
 }
 
 #[derive(Default)]
@@ -46,6 +50,11 @@ fn is_over(world: &World, id: StreamId) -> bool {
 }
 
 impl StreamMarks {
+    #[inline]
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.mark_count * MARK_BYTES + self.players.len() * PLAYER_BYTES
+    }
+
     /// The player's streams that have the mark, oldest first.
     pub(crate) fn find(&mut self, world: &World, player: Identity, mark: Mark) -> Vec<StreamId> {
         let streams_from = |first| {
@@ -64,6 +73,7 @@ impl StreamMarks {
             return read_all();
         }
         let filed = self.players.entry(player).or_default();
+        self.mark_count -= filed.marks.len();
         for stream in streams_from(filed.until) {
             let details = world.session_details(stream);
             (filed.marks).extend(marks_of(&details).map(|it| (it, stream)));
@@ -75,6 +85,7 @@ impl StreamMarks {
             .marks
             .extract_if(marked.clone(), |it| !is_wanted(it.1)))
         .for_each(drop);
+        self.mark_count += filed.marks.len();
         let found = Vec::from_iter(filed.marks.range(marked).map(|it| it.1));
         debug_assert!(world.streams_held(player) > CHECKED_MAX || found == read_all());
         found
@@ -86,12 +97,14 @@ impl StreamMarks {
             return;
         };
         if world.streams_held(player) <= UNINDEXED_MAX {
-            self.players.remove(&player);
+            self.mark_count -= self.players.remove(&player).map_or(0, |it| it.marks.len());
         } else if let Some(filed) = self.players.get_mut(&player)
             && id.0 < filed.until
         {
+            self.mark_count -= filed.marks.len();
             marks_of(old).for_each(|it| _ = filed.marks.remove(&(it, id)));
             filed.marks.extend(marks_of(new).map(|it| (it, id)));
+            self.mark_count += filed.marks.len();
         }
     }
 }

@@ -36,7 +36,7 @@ impl Memory {
     fn measure_with_instance(&mut self, ledger: &mut Ledger, modules: &mut Modules) {
         let bytes = modules.logic().map_or(0, |it| it.memory_bytes());
         ledger.world.set_instance_bytes(bytes);
-        self.measure(&ledger.world, bytes);
+        self.measure(&ledger.world, bytes, ledger.stream_marks.size_bytes());
     }
 
     /// Only from a module that is past its share, and past what the world leaves to it anyway.

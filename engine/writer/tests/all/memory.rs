@@ -681,3 +681,21 @@ fn many_jobs_that_start_together_stay_near_the_limit() {
     let after = rig.committed.memory_bytes();
     assert!(after < size + size / 16, "{size} bytes became {after}");
 }
+
+#[test]
+fn the_primarys_index_of_streams_counts_against_the_limit() {
+    let (mut rig, mut admin) = limited_to(1 << 30);
+    for sign_in_id in 1..=4000 {
+        let mut open = rig.open_input(1, false, None);
+        if let Input::Open { seen, .. } = &mut open {
+            seen.sign_in_id = sign_in_id;
+        }
+        rig.try_open(&open).unwrap();
+    }
+    // It has room for the row, or for the index.
+    let limit = rig.committed.memory_bytes() + 4000 * 20;
+    set_limit(&mut rig, 1, limit, &[]);
+    assert!(!is_committed(&put(&mut rig, &mut admin, 1, 10)));
+    rig.fail_over(0);
+    assert!(is_committed(&put(&mut rig, &mut admin, 1, 10)));
+}
