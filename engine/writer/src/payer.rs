@@ -11,8 +11,9 @@ pub(crate) enum Payer {
     /// Administrators share an identity, and one's import should not hold up another's command.
     Administrator(StreamId),
     Service(Identity),
-    /// `None` for all new guests together, since anyone can make any number of them.
-    Login(Option<Identity>),
+    Login(Identity),
+    /// For the logins of all new guests in one class of age.
+    Newcomers(u8),
     Recheck(Identity),
 }
 
@@ -29,12 +30,11 @@ impl Payer {
     #[inline]
     pub(crate) fn number(self) -> u128 {
         match self {
-            Payer::Player(who)
-            | Payer::Service(who)
-            | Payer::Login(Some(who))
-            | Payer::Recheck(who) => u128::from_le_bytes(who.0),
+            Payer::Player(who) | Payer::Service(who) | Payer::Login(who) | Payer::Recheck(who) => {
+                u128::from_le_bytes(who.0)
+            }
             Payer::Administrator(stream) => stream.0.into(),
-            Payer::Login(None) => 0,
+            Payer::Newcomers(class) => class.into(),
         }
     }
 
@@ -44,7 +44,7 @@ impl Payer {
             Payer::Player(_) => WorkKind::Players,
             Payer::Administrator(_) => WorkKind::Administrators,
             Payer::Service(_) => WorkKind::Services,
-            Payer::Login(_) => WorkKind::Logins,
+            Payer::Login(_) | Payer::Newcomers(_) => WorkKind::Logins,
             Payer::Recheck(_) => WorkKind::Rechecks,
         }
     }

@@ -10,7 +10,7 @@ mod early_readers;
 mod endings;
 mod hooks;
 
-use crate::admission::{admit_stream, is_newcomer};
+use crate::admission::{Trickle, admit_stream, payer_of_login};
 use crate::executor::Executor;
 use crate::ledger::Ledger;
 use crate::payer::Payer;
@@ -57,12 +57,13 @@ pub(crate) struct Sessions {
     backlogs: Vec<(Timestamp, Duration)>,
     sweep_position: u32,
     sweep_due: Moment,
+    trickle: Trickle,
 }
 
 /// All that opening and ending sessions, with their hooks, may reach.
 pub(crate) struct SessionChanges<'a> {
     pub(crate) executor: &'a mut Executor,
-    pub(crate) sessions: &'a Sessions,
+    pub(crate) sessions: &'a mut Sessions,
     pub(crate) backlog: &'a TimerBacklog,
 }
 
@@ -375,8 +376,9 @@ impl SessionChanges<'_> {
                 admit_stream(
                     world,
                     principal.identity,
-                    self.executor.ledger.time,
+                    (self.executor.ledger.time, self.executor.config.retention),
                     (self.executor.memory).streams_max(self.executor.config.streams_max),
+                    &mut self.sessions.trickle,
                 )?;
                 (world.next_stream(), 1)
             }
@@ -483,6 +485,5 @@ pub(crate) fn payer_of_hook(input: &Input, ledger: &Ledger) -> Option<Payer> {
         }
         _ => return None,
     };
-    let is_known = !is_newcomer(player, ledger.time);
-    Some(Payer::Login(is_known.then_some(player)))
+    Some(payer_of_login(player, ledger.time))
 }

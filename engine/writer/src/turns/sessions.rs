@@ -11,7 +11,7 @@ impl Writer {
     fn session_changes(&mut self) -> SessionChanges<'_> {
         SessionChanges {
             executor: &mut self.executor,
-            sessions: &self.lead.sessions,
+            sessions: &mut self.lead.sessions,
             backlog: &self.lead.backlog,
         }
     }

@@ -122,9 +122,22 @@ fn hooks_of_new_guests_share_one_account() {
     assert_eq!(rig.committed.presences(newcomers[700]), 1);
 }
 
-/// A known issue: nothing tells a flood's guests from one who has come to play.
 #[test]
-#[should_panic = "a new guest is shut out"]
+fn a_flood_that_goes_on_leaves_older_guests_their_room() {
+    let mut rig = small_world();
+    let veteran = guest_as_of_now(&rig, 1);
+    rig.pass(DAY / 24);
+    for _ in 0..15 {
+        let crowd = Vec::from_iter((0..2000).map(|number| guest_as_of_now(&rig, number)));
+        flood(&mut rig, crowd.into_iter().skip(2));
+        assert!(visit(&mut rig, veteran).is_ok());
+        rig.run_for(Duration::from_secs(180), Duration::from_secs(1));
+    }
+    let count = rig.committed.stream_count();
+    assert!(count <= STREAMS_MAX / 2 + STREAMS_MAX / 16 + 32, "{count}");
+}
+
+#[test]
 fn a_flood_of_guests_that_has_left_shuts_out_no_new_guest() {
     let mut rig = small_world();
     let crowd = Vec::from_iter((1000..4000).map(|number| guest_as_of_now(&rig, number)));
@@ -134,9 +147,7 @@ fn a_flood_of_guests_that_has_left_shuts_out_no_new_guest() {
     assert!(visit(&mut rig, newcomer).is_ok(), "a new guest is shut out");
 }
 
-/// A known issue, for the same reason.
 #[test]
-#[should_panic = "a new guest waits behind the flood"]
 fn the_hooks_of_a_flood_of_guests_hold_up_no_other_new_guest() {
     let (mut rig, _) = Rig::new();
     let regular = guest_as_of_now(&rig, 1);
