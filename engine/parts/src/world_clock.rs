@@ -30,7 +30,6 @@ pub(crate) struct WorldClock {
     doubt: Doubt,
     /// While there is doubt, the reading before the first step that was cut short.
     before_doubt: Option<Clock>,
-    last_time: Timestamp,
     has_lost_time: bool,
 }
 
@@ -50,12 +49,11 @@ impl WorldClock {
         let step = now.since(self.read_at);
         if step > STEP_MAX {
             self.doubt = Doubt::Unread;
-            let (now, wall) = (self.read_at, self.last_time);
+            let (now, wall) = (self.read_at, self.advance(Duration::ZERO));
             self.before_doubt.get_or_insert(Clock { now, wall });
         }
         self.read_at = self.read_at.max(now);
-        self.last_time = self.advance(step.min(STEP_MAX));
-        self.last_time
+        self.advance(step.min(STEP_MAX))
     }
 
     fn advance(&mut self, step: Duration) -> Timestamp {

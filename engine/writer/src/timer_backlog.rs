@@ -74,7 +74,6 @@ impl Writer {
             // Beginning anew at once would get nowhere if counting took as long as an outage.
             TimerBacklog::Firing(firing) if firing.has_round => {
                 firing.outage = firing.outage.max(outage);
-                // All calls wait for these records anyway, so holding them back spares nobody.
                 self.lead.window.is_widened |= outage == Some(Outage::WaitForLog);
             }
             _ if has_round => {
@@ -126,6 +125,9 @@ impl Writer {
             true => self.hold_inputs(has_round),
             false => self.end_backlog(TimerBacklog::Cleared),
         }
+        // All calls wait for these records anyway, so holding them back spares nobody.
+        self.lead.window.is_widened |=
+            self.is_firing_backlog() && outage == Some(Outage::WaitForLog);
         self.executor.end_turn();
         self.is_firing_backlog()
     }

@@ -49,7 +49,7 @@ pub(crate) struct WriteWindow {
     /// When the current [`HALF_TIME`] ends, and the position at its start.
     half: (Moment, u64),
     waits_for_disks: bool,
-    /// Adds [`WIDENED_BYTES`].
+    /// Adds [`WIDENED_BYTES`] for the nodes, and leaves what is not durable without a bound.
     pub(crate) is_widened: bool,
 }
 
@@ -160,7 +160,9 @@ impl WriteWindow {
     }
 
     pub(crate) fn is_full(&mut self, now: Moment, is_crowded: bool) -> bool {
-        if !self.has_bytes_on_the_way() {
+        // A slow sync takes any amount, and each further one would make more timers overdue.
+        let is_wide_open = self.is_widened && self.durable - self.applied <= WIDENED_BYTES;
+        if !self.has_bytes_on_the_way() || is_wide_open {
             return false;
         }
         if self.disks.holds_writer() || self.nodes.holds_writer() {

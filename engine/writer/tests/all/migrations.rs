@@ -318,15 +318,6 @@ fn a_rules_index_on_a_converted_table_is_counted_as_it_is_built() {
     let size = rig.committed.memory_bytes();
     // There is room for the draft.
     set_limit(&mut rig, 1, size * 5 / 2, &[]);
-    let dry_run = Publish {
-        dry_run: true,
-        ..publish(&spread::MODULE)
-    };
-    let rehearsed = format!("{:?}", rig.ask(&mut admin, Action::Publish(dry_run)));
-    assert!(
-        rehearsed.contains("only estimated the size of the converted rows"),
-        "{rehearsed}"
-    );
     let problem = refusal(&mut rig, &mut admin, publish(&spread::MODULE));
     assert!(problem.contains("indexing `item` needs"), "{problem}");
     let store = |world: &World| {
@@ -339,6 +330,15 @@ fn a_rules_index_on_a_converted_table_is_counted_as_it_is_built() {
     assert!(store(rig.primary.world()) < size / 2);
 
     set_limit(&mut rig, 1, size * 4, &[]);
+    let dry_run = Publish {
+        dry_run: true,
+        ..publish(&spread::MODULE)
+    };
+    let rehearsed = format!("{:?}", rig.ask(&mut admin, Action::Publish(dry_run)));
+    assert!(
+        rehearsed.contains("only estimated the size of the converted rows"),
+        "{rehearsed}"
+    );
     let converted = Action::Publish(publish(&spread::MODULE));
     let outcome = rig.ask(&mut admin, converted);
     assert!(matches!(outcome, Outcome::Committed { .. }), "{outcome:?}");

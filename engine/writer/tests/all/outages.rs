@@ -438,3 +438,30 @@ fn once_the_log_cannot_grow_every_call_is_still_refused() {
         assert_eq!(*outcome, Outcome::Refused(Refusal::DiskFull));
     }
 }
+
+#[test]
+fn on_slow_disks_a_call_waits_for_a_few_syncs_however_much_the_timers_write() {
+    let (mut rig, mut admin) = Rig::new();
+    let (mut player, period) = (rig.open(1, false), millis(2000));
+    // A round writes 12 MB.
+    for _ in 0..1200 {
+        let timer = ("x".repeat(5000), period, Some(period), false);
+        rig.ask(&mut admin, rig.call("remind", timer));
+    }
+    rig.log_runs = false;
+    let (mut request, mut sent_at, mut syncing) = (None, 0, 0);
+    for sync in 1..=10 {
+        rig.commit(syncing);
+        rig.primary.durable_at(rig.clock.now, sync);
+        rig.primary.applied_at(rig.clock.now, sync, Duration::ZERO);
+        syncing = rig.proposed.len();
+        if sync > 2 && request.is_none_or(|it| rig.outcomes.contains_key(&it)) {
+            (request, sent_at) = (Some(rig.start(&mut player, rig.say("act"))), sync);
+        }
+        assert!(
+            sync <= 2 || sync - sent_at <= 4,
+            "it has waited for over 4 syncs"
+        );
+        rig.run_for(millis(1500), millis(100));
+    }
+}

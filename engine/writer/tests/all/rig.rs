@@ -348,8 +348,9 @@ impl Rig {
     pub fn try_open(&mut self, input: &Input) -> Result<Client, CloseReason> {
         self.send_and_settle(input);
         // Its hook may have ended other sessions.
-        while let [.., Receipt::OpenRefused { .. }, Receipt::Detached { .. }] = self.receipts[..] {
-            self.receipts.truncate(self.receipts.len() - 2);
+        while let [.., before, Receipt::Detached { .. }] = &self.receipts[..] {
+            let has_reason = matches!(before, Receipt::OpenRefused { .. });
+            (self.receipts).truncate(self.receipts.len() - 1 - usize::from(has_reason));
         }
         match self.receipts.pop() {
             Some(Receipt::Opened {
