@@ -77,11 +77,14 @@ namespace Worldkeep.Tests
             Check.Equal(false, next.Link == link);
         }
 
+        /// <summary>Only the sign-in's age, one varint, follows it in a Hello.</summary>
+        private static byte SignInTimeOf(byte[] hello) => Enumerable.Reverse(hello).Where(it => it < 0x80).ElementAt(1);
+
         public static void AClientWhoseStreamHasExpiredDoesNotSignInAgain()
         {
             var node = new FakeNode { Features = Wire.SignInsFeature, SignedInAt = 77 }.Live();
             node.Close(EndReason.StreamGone);
-            Check.Equal((byte)77, node.Link.Sent[0].Last());
+            Check.Equal((byte)77, SignInTimeOf(node.Link.Sent[0]));
         }
 
         public static void AClientThatLeavesASharedStreamDoesNotSignInAgain()
@@ -89,14 +92,14 @@ namespace Worldkeep.Tests
             var node = new FakeNode { Features = Wire.SignInsFeature, SignedInAt = 77 }.Live();
             node.Close(EndReason.Superseded);
             node.Close(EndReason.Superseded);
-            Check.Equal((byte)77, node.Link.Sent[0].Last());
+            Check.Equal((byte)77, SignInTimeOf(node.Link.Sent[0]));
         }
 
         public static void ASignInOutlastsARestore()
         {
             var node = new FakeNode { Features = Wire.SignInsFeature, SignedInAt = 77 }.Live();
             node.Close(EndReason.OtherWorld);
-            Check.Equal((byte)77, node.Link.Sent[0].Last());
+            Check.Equal((byte)77, SignInTimeOf(node.Link.Sent[0]));
         }
 
         public static void ASwitchOfPlayersDuringAHelloIsANewSignIn()
@@ -104,7 +107,7 @@ namespace Worldkeep.Tests
             var node = new FakeNode { Features = Wire.SignInsFeature, SignedInAt = ulong.MaxValue };
             node.Client.Token = "another player's";
             node.Live().Close(EndReason.StreamGone);
-            Check.Equal(false, BitConverter.ToString(node.Link.Sent[0]).EndsWith("FF-FF-FF-FF-FF-FF-01"));
+            Check.Equal(false, BitConverter.ToString(node.Link.Sent[0]).Contains("FF-FF-FF-FF-FF-FF-01"));
         }
 
         public static void OnlyTheMeaningOfATokensIssuerAndSubjectCounts()

@@ -50,8 +50,8 @@ namespace Worldkeep.Tests
             (byte, ulong) BuildAndOffsetOfNextHello()
             {
                 node.Close(EndReason.Silent);
-                // Only the sign-in's ID and time, two varints, follow the build.
-                return (Enumerable.Reverse(node.Link.Sent[0]).Where(it => it < 0x80).ElementAt(2), node.Offset);
+                // Only the sign-in's ID, time and age, three varints, follow the build.
+                return (Enumerable.Reverse(node.Link.Sent[0]).Where(it => it < 0x80).ElementAt(3), node.Offset);
             }
             Check.Equal(((byte)6, 1ul), BuildAndOffsetOfNextHello());
             node.Build = 7;
