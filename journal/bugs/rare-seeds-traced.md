@@ -86,6 +86,10 @@ Seed 35004575 misses the limit on progress, on 75d2ea14 too. All three voters en
 The two seeds with cramped memory fail on f2bc2890 only, since 98e5ff62 shifts their timing. So neither is mended, neither has a test, and **neither has been traced.**
 In 2034000104, a sound query was refused in a squall, as taking longer than the node keeps its history. In 2034000977, a call ran while a timer was 1.5 s overdue, with no outage, amid wrong clocks and publishes.
 
+Seed 2034000977 was traced later at f2bc2890, with the writer's account printed at each look. In the 1.515 s from the timer's due time to the call, the writer counted 0.975 s of waiting and 0.540 s of work,
+for two volleys of 150 timers at 3 ms a reading. So it kept its promise, and the check, which allows half a second for work, was too strict. The check was left as it is.
+`work_and_waits_of_just_under_a_second_may_keep_a_timer_for_over_one_and_a_half` shows both sides of that limit.
+
 ## Waits that stay
 
 | Wait | Why |

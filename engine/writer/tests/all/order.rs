@@ -287,6 +287,19 @@ fn a_burst_of_timers_takes_turns_with_calls_until_short_pauses_add_up_to_a_secon
     }
 }
 
+/// The simulator's check allows only half a second for work, which one seed once passed in this way.
+#[test]
+fn work_and_waits_of_just_under_a_second_may_keep_a_timer_for_over_one_and_a_half() {
+    for (pause, raids) in [(480, 1..299), (520, 300..301)] {
+        let mut game = Game::new();
+        game.commit("plan_raids", (300u32, 0u32));
+        game.rig.run_for(millis(1400), millis(100));
+        game.rig.pass(millis(100));
+        game.work_between_pauses(2, millis(pause));
+        assert!(raids.contains(&game.bank()), "{pause} ms");
+    }
+}
+
 #[test]
 fn timers_that_are_overdue_for_good_starve_no_call() {
     for (repeating, chains) in [(0u32, 300u32), (300, 3)] {
