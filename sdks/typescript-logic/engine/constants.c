@@ -5,7 +5,13 @@
    program which only reads them cannot tell. patches/constants.patch has the checks of the marks.
 
    The marks reach all that the game's variables and closures hold. They stop at `scratch` values, and
-   at a library's functions and instances, since many of those keep caches. */
+   at a library's functions and instances, since many of those keep caches. Built-in objects are shared
+   with the libraries, so only the properties that the game has set on them are constant. */
+
+typedef struct {
+    JSObject *object;
+    JSAtom name;
+} SharedProperty;
 
 static struct {
     JSContext *ctx;
@@ -18,8 +24,8 @@ static struct {
     /* Lists of pointers: the objects that the walk has yet to look into, the closures that it has yet to
        look behind, and the `scratch` values. */
     DynBuf pending, closures, scratch;
-    /* The atoms of the globals that the game's own code has set. */
-    DynBuf globals;
+    /* Each `SharedProperty` that the game's own code has set on a built-in object. */
+    DynBuf shared;
 } guard;
 
 static int worldkeep_refuse_change(JSContext *ctx, JSAtom name)
@@ -33,9 +39,11 @@ static int worldkeep_refuse_change(JSContext *ctx, JSAtom name)
     return -1;
 }
 
-static inline bool worldkeep_is_constant(JSValueConst value)
+static inline int worldkeep_guard_value(JSContext *ctx, JSValueConst value)
 {
-    return JS_IsObject(value) && JS_VALUE_GET_OBJ(value)->is_constant;
+    if (likely(!JS_IsObject(value) || !JS_VALUE_GET_OBJ(value)->is_constant))
+        return 0;
+    return worldkeep_refuse_change(ctx, JS_ATOM_NULL);
 }
 
 /* NULL for a built-in function, and for all that is no function. */
@@ -57,15 +65,17 @@ static bool is_library_function(JSValueConst value)
     return code && code->filename == guard.bundle && worldkeep_is_library_line(code->line_num);
 }
 
-/* Whether the innermost function is a library's. The top level itself is nobody's. */
-static inline bool worldkeep_is_library_making(JSContext *ctx)
+/* The top level itself is nobody's, so only a library's functions make things for it. */
+static inline void worldkeep_note_new_object(JSContext *ctx, JSObject *p)
 {
+    p->is_constant = p->is_scratch = p->is_built_in = p->is_of_top_level = p->is_made_by_library = false;
     if (likely(guard.has_top_level_ended))
-        return false;
+        return;
     JSStackFrame *frame = ctx->rt->current_stack_frame;
     while (frame && !code_of(frame->cur_func))
         frame = frame->prev_frame;
-    return frame && is_library_function(frame->cur_func);
+    p->is_of_top_level = true;
+    p->is_made_by_library = frame && is_library_function(frame->cur_func);
 }
 
 /* Whether the innermost line that is running is one of the game's. */
@@ -89,27 +99,84 @@ static bool replaces_method(JSContext *ctx, JSObject *p, JSAtom name)
             || find_own_property1(JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_SET]), name));
 }
 
-static int worldkeep_guard(JSContext *ctx, JSObject *constant, JSAtom name)
+static int guard_built_in(JSContext *ctx, JSObject *p, JSAtom name)
 {
-    /* A proxy's target has a mark of its own. */
-    if (constant->class_id == JS_CLASS_PROXY)
+    /* Libraries add to built-in objects, and old ones keep their locals in the global one. */
+    if (!is_game_running(ctx))
         return 0;
-    /* The game shares the global object with its libraries, and old ones keep their locals in it. */
-    if (constant == JS_VALUE_GET_OBJ(ctx->global_obj) && !is_game_running(ctx))
-        return 0;
-    if (replaces_method(ctx, constant, name))
-        return 0;
+    SharedProperty *all = (SharedProperty *)guard.shared.buf, property = { p, name };
+    bool is_known = false;
+    for (size_t at = 0; at < guard.shared.size / sizeof(property); at++)
+        is_known |= all[at].object == p && all[at].name == name;
     if (guard.has_top_level_ended)
-        return worldkeep_refuse_change(ctx, name);
-    return dbuf_put_u32(&guard.globals, JS_DupAtom(ctx, name));
+        return is_known || p == JS_VALUE_GET_OBJ(ctx->global_obj) ? worldkeep_refuse_change(ctx, name) : 0;
+    if (is_known)
+        return 0;
+    JS_DupAtom(ctx, name);
+    return dbuf_put(&guard.shared, (uint8_t *)&property, sizeof(property));
 }
 
-/* A weak collection's entry for an object of this call ends with the call anyway. The bundler keeps some
-   private fields in such entries. */
+static int worldkeep_guard(JSContext *ctx, JSObject *constant, JSAtom name)
+{
+    if (constant->is_built_in)
+        return guard_built_in(ctx, constant, name);
+    /* A proxy's target has a mark of its own, but private fields are the proxy's. */
+    if (constant->class_id == JS_CLASS_PROXY && JS_AtomGetKind(ctx, name) != JS_ATOM_KIND_PRIVATE)
+        return 0;
+    /* To match with a pattern sets its `lastIndex`. */
+    if (constant->class_id == JS_CLASS_REGEXP && name == JS_ATOM_lastIndex)
+        return 0;
+    return replaces_method(ctx, constant, name) ? 0 : worldkeep_refuse_change(ctx, name);
+}
+
+/* To freeze a constant changes none of its values. */
+static int worldkeep_guard_definition(JSContext *ctx, JSObject *constant, JSAtom name, int flags)
+{
+    JSShapeProperty *old = find_own_property1(constant, name);
+    bool is_change = !old || (flags & (JS_PROP_HAS_VALUE | JS_PROP_HAS_GET | JS_PROP_HAS_SET))
+        || ((flags & JS_PROP_HAS_ENUMERABLE) && ((flags ^ old->flags) & JS_PROP_ENUMERABLE));
+    return is_change ? worldkeep_guard(ctx, constant, name) : 0;
+}
+
+/* A weak collection's entry for an object that may change is undone with that object. The bundler keeps
+   some private fields in such entries. */
 static inline int worldkeep_guard_entry(JSContext *ctx, JSValueConst collection, JSValueConst key)
 {
-    JSObject *p = JS_VALUE_GET_OBJ(collection);
-    if (likely(!p->is_constant) || (p->u.map_state->is_weak && JS_IsObject(key) && !worldkeep_is_constant(key)))
+    JSObject *p = JS_VALUE_GET_OBJ(collection), *owner = JS_VALUE_GET_OBJ(key);
+    if (likely(!p->is_constant))
+        return 0;
+    if (p->u.map_state->is_weak && JS_IsObject(key) && (!owner->is_of_top_level || owner->is_scratch))
+        return 0;
+    return worldkeep_refuse_change(ctx, JS_ATOM_NULL);
+}
+
+/* Whether to advance it changes nothing in it. */
+static bool stands_still(JSObject *iterator)
+{
+    switch (iterator->class_id) {
+    case JS_CLASS_ARRAY_ITERATOR:
+    case JS_CLASS_STRING_ITERATOR:
+        return JS_IsUndefined(iterator->u.array_iterator_data->obj);
+    case JS_CLASS_MAP_ITERATOR:
+    case JS_CLASS_SET_ITERATOR:
+        return JS_IsUndefined(iterator->u.map_iterator_data->obj);
+    case JS_CLASS_REGEXP_STRING_ITERATOR:
+        return iterator->u.regexp_string_iterator_data->done;
+    case JS_CLASS_ITERATOR_CONCAT:
+        return iterator->u.iterator_concat_data->done;
+    case JS_CLASS_ITERATOR_HELPER:
+        return iterator->u.iterator_helper_data->done;
+    case JS_CLASS_GENERATOR:
+        return iterator->u.generator_data->state == JS_GENERATOR_STATE_COMPLETED;
+    default:
+        return iterator->class_id == JS_CLASS_ITERATOR_WRAP;
+    }
+}
+
+static inline int worldkeep_guard_iterator(JSContext *ctx, JSValueConst iterator)
+{
+    JSObject *p = JS_VALUE_GET_OBJ(iterator);
+    if (likely(!JS_IsObject(iterator) || !p->is_constant) || p->is_built_in || stands_still(p))
         return 0;
     return worldkeep_refuse_change(ctx, JS_ATOM_NULL);
 }
@@ -124,6 +191,27 @@ static bool has_own_library_method(JSObject *p)
     return false;
 }
 
+/* Whether the first method in a chain of prototypes is the game's or a built-in one, or there is none. */
+static bool has_methods_of_game(JSObject *prototype)
+{
+    for (JSObject *p = prototype; p && !p->is_built_in; p = p->shape->proto) {
+        for (int at = 0; at < p->shape->prop_count; at++) {
+            JSShapeProperty *property = get_shape_prop(p->shape) + at;
+            JSValue method = p->prop[at].u.value;
+            if (property->atom != JS_ATOM_NULL && !(property->flags & JS_PROP_TMASK) && JS_IsFunction(guard.ctx, method))
+                return !code_of(method) || worldkeep_is_game_function(method);
+        }
+    }
+    return true;
+}
+
+static bool is_prototype_of_game_class(JSObject *p)
+{
+    JSProperty *constructor;
+    JSShapeProperty *property = find_own_property(&constructor, p, JS_ATOM_constructor);
+    return property && !(property->flags & JS_PROP_TMASK) && worldkeep_is_game_function(constructor->u.value);
+}
+
 /* A function belongs to whoever wrote or bound it, and another object to whoever wrote its nearest method. */
 static bool belongs_to_game(JSObject *p)
 {
@@ -135,24 +223,18 @@ static bool belongs_to_game(JSObject *p)
     /* A closure may hold a library itself, whose parts are plain objects with methods. */
     if (p->is_made_by_library && guard.is_behind_closure && has_own_library_method(p))
         return false;
-    /* To match with a pattern sets its `lastIndex`. */
-    if (p->class_id == JS_CLASS_REGEXP || p->class_id == JS_CLASS_C_FUNCTION
-        || p == JS_VALUE_GET_OBJ(guard.ctx->class_proto[p->class_id]))
-        return false;
-    if (p->class_id == JS_CLASS_GENERATOR) {
-        JSGeneratorData *generator = p->u.generator_data;
-        return generator->state != JS_GENERATOR_STATE_COMPLETED
-            && worldkeep_is_game_function(generator->func_state.frame.cur_func);
-    }
-    for (JSObject *above = p->shape->proto; above; above = above->shape->proto) {
-        for (int at = 0; at < above->shape->prop_count; at++) {
-            JSShapeProperty *property = get_shape_prop(above->shape) + at;
-            JSValue method = above->prop[at].u.value;
-            if (property->atom != JS_ATOM_NULL && !(property->flags & JS_PROP_TMASK) && JS_IsFunction(guard.ctx, method))
-                return !code_of(method) || worldkeep_is_game_function(method);
-        }
-    }
-    return true;
+    if (p->class_id == JS_CLASS_GENERATOR && !stands_still(p))
+        return worldkeep_is_game_function(p->u.generator_data->func_state.frame.cur_func);
+    return has_methods_of_game(p->shape->proto) || is_prototype_of_game_class(p);
+}
+
+static void mark(JSObject *p)
+{
+    if (p->is_constant || p->is_scratch)
+        return;
+    p->is_constant = guard.marks_constants;
+    p->is_scratch = !guard.marks_constants;
+    dbuf_put(&guard.pending, (uint8_t *)&p, sizeof(p));
 }
 
 static void reach(JSRuntime *rt, JSGCObjectHeader *header)
@@ -166,11 +248,27 @@ static void reach(JSRuntime *rt, JSGCObjectHeader *header)
         JS_MarkValue(rt, *variable->pvalue, reach);
     } else if (JS_GC_TYPE(header) == JS_GC_OBJ_TYPE_JS_OBJECT) {
         JSObject *p = (JSObject *)header;
-        if (p->is_constant || p->is_scratch || !belongs_to_game(p))
-            return;
-        p->is_constant = guard.marks_constants;
-        p->is_scratch = !guard.marks_constants;
-        dbuf_put(&guard.pending, (uint8_t *)&p, sizeof(p));
+        if (!p->is_constant && !p->is_scratch && belongs_to_game(p))
+            mark(p);
+    }
+}
+
+static void look_into_property(JSRuntime *rt, JSObject *p, JSShapeProperty *property, JSProperty *slot)
+{
+    /* A function gets its `prototype` at the first use, which would be in each call. */
+    if ((property->flags & JS_PROP_TMASK) == JS_PROP_AUTOINIT) {
+        JSValue value = JS_GetProperty(guard.ctx, JS_MKPTR(JS_TAG_OBJECT, p), property->atom);
+        JS_MarkValue(rt, value, reach);
+        JS_FreeValue(guard.ctx, value);
+    } else if ((property->flags & JS_PROP_TMASK) == JS_PROP_VARREF) {
+        reach(rt, &slot->u.var_ref->header);
+    } else if ((property->flags & JS_PROP_TMASK) == JS_PROP_GETSET) {
+        if (slot->u.getset.getter)
+            reach(rt, &slot->u.getset.getter->header);
+        if (slot->u.getset.setter)
+            reach(rt, &slot->u.getset.setter->header);
+    } else {
+        JS_MarkValue(rt, slot->u.value, reach);
     }
 }
 
@@ -179,26 +277,25 @@ static void reach(JSRuntime *rt, JSGCObjectHeader *header)
 static void look_into(JSRuntime *rt, JSObject *p)
 {
     for (int at = 0; at < p->shape->prop_count; at++) {
-        JSShapeProperty *property = get_shape_prop(p->shape) + at;
-        if (property->atom != JS_ATOM_NULL && !(property->flags & JS_PROP_TMASK))
-            JS_MarkValue(rt, p->prop[at].u.value, reach);
-        if (property->atom != JS_ATOM_NULL && (property->flags & JS_PROP_TMASK) == JS_PROP_GETSET) {
-            if (p->prop[at].u.getset.getter)
-                reach(rt, &p->prop[at].u.getset.getter->header);
-            if (p->prop[at].u.getset.setter)
-                reach(rt, &p->prop[at].u.getset.setter->header);
-        }
+        if (get_shape_prop(p->shape)[at].atom != JS_ATOM_NULL)
+            look_into_property(rt, p, get_shape_prop(p->shape) + at, p->prop + at);
     }
+    JSObject *above = p->shape->proto;
+    if (above && (js_class_has_bytecode(above->class_id) ? belongs_to_game(above) : has_methods_of_game(above)))
+        mark(above);
+    /* The collector's own marks leave out what is held weakly. */
     if (p->class_id == JS_CLASS_WEAKMAP) {
         struct list_head *link;
         list_for_each(link, &p->u.map_state->records)
             JS_MarkValue(rt, list_entry(link, JSMapRecord, link)->value, reach);
+    } else if (p->class_id == JS_CLASS_WEAK_REF) {
+        JS_MarkValue(rt, ((JSWeakRefData *)p->u.opaque)->target, reach);
     } else if (!guard.is_behind_closure && (js_class_has_bytecode(p->class_id) || p->class_id == JS_CLASS_BOUND_FUNCTION)) {
         dbuf_put(&guard.closures, (uint8_t *)&p, sizeof(p));
     } else if (rt->class_array[p->class_id].gc_mark) {
         rt->class_array[p->class_id].gc_mark(rt, JS_MKPTR(JS_TAG_OBJECT, p), reach);
     }
-    if (p->is_constant && p->class_id == JS_CLASS_ARRAY && p->fast_array)
+    if (p->is_constant && p->fast_array && !is_typed_array(p->class_id))
         convert_fast_array_to_array(guard.ctx, p);
     if (p->is_constant && (p->class_id == JS_CLASS_ARRAY_BUFFER || p->class_id == JS_CLASS_SHARED_ARRAY_BUFFER))
         p->u.array_buffer->immutable = true;
@@ -215,6 +312,24 @@ static void walk(JSRuntime *rt)
     }
 }
 
+/* QuickJS makes most built-in functions at their first use, which would be in every call. */
+static void make_built_ins(JSContext *ctx)
+{
+    struct list_head *link;
+    list_for_each(link, &ctx->rt->gc_obj_list) {
+        JSGCObjectHeader *header = list_entry(link, JSGCObjectHeader, link);
+        if (JS_GC_TYPE(header) != JS_GC_OBJ_TYPE_JS_OBJECT)
+            continue;
+        JSObject *p = (JSObject *)header;
+        for (int at = 0; at < p->shape->prop_count; at++) {
+            JSShapeProperty *property = get_shape_prop(p->shape) + at;
+            if (property->atom != JS_ATOM_NULL && (property->flags & JS_PROP_TMASK) == JS_PROP_AUTOINIT
+                && js_autoinit_get_id(&p->prop[at]) == JS_AUTOINIT_ID_PROP)
+                JS_FreeValue(ctx, JS_GetProperty(ctx, JS_MKPTR(JS_TAG_OBJECT, p), property->atom));
+        }
+    }
+}
+
 void worldkeep_begin_top_level(JSContext *ctx, const char *bundle)
 {
     guard.ctx = ctx;
@@ -222,8 +337,14 @@ void worldkeep_begin_top_level(JSContext *ctx, const char *bundle)
     js_dbuf_init(ctx, &guard.pending);
     js_dbuf_init(ctx, &guard.closures);
     js_dbuf_init(ctx, &guard.scratch);
-    js_dbuf_init(ctx, &guard.globals);
-    JS_VALUE_GET_OBJ(ctx->global_obj)->is_constant = true;
+    js_dbuf_init(ctx, &guard.shared);
+    make_built_ins(ctx);
+    struct list_head *link;
+    list_for_each(link, &ctx->rt->gc_obj_list) {
+        JSGCObjectHeader *header = list_entry(link, JSGCObjectHeader, link);
+        if (JS_GC_TYPE(header) == JS_GC_OBJ_TYPE_JS_OBJECT && (JSObject *)header != JS_VALUE_GET_OBJ(ctx->global_var_obj))
+            ((JSObject *)header)->is_constant = ((JSObject *)header)->is_built_in = true;
+    }
 }
 
 void worldkeep_add_scratch(JSContext *ctx, JSValue value)
@@ -234,6 +355,9 @@ void worldkeep_add_scratch(JSContext *ctx, JSValue value)
     js_dup(value);
     p->is_scratch = true;
     dbuf_put(&guard.scratch, (uint8_t *)&p, sizeof(p));
+    /* A constant may be another view of the same bytes. */
+    if (is_typed_array(p->class_id) || p->class_id == JS_CLASS_DATAVIEW)
+        worldkeep_add_scratch(ctx, JS_MKPTR(JS_TAG_OBJECT, p->u.typed_array->buffer));
 }
 
 /* `variables` is a function that captures each top-level variable of the game's own files. */
@@ -248,11 +372,12 @@ void worldkeep_end_top_level(JSContext *ctx, JSValue variables)
         variable->is_constant = true;
         JS_MarkValue(rt, *variable->pvalue, reach);
     }
-    for (size_t at = 0; at < guard.globals.size; at += sizeof(JSAtom)) {
-        JSProperty *value;
-        JSShapeProperty *property = find_own_property(&value, JS_VALUE_GET_OBJ(ctx->global_obj), get_u32(guard.globals.buf + at));
-        if (property && !(property->flags & JS_PROP_TMASK))
-            JS_MarkValue(rt, value->u.value, reach);
+    for (size_t at = 0; at < guard.shared.size / sizeof(SharedProperty); at++) {
+        SharedProperty shared = ((SharedProperty *)guard.shared.buf)[at];
+        JSProperty *slot;
+        JSShapeProperty *property = find_own_property(&slot, shared.object, shared.name);
+        if (property)
+            look_into_property(rt, shared.object, property, slot);
     }
     walk(rt);
 

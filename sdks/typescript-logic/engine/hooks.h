@@ -8,9 +8,11 @@ struct JSObject;
 static int worldkeep_refuse_change(JSContext *ctx, JSAtom name);
 static int worldkeep_guard(JSContext *ctx, struct JSObject *constant, JSAtom name);
 static inline int worldkeep_guard_entry(JSContext *ctx, JSValueConst collection, JSValueConst key);
-static inline bool worldkeep_is_constant(JSValueConst value);
+static int worldkeep_guard_definition(JSContext *ctx, struct JSObject *constant, JSAtom name, int flags);
+static inline int worldkeep_guard_iterator(JSContext *ctx, JSValueConst iterator);
+static inline int worldkeep_guard_value(JSContext *ctx, JSValueConst value);
 static bool worldkeep_is_game_function(JSValueConst value);
-static inline bool worldkeep_is_library_making(JSContext *ctx);
+static inline void worldkeep_note_new_object(JSContext *ctx, struct JSObject *p);
 
 /* From Rust. */
 double worldkeep_parse_date(const char *text, size_t length);

@@ -80,24 +80,6 @@ bool worldkeep_frame(JSContext *ctx, int depth, char *name, int name_size, int *
     return true;
 }
 
-/* QuickJS makes most built-in functions at their first use, which would be in every call. */
-static void make_built_ins(JSContext *ctx)
-{
-    struct list_head *link;
-    list_for_each(link, &ctx->rt->gc_obj_list) {
-        JSGCObjectHeader *header = list_entry(link, JSGCObjectHeader, link);
-        if (JS_GC_TYPE(header) != JS_GC_OBJ_TYPE_JS_OBJECT)
-            continue;
-        JSObject *p = (JSObject *)header;
-        for (int at = 0; at < p->shape->prop_count; at++) {
-            JSShapeProperty *property = get_shape_prop(p->shape) + at;
-            if (property->atom != JS_ATOM_NULL && (property->flags & JS_PROP_TMASK) == JS_PROP_AUTOINIT
-                && js_autoinit_get_id(&p->prop[at]) == JS_AUTOINIT_ID_PROP)
-                JS_FreeValue(ctx, JS_GetProperty(ctx, JS_MKPTR(JS_TAG_OBJECT, p), property->atom));
-        }
-    }
-}
-
 /* Gives each size of block a new arena that is never freed, in place of the gaps in the old ones. So
    a call writes to few places, all of which the host must restore. */
 static void renew_arenas(JSRuntime *rt)
@@ -119,7 +101,6 @@ void worldkeep_settle(JSContext *ctx, size_t uncollected_bytes)
 {
     JS_RunGC(ctx->rt);
     JS_SetGCThreshold(ctx->rt, -1);
-    make_built_ins(ctx);
     set_value(ctx, &ctx->error_back_trace, JS_UNDEFINED);
     renew_arenas(ctx->rt);
     JS_SetGCThreshold(ctx->rt, ctx->rt->malloc_state.malloc_size + uncollected_bytes);

@@ -37,7 +37,8 @@ export function scriptOf(bundle: Bundle): Script {
     ([at, , text], n) => bundle.code.slice(edits[n - 1]?.[1] ?? 0, at) + text,
   );
   const rest = bundle.code.slice(edits.at(-1)?.[1]);
-  const closing = `__worldkeep.endTopLevel(() => [${[...topLevel.ofGame]}]);\n})();`;
+  const exports = `const __worldkeep_exports = [${topLevel.ownLoaders.map((it) => `${it}()`)}];`;
+  const closing = `${exports} __worldkeep.endTopLevel(() => [__worldkeep_exports, ${[...topLevel.ofGame]}]);\n})();`;
   // The closing lines are no file's.
   const end = `${(program.loc?.end.line ?? 0) + 2} 0 0 0`;
   const { stretches, files } = placesOf(tokens, edits, bundle);

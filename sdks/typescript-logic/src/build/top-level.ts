@@ -9,14 +9,21 @@ export interface TopLevel {
   readonly declarations: ReadonlyMap<string, number>;
   /** Those of the game's own files, which the engine makes constant. A library's are its own business. */
   readonly ofGame: ReadonlySet<string>;
+  /** For each CommonJS file of the game's own that is imported, the function that returns its exports. */
+  readonly ownLoaders: readonly string[];
 }
 
 export function topLevelOf(program: acorn.Program, bundle: Bundle): TopLevel {
   const [declarations, ofGame] = [new Map<string, number>(), new Set<string>()];
+  const loaders: string[] = [];
   const add = (id: acorn.Pattern, value?: acorn.Expression | null) => {
     const { file } = bundle.placeOf(id.loc?.start);
     // The bundler keeps what a file imports from a CommonJS library in a variable of that file.
     const isOfGame = file !== "" && !file.includes("node_modules/") && !isCallOf("__toESM", value);
+    const load = isCallOf("__toESM", value) ? value.arguments[0] : undefined;
+    if (load?.type === "CallExpression" && load.callee.type === "Identifier") {
+      loaders.push(load.callee.name);
+    }
     for (const name of namesIn(id)) {
       declarations.set(name, (declarations.get(name) ?? 0) + 1);
       if (isOfGame) ofGame.add(name);
@@ -38,7 +45,7 @@ export function topLevelOf(program: acorn.Program, bundle: Bundle): TopLevel {
       },
     } as walk.RecursiveVisitors<undefined>);
   }
-  return { declarations, ofGame };
+  return { declarations, ofGame, ownLoaders: loaders.filter((it) => ofGame.has(it)) };
 }
 
 /** The bundler's helpers keep their names, and a file's variable of such a name gets another. */

@@ -1,0 +1,234 @@
+// Each kind of object has state of its own, and each kind can hold the others. No call may change any of it.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { gameOf, run } from "./deeds.js";
+
+type Kind = [value: string, read: string, ...changes: string[]];
+
+const iterator = (value: string): Kind => [
+  value,
+  "it[Symbol.iterator]()",
+  "it.next()",
+  "[...it]",
+  "for (const _ of it) break",
+  "Iterator.from(it).take(1).toArray()",
+];
+
+/** A value, a use of `it` that keeps no state, and uses that change it. */
+const KINDS: Kind[] = [
+  [
+    "{ n: 0, [Symbol.for('n')]: 0 }",
+    "Object.create(it).n++",
+    "it.n++",
+    "it[Symbol.for('n')]++",
+    "it.more = 1",
+    "delete it.n",
+    "it.__proto__ = null",
+    "Reflect.set({}, 'n', 1, it)",
+    "Object.defineProperty(it, 'n', { enumerable: false })",
+    "new (class extends Stamp { #n })(it)",
+    "new (class extends Stamp { #n() {} })(it)",
+  ],
+  ["[2, 1]", "it.toSorted()", "it[0]++", "it.pop()", "it.reverse()", "it.length = 0"],
+  ["(function () { return arguments })(1)", "[...it]", "it[0]++", "[].fill.call(it, 2)"],
+  ["Function('n', 'return arguments')({})", "[...it]", "it[0] = 1", "it[0].n = 1"],
+  ["function () {}", "new it().n = 1", "it.n = 1", "it.prototype.n = 1"],
+  ["function* () {}", "it().next()", "it.prototype.n = 1"],
+  ["function () { this.n++ }.bind({ n: 0 })", "it.name", "it()", "it.n = 1"],
+  ["((n) => (code) => code ? n++ : n)(0)", "it()", "it(1)"],
+  ["((n) => ({ get n() { return n }, set n(it) { n = it } }))(0)", "it.n", "it.n++"],
+  [
+    "class { static #n = 0; static up() { this.#n++ } }",
+    "new it()",
+    "it.up()",
+    "it.prototype.n = 1",
+  ],
+  ["class extends Library {}", "new it().remember()", "it.n = 1", "it.prototype.n = 1"],
+  [
+    "new (class { #n = 0; up() { this.#n++ } })()",
+    "it.up",
+    "it.up()",
+    "it.constructor.prototype.n = 1",
+  ],
+  [
+    "new (class extends Stamp { #n = 0; up = () => this.#n++ })(new Proxy({}, {}))",
+    "it.up",
+    "it.up()",
+  ],
+  ["new Error('fault')", "try { throw it } catch {}", "it.message = ''", "it.stack = ''"],
+  ["new String('a')", "it + 1", "it.n = 1"],
+  ["new Date(0)", "it.getTime()", "it.setTime(1)", "it.setYear(1)", "it.setUTCHours(1)"],
+  [
+    "Object.assign(/a/g, { n: 0 })",
+    "it.test('aa'); it.lastIndex = 0; 'aa'.replace(it, ''); [...'aa'.matchAll(it)]",
+    "it.n++",
+    "it.compile('b')",
+  ],
+  [
+    "new Map([[1, 1]])",
+    "[...it]; it.getOrInsert(1, 2)",
+    "it.set(2, 2)",
+    "it.getOrInsert(2, 2)",
+    "it.clear()",
+  ],
+  ["new Set([1])", "it.union(it).add(2)", "it.add(2)", "it.delete(1)"],
+  ["new WeakMap()", "it.set({}, 1)", "it.set(it, 1)", "it.set(Library, 1)", "it.set(Math, 1)"],
+  ["new WeakSet()", "it.add({})", "it.add(it)", "it.add(Library)"],
+  [
+    "new ArrayBuffer(1, { maxByteLength: 2 })",
+    "it.slice(0)",
+    "it.resize(2)",
+    "it.transfer()",
+    "new Uint8Array(it)[0]++",
+  ],
+  ["new SharedArrayBuffer(1)", "new Uint8Array(it)[0]", "new Uint8Array(it)[0]++"],
+  [
+    "Uint8Array.of(2, 1)",
+    "it.map((n) => n)",
+    "it[0]++",
+    "it.sort()",
+    "it.setFromHex('07')",
+    "it.n = 1",
+  ],
+  ["new DataView(new ArrayBuffer(1))", "it.getInt8(0)", "it.setInt8(0, 1)"],
+  ["Proxy.revocable({ n: 0 }, {})", "it.proxy.n", "it.proxy.n++", "it.revoke()"],
+  ["new DisposableStack()", "it.disposed", "it.defer(() => {})", "it.move()", "it.dispose()"],
+  ["new AsyncDisposableStack()", "it.disposed", "it.defer(() => {})", "it.disposeAsync()"],
+  ["new FinalizationRegistry(() => {})", "String(it)", "it.register(it, 1)", "it.unregister(it)"],
+  ["(async function* () {})()", "it[Symbol.asyncIterator]()", "it.next()"],
+  iterator("[1].values()"),
+  iterator("Uint8Array.of(1).keys()"),
+  iterator("new Map([[1, 1]]).entries()"),
+  iterator("new Set([1]).values()"),
+  iterator("'a'[Symbol.iterator]()"),
+  iterator("'a'.matchAll(/a/g)"),
+  iterator("(function* () { yield 1 })()"),
+  iterator("Iterator.concat([1])"),
+  iterator("Iterator.from(((inner) => ({ next: () => inner.next() }))([1].values()))"),
+  [...iterator("Iterator.from({ next: () => ({}) }).take(2)"), "it.return()"],
+  ["((it) => ([...it], it))([1].values())", "[...it]", "it.n = 1"],
+  ["((it) => ([...it], it))((function* () {})())", "[...it]", "it.n = 1"],
+];
+
+/** What holds the value `$`, and the way from that, as `$`, back to the value. */
+const HOLDERS = [
+  ["$", "$"],
+  ["[$]", "$[0]"],
+  ["{ [Symbol.for('it')]: $ }", "$[Symbol.for('it')]"],
+  ["Object.freeze({ it: $ })", "$.it"],
+  ["Object.create({ it: $ })", "$.it"],
+  ["Object.create(Object.create({ __proto__: null, it: $ }))", "$.it"],
+  ["((it) => ({ get it() { return it } }))($)", "$.it"],
+  ["((it) => () => it)($)", "$()"],
+  ["((it) => it).bind(null, $)", "$()"],
+  ["Array.of.bind(null, $)", "$()[0]"],
+  ["(function () { return arguments })($)", "$[0]"],
+  ["Function('it', 'return arguments')($)", "$[0]"],
+  ["new (class { #it = $; read() { return this.#it } })()", "$.read()"],
+  ["class extends class { static it = $ } {}", "$.it"],
+  ["Object.assign(class extends Library {}.prototype, { it: $ }).constructor", "$.prototype.it"],
+  ["new Map([[1, $]])", "$.get(1)"],
+  ["new Set([$])", "[...$][0]"],
+  ["new WeakMap([[Math, $]])", "$.get(Math)"],
+  ["new WeakRef($)", "$.deref()"],
+  ["new Proxy({ it: $ }, {})", "$.it"],
+  ["new Proxy({}, { it: $, get() { return this.it } })", "$.it"],
+  ["new Error('', { cause: $ })", "$.cause"],
+  ["Object.assign(/a/, { it: $ })", "$.it"],
+  ["((it, key) => (Math[key] = it, key))($, Symbol())", "Math[$]"],
+  ["((it, key) => (Map.prototype[key] = it, key))($, Symbol())", "new Map()[$]"],
+  ["((it, key) => (globalThis[key] = it, key))($, Symbol())", "globalThis[$]"],
+] as const;
+
+const LIBRARY = {
+  "node_modules/library/index.js": `export class Library { remember() { return ++this.shared.n } }
+    Library.prototype.shared = { n: 0 };
+    export function Old() {}
+    export const old = () => { Old.prototype = { shared: { n: 0 }, remember() { return ++this.shared.n } }; return Old };
+    export const extend = () => { Math.extended = Object.getPrototypeOf(Int8Array).prototype.extended = 1 };`,
+};
+const PRELUDE =
+  'import { Library, old, extend } from "library"; class Stamp { constructor(it) { return it } }';
+
+/** Returns the deeds that did not end as they should. */
+async function wrongEndings(
+  topLevel: string,
+  deeds: [source: string, isChange: boolean][],
+  files: Record<string, string> = {},
+) {
+  const sources = deeds.map(([source]) => source);
+  const { world, ada } = await gameOf(PRELUDE + topLevel, sources, { ...LIBRARY, ...files });
+  const wrong = [];
+  for (const [deed, [source, isChange]] of deeds.entries()) {
+    const outcome = await ada.attempt(run, { deed });
+    const ending = outcome.kind === "failed" ? outcome.cause?.text : outcome.kind;
+    const expected = isChange ? /at src\/\w+.\w+:\d+: .*keep state in a table/ : /^committed$/;
+    if (!expected.test(ending ?? "")) wrong.push(`${source}: ${ending}`);
+  }
+  await world.close();
+  return wrong;
+}
+
+for (const [holder, way] of HOLDERS) {
+  test(`no call changes what \`${holder}\` holds, and any may read it`, async () => {
+    const values = KINDS.map(
+      ([value], at) => `const v${at} = ${holder.replace("$", `(${value})`)};`,
+    );
+    const deeds = KINDS.flatMap(([value, ...uses], at) =>
+      uses.map((use, n): [string, boolean] => [
+        `/* ${value} */ const it = ${way.replace("$", `v${at}`)}; ${use}`,
+        n > 0,
+      ]),
+    );
+    assert.deepEqual(await wrongEndings(values.join(" "), deeds), []);
+  });
+}
+
+test("a call may change each kind of value inside `scratch`, and one that it has made", async () => {
+  const kinds = KINDS.filter(([value]) => !/async/i.test(value));
+  const values = kinds.map(([value], at) => `const v${at} = scratch({ it: ${value} });`);
+  const deeds = kinds.flatMap(([value, ...uses], at) =>
+    [`v${at}.it`, value].flatMap((it) =>
+      uses.map((use): [string, boolean] => [`/* ${value} */ const it = ${it}; ${use}`, false]),
+    ),
+  );
+  assert.deepEqual(await wrongEndings(values.join(" "), deeds), []);
+});
+
+test("only the game's own part of a built-in object or a library's class is constant", async () => {
+  const topLevel = `Math.count = 0; const math = Math, bytes = new Uint8Array(1), fault = new TypeError();
+    class Own extends Library {} class Older extends old() {} const own = new Own(), older = new Older();
+    const room = scratch(new Uint8Array(4)), half = room.subarray(2);`;
+  const wrong = await wrongEndings(topLevel.replaceAll("\n", ""), [
+    ["Math.count++", true],
+    ["delete Math.count", true],
+    ["extend()", false],
+    ["math.random = () => 0.5", false],
+    ["TypeError.prototype.seen = Object.prototype.seen = 1", false],
+    ["own.remember(); older.remember()", false],
+    ["room[0] = half[0] = 1", false],
+  ]);
+  assert.deepEqual(wrong, []);
+});
+
+test("a file of the game's own that is CommonJS or JSON keeps no state either", async () => {
+  const files = {
+    "src/old.cjs": `var n = 0; exports.kept = { n: 0 }; exports.lazy = function () { return require("./late.json") };
+      exports.up = function () { n++ }; exports.within = function () { with ({}) n++ };`,
+    "src/data.json": '{"kept": {"n": 0}}',
+    "src/late.json": "[1]",
+  };
+  const wrong = await wrongEndings(
+    'import own from "./old.cjs"; import data from "./data.json";',
+    [
+      ["own.kept.n++", true],
+      ["own.up()", true],
+      ["own.within()", true],
+      ["data.kept.n++", true],
+      ["own.lazy()", false],
+    ],
+    files,
+  );
+  assert.deepEqual(wrong, []);
+});
