@@ -17,6 +17,7 @@ static inline void worldkeep_note_new_object(JSContext *ctx, struct JSObject *p)
 /* From Rust. */
 double worldkeep_parse_date(const char *text, size_t length);
 int8_t worldkeep_collate(const uint32_t *left, size_t left_length, const uint32_t *right, size_t right_length);
+size_t worldkeep_write_in_base(char *room, double number, uint32_t base);
 void worldkeep_note_work_left(void);
 bool worldkeep_is_game_line(int line);
 bool worldkeep_is_library_line(int line);

@@ -59,6 +59,18 @@ test("a CommonJS file has `require`, and a module has not", () => {
   );
 });
 
+test("a function of one `case` can be called in another, also in a library and at the top level", () => {
+  const inner = `switch (kind) { case 1: function pay() { return 5 } return -pay(); case 2: return [pay(), pay.name] }`;
+  return expectBodiesAsInNode(
+    ["return [1, 2].map(old.trade)", "return [1, 2].map(old.after)", "return early"],
+    {
+      "node_modules/old/index.js": `exports.trade = function (kind) { ${inner} };
+        exports.after = function (kind) { switch (kind) { case 1: function pay() {} } return typeof pay };`,
+    },
+    'import old from "old"; let early; switch (2) { case 1: function game() {} case 2: early = game.name }',
+  );
+});
+
 test("a text that looks like the comment of a source map is kept", () =>
   expectBodiesAsInNode([
     'return "hud();//# sourceMappingURL=hud.js.map"',

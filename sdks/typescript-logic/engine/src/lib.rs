@@ -12,6 +12,7 @@ mod host;
 mod natives;
 mod promises;
 mod quickjs;
+mod radix;
 mod requests;
 mod values;
 

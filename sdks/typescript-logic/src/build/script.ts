@@ -6,6 +6,7 @@ import { BuildError } from "./error.js";
 import { confineEval } from "./eval.js";
 import { keepModuleRules, refuseImportMeta } from "./modules.js";
 import { keepNames, keepPrivateNames } from "./names.js";
+import { hoistInSwitches } from "./switches.js";
 import { topLevelOf } from "./top-level.js";
 
 export interface Script {
@@ -28,6 +29,7 @@ export function scriptOf(bundle: Bundle): Script {
   const edits = [
     ...confineEval(program, topLevel, bundle),
     ...keepModuleRules(program, topLevel, bundle),
+    ...hoistInSwitches(program, bundle),
     ...keepNames(program, bundle),
     ...keepPrivateNames(tokens, bundle),
   ];

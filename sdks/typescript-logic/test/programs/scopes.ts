@@ -50,6 +50,24 @@ export function scopes(dice: Dice): string {
     return `${label}: ${head} ${body()}`;
   };
 
+  /** Its cases share one scope, whose functions exist before any case runs. They may hide others. */
+  const sharedCases = (scope: Scope) => {
+    const [it, own] = [
+      dice.pick(...scope.variables),
+      dice.pick(`f${names++}`, "rounds", "outcome"),
+    ];
+    const declared = dice.pick(
+      `function ${own}() { return ${it}; }`,
+      `function* ${own}(n = (${it})) { yield n; } function other() {}`,
+      `async function other() {} function ${own}() { return other.name; }`,
+      `let ${own} = function () { return ${it}; };`,
+    );
+    const use = `try { kept.push(${own}, () => ${own}.name); } catch { turn += 7; }`;
+    const cases = [`case 0: ${use} break;`, `case 1: ${use}`, "default: turn++;"];
+    cases[dice.below(3)] += ` ${declared}`;
+    return `switch (turn % 3) { ${cases.join(" ")} }`;
+  };
+
   const statement = (scope: Scope): string => {
     const simple = [
       () => capture(scope),
@@ -65,6 +83,7 @@ export function scopes(dice: Dice): string {
       () => `try ${block(scope, [], ["return turn"])} finally ${block(scope)}`,
       () => `try ${block(scope, [], ["throw turn"])} ${handler()} finally ${block(scope)}`,
       () => `switch (turn % 3) { case 0: ${block(scope, [], ["break"])} default: ${block(scope)} }`,
+      () => sharedCases(scope),
     );
   };
 

@@ -53,6 +53,7 @@ export function numbers(dice: Dice): string {
     `[BigInt.asIntN(${dice.below(70)}, BigInt(a)), BigInt.asUintN(${dice.pick(0, 8, 31, 32, 33, 64, 96)}, BigInt(a))]`,
     `[BigInt(a) >> ${dice.below(70)}n, BigInt(a) << ${dice.below(70)}n, BigInt(a).toString(16)]`,
     "[Number(a), Math.round(Number(a)), Math.fround(Number(a)), Number(a).toFixed(2), Number(a) >>> 3]",
+    `[Number(a), Number(a) / Number(b), 1 - 1 / Number(a)].map((it) => it.toString(${2 + dice.below(35)}))`,
   );
   return `let a = ${number()}, b = ${number()}; return ${use};`;
 }
