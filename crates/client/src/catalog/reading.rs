@@ -56,10 +56,8 @@ impl Target {
         }
         let [written, wanted] =
             [self.signature(), reader.own_signature()].map(|it| answer.type_in(it));
-        if let Some(known) = &self.known
-            && (self.is_reordered_for(known, reader)
-                || self.may_be_cut(known, answer, &written)
-                    && may_have_lost(&written, &wanted, answer.bytes))
+        if (self.known.as_ref()).is_some_and(|known| self.is_reordered_for(known, reader))
+            || self.may_be_cut(answer) && may_have_lost(&written, &wanted, answer.bytes)
         {
             return None;
         }
@@ -87,17 +85,17 @@ impl Target {
             && known.has_former_order(reader) == Some(known.has_version(self.id))
     }
 
-    /// Whether it may have run in a later version, whose result the world cut down to `written`.
-    fn may_be_cut(&self, known: &KnownCall, answer: Answer<'_>, written: &Type) -> bool {
+    /// Whether it may have run in a later version, whose result the world cut down to its own. The schema
+    /// need not list that version any more, nor the call.
+    fn may_be_cut(&self, answer: Answer<'_>) -> bool {
         let until = self.version.as_ref().and_then(|it| it.current_until());
         let ran_before = (answer.offset.zip(until)).is_some_and(|(ran, until)| ran <= until);
-        let mut later = known
-            .versions
-            .iter()
-            .take_while(|it| Some(it.id) != self.id);
-        !self.has_floated
-            && !ran_before
-            && later.any(|it| may_have_lost(written, &answer.type_in(it.signature()), answer.bytes))
+        let is_current = match &self.known {
+            Some(known) => Some(known.versions[0].id) == self.id,
+            // A live call is read by the types that its version was chosen for.
+            None => !matches!(self.own, Own::Named(_)),
+        };
+        !self.has_floated && !ran_before && !is_current
     }
 }
 

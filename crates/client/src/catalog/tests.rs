@@ -174,6 +174,24 @@ fn a_saved_result_is_widened_only_if_it_ran_before_the_publish() {
 }
 
 #[test]
+fn a_saved_result_is_not_widened_once_the_version_that_may_have_run_it_is_gone() {
+    let [first, second] = sales();
+    let rolled_back = CallDef {
+        id: CallId(2),
+        ..first.clone()
+    };
+    let former = first.clone().with_current_until(Some(Offset(10)));
+    for world in [
+        world_of(&rolled_back, &[former]),
+        world_of(&call(3, "other", None), &[]),
+    ] {
+        let (target, bytes) = (restored(&first, &first, &world), 1.5f32.to_bytes());
+        assert_eq!(read(&target, &second, &bytes, Some(11)), None);
+        assert_eq!(read(&target, &first, &bytes, Some(11)), Some(bytes));
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn a_saved_rejection_from_before_the_publish_is_widened() {
     let error = sale_after_the_update(None);

@@ -11,17 +11,16 @@ namespace Worldkeep
 
         /// <summary>The one with the result's id, unless that is gone.</summary>
         private readonly Signature own;
+        /// <summary>Null if the world lacks the call.</summary>
         private readonly Signature current;
-        /// <summary>Those that it may have run in instead.</summary>
-        private readonly Signature[] later;
-        private readonly bool hasId;
+        private readonly bool hasId, hasFloated;
 
         /// <param name="versions">The current one first.</param>
         /// <param name="hasFloated">It ran in the version `id`, and not in a later one.</param>
         public CallHistory((uint Id, Signature Types)[] versions, uint? id, bool hasFloated)
         {
-            (current, own, hasId) = (versions[0].Types, Array.Find(versions, it => it.Id == id).Types, id != null);
-            later = versions.TakeWhile(it => !hasFloated && it.Id != id).Select(it => it.Types).ToArray();
+            (current, own) = (versions.Length > 0 ? versions[0].Types : null, Array.Find(versions, it => it.Id == id).Types);
+            (hasId, this.hasFloated) = (id != null, hasFloated);
         }
 
         /// <summary>
@@ -30,13 +29,15 @@ namespace Worldkeep
         /// </summary>
         public bool IsReorderedFor(Signature reader)
         {
-            var former = Array.FindAll(current.Gone, Crossing.IsFormerOrder);
+            var former = Array.FindAll(current?.Gone ?? Array.Empty<string>(), Crossing.IsFormerOrder);
             return hasId && former.Length > 0 && reader.Orders?.Length > 0 && former.Any(reader.Orders.Contains) == (own != null);
         }
 
-        /// <summary>Whether it may have run in a later version, whose result the world cut down to `written`. An error has no offset.</summary>
-        public bool MayBeCut(WireType written, byte[] result, ulong? offset) =>
-            !(offset <= CurrentUntil) && later.Any(it => Narrowing.MayHaveLost(written, offset == null ? it.Error : it.Value, result));
+        /// <summary>
+        /// Whether it may have run in a later version, whose result the world cut down to its own. The schema need not list that
+        /// version any more, nor the call. An error has no offset.
+        /// </summary>
+        public bool MayBeCut(ulong? offset) => !hasFloated && !(offset <= CurrentUntil) && (own == null || own != current);
 
         /// <summary>An offset up to which its version was the current one. Release 0.4.0 noted none.</summary>
         private ulong? CurrentUntil => own?.Gone.FirstOrDefault(it => it.StartsWith(UntilMark, StringComparison.Ordinal)) is string mark

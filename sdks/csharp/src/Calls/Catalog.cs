@@ -160,12 +160,12 @@ namespace Worldkeep
             return null;
         }
 
-        /// <summary>Null if the world lacks the call. Only the `id` tells which of two is meant.</summary>
+        /// <summary>Only the `id` tells which of two calls is meant.</summary>
         public CallHistory HistoryOf(Signature own, uint? id, bool hasFloated)
         {
             var found = CallsMeant(own);
             var call = Array.Find(found, it => found.Length == 1 || it.HasVersion(id));
-            return call == null ? null : new CallHistory(call.Versions.Select(it => (it.Id, it.Signature)).ToArray(), id, hasFloated);
+            return new CallHistory((call?.Versions ?? Array.Empty<Definition>()).Select(it => (it.Id, it.Signature)).ToArray(), id, hasFloated);
         }
 
         /// <summary>The version to send a call to, whose results must have the bytes that they would have had under `asked`.</summary>

@@ -149,7 +149,7 @@ namespace Worldkeep
                 || reader.Was == worldsName && signature?.Present?.ReusesName != true;
             bool isReadable = written != null && isMeant && history?.IsReorderedFor(reader) != true;
             if (isReadable && written == codec.Type) return codec.Decode(wire.Result);
-            if (isReadable && history?.MayBeCut(written, wire.Result, Offset) == true && Narrowing.MayHaveLost(written, codec.Type, wire.Result))
+            if (isReadable && history?.MayBeCut(Offset) == true && Narrowing.MayHaveLost(written, codec.Type, wire.Result))
                 throw new DecodeException("it was asked for in an earlier version of the call, which may lack a part of it");
             var recode = (isReadable ? Crossing.Reading(signature.Gone).TryRecode(written, codec.Type) : null)
                 ?? throw new DecodeException("it is the result of another call, or the call's types have changed");

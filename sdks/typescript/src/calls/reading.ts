@@ -2,7 +2,6 @@
 
 import type { CallDef } from "../definitions.js";
 import type { WireOutcome } from "../protocol.js";
-import type { Type } from "../types.js";
 import { formerOrders } from "../versions.js";
 import {
   type Catalog,
@@ -60,11 +59,11 @@ export function readersOf(
   const part = outcome.tag === "Committed" ? "value" : "error";
   const [written, wanted] = [version[part], reader.signature[part === "value" ? 1 : 2]];
   const ranBefore = outcome.tag === "Committed" && outcome.value.offset <= currentUntil(own?.gone);
-  // It may have run in a later version, whose result the world cut down to this one.
-  const later = hasFloated || ranBefore ? [] : own ? versions.slice(0, position) : versions;
+  // It may have run in a later version, whose result the world cut down to this one. The schema need not
+  // list that version any more, nor the call.
+  const mayBeCut = !hasFloated && !ranBefore && position !== 0;
   const bytes = outcome.tag === "Committed" ? outcome.value.value : outcome.value;
-  const isLostOf = (wider: Type) => mayHaveLost(written, wider, bytes);
-  if (later.some((it) => isLostOf(it[part])) && isLostOf(wanted)) return UNREADABLE;
+  if (mayBeCut && mayHaveLost(written, wanted, bytes)) return UNREADABLE;
   return { ...UNREADABLE, [part]: readerFor(written, wanted, own ? call?.gone : []) };
 }
 

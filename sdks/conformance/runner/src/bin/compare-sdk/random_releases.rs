@@ -31,6 +31,8 @@ pub struct Game {
     pub rejects: bool,
     /// The last release renames fields a second time, so it need not meet the first.
     pub renames_twice: bool,
+    /// The last module lacks the call, so its schema no longer tells in which versions that may have run.
+    pub drops_call: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -70,6 +72,7 @@ impl Game {
             releases,
             rejects,
             renames_twice,
+            drops_call: seed % 5 == 1,
         };
         GAME.set(Some(game.clone()));
         game
@@ -80,6 +83,7 @@ impl Game {
             (0, _) => &first::MODULE,
             (1, false) => &second::MODULE,
             (1, true) => &second_renamed::MODULE,
+            _ if self.drops_call => &without_call::MODULE,
             (_, false) => &third::MODULE,
             (_, true) => &third_renamed::MODULE,
         }
@@ -274,3 +278,7 @@ release! { second, 1, #[call] deal, Deal }
 release! { second_renamed, 1, #[call(was = "deal")] trade, Trade }
 release! { third, 2, #[call] deal, Deal }
 release! { third_renamed, 2, #[call(was = "deal")] trade, Trade }
+
+mod without_call {
+    worldkeep_module::module! { tables: [], calls: [] }
+}

@@ -129,8 +129,8 @@ struct Play<'a> {
     made: Option<Releases>,
     /// For the first request that reached the world: the release that the client knew of, and the world's.
     first_sent: Option<(usize, usize)>,
-    /// Each outcome that was reported or found, with the bindings that it was read by.
-    reports: Vec<(Value, usize)>,
+    /// Each outcome that was reported or found, with the releases at that time.
+    reports: Vec<(Value, Releases)>,
 }
 
 impl Play<'_> {
@@ -153,7 +153,15 @@ impl Play<'_> {
             }
             Step::Publish => {
                 self.now.module += 1;
-                let published = self.world.publish(self.game.module(self.now.module));
+                let drops_call = self.game.drops_call && self.now.module == RELEASES - 1;
+                let consent = if drops_call {
+                    &["clients:deal", "clients:trade"][..]
+                } else {
+                    &[]
+                };
+                let published = self
+                    .world
+                    .publish_with_consent(self.game.module(self.now.module), consent);
                 published.map(drop).map_err(anyhow::Error::msg)
             }
             Step::Update => {
@@ -204,7 +212,7 @@ impl Play<'_> {
                 }
                 "sent" => (self.on_their_way).push((bytes_of(&event["bytes"])?, self.now.known)),
                 "saved" => self.saved = event["saved"].take(),
-                "finished" | "found" => self.reports.push((event, self.now.bindings)),
+                "finished" | "found" => self.reports.push((event, self.now)),
                 "disconnected" | "stopped" => bail!("{event}"),
                 _ => {}
             }
@@ -268,10 +276,10 @@ impl Play<'_> {
             [run] => self.check_arguments(run).map(|()| run.release)?,
             runs => bail!("it ran {} times", runs.len()),
         };
-        let is_answer = |(it, _): &&(Value, usize)| it["outcome"] != "pending";
+        let is_answer = |(it, _): &&(Value, Releases)| it["outcome"] != "pending";
         let answers = (self.reports.iter()).skip_while(|(it, _)| it["outcome"] == "gone");
-        for (report, bindings) in answers.filter(is_answer) {
-            let checked = self.check_result(report, run, *bindings);
+        for (report, then) in answers.filter(is_answer) {
+            let (checked, bindings) = (self.check_result(report, run, *then), then.bindings);
             checked.with_context(|| format!("the bindings {bindings} read {report}"))?;
         }
         Ok(())
@@ -326,7 +334,8 @@ impl Play<'_> {
         crossing.recode(&from, &to).ok()?.convert(order).ok()
     }
 
-    fn check_result(&self, report: &Value, ran_in: usize, bindings: usize) -> Result<()> {
+    fn check_result(&self, report: &Value, ran_in: usize, then: Releases) -> Result<()> {
+        let bindings = then.bindings;
         let (game, made) = (self.game, self.made.expect("it was made"));
         let result = &game.releases[ran_in].result;
         let read = |release| self.reading(ran_in, release).convert(result);
@@ -353,6 +362,7 @@ impl Play<'_> {
                 // A rejection has no offset, which would tell in which release it ran.
                 let is_in_doubt = game.rejects && ran_in < RELEASES - 1;
                 read(bindings).is_err()
+                    || game.drops_call && then.module == RELEASES - 1
                     || game.may_not_meet(written_in, bindings)
                     || (is_converted || is_in_doubt)
                         && self.lacks_a_part(ran_in, written_in, bindings)
