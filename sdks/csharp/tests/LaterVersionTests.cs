@@ -96,7 +96,8 @@ namespace Worldkeep.Tests
             Array.Resize(ref saved, saved.Length - 3);
             Check.Equal("50", Answer(Meet(First(false), saved, 1 ^ 1 << 30), 6));
             var node = Meet(First(false), Meet(First(false), saved).Client.Save());
-            Check.Equal(("1:5()", ""), (node.TakeRequests(), node.LastEnding));
+            // It does not float, and has a fingerprint since its count is left out.
+            Check.Equal(("1:5()", "00008db7b120"), (node.TakeRequests(), node.LastEnding));
         }
 
         public static void ASavedCallKeepsTheReadingBehindItsExpiry()
