@@ -15,7 +15,7 @@ Under `ulimit -d` the system's figure includes what the allocator keeps for late
 
 `memory_mib` does not count here. A node that passes its setting on a large machine is in no danger, and one player's load would then refuse everyone's rows. For the same reason the limit never falls below a quarter.
 
-**What is left.** A voter that dies with its limit lowered leaves it so until it returns or is replaced. No cgroup was tried.
+**What is left.** A voter that died with its limit lowered left it so, until [a later mend](bugs/dead-voter-leaves-the-limit-lowered.md). No cgroup was tried.
 
 **Tests.** `the_world_stops_growing_for_a_node_that_really_runs_short` has the edge whose death an earlier test required. That test now pauses the edge while the world grows, and leaves it no memory to catch up.
 Its first form left a running edge no memory, and failed once because the edge had stopped the world in time.

@@ -51,3 +51,20 @@ A model that read the known issues disputed some of these verdicts, and another 
 | A newcomer fails while a world grows | The others could tell. [Mended](bugs/growing-world-waits-for-a-newcomer.md). |
 | The third is lost just as a voter returns | It stays, by the second argument above. Both of the pair must record that they need the third before it may commit, and one can be lost before it has. A quicker return would only shorten that moment. The status [now promises nothing](bugs/status-promises-survival-in-vain.md) until it is over, which `a_voter_that_returns_counts_only_once_it_could_stand_in_for_either_other` holds. The simulator's seed 35004575 was this case. |
 | One of the pair has a full disk when the third returns | The same record cannot be written. Room that is kept for it would mend that, and was not tried. |
+
+## A third look
+
+Another model went through the waits that were left, and two disputed limits. These are arguments, but for the mends.
+
+| Case | Verdict |
+| --- | --- |
+| A read error at a start, with or without a voter that is out | The node could tell. [Mended](bugs/voter-waits-after-a-read-error-has-passed.md). |
+| The second consent | The disks could record it. [Mended](bugs/voters-ask-twice-for-one-consent.md). |
+| The third is lost just as a voter returns | It stays. The lost voter's disk says that the returning one is out, and so it may later go on with the survivor's disk alone. If that disk has gone back by then, the two lose what the survivor and the returning voter committed. Only forbidding every restart of a pair without the third would make it safe, and that stops more worlds. |
+| SIGTERM beside a silent third | It stays. The disks say "out" and "leaving" both when nothing has happened since, and when the first has committed with the third and was then put back. `a_voter_that_was_silent_for_a_whole_clean_stop_goes_on_with_the_third` plays the second story on the same disks. Had the stopped voter stored "out", a running world would wait instead. |
+| A voter that is far behind, after terms were forgotten | It stays. The releases that forgot the terms left nothing that tells its history from an erased one. |
+| The last 0.2 s of the third's entries could be set aside and reported | The limit stays. Its disk holds entries that it does not know to be committed, and a later primary replaces them. A standby is in just that state whenever a primary loses power between sending an entry and syncing it. A report would be a false alarm at many ordinary failovers, and waiting would take a voter out at each. |
+| A new world could begin its streams above those that earlier releases gave to HTTP | The objection is right, and the limit is a choice. It [was tried](bugs/empty-world-reissues-a-request-id.md), and lengthens every stream's ID. IDs of later releases are above the bound already. It was not tried again. |
+| `finish-upgrade` and a node that goes back at that moment | No check can tell that from going back a moment later, which stops the node by design and harms nothing. The guide now says so. |
+| `purge` after two promotions, with the files from before both | A restarted node cannot know that the lost machines had seats in between, since its roster names earlier worlds and not their voters. Its file lists them as copies, and they would become copies if they were emptied. So `purge` is right to ask for them, and now says that the files are outdated. |
+| `promote` chooses a full disk among level copies | It had already been mended, and prefers one with room. |

@@ -24,7 +24,11 @@ Any file of ours in a directory without segments is a sign of damage, and a miss
 Three smaller faults went with it. A mark that was all that was left was deleted, and is now kept. Of two marks the smaller ID won, and now they count as none. A directory that was deleted under a running voter gets its mark again.
 Putting off the first write also lets an empty voter wait for room on a full disk, where it used to exit.
 
+Seed 6941000036 of the simulator then showed a copy that had never held a world, lost its log, and waited for an operator. It looked just like an unmarked disk with nothing left but `synced`. An empty directory now gets a mark of its own, `world-none`.
+Seeds 4043000249 and 4043000405 had room for the new segment but not for its first group, which now waits too.
+
 **What is left.** Release 0.4.0 does not rename a mark. So a copy that goes back to it, is promoted there, and then cannot read the end of its log at its next upgrade, still trusts the mark of the old world.
+Distrusting every mark until the upgrade is finished would close that, but no copy with a bad end could then repair itself meanwhile. It was not built, and the case is a known issue.
 
 **Cost.** One listing of the directory for each new segment. A directory must be emptied whole, since one that keeps its mark takes no other world.
 

@@ -59,6 +59,11 @@ pub fn purge(target: &Target) -> Result<()> {
         if may_have_run {
             return Err(outcome::in_doubt(problem));
         }
+        if !missed.is_empty() && known.is_file_outdated {
+            bail!(
+                "{problem}; the nodes' files are from before a promotion, and may list lost machines"
+            );
+        }
         if !missed.is_empty() {
             bail!(problem);
         }

@@ -261,6 +261,8 @@ pub struct VoterStatus {
     pub lag: Option<Duration>,
     /// If it has just said so.
     pub levels: Option<crate::ProgramLevels>,
+    /// On a voter, for a machine that has fallen silent: how large a world it can hold after a restart.
+    pub world_bytes_max_when_back: Option<u64>,
 }
 
 /// Totals since the start.

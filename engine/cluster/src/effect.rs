@@ -85,6 +85,8 @@ pub enum Event {
     Freed(u64),
     /// Whether the writer has yet to compile the world's module. A voter starts out so.
     Compiling(bool),
+    /// How large a world this machine can hold while it is not short of memory.
+    WorldBytesMax(u64),
     /// Committed state has reached this format level.
     FormatLevel(u32),
     /// An operator's command, answered by [`Effect::Reply`] with the same token.
@@ -156,6 +158,8 @@ pub enum Effect {
         token: u64,
         result: Result<(), CommandError>,
     },
+    /// The process should start again, since files that its start could not read can be read now.
+    Restart,
     /// The process must end, with this message. The replica does nothing more.
     Fatal(Fatal),
 }

@@ -200,6 +200,8 @@ pub(crate) struct Profile {
     pub synced: u64,
     pub levels: ProgramLevels,
     pub outlook: Trailing<Outlook>,
+    /// How large a world it can hold while it is not short of memory.
+    pub world_bytes_max: Trailing<u64>,
 }
 
 /// Whom a machine hears, and under which roster it says so.

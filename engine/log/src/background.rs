@@ -15,6 +15,7 @@ use crate::job::{BackgroundChore, Chore, LogChore, SegmentExtent};
 use crate::pace::Pace;
 use crate::scrub::{Extents, Files, Scrub, Target};
 use crate::segment::Unprepared;
+use crate::unread::UnreadFiles;
 use crate::{Checks, Config, Disk, Done, Error, Job, Output, Position, Upkeep, segment};
 
 /// Reading takes no sync, so this is about as many operations as a step that writes.
@@ -33,6 +34,7 @@ pub struct Background<D: Disk> {
     saved: Vec<Saved>,
     /// The indexes of checkpoints that the start could not use. The log may never get that far again.
     passed_over: Vec<u64>,
+    pub(crate) unread: UnreadFiles,
     unfinished: Option<(Position, Unfinished<D>)>,
     unverified: Option<(Position, Unverified<D>)>,
     /// The number and size of a segment that the log is waiting for.
@@ -74,6 +76,7 @@ impl<D: Disk> Background<D> {
             scrubbing: None,
             saved,
             passed_over,
+            unread: UnreadFiles::default(),
             unfinished: None,
             unverified: None,
             wanted_segment: None,
@@ -180,6 +183,10 @@ impl<D: Disk> Background<D> {
                 output.done.push(Done::Chunk { token, chunk, data });
             }
             Job::Inspect { scrub_bytes } => self.inspect(scrub_bytes, output)?,
+            Job::RetryReads => {
+                let is_readable = self.unread.try_again(&self.directory);
+                output.done.extend(is_readable.then_some(Done::Readable));
+            }
             Job::CheckSpace => self.catch_up(output)?,
             Job::TellFreeBytes => self.owes_free_bytes = true,
             Job::Step => {

@@ -89,6 +89,8 @@ pub struct Recovered {
     pub lost_through: Position,
     /// Set if `lost_through` is unknown only because an earlier start could not read the log's end.
     pub reread: Option<Reread>,
+    /// An earlier start could not read the log's end, and nor can this one. A missing file may leave no other sign.
+    pub is_end_still_unread: bool,
     /// Each ends past the log's end, and is kept until the log gets there. [`Job::ReadStranded`]
     /// fetches them.
     pub stranded: Vec<Piece>,
@@ -99,6 +101,8 @@ pub struct Recovered {
     pub damage: Vec<String>,
     /// The last [`Job::Mark`], unless another has been put beside it.
     pub mark: Option<WorldMark>,
+    /// This release found the directory empty, and has had no [`Job::Mark`] since.
+    pub is_marked_as_new: bool,
     /// Whether a later checkpoint than `checkpoint` is there, and was of no use.
     pub has_unread_checkpoint: bool,
 }
@@ -205,6 +209,8 @@ pub enum Job {
         position: Position,
         chunk: u64,
     },
+    /// Tries the files again whose reads failed at the start. Answered by [`Done::Readable`] if one can now be read.
+    RetryReads,
     /// Measures free space, and retries what a full disk held up. Send it about once a second.
     CheckSpace,
     /// Answered by [`Done::FreeBytes`].
@@ -248,6 +254,7 @@ impl Job {
             | Job::FinishCheckpoint
             | Job::AbandonCheckpoint
             | Job::ReadChunk { .. }
+            | Job::RetryReads
             | Job::CheckSpace
             | Job::TellFreeBytes
             | Job::Step
@@ -310,6 +317,8 @@ pub enum Done {
         /// The next [`Job::Inspect`] begins with the first file again.
         is_pass_finished: bool,
     },
+    /// A new start would find more than this one did.
+    Readable,
     FreeBytes(u64),
     /// Sent when `low` changes. While it is set, new calls should be refused: the log still has
     /// room for a while, and if that runs out, syncs wait until there is more.

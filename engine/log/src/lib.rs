@@ -29,6 +29,7 @@ mod scrub;
 mod segment;
 mod stretch;
 mod synced_end;
+mod unread;
 mod world_mark;
 
 pub use background::Background;

@@ -60,10 +60,13 @@ pub(crate) fn recover<D: Disk>(
     }
     let mut damage = std::mem::take(&mut scan.damage);
     let is_log_damaged = !damage.is_empty();
-    let saved = newest_checkpoint(&directory, checks, &scan, &mut worlds, &mut damage)?;
+    let saved = newest_checkpoint(&directory, checks, &mut scan, &mut worlds, &mut damage)?;
     worlds.require_one()?;
     directory.remove(checkpoint::UNFINISHED)?;
     let mark = world_mark::read(&directory)?;
+    if scan.segments.is_empty() && damage.is_empty() {
+        world_mark::write_none(&directory)?;
+    }
 
     let checkpoint = saved.as_ref().map(|saved| saved.checkpoint.clone());
     let position = checkpoint
@@ -134,11 +137,13 @@ pub(crate) fn recover<D: Disk>(
         entries: index.positions(),
         unsaved_bytes: index.sizes_after(position.index),
         lost_through,
+        is_end_still_unread: kept_note.is_some() && reread.is_none(),
         reread,
         stranded: stranded.iter().map(as_piece).collect(),
         torn_bytes: if is_sound { scan.tail.torn_bytes } else { 0 },
         damage,
         mark: mark.clone(),
+        is_marked_as_new: world_mark::says_none(&directory)?,
         has_unread_checkpoint: !passed_over.is_empty(),
     };
     let ended = last.filter(|_| !goes_on).map(|number| SegmentExtent {
@@ -186,16 +191,12 @@ pub(crate) fn recover<D: Disk>(
         log.open()?;
     }
     let saved = Vec::from_iter(older.into_iter().chain(saved));
+    let (extents, pace) = (log.extents.clone(), log.pace.clone());
+    let mut background =
+        Background::new(directory, config, checks, extents, pace, saved, passed_over);
+    background.unread = scan.unread;
     Ok(Storage {
-        background: Background::new(
-            directory,
-            config,
-            checks,
-            log.extents.clone(),
-            log.pace.clone(),
-            saved,
-            passed_over,
-        ),
+        background,
         log,
         recovered,
     })
@@ -285,7 +286,7 @@ fn is_given_up(checkpoint: Position, scan: &SegmentScan, checks: Checks) -> bool
 fn newest_checkpoint<D: Disk>(
     directory: &Directory<D>,
     checks: Checks,
-    scan: &SegmentScan,
+    scan: &mut SegmentScan,
     worlds: &mut Worlds,
     damage: &mut Vec<String>,
 ) -> Result<Option<Saved>, Error> {
@@ -304,6 +305,9 @@ fn newest_checkpoint<D: Disk>(
             Err(error) if error.is_damage() || matches!(error, Error::WrongImage { .. }) => error,
             Err(error) => return Err(error),
         };
+        if matches!(error, Error::Io { .. }) {
+            scan.unread.add(checkpoint::name(index));
+        }
         damage.push(error.finding());
     }
     Ok(None)

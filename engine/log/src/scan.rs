@@ -15,6 +15,7 @@ use crate::log::SegmentStart;
 use crate::record::Record;
 use crate::segment::{self, GROUP_HEADER_BYTES, Located, Scanner};
 use crate::stretch::Stretch;
+use crate::unread::UnreadFiles;
 use crate::{Config, Disk, Error, Position};
 
 #[derive(Default)]
@@ -30,6 +31,7 @@ pub(crate) struct SegmentScan {
     pub lost_through: Position,
     pub segments: VecDeque<SegmentStart>,
     pub damage: Vec<String>,
+    pub unread: UnreadFiles,
     /// Whether records were lost since the last one that showed where the log ended.
     pub is_in_gap: bool,
     /// Of the last of `segments`.
@@ -76,6 +78,9 @@ impl SegmentScan {
         let file = directory.open(&segment::name(number))?;
         file.sync()?;
         let (content, last_unreadable) = file.read_what_is_left()?;
+        if last_unreadable.is_some() {
+            self.unread.add(segment::name(number));
+        }
         let mut scanner = Scanner::new(number, 0, &content);
         let mut group = scanner.next_group();
         let previous_bytes = match group.iter().flatten().next().map(|first| first.record) {

@@ -9,6 +9,8 @@ use crate::disk::Directory;
 use crate::{Disk, Error, WorldMark};
 
 const PREFIX: &str = "world-";
+/// Tells a directory that has never held a world from one that an earlier release left unmarked.
+const NONE: &str = "world-none";
 
 fn file_names<D: Disk>(directory: &Directory<D>) -> Result<Vec<String>, Error> {
     let mut names = directory.list()?;
@@ -18,6 +20,17 @@ fn file_names<D: Disk>(directory: &Directory<D>) -> Result<Vec<String>, Error> {
 
 pub(crate) fn exists<D: Disk>(directory: &Directory<D>) -> Result<bool, Error> {
     Ok(!file_names(directory)?.is_empty())
+}
+
+pub(crate) fn says_none<D: Disk>(directory: &Directory<D>) -> Result<bool, Error> {
+    Ok(directory.list()?.iter().any(|name| name == NONE))
+}
+
+pub(crate) fn write_none<D: Disk>(directory: &Directory<D>) -> Result<(), Error> {
+    match directory.create(NONE) {
+        Err(error) if error.is_disk_full() => Ok(()),
+        result => result.and_then(|_| directory.sync()),
+    }
 }
 
 fn is_mark(name: &str) -> bool {
@@ -48,6 +61,7 @@ pub(crate) fn read<D: Disk>(directory: &Directory<D>) -> Result<Option<WorldMark
 pub(crate) fn write<D: Disk>(directory: &Directory<D>, mark: &WorldMark) -> Result<(), Error> {
     let name = format!("{PREFIX}{:032x}", u128::from_be_bytes(mark.world));
     let write = || {
+        directory.remove(NONE)?;
         for earlier in file_names(directory)?.iter().filter(|it| **it != name) {
             directory.rename(earlier, &name)?;
         }

@@ -35,6 +35,8 @@ pub enum Mail {
     Attempt(Box<Attempt>),
     /// For a driver that puts traces together. Others may drop it.
     Trace(TraceNote),
+    /// The process should start again, if it can.
+    Restart,
     /// The process must end, with this message.
     Fatal(String),
 }

@@ -159,6 +159,7 @@ impl ReplicaPart {
             Effect::Disk(job) => Mail::Disk(job),
             Effect::Traced(trip) => Mail::Trace(TraceNote::Trip(trip)),
             Effect::Reply { token, result } => Mail::Reply { token, result },
+            Effect::Restart => Mail::Restart,
             Effect::Fatal(fatal) => Mail::Fatal(fatal.to_string()),
         };
         mail_out.push(mail);

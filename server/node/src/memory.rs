@@ -10,17 +10,17 @@ use std::time::Duration;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::time::sleep;
 use worldkeep_api::TableSize;
-use worldkeep_cluster::Role;
+use worldkeep_cluster::{Event, Role};
 use worldkeep_config::NodeConfig;
 use worldkeep_logic::WasmCompiler;
-use worldkeep_parts::{MORE_MEMORY, NodeMemory};
+use worldkeep_parts::{MORE_MEMORY, NodeMemory, ToReplica};
 use worldkeep_state::{
     EDGE_OTHER_USES_BYTES, Input, OTHER_USES_BYTES, World, drafted_table, memory_of,
 };
 use worldkeep_system::Limit;
 
 use crate::node::Node;
-use crate::threads::visit;
+use crate::threads::{Envelope, visit};
 use crate::{HeldWorld, NodeError, process};
 
 const MIB: u64 = 1 << 20;
@@ -240,14 +240,14 @@ impl Node {
             world_mib_max = usual / MIB,
             "found this voter's memory"
         );
+        let event = ToReplica::Event(Event::WorldBytesMax(usual));
+        self.router.replica.send(Envelope::Mail(event));
         loop {
             let status = self.replica_status().await;
-            let voters = status
-                .voters
-                .iter()
+            let machines = (status.voters.iter())
                 .chain(&status.spares)
-                .chain(&status.copies)
-                .map(|voter| voter.member.id.0);
+                .chain(&status.copies);
+            let voters = machines.clone().map(|voter| voter.member.id.0);
             let voters = Vec::from_iter(voters.filter(|_| status.role == Role::Primary));
             // A spare or a copy that the world has outgrown would make it full at once, and keep all players out.
             let has_seat = status.role.is_voter();
@@ -258,7 +258,22 @@ impl Node {
                 (has_seat || !budget.is_outgrown(world.memory_bytes()))
                     .then(|| (own, world.voter_limits(), world.are_limits_binding()))
             });
-            if let Some((size_bytes_max, known, are_binding)) = known.await
+            let known = known.await;
+            // A process that was short of memory has lowered its limit, and cannot raise it once it has ended.
+            for machine in machines.filter(|_| status.role == Role::Primary) {
+                let voter = machine.member.id.0;
+                if let Some(size_bytes_max) = machine.world_bytes_max_when_back
+                    && let Some((_, known, _)) = &known
+                    && known.get(&voter).is_some_and(|it| *it < size_bytes_max)
+                {
+                    self.router.send_to_writer(&Input::MemoryLimit {
+                        voter,
+                        size_bytes_max,
+                        voters: Vec::new(),
+                    });
+                }
+            }
+            if let Some((size_bytes_max, known, are_binding)) = known
                 && (!are_binding
                     || known.get(&voter) != Some(&size_bytes_max)
                     || !voters.is_empty() && known.keys().any(|id| !voters.contains(id)))

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use tokio::sync::Notify;
 use tokio::time::{sleep, timeout_at};
 use worldkeep_cluster::{Command, Role};
 use worldkeep_config::NodeConfig;
@@ -56,7 +55,6 @@ pub(crate) struct Node {
     pub boot: u32,
     pub history: KeptHistory,
     pub headroom: Mutex<Option<worldkeep_api::Headroom>>,
-    pub restart: Notify,
     pub http_closing: http::Closing,
     pub load_budget: worldkeep_parts::LoadBudget,
     pub large_answers: http::LargeAnswers,
@@ -81,7 +79,7 @@ impl Node {
             .iter()
             .map(|_| LiveCount::default())
             .collect();
-        let (restart, draining, leaving) = Default::default();
+        let (draining, leaving) = Default::default();
         Arc::new(Self {
             config,
             commit,
@@ -94,7 +92,6 @@ impl Node {
             boot: u32::from_le_bytes(worldkeep_auth::random_bytes()),
             history: KeptHistory::default(),
             headroom: Mutex::default(),
-            restart,
             http_closing: Default::default(),
             large_answers: http::LargeAnswers::new(&load_budget.http),
             load_budget,
@@ -117,7 +114,7 @@ impl Node {
         tokio::spawn(Arc::clone(&self).keep_sharing_memory());
         let mut exit = tokio::select! {
             () = stop_signal() => Exit::Stop,
-            () = self.restart.notified() => Exit::Restart,
+            () = self.router.restart.notified() => Exit::Restart,
         };
         tracing::info!(?exit, "leaving");
         self.set_leaving();

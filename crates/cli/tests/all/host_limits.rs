@@ -448,6 +448,24 @@ fn leave_room(world: &World, node: usize, line: &str, bytes: u64) {
 
 #[cfg(target_os = "linux")]
 #[test]
+fn a_voter_that_dies_while_it_is_short_of_memory_does_not_leave_the_limit_lowered() {
+    let (_script, options) = after("ulimit -S -d 921600");
+    let mut world = World::start(options);
+    let primary = world.cluster.primary().unwrap();
+    let (short, admin) = ((primary + 1) % 3, world.cluster.admin(primary));
+    let limit = || Some(admin.status().ok()?.world_bytes_max).filter(|it| *it > 0);
+    let usual = eventually("a limit", limit);
+    eventually("the standby's module", || {
+        world.cluster.admin(short).get_bytes("/ready").ok()
+    });
+    leave_room(&world, short, "VmData:", 24 << 20);
+    eventually("a lower limit", || limit().filter(|it| *it < usual));
+    world.cluster.kill(short);
+    eventually("the usual limit", || limit().filter(|it| *it == usual));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
 fn a_call_whose_memory_the_machine_will_not_grow_is_refused_for_now() {
     let mut world = World::without_module(options());
     assert!(publish(&world, &club()).starts_with("Ok"));

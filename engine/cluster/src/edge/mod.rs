@@ -203,6 +203,7 @@ impl Edge {
             | Event::Disk(_)
             | Event::Freed(_)
             | Event::Compiling(_)
+            | Event::WorldBytesMax(_)
             | Event::Propose { .. }
             | Event::ImageChunk { .. } => {}
         }

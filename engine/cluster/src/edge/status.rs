@@ -38,6 +38,7 @@ impl Edge {
             clock_error_micros: 0,
             voters: voters
                 .map(|member| VoterStatus {
+                    world_bytes_max_when_back: None,
                     member,
                     synced: None,
                     is_out: false,

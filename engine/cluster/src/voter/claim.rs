@@ -284,7 +284,8 @@ impl SeatClaims {
                 ClaimStage::Asking { nonce, .. } => Claim::Ask { nonce, predecessor },
                 ClaimStage::Claimed | ClaimStage::Held => Claim::Confirm,
             };
-            for voter in self.undecided(store, membership) {
+            // One that has said yes is asked again, since its next run may know that the third is out.
+            for voter in membership.other_voters(store) {
                 cx.send(voter, Message::Claim(claim));
             }
         }

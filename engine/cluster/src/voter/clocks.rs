@@ -28,7 +28,7 @@ pub(crate) enum Timekeepers {
     AnyTwo,
     /// It is the world's only voter.
     ThisNode,
-    /// On an edge of such a world.
+    /// On any other node of such a world.
     SoleVoter,
 }
 

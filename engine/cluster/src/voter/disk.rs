@@ -52,6 +52,7 @@ impl Voter {
                 }
                 self.uploads.chunk_read(cx, token, data);
             }
+            Done::Readable => self.files_are_readable(cx),
             Done::FreeBytes(bytes) => self.store.free_bytes = bytes,
             Done::Space { low, free_bytes } => {
                 tracing::warn!(low, free_bytes, "free disk space crossed its limit");

@@ -119,6 +119,7 @@ pub(crate) struct Voter {
     /// What it waits for, if it cannot hold the world.
     no_room: Option<String>,
     is_compiling: bool,
+    world_bytes_max: Option<u64>,
     checkpoints: Checkpoints,
     loader: Option<Loader>,
     uploads: Uploads,
@@ -235,6 +236,7 @@ impl Voter {
             is_taking_seat: false,
             no_room: None,
             is_compiling: true,
+            world_bytes_max: None,
             store,
             checkpoints,
             loader,
@@ -313,6 +315,7 @@ impl Voter {
             Event::Reached(watermark) => self.gate.reached(watermark),
             Event::Freed(bytes) => self.checkpoints.freed(bytes),
             Event::Compiling(is_compiling) => self.is_compiling = is_compiling,
+            Event::WorldBytesMax(bytes) => self.world_bytes_max = Some(bytes),
             Event::FormatLevel(level) => self.store.raise_format_level(cx, level),
             Event::Lease(lease) => self.reporter.set_lease(lease),
             Event::Clients(clients) => self.reporter.set_clients(clients),
@@ -427,6 +430,8 @@ impl Voter {
         if self.store.is_sole_voter() {
             self.clocks.go_by(Timekeepers::ThisNode);
             self.gate.accompanied(cx, 0);
+        } else if self.store.roster().and_then(Roster::sole_voter).is_some() {
+            self.clocks.go_by(Timekeepers::SoleVoter);
         } else {
             self.clocks.go_by(Timekeepers::AnyTwo);
         }
@@ -458,6 +463,7 @@ impl Voter {
         self.serve_voters(cx);
         self.profiles.note_durable(cx, self.durable());
         self.ask_newcomer(cx);
+        self.retry_reads(cx);
         self.repair(cx);
         self.keep_disk(cx);
         self.store.flush(cx);

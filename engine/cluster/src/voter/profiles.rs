@@ -92,6 +92,11 @@ impl Profiles {
         (self.heard.get(&voter)).map_or_else(Place::default, |it| it.profile.place.clone())
     }
 
+    /// As it last said.
+    pub fn world_bytes_max(&self, voter: VoterId) -> Option<u64> {
+        self.heard.get(&voter)?.profile.world_bytes_max.0
+    }
+
     /// What it has just said, unless it said so under another roster.
     pub fn under(&self, cx: &Context, voter: VoterId, roster_version: u64) -> Option<&Profile> {
         let profile = &self.recent(cx, voter)?.profile;

@@ -9,7 +9,7 @@ use super::seat_change::is_barred;
 use super::{Phase, Voter};
 use crate::context::Context;
 use crate::roster::{Roster, Seat};
-use crate::wire::{Outlook, Profile};
+use crate::wire::{Outlook, Profile, Trailing};
 use crate::wire_position::WirePosition;
 use crate::{Member, Place, ProgramLevels, VOTERS, VoterId};
 
@@ -160,6 +160,7 @@ impl Voter {
                 _ => self.durable().min(self.store.synced_index()),
             },
             outlook: self.outlook(cx).into(),
+            world_bytes_max: Trailing(self.world_bytes_max),
         }
     }
 }

@@ -79,6 +79,13 @@ struct Copying {
     commits: Vec<Position>,
 }
 
+impl RestartAnswer {
+    /// That voter may be taking back entries that damage had cut off, and may then be enough by itself.
+    fn may_grow(&self) -> bool {
+        self.may_hide_entries && self.lost_through.0 != Position::UNKNOWN
+    }
+}
+
 impl Recovery {
     pub fn new(cx: &mut Context, store: &VoterStore) -> Self {
         Self {
@@ -142,6 +149,11 @@ impl Recovery {
             after = kept.index,
             "an operator has accepted the loss of entries"
         );
+        // Another voter may yet record this loss, and never hear of the consent. A later term in the best log voids that record.
+        let given_up = store.lost_through();
+        if given_up != Position::UNKNOWN && given_up.term > store.term() {
+            store.adopt_term(cx, given_up.term + 1);
+        }
         store.miss_nothing_after(cx, kept);
         Ok(kept)
     }
@@ -171,8 +183,9 @@ impl Recovery {
         if let RecoveryStage::Asking { answers } = &mut self.step
             && answer.nonce == self.nonce
             && (answer.roster.is_none() || answer.roster == self.roster)
-            && answers.iter().all(|(voter, _)| *voter != from)
+            && (answers.iter()).all(|(voter, it)| *voter != from || it.may_grow())
         {
+            answers.retain(|(voter, _)| *voter != from);
             answers.push((from, answer));
             // So that the same disks give the same verdict, which is logged only once.
             answers.sort_by_key(|(voter, _)| *voter);
@@ -260,7 +273,11 @@ impl Recovery {
             }
         }
         if cx.tick(&mut self.next_ask, cx.tuning.heartbeat) {
-            for voter in unanswered {
+            let RecoveryStage::Asking { answers } = &self.step else {
+                return;
+            };
+            let outdated = answers.iter().filter(|(_, it)| it.may_grow());
+            for voter in (unanswered.into_iter()).chain(outdated.map(|(voter, _)| *voter)) {
                 let query = Message::Query {
                     nonce: self.nonce,
                     is_restart: true,
@@ -369,15 +386,7 @@ impl Recovery {
             .iter()
             .map(|(_, answer)| answer.term)
             .fold(store.term(), u64::max);
-        let absence_report = |voter| {
-            Some(
-                answers
-                    .iter()
-                    .find(|(from, _)| *from == voter)?
-                    .1
-                    .absence_report,
-            )
-        };
+        let answer_of = |voter| Some(&answers.iter().find(|(from, _)| *from == voter)?.1);
         if founding::take_part(cx, store, &disk_summaries) {
             return self.ask_again(cx, store);
         }
@@ -424,9 +433,11 @@ impl Recovery {
             let partner = store
                 .roster()
                 .and_then(|roster| roster.voter(own_seat.third(third)));
-            let participation = match partner.and_then(absence_report) {
+            let participation = match partner.and_then(answer_of) {
                 _ if out == Some(third) => Participation::Out,
-                Some(absence_report) => absence_report.inherited(third),
+                // What it could not read may have the third out, and a later start would go by that.
+                Some(it) if it.may_hide_entries && store.refuses(third) => Participation::Returning,
+                Some(answer) => answer.absence_report.inherited(third),
                 None => Participation::In,
             };
             store.set_participation(cx, third, participation);

@@ -10,8 +10,8 @@ use worldkeep_log::{Job, Position, Recovered};
 use worldkeep_schema::Moment;
 
 use super::{Phase, Voter};
-use crate::Fatal;
 use crate::context::Context;
+use crate::{Effect, Fatal};
 
 /// Read in each second of a pass.
 const SCRUB_BYTES: u64 = 1 << 20;
@@ -28,6 +28,8 @@ pub(super) struct Repairs {
     awaits_segment_end: bool,
     next_inspection: Moment,
     next_scrub: Moment,
+    /// `None` once it has asked for a restart.
+    next_retry: Option<Moment>,
 }
 
 impl Repairs {
@@ -38,6 +40,8 @@ impl Repairs {
             awaits_segment_end: false,
             next_inspection: cx.now,
             next_scrub: cx.now,
+            // By then a peer has made up for the loss, if one can.
+            next_retry: Some(cx.now + cx.tuning.loss_settles_after()),
         };
         for finding in &disk.damage {
             found(cx, finding);
@@ -85,6 +89,23 @@ fn found(cx: &mut Context, finding: &str) {
 }
 
 impl Voter {
+    /// Only a start reads the log, so a voter that waits for want of some files starts again once it can read one.
+    pub(super) fn retry_reads(&mut self, cx: &mut Context) {
+        if self.store.may_hide_entries()
+            && let Some(next_retry) = &mut self.repairs.next_retry
+            && cx.tick(next_retry, cx.tuning.inspection_period())
+        {
+            cx.disk(Job::RetryReads);
+        }
+    }
+
+    pub(super) fn files_are_readable(&mut self, cx: &mut Context) {
+        if self.store.may_hide_entries() && self.repairs.next_retry.take().is_some() {
+            tracing::warn!("files that could not be read at the start can be read now");
+            cx.emit(Effect::Restart);
+        }
+    }
+
     pub(super) fn repair(&mut self, cx: &mut Context) {
         // An operator may move the directory aside, to be rid of the history that is in memory.
         let awaits_choice = match &self.phase {

@@ -88,6 +88,8 @@ impl Voter {
             },
             lag: (consensus.is_some() && self.membership.contacts.is_follower(member.id))
                 .then(|| self.profiles.lag(cx, member.id)),
+            world_bytes_max_when_back: (self.profiles.world_bytes_max(member.id))
+                .filter(|_| self.membership.hearing.is_silent(cx, member.id)),
             member: member.clone(),
             synced: synced(member.id),
             is_out: out == Some(member.id),

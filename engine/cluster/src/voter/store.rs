@@ -132,7 +132,7 @@ impl VoterStore {
             is_beyond_repair: false,
             is_loss_certain: false,
             is_loss_covered: false,
-            was_opened_with_damage: !disk.damage.is_empty(),
+            was_opened_with_damage: !disk.damage.is_empty() || disk.is_end_still_unread,
             marked_world: None,
             held_changes: Vec::new(),
             // Nothing is written until all files have had their say.

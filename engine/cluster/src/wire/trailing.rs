@@ -51,7 +51,7 @@ mod tests {
             unread_through: WirePosition(Default::default()),
             is_compiling: false,
         };
-        let later = [earlier, outlook.to_bytes()].concat();
+        let later = [earlier, outlook.to_bytes(), (1_u64 << 30).to_bytes()].concat();
         let read = Profile::from_bytes(&later).unwrap().outlook.0.unwrap();
         assert_eq!(read.partners, outlook.partners);
         let mut random = fastrand::Rng::with_seed(1);

@@ -12,7 +12,7 @@ pub fn has_out(cluster: &Cluster, voter: Name, gone: Name) -> bool {
 }
 
 /// Cuts `gone` off until it is out.
-fn send_away(cluster: &mut Cluster, gone: Name) {
+pub fn send_away(cluster: &mut Cluster, gone: Name) {
     cluster.isolate(gone);
     let took = cluster.run_until(ms(32_000), "it is out", |cluster| {
         (1..=3).all(|voter| voter == gone || has_out(cluster, voter, gone))

@@ -166,3 +166,15 @@ fn an_edge_goes_by_the_middle_voter_although_its_own_clock_sides_with_another() 
         assert_eq!(agreed_errors(&mut cluster, edge), [0, 0]);
     }
 }
+
+#[test]
+fn a_copy_of_a_world_of_one_voter_goes_by_that_voters_clock() {
+    for skew in [-86_400_000_000, 86_400_000_000] {
+        let mut cluster = crate::copies::with_copies(1, Default::default(), &[1]);
+        cluster.kill(5);
+        cluster.machine(5).wall_skew_micros = skew;
+        cluster.start(5);
+        cluster.run(ms(5_000));
+        assert_eq!(agreed_errors(&mut cluster, 5), [0, 0]);
+    }
+}

@@ -8,12 +8,9 @@ use crate::absence::pair_and_third;
 use crate::catching_up::{CHUNK_BYTES, purge};
 use crate::harness::{Cluster, FIRST_EDGE, Name, ms};
 use crate::links::{give_clients, import};
-use crate::losses::{
-    accept_loss, assert_waits_for_operator, copies, empty, restart_all, restart_from,
-};
+use crate::losses::{copies, restart_from};
 use crate::restarts::with_old_disks;
 use crate::returning_edges::{commit_without_a_pause, slow_edge_that_was_cut_off};
-use crate::rollbacks::{restart_voters_on_new_links, snapshot_all};
 
 /// The referee must be as old as the disks, or it would object first.
 fn assert_no_old_world_serves(mut cluster: Cluster) {
@@ -124,36 +121,6 @@ fn two_voters_go_on_if_the_third_is_lost_just_as_one_of_them_returns() {
     });
     assert!(long_after);
     assert!(just_after, "the two that are left wait");
-}
-
-/// An edge keeps a commit that a rollback has erased. One voter records that loss, and is cut off before it
-/// hears of the consent, which the other two then forget.
-#[test]
-#[should_panic(expected = "they ask again")]
-fn voters_ask_only_once_for_consent_to_a_loss() {
-    for delay in (0..120).map(ms) {
-        let mut cluster = Cluster::new(1, Tuning::default(), 1);
-        let put_back = snapshot_all(&mut cluster);
-        restart_all(&mut cluster, 3);
-        cluster.round_trip(FIRST_EDGE);
-        restart_voters_on_new_links(&mut cluster, put_back);
-        assert_waits_for_operator(&mut cluster, &[1, 2, 3]);
-        cluster.kill(FIRST_EDGE);
-        cluster.machine(2).disk_latency = ms(200);
-        accept_loss(&mut cluster, &[1, 3]);
-        cluster.run(delay);
-        cluster.cut_power(2);
-        if !commits_within(&mut cluster, 1, ms(3_000)) {
-            continue;
-        }
-        cluster.run(ms(500));
-        cluster.cut_power(3);
-        restart_from(&mut cluster, [empty(1)]);
-        [2, 3].into_iter().for_each(|voter| cluster.start(voter));
-        cluster.run(ms(10_000));
-        let words = cluster.status(1).waiting_for.unwrap_or_default();
-        assert!(!words.contains("accept-loss"), "they ask again");
-    }
 }
 
 /// Both of the others must sync the step that lets it back in.

@@ -6,6 +6,7 @@ mod backups;
 mod catching_up;
 mod checksums;
 mod clocks;
+mod consent;
 mod copies;
 mod damage;
 mod disks;

@@ -1,10 +1,12 @@
 //! Files that cannot be read during one start, and can again afterwards.
 
-use worldkeep_cluster::{Command, Tuning};
+use worldkeep_cluster::{Command, Event, Tuning};
 use worldkeep_log::Disk;
-use worldkeep_schema::WorldId;
+use worldkeep_schema::{FIRST_FORMAT_LEVEL, WorldId};
 
+use crate::absence::send_away;
 use crate::harness::{Cluster, Name, State, ms, tiny};
+use crate::known_issues::commits_within;
 use crate::losses::{assert_waits_for_operator, copies, restart_from};
 use crate::one_voter::world_of_one;
 
@@ -232,4 +234,115 @@ fn voters_that_could_not_read_their_logs_ignore_the_messages_of_earlier_runs() {
         "old messages stop the two: {:?}",
         cluster.status(2).waiting_for
     );
+}
+
+#[test]
+fn voters_go_on_by_themselves_once_a_read_error_has_passed() {
+    for (voters, prefix) in [1, 3]
+        .into_iter()
+        .flat_map(|it| ["", "log-", "checkpoint-"].map(|prefix| (it, prefix)))
+    {
+        let mut cluster = stopped_world(voters, tiny());
+        for voter in cluster.voters.clone() {
+            for name in files(&mut cluster, voter, prefix) {
+                cluster.machine(voter).disk.make_unreadable(&name, 0);
+            }
+            cluster.machine(voter).can_restart = true;
+            cluster.start(voter);
+        }
+        let boot = cluster.process(1).boot;
+        cluster.run(ms(20_000));
+        assert_eq!(cluster.process(1).boot, boot, "it restarts in vain");
+        for voter in cluster.voters.clone() {
+            cluster.machine(voter).disk.heal_reads();
+        }
+        cluster.settle();
+    }
+}
+
+/// It can read its checkpoint, and no record of its log.
+fn start_without_log(cluster: &mut Cluster, voter: Name) {
+    let (disk, logs) = (
+        cluster.machine(voter).disk.clone(),
+        files(cluster, voter, "log-"),
+    );
+    let flip = |name: &String| disk.tamper(name, |all| all.iter_mut().for_each(|it| *it ^= 1));
+    logs.iter().for_each(flip);
+    cluster.start(voter);
+    logs.iter().for_each(flip);
+}
+
+/// The pair is down, and the third is cut off and out.
+fn stopped_pair(seed: u64) -> (Cluster, [Name; 3]) {
+    let mut cluster = Cluster::new(seed, Tuning::default(), 0);
+    (1..=3).for_each(|voter| cluster.kill(voter));
+    for voter in 1..=3 {
+        cluster.machine(voter).releases_ahead = 1;
+        cluster.start(voter);
+        cluster.inject(voter, Event::FormatLevel(FIRST_FORMAT_LEVEL + 1));
+    }
+    cluster.settle();
+    let roles = cluster.roles();
+    send_away(&mut cluster, roles[2]);
+    cluster.run_loaded(ms(300));
+    roles[..2].iter().for_each(|voter| cluster.kill(*voter));
+    (cluster, roles)
+}
+
+#[test]
+fn a_pair_goes_on_without_the_third_after_a_start_that_could_not_read_the_logs() {
+    for (seed, count) in (0..4).zip([1, 2].into_iter().cycle()) {
+        let (mut cluster, [first, second, third]) = stopped_pair(seed);
+        cluster.kill(third);
+        for voter in &[first, second][..count] {
+            start_without_log(&mut cluster, *voter);
+        }
+        cluster.run(ms(4_000));
+        cluster
+            .up()
+            .into_iter()
+            .for_each(|voter| cluster.kill(voter));
+        [first, second].into_iter().for_each(|it| cluster.start(it));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_pair_goes_on_without_the_third_if_their_read_errors_pass_one_after_the_other() {
+    let (mut cluster, [first, second, third]) = stopped_pair(1);
+    cluster.kill(third);
+    [first, second]
+        .into_iter()
+        .for_each(|it| start_without_log(&mut cluster, it));
+    for voter in [first, second] {
+        cluster.run(ms(1_000));
+        cluster.kill(voter);
+        cluster.start(voter);
+        cluster.run(ms(500));
+    }
+    cluster.settle();
+}
+
+/// If the other two committed meanwhile, the pair's disks could both have the third out, and lack that commit.
+#[test]
+fn a_voter_that_could_not_read_its_log_lets_no_third_in_behind_its_own_back() {
+    let (mut cluster, [blind, partner, third]) = stopped_pair(1);
+    let old = cluster.machine(partner).disk.copy();
+    // It answers, but cannot follow the restart rule itself.
+    cluster.network.cuts.clear();
+    cluster.cut(&[blind], &[third]);
+    start_without_log(&mut cluster, blind);
+    cluster.start(partner);
+    cluster.run(ms(3_000));
+    cluster.kill(blind);
+    commits_within(&mut cluster, partner, ms(3_000));
+    [partner, third].into_iter().for_each(|it| cluster.kill(it));
+    cluster.machine(partner).disk = old;
+    cluster.network.cuts.clear();
+    [blind, partner]
+        .into_iter()
+        .for_each(|it| cluster.start(it));
+    cluster.run(ms(5_000));
+    cluster.start(third);
+    cluster.settle();
 }

@@ -220,7 +220,7 @@ fn an_edge_does_not_wait_for_erased_commits_that_it_had_heard_of() {
         ..tiny()
     };
     let mut reloaded = 0;
-    for seed in 0..8 {
+    for (seed, is_heard) in (0..8).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut cluster = Cluster::new(seed, tuning.clone(), 1);
         let put_back = snapshot_all(&mut cluster);
         cluster.settle();
@@ -229,9 +229,17 @@ fn an_edge_does_not_wait_for_erased_commits_that_it_had_heard_of() {
         cluster.machine(FIRST_EDGE).app_stalled_until = cluster.now + ms(8_000);
         cluster.run_loaded(ms(400));
 
-        restart_voters(&mut cluster, put_back);
         cluster.machine(FIRST_EDGE).may_stop = true;
-        consent(&mut cluster);
+        if is_heard {
+            restart_voters(&mut cluster, put_back);
+            consent(&mut cluster);
+        } else {
+            // Only without a consent can the new history begin in a lower term, which the edge cannot tell from its own past.
+            cluster.isolate(FIRST_EDGE);
+            restart_voters_on_new_links(&mut cluster, put_back);
+            cluster.run(ms(4_000));
+            cluster.network.cuts.clear();
+        }
         cluster.run(ms(5_000));
         if cluster.is_up(FIRST_EDGE) {
             let status = cluster.status(FIRST_EDGE);

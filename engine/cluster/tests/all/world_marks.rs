@@ -223,3 +223,28 @@ fn a_directory_that_is_deleted_under_a_running_voter_gets_its_mark_again() {
     cluster.run_loaded(ms(3_000));
     assert_eq!(marks(&disk), [format!("world-{WORLD}")]);
 }
+
+#[test]
+fn a_copy_that_has_never_held_a_world_joins_though_it_has_lost_its_log() {
+    let mut cluster = with_copies(1, Default::default(), &[1, 2, 3]);
+    cluster.isolate(5);
+    crate::absence::restart_from(&mut cluster, 5, MemoryDisk::default());
+    cluster.kill(5);
+    cluster.machine(5).disk.remove("log-000000000001").unwrap();
+    cluster.network.cuts.clear();
+    cluster.start(5);
+    cluster.settle();
+    assert_eq!(marks(&cluster.machine(5).disk), [format!("world-{WORLD}")]);
+}
+
+/// A known issue. The copy went back to release 0.4.0 before it was promoted, and that renames no mark.
+#[test]
+#[should_panic(expected = "its own world is erased")]
+fn a_promoted_voter_keeps_its_world_though_its_mark_names_the_earlier_one() {
+    let mut cluster = beside_the_old_world();
+    remove_mark(&mut cluster);
+    remove_later_checkpoints(&mut cluster, 5);
+    put(&cluster.machine(5).disk, &format!("world-{WORLD}"), &[]);
+    start_blind(&mut cluster, 5);
+    assert_world_is_kept(cluster);
+}

@@ -77,50 +77,69 @@ impl<D: Disk> Log<D> {
         for &number in opening.unused.iter().rev() {
             self.directory.remove(&segment::name(number))?;
         }
-        let (number, used_bytes) = (self.active.number, self.active.used_bytes);
-        match opening.place {
+        let written = match opening.place {
             Place::LastSegment {
                 torn_bytes,
                 is_overtaken,
-            } => {
-                let file = self.directory.open(&segment::name(number))?;
-                // What is left of a torn group must not mix with the next one.
-                file.fill_with_zeros(used_bytes..used_bytes + torn_bytes, BULK_SYNC_BYTES)?;
-                (self.active.prepared_bytes, self.active.file) = (file.size()?, Some(file));
-                if is_overtaken {
-                    self.restate_end();
-                }
-            }
+            } => self.go_on_in_segment(torn_bytes, is_overtaken),
             Place::NewSegment {
                 previous_bytes,
                 follows_format_1,
                 is_end_unread,
-            } => {
-                match segment::prepare(&self.directory, number, self.active.prepared_bytes) {
-                    Err(error) if error.is_disk_full() => {
-                        self.opening = Some(opening);
-                        return self.directory.remove(&segment::name(number));
-                    }
-                    file => self.active.file = Some(file?),
-                }
-                self.start_segment(previous_bytes);
-                if follows_format_1 {
-                    // Its program sees a segment's version only if it can decode all of the first group.
-                    self.end_group()?;
-                }
-                self.state_size();
-                // An earlier start's note covers this one's loss too.
-                if is_end_unread && self.content.kept_note.is_none() {
-                    self.end_group()?;
-                    self.content.kept_note = KeptNote::keep(&self.directory, number)?;
-                }
+            } => self.begin_segment(previous_bytes, follows_format_1, is_end_unread),
+        };
+        match (written, opening.place) {
+            // Its record stays staged, and waits for room like any other.
+            (Err(error), Place::LastSegment { .. })
+                if error.is_disk_full() && !self.group.is_empty() => {}
+            (Err(error), Place::NewSegment { .. }) if error.is_disk_full() => {
+                let number = self.active.number;
+                self.content.segments.retain(|it| it.number != number);
+                (self.active.file, self.active.used_bytes) = (None, 0);
+                self.group.clear();
+                self.opening = Some(opening);
+                return self.directory.remove(&segment::name(number));
             }
+            (result, _) => result?,
         }
-        self.end_group()?;
         self.synced_end = SyncedEnd::open(&self.directory)?;
         self.note_synced_end()?;
         self.publish_extents();
         (opening.unsealed.into_iter()).try_for_each(|it| segment::seal(&self.directory, it))
+    }
+
+    fn go_on_in_segment(&mut self, torn_bytes: u64, is_overtaken: bool) -> Result<(), Error> {
+        let file = self.directory.open(&segment::name(self.active.number))?;
+        let end = self.active.used_bytes;
+        // What is left of a torn group must not mix with the next one.
+        file.fill_with_zeros(end..end + torn_bytes, BULK_SYNC_BYTES)?;
+        (self.active.prepared_bytes, self.active.file) = (file.size()?, Some(file));
+        if is_overtaken {
+            self.restate_end();
+        }
+        self.end_group()
+    }
+
+    fn begin_segment(
+        &mut self,
+        previous_bytes: u64,
+        follows_format_1: bool,
+        is_end_unread: bool,
+    ) -> Result<(), Error> {
+        let (number, bytes) = (self.active.number, self.active.prepared_bytes);
+        self.active.file = Some(segment::prepare(&self.directory, number, bytes)?);
+        self.start_segment(previous_bytes);
+        if follows_format_1 {
+            // Its program sees a segment's version only if it can decode all of the first group.
+            self.end_group()?;
+        }
+        self.state_size();
+        self.end_group()?;
+        // An earlier start's note covers this one's loss too.
+        if is_end_unread && self.content.kept_note.is_none() {
+            self.content.kept_note = KeptNote::keep(&self.directory, number)?;
+        }
+        Ok(())
     }
 
     /// Syncs what has been staged, without waiting for room.

@@ -71,7 +71,12 @@ fn an_ended_segment_is_deleted_by_a_checkpoint_at_its_end() {
     assert_eq!(done, [Done::SegmentEnded { index: END.index }]);
     disk.create("log-000000000001.damaged").unwrap();
     run(&mut storage, vec![Job::Prune { through: END.index }]).unwrap();
-    let kept = ["checkpoint-000000000031", "log-000000000005", "synced"];
+    let kept = [
+        "checkpoint-000000000031",
+        "log-000000000005",
+        "synced",
+        "world-none",
+    ];
     assert_eq!(disk.list().unwrap(), kept);
     append(&mut storage, END.index + 1);
     let recovered = Storage::open(disk, SMALL).unwrap().recovered;

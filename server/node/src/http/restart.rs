@@ -80,7 +80,7 @@ pub(super) async fn restart(
     let node = Arc::clone(&gateway.node);
     tokio::spawn(async move {
         tokio::time::sleep(RESTART_DELAY).await;
-        node.restart.notify_one();
+        node.router.restart.notify_one();
     });
     Json::ok(json!({ "boot": gateway.node.boot }))
 }

@@ -37,6 +37,7 @@ pub(crate) struct Router {
     /// One for each session thread.
     pub datagram_counts: Vec<Arc<DatagramCounts>>,
     pub links_on_datagrams: AtomicU64,
+    pub restart: tokio::sync::Notify,
     traces: Mutex<Traces>,
     next_token: AtomicU64,
     replies: Mutex<HashMap<u64, Reply>>,
@@ -77,6 +78,7 @@ impl Router {
             voter,
             metrics,
             module_log,
+            restart: Default::default(),
             traces: Mutex::default(),
             next_token,
             replies,
@@ -206,6 +208,9 @@ impl MailSender {
                             .note(clock::now(), note, &self.router.metrics);
                     self.replica.messages.extend(question.map(ToReplica::Event));
                 }
+                // On Windows no process can take another's place.
+                Mail::Restart if cfg!(windows) => {}
+                Mail::Restart => self.router.restart.notify_one(),
                 Mail::Fatal(message) => process::fail(&message),
             }
         }

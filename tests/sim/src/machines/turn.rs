@@ -135,6 +135,10 @@ impl Simulation {
         self.spring_ambush(machine, &mail);
         match mail {
             Mail::Link(link) => self.use_link(machine, link),
+            Mail::Restart => {
+                self.agenda.tally.add("restarts after a read error");
+                self.stop(machine, Death::Killed, millis(100));
+            }
             Mail::Fatal(message) => self.exit(machine, &message)?,
             Mail::Attempt(attempt) => self.attempt(machine, *attempt)?,
             Mail::Reply { token, result } => self.replied(token, result),

@@ -10,9 +10,12 @@ use crate::participation::Participation;
 use crate::roster::Seat;
 use crate::voter::metadata::{Ban, Metadata, VOTE_SPENT};
 
+/// From here on, no voter stops refusing another on the word of one that could not read its files.
+const LEVEL_THAT_DOUBTS_DAMAGE: u32 = 6;
+
 impl VoterStore {
     /// An earlier start could not read the log's end, and went on from older metadata. The runs since have
-    /// not passed the restart rule, but have learned things and said so. So this keeps the stricter of the two
+    /// not passed the restart rule, but have learned things and said so. So this keeps the safer of the two
     /// in each field, and only then gives up the claim to an unknown loss.
     pub(super) fn take_back(
         &mut self,
@@ -44,7 +47,12 @@ impl VoterStore {
             self.learn_incarnations(cx, unread.incarnations);
             let own = self.participations();
             for seat in Seat::all().filter(|it| unread.participations.of(*it) != own.of(*it)) {
-                self.set_participation(cx, seat, Participation::Returning);
+                // A voter of an earlier release may have let it in on this one's word since.
+                let participation = match unread.participations.of(seat) {
+                    it if it.is_agreed() && cx.format_level >= LEVEL_THAT_DOUBTS_DAMAGE => it,
+                    _ => Participation::Returning,
+                };
+                self.set_participation(cx, seat, participation);
             }
         }
         // While it took itself for a disk of an earlier world, it may have made way for its own.

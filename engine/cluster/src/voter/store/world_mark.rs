@@ -40,7 +40,9 @@ impl VoterStore {
             // Only a promotion gives a disk another world, and only a copy is promoted.
             let is_hidden = match self.lineage() {
                 None => {
-                    self.may_hide_a_world() && (disk.has_unread_checkpoint || is_listed_as_copy)
+                    self.may_hide_a_world()
+                        && (disk.has_unread_checkpoint
+                            || is_listed_as_copy && !disk.is_marked_as_new)
                 }
                 Some(_) => self.was_opened_with_damage && self.seat().is_none(),
             };

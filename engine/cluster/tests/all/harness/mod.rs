@@ -117,6 +117,8 @@ pub struct Machine {
     pub is_unlisted: bool,
     /// Whether the test expects a fatal effect here.
     pub may_stop: bool,
+    /// Whether its process starts again when it asks to, as on Unix.
+    pub can_restart: bool,
     pub fatal: Option<Fatal>,
     process: Option<Process>,
 }

@@ -241,6 +241,11 @@ impl Cluster {
             Effect::DiskFull(full) => app.disk_full = full,
             Effect::DiskSpent(_) => {}
             Effect::Reply { token, result } => drop(self.replies.insert(token, result)),
+            Effect::Restart if self.machine(name).can_restart => {
+                self.kill(name);
+                self.start(name);
+            }
+            Effect::Restart => {}
             Effect::Fatal(fatal) => {
                 assert!(self.machine(name).may_stop, "node {name} stopped: {fatal}");
                 self.machine(name).fatal = Some(fatal);
