@@ -26,6 +26,7 @@ Putting off the first write also lets an empty voter wait for room on a full dis
 
 Seed 6941000036 of the simulator then showed a copy that had never held a world, lost its log, and waited for an operator. It looked just like an unmarked disk with nothing left but `synced`. An empty directory now gets a mark of its own, `world-none`.
 Seeds 4043000249 and 4043000405 had room for the new segment but not for its first group, which now waits too.
+A model that tested the mend gave an empty copy room for a checkpoint and not for a segment. It saved the checkpoint alone, which its next start took for the remains of a lost log. A node now copies nothing until its mark is on disk.
 
 **What is left.** Release 0.4.0 does not rename a mark. So a copy that goes back to it, is promoted there, and then cannot read the end of its log at its next upgrade, still trusts the mark of the old world.
 Distrusting every mark until the upgrade is finished would close that, but no copy with a bad end could then repair itself meanwhile. It was not built, and the case is a known issue.

@@ -66,7 +66,11 @@ impl Copier {
         store: &VoterStore,
         checkpoints: &Checkpoints,
     ) -> bool {
-        if checkpoints.is_receiving() || store.log.is_congested(&cx.tuning) {
+        // A checkpoint takes another lane of the disk, and without the mark it would look like the remains of a lost log.
+        if checkpoints.is_receiving()
+            || store.log.is_congested(&cx.tuning)
+            || !store.is_mark_synced()
+        {
             self.pause(cx);
             return false;
         }

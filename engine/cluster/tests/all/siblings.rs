@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use worldkeep_cluster::{Command, Event, Role, VoterId};
-use worldkeep_log::MemoryDisk;
+use worldkeep_log::{Disk, MemoryDisk};
 use worldkeep_schema::{FIRST_FORMAT_LEVEL, WorldId};
 
 use crate::absence::restart_from;
 use crate::copies::{COPIES, with_copies};
 use crate::harness::{Cluster, Name, WORLD, ms, tiny};
 use crate::promotion::{lose_region, order};
+use crate::world_marks::{files_of, put};
 
 const FIRST: WorldId = WorldId([2; 16]);
 const SECOND: WorldId = WorldId([3; 16]);
@@ -148,6 +149,7 @@ struct Storm {
     /// Copies' disks. A voter's would be a loss that the promises may not cover.
     old_disks: Vec<(Name, MemoryDisk)>,
     seated: BTreeSet<Name>,
+    has_blind_starts: bool,
 }
 
 const MACHINES: [Name; 6] = [1, 2, 3, 5, 6, 7];
@@ -157,7 +159,38 @@ impl Storm {
         names[self.cluster.rng.usize(..names.len())]
     }
 
+    /// The machine runs for a while without some of its files, and then has them all again.
+    fn start_blind(&mut self) {
+        let (name, cluster) = (self.pick(&MACHINES), &mut self.cluster);
+        cluster.cut_power(name);
+        let disk = cluster.machine(name).disk.clone();
+        let mut missing = files_of(&disk);
+        // Without that note, a log whose last segment is missing may look like a shorter one.
+        missing.retain(|file, _| file != "synced" && cluster.rng.u8(..4) == 0);
+        missing.keys().for_each(|file| disk.remove(file).unwrap());
+        for file in disk.list().unwrap() {
+            if cluster.rng.u8(..3) == 0 {
+                disk.make_unreadable(&file, 0);
+            }
+        }
+        cluster.start(name);
+        disk.heal_reads();
+        let length = ms(cluster.rng.u64(..4_000));
+        cluster.run(length);
+        if cluster.is_up(name) {
+            cluster.kill(name);
+        }
+        let taken = disk.list().unwrap();
+        for (file, content) in missing.iter().filter(|(file, _)| !taken.contains(file)) {
+            put(&disk, file, content);
+        }
+        cluster.start(name);
+    }
+
     fn strike(&mut self) {
+        if self.has_blind_starts && self.cluster.rng.u8(..4) == 0 {
+            return self.start_blind();
+        }
         let (anyone, copy, other) = (self.pick(&MACHINES), self.pick(&COPIES), self.pick(&COPIES));
         let is_unseated = !self.seated.contains(&copy);
         let cluster = &mut self.cluster;
@@ -221,12 +254,13 @@ impl Storm {
 }
 
 /// Returns how many promotions there were, and whether an operator had to choose.
-fn storm(seed: u64) -> (usize, bool) {
+fn storm(seed: u64, has_blind_starts: bool) -> (usize, bool) {
     let mut storm = Storm {
         cluster: upgraded(seed),
         parents: BTreeMap::new(),
         old_disks: Vec::new(),
         seated: BTreeSet::new(),
+        has_blind_starts,
     };
     (MACHINES.into_iter()).for_each(|it| storm.cluster.machine(it).may_stop = true);
     for _ in 0..30 {
@@ -286,15 +320,24 @@ fn storm(seed: u64) -> (usize, bool) {
     (storm.parents.len(), halted.is_some())
 }
 
-/// `PROMOTION_SEEDS=100..5000` plays others.
 #[test]
 fn random_promotions_leave_at_most_one_world_that_serves() {
+    play_storms(false);
+}
+
+#[test]
+fn random_promotions_lose_nothing_to_starts_with_missing_or_unreadable_files() {
+    play_storms(true);
+}
+
+/// `PROMOTION_SEEDS=100..5000` plays others.
+fn play_storms(has_blind_starts: bool) {
     let chosen = std::env::var("PROMOTION_SEEDS").unwrap_or("0..60".into());
     let (first, end) = chosen.split_once("..").unwrap();
     let (mut repeated, mut choices) = (0, 0);
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
-        let (promotions, has_chosen) = storm(seed);
+        let (promotions, has_chosen) = storm(seed, has_blind_starts);
         repeated += usize::from(promotions > 1);
         choices += usize::from(has_chosen);
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use worldkeep_cluster::Command;
-use worldkeep_log::{Disk, MemoryDisk};
+use worldkeep_log::{Disk, DiskFile, MemoryDisk};
 
 use crate::copies::{COPIES, with_copies};
 use crate::harness::{Cluster, WORLD, ms};
@@ -101,7 +101,7 @@ fn a_disk_of_an_earlier_release_that_can_read_nothing_takes_no_world() {
 
 type Files = BTreeMap<String, Vec<u8>>;
 
-fn files_of(disk: &MemoryDisk) -> Files {
+pub fn files_of(disk: &MemoryDisk) -> Files {
     let mut files = Files::new();
     for name in disk.list().unwrap() {
         disk.tamper(&name, |it| _ = files.insert(name.clone(), it.clone()));
@@ -109,9 +109,10 @@ fn files_of(disk: &MemoryDisk) -> Files {
     files
 }
 
-fn put(disk: &MemoryDisk, name: &str, content: &[u8]) {
-    disk.create(name).unwrap();
-    disk.tamper(name, |it| *it = content.into());
+pub fn put(disk: &MemoryDisk, name: &str, content: &[u8]) {
+    let file = disk.create(name).unwrap();
+    file.write(0, content).and_then(|()| file.sync()).unwrap();
+    disk.sync_directory().unwrap();
 }
 
 /// Voter 5 starts twice beside the old voters, while some of its files are missing and others unreadable.
@@ -247,4 +248,22 @@ fn a_promoted_voter_keeps_its_world_though_its_mark_names_the_earlier_one() {
     put(&cluster.machine(5).disk, &format!("world-{WORLD}"), &[]);
     start_blind(&mut cluster, 5);
     assert_world_is_kept(cluster);
+}
+
+#[test]
+fn an_empty_node_joins_once_there_is_room_however_little_there_was_at_its_first_start() {
+    for (name, room) in [3, 5]
+        .into_iter()
+        .flat_map(|it| (0..12).map(move |step| (it, 500 * step)))
+    {
+        let mut cluster = with_copies(1, Default::default(), &[1, 2, 3]);
+        let disk = MemoryDisk::default();
+        disk.set_capacity(Some(room));
+        crate::absence::restart_from(&mut cluster, name, disk.clone());
+        cluster.run(ms(3_000));
+        cluster.kill(name);
+        disk.set_capacity(None);
+        cluster.start(name);
+        cluster.settle();
+    }
 }

@@ -90,8 +90,13 @@ impl VoterStore {
             };
             self.marked_world = Some(world);
             self.end_hiding(cx);
-            self.lineage_ticket = self.change(cx, Job::Mark(mark));
+            self.mark_ticket = self.change(cx, Job::Mark(mark));
+            self.lineage_ticket = self.mark_ticket;
         }
+    }
+
+    pub fn is_mark_synced(&self) -> bool {
+        self.is_synced(self.mark_ticket)
     }
 
     /// Whether the disk may have any part in this world.
