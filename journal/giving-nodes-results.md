@@ -33,7 +33,7 @@ esbuild's `keepNames` makes a call for every closure that is made, so the build 
 | Compare the memory after a call | Not built. Reference counts change it, and it could name no line. |
 | A mark on each object and captured variable | Chosen. Writes test one bit, and reads cannot tell. |
 
-The error can be caught, because lodash writes to a map inside a `try` to learn its kind. immer freezes a map by replacing its methods, which it had skipped while constants were frozen, so that is allowed. A constant array is kept in QuickJS's slow form, as a frozen one was, so that the many fast paths need no check.
+A library can catch the error, because lodash writes to a map inside a `try` to learn its kind. At first [the game could too](bugs/a-catch-hides-a-change-to-a-constant.md). immer freezes a map by replacing its methods, which it had skipped while constants were frozen, so that is allowed. A constant array is kept in QuickJS's slow form, as a frozen one was, so that the many fast paths need no check.
 
 ## Results
 
@@ -45,6 +45,9 @@ Test262's `language` and `built-ins` ran through the real build, each test in a 
 
 Of the rest, 168 need `Atomics` and 31 `Promise.allKeyed`, 32 use promises, 52 compare a function's source, and 40 are refused by the build. The others throw, or fail in Node 20 in the same wrapper.
 Two of those are of immutable buffers, which Node lacks: their elements are described as writable.
+
+That comparison hid more than it seemed to. Node 20 fails each test of a newer feature, and the wrapper failed each that reads the global `this`. So we ran it again beside Node 26, with that `this`, and added the tests of the old mode and of detached buffers.
+That found [four more wrong results](bugs/old-mode-and-rare-keys-give-other-results.md).
 
 Twenty-four uses of npm libraries gave Node's results, among them lodash, zod, immer, moment, rxjs, mobx, three and lru-cache.
 

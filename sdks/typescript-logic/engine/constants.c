@@ -26,6 +26,8 @@ static struct {
     DynBuf pending, closures, scratch;
     /* Each `SharedProperty` that the game's own code has set on a built-in object. */
     DynBuf shared;
+    /* The error with which a change was last refused. */
+    JSValue refusal;
 } guard;
 
 static int worldkeep_refuse_change(JSContext *ctx, JSAtom name)
@@ -36,6 +38,7 @@ static int worldkeep_refuse_change(JSContext *ctx, JSAtom name)
         JS_ThrowTypeError(ctx, "this cannot be changed: %s", advice);
     else
         JS_ThrowTypeError(ctx, "`%s` cannot be changed: %s", JS_AtomGetStr(ctx, text, sizeof(text), name), advice);
+    set_value(ctx, &guard.refusal, js_dup(ctx->rt->current_exception));
     return -1;
 }
 
@@ -57,6 +60,14 @@ static bool worldkeep_is_game_function(JSValueConst value)
 {
     JSFunctionBytecode *code = code_of(value);
     return code && code->filename == guard.bundle && worldkeep_is_game_line(code->line_num);
+}
+
+/* A library may catch a refusal, as lodash does to learn an object's kind. The game would go on wrongly. */
+static inline void worldkeep_note_unwinding(JSContext *ctx, JSValueConst function)
+{
+    JSValue thrown = ctx->rt->current_exception;
+    if (JS_IsObject(thrown) && JS_VALUE_GET_OBJ(thrown) == JS_VALUE_GET_OBJ(guard.refusal) && worldkeep_is_game_function(function))
+        JS_SetUncatchableError(ctx, thrown);
 }
 
 static bool is_library_function(JSValueConst value)
@@ -333,6 +344,7 @@ static void make_built_ins(JSContext *ctx)
 void worldkeep_begin_top_level(JSContext *ctx, const char *bundle)
 {
     guard.ctx = ctx;
+    guard.refusal = JS_UNDEFINED;
     guard.bundle = JS_NewAtom(ctx, bundle);
     js_dbuf_init(ctx, &guard.pending);
     js_dbuf_init(ctx, &guard.closures);

@@ -13,6 +13,7 @@ static inline int worldkeep_guard_iterator(JSContext *ctx, JSValueConst iterator
 static inline int worldkeep_guard_value(JSContext *ctx, JSValueConst value);
 static bool worldkeep_is_game_function(JSValueConst value);
 static inline void worldkeep_note_new_object(JSContext *ctx, struct JSObject *p);
+static inline void worldkeep_note_unwinding(JSContext *ctx, JSValueConst function);
 
 /* From Rust. */
 double worldkeep_parse_date(const char *text, size_t length);

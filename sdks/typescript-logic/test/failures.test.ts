@@ -245,6 +245,13 @@ test("a conversion that differs inside an enum is told which column differs", as
   await assert.rejects(world.publish(writeGame(next)), /they differ within `mood`/);
 });
 
+test("a negative member of an enum can be raised to a power", async () => {
+  const { ada } = await gameOf("enum Turn { Left = -3, Half = -0.5 }", [
+    'return [Turn.Left ** 2, 1 - Turn.Half ** Turn.Left ** 0, "-1 /* Left */ ** 2"].join()',
+  ]);
+  assert.equal(await ada.call(run, { deed: 0 }), "9,1.5,-1 /* Left */ ** 2");
+});
+
 test("TypeScript's own declarations keep their meaning", async () => {
   const topLevel = `enum A { X = 1 } export const enum B { Y = 2 } enum A { Z = 3 } export namespace C { export const n = A.Z }
     export enum D { W = "w".length } var /* old */ e = e ?? 4, f = f ?? 5; abstract class G { static n = G.name }`;

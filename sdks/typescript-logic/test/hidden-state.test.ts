@@ -212,6 +212,24 @@ test("only the game's own part of a built-in object or a library's class is cons
   assert.deepEqual(wrong, []);
 });
 
+test("the game cannot catch the error of a change, and a library can catch its own", async () => {
+  const library = `export const bump = (it) => it.n++, attempt = (run) => { try { run() } catch {} },
+    probe = (it) => attempt(() => bump(it));`;
+  const wrong = await wrongEndings(
+    'import { attempt, bump, probe } from "tries"; let n = 0; const kit = { n: 0 }, bytes = new Uint8Array(1);',
+    [
+      ["try { n++ } catch {}", true],
+      ["try { bytes.fill(1) } catch { reject('no') }", true],
+      ["try { kit.n++ } finally { return '' }", true],
+      ["try { bump(kit) } catch {}", true],
+      ["attempt(() => kit.n++)", true],
+      ["probe(kit); try { null.n } catch {}", false],
+    ],
+    { "node_modules/tries/index.js": library },
+  );
+  assert.deepEqual(wrong, []);
+});
+
 test("a file of the game's own that is CommonJS or JSON keeps no state either", async () => {
   const files = {
     "src/old.cjs": `var n = 0; exports.kept = { n: 0 }; exports.lazy = function () { return require("./late.json") };

@@ -71,6 +71,18 @@ test("a function of one `case` can be called in another, also in a library and a
   );
 });
 
+test("a CommonJS file keeps its mode after an escaped directive, and its names inside `with`", () =>
+  expectBodiesAsInNode(
+    ["return old.modes()", "return old.within({ gold: 0 })", "return typeof gold"],
+    {
+      "node_modules/old/index.js": `function plain() { "use strict"; return typeof this }
+        function escaped() { "use\\x20strict"; return typeof this }
+        exports.modes = function () { return [plain(), escaped()] };
+        exports.within = function (it) { with (it) var gold = 1; var gold; return [it, { gold }] };`,
+    },
+    'import old from "old";',
+  ));
+
 test("a text that looks like the comment of a source map is kept", () =>
   expectBodiesAsInNode([
     'return "hud();//# sourceMappingURL=hud.js.map"',

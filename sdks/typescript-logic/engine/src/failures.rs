@@ -133,17 +133,9 @@ pub fn fail_with(thrown: Value) -> ! {
     note_stack(text("stack").or(Some(stack)));
     let read = |value: &Value| value.to_text().unwrap_or_default();
     match (text("name"), text("message"), thrown.field("rejectedWith")) {
-        (Some(name), Some(message), _) => fail_here(&read(&name), &with_advice(read(&message))),
+        (Some(name), Some(message), _) => fail_here(&read(&name), &read(&message)),
         (.., Ok(error)) if !error.is_undefined() => fail_here("Rejection", &read(&error)),
         _ => fail_here("Exception", &read(&thrown)),
-    }
-}
-
-/// QuickJS does not know why a buffer is immutable.
-fn with_advice(message: String) -> String {
-    match message.ends_with("is immutable") {
-        true => message + "; what a file's top level holds is constant, so keep state in a table",
-        false => message,
     }
 }
 

@@ -6,6 +6,7 @@ import { BuildError } from "./error.js";
 import { confineEval } from "./eval.js";
 import { keepModuleRules, refuseImportMeta } from "./modules.js";
 import { keepNames, keepPrivateNames } from "./names.js";
+import { keepSloppyRules } from "./sloppy.js";
 import { hoistInSwitches } from "./switches.js";
 import { topLevelOf } from "./top-level.js";
 
@@ -21,15 +22,18 @@ export type Edit = readonly [start: number, end: number, text: string];
 /** In a function, variables are quicker to reach than as globals. It takes a line. */
 const OPENING = "(function topLevel() {\n";
 
-export function scriptOf(bundle: Bundle): Script {
-  const tokens: acorn.Token[] = [];
-  const program = parse(bundle, tokens);
+/** The bundler puts a negative member of an enum before `**` without the brackets that it needs there. */
+const NEGATIVE_MEMBER = /(-[\w.+-]+) \/\* ((?:(?!\/\*).)*\*\/ )$/;
+
+export function scriptOf(printed: Bundle): Script {
+  const { bundle, program, tokens } = parse(printed);
   refuseImportMeta(tokens, bundle);
   const topLevel = topLevelOf(program, bundle);
   const edits = [
     ...confineEval(program, topLevel, bundle),
     ...keepModuleRules(program, topLevel, bundle),
     ...hoistInSwitches(program, bundle),
+    ...keepSloppyRules(program, bundle),
     ...keepNames(program, bundle),
     ...keepPrivateNames(tokens, bundle),
   ];
@@ -50,12 +54,19 @@ export function scriptOf(bundle: Bundle): Script {
   };
 }
 
-function parse(bundle: Bundle, onToken: acorn.Token[]): acorn.Program {
+function parse(bundle: Bundle): { bundle: Bundle; program: acorn.Program; tokens: acorn.Token[] } {
+  const tokens: acorn.Token[] = [];
   try {
-    return acorn.parse(bundle.code, { ecmaVersion: "latest", locations: true, onToken });
+    const options = { ecmaVersion: "latest", locations: true, onToken: tokens } as const;
+    return { bundle, program: acorn.parse(bundle.code, options), tokens };
   } catch (error) {
-    const { loc, message } = error as SyntaxError & { loc?: acorn.Position };
+    const { loc, pos, message } = error as SyntaxError & { loc?: acorn.Position; pos: number };
     if (!loc) throw error;
+    const [before, rest] = [bundle.code.slice(0, pos), bundle.code.slice(pos)];
+    if (rest.startsWith("**") && NEGATIVE_MEMBER.test(before)) {
+      // The brackets take the place of two spaces, so that the map stays right.
+      return parse({ ...bundle, code: before.replace(NEGATIVE_MEMBER, "($1)/*$2") + rest });
+    }
     const { file, line } = bundle.placeOf(loc);
     throw new BuildError(`SyntaxError at ${file}:${line}: ${message.replace(/ \(\d+:\d+\)$/, "")}`);
   }
