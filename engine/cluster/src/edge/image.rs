@@ -6,7 +6,7 @@ use worldkeep_schema::WorldId;
 
 use super::Edge;
 use super::history::{Match, compare};
-use super::past::PastSearch;
+use super::past::{PastSearch, PastWait};
 use crate::context::Context;
 use crate::download::Download;
 use crate::roster::Roster;
@@ -110,8 +110,18 @@ impl Edge {
         if let (Some(search), Some(roster)) = (&mut self.past_search, &self.roster)
             && let Some((voter, manifest)) = search.advance(cx, roster)
         {
-            self.begin_download(cx, voter, manifest);
+            // A new search asks each voter again, and learns which checkpoints they have by now.
+            match (self.past_wait.as_mut()).is_some_and(|it| it.goes_on(cx, search, roster)) {
+                true => *search = PastSearch::new(cx, self.gate.boundary(), end),
+                false => self.begin_download(cx, voter, manifest),
+            }
         }
+    }
+
+    /// Whether it could go on from an image, and waits for a voter that may spare it the gap.
+    pub fn waits_for_past(&self) -> bool {
+        let is_waiting = |wait: &PastWait| wait.is_for(self.followed_to());
+        self.past_search.is_some() && self.past_wait.as_ref().is_some_and(is_waiting)
     }
 
     pub(super) fn load_image(&mut self, cx: &mut Context) {

@@ -41,7 +41,7 @@ use history::{Match, compare};
 use image::Bootstrap;
 pub use log_hold::HoldReceipts;
 use log_hold::LogHold;
-use past::PastSearch;
+use past::{PastSearch, PastWait};
 use upstream::Upstream;
 pub(crate) use way::{longest_waits, overdue_beside_stalls};
 
@@ -62,6 +62,8 @@ pub(crate) struct Edge {
     /// Whether it only keeps up that hold.
     follows_nothing: bool,
     past_search: Option<PastSearch>,
+    /// Only an archive has one.
+    past_wait: Option<PastWait>,
     /// The token to reply with.
     catching_up: Option<(u64, ExtentPoll)>,
     log: ReplicaLog,
@@ -95,6 +97,7 @@ impl Edge {
             log_hold: None,
             follows_nothing: false,
             past_search: None,
+            past_wait: None,
             catching_up: None,
             log: ReplicaLog::default(),
             remembered_commits: RememberedCommits::default(),
@@ -120,6 +123,11 @@ impl Edge {
 
     pub fn want_past(&mut self) {
         self.wants_past = true;
+    }
+
+    pub fn wait_for_past(&mut self) {
+        self.want_past();
+        self.past_wait.get_or_insert_default();
     }
 
     pub fn resume(&mut self, cx: &mut Context, world: WorldId, position: Position) {

@@ -5,14 +5,44 @@
 //! first, so that it skips only what none of them can send.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use worldkeep_log::Position;
+use worldkeep_schema::Moment;
 
 use super::extent_poll::ExtentPoll;
 use crate::VoterId;
 use crate::context::Context;
 use crate::roster::Roster;
 use crate::wire::{Manifest, Offer};
+
+/// As long as voters keep the log for an archive that is away. The others keep theirs meanwhile.
+const ARCHIVES_PATIENCE: Duration = Duration::from_secs(15 * 60);
+
+/// An archive's wait for a voter that has neither sent its next entry nor said that it lacks that.
+#[derive(Default)]
+pub(super) struct PastWait {
+    /// Where the edge's log ended when the wait began, and when that was.
+    began: Option<(u64, Moment)>,
+}
+
+impl PastWait {
+    /// Called when a search has ended with only an image to offer.
+    pub fn goes_on(&mut self, cx: &Context, search: &PastSearch, roster: &Roster) -> bool {
+        let Some(end) = search
+            .end
+            .filter(|_| search.lacking.len() < roster.seat_count())
+        else {
+            return false;
+        };
+        self.began.take_if(|(at, _)| *at != end);
+        cx.now.since(self.began.get_or_insert((end, cx.now)).1) < ARCHIVES_PATIENCE
+    }
+
+    pub fn is_for(&self, end: Option<u64>) -> bool {
+        self.began.is_some_and(|(at, _)| Some(at) == end)
+    }
+}
 
 pub(super) struct PastSearch {
     pub extent_poll: ExtentPoll,
@@ -22,6 +52,8 @@ pub(super) struct PastSearch {
     end: Option<u64>,
     /// The voters that have said where their logs begin.
     heard: BTreeSet<VoterId>,
+    /// Those whose logs begin too late.
+    lacking: BTreeSet<VoterId>,
     /// Those that have the next entry. Each is asked for it once, since its disk may hang.
     tried: BTreeSet<VoterId>,
     /// The poll's round in which the last of them was.
@@ -35,6 +67,7 @@ impl PastSearch {
             delivered: known.index,
             end,
             heard: BTreeSet::new(),
+            lacking: BTreeSet::new(),
             tried: BTreeSet::new(),
             tried_in: None,
         }
@@ -48,6 +81,9 @@ impl PastSearch {
     /// Returns whether to follow this voter. One that lags will do, since all that it sends is durable.
     pub fn offered(&mut self, cx: &Context, voter: VoterId, offer: &Offer) -> bool {
         self.heard.insert(voter);
+        if self.end.is_some_and(|end| offer.base > end) {
+            self.lacking.insert(voter);
+        }
         let has_next = |end| offer.base <= end && (end < offer.durable.0.index || offer.current);
         let is_next =
             self.end.is_some_and(has_next) && !self.awaits_entry(cx) && self.tried.insert(voter);

@@ -20,6 +20,10 @@ impl Edge {
                     self.no_room.as_ref().map(|it| it.reason.clone())
                 }
                 (Some(bootstrap), _) => Some(bootstrap.download.describe()),
+                _ if self.waits_for_past() => Some(
+                    "a silent voter that may still have its next commit, for up to 15 minutes"
+                        .into(),
+                ),
                 (None, None) => Some("a voter that is serving".into()),
                 (None, Some(_)) => self.gate.waiting_for(cx),
             },

@@ -92,6 +92,114 @@ fn an_archive_misses_no_entry_through_short_runs_long_stalls_and_restarts_of_vot
     }
 }
 
+/// The command's loop: it asks, stores what it has once it is answered, and moves its hold there.
+#[test]
+fn under_random_faults_an_archive_claims_only_what_it_has_and_gets_no_gap() {
+    let mut answers = 0;
+    for seed in 0..20 {
+        let (mut cluster, world) = begin(seed);
+        let mut random = fastrand::Rng::with_seed(seed);
+        let stored_by = |cluster: &mut Cluster| {
+            let process = cluster.process(FIRST_EDGE);
+            (process.app.committed, process.replica.boundary())
+        };
+        let (mut stored, mut run, mut question) = (stored_by(&mut cluster), 0, None);
+        start_holder(&mut cluster, world, run, stored.1);
+        cluster.process(FIRST_EDGE).replica.wait_for_past();
+        cluster.run(ms(1_000));
+        for token in (0..150).map(|it| TOKEN - it) {
+            let (voter, until) = (random.u32(1..=3), cluster.now + ms(random.u64(..2_000)));
+            match random.u8(..24) {
+                0 if cluster.is_up(voter) => cluster.kill(voter),
+                1 => cluster.cut_power(voter),
+                2 => cluster.pause(voter, until),
+                3 => cluster.cut(&[voter], &[voter % 3 + 1, FIRST_EDGE]),
+                4 => cluster.isolate(FIRST_EDGE),
+                5 => cluster.pause(FIRST_EDGE, until),
+                6 => cluster.network.stragglers = random.f64() * 0.3,
+                7 => {
+                    (run, question) = (run + 1, None);
+                    cluster.kill(FIRST_EDGE);
+                    cluster.kill(HOLDER);
+                    start_holder(&mut cluster, world, run, stored.1);
+                    cluster.start(FIRST_EDGE);
+                    let process = cluster.process(FIRST_EDGE);
+                    process.app.committed = stored.0;
+                    process.replica.resume(world, stored.1);
+                    process.replica.wait_for_past();
+                }
+                8..12 => cluster.network.cuts.clear(),
+                _ if !cluster.is_up(voter) => cluster.start(voter),
+                _ => {}
+            }
+            // A new question takes the place of one that has no answer yet, as after a signal.
+            if question.is_none() || random.u8(..8) == 0 {
+                let voters = cluster.up().into_iter().filter(|it| *it < FIRST_EDGE);
+                question = Some((token, voters.map(|it| cluster.status(it).durable).max()));
+                cluster.process(FIRST_EDGE).replica.catch_up(token);
+            }
+            for _ in 0..40 {
+                if let Some(primary) = cluster.leader() {
+                    cluster.submit(primary, 300);
+                }
+                cluster.run(ms(5));
+                // Only the first run has begun with an image.
+                let images = cluster.status(FIRST_EDGE).counters.restores;
+                assert_eq!(images, u64::from(run == 0), "seed {seed}");
+                if let Some((_, confirmed)) =
+                    question.take_if(|it| cluster.replies.contains_key(&it.0))
+                {
+                    stored = stored_by(&mut cluster);
+                    assert!(Some(stored.1.index) >= confirmed, "seed {seed}");
+                    cluster
+                        .process(HOLDER)
+                        .replica
+                        .hold_log(run, stored.1.index);
+                    answers += 1;
+                }
+            }
+        }
+    }
+    assert!(answers > 500, "{answers}");
+}
+
+#[test]
+fn an_archive_waits_a_quarter_of_an_hour_for_the_one_voter_that_may_have_its_log() {
+    for (silent_ms, images) in [(60_000, 0), (14 * 60_000, 0), (17 * 60_000, 1)] {
+        let (mut cluster, world) = begin(1);
+        let process = cluster.process(FIRST_EDGE);
+        let (state, stored) = (process.app.committed, process.replica.boundary());
+        cluster.kill(FIRST_EDGE);
+        start_holder(&mut cluster, world, 1, stored);
+        end_holder(&mut cluster);
+        // Two voters forget the hold, and prune.
+        let [keeper, others @ ..] = cluster.roles();
+        for voter in others {
+            cluster.kill(voter);
+            cluster.start(voter);
+            cluster.run(ms(3_000));
+        }
+        write_log(&mut cluster);
+
+        cluster.cut(&[FIRST_EDGE], &[keeper]);
+        start_holder(&mut cluster, world, 2, stored);
+        cluster.start(FIRST_EDGE);
+        let process = cluster.process(FIRST_EDGE);
+        process.app.committed = state;
+        process.replica.resume(world, stored);
+        process.replica.wait_for_past();
+        cluster.run(ms(20_000));
+        let reason = cluster.status(FIRST_EDGE).waiting_for.unwrap_or_default();
+        assert!(reason.contains("may still have"), "{reason}");
+        cluster.run(ms(silent_ms - 20_000));
+        cluster.network.cuts.clear();
+        cluster.run_until(ms(20_000), "progress", |it| {
+            it.status(FIRST_EDGE).released > stored.index
+        });
+        assert_eq!(cluster.status(FIRST_EDGE).counters.restores, images);
+    }
+}
+
 #[test]
 fn only_voters_that_have_heard_the_latest_request_confirm_a_hold() {
     let (mut cluster, world) = begin(1);
