@@ -14,7 +14,9 @@
 | Keep them on each voter's own disk, encrypted | Chosen. |
 
 **Fix.** Each host has a file in the data directory. It has one copy for each of the world's three keys, so it outlasts a change of any two, and of all three while the old player key is listed.
-Values of a secret that was renamed or removed are sought too. A value under 8 bytes used to be forgotten at once, and is now sought for requests that were made before it was replaced.
+A value under 8 bytes used to be forgotten at once, and is now sought for requests that were made before it was replaced.
+
+The first mend sought the values of a secret that had left the settings for good. A model that tested it found that this broke the guide's own advice for a value that the game needs in its tokens. Such values now count as short ones do.
 
 **Cost.** One synced write at each start and each change. The data directory and the keys together now give a secret that is only in a variable.
 

@@ -70,3 +70,8 @@ the claims after `Bearer eyJ`, a secret URL's host and a PEM header are all 12 b
 The two tests of parts went with the promise.
 
 **Tests.** `an_answer_that_shares_only_a_part_of_a_secret_stays_as_it_is` and `a_key_is_removed_without_the_scheme_that_its_secret_begins_with`.
+
+## Short secrets
+
+A model that read the code saw that a secret of under 8 bytes was not sought in Base64 or hex, and that the guide did not say so. The limit is now 6 bytes, which by a rough count spoils one in a million of the largest responses.
+At 4 bytes it would be one in ten. The guide names the limit.

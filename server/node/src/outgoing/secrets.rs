@@ -18,8 +18,10 @@ use super::wide_text::Wide;
 const ESCAPE_LAYERS_MAX: usize = 3;
 /// A text can take 80 passes, on the thread that sends. Other attempts go on between those of a longer one.
 const UNINTERRUPTED_BYTES_MAX: usize = 4 << 10;
-/// A shorter text, or its Base64 or hex, would turn up by chance.
+/// A shorter text may be an ordinary word.
 pub(super) const DISTINCT_BYTES_MIN: usize = 8;
+/// The Base64 or hex of a shorter secret would turn up by chance, in a large response that is full of such digits.
+const ENCODED_BYTES_MIN: usize = 6;
 /// A password of only these is no secret, as in `KEY:api_token`.
 const FIXED_WORDS: [&str; 8] = ["", "x", "api", "auth", "oauth", "basic", "key", "token"];
 
@@ -216,6 +218,8 @@ fn forms_of(secret: &str) -> BTreeSet<Vec<u8>> {
         );
         if bytes.len() >= DISTINCT_BYTES_MIN {
             forms.extend([text.to_lowercase(), text.to_uppercase()].map(Vec::from));
+        }
+        if bytes.len() >= ENCODED_BYTES_MIN {
             // A host may encode the request as it was sent.
             for sent in [text, &escape(text)] {
                 forms.extend([hex::encode(sent), hex::encode_upper(sent)].map(Vec::from));
@@ -408,6 +412,7 @@ mod tests {
                 "[~K~ ~K~]",
             ),
             ("password", "[cGFzc3dvcmQ= 70617373776F7264]", "[~K~ ~K~]"),
+            ("s3cret", "[czNjcmV0 733363726574]", "[~K~ ~K~]"),
             ("password", "a2V5PXBhc3N3b3JkJg==", "a2V5PX~K~Jg=="),
             ("password", "[cGFzc3\r\n dvcmQ=]", "[~K~]"),
             ("password", r"[cGFzc3\ndvcmQ=]", "[~K~]"),

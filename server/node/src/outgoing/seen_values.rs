@@ -7,6 +7,7 @@
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use worldkeep_auth::WorldKeys;
 use worldkeep_schema::{Codec, Timestamp};
@@ -17,6 +18,8 @@ use super::secrets::{DISTINCT_BYTES_MIN, Secrets};
 
 /// So many values of each secret are sought besides the present one.
 const FORMER_VALUES_MAX: usize = 8;
+/// A request is retried for a week at most.
+const WITHDRAWN_KEPT_FOR: Duration = Duration::from_hours(8 * 24);
 
 #[derive(Default)]
 pub(super) struct SeenValues {
@@ -82,19 +85,31 @@ impl SeenValues {
                 self.values.push(current);
             }
         }
+        let is_needless = |it: &Seen| {
+            present.get(&it.name).is_none()
+                && it
+                    .replaced
+                    .is_some_and(|at| now.since(at) > WITHDRAWN_KEPT_FOR)
+        };
+        self.values.retain(|it| !is_needless(it));
         self.is_saved &= self.values == before;
     }
 
     /// Those to seek in the answer to a request that the game made at `asked`.
     pub fn former(&self, asked: Timestamp) -> Vec<(String, String)> {
-        // A short placeholder would go on spoiling honest answers after it was corrected.
-        let is_sought = |it: &&Seen| {
-            (it.replaced).is_some_and(|at| asked <= at || it.value.len() >= DISTINCT_BYTES_MIN)
-        };
+        // A short placeholder would go on spoiling honest answers after it was corrected, and so would
+        // a value that the operator no longer counts as a secret.
+        let is_lasting =
+            |seen: &Seen| seen.value.len() >= DISTINCT_BYTES_MIN && self.has_secret(&seen.name);
+        let is_sought = |it: &&Seen| (it.replaced).is_some_and(|at| asked <= at || is_lasting(it));
         let sought = self.values.iter().filter(is_sought);
         sought
             .map(|it| (it.name.clone(), it.value.clone()))
             .collect()
+    }
+
+    fn has_secret(&self, name: &str) -> bool {
+        (self.values.iter()).any(|it| it.name == name && it.replaced.is_none())
     }
 
     /// If that fails, as on a full disk, requests go on and the next call tries again.
@@ -102,7 +117,12 @@ impl SeenValues {
         let Some((path, keys)) = &self.file else {
             return;
         };
-        if self.is_saved || self.values.is_empty() {
+        // A voter whose directory was deleted makes it anew.
+        let is_current = match path.exists() {
+            true => self.is_saved,
+            false => self.values.is_empty(),
+        };
+        if is_current {
             return;
         }
         let saved = replace(path, &keys.seal(&self.values.to_bytes()));
@@ -154,7 +174,7 @@ mod tests {
             assert_eq!(change("K", "todo"), ["12345678"; 2]);
             assert_eq!(change("K", "password9"), ["2345678todo", "2345678"]);
             assert_eq!(change("K", "password4"), ["2356789"; 2]);
-            assert_eq!(change("RENAMED", "another"), ["23567894"; 2]);
+            assert_eq!(change("RENAMED", "another"), ["4", ""]);
         }
     }
 }
