@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `the_answer_to_an_earlier_question_does_not_end_a_later_one`.
+
+A model that checked records under faults later saw a SIGTERM during the start, and one passing error of S3, end the command with nothing stored. It now tries such a step for five seconds.
+The test is `a_start_that_is_told_to_stop_outlasts_a_passing_error_but_no_outage`.

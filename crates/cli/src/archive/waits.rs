@@ -18,6 +18,8 @@ const TURN: Duration = Duration::from_millis(250);
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// A command that is to end by itself tries a step of its start for this long.
 const BRIEF_START_MAX: Duration = Duration::from_secs(60);
+/// One that is told to stop still has all to store, so a single error must not end it.
+const STOPPED_START_MAX: Duration = Duration::from_secs(5);
 
 pub struct Waits {
     /// The steps under way, and when each began. The first is the oldest.
@@ -81,12 +83,13 @@ impl Waits {
     }
 
     fn gives_up(&self, step: &str, error: &StoreError) -> bool {
-        let is_long =
-            |(it, began): &(String, Instant)| it == step && began.elapsed() > BRIEF_START_MAX;
+        let has_taken = |limit| {
+            (lock(&self.steps).iter()).any(|(it, began)| it == step && began.elapsed() > limit)
+        };
         self.is_starting.load(Relaxed)
             && (matches!(error, StoreError::Refused(_))
-                || self.stop.load(Relaxed)
-                || self.is_brief && lock(&self.steps).iter().any(is_long))
+                || self.stop.load(Relaxed) && has_taken(STOPPED_START_MAX)
+                || self.is_brief && has_taken(BRIEF_START_MAX))
     }
 }
 
@@ -112,5 +115,23 @@ impl Patience for Waits {
         }
         std::thread::sleep(PAUSE_MAX.min(FIRST_PAUSE * (1 << (failures - 1).min(8))));
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_that_is_told_to_stop_outlasts_a_passing_error_but_no_outage() {
+        let waits = Waits::watch(false, Arc::new(true.into()), Progress::default()).unwrap();
+        let (error, now) = (StoreError::Passing("no answer".into()), Instant::now());
+        for (began, gives_up) in [
+            (now + BRIEF_START_MAX, false),
+            (now - 2 * STOPPED_START_MAX, true),
+        ] {
+            *lock(&waits.steps) = vec![("list".into(), began)];
+            assert_eq!(waits.gives_up("list", &error), gives_up);
+        }
     }
 }
