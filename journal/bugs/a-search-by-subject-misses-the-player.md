@@ -33,3 +33,7 @@ subject that has no commit at any time fails the search, which says how to get t
 
 A follower that was given 32 hexadecimal digits only warned, and then showed nothing for good if those were a provider's subject. It now fails as for any other subject.
 Waiting for an identity has a spelling of its own, `id:IDENTITY`, which the error gives. The same test covers it.
+
+## Guests
+
+A model that tested the tools found that a guest's subject gave nothing on a running world, with status 0. Guests have an issuer of their own, which was not among the readings. The test is `a_guest_is_found_by_its_tokens_subject`.

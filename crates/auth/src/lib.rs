@@ -38,7 +38,8 @@ pub use key_files::{AUTHORITY_CERTIFICATE_FILE, KeyError};
 pub use keys::{WorldKeys, random_bytes};
 pub use oidc::check_providers;
 pub use token::{
-    Scope, Service, Signer, admin_identity, claims_of, guest_subject, identity_of, player_identity,
+    Scope, Service, Signer, admin_identity, claims_of, guest_identity, guest_subject, identity_of,
+    player_identity,
 };
 pub use token_check::TokenError;
 pub use verifier::{Holder, Verifier};

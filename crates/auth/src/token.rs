@@ -220,6 +220,14 @@ pub fn player_identity(subject: &str) -> Identity {
     identity_of(PLAYER_ISSUER, subject)
 }
 
+/// The identity behind a guest's token, if the subject has the form of a [guest's](guest_subject).
+pub fn guest_identity(subject: &str) -> Option<Identity> {
+    // The first guests' subjects had no time.
+    let random = subject.rsplit('-').next()?;
+    let is_random = random.len() == 32 && random.bytes().all(|it| it.is_ascii_hexdigit());
+    is_random.then(|| identity_of(GUEST_ISSUER, subject))
+}
+
 /// The identity behind a token from [`Signer::for_admins`].
 pub fn admin_identity(subject: &str) -> Identity {
     identity_of(ADMIN_ISSUER, subject)

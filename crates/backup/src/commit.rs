@@ -66,13 +66,19 @@ impl<'a> Commit<'a> {
             }) if cause == CommitCause::Edit => Reader::new(value).str().ok(),
             _ => None,
         };
+        // A request that was on its way during a rename runs as a former version, which has the former name.
+        let present_name = |id| {
+            let mut calls = world.schema().calls.iter();
+            let call = calls.find(|call| call.versions().any(|it| it.id == id))?;
+            Some(call.name.as_str())
+        };
         let session = stream.map(|it| it.session());
         Commit {
             offset: world.offset(),
             term: world.history_mark().term,
             time: world.time(),
             cause,
-            call: (applied.call).and_then(|id| Some(world.call(id)?.name.as_str())),
+            call: applied.call.and_then(present_name),
             caller: session.map(|it| it.owner),
             is_admin: session.is_some_and(|it| it.admin),
             claimed_by,

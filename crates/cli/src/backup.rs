@@ -21,6 +21,8 @@ const FLUSH_PERIOD: Duration = Duration::from_millis(50);
 const SYNC_PERIOD: Duration = Duration::from_secs(1);
 /// How long a command that must catch up waits without getting nearer.
 pub const STALL_MAX: Duration = Duration::from_secs(30);
+/// How long a command waits for a [later record](LogTail::ask_for_record). A world without a primary makes none.
+pub const RECORD_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Backup {
@@ -211,6 +213,15 @@ impl Transfer {
         }
         if let Some(time) = self.tail.asked_at() {
             self.recording.recorder().cover_until(time);
+            // A backup that has yet to start has no past to search.
+            let end = Instant::now() + RECORD_WAIT;
+            while self.recording.first().is_some()
+                && self.recording.world().time() <= time
+                && Instant::now() < end
+            {
+                self.tail.ask_for_record();
+                self.turn()?;
+            }
         }
         Ok(())
     }

@@ -9,7 +9,8 @@ use worldkeep_auth::WorldKeys;
 use worldkeep_cluster::{DurableBatch, Effect, Event, LinkOp, Peer, Position, Replica, Restore};
 use worldkeep_config::NodeConfig;
 use worldkeep_net::{Established, LinkSettings, Links, Mailbox};
-use worldkeep_schema::{Clock, Timestamp, WorldId};
+use worldkeep_schema::{Clock, Codec, Timestamp, WorldId};
+use worldkeep_state::{Attachment, Input};
 
 use crate::start::cluster_config;
 use crate::{NodeError, clock};
@@ -18,6 +19,7 @@ use crate::{NodeError, clock};
 const TURN_MAX: Duration = Duration::from_secs(1);
 /// Catching up fails once this many images in a row have broken off.
 const BROKEN_IMAGES_MAX: u32 = 5;
+const RECORD_ASK_PERIOD: Duration = Duration::from_millis(200);
 const KEYS_READ_PERIOD: Duration = Duration::from_secs(2);
 
 /// The next piece of a world's history.
@@ -50,6 +52,7 @@ pub struct LogTail {
     images_begun: u32,
     turned_at: Instant,
     has_new_route: bool,
+    asked_for_record: Option<Instant>,
     position: Position,
     /// The number of the latest [`LogTail::catch_up`], and when it came.
     question: (u64, Clock),
@@ -75,6 +78,7 @@ pub fn follow(config: &NodeConfig) -> Result<LogTail, NodeError> {
         images_begun: 0,
         turned_at: Instant::now(),
         has_new_route: false,
+        asked_for_record: None,
         position: Position::default(),
         question: (0, clock::read()),
     })
@@ -101,6 +105,11 @@ impl LogTail {
     /// From now on it skips only what no voter can send, so a first image is the oldest there is.
     pub fn want_past(&mut self) {
         self.replica.want_past();
+    }
+
+    /// The same, and it waits up to 15 minutes for a silent voter before it skips anything.
+    pub fn wait_for_past(&mut self) {
+        self.replica.wait_for_past();
     }
 
     /// Goes on from a state that the caller has kept, with no image. It must come before all else.
@@ -142,6 +151,23 @@ impl LogTail {
         let later = agreed.at.since(asked.now).as_micros() as i64;
         let earliest = agreed.earliest + asked.now.since(agreed.at);
         Some(asked.wall.min(Timestamp(earliest.0.saturating_sub(later))))
+    }
+
+    /// Asks the writer for a record that changes nothing. A commit bears the time at which it began, so only
+    /// a record of a later time proves that none up to some moment is still under way. The request may be
+    /// lost, so call this until the world's time has passed that moment.
+    pub fn ask_for_record(&mut self) {
+        if self
+            .asked_for_record
+            .is_none_or(|it| it.elapsed() > RECORD_ASK_PERIOD)
+        {
+            self.asked_for_record = Some(Instant::now());
+            let nobody = Attachment {
+                node_boot: u64::from_le_bytes(worldkeep_auth::random_bytes()),
+                connection: 0,
+            };
+            self.send_inputs(Input::Barrier(nobody).to_bytes().into());
+        }
     }
 
     /// Passes encoded inputs toward the writer, as an edge does for its clients. They leave during
@@ -263,7 +289,10 @@ impl LogTail {
         }
         let now = Instant::now();
         let took = now - std::mem::replace(&mut self.turned_at, now);
-        self.stalled_for = self.stalled_for.map(|time| time + took.min(TURN_MAX));
+        // That wait has its own end, which a command that gave up sooner would never reach.
+        if !self.replica.waits_for_past() {
+            self.stalled_for = self.stalled_for.map(|time| time + took.min(TURN_MAX));
+        }
         let timeout = self
             .links
             .flush(now)

@@ -20,7 +20,7 @@ use worldkeep_cluster::{Fatal, Position, Restore as ImageStep};
 use worldkeep_node::{LogHold, LogTail, NeededLog, NodeError, TailItem};
 use worldkeep_schema::{Offset, Timestamp};
 
-use crate::backup::{STALL_MAX, follower_config, next_item, obstacle};
+use crate::backup::{RECORD_WAIT, STALL_MAX, follower_config, next_item, obstacle};
 use crate::target::NodeFile;
 use crate::terminal::{progress, stop_flag};
 use stored::Progress;
@@ -28,6 +28,7 @@ use waits::Waits;
 
 /// How often it stores what has come. Each time costs two requests to S3.
 const STORE_PERIOD: Duration = Duration::from_secs(2);
+const UNPROVED_TIME_MAX: Duration = Duration::from_secs(3);
 const TURN: Duration = Duration::from_millis(50);
 const REPORT_PERIOD: Duration = Duration::from_secs(10);
 const DELETION_WARNING_PERIOD: Duration = Duration::from_mins(10);
@@ -128,7 +129,8 @@ impl Archive {
         {
             progress(&format!(
                 "warning: it keeps {} data files that its manifest does not name, such as `{first}`. If an \
-                 erasure was interrupted, run --erase-past again; if the manifests were overwritten, put them back",
+                 erasure was interrupted, run --erase-past again; if the manifests were overwritten, put them \
+                 back. Otherwise a killed run has left those files, and you may delete them",
                 all.len()
             ));
         }
@@ -223,11 +225,13 @@ impl Archive {
             if !archiving.catch_up(is_brief || is_stopped, (!is_stopped).then_some(stop))? {
                 continue;
             }
-            if !archiving.collector.has_started() {
+            let had_started = archiving.collector.has_started();
+            if !had_started {
                 progress("storing an image of the world");
                 archiving.collector.start()?;
-                archiving.tail.want_past();
+                archiving.tail.wait_for_past();
             }
+            archiving.prove_time((is_brief || is_stopped) && had_started)?;
             archiving.stored.lock().next_job_covers = Some(began);
             archiving.store(archiving.tail.asked_at())?;
             if std::mem::take(&mut is_first_round) {
@@ -304,7 +308,7 @@ impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
             Some(damage) => self.stored.note_damage(&damage),
             None => self.tail.resume(manifest.world, Position { term, index }),
         }
-        self.tail.want_past();
+        self.tail.wait_for_past();
         Ok(())
     }
 
@@ -329,6 +333,22 @@ impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
             }
         }
         Ok(true)
+    }
+
+    /// Has a quiet world make a record, so that a search can tell that no commit up to now is missing.
+    fn prove_time(&mut self, is_last_round: bool) -> Result<()> {
+        let Some(asked_at) = self.tail.asked_at() else {
+            return Ok(());
+        };
+        if asked_at.since(self.collector.world().time()) > UNPROVED_TIME_MAX {
+            self.tail.ask_for_record();
+        }
+        let end = Instant::now() + RECORD_WAIT;
+        while is_last_round && self.collector.world().time() <= asked_at && Instant::now() < end {
+            self.tail.ask_for_record();
+            self.turn(false)?;
+        }
+        Ok(())
     }
 
     fn store(&mut self, covered_until: Option<Timestamp>) -> Result<()> {
@@ -419,7 +439,7 @@ fn explain(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-fn now() -> Timestamp {
+pub fn now() -> Timestamp {
     Timestamp(jiff::Timestamp::now().as_microsecond())
 }
 

@@ -154,6 +154,15 @@ impl WorldReplay {
         reader.covered_until().max(Some(reader.world().time()))
     }
 
+    /// Returns false for a backup, which cannot be [asked](LogTail::ask_for_record).
+    pub fn ask_for_record(&mut self) -> bool {
+        let WorldReplay::Live(live) = self else {
+            return false;
+        };
+        live.tail.ask_for_record();
+        true
+    }
+
     /// Whether it is of a backup whose recorder has gone without marking its end. One more step may
     /// still find what that wrote last.
     pub fn is_abandoned(&self) -> bool {

@@ -227,6 +227,46 @@ fn a_subject_is_read_in_every_way_or_the_search_says_that_it_knows_no_such_playe
 }
 
 #[test]
+fn a_search_of_a_quiet_world_succeeds_up_to_the_present_and_no_further() {
+    let (world, (directory, place)) = (guild::start(), archive_place());
+    store(&world, &place);
+    let offset = call(&world, "ann", "forge", json!([1]));
+    let file = directory.path().join("backup").display().to_string();
+    for source in [None, Some(&place), Some(&file)] {
+        // The voters' agreed time may trail this clock a little.
+        let now = jiff::Timestamp::now();
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let search = |until: jiff::Timestamp| {
+            let words = ["changes", "--call", "forge", "--until", &until.to_string()];
+            match source {
+                Some(path) => program(&[&words[..], &["--backup", path]].concat()),
+                None => following(&world, &words),
+            }
+        };
+        match source {
+            Some(path) if *path == place => store(&world, &place),
+            Some(_) => _ = succeeds(&mut following(&world, &["backup", &file, "--keep-history"])),
+            None => {}
+        }
+        assert_eq!(offsets(&mut search(now)), [offset]);
+        fails(
+            &mut search(now + std::time::Duration::from_hours(2)),
+            "there may be more",
+        );
+    }
+}
+
+#[test]
+fn a_guest_is_found_by_its_tokens_subject() {
+    let world = guild::start();
+    let subject = worldkeep_auth::guest_subject(&Default::default());
+    let identity = identity_of("worldkeep:guest", &subject).to_string();
+    world.run(&["call", "forge", "[3]", "--as", &identity]);
+    let mut search = following(&world, &["changes", "--caller", &subject]);
+    assert_eq!(offsets(&mut search), [2]);
+}
+
+#[test]
 fn a_publish_that_is_an_archives_first_commit_says_what_it_renamed_and_dropped() {
     let (world, (_directory, place)) = (guild::start(), archive_place());
     store(&world, &place);

@@ -9,26 +9,42 @@ pub struct CallName<'a> {
     asked: &'a str,
     /// What that call is named now.
     present: Option<String>,
+    /// The names of its former versions. The index of an archive of 0.4.0 has a call that ran as one under that name.
+    former: Vec<String>,
+    /// Whether it is known to have had another name.
+    was_renamed: bool,
     /// Whether any schema so far has had it.
     is_known: bool,
 }
 
 impl<'a> CallName<'a> {
     pub fn new(asked: &'a str, schema: &Schema) -> Self {
-        let present = schema.call_known_as(asked).map(|it| it.name.clone());
-        CallName {
+        let mut name = CallName {
             asked,
-            is_known: present.is_some(),
-            present,
-        }
+            present: None,
+            former: Vec::new(),
+            was_renamed: false,
+            is_known: false,
+        };
+        name.become_of(schema.call_known_as(asked), schema);
+        name
+    }
+
+    fn become_of(&mut self, call: Option<&CallDef>, schema: &Schema) {
+        let former = call.iter().flat_map(|it| &it.former).map(|it| &it.name);
+        self.former = (former.filter(|it| schema.call_named(it).is_none()).cloned()).collect();
+        self.present = call.map(|it| it.name.clone());
+        self.was_renamed |= call.is_some_and(|it| it.was.is_some()) || !self.former.is_empty();
+        self.is_known |= call.is_some();
     }
 
     pub fn is(&self, name: Option<&str>) -> bool {
-        name.is_some() && name == self.present.as_deref()
+        self.names().any(|it| Some(it) == name)
     }
 
-    pub fn present(&self) -> Option<&str> {
-        self.present.as_deref()
+    /// Those that its commits may have for now.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.present.iter().chain(&self.former).map(String::as_str)
     }
 
     pub fn is_known(&self) -> bool {
@@ -70,8 +86,22 @@ impl<'a> CallName<'a> {
                 );
             }
         }
-        self.present = call.map(|it| it.name.clone());
-        self.is_known |= call.is_some();
+        // An older module brings its name back, and may leave no trace of that in the schema.
+        if let Some(running) = running.filter(|_| call.is_none() && place.is_in_range()) {
+            let is_added = |added: &&CallDef| {
+                let mut successors = old.calls.iter().filter_map(|it| successor(it, old, new));
+                // Only a call that is not new can have lost something.
+                (!added.gone.is_empty() || self.was_renamed && are_alike(running, added))
+                    && successors.all(|it| it.id != added.id)
+            };
+            if let Some(CallDef { name, .. }) = new.calls.iter().find(is_added) {
+                bail!(
+                    "from offset {offset} on, `{asked}` is gone, or has an earlier name again, such as `{name}`; \
+                     go on with that name and --after {offset}"
+                );
+            }
+        }
+        self.become_of(call, new);
         Ok(())
     }
 }
@@ -91,4 +121,68 @@ fn successor<'s>(call: &CallDef, old: &Schema, new: &'s Schema) -> Option<&'s Ca
     (new.calls.iter().find(has_its_id))
         .or_else(|| new.calls.iter().find(has_its_name))
         .or_else(same_name)
+}
+
+fn are_alike(one: &CallDef, other: &CallDef) -> bool {
+    let is_shared = |name: &String| other.parameters.iter().any(|it| it.name == *name);
+    [one, other].iter().any(|it| it.parameters.is_empty())
+        || one.parameters.iter().any(|it| is_shared(&it.name))
+}
+
+#[cfg(test)]
+mod tests {
+    use worldkeep_schema::{Access, CallId, Field, Type};
+
+    use super::*;
+
+    fn call(id: u32, name: &str, parameters: &[&str]) -> CallDef {
+        CallDef {
+            id: CallId(id),
+            name: name.into(),
+            parameters: Vec::from_iter(parameters.iter().map(|&it| Field::new(it, Type::U32))),
+            value: Type::unit(),
+            error: Type::unit(),
+            access: Access::Anyone,
+            gone: Vec::new(),
+            former: Vec::new(),
+            was: None,
+        }
+    }
+
+    fn schema(calls: &[CallDef]) -> Schema {
+        Schema {
+            calls: calls.into(),
+            ..Schema::default()
+        }
+    }
+
+    #[test]
+    fn a_commit_under_a_former_versions_name_is_the_calls_unless_another_has_that_name() {
+        let purchase = CallDef {
+            former: vec![call(0, "buy", &[])],
+            ..call(1, "purchase", &[])
+        };
+        let alone = CallName::new("purchase", &schema(std::slice::from_ref(&purchase)));
+        assert!(alone.is(Some("buy")) && alone.is(Some("purchase")) && !alone.is(None));
+        assert!(
+            !CallName::new("purchase", &schema(&[purchase, call(2, "buy", &[])])).is(Some("buy"))
+        );
+    }
+
+    #[test]
+    fn a_search_fails_where_its_call_may_have_got_an_earlier_name_back() {
+        let order = CallDef {
+            was: Some("purchase".into()),
+            ..call(2, "order", &["id", "note"])
+        };
+        for (added, fails) in [
+            (call(3, "buy", &["id"]), true),
+            (call(3, "melt", &["item"]), false),
+        ] {
+            let (old, new) = (schema(std::slice::from_ref(&order)), schema(&[added]));
+            let followed =
+                CallName::new("order", &old).follow([&old, &new], Offset(5), Place::Within);
+            assert_eq!(followed.is_err(), fails);
+        }
+    }
 }

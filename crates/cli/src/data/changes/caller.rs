@@ -1,7 +1,7 @@
 //! Whom `--caller` means.
 
 use anyhow::{Result, bail};
-use worldkeep_auth::{identity_of, player_identity};
+use worldkeep_auth::{guest_identity, identity_of, player_identity};
 use worldkeep_schema::Identity;
 
 use super::Changes;
@@ -28,6 +28,7 @@ impl<'a> Caller<'a> {
         let exact = marked.or(text.parse::<Identity>().ok());
         let providers = changes.source.providers()?;
         let mut identities = vec![player_identity(text)];
+        identities.extend(guest_identity(text));
         identities.extend((providers.iter().flatten()).map(|issuer| identity_of(issuer, text)));
         // An identity that has lost a digit would otherwise just find nothing.
         if exact.is_none() {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use worldkeep_backup::Point;
@@ -13,6 +14,7 @@ use worldkeep_state::{Applied, World};
 
 use super::Changes;
 use super::range::{Place, Range, oldest_start};
+use crate::backup::STALL_MAX;
 use crate::data::replay::{Replayed, WorldReplay};
 use crate::files::Origin;
 use crate::terminal::{progress, stop_flag};
@@ -27,6 +29,7 @@ pub struct Cursor {
     is_abandoned: bool,
     is_cut_short: bool,
     is_stopped: bool,
+    asked_for_record: Option<Instant>,
 }
 
 pub enum Step {
@@ -64,6 +67,7 @@ impl Cursor {
             is_abandoned: false,
             is_cut_short: false,
             is_stopped: false,
+            asked_for_record: None,
         })
     }
 
@@ -111,6 +115,9 @@ impl Cursor {
             }
         })?;
         let now = Mark::of(self.world());
+        if matches!(step, Replayed::Current) && self.awaits_later_record() && !self.is_following {
+            return Ok(Step::Other);
+        }
         match step {
             Replayed::Record if self.applied().offset.is_none() => Ok(Step::Other),
             Replayed::Record => {
@@ -142,6 +149,18 @@ impl Cursor {
         }
     }
 
+    /// A call that began before the range's end may still be under way, until the world has a later record.
+    fn awaits_later_record(&mut self) -> bool {
+        let is_due = |until| self.world().time() <= until && until <= crate::archive::now();
+        if !self.range.until.is_some_and(is_due) || !self.replay.ask_for_record() {
+            return false;
+        }
+        self.asked_for_record
+            .get_or_insert_with(Instant::now)
+            .elapsed()
+            < STALL_MAX
+    }
+
     fn check_start(&mut self) -> Result<()> {
         self.range.check_last_offset(self.world().offset())?;
         self.prove_start()
@@ -164,8 +183,10 @@ impl Cursor {
             !self.is_cut_short,
             "nothing writes the backup any more, and it was cut short after offset {offset}"
         );
-        match self.replay.covered_until().filter(|_| !self.is_stopped) {
-            Some(time) => self.range.check_last_time(Mark { offset, time }),
+        // A running world has no end, but only its records show that a time has passed.
+        let covered_until = self.replay.covered_until().or(self.range.until);
+        match covered_until.filter(|_| !self.is_stopped) {
+            Some(time) => self.range.check_last_time(Mark::of(self.world()), time),
             None => Ok(()),
         }
     }

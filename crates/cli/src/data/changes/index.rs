@@ -169,7 +169,7 @@ impl<'a> Index<'a> {
                 utc(time)
             ));
         }
-        self.range.check_last_time(Mark { offset, time })
+        (self.range).check_last_time(manifest.end, manifest.covered_until)
     }
 
     fn matcher(&self, caller: Option<Caller<'a>>) -> Matcher<'a> {
@@ -325,10 +325,12 @@ impl<'a> Index<'a> {
 fn terms(matcher: &Matcher<'_>, epoch: &Epoch) -> Vec<Vec<Term>> {
     let mut any_of = matcher.selection.terms(epoch);
     if let Some(call) = &matcher.call {
-        let Some(name) = call.present() else {
-            return Vec::new();
+        let with_name = |name| {
+            any_of
+                .iter()
+                .map(move |all| [all, &[Term::call(name)][..]].concat())
         };
-        any_of.iter_mut().for_each(|all| all.push(Term::call(name)));
+        any_of = call.names().flat_map(with_name).collect();
     }
     let Some(caller) = &matcher.caller else {
         return any_of;

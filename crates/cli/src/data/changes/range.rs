@@ -1,11 +1,17 @@
 //! The part of a history that is asked for, and whether a source has all of it.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
 use worldkeep_backup::archive::Mark;
 use worldkeep_backup::{Gap, utc};
 use worldkeep_schema::{Offset, Timestamp};
 
 use super::Changes;
+
+/// No commit is taken to be under way for longer. It matters only where no later record proves the time, as
+/// in what 0.4.0 has stored of a quiet world.
+const UNDER_WAY_MAX: Duration = Duration::from_hours(1);
 
 #[derive(Clone, Copy)]
 pub struct Range {
@@ -91,11 +97,13 @@ impl Range {
         Ok(())
     }
 
-    /// For a source that knows nothing of the time after `end`.
-    pub fn check_last_time(&self, end: Mark) -> Result<()> {
+    /// For a source whose last record is `end`, and that has all that was confirmed before `covered_until`.
+    pub fn check_last_time(&self, end: Mark, covered_until: Timestamp) -> Result<()> {
+        // A commit bears the time at which it began, and may share that with the one before.
+        let is_complete = |until| until < end.time || covered_until.since(until) > UNDER_WAY_MAX;
         ensure!(
-            self.since.max(self.until) <= Some(end.time),
-            "there may be more: this history ends at offset {} and {}, before the time that was given",
+            self.since <= Some(covered_until.max(end.time)) && self.until.is_none_or(is_complete),
+            "there may be more: this history ends at offset {} and {}, before the time that was given has passed",
             end.offset,
             utc(end.time)
         );
@@ -110,5 +118,37 @@ pub fn oldest_start(changes: &Changes, start: Mark) -> String {
             "the oldest start is --after {oldest}, as of {time}; for earlier changes, read an archive with --backup"
         ),
         false => format!("the oldest start is --after {oldest}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_has_passed_only_once_a_later_record_or_an_hour_shows_that() {
+        let second = |it: i64| Timestamp(it * 1_000_000);
+        let end = Mark {
+            offset: Offset(9),
+            time: second(100),
+        };
+        for (until, covered, is_complete) in [
+            (99, 0, true),
+            (100, 102, false),
+            (101, 102, false),
+            (101, 4000, true),
+            (3000, 4000, false),
+        ] {
+            let range = Range {
+                after: Offset(0),
+                since: None,
+                until: Some(second(until)),
+            };
+            assert_eq!(
+                range.check_last_time(end, second(covered)).is_ok(),
+                is_complete,
+                "{until}"
+            );
+        }
     }
 }
