@@ -13,6 +13,8 @@ Found by a model that tested the mended engine as a user. `++goblin.stats.kills`
 **Fix.** The walk follows prototypes as far as their methods are the game's. Iterators are guarded at the two places that call any of them, in place of three of their kinds.
 The global object's rule now serves all built-in objects: they are marked before the top level runs, and only what the game sets on them is constant.
 
+The first form failed `new` of a game's subclass of zod's error, since zod adds methods to a prototype at its first use. Trying real libraries showed that. A library may now write to the prototype of a game's class, and to a subclass of its own.
+
 We considered marking every object that the game's code had made, with no walk. That was not built, since a library may change the arrays and options that it was handed.
 
 **Cost.** A built-in iterator tests one bit at each step. Each of the game's plain functions has its `prototype` in the image. A rebuilt game that made such changes now fails at that line.

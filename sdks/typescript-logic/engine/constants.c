@@ -110,6 +110,22 @@ static bool replaces_method(JSContext *ctx, JSObject *p, JSAtom name)
             || find_own_property1(JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_SET]), name));
 }
 
+static bool is_prototype_of_game_class(JSObject *p)
+{
+    JSProperty *constructor;
+    JSShapeProperty *property = find_own_property(&constructor, p, JS_ATOM_constructor);
+    return property && !(property->flags & JS_PROP_TMASK) && worldkeep_is_game_function(constructor->u.value);
+}
+
+/* Libraries such as zod and mobx complete a class as its first object is made, in each call alike. */
+static bool may_library_complete(JSObject *p)
+{
+    JSObject *base = p;
+    while (base && worldkeep_is_game_function(JS_MKPTR(JS_TAG_OBJECT, base)))
+        base = base->shape->proto;
+    return is_prototype_of_game_class(p) || (base && is_library_function(JS_MKPTR(JS_TAG_OBJECT, base)));
+}
+
 static int guard_built_in(JSContext *ctx, JSObject *p, JSAtom name)
 {
     /* Libraries add to built-in objects, and old ones keep their locals in the global one. */
@@ -136,6 +152,8 @@ static int worldkeep_guard(JSContext *ctx, JSObject *constant, JSAtom name)
         return 0;
     /* To match with a pattern sets its `lastIndex`. */
     if (constant->class_id == JS_CLASS_REGEXP && name == JS_ATOM_lastIndex)
+        return 0;
+    if (may_library_complete(constant) && !is_game_running(ctx))
         return 0;
     return replaces_method(ctx, constant, name) ? 0 : worldkeep_refuse_change(ctx, name);
 }
@@ -214,13 +232,6 @@ static bool has_methods_of_game(JSObject *prototype)
         }
     }
     return true;
-}
-
-static bool is_prototype_of_game_class(JSObject *p)
-{
-    JSProperty *constructor;
-    JSShapeProperty *property = find_own_property(&constructor, p, JS_ATOM_constructor);
-    return property && !(property->flags & JS_PROP_TMASK) && worldkeep_is_game_function(constructor->u.value);
 }
 
 /* A function belongs to whoever wrote or bound it, and another object to whoever wrote its nearest method. */

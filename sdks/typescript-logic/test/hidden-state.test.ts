@@ -144,12 +144,13 @@ const HOLDERS = [
 const LIBRARY = {
   "node_modules/library/index.js": `export class Library { remember() { return ++this.shared.n } }
     Library.prototype.shared = { n: 0 };
+    export const complete = (it) => { it.complete ??= {}; Object.defineProperty(it, "complete", { value: 1 }) };
     export function Old() {}
     export const old = () => { Old.prototype = { shared: { n: 0 }, remember() { return ++this.shared.n } }; return Old };
     export const extend = () => { Math.extended = Object.getPrototypeOf(Int8Array).prototype.extended = 1 };`,
 };
 const PRELUDE =
-  'import { Library, old, extend } from "library"; class Stamp { constructor(it) { return it } }';
+  'import { Library, complete, old, extend } from "library"; class Stamp { constructor(it) { return it } }';
 
 /** Returns the deeds that did not end as they should. */
 async function wrongEndings(
@@ -207,6 +208,7 @@ test("only the game's own part of a built-in object or a library's class is cons
     ["math.random = () => 0.5", false],
     ["TypeError.prototype.seen = Object.prototype.seen = 1", false],
     ["own.remember(); older.remember()", false],
+    ["complete(Own); complete(Own.prototype); complete(Stamp.prototype)", false],
     ["room[0] = half[0] = 1", false],
   ]);
   assert.deepEqual(wrong, []);
