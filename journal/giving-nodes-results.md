@@ -44,10 +44,16 @@ Test262's `language` and `built-ins` ran through the real build, each test in a 
 | Passed | 29,791 | 29,901 |
 
 Of the rest, 168 need `Atomics` and 31 `Promise.allKeyed`, 32 use promises, 52 compare a function's source, and 40 are refused by the build. The others throw, or fail in Node 20 in the same wrapper.
-Two of those are of immutable buffers, which Node lacks: their elements are described as writable.
 
 That comparison hid more than it seemed to. Node 20 fails each test of a newer feature, and the wrapper failed each that reads the global `this`. So we ran it again beside Node 26, with that `this`, and added the tests of the old mode and of detached buffers.
 That found [four more wrong results](bugs/old-mode-and-rare-keys-give-other-results.md).
+
+| Beside Node 26 | Tests | Passed | The rest |
+| --- | --- | --- | --- |
+| In strict mode | 29,571 | 29,215 | 251 fail in Node too, and ran again below. 52 compare a function's source, and most others throw or are refused by the build. |
+| Those, the old mode, and detached buffers | 2,010 | 1,899 | Nearly all fail in the same way in Node. One counts a proxy's traps under `with`, which the guide lists. |
+
+Six had failed for immutable buffers. Constants use those inside the engine and Node has none, so we removed their methods, between the two rows. Their other tests now throw, as in Node.
 
 Twenty-four uses of npm libraries gave Node's results, among them lodash, zod, immer, moment, rxjs, mobx, three and lru-cache.
 
