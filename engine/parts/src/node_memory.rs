@@ -11,6 +11,8 @@ const REPORT_PERIOD: Duration = Duration::from_secs(1);
 /// A node that is told of less memory gets the queues of this size.
 const NODE_BYTES_MIN: usize = 64 << 20;
 const PROGRAM_BYTES: usize = 16 << 20;
+/// However little a node has left, it takes some hundreds of connections.
+const CONNECTION_BYTES_MIN: usize = 4 << 20;
 /// What a commit takes for each pair of a row and a topic.
 const HIT_BYTES: usize = 50;
 
@@ -62,6 +64,10 @@ pub struct LoadBudget {
     pub downloads: Share,
     /// The bodies, summaries and answers of HTTP requests.
     pub http: Share,
+    /// What connections hold whatever they are sent. When it is full, new ones are refused.
+    pub connections: Share,
+    /// As [`worldkeep_sessions::Config::aids`]. They get what connections leave.
+    pub aids: Share,
     /// What a busy node holds whatever its clients do: the program's own data, the history and the log's tail.
     standing_bytes: usize,
 }
@@ -88,6 +94,8 @@ impl LoadBudget {
             inputs: config.inputs.clone(),
             downloads: config.sessions.downloads.clone(),
             http: Share::default(),
+            connections: Share::default(),
+            aids: config.sessions.aids.clone(),
             standing_bytes: PROGRAM_BYTES
                 + config.views.history_bytes_max
                 + config.cluster.tuning.tail_bytes,
@@ -104,10 +112,19 @@ impl LoadBudget {
         client_bytes / 2
     }
 
+    /// What connections may take of it, beside what committed state has.
+    pub fn connection_bytes_max(client_bytes: usize, committed_bytes: usize) -> usize {
+        (client_bytes - committed_bytes.min(client_bytes / 2)).max(CONNECTION_BYTES_MIN)
+    }
+
     /// Divides what committed state has left of the clients' memory. Returns the session threads' part.
     pub fn divide(&self, client_bytes: usize, committed_bytes: usize) -> usize {
         let quarter = client_bytes / 4;
-        let left = client_bytes.saturating_sub(committed_bytes + self.inputs.held_bytes());
+        (self.connections).set_bytes_max(Self::connection_bytes_max(client_bytes, committed_bytes));
+        let taken = committed_bytes + self.inputs.held_bytes() + self.connections.held_bytes();
+        let left = client_bytes.saturating_sub(taken);
+        (self.aids).set_bytes_max(left.saturating_sub(quarter).max(quarter / 2));
+        let left = left.saturating_sub(self.aids.held_bytes());
         self.http
             .set_bytes_max(left.saturating_sub(quarter).max(quarter));
         let left = left.saturating_sub(self.http.held_bytes()).max(quarter);

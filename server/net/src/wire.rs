@@ -262,6 +262,10 @@ impl Wire {
             });
         };
         self.tls_ended = decrypt(tls, &scratch.raw[..length], &mut scratch.converted)?;
+        if length > 0 {
+            // rustls frees the room that a long record took only as it begins its next read.
+            _ = tls.read_tls(&mut NothingYet);
+        }
         Ok(Received {
             // The session may hold text that was read with its handshake.
             is_sign_of_life: length > 0 || !scratch.converted.is_empty(),
@@ -374,6 +378,14 @@ impl Wire {
     /// Tells the peer that nothing follows what the kernel already has.
     pub fn finish_writing(&self) -> io::Result<()> {
         self.socket().shutdown(Shutdown::Write)
+    }
+}
+
+struct NothingYet;
+
+impl Read for NothingYet {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::WouldBlock.into())
     }
 }
 

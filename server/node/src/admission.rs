@@ -1,4 +1,4 @@
-//! Counts connections, in all and by address.
+//! Counts connections: in all, by address, and by their memory.
 //!
 //! A few connections past a limit are still let in, to be told the reason and so that an
 //! administrator can reach a full node. Any more are dropped unread.
@@ -9,10 +9,12 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::net::TcpStream;
+use worldkeep_budget::{Reservation, Share};
 use worldkeep_net::FileUse;
 
 /// How far past the node's limit connections are let in to be refused.
 const SPARE_CONNECTIONS: usize = 256;
+const SPARE_BYTES: usize = 8 << 20;
 const SPARE_PER_ADDRESS: usize = 16;
 /// Fewer may be a studio's proxies, or its generators of load.
 const MANY_ADDRESSES: usize = 16;
@@ -20,6 +22,9 @@ const MANY_ADDRESSES: usize = 16;
 pub(crate) struct Admission {
     total_max: usize,
     per_address_max: usize,
+    memory: Share,
+    /// For those past a limit. It is apart, so that an administrator gets in however far the other has shrunk.
+    spare_memory: Share,
     counts: Mutex<Counts>,
 }
 
@@ -41,10 +46,12 @@ pub(crate) struct AdmissionTicket {
 }
 
 impl Admission {
-    pub fn new(total_max: usize, per_address_max: usize) -> Arc<Self> {
+    pub fn new(total_max: usize, per_address_max: usize, memory: Share) -> Arc<Self> {
         Arc::new(Self {
             total_max,
             per_address_max,
+            memory,
+            spare_memory: Share::new(SPARE_BYTES),
             counts: Mutex::default(),
         })
     }
@@ -107,7 +114,8 @@ impl Admission {
     /// The part of the node's connections that is taken.
     pub fn fullness(&self) -> f32 {
         let most = (self.total_max as u64).min(FileUse::Client.files_max());
-        self.counts().total as f32 / most.max(1) as f32
+        let of_memory = self.memory.held_bytes() as f32 / self.memory.bytes_max() as f32;
+        (self.counts().total as f32 / most.max(1) as f32).max(of_memory)
     }
 
     pub fn refused(&self) -> u64 {
@@ -120,6 +128,23 @@ impl Admission {
 }
 
 impl AdmissionTicket {
+    /// Without room for so many bytes, the connection is over a limit. `None` if it must be dropped unread.
+    pub fn reserve(&mut self, bytes: usize) -> Option<Reservation> {
+        let reserve = |share: &Share| {
+            let mut memory = share.reserve(0);
+            memory.try_resize(bytes).then_some(memory)
+        };
+        if self.over_limit.is_none() {
+            if let Some(memory) = reserve(&self.admission.memory) {
+                return Some(memory);
+            }
+            self.admission.counts().refused += 1;
+            self.over_limit =
+                Some("this node takes no more connections, for want of memory".into());
+        }
+        reserve(&self.admission.spare_memory)
+    }
+
     pub fn address_hash(&self) -> u32 {
         BuildHasherDefault::<DefaultHasher>::default().hash_one(self.address) as u32
     }
@@ -170,8 +195,26 @@ mod tests {
     }
 
     #[test]
+    fn connections_past_the_memory_hear_why_however_far_it_has_shrunk() {
+        let memory = Share::new(3 << 20);
+        let admission = Admission::new(usize::MAX, 3, memory.clone());
+        let connect = || {
+            let mut ticket = admission.admit([127, 0, 0, 1].into())?;
+            Some((ticket.reserve(1 << 20)?, ticket.over_limit.clone()))
+        };
+        let mut all = Vec::from_iter(std::iter::from_fn(connect));
+        assert_eq!(all.iter().position(|it| it.1.is_some()), Some(3));
+        assert_eq!(all.len(), 3 + (SPARE_BYTES >> 20));
+        all.truncate(3);
+        memory.set_bytes_max(1 << 20);
+        assert!(connect().unwrap().1.unwrap().contains("memory"));
+        all.clear();
+        assert_eq!(connect().unwrap().1, None);
+    }
+
+    #[test]
     fn one_subscriber_cannot_fill_the_node() {
-        let admission = Admission::new(100, 3);
+        let admission = Admission::new(100, 3, Share::default());
         let greedy = admit_all(&admission, |number| format!("2001:db8::{number:x}"));
         assert_eq!((served(&greedy), greedy.len()), (3, 3 + SPARE_PER_ADDRESS));
         assert_eq!(served(&admit_all(&admission, |_| "192.0.2.1".into())), 3);
@@ -179,7 +222,7 @@ mod tests {
 
     #[test]
     fn loopback_meets_only_the_total_and_places_come_back() {
-        let admission = Admission::new(100, 3);
+        let admission = Admission::new(100, 3, Share::default());
         for _ in 0..2 {
             let tickets = admit_all(&admission, |_| "127.0.0.1".into());
             assert_eq!(

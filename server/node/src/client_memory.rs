@@ -15,6 +15,8 @@ const PERIOD: Duration = Duration::from_millis(200);
 const GIVE_BACK_PERIOD: Duration = Duration::from_secs(1);
 /// Clients keep this part of their memory, since they may not be what fills the node.
 const KEPT_PART: usize = 4;
+/// A closed connection frees its memory late, so each period closes only this part of the surplus.
+const SHEDDING_PERIODS: usize = 8;
 /// The session threads are told of no smaller change.
 const STEP_BYTES: usize = 1 << 20;
 
@@ -26,7 +28,8 @@ struct Shedding {
 }
 
 impl Shedding {
-    fn cut(&mut self, client_bytes: usize) -> usize {
+    /// Returns by how much.
+    fn lasting_excess(&mut self) -> usize {
         let excess = usize::try_from(watch::excess_bytes()).unwrap_or(usize::MAX);
         if excess > 0 && (self.given_back_at).is_none_or(|it| it.elapsed() >= GIVE_BACK_PERIOD) {
             freed_memory::stop_keeping();
@@ -35,12 +38,31 @@ impl Shedding {
             self.given_back_at = Some(Instant::now());
         }
         // What the allocators give back in one period costs no client anything.
-        let lasting = excess.min(std::mem::replace(&mut self.last_excess, excess));
-        (client_bytes.saturating_sub(lasting)).max(client_bytes / KEPT_PART)
+        excess.min(std::mem::replace(&mut self.last_excess, excess))
     }
 }
 
 impl Node {
+    /// A world that grows leaves less for connections that were admitted earlier. They stay while the process has room.
+    fn shed_connections(&self, excess: usize, bytes_max: usize) {
+        let held = self.load_budget.connections.held_bytes();
+        let surplus = held.saturating_sub(bytes_max).min(excess);
+        if surplus == 0 {
+            return;
+        }
+        let groups = &self.router.connection_groups;
+        let count = self.client_count() * surplus / held / SHEDDING_PERIODS / groups.len() + 1;
+        // A thread that has stood still must not follow all the orders that it missed.
+        let until = Instant::now() + PERIOD;
+        for group in groups {
+            drop(visit(group, move |it| {
+                if Instant::now() < until {
+                    it.sessions.close_for_memory(count);
+                }
+            }));
+        }
+    }
+
     pub async fn keep_sharing_memory(self: Arc<Self>) {
         let groups = &self.router.connection_groups;
         let budget = *BUDGET.get().expect("the node has started");
@@ -51,11 +73,17 @@ impl Node {
         let (mut world_bytes, mut told, mut shedding) = (0, None, Shedding::default());
         loop {
             let left = usize::try_from(budget.usable_bytes - world_bytes).unwrap_or(usize::MAX);
-            let client_bytes = shedding.cut(self.load_budget.client_bytes(left));
+            let (usual, excess) = (
+                self.load_budget.client_bytes(left),
+                shedding.lasting_excess(),
+            );
+            let client_bytes = usual.saturating_sub(excess).max(usual / KEPT_PART);
             let taken = visit(&self.router.committed, move |it| {
                 it.limit_subscriptions(LoadBudget::subscription_bytes_max(client_bytes))
             });
-            let steps = self.load_budget.divide(client_bytes, taken.await) / STEP_BYTES;
+            let taken = taken.await;
+            let steps = self.load_budget.divide(client_bytes, taken) / STEP_BYTES;
+            self.shed_connections(excess, LoadBudget::connection_bytes_max(usual, taken));
             if told.replace(steps) != Some(steps) {
                 let each = steps * STEP_BYTES / groups.len();
                 for group in groups {

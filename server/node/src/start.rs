@@ -59,18 +59,23 @@ pub fn run(
     let certificate = Certificate::watch(&keys, &config.clients)?;
     let listener = listen("clients.listen", config.clients.listen)?;
     outgoing::start(&config, &keys)?;
-    let admission = admission(&config)?;
+    check_open_files(&config)?;
     let (mut engine, budget) = (engine_config(&config), budget?);
     if budget.is_small() {
         crate::freed_memory::stop_keeping();
     }
     let node_bytes = usize::try_from(budget.usable_bytes).unwrap_or(usize::MAX);
     let load_budget = LoadBudget::fit(&mut engine, node_bytes);
+    let admission = Admission::new(
+        config.clients.connections_max.unwrap_or(usize::MAX),
+        config.clients.connections_per_address_max,
+        load_budget.connections.clone(),
+    );
     let metrics = engine.sessions.metrics.clone();
     let doorkeeper = Arc::new(Doorkeeper::new(&keys, &config.sign_in, metrics));
     let udp = listen_for_datagrams(&config, listener.local_addr()?);
     let takes_datagrams = !udp.is_empty();
-    let router = start_engine(&config, engine, keys, doorkeeper.clone(), udp)?;
+    let router = start_engine(&config, engine, &load_budget, keys, doorkeeper.clone(), udp)?;
     outgoing::watch_secrets();
     tracing::info!(
         role = ?config.role,
@@ -128,7 +133,7 @@ pub fn check_files(
         let tls = ClientTls::new(&keys, &config.clients);
         (tls.and_then(|it| it.check_dates())).map_err(NodeError::Certificate)?;
     }
-    admission(config)?;
+    check_open_files(config)?;
     outgoing::check(config)?;
     // Binding cannot show this while the running node holds the port.
     if let Some(address) = peers_address(config).filter(|it| overlap(*it, config.clients.listen)) {
@@ -273,7 +278,7 @@ fn open_xdp_queues(config: &NodeConfig, udp: &[UdpSocket]) -> Vec<XdpSender> {
     senders
 }
 
-fn admission(config: &NodeConfig) -> Result<Arc<Admission>, NodeError> {
+fn check_open_files(config: &NodeConfig) -> Result<(), NodeError> {
     let files = process::raise_open_files_limit();
     let files_min = OPEN_FILES_MIN
         + FILES_PER_SESSION_THREAD * session_threads(config)
@@ -288,10 +293,7 @@ fn admission(config: &NodeConfig) -> Result<Arc<Admission>, NodeError> {
             "the limit on open files leaves room for fewer than {room} clients"
         );
     }
-    Ok(Admission::new(
-        wanted.unwrap_or(usize::MAX),
-        config.clients.connections_per_address_max,
-    ))
+    Ok(())
 }
 
 /// Leaves CPUs for the threads that every call passes through: two on an edge, four on a voter.
@@ -339,6 +341,7 @@ fn engine_config(config: &NodeConfig) -> worldkeep_parts::Config {
 fn start_engine(
     config: &NodeConfig,
     mut engine: worldkeep_parts::Config,
+    load_budget: &LoadBudget,
     keys: WorldKeys,
     doorkeeper: Arc<Doorkeeper>,
     udp: Vec<UdpSocket>,
@@ -378,14 +381,22 @@ fn start_engine(
         listener,
     };
     let metrics = engine.sessions.metrics;
-    let router = spawn_parts(parts, voter, metrics, links, token_clock, udp, xdp)?;
+    let router = spawn_parts(
+        parts,
+        voter,
+        (metrics, load_budget),
+        links,
+        token_clock,
+        udp,
+        xdp,
+    )?;
     Ok(router)
 }
 
 fn spawn_parts(
     parts: Parts,
     voter: Option<VoterParts<RealDisk>>,
-    metrics: Metrics,
+    (metrics, load_budget): (Metrics, &LoadBudget),
     links: LinkSettings,
     token_clock: TokenClock,
     mut udp: Vec<UdpSocket>,
@@ -427,7 +438,11 @@ fn spawn_parts(
         )?;
     }
     threads::spawn_committed(parts.committed, parts.router, &router)?;
-    let tunnels = Tunnels::spawn(udp.split_off(udp.len() / 2), &router)?;
+    let tunnels = Tunnels::spawn(
+        udp.split_off(udp.len() / 2),
+        &router,
+        &load_budget.connections,
+    )?;
     let mut xdp = xdp.into_iter();
     let offers = Offers::new(udp.len());
     let mut ports = udp.into_iter().zip(tunnels).map(|(socket, tunnels)| Ports {
@@ -442,7 +457,7 @@ fn spawn_parts(
         .zip(group_polls)
         .enumerate()
     {
-        threads::sessions::spawn(number, group, poll, ports.next(), &router)?;
+        threads::sessions::spawn(number, group, poll, ports.next(), &router, load_budget)?;
     }
     threads::replica::spawn(parts.replica, replica_poll, links, token_clock, &router)?;
     threads::stall_timer::spawn(&router)?;

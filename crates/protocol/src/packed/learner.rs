@@ -56,6 +56,11 @@ impl Index {
     }
 
     #[inline]
+    pub fn held_bytes(&self) -> usize {
+        size_of_val(&*self.slots)
+    }
+
+    #[inline]
     pub fn prefetch(&self, burst: &mut Burst) {
         if self.slots.len() <= PREFETCHED_SLOTS_MAX {
             burst.add_whole(&*self.slots);

@@ -135,6 +135,12 @@ impl Packer {
         out.finish()
     }
 
+    /// The memory of what it has learnt.
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.index.held_bytes() + self.memory.patterns.held_bytes()
+    }
+
     /// Names what packing a frame is likely to read, besides the packer itself.
     #[inline]
     pub fn prefetch(&self, burst: &mut Burst) {

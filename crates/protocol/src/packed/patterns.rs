@@ -169,6 +169,11 @@ impl Patterns {
     }
 
     #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.0.capacity() * size_of::<Word>()
+    }
+
+    #[inline]
     pub fn prefetch(&self, burst: &mut Burst) {
         burst.add_whole(&self.0[..self.0.len().min(PREFETCHED_WORDS)]);
     }

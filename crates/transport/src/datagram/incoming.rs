@@ -52,6 +52,12 @@ impl Incoming {
             .map_or(0, |waiting| waiting.islands.len())
     }
 
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        let held = |it: &Waiting| it.unfinished.capacity() + it.early.capacity();
+        self.waiting.as_deref().map_or(0, held)
+    }
+
     pub fn gaps(&self) -> [(u16, u16); GAPS_MAX] {
         let (mut gaps, mut start) = ([(0, 0); GAPS_MAX], 0);
         let islands = self.waiting.iter().flat_map(|waiting| &waiting.islands);

@@ -8,6 +8,8 @@ use worldkeep_schema::{Moment, write_bytes};
 
 /// An idle stream keeps no more room than this.
 const IDLE_BYTES_MAX: usize = 2 << 10;
+/// A stream may keep this much however short of memory its owner is, so a thin one stays on datagrams.
+const THIN_BYTES_MAX: usize = 512;
 /// How often a byte may be asked for again, on average. What is not used is saved up to a limit.
 const REPEATS_PER_BYTE: u64 = 4;
 const REPEAT_BYTES_MAX: u64 = 128 << 10;
@@ -112,6 +114,25 @@ impl Outgoing {
 
     pub fn bytes(&self, range: &Range<u64>) -> &[u8] {
         &self.kept[(range.start - self.kept_from) as usize..(range.end - self.kept_from) as usize]
+    }
+
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.kept.capacity() + self.flights.capacity() * size_of::<Flight>()
+    }
+
+    /// Whether so many further bytes would take more memory than a thin stream's.
+    #[inline]
+    pub fn would_grow(&self, bytes: usize) -> bool {
+        self.kept.len() + bytes > self.kept.capacity().max(THIN_BYTES_MAX)
+    }
+
+    pub fn give_back(&mut self) {
+        // An allocator keeps all of a block that shrinks by less than half.
+        if self.kept.capacity() > 2 * self.kept.len().max(THIN_BYTES_MAX) {
+            self.kept = self.kept.as_slice().into();
+            self.flights.shrink_to_fit();
+        }
     }
 
     /// Returns where the message and its length lie in the stream.

@@ -29,6 +29,11 @@ pub trait Carriers<A> {
 
     /// Sends the two parts as one WebSocket message, which must arrive unless the connection ends.
     fn send_reliably(&mut self, header: &[u8], body: &[u8]);
+
+    /// Asked before the path takes more memory to keep a message. If not, that goes by the WebSocket.
+    fn has_memory(&self) -> bool {
+        true
+    }
 }
 
 /// After every input, and at [`Path::next_wake`], call [`Path::poll`].
@@ -196,6 +201,17 @@ impl<A: Copy + Eq> Path<A> {
     #[inline]
     pub fn memory_apart(&self) -> [usize; 6] {
         self.outgoing.addresses()
+    }
+
+    /// The memory of its buffers, which grow with its traffic.
+    #[inline]
+    pub fn held_bytes(&self) -> usize {
+        self.outgoing.held_bytes() + self.incoming.held_bytes()
+    }
+
+    /// Frees the room that only earlier messages needed.
+    pub fn give_back(&mut self) {
+        self.outgoing.give_back();
     }
 
     fn is_client(&self) -> bool {

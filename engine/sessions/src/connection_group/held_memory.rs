@@ -74,6 +74,21 @@ impl ConnectionGroup {
         self.config.memory_bytes = bytes;
     }
 
+    /// For a node that has more connections than its memory holds. Administrators stay.
+    pub fn close_for_memory(&mut self, count: usize) {
+        let slots = (0..self.connections.len()).rev().filter(|&slot| {
+            let connection = &self.connections[slot];
+            !connection.admin && !matches!(connection.phase, Phase::Ended)
+        });
+        for slot in Vec::from_iter(slots.take(count)) {
+            let reason = "this node has more connections than its memory holds";
+            self.close(
+                ConnectionSlot(slot as u32),
+                CloseReason::OverLimit(reason.into()),
+            );
+        }
+    }
+
     /// For all messages that have arrived only in part.
     pub fn incomplete_bytes_max(&self) -> usize {
         INCOMPLETE_BYTES_MAX.min(self.config.memory_bytes / 4)
@@ -114,6 +129,7 @@ impl ConnectionGroup {
                 self.held.bytes > bytes_max + largest_reader.saturating_sub(self.room() / 8 * 7);
         }
         self.shed_a_download();
+        self.shed_packers();
         self.shared.forget_unused();
         self.downloads.forget_unused();
         self.known_layouts.forget_unused();
@@ -132,6 +148,16 @@ impl ConnectionGroup {
             (self.connections.iter().zip(0..)).map(|(it, slot)| (it.sealed.download_bytes(), slot));
         if let Some((1.., slot)) = unsent.max() {
             self.close(ConnectionSlot(slot), CloseReason::Lagging);
+        }
+    }
+
+    /// Only a share that has shrunk is passed by this much.
+    fn shed_packers(&mut self) {
+        let (share, mut connections) = (&self.config.aids, self.connections.iter_mut());
+        while share.held_bytes() / 2 > share.bytes_max()
+            && let Some(connection) = connections.next()
+        {
+            connection.packing.give_back();
         }
     }
 

@@ -274,7 +274,7 @@ impl ConnectionGroup {
             shared: SharedBytes::default(),
             downloads: SharedBytes::of_downloads(config.downloads.clone()),
             known_layouts: KnownLayouts::default(),
-            packing_time: PackingTime::default(),
+            packing_time: PackingTime::new(config.aids.clone()),
             fanout: Fanout::new(number),
             foreseen: Vec::new(),
             pacer: Pacer::new(&config),
@@ -438,6 +438,7 @@ impl ConnectionGroup {
         assert!(connection.has_socket, "connection {slot} ended twice");
         (connection.has_socket, connection.is_in_thinned) = (false, false);
         connection.loan = None;
+        connection.packing.give_back();
         connection.sealed = SealedFrames::default();
         let frame = &mut self.frames[slot as usize];
         *frame = OpenFrame::new(0, frame.ticket.wrapping_add(1));

@@ -4,6 +4,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
+use worldkeep_budget::{Reservation, Share};
 use worldkeep_protocol::ops::{Item, read_item};
 use worldkeep_protocol::packed::{Layouts, PLAIN_BYTES_MAX, Packer, Room};
 use worldkeep_protocol::{Features, ServerMessage, TableShape};
@@ -22,6 +23,8 @@ const AVERAGED_FRAMES: usize = 64;
 pub(super) struct Packing {
     is_wanted: bool,
     packer: Packer,
+    /// For what the packer has learnt.
+    memory: Option<Reservation>,
     /// Those of the last shapes that went into its outbox. Nothing is packed without them.
     layouts: Option<Arc<Layouts>>,
 }
@@ -41,20 +44,32 @@ pub(super) struct PackingTime {
     recent_bytes: usize,
     /// How many frames each one delays.
     queued: usize,
+    /// No frame is packed while it is full, since any may teach its packer more.
+    memory: Share,
+    has_memory: bool,
 }
 
 impl PackingTime {
+    pub fn new(memory: Share) -> Self {
+        PackingTime {
+            memory,
+            ..PackingTime::default()
+        }
+    }
+
     /// While the network is full, frames wait for bytes and not for the thread.
     pub fn begin_turn(&mut self, queued: usize, is_network_full: bool) {
         self.queued = if is_network_full { 0 } else { queued };
+        self.has_memory = self.memory.free_bytes() > 0;
     }
 
     #[inline]
     fn allows(&mut self, bytes: usize) -> bool {
         self.recent_bytes -= self.recent_bytes / AVERAGED_FRAMES;
         self.recent_bytes += bytes;
-        bytes.min(self.recent_bytes / AVERAGED_FRAMES) <= SHORT_BYTES_MAX
-            || bytes * self.queued <= QUEUE_BYTES_MAX
+        self.has_memory
+            && (bytes.min(self.recent_bytes / AVERAGED_FRAMES) <= SHORT_BYTES_MAX
+                || bytes * self.queued <= QUEUE_BYTES_MAX)
     }
 }
 
@@ -92,9 +107,23 @@ impl Packing {
     pub fn pack<'a>(&mut self, frame: &'a [u8], time: &'a mut PackingTime) -> &'a [u8] {
         match &self.layouts {
             Some(layouts) if frame.len() <= PLAIN_BYTES_MAX && time.allows(frame.len()) => {
-                self.packer.pack(frame, layouts, &mut time.room)
+                let before = self.packer.held_bytes();
+                let message = self.packer.pack(frame, layouts, &mut time.room);
+                if self.packer.held_bytes() != before {
+                    let memory = self.memory.get_or_insert_with(|| time.memory.reserve(0));
+                    memory.resize(self.packer.held_bytes());
+                    time.has_memory = time.memory.free_bytes() > 0;
+                }
+                message
             }
             _ => frame,
+        }
+    }
+
+    /// Frees what it has learnt. The client's unpacker cannot forget that, so all later frames go plain.
+    pub fn give_back(&mut self) {
+        if self.memory.is_some() {
+            *self = Packing::default();
         }
     }
 

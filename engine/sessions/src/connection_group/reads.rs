@@ -72,6 +72,9 @@ impl Reads {
             is_awaited,
         } = self.waiting.pop_front()?;
         self.waiting_bytes -= bytes;
+        if self.waiting.is_empty() {
+            self.waiting = VecDeque::new();
+        }
         self.sets_queries = sets_queries(&read);
         (self.under_way, self.is_awaited) = (Some(held), is_awaited);
         Some(read)

@@ -486,6 +486,7 @@ impl Requests {
         self.pass_on_acknowledgement(uplink);
         if self.is_idle() {
             self.pending.shrink_to(256);
+            self.sizes.shrink_to(32);
             self.after_changes.shrink_to(4);
             self.deadlines.shrink_to(4);
         }

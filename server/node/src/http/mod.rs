@@ -10,6 +10,7 @@ mod borrowed_session;
 mod calls;
 mod closing;
 mod console;
+mod counted_stream;
 mod crowd;
 mod directory;
 mod edits;
@@ -39,6 +40,7 @@ mod uploads;
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
@@ -57,10 +59,12 @@ use worldkeep_net::SetupStream;
 use worldkeep_protocol::CloseReason;
 
 use crate::admission::AdmissionTicket;
+use crate::connection_sizes::{HTTP_BYTES, TLS_BYTES};
 use crate::node::Node;
 use crate::{FileReader, SuccessorCheck};
 use body_room::BodyRoom;
 pub(crate) use closing::Closing;
+use counted_stream::CountedStream;
 pub(crate) use crowd::start_crowd_threads;
 use crowd::{Crowd, WayOut};
 use error::HttpError;
@@ -131,7 +135,7 @@ pub(crate) async fn serve(
         if let Some(ticket) = node.admission.admit_socket(&socket, counted_as) {
             let (node, routes) = (Arc::clone(node), routes.clone());
             crowd.spawn(crate::clock::now(), socket, move |socket, way_out| {
-                let client = (socket, Arc::new(ticket), is_proxy);
+                let client = (socket, ticket, is_proxy);
                 serve_connection(node, client, routes, way_out)
             });
         }
@@ -198,11 +202,16 @@ fn routes() -> Router<Arc<Gateway>> {
 
 async fn serve_connection(
     node: Arc<Node>,
-    (mut socket, mut ticket, is_proxy): (TcpStream, Arc<AdmissionTicket>, bool),
+    (mut socket, mut ticket, is_proxy): (TcpStream, AdmissionTicket, bool),
     routes: Router,
     way_out: WayOut,
 ) {
     let (node, closing, admission) = (&node, &node.http_closing, &node.admission);
+    let tls_bytes = node.certificate.as_ref().map_or(0, |_| TLS_BYTES);
+    let Some(memory) = ticket.reserve(HTTP_BYTES + tls_bytes) else {
+        return;
+    };
+    let mut ticket = Arc::new(ticket);
     let proxy = node.config.clients.proxy.as_ref().filter(|_| is_proxy);
     let ticket_for = |client, connection: &Arc<AdmissionTicket>| match client {
         Some(client) => {
@@ -232,9 +241,12 @@ async fn serve_connection(
     };
     let routes = TowerToHyperService::new(routes);
     let for_requests = closing.clone();
+    let stream = CountedStream::new(stream, memory);
+    let is_answering = &Arc::clone(&stream.is_answering);
     let service =
         hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
             let client = proxy.and_then(|it| proxies::client_in_header(it, request.headers()));
+            is_answering.store(true, Relaxed);
             let room = BodyRoom::new(&node.load_budget.http);
             let way_out =
                 (request.uri().path() != worldkeep_protocol::PATH).then(|| way_out.clone());
@@ -252,6 +264,7 @@ async fn serve_connection(
                 };
                 way_out.unwrap_or_default().take().await;
                 let (Ok(mut answer), _) = (answer.await, room);
+                is_answering.store(false, Relaxed);
                 let is_turned_away = ticket.over_limit.is_some()
                     || (answer.status() == StatusCode::SERVICE_UNAVAILABLE && node.is_draining());
                 // Its caller's next connection may find a place, or a balancer may bring it to

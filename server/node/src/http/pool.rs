@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
+use worldkeep_budget::Share;
 use worldkeep_schema::{Identity, StreamId};
 use worldkeep_state::{Input, is_early_stream};
 
@@ -16,12 +17,15 @@ use super::HttpError;
 use super::borrowed_session::{BorrowedSession, WayBack};
 use super::extract::Caller;
 use super::session::HttpSession;
+use crate::connection_sizes::SESSION_BYTES;
 use crate::node::Node;
 use crate::threads::visit;
 
 /// Well below the silence after which a client is dropped.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 const IDLE_SESSIONS_MAX: usize = 4096;
+/// They take no more than this part of the memory for connections.
+const IDLE_MEMORY_PART: usize = 4;
 /// Below the time for which the world keeps a stream.
 const SPARE_TIME_MAX: Duration = Duration::from_secs(50 * 60);
 const SPARE_STREAMS_MAX: usize = 1 << 18;
@@ -71,12 +75,13 @@ struct Idle {
 impl Idle {
     /// In a full pool it takes the place of the one that has been idle longest, so that a crowd of
     /// visitors cannot keep a busy caller out.
-    fn insert(&mut self, key: SessionKey, session: HttpSession) {
+    fn insert(&mut self, key: SessionKey, session: HttpSession, memory: &Share) {
         self.last_number += 1;
         let number = self.last_number;
         self.sessions.insert(number, (key, session, Instant::now()));
         self.numbers.insert((key, number));
-        if self.sessions.len() > IDLE_SESSIONS_MAX
+        let fitting = memory.bytes_max() / IDLE_MEMORY_PART / SESSION_BYTES;
+        while self.sessions.len() > IDLE_SESSIONS_MAX.min(fitting)
             && let Some(&oldest) = self.sessions.keys().next()
         {
             self.remove(oldest);
@@ -192,11 +197,14 @@ impl SessionPool {
 
     /// A stream that the caller numbers needs none, since the next request names it.
     fn way_back(&self, caller: &Caller, key: SessionKey) -> Option<WayBack> {
-        let idle = Arc::clone(&self.idle);
+        let (idle, memory) = (
+            Arc::clone(&self.idle),
+            self.node.load_budget.connections.clone(),
+        );
         key.2.is_none().then(|| WayBack {
             node: Arc::clone(&self.node),
             token: caller.token.clone(),
-            put: Box::new(move |session| lock(&idle).insert(key, session)),
+            put: Box::new(move |session| lock(&idle).insert(key, session, &memory)),
         })
     }
 
@@ -238,8 +246,11 @@ impl SessionPool {
             // The caller knows its IDs.
             session.stay_out();
         }
-        self.idle()
-            .insert(key(caller, stream), session.into_session());
+        self.idle().insert(
+            key(caller, stream),
+            session.into_session(),
+            &self.node.load_budget.connections,
+        );
     }
 
     pub async fn keep_sweeping(&self) {

@@ -10,8 +10,10 @@ use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use worldkeep_net::SetupStream;
 
+use super::counted_stream::CountedStream;
 use super::{HttpError, Shared};
 use crate::admission::AdmissionTicket;
+use crate::connection_sizes::{PATH_BYTES, SESSION_BYTES, TLS_BYTES};
 use crate::node::Node;
 use crate::threads::Envelope;
 use crate::threads::sessions::{Carrier, NewSocket, ToSessions};
@@ -54,9 +56,14 @@ async fn hand_to_sessions(
     let parts = upgrade
         .await
         .map_err(io::Error::other)?
-        .downcast::<TokioIo<SetupStream>>()
-        .expect("served as a `SetupStream`");
-    let wire = parts.io.into_inner().into_wire()?;
+        .downcast::<TokioIo<CountedStream>>()
+        .expect("served as a `CountedStream`");
+    let CountedStream {
+        stream, mut memory, ..
+    } = parts.io.into_inner();
+    let tls_bytes = usize::from(matches!(stream, SetupStream::Tls(_))) * TLS_BYTES;
+    memory.resize(SESSION_BYTES + tls_bytes + carrier.map_or(0, |_| PATH_BYTES));
+    let wire = stream.into_wire()?;
     wire.limit_send_buffer(node.config.clients.send_buffer_bytes)?;
     let threads = node.seats.iter().zip(&node.router.connection_groups);
     let (seat, thread) = threads
@@ -68,6 +75,7 @@ async fn hand_to_sessions(
         early_bytes: parts.read_buf.to_vec(),
         ticket,
         seat: seat.clone(),
+        memory,
         carrier,
         datagram_address: node.config.clients.datagram_address,
     };

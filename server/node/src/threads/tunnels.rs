@@ -9,6 +9,7 @@ use std::time::{Instant, SystemTime};
 
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token};
+use worldkeep_budget::{Reservation, Share};
 use worldkeep_net::webtransport::{Certificates, Host, Outlet, Server, TunnelId};
 use worldkeep_net::{FrameSender, Mailbox};
 use worldkeep_transport::datagram::DATAGRAM_BYTES_MAX;
@@ -16,6 +17,7 @@ use worldkeep_transport::datagram::DATAGRAM_BYTES_MAX;
 use super::sessions::ToSessions;
 use super::{Envelope, Router};
 use crate::admission::{Admission, AdmissionTicket};
+use crate::connection_sizes::{TUNNEL_BYTES, TUNNEL_TRIAL_BYTES};
 use crate::live_count::LiveCount;
 use crate::process::{self, Priority};
 
@@ -61,6 +63,7 @@ pub(crate) struct Tunnels {
     threads: Vec<TunnelMailbox>,
     certificates: Arc<Certificates>,
     packet: Vec<u8>,
+    memory: Share,
 }
 
 /// Keeps a tunnel open until it is dropped.
@@ -70,13 +73,18 @@ pub(crate) struct KeptTunnel {
     /// At the address that was proved last.
     proved: Option<Tunnel>,
     thread: TunnelMailbox,
+    _memory: Reservation,
 }
 
 impl Tunnels {
     /// Starts a thread for each socket. Returns one `Tunnels` for each session thread.
-    pub fn spawn(sockets: Vec<UdpSocket>, router: &Arc<Router>) -> io::Result<Vec<Tunnels>> {
+    pub fn spawn(
+        sockets: Vec<UdpSocket>,
+        router: &Arc<Router>,
+        memory: &Share,
+    ) -> io::Result<Vec<Tunnels>> {
         let certificates = Arc::new(Certificates::default());
-        let admission = Admission::new(ON_TRIAL_MAX, ON_TRIAL_PER_ADDRESS_MAX);
+        let admission = Admission::new(ON_TRIAL_MAX, ON_TRIAL_PER_ADDRESS_MAX, memory.clone());
         let mut addresses = Vec::new();
         for (number, socket) in sockets.into_iter().enumerate() {
             let thread = Thread {
@@ -95,6 +103,7 @@ impl Tunnels {
         let for_group = |_| Tunnels {
             threads: addresses.clone(),
             packet: Vec::new(),
+            memory: memory.clone(),
             certificates: Arc::clone(&certificates),
         };
         Ok(router.connection_groups.iter().map(for_group).collect())
@@ -135,6 +144,8 @@ impl Tunnels {
                 outlet: outlet.clone(),
                 proved: None,
                 thread: Arc::clone(thread),
+                // It takes the place of its trial's.
+                _memory: self.memory.reserve(TUNNEL_BYTES),
             }
         });
         if is_proved && kept.proved.replace(tunnel) != Some(tunnel) {
@@ -206,10 +217,13 @@ impl Thread {
 }
 
 impl Host for Thread {
-    type Place = AdmissionTicket;
+    type Place = (AdmissionTicket, Reservation);
 
-    fn admit(&mut self, from: IpAddr) -> Option<AdmissionTicket> {
-        (self.admission.admit(from)).filter(|ticket| ticket.over_limit.is_none())
+    /// A browser that gets no tunnel plays by its WebSocket.
+    fn admit(&mut self, from: IpAddr) -> Option<Self::Place> {
+        let mut ticket = self.admission.admit(from)?;
+        let memory = ticket.reserve(TUNNEL_BYTES + TUNNEL_TRIAL_BYTES)?;
+        ticket.over_limit.is_none().then_some((ticket, memory))
     }
 
     fn send_packet(&mut self, to: SocketAddr, packet: &[u8]) {

@@ -41,8 +41,9 @@ impl<A: Copy + Eq> Path<A> {
             now.since(std::mem::replace(&mut self.sending.last_message_at, now)) < BUSY_GAP;
         let is_small = message.len() <= policy.message_bytes_max;
         let in_flight = self.outgoing.end() - self.outgoing.acknowledged();
-        let fits = in_flight + (message.len() + crate::datagram::PIECE_OVERHEAD_BYTES) as u64
-            <= policy.window_bytes;
+        let bytes = message.len() + crate::datagram::PIECE_OVERHEAD_BYTES;
+        let fits = in_flight + bytes as u64 <= policy.window_bytes
+            && (!self.outgoing.would_grow(bytes) || carriers.has_memory());
         match self.route {
             Some(to) if is_small && fits && now >= self.sending.reliable_until => {
                 let range = self.outgoing.push(message);

@@ -12,6 +12,7 @@ use bytes::{Buf, Bytes};
 use mio::{Events, Registry, Token};
 use slab::Slab;
 use tokio::sync::mpsc::UnboundedSender;
+use worldkeep_budget::{Reservation, Share};
 use worldkeep_net::webtransport::Outlet;
 use worldkeep_net::{Scratch, Wire, websocket};
 use worldkeep_parts::{ConnectionSlot, Sent, Sockets};
@@ -27,6 +28,7 @@ use super::reading::Inbound;
 use super::{InProcessFrame, NewSocket, ToSessions};
 use crate::admission::AdmissionTicket;
 use crate::clock;
+use crate::connection_sizes::SESSION_BYTES;
 use crate::live_count::LiveCount;
 
 const READ_BYTES: usize = 16 << 10;
@@ -54,7 +56,9 @@ pub(super) struct Clients {
     sockets_address: usize,
     /// Indexed by connection.
     ends: Vec<End>,
-    in_process: HashMap<u64, (ConnectionSlot, UnboundedSender<InProcessFrame>)>,
+    in_process: HashMap<u64, (ConnectionSlot, UnboundedSender<InProcessFrame>, Reservation)>,
+    /// The node's share for connections.
+    memory: Share,
     /// Sockets to read in the next turn. A key here may have been reused, which costs one idle read.
     unread: Vec<usize>,
     lingering: HashMap<usize, Lingering>,
@@ -85,6 +89,8 @@ struct Socket {
     ticket: Arc<AdmissionTicket>,
     /// Counts it among the node's clients, for whom a drain waits.
     seat: Option<LiveCount>,
+    /// Apart, since all of a socket is fetched for each frame.
+    _memory: Box<Reservation>,
 }
 
 impl Socket {
@@ -99,7 +105,7 @@ struct Lingering {
 }
 
 impl Clients {
-    pub fn new(registry: Registry, datagrams: Option<Datagrams>) -> Self {
+    pub fn new(registry: Registry, datagrams: Option<Datagrams>, memory: Share) -> Self {
         Self {
             now: Moment(0),
             registry,
@@ -108,6 +114,7 @@ impl Clients {
             sockets_address: 0,
             ends: Vec::new(),
             in_process: HashMap::new(),
+            memory,
             unread: Vec::new(),
             lingering: HashMap::new(),
             lingering_bytes: 0,
@@ -135,15 +142,17 @@ impl Clients {
             }
             ToSessions::Attach { number, frames } => {
                 let connection = self.connect(clock, End::InProcess(number), group);
-                self.in_process.insert(number, (connection, frames));
+                // Its request has been admitted.
+                let memory = self.memory.reserve(SESSION_BYTES);
+                self.in_process.insert(number, (connection, frames, memory));
             }
             ToSessions::Message { number, message } => {
-                if let Some((connection, _)) = self.in_process.get(&number) {
+                if let Some((connection, ..)) = self.in_process.get(&number) {
                     group.received(clock, *connection, &message);
                 }
             }
             ToSessions::Detach { number } => {
-                if let Some((connection, _)) = self.in_process.remove(&number) {
+                if let Some((connection, ..)) = self.in_process.remove(&number) {
                     group.disconnected(connection);
                 }
             }
@@ -162,6 +171,7 @@ impl Clients {
             mut early_bytes,
             ticket,
             seat,
+            memory,
             carrier,
             datagram_address,
         } = new;
@@ -194,6 +204,7 @@ impl Clients {
             is_broken: false,
             ticket,
             seat: Some(seat),
+            _memory: memory.into(),
         });
         let address = std::ptr::from_ref(&self.sockets[key]).addr();
         self.sockets_address = address - key * size_of::<Socket>();

@@ -10,6 +10,7 @@ use bytes::Buf;
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use worldkeep_auth::random_bytes;
+use worldkeep_budget::{Reservation, Share};
 use worldkeep_net::webtransport::Outlet;
 use worldkeep_net::{FrameSender, Offers, Scratch, Wire, XdpSender, websocket};
 use worldkeep_schema::{Codec, Moment};
@@ -74,6 +75,9 @@ pub(super) struct Datagrams {
     /// While frames are held to save packets, only a link that has lost one gets such copies.
     pub is_busy: bool,
     pub is_network_full: bool,
+    /// The node's share for the paths' buffers, and whether they should free what they can.
+    memory: Share,
+    is_short_of_memory: bool,
     pub timers: Timers,
     outgoing: Vec<u8>,
     message: Vec<u8>,
@@ -89,6 +93,8 @@ pub(super) struct ClientPath {
     counted_in: Option<Arc<DatagramCounts>>,
     /// The last to have brought a genuine datagram, so that a client keeps just one open.
     pub tunnel: Option<KeptTunnel>,
+    /// For its buffers.
+    memory: Reservation,
 }
 
 impl Datagrams {
@@ -96,6 +102,7 @@ impl Datagrams {
         mut ports: Ports,
         thread: usize,
         counts: Arc<DatagramCounts>,
+        memory: &Share,
         registry: &Registry,
     ) -> io::Result<Self> {
         registry.register(&mut ports.socket, TOKEN, Interest::READABLE)?;
@@ -110,6 +117,8 @@ impl Datagrams {
             has_room: true,
             is_busy: false,
             is_network_full: false,
+            memory: memory.clone(),
+            is_short_of_memory: false,
             timers: Timers::default(),
             outgoing: Vec::new(),
             message: Vec::new(),
@@ -136,6 +145,7 @@ impl Datagrams {
                 awaits_plain_message: true,
                 counted_in: None,
                 tunnel: None,
+                memory: self.memory.reserve(0),
             }),
             told,
         )
@@ -146,6 +156,7 @@ impl Datagrams {
         let away = now.since(std::mem::replace(&mut self.read_at, now));
         let earlier = self.stall * u32::from(self.is_readable);
         self.stall = earlier.max(away.saturating_sub(SLEEP_MAX));
+        self.is_short_of_memory = self.memory.held_bytes() > self.memory.bytes_max() / 2;
     }
 
     /// The next datagram, and its source.
@@ -214,6 +225,12 @@ impl Datagrams {
             client.path.try_shortcut(now, &mut output);
         }
         let result = output.result;
+        if self.is_short_of_memory {
+            client.path.give_back();
+        }
+        if client.path.held_bytes() != client.memory.bytes() {
+            client.memory.resize(client.path.held_bytes());
+        }
         if client.path.uses_datagrams() != client.counted_in.is_some() && !client.uncount() {
             self.counts.clients.fetch_add(1, Ordering::Relaxed);
             client.counted_in = Some(Arc::clone(&self.counts));
@@ -284,6 +301,12 @@ impl Carriers<DatagramPeer> for Output<'_> {
                 }
             }
         }
+    }
+
+    /// Packers may have the rest, since longer frames would need still more buffers.
+    fn has_memory(&self) -> bool {
+        let memory = &self.datagrams.memory;
+        memory.free_bytes() > memory.bytes_max() / 8
     }
 
     fn send_reliably(&mut self, header: &[u8], body: &[u8]) {

@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use mio::{Events, Poll};
 use tokio::sync::mpsc::UnboundedSender;
+use worldkeep_budget::Reservation;
 use worldkeep_net::Wire;
-use worldkeep_parts::{ConnectionGroupPart, MailOut, Part};
+use worldkeep_parts::{ConnectionGroupPart, LoadBudget, MailOut, Part};
 use worldkeep_sessions::SharedFrame;
 
 use super::tunnels::{Queued, Tunnel};
@@ -64,6 +65,7 @@ pub(crate) struct NewSocket {
     /// What the connection holds for as long as it lasts.
     pub ticket: Arc<AdmissionTicket>,
     pub seat: LiveCount,
+    pub memory: Reservation,
     /// Set if the handshake agreed on a path for datagrams.
     pub carrier: Option<Carrier>,
     pub datagram_address: Option<std::net::SocketAddr>,
@@ -75,6 +77,7 @@ pub(crate) fn spawn(
     mut poll: Poll,
     ports: Option<Ports>,
     router: &Arc<Router>,
+    budget: &LoadBudget,
 ) -> io::Result<()> {
     let (mailbox, mut mail_sender) = (
         Arc::clone(&router.connection_groups[number]),
@@ -82,8 +85,13 @@ pub(crate) fn spawn(
     );
     let router = Arc::clone(router);
     let counts = Arc::clone(&router.datagram_counts[number]);
-    let datagrams = ports.map(|ports| Datagrams::new(ports, number, counts, poll.registry()));
-    let mut clients = Clients::new(poll.registry().try_clone()?, datagrams.transpose()?);
+    let datagrams =
+        ports.map(|ports| Datagrams::new(ports, number, counts, &budget.aids, poll.registry()));
+    let mut clients = Clients::new(
+        poll.registry().try_clone()?,
+        datagrams.transpose()?,
+        budget.connections.clone(),
+    );
     process::spawn(format!("sessions-{number}"), Priority::Normal, move || {
         let (mut envelopes, mut mail_out) = (Vec::new(), MailOut::new());
         let (mut first_envelopes, mut read_at) = (Vec::new(), clock::now());

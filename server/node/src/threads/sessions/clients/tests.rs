@@ -25,12 +25,16 @@ fn a_clients_last_message_is_read_after_a_write_has_failed() {
     socket.set_nonblocking(true).unwrap();
     let (poll, witness) = (mio::Poll::new().unwrap(), Arc::new(Witness(false.into())));
     let mut group = ConnectionGroup::new(0, Config::default(), witness.clone());
-    let mut clients = Clients::new(poll.registry().try_clone().unwrap(), None);
+    let mut clients = Clients::new(poll.registry().try_clone().unwrap(), None, Share::default());
     let socket = NewSocket {
         wire: Wire::new(socket, None),
         early_bytes: Vec::new(),
-        ticket: Admission::new(8, 8).admit(from.ip()).unwrap().into(),
+        ticket: Admission::new(8, 8, Share::default())
+            .admit(from.ip())
+            .unwrap()
+            .into(),
         seat: LiveCount::default(),
+        memory: Share::default().reserve(0),
         carrier: None,
         datagram_address: None,
     };
@@ -53,10 +57,12 @@ fn a_clients_last_message_is_read_after_a_write_has_failed() {
 fn a_session_in_the_process_gets_no_copy_of_a_shared_frame() {
     let (poll, witness) = (mio::Poll::new().unwrap(), Arc::new(Witness(false.into())));
     let mut group = ConnectionGroup::new(0, Config::default(), witness);
-    let mut clients = Clients::new(poll.registry().try_clone().unwrap(), None);
+    let mut clients = Clients::new(poll.registry().try_clone().unwrap(), None, Share::default());
     let (frames, _unread) = tokio::sync::mpsc::unbounded_channel();
     let connection = clients.connect(Clock::default(), End::InProcess(0), &mut group);
-    clients.in_process.insert(0, (connection, frames));
+    clients
+        .in_process
+        .insert(0, (connection, frames, Share::default().reserve(0)));
     let schema = Bytes::from(vec![0; 1 << 20]);
     clients.send_shared(connection, schema.clone().into());
     assert!(!schema.is_unique());
