@@ -1,6 +1,6 @@
 //! The memory that a connection holds whatever it is sent, in all threads together.
 //!
-//! The figures are measured, and include the allocator's rounding. See journal/memory-of-connections.md.
+//! The figures come from heap profiles, and are rounded up. See journal/memory-of-connections.md.
 
 const KIB: usize = 1 << 10;
 
@@ -8,8 +8,8 @@ const KIB: usize = 1 << 10;
 pub(crate) const SESSION_BYTES: usize = 5 * KIB;
 /// These come on top of it.
 pub(crate) const PATH_BYTES: usize = 3 * KIB / 2;
-pub(crate) const TLS_BYTES: usize = 8 * KIB;
-pub(crate) const TUNNEL_BYTES: usize = 20 * KIB;
+pub(crate) const TLS_BYTES: usize = 9 * KIB;
+pub(crate) const TUNNEL_BYTES: usize = 22 * KIB;
 /// A tunnel's handshake, on top of the tunnel.
 pub(crate) const TUNNEL_TRIAL_BYTES: usize = 16 * KIB;
 /// A connection on the HTTP threads, which a WebSocket is until its handshake ends.

@@ -1,5 +1,7 @@
 //! Each load runs on a thread of its own until the stage's end. Whatever it asks for may be refused.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -21,6 +23,44 @@ pub const LOADS: &[(&str, Load)] = &[
     ("long_bodies", long_bodies),
     ("waiting_calls", waiting_calls),
 ];
+
+/// These can take all of a node's connections, and so keep the other loads from it.
+pub const CROWDS: &[(&str, Load)] = &[("audience", audience), ("long_headers", long_headers)];
+
+/// Thousands of healthy players each get a few datagrams at a time, which their node keeps until they acknowledge them.
+fn audience(stage: &Stage, rng: &mut Rng) {
+    let node = rng.usize(..VOTERS);
+    let watchers = Crowd::on_datagrams(stage, ("watcher", 5000, node), |_, client| {
+        (client.subscribe("SELECT * FROM market WHERE id = 3")).unwrap();
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let (api, mut turn) = (stage.world.cluster.admin((node + 1) % VOTERS), 0);
+            while stage.goes_on() {
+                _ = api.call("deal", json!([3, 7000]));
+                turn += 1;
+                std::thread::sleep(Duration::from_millis(if turn % 3 == 0 { 900 } else { 40 }));
+            }
+        });
+        watchers.play(0.0, |_| {});
+    });
+}
+
+/// Connections whose first request never ends.
+fn long_headers(stage: &Stage, rng: &mut Rng) {
+    let address = stage.world.cluster.address(rng.usize(..VOTERS));
+    let start = format!("GET /health HTTP/1.1\r\ncookie: {}", "a".repeat(50_000));
+    while stage.goes_on() {
+        let connect = |_| TcpStream::connect_timeout(&address, Duration::from_secs(1)).ok();
+        let mut sockets = Vec::from_iter((0..3000).map_while(connect));
+        std::thread::sleep(Duration::from_secs(1));
+        for socket in &mut sockets {
+            socket.set_nonblocking(true).unwrap();
+            _ = socket.write(start.as_bytes());
+        }
+        std::thread::sleep(Duration::from_secs(3));
+    }
+}
 
 /// They watch a row that changes faster than their links carry.
 fn slow_readers(stage: &Stage, rng: &mut Rng) {

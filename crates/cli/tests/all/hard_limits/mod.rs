@@ -8,6 +8,7 @@ mod crowd;
 mod loads;
 mod stage;
 
+use std::net::TcpStream;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,8 @@ use fastrand::Rng;
 use serde_json::json;
 
 use crate::world::eventually;
-use loads::{LOADS, Load};
+use crowd::Crowd;
+use loads::{CROWDS, LOADS, Load};
 use stage::Stage;
 
 const SIZES_MIB: [u64; 6] = [192, 256, 384, 512, 1024, 4096];
@@ -65,11 +67,11 @@ fn play(seed: u64, mib: u64, threads_min: usize, loads: &[(&str, Load)]) {
 
 fn play_random_mixes(seeds: Range<u64>) {
     for seed in seeds {
-        let (mut rng, mut loads) = (Rng::with_seed(!seed), LOADS.to_vec());
+        let (mut rng, mut loads) = (Rng::with_seed(!seed), [LOADS, CROWDS].concat());
         rng.shuffle(&mut loads);
         match setting::<String>("MIX_LOADS") {
             Some(names) => loads.retain(|it| names.split(',').any(|name| name == it.0)),
-            None => loads.truncate(rng.usize(2..=LOADS.len())),
+            None => loads.truncate(rng.usize(2..=loads.len())),
         }
         let mib = rng.choice(SIZES_MIB).unwrap();
         play(seed, mib, rng.choice([1, 1, 16]).unwrap(), &loads);
@@ -79,6 +81,40 @@ fn play_random_mixes(seeds: Range<u64>) {
 #[test]
 fn small_voters_bear_all_loads_at_once() {
     play(0, 256, 1, LOADS);
+}
+
+#[test]
+fn a_small_voter_bears_thousands_of_players_on_datagrams() {
+    play(0, 256, 1, &CROWDS[..1]);
+}
+
+#[test]
+fn a_small_voter_bears_thousands_of_unfinished_requests() {
+    play(0, 256, 1, &CROWDS[1..]);
+}
+
+#[test]
+fn a_small_voter_takes_the_connections_that_fit_and_tells_the_next_why_not() {
+    let mut stage = Stage::new(256, 2, false);
+    stage.fill();
+    let (cluster, mut idle) = (&stage.world.cluster, Vec::new());
+    let mut players = Crowd::on_datagrams(&stage, ("player", 3000, 0), |_, _| {});
+    eventually("all players", || {
+        (players.live_count() == 3000).then_some(())
+    });
+    // Each on a new connection.
+    let api = |token: String| stage.world.stranger(0).with_token(&token);
+    let call = || api(cluster.player_token("latecomer")).call("deal", json!([2, 8]));
+    eventually("a refusal", || {
+        players.live_count();
+        idle.extend((0..50).map(|_| TcpStream::connect(cluster.address(0)).unwrap()));
+        (call().err()).filter(|it| it.to_string().contains("for want of memory"))
+    });
+    eventually("an administrator's answer", || {
+        api(cluster.admin_token()).status().ok()
+    });
+    drop(idle);
+    eventually("room again", || call().ok());
 }
 
 #[test]
