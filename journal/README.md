@@ -97,6 +97,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Bans, and late copies of a login](bans-and-logins.md)
 - [One budget for all that grows with load](memory-budget.md)
 - [A node that really runs short stops the world's growth](watching-real-memory.md)
+- [What a connection takes of memory](memory-of-connections.md)
 
 ## Replication and disks
 

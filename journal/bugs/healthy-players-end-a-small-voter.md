@@ -1,0 +1,14 @@
+# Healthy players on datagrams ended a small voter
+
+**Found by** a model that tested the limits of 0.5.0 before its release.
+
+**How it showed.** A lone voter of 256 MiB had a world at 77% of its limit, and 5,000 players who each got 4 KB three times a second. It ran out of memory within 4 s of the first tick, in 5 of 5 runs. The same players on WebSockets left it at 210 to 224 MiB.
+
+**Cause.** No share counted a connection itself, or what its path keeps until the client acknowledges it. heaptrack showed 82 MiB in those buffers, which keep their room for the next frames. So shedding at 7/8 freed nothing.
+The same was true of packers, TLS, tunnels, idle HTTP sessions, and connections whose first request never ends.
+
+**Fix.** [All of them reserve their memory.](../memory-of-connections.md) A path that finds none sends by the WebSocket, and a node that has none for a connection refuses it. The tester's voter now peaks at 222 MiB, with all 5,000 players.
+
+**Cost.** A small node that is nearly full refuses part of a burst of handshakes, whose clients try again. That was 400 of the 5,000, who came 1,000 at a time.
+
+**Tests.** The three `a_small_voter_` tests in `crates/cli/tests/all/hard_limits`.
