@@ -90,6 +90,8 @@ Seed 2034000977 was traced later at f2bc2890, with the writer's account printed 
 for two volleys of 150 timers at 3 ms a reading. So it kept its promise, and the check, which allows half a second for work, was too strict. The check was left as it is.
 `work_and_waits_of_just_under_a_second_may_keep_a_timer_for_over_one_and_a_half` shows both sides of that limit.
 
+Seed 2034000104 has [since been traced and mended](short-read-is-refused-before-it-is-hurried.md).
+
 ## Waits that stay
 
 | Wait | Why |

@@ -101,10 +101,16 @@ impl Limits {
         self.commit_work_max.min(self.brief_work / 2)
     }
 
-    /// Whether a read that has outlasted the history begins again. One that has had less than a
-    /// second's work in all was overtaken by a burst of commits, and is not too long itself.
-    pub(crate) fn allows_another_try(&self, work: usize) -> bool {
+    pub(crate) fn is_under_a_second(&self, work: usize) -> bool {
         work / 1000 < self.brief_work
+    }
+
+    /// Whether a read that has outlasted the history begins again. It has had so much `work`, of which earlier tries
+    /// have `lost` some. One that has had less than a second's was overtaken by a burst of commits, and is not too long
+    /// itself. Its earlier tries count only once its slices can grow no more.
+    pub(crate) fn allows_another_try(&self, work: usize, lost: usize) -> bool {
+        let may_hurry = lost / SLICES_PER_LOST_WORK < HURRIED_SLICE_WORK_MAX;
+        self.is_under_a_second(if may_hurry { work - lost } else { work })
     }
 
     /// The rows that long reads may have gathered before they wait for each other.

@@ -81,7 +81,7 @@ impl SlicedAnswer {
         (limits, work): (&Limits, usize),
     ) -> Result<Option<Rows>, QueryError> {
         if self.offset < latest.history.start() {
-            if !limits.allows_another_try(self.work) {
+            if !limits.allows_another_try(self.work, self.lost_work) {
                 return Err(outlasted_history());
             }
             self.lost_work = self.work;

@@ -56,7 +56,7 @@ impl Views {
         }
         let favoured = *room.favoured.get_or_insert(reader);
         let [own, other] = [reader, favoured].map(|it| room.work.get(&it).copied().unwrap_or(0));
-        if self.limits.allows_another_try(other) || other <= SENIORITY_MAX * own {
+        if self.limits.is_under_a_second(other) || other <= SENIORITY_MAX * own {
             return favoured == reader;
         }
         match favoured {

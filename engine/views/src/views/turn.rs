@@ -182,7 +182,10 @@ impl Turn<'_> {
             Ok(_) => {}
             Err(_)
                 if catch_up.is_outlasted(self.slice.latest)
-                    && self.slice.limits.allows_another_try(change.work) =>
+                    && self
+                        .slice
+                        .limits
+                        .allows_another_try(change.work, change.lost_work) =>
             {
                 change.lost_work = change.work;
                 catch_up.abandon_change()
@@ -313,7 +316,13 @@ impl Turn<'_> {
         match found {
             Ok(Some(Found::Rows(rows))) => self.send_snapshot(behind, rows),
             Ok(_) => {}
-            Err(_) if is_outlasted && self.slice.limits.allows_another_try(replacement.work) => {
+            Err(_)
+                if is_outlasted
+                    && self
+                        .slice
+                        .limits
+                        .allows_another_try(replacement.work, replacement.lost_work) =>
+            {
                 replacement.lost_work = replacement.work;
                 catch_up.rest()
             }

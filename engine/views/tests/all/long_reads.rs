@@ -278,6 +278,34 @@ fn steady_commits_starve_no_short_one_off_query() {
     assert_eq!(stage.rows_while(1, &query, commit).unwrap().count, 2000);
 }
 
+/// The limits are those of the simulator's seed 2034000104.
+#[test]
+fn a_short_read_is_not_refused_before_its_slices_have_stopped_growing() {
+    let limits = Limits {
+        brief_work: 12,
+        history_bytes_max: 512,
+        ..Limits::default()
+    };
+    let mut stage = Stage::limited(schema([numbers("unit", "id x")]), limits);
+    stage.fill("unit", 200, |n| row![n, 0]);
+    let overtake = |stage: &mut Stage| {
+        let offset = stage.world.offset();
+        while stage.views.history_start() <= offset {
+            stage.put("unit", row![0, stage.world.offset().0 as u32]);
+        }
+    };
+    let query = Query::new("SELECT * FROM unit");
+    assert_eq!(stage.rows_while(1, &query, overtake).unwrap().count, 200);
+    let has = Has::NoCache {
+        since: stage.world.offset(),
+    };
+    stage
+        .arrive(1, &[(QueryId(0), query)], (has, false))
+        .unwrap();
+    let update = first_update(&mut stage, overtake);
+    assert!(matches!(update, Update::Snapshot { .. }), "{update:?}");
+}
+
 /// Commits go on until there is one.
 fn first_update(stage: &mut Stage, mut commit: impl FnMut(&mut Stage)) -> Update {
     loop {
