@@ -149,7 +149,7 @@ fn stored(world: &World) -> Vec<Vec<u8>> {
 #[test]
 fn values_become_what_a_rewrite_makes_and_an_open_image_keeps_what_they_were() {
     let (mut in_place, mut rewritten) = (0, 0);
-    for seed in 0..3000 {
+    for seed in 0..10_000 {
         let mut rng = Rng::with_seed(seed);
         let (old, has_nans) = (any_type(&mut rng, 3), seed % 8 == 0);
         let (new, mut values) = (grow(&mut rng, &old), vec![Vec::new(); 20]);
@@ -192,7 +192,7 @@ fn values_become_what_a_rewrite_makes_and_an_open_image_keeps_what_they_were() {
         rewritten += u32::from(is_rewritten);
         in_place += u32::from(!is_rewritten && expected != values);
     }
-    assert!(in_place > 700 && rewritten > 30, "{in_place}, {rewritten}");
+    assert!(in_place > 700 && rewritten > 100, "{in_place}, {rewritten}");
 }
 
 #[test]

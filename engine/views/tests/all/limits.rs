@@ -288,6 +288,8 @@ fn the_history_is_bounded_and_what_it_forgot_is_not_resumed() {
 #[test]
 fn the_history_keeps_four_seconds_as_far_as_it_has_room() {
     const BYTES: usize = 20_000;
+    /// With the lists of its short commits and their changes.
+    const BLOCK_BYTES_MAX: usize = 11_000;
     let mut stage = limited(|limits| limits.history_bytes_max = BYTES);
     // Returns how many tenths of a second it then keeps, and how many more bytes it takes for that.
     let mut play = |per_tenth: u32, room: usize| {
@@ -306,7 +308,7 @@ fn the_history_keeps_four_seconds_as_far_as_it_has_room() {
     assert!(matches!(play(100, 1 << 20), (40..45, 100_000..)));
     assert!(matches!(play(100, 50_000), (5..25, ..=50_000)));
     let (tenths, extra) = play(4, 1 << 20);
-    assert!(tenths >= 40 && extra < BYTES, "{tenths} {extra}");
+    assert!(tenths >= 40 && extra <= BLOCK_BYTES_MAX, "{tenths} {extra}");
 }
 
 #[test]

@@ -168,8 +168,10 @@ fn play((seed, hidden, ending): Play, hidden_seed: u64, first_other: u32) -> [Ve
                     write(it, [shared, own], (others, hidden))
                 });
                 // Another index on `worth` has the queries with a range on it planned again.
+                let mut behind = Vec::from_iter(stage.evicted.iter().map(|it| it.0));
+                behind.sort_unstable();
                 stage.catch_up();
-                "a publish".to_owned()
+                format!("a publish that leaves {behind:?} behind")
             }
             4 if limits.brief_work > 300 => {
                 let (cache, from) = (stage.disconnect(PLAYER), stage.world.offset());
@@ -249,4 +251,56 @@ fn sharing_a_topic_in_one_world_changes_no_charge() {
             [39, 1110, 1226, 1336].map(|it| different_charges((it, HiddenWrites::AsMany, ending)));
         assert_eq!(found, [None; 4]);
     }
+}
+
+/// What the player is sent each time that all come back, in turns and while a crowd waits.
+fn play_crowds(seed: u64, hidden_seed: u64) -> Vec<String> {
+    let (shared, own) = (&mut Rng::with_seed(seed), &mut Rng::with_seed(hidden_seed));
+    let hidden = HiddenWrites::AnyNumber;
+    let stage = &mut Stage::new(game(shared, hidden));
+    let others = &Vec::from_iter(ADMIN..ADMIN + 20);
+    stage.put("game", row![1, 1]);
+    stage.fill("face", 40 * FACES, |n| row![n, n % 6]);
+    stage.fill("lot", LOTS + 2, |n| row![n, u32::from(n < OPEN_LOTS), 0]);
+    let mut clients = Vec::from_iter(others.iter().chain([&PLAYER]).map(|&client| {
+        let queries = (0..5).map(|id| (QueryId(id), query(shared, (client, ""), id)));
+        (client, Vec::from_iter(queries))
+    }));
+    (clients.iter()).for_each(|(client, queries)| _ = stage.connect(*client, queries));
+    let mut sent = Vec::new();
+    for _ in 0..8 {
+        let mut away = BTreeMap::new();
+        shared.shuffle(&mut clients);
+        for (client, _) in &clients {
+            away.insert(*client, (stage.world.offset(), stage.disconnect(*client)));
+            stage.commit(|it| write(it, [shared, own], (others, hidden)));
+            stage.catch_up();
+        }
+        shared.shuffle(&mut clients);
+        stage.waiting = shared.choice([0, 500, 5000]).unwrap();
+        for (client, queries) in &clients {
+            let (from, cache) = away.remove(client).unwrap();
+            stage
+                .arrive(*client, queries, (Has::Cache(from), true))
+                .unwrap();
+            stage.caches.insert(*client, cache);
+            let updates = stage.settle(*client, |_| {});
+            sent.extend((*client == PLAYER).then(|| format!("{updates:?}")));
+        }
+    }
+    sent
+}
+
+#[test]
+fn what_a_crowd_is_sent_of_hidden_rows_changes_no_byte_of_a_players_return() {
+    let mut counts = [0; 2];
+    for seed in seeds(30) {
+        let [left, right] = [1, 2].map(|it| play_crowds(seed, !seed ^ it << 32));
+        assert_eq!(left, right, "seed {seed}");
+        (left.iter()).for_each(|it| counts[usize::from(it.starts_with("[Resumed"))] += 1);
+    }
+    assert!(
+        counts.iter().all(|&it| it >= seeds(30).count()),
+        "{counts:?}"
+    );
 }
