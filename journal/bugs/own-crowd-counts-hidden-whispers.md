@@ -22,8 +22,22 @@ Below, 200 players under a rule of distance come back after 100 ticks of 2,500 r
 
 The last also took away the limit on a search for such events. By reading, it would not have stopped a deliberate player: each topic is looked for in each block of the history, and hidden writes decide how many blocks there are.
 
-**What remains.** A crowd whose resumes would really take long gets snapshots, and so learns roughly how much was written.
-`a_crowd_that_must_pass_hidden_events_does_not_show_how_many_they_were` is expected to fail.
+**Third fix.** A crowd whose resumes *would* take long still got snapshots, after a few milliseconds, and so learned roughly how much was written without any clock. The node no longer predicts.
+A resume gives way once all resumes together have really taken a quarter of a second since it came, with a secret margin, and its client has waited that long. If snapshots are large, that limit is what two each would take.
+Its own work decides nothing, since a crowd of other cheap resumes would turn that into an exact test. Such a snapshot then seeks its events as any other does, where it used to have a millisecond.
+
+| 100 ticks under a remainder, in turns | Snapshots | Work until all are back |
+| --- | --- | --- |
+| 200 players, ticks of 150 rows | 0 | 3.0 million |
+| 200 players, ticks of 2,500 rows | 199 | 8.3 million |
+| 16 players, ticks of 2,500 rows | 0 | 4.3 million |
+
+It costs a crowd that ends with snapshots a quarter of a second of resumes that are thrown away. The snapshot still depends on hidden writes, but only through a wait that the client has been through.
+
+The limit of 256 unfinished resumes stays. By reading, each has had a first try of a millisecond, so they have taken as long. Having the next one wait in place of its snapshot was not built, since it would block the queue of those who catch up.
+
+**What remains.** A resume that is given up for its length counts as a snapshot in the node's means, and its length includes rows that others cannot see. To sample it all the same, the node would have to finish a replay that it has given up.
+`a_resume_that_hidden_rows_have_ended_decides_nobodys_snapshot` is expected to fail.
 
 **Tests.** `a_players_own_connections_do_not_show_how_many_events_were_hidden` and the test after it, in `engine/views`.
 `a_client_that_has_waited_cannot_tell_where_the_limit_on_its_search_lies` had reached that limit only by filing, so its player now passes the hidden events.

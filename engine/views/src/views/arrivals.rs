@@ -6,16 +6,20 @@
 //!
 //! A snapshot is *preferred* before any replay. That goes by offsets and by the [public bytes](PublicBytes) that
 //! clients were sent, since each player sees the choice. The snapshot seeks its events as any other does.
-//! One is *forced* when resumes pile up all the same. It has little time for events, and says if it lacks some.
+//! So does one that a client gets when resumes pile up all the same, which tells it no more than its wait has.
+//! One is *forced* when too many are unfinished. It has little time for events, and says if it lacks some.
 
 use super::behind::{Behind, Cache, Resume};
 use super::public_bytes::PublicBytes;
 use super::requests::Update;
+use super::wait::Wait;
 use crate::Deltas;
 use crate::subscriber_set::Subscriber;
 use worldkeep_schema::{Offset, Principal};
+use worldkeep_search::time_of;
 
-/// So many resumes may be unfinished. Each holds its transactions.
+/// So many resumes may be unfinished. Each holds its transactions. Their first tries have taken about as long as
+/// [`RESUMING_WORK_MAX`].
 const RESUMING_MAX: usize = 256;
 /// So many who wait are a crowd, if their replays have so many bytes. Those take about 25 ms.
 const CROWD_MIN: usize = 16;
@@ -24,7 +28,7 @@ const CROWD_BYTES_MIN: usize = 100_000;
 const SNAPSHOT_BYTES_PER_REPLAYED: usize = 32;
 /// Besides its operations and its tag.
 const BYTES_PER_TRANSACTION: usize = 4;
-/// Those that have begun may take a quarter of a second, if each is like the one at hand.
+/// All resumes together may take a quarter of a second while one of them waits.
 const RESUMING_WORK_MAX: usize = 5_000_000;
 /// A resume keeps every transaction, so it is worth this many snapshots.
 const SNAPSHOTS_PER_RESUME: usize = 2;
@@ -42,6 +46,8 @@ pub(super) struct Arrivals {
     replayed_commits: usize,
     replayed_bytes: usize,
     snapshot_bytes: usize,
+    /// Of all resumes so far.
+    resume_work: usize,
     /// The latest offset from which one of a crowd could not resume. Those who left no later, and come after the
     /// crowd has thinned, would have the longest resumes of all.
     crowd_left_at: Option<Offset>,
@@ -75,18 +81,40 @@ impl Arrivals {
         resuming >= RESUMING_MAX
     }
 
-    /// Whether it resumes, and had better get a snapshot, since so many others are `resuming` too.
+    pub fn begin_resume(&self, from: Offset) -> Resume {
+        Resume {
+            from,
+            transactions: Vec::new(),
+            bytes: 0,
+            work_before: self.resume_work,
+            wait: Wait::default(),
+        }
+    }
+
+    pub fn count_resume_work(&mut self, work: usize) {
+        self.resume_work += work;
+    }
+
+    /// Whether it resumes, and had better get a snapshot, since the crowd that is `resuming` has by now taken
+    /// longer than snapshots would have.
     ///
-    /// A player's own connections are no crowd. They share her turns, and she could measure hidden writes with them.
+    /// That work passes hidden rows, so it counts only once the client has really waited for as long.
     pub fn holds_up_others<'a>(
         &self,
         behind: &Behind,
         resuming: impl Iterator<Item = &'a Principal>,
     ) -> bool {
+        let Cache::Resuming(resume) = &behind.cache else {
+            return false;
+        };
+        // A player's own connections are no crowd, since they share her turns.
         let others = resuming.filter(|&&it| it.admin || it != behind.catch_up.principal);
+        let others = others.count();
         let snapshot_work = self.snapshot_bytes / REMEMBERED / SNAPSHOT_BYTES_PER_WORK;
-        matches!(&behind.cache, Cache::Resuming(Resume { work, .. })
-            if *work > SNAPSHOTS_PER_RESUME * snapshot_work && work * others.count() > RESUMING_WORK_MAX)
+        let most = RESUMING_WORK_MAX.max(others * SNAPSHOTS_PER_RESUME * snapshot_work);
+        others > 0
+            && resume.wait.time >= time_of(most)
+            && self.resume_work - resume.work_before > resume.wait.with_margin(most)
     }
 
     /// Takes what a slice has made for a connection that was `resuming` from an offset, or any other.

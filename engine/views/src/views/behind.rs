@@ -1,6 +1,7 @@
 //! A connection that commits do not keep up to date, and what its cache must get before it goes on.
 
 use super::missed_events::MissedEvents;
+use super::wait::Wait;
 use crate::catch_up::{CatchUp, MissedTransaction};
 use crate::subscriber_set::blame;
 use worldkeep_protocol::{QueryError, QueryId};
@@ -34,8 +35,9 @@ pub(super) struct Resume {
     pub from: Offset,
     pub transactions: Vec<MissedTransaction>,
     pub bytes: usize,
-    /// So far, without the filing of the history.
-    pub work: usize,
+    /// That of all resumes, when it came.
+    pub work_before: usize,
+    pub wait: Wait,
 }
 
 pub(super) struct Replacement {

@@ -5,10 +5,9 @@
 //!
 //! Events that come before a gap are dropped. So those of a snapshot that lacks some are the latest.
 
+use super::wait::Wait;
 use crate::catch_up::{CatchUp, Found, Slice};
 use crate::subscriber_set::SubscribedQuery;
-use foldhash::quality::FixedState;
-use std::hash::BuildHasher;
 use std::time::Duration;
 use worldkeep_protocol::QueryId;
 use worldkeep_schema::limits::SNAPSHOT_BYTES_MAX;
@@ -23,8 +22,6 @@ const FREE_WORK_PER_BYTE: usize = 4;
 const WRITES_PER_STEP: usize = 64;
 /// Until its client has waited this long, a search goes on whatever work it takes.
 const UNLIMITED_FOR: Duration = Duration::from_secs(1);
-/// The margin is up to one part in this many of the limit.
-const LIMIT_PER_MARGIN: usize = 4;
 
 pub(super) struct MissedEvents {
     /// The last offset whose events the client has.
@@ -38,8 +35,7 @@ pub(super) struct MissedEvents {
     work: usize,
     free_work: usize,
     pub is_limited: bool,
-    /// Decides the margin.
-    noise: Option<usize>,
+    wait: Wait,
     has_given_up: bool,
     /// If so, that counts the writes of the commits that it passes. With real work, the mark would tell exactly how
     /// many hidden rows a rule has scanned.
@@ -63,7 +59,7 @@ impl MissedEvents {
             work: 0,
             free_work: 0,
             is_limited: false,
-            noise: None,
+            wait: Wait::default(),
             has_given_up: false,
             counts_writes: false,
             part_left: usize::MAX,
@@ -147,25 +143,20 @@ impl MissedEvents {
         }
         self.part_left = self.part_left.saturating_sub(work);
         self.work += counted;
-        let is_over_limit = self.work >= self.with_margin(self.work_max) + self.free_work;
+        let is_over_limit = self.work >= self.wait.with_margin(self.work_max) + self.free_work;
         if self.has_given_up || self.part_left == 0 || self.is_limited && is_over_limit {
             self.give_up();
         }
     }
 
-    fn with_margin(&self, work: usize) -> usize {
-        work + self.noise.unwrap_or(0) % (work / LIMIT_PER_MARGIN + 1)
-    }
-
     pub fn note_wait(&mut self, now: Moment, waited: Duration) {
-        // No client knows the node's clock to the microsecond.
-        (self.noise).get_or_insert_with(|| FixedState::default().hash_one(now.0) as usize);
+        self.wait.note(now, waited);
         self.is_limited |= waited >= UNLIMITED_FOR;
     }
 
     /// Leaves it only so much more work, until this is called again.
     pub fn hurry(&mut self, work: usize) {
-        (self.part_left, self.is_limited) = (self.with_margin(work), true);
+        (self.part_left, self.is_limited) = (self.wait.with_margin(work), true);
     }
 
     pub fn give_up(&mut self) {

@@ -10,6 +10,7 @@ mod public_bytes;
 mod read_room;
 mod requests;
 mod turn;
+mod wait;
 
 pub use requests::{Arrival, Has, Need, Update};
 

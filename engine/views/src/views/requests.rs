@@ -5,7 +5,7 @@
 
 use super::Views;
 use super::arrivals::Arrivals;
-use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX, Resume};
+use super::behind::{AWAY_EVENTS_WORK_MAX, Behind, Cache, EVENTS_WORK_MAX};
 use super::read_room::Reader;
 use super::turn::Turn;
 use crate::catch_up::{CacheRows, CatchUp, MissedTransaction, Slice};
@@ -148,15 +148,7 @@ impl Views {
             _ if Arrivals::forces_snapshot(self.resuming.len()) => {
                 behind.lose_cache_in_crowd(self.limits.brief_work)
             }
-            _ => {
-                let (transactions, bytes) = (Vec::new(), 0);
-                behind.cache = Cache::Resuming(Resume {
-                    from,
-                    transactions,
-                    bytes,
-                    work: 0,
-                });
-            }
+            _ => behind.cache = Cache::Resuming(self.arrivals.begin_resume(from)),
         }
         self.keep_behind(behind);
         Ok(())
@@ -191,11 +183,13 @@ impl Views {
             .push_back(change);
     }
 
-    /// Says how long a connection has been behind. Call it before each slice: after a while, its snapshot
-    /// goes without the events that are slow to find.
+    /// Says how long a connection has been behind. Call it before each slice: after a while, a crowd's
+    /// resumes give way to snapshots, and those go without the events that are slow to find.
     pub fn note_wait(&mut self, connection: ConnectionId, now: Moment, waited: Duration) {
-        if let Some(Cache::Lost(it)) = self.behind.get_mut(&connection).map(|it| &mut it.cache) {
-            it.events.note_wait(now, waited);
+        match self.behind.get_mut(&connection).map(|it| &mut it.cache) {
+            Some(Cache::Lost(it)) => it.events.note_wait(now, waited),
+            Some(Cache::Resuming(it)) => it.wait.note(now, waited),
+            Some(Cache::Kept) | None => {}
         }
     }
 
@@ -247,16 +241,16 @@ impl Views {
             usize::from(!waits) * budget.spent(),
             is_done,
         );
+        if resuming.is_some() && !waits {
+            let filed = self.past.history.filing_work() - filed_before;
+            (self.arrivals).count_resume_work(budget.spent().saturating_sub(filed));
+        }
         if let Some(behind) = &mut behind
             && self
                 .arrivals
                 .holds_up_others(behind, self.resuming.values())
         {
-            behind.lose_cache_in_crowd(self.limits.brief_work);
-        }
-        let filed = self.past.history.filing_work() - filed_before;
-        if let Some(Cache::Resuming(resume)) = behind.as_mut().map(|it| &mut it.cache) {
-            resume.work += usize::from(!waits) * budget.spent().saturating_sub(filed);
+            behind.lose_cache(AWAY_EVENTS_WORK_MAX);
         }
         let subscriber = match &behind {
             Some(behind) => behind.catch_up.bound_subscriber(),

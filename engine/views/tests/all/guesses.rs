@@ -10,7 +10,7 @@ use worldkeep_protocol::{Query, QueryId};
 use worldkeep_query::{Catalog, Filter, Guard};
 use worldkeep_schema::{ColumnMask, Moment, Type};
 use worldkeep_state::Migration;
-use worldkeep_views::{Has, Limits, Update};
+use worldkeep_views::{Has, Limits, Update, time_of};
 
 /// Hidden rows can decide whether a search is finished at once.
 #[test]
@@ -426,6 +426,8 @@ fn a_client_that_has_waited_cannot_tell_where_the_limit_on_its_search_lies() {
         work
     }));
     assert!(found.len() > 2, "{found:?}");
+    // The limit of 200,000, its margin and one more step. Filing the events that it passes takes as much again.
+    assert!(found.last() < Some(&560_000), "{found:?}");
 }
 
 /// An open bug: see journal/bugs/mark-on-events-counts-hidden-writes.md.
@@ -476,9 +478,8 @@ fn a_crowd_of_players_does_not_show_how_many_events_were_hidden() {
     assert!(many, "hidden events bring the snapshot");
 }
 
-/// Each resume passes every event under a remainder: see journal/bugs/own-crowd-counts-hidden-whispers.md.
+/// Each resume passes every event under a remainder.
 #[test]
-#[should_panic(expected = "hidden events bring the snapshot")]
 fn a_crowd_that_must_pass_hidden_events_does_not_show_how_many_they_were() {
     let [few, many] = [1, 2000].map(|shouts| {
         let rule = "EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND shout.stealth <= me.x)";
@@ -496,4 +497,44 @@ fn a_crowd_that_must_pass_hidden_events_does_not_show_how_many_they_were() {
     });
     assert!(few);
     assert!(many, "hidden events bring the snapshot");
+}
+
+/// So many players come back after 100 ticks of units that they cannot see, and take turns. Returns the wait after
+/// which each snapshot came, and the time until all were back.
+fn snapshots_in_a_crowd(players: u32, units: u32) -> (Vec<Duration>, Duration) {
+    let rule = "EXISTS (SELECT 1 FROM me WHERE me.who = :viewer AND unit.stealth <= me.x)";
+    let unit = numbers("unit", "id stealth").rule(rule);
+    let mut stage = Stage::new(schema([unit, crate::rule_indexes::me()]));
+    stage.fill("me", players, |n| row![identity(10 + n), 1]);
+    let has = Has::Cache(stage.world.offset());
+    (0..100).for_each(|tick| stage.fill("unit", units, |id| row![id, 9 + tick]));
+    let queries = [(QueryId(0), Query::new("SELECT * FROM unit"))];
+    let (mut waiting, mut snapshots) = (Vec::from_iter(10..10 + players), Vec::new());
+    (waiting.iter()).for_each(|&it| stage.arrive(it, &queries, (has, true)).unwrap());
+    let before = stage.views.work();
+    while !waiting.is_empty() {
+        waiting.retain(|&client| {
+            let waited = time_of(stage.views.work() - before);
+            let now = Moment(waited.as_micros() as u64);
+            stage.views.note_wait(connection(client), now, waited);
+            let (updates, _) = stage.slice(client);
+            snapshots.extend(matches!(updates[..], [Update::Snapshot { .. }]).then_some(waited));
+            updates.is_empty()
+        });
+    }
+    (snapshots, time_of(stage.views.work() - before))
+}
+
+#[test]
+fn a_crowd_gets_snapshots_only_once_it_has_waited_and_then_soon() {
+    for (players, units) in [(200, 10), (200, 150), (200, 2500), (16, 2500)] {
+        let (snapshots, time) = snapshots_in_a_crowd(players, units);
+        println!(
+            "{players} and {units}: {} snapshots, {time:?}",
+            snapshots.len()
+        );
+        let least = Duration::from_millis(250);
+        assert!(snapshots.iter().all(|&it| it >= least), "{snapshots:?}");
+        assert!(time < 2 * least, "{players} and {units}: {time:?}");
+    }
 }

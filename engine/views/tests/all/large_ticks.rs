@@ -208,7 +208,7 @@ fn a_tick_under_many_views_lists_a_bounded_number_of_hits_and_loses_nothing() {
     }
 }
 
-/// The work and the updates of the third of some clients that have missed 100 ticks. Those move their views too.
+/// The work and the updates of a late one of some clients that have missed 100 ticks. Those move their views too.
 fn resume_in_a_crowd(condition: &str, clients: u32) -> (usize, Vec<Update>) {
     let mut stage = Stage::new(schema([numbers("mob", "id zone age").ordered("zone")]));
     let tick = |stage: &mut Stage, age: u32| {
@@ -225,15 +225,21 @@ fn resume_in_a_crowd(condition: &str, clients: u32) -> (usize, Vec<Update>) {
     );
     (1..=100).for_each(|age| tick(&mut stage, age));
     (1..=clients).for_each(|client| stage.arrive(client, &queries, (has, false)).unwrap());
-    // The first ones file the ticks by their keys, for all.
-    let [.., third] = [1, 2, 3].map(|client| {
+    // The first ones file the ticks by their keys, for all, and may take the crowd's quarter of a second.
+    let (began, mut last) = (stage.views.work(), (0, Vec::new()));
+    for client in 1..clients {
         let (before, mut updates) = (stage.views.work(), Vec::new());
         while updates.is_empty() {
+            let waited = time_of(stage.views.work() - began);
+            stage.views.note_wait(connection(client), Moment(0), waited);
             updates = stage.slice(client).0;
         }
-        (stage.views.work() - before, updates)
-    });
-    third
+        last = (stage.views.work() - before, updates);
+        if client >= 3 && time_of(before - began) > Duration::from_millis(350) {
+            break;
+        }
+    }
+    last
 }
 
 #[test]

@@ -421,7 +421,8 @@ fn snapshots_beside_others(text: &str, (other, cards, changes): (u32, u32, u32))
     for _ in 0..40 {
         stage.connect(other, &set);
         stage.disconnect(other);
-        stage.resume(other, &set, from).unwrap().unwrap();
+        let resumed = stage.resume(other, &set, from).unwrap();
+        assert!(resumed.is_some() || changes > 100);
         stage.disconnect(other);
     }
     stage.waiting = 1000;
@@ -448,6 +449,15 @@ fn what_others_were_sent_of_hidden_rows_decides_nobodys_snapshot() {
             assert_eq!(choices, beside_cards, "{text}, with {cards} cards");
         }
     }
+}
+
+/// An open bug: see journal/bugs/own-crowd-counts-hidden-whispers.md.
+#[test]
+#[should_panic(expected = "another's hidden rows decide")]
+fn a_resume_that_hidden_rows_have_ended_decides_nobodys_snapshot() {
+    let [few, many] =
+        [20, 2000].map(|it| snapshots_beside_others("SELECT * FROM card", (2, it, it)));
+    assert!(few == many, "another's hidden rows decide");
 }
 
 #[test]
