@@ -126,6 +126,8 @@ impl<'a> Iterator for Scan<'a, '_> {
                 self.budget.spend(rows.work_per_row());
             }
             if self.rewritten.contains_key(row) {
+                // It costs as a hidden row does, since one of those may have come back to an earlier value.
+                (self.budget).spend(usize::from(!self.row_test.is_by_unique_key));
                 continue;
             }
             if self.row_test.passes(row, self.has_key) {

@@ -119,28 +119,33 @@ impl<'a, 'b> RowRouter<'a, 'b> {
         let is_untested = !change.columns.intersects(tested[0]) && tested.len() == 1;
         let table = self.after.catalog.table(change.table);
         self.count_look_up(topics, id, change.table);
-        let mut find = |world_at, value, sides| {
-            let ((), excluded) = topics.without_excluded((id, 0), (table, value), |topics| {
-                self.for_each_topic(world_at, (topics, id), value, &wanted, |topic| {
-                    hits.push(Hit {
-                        row,
-                        topic,
-                        group: id,
-                        sides,
+        let is_excluded_alike = (change.old.zip(change.new))
+            .is_some_and(|(old, new)| topics[id].excludes_alike(table, [old, new]));
+        let mut find = |images: &[(WorldAt<'a, '_>, &[u8], Sides)]| {
+            let ((), excluded) = topics.without_excluded((id, 0), (table, images[0].1), |topics| {
+                for &(world_at, value, sides) in images {
+                    self.for_each_topic(world_at, (topics, id), value, &wanted, |topic| {
+                        hits.push(Hit {
+                            row,
+                            topic,
+                            group: id,
+                            sides,
+                        })
                     })
-                })
+                }
             });
             self.count_refiling(excluded, &wanted);
             self.end_try(id, before);
         };
         if let (Some(_), Some(new), true) = (change.old, change.new, is_untested) {
-            return find(self.after, new, Sides::BOTH);
+            return find(&[(self.after, new, Sides::BOTH)]);
         }
-        if let Some(old) = change.old {
-            find(self.before(), old, Sides::BEFORE);
-        }
-        if let Some(new) = change.new {
-            find(self.after, new, Sides::AFTER);
+        let old = change.old.map(|it| (self.before(), it, Sides::BEFORE));
+        let new = change.new.map(|it| (self.after, it, Sides::AFTER));
+        match old.zip(new).filter(|_| is_excluded_alike) {
+            // Its viewer's topics are set aside once, whichever of its hidden values have changed.
+            Some((old, new)) => find(&[old, new]),
+            None => old.into_iter().chain(new).for_each(|it| find(&[it])),
         }
         if hits.len() > first + 1 {
             merge(hits, first);

@@ -318,6 +318,14 @@ impl TopicGroup {
         })
     }
 
+    /// Whether it has exclusions, and they hide two rows of its own table from the same topics.
+    #[inline]
+    pub fn excludes_alike(&self, table: &Table, [one, other]: [&[u8]; 2]) -> bool {
+        let mut columns = self.excluded.keys().filter(|it| it.0 == 0);
+        self.has_exclusions()
+            && columns.all(|it| table.value(one, it.1) == table.value(other, it.1))
+    }
+
     #[inline]
     pub fn has_exclusions(&self) -> bool {
         !self.excluded.is_empty()

@@ -458,9 +458,21 @@ fn no_index_that_sorts_by_a_hidden_column_decides_where_a_slice_ends() {
     play(3_014_209, &mut Tally::new());
 }
 
+#[test]
+fn a_write_under_an_exclusion_costs_the_same_whichever_hidden_columns_it_changes() {
+    for seed in [254_101_363, 1_254_100_023] {
+        play(seed, &mut Tally::new());
+    }
+}
+
+#[test]
+fn a_hidden_row_that_comes_back_to_an_earlier_value_costs_as_any_other() {
+    play(254_101_172, &mut Tally::new());
+}
+
 /// An open bug: see journal/bugs/a-guess-can-still-be-timed.md.
 #[test]
-#[should_panic(expected = "failed: seed 254101363, turn 28: a commit, with")]
-fn a_commit_takes_equal_work_for_subqueries_under_an_exclusion() {
-    play(254_101_363, &mut Tally::new());
+#[should_panic(expected = "failed: seed 1004102272, turn 25: a resume, with")]
+fn the_order_of_hidden_rows_under_a_lost_permission_does_not_decide_where_a_slice_ends() {
+    play(1_004_102_272, &mut Tally::new());
 }
