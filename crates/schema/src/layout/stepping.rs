@@ -23,10 +23,24 @@ pub(super) fn step_over(ty: &Type, reader: &mut Reader<'_>) -> Result<(), Decode
 }
 
 fn step_over_many(ty: &Type, count: usize, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
-    match fixed_width(ty) {
-        Some(width) => reader.take(count * width).map(drop),
-        None => (0..count).try_for_each(|_| step_over(ty, reader)),
+    match (fixed_width(ty), ty) {
+        (Some(width), _) => reader.take(count * width).map(drop),
+        (None, Type::U16 | Type::I16 | Type::U32 | Type::I32 | Type::U64 | Type::I64) => {
+            step_over_numbers(count, reader)
+        }
+        (None, _) => (0..count).try_for_each(|_| step_over(ty, reader)),
     }
+}
+
+/// Each ends with its only byte below 128, so at least as many bytes follow as numbers are left. Counting those
+/// bytes in bulk still shows a length, but far less than decoding would.
+fn step_over_numbers(mut count: usize, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+    while count > 0 {
+        let ends = |run: &[u8]| run.iter().map(|it| !it >> 7).sum::<u8>();
+        let runs = reader.take(count)?.chunks(128);
+        count -= runs.map(|it| usize::from(ends(it))).sum::<usize>();
+    }
+    Ok(())
 }
 
 fn fixed_width(ty: &Type) -> Option<usize> {
@@ -43,7 +57,7 @@ fn fixed_width(ty: &Type) -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Field, RowLayout, Type};
+    use crate::{Codec, Field, RowLayout, Type};
 
     /// The value has bytes after its `head` that no check would let pass.
     fn assert_only_the_head_is_read(ty: Type, head: &[u8], unread: usize) {
@@ -74,6 +88,16 @@ mod tests {
             100,
         );
         assert_only_the_head_is_read(Type::List(Box::new(even)), &[3], 3 * 34);
+    }
+
+    #[test]
+    fn a_list_of_whole_numbers_ends_where_its_last_one_does() {
+        let list = Field::new("long", Type::List(Box::new(Type::U64)));
+        let layout = RowLayout::new(&[list, Field::new("owner", Type::U8)], &[]);
+        for count in 0..300 {
+            let numbers = Vec::from_iter((0..count).map(|n| u64::MAX >> (n * count % 64)));
+            assert_eq!(layout.column(&(numbers, 7u8).to_bytes(), 1), [7]);
+        }
     }
 
     /// An open bug: see journal/bugs/right-guess-at-a-cloaked-players-zone-is-slower.md.
