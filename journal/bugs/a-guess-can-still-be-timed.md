@@ -84,7 +84,7 @@ These are rows of work for a player with nine cells, who moved four times during
 
 The last is over five seconds. Nor did it close the leak, for which the random worlds are too small: 1,000 rows that were inserted under the lost key took 63,996 if they passed the flag, and 62,934 if not, since today's index has them.
 
-## Five seeds that are not traced
+## Five more seeds
 
 A sweep from `ORACLE_SEEDS=4100000` found these. Each gives the same numbers at 39af10a5. A test stops at its first failure, so there may be more.
 
@@ -94,3 +94,12 @@ A sweep from `ORACLE_SEEDS=4100000` found these. Each gives the same numbers at 
 | 254101172 | The same | A resume, by 3 |
 | 1004102272 | Equal work | A resume, by 10 |
 | 4100339 | Two histories | A commit leaves the player behind in one world only |
+
+They were traced by printing each piece of work with its place in the code, and comparing the two worlds' lists.
+
+| Seed | Cause | Mend |
+| --- | --- | --- |
+| 254101363, 1254100023 | A write under an exclusion sets its viewer's topics aside while it looks for the others. It did so once if no tested column had changed, and otherwise twice. So it showed which hidden columns had changed. | It does so once, if both values exclude the same viewer. |
+| 254101172 | A scan in the past skipped for nothing a stored row whose bytes were in the history. A hidden row that had come back to an earlier value was such a row. | It costs as any hidden row. |
+| 1004102272 | After a lost permission, a search passes the keys' rows by an ordered index that goes on with a hidden column. Its budget ran out at a visible row, before or after a hidden one. It is seed 3014209 again, without a remainder. | **None.** The same copy of the index would mend it. But rules' indexes count toward a world's size, so a full world could then not replay its own log. |
+| 4100339 | The rule opened more values in one world, and binding took 13,043 rows of work in one and over the limit of 25,000 in the other. | None is needed. Only a clock shows being left behind, and the guide lets timing tell which values a rule opens. |

@@ -34,4 +34,20 @@ The test found that the first two permits of a group were never listed, so a sna
 **What remains.** A write to a joined row still passes the hidden rows of its cell if a visible row there joins it, or if the cell has no list. It has none if it is very large, if its rule has a join of its own, or if the request or the node has no room left for lists.
 Searching the whole window instead would bring back [commits that took seconds](join-under-a-remainder-is-quadratic.md), and refusing the join would stop queries that work. Neither was built.
 
+## A cell that has a visible unit
+
+A cell's list now has the primary keys of its visible rows too, and a commit looks those up in place of searching the cell. That passed the known test at once. Three more tests, with a visible unit in the cell, then found five other ways in:
+
+| Where the cell was passed once more | Mend |
+| --- | --- |
+| A visible unit came or went, and the commit asked whether the cell had another | It looks up the listed rows. |
+| A list that had grown stale was made afresh, which a player's own units can bring about | It is made from its own rows. |
+| A read started from the units, and asked again whether each row that it reached had one | It does not ask again. |
+| A resume has no lists, since it is not shown every write. So it searched the cell of a written row, even one that looked empty | It reads the view on both sides of that commit. |
+| The same where the joined units lead to the topics | The same. |
+
+**Cost.** A listed row takes two places in the node's room for lists. A resume of such a join reads its whole window twice for each missed commit that writes a joined row in it. Neither was timed.
+
+**What remains.** A cell that has no list on a live node is searched as before.
+
 **Tests.** `cells.rs` in `engine/views`. One is expected to fail, and shows what remains.

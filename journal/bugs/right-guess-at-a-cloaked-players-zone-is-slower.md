@@ -25,4 +25,7 @@ These are the best of 300 look-ups of a hidden row by its key, in a debug build 
 Storing that length would change the format of every row on disk and on the wire. A copy of the primary key's index for each branch of a rule would avoid the look-up, but would take memory from worlds that are already full,
 and would do nothing under a remainder. Neither was built.
 
+A list of whole numbers is now stepped over by counting the bytes that end a number. For 51 KB that took 31 µs in place of 99 in a debug build, and the same loop alone took 1.9 µs when it was optimised.
+A short list takes 0.07 µs, so **the length still shows**.
+
 **Tests.** Those in `crates/schema/src/layout/stepping.rs`. One is expected to fail.

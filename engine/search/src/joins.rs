@@ -4,6 +4,7 @@ use crate::WorldAt;
 use crate::access_path::Sought;
 use crate::budget::work;
 use crate::key_set::KeySet;
+use crate::partners::leading_position;
 use crate::stored_rows::Stored;
 use worldkeep_query::{Filter, IndexPath, Selection, SemiJoin, SemiJoinTurn};
 use worldkeep_schema::ColumnMask;
@@ -43,22 +44,26 @@ impl JoinedKeys {
 
 impl<'a> WorldAt<'a, '_> {
     /// Gives filters that have each row of `selection` once between them, until `visit` returns
-    /// false. That is its own, or one for each value that a semi-join's few partners have.
+    /// false. That is its own, or one for each value that a semi-join's few partners have. Each comes with
+    /// its [`Known::leading`](crate::partners::Known::leading).
     #[inline]
     pub(crate) fn for_each_part(
         self,
         selection: &Selection,
-        mut visit: impl FnMut(&Filter) -> bool,
+        mut visit: impl FnMut(&Filter, Option<usize>) -> bool,
     ) {
         let Some(semi_join) = self.best_semi_join(selection) else {
-            visit(&selection.filter);
+            visit(&selection.filter, None);
             return;
         };
         let mut keys = JoinedKeys::default();
-        let partners = self.scan(&semi_join.filter);
+        let (partners, leading) = (
+            self.scan(&semi_join.filter),
+            leading_position(selection, semi_join),
+        );
         partners
             .filter_map(|it| keys.filter_for(self, (selection, semi_join), it))
-            .all(|it| visit(&it));
+            .all(|it| visit(&it, leading));
     }
 
     /// The semi-join from which to start, if that beats starting from the selected table.

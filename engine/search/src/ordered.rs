@@ -106,7 +106,8 @@ impl<'a> WorldAt<'a, '_> {
         let mut leaders = Leaders { count, rows, bar };
         for selection in selections.filter(|_| count > 0) {
             let mut known = Known::default();
-            self.for_each_part(selection, |filter| {
+            self.for_each_part(selection, |filter, leading| {
+                known.leading = leading;
                 self.gather(
                     (filter, &selection.semi_joins, &mut known),
                     order,
@@ -233,7 +234,7 @@ impl<'a> WorldAt<'a, '_> {
         count: usize,
     ) -> Option<&'a IndexPath> {
         let mut walk = None;
-        self.for_each_part(selection, |filter| {
+        self.for_each_part(selection, |filter, _| {
             let sought = self.seek(filter, &selection.semi_joins);
             walk = sought.and_then(|it| self.best_walk(&it, (order, count)));
             false

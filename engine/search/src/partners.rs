@@ -11,6 +11,7 @@ use crate::key_set::KeySet;
 use crate::sliced_search::Reading;
 use std::collections::BTreeMap;
 use worldkeep_query::{Filter, Key, Selection, SemiJoin, Table};
+use worldkeep_schema::ColumnMask;
 
 /// Longer values are not kept, since no budget counts their bytes.
 const KEPT_KEY_BYTES_MAX: usize = 256;
@@ -27,6 +28,8 @@ pub(crate) struct Known {
     work_left: BTreeMap<usize, usize>,
     /// Whether a long search is left to [`Known::step`]. Its row fails until then, and must be tried again.
     pub puts_off: bool,
+    /// The one whose partners have led to the rows, if asking again would pass the hidden rows of just their cell.
+    pub leading: Option<usize>,
     put_off: Option<Box<PutOff>>,
 }
 
@@ -40,6 +43,12 @@ struct PutOff {
     found: KeySet,
 }
 
+/// For [`Known::leading`], when a selection is read from the side of one of its semi-joins.
+pub(crate) fn leading_position(selection: &Selection, semi_join: &SemiJoin) -> Option<usize> {
+    let has_cells = semi_join.filter.has_cells_in(ColumnMask::ALL);
+    has_cells.then(|| selection.semi_joins.iter().position(|it| it == semi_join))?
+}
+
 impl Known {
     /// False too once the budget is exhausted.
     pub fn holds(
@@ -49,6 +58,9 @@ impl Known {
         (table, row): (&Table, &[u8]),
     ) -> bool {
         let (budget, is_negated) = (world_at.budget, semi_join.kind.negated);
+        if self.leading == Some(at) {
+            return !budget.is_exhausted();
+        }
         let values = || (at, table.key_of(row, semi_join.columns().0));
         let least_work = |holds| work::LOOKUP + usize::from(holds != is_negated);
         if !self.lists.contains_key(&at) && self.is_worth_listing(world_at, (at, semi_join)) {

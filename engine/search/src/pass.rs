@@ -7,7 +7,7 @@ use crate::budget::work;
 use crate::cursor::ScanCursor;
 use crate::joins::JoinedKeys;
 use crate::ordered::Ties;
-use crate::partners::Known;
+use crate::partners::{Known, leading_position};
 use crate::written_rows::WrittenRows;
 use worldkeep_query::{Filter, Order, Selection, SemiJoin};
 use worldkeep_schema::Offset;
@@ -115,11 +115,15 @@ impl Pass {
             .walk
             .as_ref()
             .map_or(count, |walk| count.min(walk.left.max(WALKED_ROWS_MIN)));
+        let partners = self.partners.as_ref();
+        self.known.leading = partners.and_then(|it| leading_position(selection, &it.semi_join));
         cursor.read(
             world_at,
             (&selection.semi_joins, &mut self.known, written),
             (count, &mut rows),
         );
+        // Rows from the history have come by no partner.
+        self.known.leading = None;
         if self.known.values.len() > KNOWN_MAX {
             self.known.values.clear();
         }

@@ -174,7 +174,8 @@ impl<'a, 'b> WorldAt<'a, 'b> {
     #[inline]
     pub fn for_each(self, selection: &Selection, mut visit: impl FnMut(&'a [u8]) -> bool) {
         let mut known = Known::default();
-        self.for_each_part(selection, |filter| {
+        self.for_each_part(selection, |filter, leading| {
+            known.leading = leading;
             self.for_each_joined((filter, &selection.semi_joins), &mut known, &mut visit)
         });
     }

@@ -52,19 +52,29 @@ struct Partner<'p> {
 impl Partner<'_> {
     /// False only if the rows that it joins have a partner in `filter` both before and after the
     /// commit, or neither.
-    fn may_decide(&self, after: WorldAt, filter: &Filter, known: &mut Steady) -> bool {
+    fn may_decide(
+        &self,
+        after: WorldAt,
+        (group, at, filter): (&TopicGroup, usize, &Filter),
+        known: &mut Steady,
+    ) -> bool {
         let matches = |row| filter.matches(self.table, row);
         if !matches(self.row) || self.twin.is_some_and(matches) {
             return false;
         }
         let on = self.on.iter().map(|&(_, far)| (far, far));
-        let peers = Filter::joining(self.table, (self.table, self.row), on);
-        let Some(peers) = peers.and_then(|it| it.with_key_of(filter, self.table)) else {
+        let joined = || Filter::joining(self.table, (self.table, self.row), on.clone());
+        let Some(peers) = joined().and_then(|it| it.with_key_of(filter, self.table)) else {
             return false;
         };
-        let has_any = |at: WorldAt, peers: &Filter| at.has_any(peers, filter);
         let is_steady = |(peers, _): &(Filter, _)| {
-            has_any(after, peers) && has_any(after.at(Offset(after.offset.0 - 1)), peers)
+            let listed = group.listed_partners((at, filter), joined);
+            // Any other search of a cell would pass its hidden rows.
+            let unlisted = (!filter.has_cells_in(ColumnMask::ALL)).then_some(peers);
+            let has_any = |at: WorldAt| {
+                (listed.iter().flatten().chain(unlisted)).any(|it| at.has_any(it, filter))
+            };
+            has_any(after) && has_any(after.at(Offset(after.offset.0 - 1)))
         };
         if self.table.is_identified_by(peers.non_null(self.table)) {
             return true;
@@ -140,18 +150,15 @@ impl<'a> Matching<'a, '_, '_> {
                     searches.push((vec![joined.into()], causes));
                     continue;
                 }
-                let permitted = |cause| {
-                    (
-                        topics[id].permitted_rows(joined.clone(), cause),
-                        vec![cause],
-                    )
-                };
-                searches.extend(
-                    causes
-                        .into_iter()
-                        .map(permitted)
-                        .filter(|it| !it.0.is_empty()),
-                );
+                for cause in causes {
+                    let permitted = topics[id].permitted_rows(joined.clone(), cause);
+                    let picks_cell = |it: &Selection| it.filter.has_cells_in(joined.equal);
+                    if router.lists_nothing && permitted.iter().any(picks_cell) {
+                        router.broken.borrow_mut().push(cause);
+                    } else if !permitted.is_empty() {
+                        searches.push((permitted, vec![cause]));
+                    }
+                }
             }
         }
         for (joined, causes) in searches {
@@ -232,7 +239,11 @@ impl<'a> Matching<'a, '_, '_> {
                 return;
             }
             let decides = router.search_for(cause, router.after, |after| {
-                partner.may_decide(after, filter, &mut self.joins.steady.borrow_mut())
+                partner.may_decide(
+                    after,
+                    (group, position, filter),
+                    &mut self.joins.steady.borrow_mut(),
+                )
             });
             causes.extend((decides == Some(true)).then_some(cause));
         };

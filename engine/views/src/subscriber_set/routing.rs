@@ -2,7 +2,7 @@
 
 use crate::Limits;
 use crate::deltas::{Sides, TopicId};
-use crate::topics::{Fit, TopicGroupId, Topics};
+use crate::topics::{Fit, TopicGroup, TopicGroupId, Topics};
 use crate::work_cause::WorkCause;
 use foldhash::fast::FixedState;
 use hashbrown::{HashMap, HashSet};
@@ -44,6 +44,8 @@ pub(super) struct RowRouter<'a, 'b> {
     pub after: WorldAt<'a, 'b>,
     pub search_work_max: usize,
     searches_work_max: usize,
+    /// If so, a join that would pick a cell breaks its topics, whose whole windows are then read.
+    pub lists_nothing: bool,
     /// What is left for searches that are not short. A short one never fails.
     long_work_left: Cell<usize>,
     /// For all its work, and for one row in one group once that is spent.
@@ -73,6 +75,7 @@ impl<'a, 'b> RowRouter<'a, 'b> {
             after,
             search_work_max: limits.commit_work_max,
             searches_work_max: limits.searches_work_max,
+            lists_nothing: limits.joined_values_max == 0,
             long_work_left: Cell::new(limits.commit_work_max.saturating_mul(LONG_SEARCHES_MAX)),
             readings: RefCell::default(),
             broken: RefCell::default(),
@@ -199,8 +202,12 @@ impl<'a, 'b> RowRouter<'a, 'b> {
             // Under an exclusion, nearly every viewer's permit has the same partners.
             let mut met = HashSet::<_, FixedState>::default();
             let mut is_new = |partner| semi_join.excluded.is_none() || met.insert(partner);
+            let (columns, permitted) = (joined.equal, group.permitted_partners(joined, far));
+            if self.lists_nothing && permitted.iter().any(|it| it.filter.has_cells_in(columns)) {
+                return self.give_up(id);
+            }
             self.search_for(WorkCause::TopicGroup(id), world_at, |world_at| {
-                for partners in group.permitted_partners(joined, far) {
+                for partners in permitted {
                     world_at.for_each(&partners, |partner| {
                         if is_new(partner.as_ptr())
                             && self.passes_gate(world_at, (id, &semi_join.gate), (far, partner))
@@ -295,13 +302,48 @@ impl<'a, 'b> RowRouter<'a, 'b> {
                     .group_of(id)
                     .may_have_partner((at, semi_join), (table, row))
                 {
-                    true => holds(semi_join) == Some(true),
+                    true => {
+                        let group = topics.group_of(id);
+                        self.holds_for_player(
+                            world_at,
+                            (group, cause),
+                            (at, semi_join),
+                            (table, row),
+                        ) == Some(true)
+                    }
                     false => {
                         self.count_try(Some(cause), work::LOOKUP);
                         semi_join.kind.negated
                     }
                 }
             })
+    }
+
+    /// Whether a player's own semi-join holds, without passing the hidden rows of a cell that `row` picks.
+    fn holds_for_player(
+        &self,
+        world_at: WorldAt<'a, '_>,
+        (group, cause): (&TopicGroup, WorkCause),
+        (at, semi_join): (usize, &SemiJoin),
+        row: (&Table, &[u8]),
+    ) -> Option<bool> {
+        let (far, far_table) = (
+            &semi_join.filter,
+            world_at.catalog.table(semi_join.filter.table),
+        );
+        if self.lists_nothing
+            && far.has_cells_in(semi_join.columns().1)
+            && semi_join.partners_of(row, far_table).is_some()
+        {
+            self.broken.borrow_mut().push(cause);
+            return None;
+        }
+        let joined = || Filter::joining(far_table, row, semi_join.on.iter().copied());
+        let listed = group.listed_partners((at, far), joined);
+        self.search_for(cause, world_at, |world_at| match listed {
+            Some(rows) => rows.iter().any(|it| world_at.has_any(it, far)) != semi_join.kind.negated,
+            None => world_at.semi_join_holds(semi_join, row),
+        })
     }
 
     /// Runs a search for the topics with one cause. `None` if it was too long, which breaks them.

@@ -303,6 +303,19 @@ impl TopicGroup {
             || joined().is_none_or(|it| permits.may_have(&semi_join.filter.permit(far).into(), &it))
     }
 
+    /// Filters of one row each, among which are all the rows of a semi-join's `filter` with a `joined` key. `None`
+    /// unless they are in a listed cell.
+    pub fn listed_partners(
+        &self,
+        (at, filter): (usize, &Filter),
+        joined: impl FnOnce() -> Option<Filter>,
+    ) -> Option<Vec<Filter>> {
+        let joined = filter.has_cells_in(ColumnMask::ALL).then(joined)??;
+        let (far, permits) = (&self.tables[1 + at], &self.joins.semi_join_permits[at]);
+        let partners = joined.with_key_of(filter, far)?;
+        permits.listed_rows(&filter.permit(far).into(), (far, &joined), &partners)
+    }
+
     /// Its topics from which an exclusion hides `row` on one side. They may repeat.
     #[inline]
     pub fn excluded_from(

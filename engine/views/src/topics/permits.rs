@@ -4,6 +4,9 @@
 //! Passing all the rows with that value would show whether hidden ones have it. Looking under every
 //! permit would cost as much as there are connections. So each small permit lists the joined values of
 //! its rows, and a join looks only under those that list its value, and under the large ones.
+//!
+//! A [cell](worldkeep_query::Guard::cells) has hidden rows too. So it also lists the primary keys of the
+//! others, and is passed only once, when it is listed.
 
 use super::group::Counts;
 use super::index::{FAR, safe_ranges};
@@ -11,12 +14,12 @@ use super::r_tree::{Boxes, DIMENSIONS_MAX, Extent, Point, Stabbed};
 use crate::deltas::TopicId;
 use foldhash::quality::FixedState;
 use hashbrown::HashMap;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use worldkeep_query::{Filter, Key, Selection, Table};
 use worldkeep_schema::{ColumnMask, Offset};
-use worldkeep_search::{Budget, WorldAt, work};
+use worldkeep_search::{Budget, WorldAt, primary_key, work};
 use worldkeep_store::{Slab, SlotId};
 
 /// So few are not worth listing. A remainder makes each far slower to search.
@@ -96,8 +99,30 @@ struct Permit {
     topics: usize,
     /// Those of all its rows, before the latest commit and after it, and some that they had earlier.
     values: Vec<u64>,
-    /// It is listed afresh once they are so many.
+    /// If it is a cell: those rows' primary keys, each after one of its values.
+    rows: BTreeSet<(u64, Key)>,
+    /// It is listed afresh once both together are so many.
     values_max: usize,
+}
+
+impl Permit {
+    fn is_cell(&self) -> bool {
+        self.selection.filter.has_cells_in(ColumnMask::ALL)
+    }
+
+    fn listed_count(&self) -> usize {
+        self.values.len() + self.rows.len()
+    }
+}
+
+/// The row of `filter` that has a primary key, if it may have one.
+fn by_key(filter: &Filter, table: &Table, key: &Key) -> Option<Filter> {
+    let row = Filter {
+        equal: table.key_columns(),
+        key: key.clone(),
+        ..Filter::all(table.id())
+    };
+    filter.narrowed(&row, table)
 }
 
 fn hash(columns: ColumnMask, key: &Key) -> u64 {
@@ -138,6 +163,7 @@ impl Permits {
             selection: selection.clone(),
             topics: 1,
             values: Vec::new(),
+            rows: BTreeSet::new(),
             values_max: 0,
         });
         self.by_key.insert((hash(*equal, key), id));
@@ -203,6 +229,33 @@ impl Permits {
         })
     }
 
+    /// Filters that have the rows of `within` which that permit lists under the key of `joined`. `None` unless it
+    /// is a listed cell.
+    pub fn listed_rows(
+        &self,
+        permit: &Selection,
+        (table, joined): (&Table, &Filter),
+        within: &Filter,
+    ) -> Option<Vec<Filter>> {
+        let id = *self.ids.get(permit)?;
+        self.rows_under(id, (table, hash(joined.equal, &joined.key)), within)
+    }
+
+    fn rows_under(
+        &self,
+        id: u32,
+        (table, value): (&Table, u64),
+        within: &Filter,
+    ) -> Option<Vec<Filter>> {
+        let permit = &self.all[SlotId(id)];
+        (permit.is_cell() && !self.unlisted.contains(&id)).then(|| {
+            let rows = permit.rows.range((value, Key::new())..);
+            (rows.take_while(|it| it.0 == value))
+                .filter_map(|it| by_key(within, table, &it.1))
+                .collect()
+        })
+    }
+
     fn has_keys_in(&self, columns: ColumnMask) -> bool {
         !self.keys.is_empty() && columns.includes(self.keys)
     }
@@ -222,37 +275,53 @@ impl Permits {
             self.by_value.remove(&(value, id));
             *room += 1;
         }
+        *room += std::mem::take(&mut self.all[SlotId(id)].rows).len();
         self.unlisted.insert(id);
     }
 
     /// Leaves it unlisted if it is large, or if there is no room.
     fn list(&mut self, snapshots: &[WorldAt], id: u32, room: &mut usize) {
+        let (permit, catalog) = (&self.all[SlotId(id)], snapshots[0].catalog);
+        let filter = permit.selection.filter.clone();
+        let table = catalog.table(filter.table);
+        // A player can have a cell listed afresh, which must not pass its hidden rows.
+        let listed = (permit.is_cell() && !self.unlisted.contains(&id)).then(|| {
+            let keys = BTreeSet::from_iter(permit.rows.iter().map(|it| &it.1));
+            Vec::from_iter(keys.into_iter().filter_map(|it| by_key(&filter, table, it)))
+        });
         self.forget_values(id, room);
-        let filter = self.all[SlotId(id)].selection.filter.clone();
         let most = if has_remainder(&filter) {
             SCANNING_WORK_MAX
         } else {
             LISTING_WORK_MAX
         };
-        if snapshots[0].least_rows_to_pass(&self.all[SlotId(id)].selection) > most {
+        if listed.is_none()
+            && snapshots[0].least_rows_to_pass(&self.all[SlotId(id)].selection) > most
+        {
             return;
         }
-        let apart = Budget::new((snapshots.len() * most).min(*room / self.joined.len()));
-        let rows = Vec::from_iter(
-            snapshots
-                .iter()
-                .flat_map(|it| it.spending(&apart).scan(&filter)),
-        );
+        let (filters, mut rows) = (listed.unwrap_or_else(|| vec![filter]), Vec::new());
+        let most = most.max(filters.len() * 2 * work::LOOKUP);
+        let apart = Budget::new((snapshots.len() * most).min(*room / self.room_per_row(id)));
+        for (at, filter) in snapshots
+            .iter()
+            .flat_map(|at| filters.iter().map(move |it| (at, it)))
+        {
+            rows.extend(at.spending(&apart).scan(filter));
+        }
         snapshots[0].budget.spend(apart.spent());
         if !apart.is_exhausted() && rows.len() <= snapshots.len() * LISTING_WORK_MAX {
             snapshots[0].budget.spend(rows.len() * work::REMEMBERED_ROW);
-            let table = snapshots[0].catalog.table(filter.table);
             rows.iter()
                 .for_each(|row| self.add_values(id, (table, row), room));
             let permit = &mut self.all[SlotId(id)];
-            permit.values_max = permit.values.len() + rows.len() + FEW_PERMITS;
+            permit.values_max = permit.listed_count() + rows.len() + FEW_PERMITS;
             self.unlisted.remove(&id);
         }
+    }
+
+    fn room_per_row(&self, id: u32) -> usize {
+        self.joined.len() << usize::from(self.all[SlotId(id)].is_cell())
     }
 
     fn add_values(&mut self, id: u32, (table, row): (&Table, &[u8]), room: &mut usize) {
@@ -260,6 +329,10 @@ impl Permits {
             let value = hash(columns, &table.key_of(row, columns));
             if self.by_value.insert((value, id)) {
                 self.all[SlotId(id)].values.push(value);
+                *room = room.saturating_sub(1);
+            }
+            let permit = &mut self.all[SlotId(id)];
+            if permit.is_cell() && permit.rows.insert((value, primary_key(table, row))) {
                 *room = room.saturating_sub(1);
             }
         }
@@ -281,9 +354,12 @@ impl Permits {
             if !after.permits(&permit.selection.filter, row) {
                 continue;
             }
-            match permit.values.len() < permit.values_max && *room >= self.joined.len() {
+            if permit.listed_count() >= permit.values_max || *room < self.room_per_row(id) {
+                self.list(&[after, after.at(Offset(after.offset.0 - 1))], id, room);
+            }
+            match *room >= self.room_per_row(id) && !self.unlisted.contains(&id) {
                 true => self.add_values(id, (table, row), room),
-                false => self.list(&[after, after.at(Offset(after.offset.0 - 1))], id, room),
+                false => self.forget_values(id, room),
             }
         }
     }
@@ -302,16 +378,21 @@ impl Permits {
         {
             return vec![joined.into()];
         }
-        let narrowed = |id| {
-            among.is_none_or(|it| it.contains_key(&id)).then_some(())?;
-            let Selection { filter, semi_joins } = &self.all[SlotId(id)].selection;
-            let (filter, semi_joins) = (filter.narrowed(&joined, table)?, semi_joins.clone());
-            Some(Selection { filter, semi_joins })
-        };
         let (has_keys, value) = (
             !is_open && self.has_keys_in(joined.equal),
             hash(joined.equal, &joined.key),
         );
+        let narrowed = |id| {
+            among.is_none_or(|it| it.contains_key(&id)).then_some(())?;
+            let Selection { filter, semi_joins } = &self.all[SlotId(id)].selection;
+            let filter = filter.narrowed(&joined, table)?;
+            let filters = self.rows_under(id, (table, value), &filter);
+            let filters = filters.map_or_else(|| smallvec![filter], SmallVec::<[_; 1]>::from_vec);
+            Some(filters.into_iter().map(|filter| Selection {
+                filter,
+                semi_joins: semi_joins.clone(),
+            }))
+        };
         let needs_no_list = has_keys && self.finds_by_keys(joined.equal);
         let may_have = |id: &u32| {
             needs_no_list || self.unlisted.contains(id) || self.by_value.contains(&(value, *id))
@@ -322,6 +403,7 @@ impl Permits {
                 .copied()
                 .filter(may_have)
                 .filter_map(narrowed)
+                .flatten()
                 .collect();
         }
         if has_keys {
@@ -329,11 +411,13 @@ impl Permits {
             return under(&self.by_key, key)
                 .filter(may_have)
                 .filter_map(narrowed)
+                .flatten()
                 .collect();
         }
         let listed = under(&self.by_value, value);
         (listed.chain(self.unlisted.iter().copied()))
             .filter_map(narrowed)
+            .flatten()
             .collect()
     }
 }

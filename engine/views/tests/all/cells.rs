@@ -49,8 +49,15 @@ fn commit_work(stage: &mut Stage, text: &str, commit: impl FnOnce(&mut Stage)) -
 
 #[test]
 fn an_answer_or_a_snapshot_picks_no_cell() {
-    assert_equal_work(|stage, text, _| stage.work(|it| drop(it.ask(1, text).unwrap())));
-    assert_equal_work(|stage, text, _| stage.work(|it| it.set(1, 0, text).unwrap()));
+    for stealth in [50, 0] {
+        let work = |stage: &mut Stage, read: &dyn Fn(&mut Stage)| {
+            stage.fill("unit", 2, |n| row![101 + n, 8 + n, 9, stealth]);
+            stage.put("unit", row![101, 8, 9, 50]);
+            stage.work(read)
+        };
+        assert_equal_work(|stage, text, _| work(stage, &|it| drop(it.ask(1, text).unwrap())));
+        assert_equal_work(|stage, text, _| work(stage, &|it| it.set(1, 0, text).unwrap()));
+    }
 }
 
 #[test]
@@ -80,12 +87,43 @@ fn a_write_to_a_joined_row_picks_no_cell_that_looks_empty() {
     assert_equal_work(|stage, text, _| work_of_lowering_the_flag(stage, text));
 }
 
-/// An open bug: see journal/bugs/refusal-locates-a-stealthed-unit.md.
 #[test]
-#[should_panic(expected = "a join picks a cell")]
 fn a_write_to_a_joined_row_picks_no_cell_that_has_a_visible_unit() {
     assert_equal_work(|stage, text, _| {
         stage.put("unit", row![101, 9, 9, 0]);
+        work_of_lowering_the_flag(stage, text)
+    });
+}
+
+#[test]
+fn a_resume_past_such_a_write_picks_no_cell() {
+    assert_equal_work(|stage, text, _| {
+        stage.put("unit", row![101, 9, 9, 0]);
+        let from = stage.world.offset();
+        stage.commit(|it| it.delete("flag", 0));
+        let queries = [(QueryId(0), text.into())];
+        stage.work(|it| assert!(it.resume(1, &queries, from).unwrap().is_some()))
+    });
+}
+
+#[test]
+fn visible_units_that_pass_through_a_cell_do_not_have_its_hidden_ones_passed() {
+    assert_equal_work(|stage, text, _| {
+        commit_work(stage, text, |stage| {
+            for id in 200..300 {
+                stage.put("unit", row![id, 9, 9, 0]);
+                stage.commit(|it| it.delete("unit", id));
+            }
+        })
+    });
+}
+
+/// An open bug: see journal/bugs/refusal-locates-a-stealthed-unit.md.
+#[test]
+#[should_panic(expected = "a join picks a cell")]
+fn a_write_to_a_joined_row_picks_no_cell_that_is_too_full_to_list() {
+    assert_equal_work(|stage, text, _| {
+        stage.fill("unit", 2100, |n| row![1000 + n, 9, 9, 0]);
         work_of_lowering_the_flag(stage, text)
     });
 }
