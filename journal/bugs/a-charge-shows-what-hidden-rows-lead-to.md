@@ -35,6 +35,9 @@ Not dividing would leave honest crowds behind.
 We had taken the divisor for the leak, but most of it is in the common allowance, which two rankings spend twice as fast as one. And beside 300 players with her outline, Eve could now keep 88% of the thread for all 12,000 commits of the run.
 Before, 75% left her behind after 807.
 
+**The same without the common allowance** was built in "Give no common time to those who follow hidden rows", and removed in the next commit. Eve's charge then depends only on her own topic and on how many have her outline, and the leak's test passed.
+But two honest players who share one ranking were left behind after 8 commits, where they now never are. As built it also took the allowance from all other crowds, and four more tests of crowds failed. A narrower form would still fail the first.
+
 No accounting can hide that two equal topics cost as much as one. Counting a topic for each holder ends honest crowds, and counting less than the real time lets a few accounts take the thread.
 The length of each commit shows the same to any clock. So this is now a stated limit of the promise.
 `a_crowds_charges_do_not_show_where_hidden_rows_lead_once_the_common_time_is_spent` is expected to fail.

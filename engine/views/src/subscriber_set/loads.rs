@@ -174,18 +174,13 @@ impl Loads {
         for party in (shared.parties.iter_mut()).filter(|it| !excused.contains(&it.asked)) {
             party.work += work;
             let (undivided, count) = (party.work - party.divided, party.holders.count());
-            if undivided
-                <= UNDIVIDED_WORK_MAX * party.asked.map_or(count, |it| self.askers.count(it))
-            {
+            if undivided <= UNDIVIDED_WORK_MAX * count {
                 continue;
             }
             party.divided = party.work;
             let mut common = COMMON.with_full_at(self.common_full_at);
             let unpaid = undivided.min(shared.work - shared.commonly_paid);
-            // Hidden rows decide who holds it, and what the others take of the common time.
-            let askers = party.asked.map(|it| self.askers.count(it));
-            let count = askers.unwrap_or(count).max(1);
-            if askers.is_none() && count > 1 && common.try_spend(self.time, time_of(unpaid)) {
+            if party.may_be_crowd(&self.askers) && common.try_spend(self.time, time_of(unpaid)) {
                 (self.common_full_at, shared.commonly_paid) = (common.full_at(), shared.work);
                 continue;
             }

@@ -84,10 +84,6 @@ impl Players {
 }
 
 impl Askers {
-    pub fn count(&self, asked: Asked) -> usize {
-        self.0.get(&asked).map_or(0, Players::count)
-    }
-
     pub fn add(&mut self, player: Identity, prepared: &Prepared) {
         Asked::all_of(prepared).for_each(|it| self.0.entry(it).or_default().add(player));
     }
