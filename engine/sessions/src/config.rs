@@ -39,7 +39,7 @@ pub struct Config {
     /// Live traffic held for one client, except in a burst. The default leaves room for the
     /// kernel's buffer.
     pub outbox_bytes_max: usize,
-    /// The same in a burst, which may last for `stall_max`.
+    /// The same in a burst, which may last for `stall_max`. A large tick counts as an ordinary transaction.
     pub burst_bytes_max: usize,
     /// A socket that needs longer for one frame is not reading a burst.
     pub burst_stall_max: Duration,

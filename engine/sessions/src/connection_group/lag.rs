@@ -56,12 +56,16 @@ impl ConnectionGroup {
         let frames = (blocked.map(|it| it.live_bytes).into_iter())
             .chain(connection.sealed.live_sizes())
             .chain([self.frames[slot].len(), config.frame_bytes()]);
-        let mut lag = frames.scan(0, |sum, bytes| {
+        let lag = frames.scan(0, |sum, bytes| {
             *sum += bytes.min(config.frame_bytes() + TRANSACTION_BYTES_MAX);
             Some(*sum)
         });
-        let is_burst =
-            by_next_check > config.outbox_bytes_max && lag.any(|it| it > config.outbox_bytes_max);
+        let is_over = |bytes_max| by_next_check > bytes_max && lag.clone().any(|it| it > bytes_max);
+        let is_burst = is_over(config.outbox_bytes_max);
+        let burst_bytes_max = config.burst_bytes_max.max(config.outbox_bytes_max);
+        // All bytes count toward the memory that one client may take of its group's.
+        let is_too_large = is_over(burst_bytes_max)
+            || by_next_check > burst_bytes_max.max(config.queue_room() / 2);
         connection.burst_since = is_burst.then(|| connection.burst_since.unwrap_or(now));
         let is_lagging = connection.burst_since.is_some_and(|since| {
             stalled_for > config.burst_stall_max || now.since(since) > config.stall_max
@@ -69,11 +73,7 @@ impl ConnectionGroup {
         let keeps_others_waiting = stalled_for > config.download_stall_max
             && connection.sealed.download_bytes() > 0
             && config.lacks_room_for_downloads();
-        if is_lagging
-            || keeps_others_waiting
-            || stalled_for > config.stall_max
-            || by_next_check > config.burst_bytes_max.max(config.outbox_bytes_max)
-        {
+        if is_lagging || is_too_large || keeps_others_waiting || stalled_for > config.stall_max {
             return Err(CloseReason::Lagging);
         }
         self.sweep.note_outbox(waiting);

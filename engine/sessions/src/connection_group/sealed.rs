@@ -53,7 +53,7 @@ impl SealedFrames {
         self.download_bytes
     }
 
-    pub fn live_sizes(&self) -> impl Iterator<Item = usize> {
+    pub fn live_sizes(&self) -> impl Iterator<Item = usize> + Clone {
         self.frames.iter().map(SealedFrame::live_bytes)
     }
 

@@ -1,4 +1,5 @@
 use crate::rig::{NOTES, Peer, Rig, hello, standing};
+use crate::stalls::calling;
 use std::time::Duration;
 use worldkeep_protocol::{ClientMessage, CloseReason, HEARTBEAT_PERIOD, Query};
 use worldkeep_schema::limits::OUTBOX_BYTES_MAX;
@@ -436,4 +437,47 @@ fn a_client_that_lags_can_drop_its_query() {
     rig.unstall(slow);
     rig.run_ms(100);
     assert_eq!(rig.heard(slow).transactions.len(), 5);
+}
+
+/// A reader at 100 Mbit/s watches so many ticks of 6 MB, a tenth of a second apart.
+fn close_reason_after_large_ticks(ticks: usize, memory_bytes: usize) -> Option<CloseReason> {
+    const BYTES_PER_MILLISECOND: usize = 12_500;
+    let mut rig = Rig::new(Config {
+        memory_bytes,
+        ..Config::default()
+    });
+    let (author, reader) = (rig.join(hello(0, &[])), rig.join(hello(2, &[NOTES])));
+    rig.wire(reader).stalled = true;
+    for ms in 0..ticks * 600 {
+        if ms % 100 == 0 && ms / 100 < ticks {
+            rig.request(author, calling(&rig, "tick", Vec::new()));
+        }
+        rig.run_ms(1);
+        let wire = rig.wire(reader);
+        let written: usize = wire.frames.iter().map(|(_, frame)| frame.len()).sum();
+        if written <= ms * BYTES_PER_MILLISECOND && !wire.closed {
+            rig.unstall(reader);
+            rig.wire(reader).stalled = true;
+        }
+    }
+    let heard = rig.heard(reader);
+    assert!(heard.transactions.len() == ticks || heard.close_reason().is_some());
+    heard.close_reason().cloned()
+}
+
+#[test]
+fn a_few_large_ticks_in_a_row_close_no_reader() {
+    for ticks in [2, 4, 10] {
+        assert_eq!(close_reason_after_large_ticks(ticks, usize::MAX), None);
+    }
+}
+
+#[test]
+fn a_burst_keeps_to_half_of_its_groups_room() {
+    let reasons = [(2, 64 << 20), (4, 64 << 20), (20, usize::MAX)];
+    let reasons = reasons.map(|(ticks, bytes)| close_reason_after_large_ticks(ticks, bytes));
+    assert_eq!(
+        reasons,
+        [None, Some(CloseReason::Lagging), Some(CloseReason::Lagging)]
+    );
 }
