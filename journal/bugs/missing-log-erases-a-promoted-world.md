@@ -28,8 +28,18 @@ Seed 6941000036 of the simulator then showed a copy that had never held a world,
 Seeds 4043000249 and 4043000405 had room for the new segment but not for its first group, which now waits too.
 A model that tested the mend gave an empty copy room for a checkpoint and not for a segment. It saved the checkpoint alone, which its next start took for the remains of a lost log. A node now copies nothing until its mark is on disk.
 
-**What is left.** Release 0.4.0 does not rename a mark. So a copy that goes back to it, is promoted there, and then cannot read the end of its log at its next upgrade, still trusts the mark of the old world.
-Distrusting every mark until the upgrade is finished would close that, but no copy with a bad end could then repair itself meanwhile. It was not built, and the case is a known issue.
+**A mark that is out of date.** Release 0.4.0 does not rename a mark. So a copy that went back to it and was promoted there still had the old world's, and trusted it at a start that could not read the log. The tester reached the same by putting files back over a directory that had joined the old world meanwhile.
+A copy now signs its note of the synced end, which 0.4.0 overwrites at every start. Without a readable log end, it trusts its mark only if the note is not a plain one.
+
+| Other option | Why not |
+| --- | --- |
+| Distrust every mark until the upgrade is finished | No copy with a bad end could repair itself meanwhile. |
+| Sign with four more bytes, which 0.4.0 would leave stale | A torn write looks the same. |
+| Sign on voters too | 0.4.0 would lack the note at its first start after going back. On a copy, no commit rests on it. |
+
+A copy of a promoted world whose mark, newest checkpoint and log were all spoiled took itself for an old node. It now goes by the mark's name, and joins again.
+
+**What is left.** A directory with none of its files is an empty one, and joins whichever world its settings lead to. If an operator later puts back only the log over that, and it cannot be read at the next start, nothing shows which world it is of.
 
 **Cost.** One listing of the directory for each new segment. A directory must be emptied whole, since one that keeps its mark takes no other world.
 

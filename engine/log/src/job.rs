@@ -101,6 +101,8 @@ pub struct Recovered {
     pub damage: Vec<String>,
     /// The last [`Job::Mark`], unless another has been put beside it.
     pub mark: Option<WorldMark>,
+    /// A release that knows no marks may have used the directory since, unless the mark asked for no signature.
+    pub may_mark_be_stale: bool,
     /// This release found the directory empty, and has had no [`Job::Mark`] since.
     pub is_marked_as_new: bool,
     /// Whether a later checkpoint than `checkpoint` is there, and was of no use.
@@ -114,6 +116,9 @@ pub struct WorldMark {
     pub world: [u8; 16],
     /// It is kept in that file, and is empty if it could not be read.
     pub detail: Bytes,
+    /// A later start can tell whether a release that knows no marks has used the directory. It costs that
+    /// release the note of the synced end, for one start.
+    pub is_signed: bool,
 }
 
 /// What the log held before a start that could not read its end. That start went on from less.

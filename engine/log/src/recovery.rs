@@ -143,6 +143,7 @@ pub(crate) fn recover<D: Disk>(
         torn_bytes: if is_sound { scan.tail.torn_bytes } else { 0 },
         damage,
         mark: mark.clone(),
+        may_mark_be_stale: synced_end::is_signed(&directory) == Some(false),
         is_marked_as_new: world_mark::says_none(&directory)?,
         has_unread_checkpoint: !passed_over.is_empty(),
     };

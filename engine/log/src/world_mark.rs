@@ -6,7 +6,7 @@
 use bytes::Bytes;
 
 use crate::disk::Directory;
-use crate::{Disk, Error, WorldMark};
+use crate::{Disk, Error, WorldMark, synced_end};
 
 const PREFIX: &str = "world-";
 /// Tells a directory that has never held a world from one that an earlier release left unmarked.
@@ -46,14 +46,17 @@ pub(crate) fn read<D: Disk>(directory: &Directory<D>) -> Result<Option<WorldMark
     let read_detail = || {
         let file = directory.open(&name).ok()?;
         let content = file.read(0, file.size().ok()?).ok()?;
-        let (checksum, detail) = content.split_first_chunk()?;
-        (u32::from_le_bytes(*checksum) == crc32fast::hash(detail))
-            .then(|| Bytes::copy_from_slice(detail))
+        let (checksum, rest) = content.split_first_chunk()?;
+        let (wants_signature, detail) = rest.split_first()?;
+        (u32::from_le_bytes(*checksum) == crc32fast::hash(rest))
+            .then(|| (*wants_signature == 1, Bytes::copy_from_slice(detail)))
     };
+    let (wants_signature, detail) = read_detail().unwrap_or_default();
     let world = u128::from_str_radix(&name[PREFIX.len()..], 16).expect("the name was checked");
     Ok(Some(WorldMark {
         world: world.to_be_bytes(),
-        detail: read_detail().unwrap_or_default(),
+        detail,
+        is_signed: synced_end::is_signed(directory).unwrap_or(wants_signature),
     }))
 }
 
@@ -67,8 +70,11 @@ pub(crate) fn write<D: Disk>(directory: &Directory<D>, mark: &WorldMark) -> Resu
         }
         let file = directory.create(&name)?;
         directory.sync()?;
-        let checksum = crc32fast::hash(&mark.detail).to_le_bytes();
-        file.write(0, &[&checksum[..], &mark.detail].concat())?;
+        let rest = [&[u8::from(mark.is_signed)], &mark.detail[..]].concat();
+        file.write(
+            0,
+            &[&crc32fast::hash(&rest).to_le_bytes(), &rest[..]].concat(),
+        )?;
         file.sync()
     };
     match write() {

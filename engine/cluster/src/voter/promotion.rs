@@ -194,6 +194,8 @@ impl Voter {
         let is_of_copy = store.is_of_copy() && (self.is_copy() || has_seat);
         // What such a voter could not read may be that world's. The others hold commits that overrule it if not.
         let unread = match store.unread_through() {
+            // Its mark shows that it had joined already.
+            _ if store.hides_its_world() => Position::default(),
             Position::UNKNOWN if has_seat && has_begun != Some(false) => store.stranded_end(),
             unread => unread,
         };
@@ -211,7 +213,7 @@ impl Voter {
             tracing::warn!(world = %successor.world, "another copy was promoted, and this one joins its world");
             // This may be an old disk of one of that world's voters. And the voters must not go on
             // from less than the operator agreed to, should the promoted copy's disk be lost.
-            let may_be_old = has_begun || is_unmarked;
+            let may_be_old = has_begun || is_unmarked || self.store.hides_its_world();
             let lost_through = if may_be_old { Position::UNKNOWN } else { end };
             // A new record of the same loss would keep a later start from finding the log's end.
             if self.store.lost_through() != lost_through {

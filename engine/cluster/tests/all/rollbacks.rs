@@ -469,18 +469,6 @@ fn with_and_without_a_running_voter(seeds: u64) -> impl Iterator<Item = (u64, &'
 /// Without a running voter, the same disks could be two erased ones and a current one.
 #[track_caller]
 fn assert_does_not_win(cluster: &Cluster, restarted: &[u32]) {
-    // A voter keeps its seat unless the erased disk knows of a later run in it. It then shows all that this disk is foreign.
-    if !restarted.contains(&2) && cluster.status(2).role != Role::Recovering {
-        for voter in VOTERS {
-            let words = cluster.status(voter).waiting_for.unwrap();
-            assert!(
-                words.starts_with("an operator: voter 3 holds a history"),
-                "{words}"
-            );
-            assert!(!cluster.is_serving(voter));
-        }
-        return;
-    }
     for voter in VOTERS {
         assert_needs_operator(cluster, voter);
         let words = cluster.status(voter).waiting_for.unwrap();
@@ -563,7 +551,22 @@ fn a_disk_of_the_erased_history_is_kept_out_though_it_took_a_checkpoint_across_t
         cluster.settle();
 
         restart_with(&mut cluster, restarted, erased);
-        assert_does_not_win(&cluster, restarted);
+        // Voter 2 keeps its seat unless the erased disk knows of a later run in it. It then shows all that this disk is foreign.
+        if restarted != BOTH && cluster.status(2).role == Role::Candidate {
+            [1, 3]
+                .into_iter()
+                .for_each(|voter| assert_needs_operator(&cluster, voter));
+            for voter in VOTERS {
+                let words = cluster.status(voter).waiting_for.unwrap();
+                assert!(
+                    words.starts_with("an operator: voter 3 holds a history"),
+                    "{words}"
+                );
+                assert!(!cluster.is_serving(voter));
+            }
+        } else {
+            assert_does_not_win(&cluster, restarted);
+        }
         empty_disk(&mut cluster);
     }
 }

@@ -238,16 +238,54 @@ fn a_copy_that_has_never_held_a_world_joins_though_it_has_lost_its_log() {
     assert_eq!(marks(&cluster.machine(5).disk), [format!("world-{WORLD}")]);
 }
 
-/// A known issue. The copy went back to release 0.4.0 before it was promoted, and that renames no mark.
+/// The copy went back to release 0.4.0 before it was promoted, or its files were put back over a directory that had
+/// joined the old world meanwhile.
 #[test]
-#[should_panic(expected = "its own world is erased")]
 fn a_promoted_voter_keeps_its_world_though_its_mark_names_the_earlier_one() {
-    let mut cluster = beside_the_old_world();
-    remove_mark(&mut cluster);
-    remove_later_checkpoints(&mut cluster, 5);
-    put(&cluster.machine(5).disk, &format!("world-{WORLD}"), &[]);
-    start_blind(&mut cluster, 5);
-    assert_world_is_kept(cluster);
+    assert_world_is_kept_whichever_files_are_unreadable(|cluster| {
+        remove_mark(cluster);
+        let name = format!("world-{WORLD}");
+        let of_copy = files_of(
+            &with_copies(24, Default::default(), &[1, 2, 3])
+                .machine(5)
+                .disk,
+        );
+        put(&cluster.machine(5).disk, &name, &of_copy[&name]);
+    });
+}
+
+#[test]
+fn a_copy_repairs_itself_whichever_of_its_files_are_spoiled_together() {
+    for is_promoted in [false, true] {
+        for chosen in 1..8 {
+            let mut cluster = with_copies(1, Default::default(), &[1, 2, 3]);
+            cluster.run(ms(100));
+            if is_promoted {
+                lose_region(&mut cluster);
+                promote(&mut cluster, NEW, &[5]);
+                cluster.settle();
+            }
+            cluster.run(ms(500));
+            cluster.cut_power(6);
+            let disk = cluster.machine(6).disk.clone();
+            let names = disk.list().unwrap();
+            let newest = names
+                .iter()
+                .rfind(|it| it.starts_with("checkpoint-"))
+                .unwrap();
+            for (bit, prefix) in ["log-", "world-", newest].into_iter().enumerate() {
+                for name in names
+                    .iter()
+                    .filter(|it| it.starts_with(prefix) && chosen >> bit & 1 == 1)
+                {
+                    println!("{name} is spoiled");
+                    disk.tamper(name, |it| it.fill(1));
+                }
+            }
+            cluster.start(6);
+            cluster.settle();
+        }
+    }
 }
 
 #[test]

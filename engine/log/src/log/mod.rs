@@ -375,10 +375,12 @@ impl<D: Disk> Log<D> {
     }
 
     fn note_synced_end(&self) -> Result<(), Error> {
-        self.synced_end.write(SegmentExtent {
+        let end = SegmentExtent {
             number: self.active.number,
             used_bytes: self.active.used_bytes,
-        })
+        };
+        let is_signed = self.content.mark.as_ref().is_some_and(|it| it.is_signed);
+        self.synced_end.write(end, is_signed)
     }
 
     fn flush(&mut self, output: &mut Output) -> Result<(), Error> {
@@ -407,6 +409,10 @@ impl<D: Disk> Log<D> {
             && let Some(mark) = &self.content.mark
         {
             world_mark::write(&self.directory, mark)?;
+            self.note_synced_end()?;
+            if mark.is_signed {
+                self.synced_end.sync()?;
+            }
         }
         output.done.extend(
             self.waiting_syncs

@@ -19,7 +19,7 @@ use crate::voter::metadata::Lineage;
 #[derive(Clone, Copy)]
 pub(super) enum HiddenWorld {
     Marked(WorldId),
-    /// There is no mark, as a release up to 0.4.0 leaves a disk.
+    /// There is no mark, as a release up to 0.4.0 leaves a disk, or it may be out of date.
     Unknown,
 }
 
@@ -53,9 +53,20 @@ impl VoterStore {
         };
         let (world, marked) = (WorldId(mark.world), lineage_in(mark));
         let roster = marked.as_ref().map(|it| &it.roster);
+        // Release 0.4.0 promotes a copy without renaming its mark, and only the log's end would show that.
+        if self.is_of_copy()
+            && roster.is_none_or(|it| it.seat(self.id()).is_none())
+            && disk.may_mark_be_stale
+            && self.was_opened_with_damage
+            && disk.lost_through == Position::UNKNOWN
+        {
+            return;
+        }
         let is_whole = !self.was_opened_with_damage && self.lost_through == Position::default();
         match self.lineage().map(|own| own.kinship(world, roster)) {
-            Some(Kinship::Same) if marked.is_some() => self.marked_world = Some(world),
+            Some(Kinship::Same) if marked.is_some() && mark.is_signed == self.is_of_copy() => {
+                self.marked_world = Some(world)
+            }
             Some(Kinship::Same | Kinship::Earlier) => {}
             Some(_) if is_whole => {}
             Some(Kinship::Later(own)) if self.log.end() <= own.end.0 => {
@@ -87,6 +98,7 @@ impl VoterStore {
             let mark = WorldMark {
                 world: world.0,
                 detail: lineage.to_bytes().into(),
+                is_signed: self.is_of_copy(),
             };
             self.marked_world = Some(world);
             self.end_hiding(cx);
