@@ -12,4 +12,6 @@ Without huge pages, the tester's voters peaked at 374 MiB.
 
 **Cost.** Nodes between 512 MiB and that border commit more slowly. [An earlier measurement](../server-cpu.md) without huge pages had about 28% more time for each commit. The peak's nodes are far above the border.
 
+A test of a module that is too costly to compile had relied on that waste, since the compiler inherits the setting. Its module is now larger.
+
 **Tests.** `many_threads_leave_small_voters_their_reserve`. The random mixes now also draw 16 threads, which showed that the node with all the loads still passes its setting, at 507 to 543 MiB where it took 643.

@@ -98,7 +98,8 @@ fn grow(world: &mut World, mut goes_on: impl FnMut(&mut World) -> bool) -> Optio
 
 #[test]
 fn a_module_that_is_too_costly_to_compile_is_refused_unless_the_world_has_it() {
-    let costly = with_function(&SHOP, 2000);
+    // It takes about 400 MiB to compile, even without the waste of huge pages.
+    let costly = with_function(&SHOP, 3000);
     let mut world = World::start(options().configure(|_, it| it.memory_mib = Some(16 << 10)));
     assert!(publish(&world, &costly).starts_with("Ok"));
     for node in 0..3 {
@@ -110,7 +111,7 @@ fn a_module_that_is_too_costly_to_compile_is_refused_unless_the_world_has_it() {
         let bought = world.player(0, "ann").call("buy", json!(["north"])).ok()?;
         (bought["outcome"] == "committed").then_some(())
     });
-    let refused = publish(&world, &with_function(&SHOP, 2001));
+    let refused = publish(&world, &with_function(&SHOP, 3001));
     assert!(
         refused.contains("more than the 256 MiB of memory"),
         "{refused}"
