@@ -23,3 +23,5 @@ The first mend sought the values of a secret that had left the settings for good
 **Left.** A voter that never had the value cannot know it, as after a restore to new machines. The promises say so.
 
 **Tests.** `a_secret_from_before_a_restart_of_all_voters_is_removed_from_an_answer` and `the_last_values_are_sought_through_restarts_and_short_ones_only_for_older_requests`, which takes the place of the test of values in memory.
+
+That model also saw that a file which could not be read at a start was replaced. It is now left alone, and read once it can be. The test is `a_file_that_cannot_be_read_at_the_start_is_kept_and_read_later`.

@@ -11,3 +11,6 @@
 **Cost.** If the command ends meanwhile, the next run finds those files as strays, and most of them then stay until they expire.
 
 **Test.** `a_deletion_that_fails_for_good_holds_up_no_commit_and_no_other_deletion`.
+
+A model that tested this left deletions unanswered, and each try then stopped the archive for 61 s. A deletion in S3 now gets five seconds, once. A thread for deletions would save those too, but the tests of kills could no longer replay its steps.
+The test is `an_archive_goes_on_beside_deletions_that_get_no_answer`.

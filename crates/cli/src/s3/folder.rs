@@ -1,6 +1,7 @@
 //! The objects under a prefix of a bucket, for an archive. It tells what each of S3's answers proves.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::client::{HttpError, HttpErrorKind};
@@ -10,6 +11,9 @@ use worldkeep_backup::archive::{Objects, Over, StoreError, StoreResult};
 
 use super::retries::{has_code, may_pass};
 use super::{Object, explain};
+
+/// New commits wait meanwhile.
+const DELETION_WAIT: Duration = Duration::from_secs(5);
 
 pub struct S3Folder(pub Object);
 
@@ -118,8 +122,15 @@ impl Objects for S3Folder {
     }
 
     fn delete(&self, name: &str) -> StoreResult<()> {
-        match self.wait_for(self.0.store.delete(&self.path(name))) {
-            Err(error) if !is_absent(&error) => Err(failed(error)),
+        let path = self.path(name);
+        let deletion =
+            async { tokio::time::timeout(DELETION_WAIT, self.0.store.delete(&path)).await };
+        match self.0.runtime.block_on(deletion) {
+            // So the writer goes on at once, and comes back to this file later.
+            Err(_) => Err(StoreError::Refused(format!(
+                "no answer within {DELETION_WAIT:?}"
+            ))),
+            Ok(Err(error)) if !is_absent(&error) => Err(failed(error)),
             _ => Ok(()),
         }
     }

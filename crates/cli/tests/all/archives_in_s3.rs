@@ -269,3 +269,23 @@ fn an_archive_speaks_of_a_write_that_gets_no_answer_and_repeats_it() {
         "{said}"
     );
 }
+
+#[test]
+fn an_archive_goes_on_beside_deletions_that_get_no_answer() {
+    let (world, bucket) = (
+        World::start(options().voters(1)),
+        Mutex::<Bucket>::default(),
+    );
+    let address = meddler::start(&world.cluster.admin(0), move |request, _| {
+        if request.head[0].starts_with("DELETE") {
+            std::thread::sleep(Duration::from_secs(3600));
+        }
+        Some(bucket.lock().unwrap().serve(&request))
+    });
+    let in_s3 = pointing_at(address);
+    let once = || in_s3(following(&world, &["archive", PLACE, "--once"]));
+    succeeds(&mut once());
+    world.run(&["call", "buy", r#"["stall"]"#]);
+    // The first run has left the object with which it tested the store.
+    fails(&mut once(), "it reaches offset 2, but it cannot delete");
+}

@@ -58,7 +58,7 @@ impl Host {
 
     /// Takes up the values that its secrets had before this node started.
     pub fn remember_secrets(&mut self, data: &Path, keys: &WorldKeys) {
-        self.seen_values = SeenValues::load(data, self.url.as_str(), keys).into();
+        self.seen_values = SeenValues::kept_in(data, self.url.as_str(), keys).into();
     }
 
     /// With the former values that the answer to a request of that time may quote. It learns them only so.

@@ -26,6 +26,9 @@ pub(super) struct SeenValues {
     /// Oldest first.
     values: Vec<Seen>,
     file: Option<(PathBuf, WorldKeys)>,
+    /// A file that cannot be read for now must not be replaced.
+    has_read: bool,
+    unread: Option<io::Error>,
     is_saved: bool,
     has_warned: bool,
 }
@@ -38,32 +41,47 @@ struct Seen {
     replaced: Option<Timestamp>,
 }
 
+impl Seen {
+    fn is_same(&self, other: &Seen) -> bool {
+        self.name == other.name && self.value == other.value
+    }
+}
+
 impl SeenValues {
-    /// It writes nothing until [`SeenValues::save`].
-    pub fn load(data: &Path, host: &str, keys: &WorldKeys) -> SeenValues {
+    /// The file is read at the first [`SeenValues::note`].
+    pub fn kept_in(data: &Path, host: &str, keys: &WorldKeys) -> SeenValues {
         let path = data.join(format!("secrets-{:016x}", xxh3_64(host.as_bytes())));
-        let read = fs::read(&path).and_then(|sealed| {
-            let values = keys
-                .unseal(&sealed)
-                .and_then(|it| Vec::from_bytes(&it).ok());
-            values.ok_or_else(|| io::Error::other("it is damaged, or all keys have been replaced"))
-        });
-        let values = read.unwrap_or_else(|error| {
-            if error.kind() != ErrorKind::NotFound {
-                let file = path.display();
-                tracing::warn!(host, %file, %error, "former secrets will not be removed from responses");
-            }
-            Vec::new()
-        });
         SeenValues {
-            values,
             file: Some((path, keys.clone())),
             ..SeenValues::default()
         }
     }
 
+    /// Puts the file's values before any that it has noted since.
+    fn read_file(&mut self) -> io::Result<()> {
+        let Some((path, keys)) = self.file.as_ref().filter(|_| !self.has_read) else {
+            return Ok(());
+        };
+        match fs::read(path).map(|it| Vec::<Seen>::from_bytes(&keys.unseal(&it)?).ok()) {
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            Err(_) => {}
+            Ok(None) => tracing::warn!(
+                file = %path.display(),
+                "former secrets are forgotten, since their file is damaged or all keys have been replaced"
+            ),
+            Ok(Some(mut earlier)) => {
+                let is_noted = |old: &Seen| self.values.iter().any(|it| it.is_same(old));
+                earlier.retain(|it| !is_noted(it));
+                self.values.splice(..0, earlier);
+            }
+        }
+        self.has_read = true;
+        Ok(())
+    }
+
     pub fn note(&mut self, present: &Secrets, now: Timestamp) {
         let before = self.values.clone();
+        self.unread = self.read_file().err();
         for seen in &mut self.values {
             if present.get(&seen.name).as_ref() != Some(&seen.value) {
                 seen.replaced.get_or_insert(now);
@@ -76,7 +94,7 @@ impl SeenValues {
                 replaced: None,
             };
             if !self.values.contains(&current) {
-                (self.values).retain(|it| (&it.name, &it.value) != (&current.name, &current.value));
+                self.values.retain(|it| !it.is_same(&current));
                 let is_former = |it: &Seen| it.name == current.name;
                 if self.values.iter().filter(|it| is_former(it)).count() > FORMER_VALUES_MAX {
                     let oldest = self.values.iter().position(is_former);
@@ -125,7 +143,10 @@ impl SeenValues {
         if is_current {
             return;
         }
-        let saved = replace(path, &keys.seal(&self.values.to_bytes()));
+        let saved = match &self.unread {
+            Some(error) => Err(io::Error::other(error.to_string())),
+            None => replace(path, &keys.seal(&self.values.to_bytes())),
+        };
         if let (Err(error), false) = (&saved, self.has_warned) {
             let file = path.display();
             tracing::warn!(%file, %error, "a restart would forget which secrets to remove from responses");
@@ -152,7 +173,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let keys = WorldKeys::create(&directory.path().join("keys")).unwrap();
         for restarts in [false, true] {
-            let load = || SeenValues::load(directory.path(), &restarts.to_string(), &keys);
+            let load = || SeenValues::kept_in(directory.path(), &restarts.to_string(), &keys);
             let (mut seen, mut now) = (load(), 0);
             let mut change = |name: &str, value: &str| {
                 now += 1;
@@ -176,5 +197,31 @@ mod tests {
             assert_eq!(change("K", "password4"), ["2356789"; 2]);
             assert_eq!(change("RENAMED", "another"), ["4", ""]);
         }
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn a_file_that_cannot_be_read_at_the_start_is_kept_and_read_later() {
+        let directory = tempfile::tempdir().unwrap();
+        let keys = WorldKeys::create(&directory.path().join("keys")).unwrap();
+        let start = || SeenValues::kept_in(directory.path(), "host", &keys);
+        let note = |seen: &mut SeenValues, value: &str| {
+            let (present, former) = (vec![("K".into(), value.into())], Vec::new());
+            seen.note(&Secrets { present, former }, Timestamp(1));
+            seen.save();
+            seen.former(Timestamp(2))
+        };
+        note(&mut start(), "password1");
+        let (mut seen, aside) = (start(), directory.path().join("aside"));
+        let path = seen.file.clone().unwrap().0;
+        fs::rename(&path, &aside).unwrap();
+        // A link to itself cannot be read, and can be replaced.
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        note(&mut seen, "password2");
+        assert!(path.is_symlink());
+        fs::rename(&aside, &path).unwrap();
+        let former = [("K".into(), "password1".into())];
+        assert_eq!(note(&mut seen, "password2"), former);
+        assert_eq!(note(&mut start(), "password2"), former);
     }
 }

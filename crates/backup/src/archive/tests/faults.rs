@@ -217,7 +217,7 @@ impl Rival {
 }
 
 /// The writers' parallel steps then run on the thread that has the hook, in one order.
-fn on_one_thread(test: impl FnOnce() + Send) {
+pub fn on_one_thread(test: impl FnOnce() + Send) {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1);
     pool.build().unwrap().install(test);
 }
@@ -315,29 +315,31 @@ fn an_erasure_fails_if_its_files_stay() {
 
 #[test]
 fn a_deletion_that_fails_for_good_holds_up_no_commit_and_no_other_deletion() {
-    let errors: [ErrorOfText; 2] = [StoreError::Refused, StoreError::Passing];
-    for (text, error) in errors.into_iter().flat_map(|it| [(".", it), ("2.", it)]) {
-        let (bucket, mut source) = (Faulty::new(1), Source::new(1));
-        bucket.server().deletion_error = Some((text, error));
-        let mut writer = Writer::start(bucket.store(), &mut source, None, &[]).unwrap();
-        let mut strays_after = |writer: &mut Writer, batches| {
-            for _ in 0..batches {
-                source.add_batch();
-                writer.follow(&source).unwrap();
-                writer.collector.flush(None).unwrap();
-            }
-            let files = bucket.server().files.clone();
-            let archive = open(files.clone()).unwrap();
-            assert_eq!(archive.manifest().end.offset, source.world.offset());
-            (archive.manifest()).strays(&Vec::from_iter(files.into_keys()))
-        };
-        let left = strays_after(&mut writer, 60);
-        assert!(!left.is_empty() && left.iter().all(|it| it.contains(text)));
-        let erased = writer.collector.erase_past();
-        assert!(erased.is_err_and(|it| it.to_string().contains("it is locked")));
-        bucket.server().deletion_error = None;
-        assert_eq!(strays_after(&mut writer, 40), [""; 0]);
-    }
+    on_one_thread(|| {
+        let errors: [ErrorOfText; 2] = [StoreError::Refused, StoreError::Passing];
+        for (text, error) in errors.into_iter().flat_map(|it| [(".", it), ("2.", it)]) {
+            let (bucket, mut source) = (Faulty::new(1), Source::new(1));
+            bucket.server().deletion_error = Some((text, error));
+            let mut writer = Writer::start(bucket.store(), &mut source, None, &[]).unwrap();
+            let mut strays_after = |writer: &mut Writer, batches| {
+                for _ in 0..batches {
+                    source.add_batch();
+                    writer.follow(&source).unwrap();
+                    writer.collector.flush(None).unwrap();
+                }
+                let files = bucket.server().files.clone();
+                let archive = open(files.clone()).unwrap();
+                assert_eq!(archive.manifest().end.offset, source.world.offset());
+                (archive.manifest()).strays(&Vec::from_iter(files.into_keys()))
+            };
+            let left = strays_after(&mut writer, 60);
+            assert!(!left.is_empty() && left.iter().all(|it| it.contains(text)));
+            let erased = writer.collector.erase_past();
+            assert!(erased.is_err_and(|it| it.to_string().contains("it is locked")));
+            bucket.server().deletion_error = None;
+            assert_eq!(strays_after(&mut writer, 40), [""; 0]);
+        }
+    });
 }
 
 #[test]

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::damage::{open, sample};
+use super::faults::on_one_thread;
 use super::memory_store::Files;
 use super::*;
 use crate::archive::choice::Choice;
@@ -79,57 +80,59 @@ fn mixture(rng: &mut fastrand::Rng, under: &Files, over: &Files) -> Files {
 
 #[test]
 fn whatever_files_are_mixed_a_writer_deletes_none_that_has_a_commit_of_its_own() {
-    let (mut runs, mut strays_deleted) = (0, 0);
-    for seed in seeds(0..6) {
-        let (mut source, mut contents) = (Source::new(seed), Contents::new());
-        let copies = relatives(&mut source, &mut contents);
-        let (_, stranger) = sample(!seed);
-        for round in 0..60 {
-            let context = format!("seed {seed}, round {round}");
-            let [under, over] = [(); 2].map(|()| source.rng.choice(&copies).unwrap());
-            let under = if round % 10 == 0 { &stranger } else { under };
-            let files = mixture(&mut source.rng, under, over);
-            let store = MemoryStore::of(files.clone());
-            let chosen = Choice::for_reader(&store).map(|it| it.manifest);
-            if chosen.as_ref().is_ok_and(|it| it.id == id_of(&stranger)) {
-                continue;
-            }
-            let keep = (round % 4 == 1).then_some(KEEP);
-            let Ok(mut writer) = Writer::start(store.clone(), &mut source, keep, &[]) else {
-                assert_eq!(store.copy(), files, "{context}");
-                continue;
-            };
-            if round % 7 == 0 {
-                writer.take_image(&mut source).unwrap();
-            }
-            step(&mut writer, &mut source).unwrap();
-            let (chosen, left) = (chosen.unwrap(), store.copy());
-            let archive = open(left.clone()).unwrap();
-            let is_expired = |offset: Offset| {
-                keep.is_some_and(|it| offset.0 + it.as_secs() <= source.world.offset().0)
-            };
-            runs += 1;
-            for name in files.keys().filter(|it| !left.contains_key(*it)) {
-                assert!(!stranger.contains_key(name), "{context}: {name}");
-                // What no manifest has named was never said to be stored.
-                let Some(&[first, last]) = contents.get(name) else {
+    on_one_thread(|| {
+        let (mut runs, mut strays_deleted) = (0, 0);
+        for seed in seeds(0..6) {
+            let (mut source, mut contents) = (Source::new(seed), Contents::new());
+            let copies = relatives(&mut source, &mut contents);
+            let (_, stranger) = sample(!seed);
+            for round in 0..60 {
+                let context = format!("seed {seed}, round {round}");
+                let [under, over] = [(); 2].map(|()| source.rng.choice(&copies).unwrap());
+                let under = if round % 10 == 0 { &stranger } else { under };
+                let files = mixture(&mut source.rng, under, over);
+                let store = MemoryStore::of(files.clone());
+                let chosen = Choice::for_reader(&store).map(|it| it.manifest);
+                if chosen.as_ref().is_ok_and(|it| it.id == id_of(&stranger)) {
+                    continue;
+                }
+                let keep = (round % 4 == 1).then_some(KEEP);
+                let Ok(mut writer) = Writer::start(store.clone(), &mut source, keep, &[]) else {
+                    assert_eq!(store.copy(), files, "{context}");
                     continue;
                 };
-                let begins = PartFile::offset_in(name).unwrap();
-                if is_expired(begins) || chosen.files().any(|it| it.name == *name) {
-                    continue;
+                if round % 7 == 0 {
+                    writer.take_image(&mut source).unwrap();
                 }
-                // Another copy's run may have followed another history of the world.
-                assert_eq!(PartFile::run_in(name), Some(chosen.run), "{context}");
-                for offset in (first.0..=last.0).map(Offset) {
-                    let restored = checksum_at(&archive, Point::Offset(offset));
-                    assert!(restored.is_ok(), "{context}: {name} had {offset}");
+                step(&mut writer, &mut source).unwrap();
+                let (chosen, left) = (chosen.unwrap(), store.copy());
+                let archive = open(left.clone()).unwrap();
+                let is_expired = |offset: Offset| {
+                    keep.is_some_and(|it| offset.0 + it.as_secs() <= source.world.offset().0)
+                };
+                runs += 1;
+                for name in files.keys().filter(|it| !left.contains_key(*it)) {
+                    assert!(!stranger.contains_key(name), "{context}: {name}");
+                    // What no manifest has named was never said to be stored.
+                    let Some(&[first, last]) = contents.get(name) else {
+                        continue;
+                    };
+                    let begins = PartFile::offset_in(name).unwrap();
+                    if is_expired(begins) || chosen.files().any(|it| it.name == *name) {
+                        continue;
+                    }
+                    // Another copy's run may have followed another history of the world.
+                    assert_eq!(PartFile::run_in(name), Some(chosen.run), "{context}");
+                    for offset in (first.0..=last.0).map(Offset) {
+                        let restored = checksum_at(&archive, Point::Offset(offset));
+                        assert!(restored.is_ok(), "{context}: {name} had {offset}");
+                    }
+                    strays_deleted += 1;
                 }
-                strays_deleted += 1;
             }
         }
-    }
-    assert!(runs > 100 && strays_deleted > 5, "{runs} {strays_deleted}");
+        assert!(runs > 100 && strays_deleted > 5, "{runs} {strays_deleted}");
+    });
 }
 
 fn id_of(files: &Files) -> u64 {
