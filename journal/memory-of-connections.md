@@ -38,9 +38,13 @@ All are single runs of debug builds on a machine that others kept very busy, wit
 | Load | Before | After |
 | --- | --- | --- |
 | The tester's 5,000 players on datagrams | Ends at 248 MiB | 222 MiB |
+| The same in the general test, on one of three voters | 260 MiB | 179 MiB |
 | 3,000 connections that send 50 KB of headers | 354 MiB | 204 MiB |
 
-The peak of 40,000 players has not been timed with it.
+That test's first load sent three rows in a burst each second, beside an empty history, and passed without the mend at 196 MiB.
+The peak of 40,000 players has not been timed with the mend.
+
+A tester had seen load alone lower the world's limit, on nodes with huge pages. Without those, 3,000 players with ticks, queries and uploads left the limit of a voter of 384 MiB where it was, with either allocator.
 
 ## Not chosen
 

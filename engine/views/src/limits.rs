@@ -118,6 +118,12 @@ impl Limits {
         self.subscription_bytes_max / 4
     }
 
+    /// The transactions that one of so many unfinished resumes may hold. It goes by their number alone, since what
+    /// the others hold would tell of rows that are hidden from its player.
+    pub(crate) fn resume_bytes_max(&self, resuming: usize) -> usize {
+        self.subscription_bytes_max / 4 / resuming
+    }
+
     /// The rows that the rankings of all connections which are behind keep in order. Each takes up to 256 bytes.
     pub(crate) fn ordered_rows_behind_max(&self) -> usize {
         self.subscription_bytes_max / 4 / 256

@@ -13,6 +13,8 @@ use worldkeep_state::Change;
 
 /// Following one small commit takes about as long as reading this many rows.
 const COMMIT_WORK: usize = 12;
+/// Thousands may be behind at once, so none keeps the room that a long commit took.
+const OPS_BYTES_KEPT: usize = 1 << 10;
 /// What the one connection of such a subscriber set is called.
 pub(super) const CONNECTION: ConnectionId = ConnectionId { group: 0, slot: 0 };
 
@@ -78,6 +80,8 @@ impl BoundSet {
         let (steps, ()) = (self.deltas).record(|deltas| change(&mut self.subscriber_set, deltas));
         let mut ops = Vec::new();
         (self.fanout).run(&self.deltas, steps, |_, more| ops.extend_from_slice(more));
+        self.deltas.ops.clear();
+        self.deltas.ops.shrink_to(OPS_BYTES_KEPT);
         ops
     }
 }

@@ -54,6 +54,13 @@ pub(super) struct Replacement {
     pub lost_work: usize,
 }
 
+impl Resume {
+    /// Each of its buffers may have just doubled.
+    pub fn held_bytes(&self) -> usize {
+        2 * (self.bytes + size_of_val(&self.transactions[..]))
+    }
+}
+
 impl Cache {
     pub fn replacement(&mut self) -> &mut Replacement {
         match self {

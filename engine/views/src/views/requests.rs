@@ -376,6 +376,11 @@ impl Views {
 
     pub(super) fn keep_behind(&mut self, mut behind: Box<Behind>) {
         let (connection, total_max) = (behind.catch_up.connection, self.limits.deltas_bytes_max);
+        if let Cache::Resuming(resume) = &behind.cache
+            && resume.held_bytes() > self.limits.resume_bytes_max(self.resuming.len() + 1)
+        {
+            behind.lose_cache(AWAY_EVENTS_WORK_MAX);
+        }
         match &mut behind.cache {
             Cache::Kept => {}
             Cache::Resuming(_) => _ = self.resuming.insert(connection, behind.catch_up.principal),

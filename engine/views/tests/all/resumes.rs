@@ -115,6 +115,35 @@ fn the_history_waits_for_a_replay_that_is_between_its_slices() {
 }
 
 #[test]
+fn unfinished_resumes_hold_no_more_together_than_their_node_has_room_for() {
+    let resumed = |clients: u32, subscription_bytes_max| {
+        let limits = Limits {
+            subscription_bytes_max,
+            ..Limits::default()
+        };
+        let mut stage = Stage::limited(schema([numbers("orc", "id step")]), limits);
+        let from = stage.world.offset();
+        (0..3000).for_each(|step| stage.put("orc", row![0, step]));
+        let set = [(QueryId(0), Query::new("SELECT * FROM orc"))];
+        let (mut waiting, mut resumed) = (Vec::from_iter(1..=clients), 0);
+        for &client in &waiting {
+            (stage.arrive(client, &set, (Has::Cache(from), false))).unwrap();
+        }
+        while !waiting.is_empty() {
+            waiting.retain(|&client| {
+                let (updates, need) = stage.slice(client);
+                resumed += u32::from(matches!(updates.first(), Some(Update::Resumed(_))));
+                need != Need::Nothing
+            });
+        }
+        resumed
+    };
+    assert_eq!([resumed(24, usize::MAX), resumed(1, 4 << 20)], [24, 1]);
+    let in_a_crowd = resumed(24, 4 << 20);
+    assert!((1..=6).contains(&in_a_crowd), "{in_a_crowd}");
+}
+
+#[test]
 fn a_storm_of_resumes_that_cannot_finish_does_not_all_wait_for_slices() {
     for commits in [1500, 3000, 40_000] {
         let mut stage = Stage::new(schema([numbers("orc", "id step")]));

@@ -35,11 +35,12 @@ fn audience(stage: &Stage, rng: &mut Rng) {
     });
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            let (api, mut turn) = (stage.world.cluster.admin((node + 1) % VOTERS), 0);
+            let api = stage.world.cluster.admin((node + 1) % VOTERS);
             while stage.goes_on() {
                 _ = api.call("deal", json!([3, 7000]));
-                turn += 1;
-                std::thread::sleep(Duration::from_millis(if turn % 3 == 0 { 900 } else { 40 }));
+                // As in any busy world, the history is full.
+                _ = api.call("stock", json!([0, 1000, 1000]));
+                std::thread::sleep(Duration::from_millis(150));
             }
         });
         watchers.play(0.0, |_| {});
