@@ -76,7 +76,7 @@ fn reads_that_find_little_wait_for_each_other_too_while_their_table_is_rewritten
     let _alone = ONE_AT_A_TIME.lock();
     let mut stage = Stage::limited(schema([numbers("unit", "id x")]), limits());
     stage.fill("unit", 200_000, |n| row![n, 0u32]);
-    let query = |n: u32| Query::new("SELECT * FROM unit WHERE x = :n").bind("n", n);
+    let query = |n: u32| Query::new("SELECT * FROM unit WHERE x > :n").bind("n", n);
     for client in CROWD {
         stage.connect(client, &[]);
         let (drop, set) = (Vec::new(), vec![(QueryId(0), query(client))]);
