@@ -54,3 +54,5 @@ At four a second, on a busier machine, they waited up to 7 s, and each had its q
 
 Each lifting had refiled all the rows, though they still lingered in the indexes, and the next ban could not linger until that was done. Now it refiles only those that were written during the ban,
 if they are at most 256. In simulated time, 18 watchers waited over 5 s without that, and under 0.25 s with it: see `stalls.rs`. The run on real nodes was not repeated.
+
+Refiling more than 256 written rows in steps was thought through, and not built. Each read that began before they are filed would need their keys, so a flip would have to keep them for as long as it is kept itself.

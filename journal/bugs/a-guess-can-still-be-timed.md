@@ -84,6 +84,8 @@ These are rows of work for a player with nine cells, who moved four times during
 
 The last is over five seconds. Nor did it close the leak, for which the random worlds are too small: 1,000 rows that were inserted under the lost key took 63,996 if they passed the flag, and 62,934 if not, since today's index has them.
 
+A sixth choice was only reasoned about: the keys and the flag for the index, and the keys alone for the history. Today's index would still have the inserted rows, and the history would newly count the writes to rows that the flag hides under each key.
+
 ## Five more seeds
 
 A sweep from `ORACLE_SEEDS=4100000` found these. Each gives the same numbers at 39af10a5. A test stops at its first failure, so there may be more.
