@@ -528,6 +528,28 @@ fn a_promoted_voter_needs_no_consent_after_a_start_that_could_not_read_its_log()
     cluster.round_trip(5);
 }
 
+/// A known issue. That start can read the log's end, but none of the metadata that names the new world.
+#[test]
+#[should_panic(expected = "it asks for consent")]
+fn a_promoted_voter_needs_no_consent_after_a_start_that_could_read_only_the_end_of_its_log() {
+    for calls in (50..500).step_by(50) {
+        let mut cluster = promoted_alone(21);
+        (0..calls).for_each(|_| _ = cluster.round_trip(5));
+        kill_before_its_first_checkpoint(&mut cluster, 5);
+        start_without_log(&mut cluster, 5);
+        cluster.run(ms(4_000));
+        cluster.kill(5);
+        cluster.start(5);
+        cluster.run(ms(10_000));
+        let words = cluster.status(5).waiting_for.unwrap_or_default();
+        if words.contains("accept-loss") {
+            cluster.command(5, Command::AcceptLoss).unwrap();
+            cluster.settle();
+            panic!("it asks for consent");
+        }
+    }
+}
+
 /// Its log is whole again, but is from before the promotion.
 #[test]
 fn a_passing_read_error_does_not_hide_that_a_promoted_voters_disk_is_old() {
