@@ -24,6 +24,7 @@ mod positions;
 mod record;
 mod recovery;
 mod reread;
+mod reserve;
 mod scan;
 mod scrub;
 mod segment;
