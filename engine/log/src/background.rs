@@ -13,7 +13,6 @@ use crate::checkpoint::{self, Saved, Unfinished, Unverified};
 use crate::disk::{BULK_SYNC_BYTES, Directory};
 use crate::job::{BackgroundChore, Chore, LogChore, SegmentExtent};
 use crate::pace::Pace;
-use crate::reserve::Reserve;
 use crate::scrub::{Extents, Files, Scrub, Target};
 use crate::segment::Unprepared;
 use crate::unread::UnreadFiles;
@@ -21,8 +20,6 @@ use crate::{Checks, Config, Disk, Done, Error, Job, Output, Position, Upkeep, se
 
 /// Reading takes no sync, so this is about as many operations as a step that writes.
 const READ_STEP_BYTES: u64 = 4 * BULK_SYNC_BYTES;
-/// One follows the log's last segment, and another may be needed before that can be deleted.
-const RESERVED_SEGMENTS: u64 = 3;
 
 /// The worker for [`Lane::Background`](crate::Lane::Background).
 pub struct Background<D: Disk> {
@@ -57,12 +54,6 @@ pub struct Background<D: Disk> {
     log_stalled: bool,
     space_low: bool,
     owes_free_bytes: bool,
-    reserve: Reserve,
-    /// As of the last [`Job::Reserve`].
-    checkpoint_bytes: Option<u64>,
-    /// Whether a checkpoint has been saved since then, whose predecessors may be about to go.
-    has_just_saved: bool,
-    is_postponed: bool,
 }
 
 impl<D: Disk> Background<D> {
@@ -98,10 +89,6 @@ impl<D: Disk> Background<D> {
             log_stalled: false,
             space_low: false,
             owes_free_bytes: false,
-            reserve: Reserve::default(),
-            checkpoint_bytes: None,
-            has_just_saved: false,
-            is_postponed: false,
         }
     }
 
@@ -147,7 +134,7 @@ impl<D: Disk> Background<D> {
         }
         // Last, since the log may grow by much during a slow turn.
         if std::mem::take(&mut self.owes_free_bytes) {
-            let free_bytes = self.free_bytes()?;
+            let free_bytes = self.directory.free_bytes()?;
             output.done.push(Done::FreeBytes(free_bytes));
         }
         if (self.is_hurried || self.scrubbing.is_some() || !self.backlog.is_empty())
@@ -165,45 +152,6 @@ impl<D: Disk> Background<D> {
         }
     }
 
-    fn free_bytes(&mut self) -> Result<u64, Error> {
-        let unused = self.unfinished.as_ref().map_or(0, |it| it.1.unused_bytes());
-        Ok(self.directory.free_bytes()? + self.reserve.held_bytes(&self.directory) + unused)
-    }
-
-    /// A log that waits for room gets all but the checkpoint's part.
-    fn fill_reserve(&mut self) -> Result<(), Error> {
-        let is_in_use = self.unfinished.is_some() || self.unverified.is_some();
-        let Some(bytes) = self.checkpoint_bytes.filter(|_| !is_in_use) else {
-            return Ok(());
-        };
-        if self.log_stalled {
-            self.reserve.shrink(&self.directory, bytes);
-        }
-        let has_room = !self.log_stalled && self.wanted_segment.is_none();
-        let segments = RESERVED_SEGMENTS * self.config.segment_bytes_min * u64::from(has_room);
-        self.reserve.fill(&self.directory, bytes + segments)
-    }
-
-    /// How large a segment there is room for, beside what is kept for a checkpoint. It may take the rest of the reserve.
-    fn find_room_for_segment(&mut self, wanted: u64) -> Result<Option<u64>, Error> {
-        let free = self.directory.free_bytes()?;
-        let Some(checkpoint_bytes) = self.checkpoint_bytes else {
-            return Ok((wanted <= free).then_some(wanted));
-        };
-        let held = self.reserve.held_bytes(&self.directory);
-        let kept = checkpoint_bytes.min(held);
-        let (room, least) = (
-            (free + held).saturating_sub(kept),
-            self.config.segment_bytes_min,
-        );
-        if room < least {
-            return Ok(None);
-        }
-        let bytes = wanted.min(least.max(room / RESERVED_SEGMENTS));
-        self.reserve.shrink(&self.directory, free + held - bytes);
-        Ok(Some(bytes))
-    }
-
     fn has_long_work(&self) -> bool {
         self.unprepared.is_some() || self.unverified.is_some()
     }
@@ -214,14 +162,8 @@ impl<D: Disk> Background<D> {
         }
         match job {
             Job::BeginCheckpoint { position, metadata } => {
-                self.reserve.shrink(&self.directory, 0);
                 match Unfinished::begin(&self.directory, position, &metadata) {
-                    Ok(mut unfinished) => {
-                        if let Some(bytes) = self.checkpoint_bytes {
-                            unfinished.allocate(bytes.min(self.directory.free_bytes()?))?;
-                        }
-                        self.unfinished = Some((position, unfinished))
-                    }
+                    Ok(unfinished) => self.unfinished = Some((position, unfinished)),
                     Err(error) => self.give_up(position, error, output)?,
                 }
             }
@@ -246,12 +188,6 @@ impl<D: Disk> Background<D> {
                 output.done.extend(is_readable.then_some(Done::Readable));
             }
             Job::CheckSpace => self.catch_up(output)?,
-            Job::Reserve(bytes) => {
-                self.checkpoint_bytes = Some(bytes);
-                if !std::mem::take(&mut self.has_just_saved) {
-                    self.fill_reserve()?;
-                }
-            }
             Job::TellFreeBytes => self.owes_free_bytes = true,
             Job::Step => {
                 self.is_stepping = true;
@@ -391,7 +327,6 @@ impl<D: Disk> Background<D> {
                 self.saved
                     .retain(|other| other.checkpoint.position.index != position.index);
                 self.saved.push(saved);
-                self.has_just_saved = self.saved.len() > 1;
                 self.passed_over.retain(|index| *index != position.index);
                 Ok(())
             }
@@ -454,7 +389,6 @@ impl<D: Disk> Background<D> {
                         self.directory.remove(&name)?;
                     }
                 }
-                self.fill_reserve()?;
                 output.done.push(Done::Deleted {
                     through: checkpoints_before,
                 });
@@ -465,18 +399,13 @@ impl<D: Disk> Background<D> {
 
     /// Does one step of it.
     fn prepare_segment(&mut self, output: &mut Output) -> Result<(), Error> {
-        let Some((number, mut bytes)) = self.wanted_segment else {
+        let Some((number, bytes)) = self.wanted_segment else {
             return Ok(());
         };
         let begun = match self.unprepared.take() {
             Some(segment) => Ok(segment),
-            None => {
-                let Some(fitting) = self.find_room_for_segment(bytes)? else {
-                    return Ok(());
-                };
-                (bytes, self.wanted_segment) = (fitting, Some((number, fitting)));
-                Unprepared::begin(&self.directory, number, bytes)
-            }
+            None if self.directory.free_bytes()? < bytes => return Ok(()),
+            None => Unprepared::begin(&self.directory, number, bytes),
         };
         let step_bytes = self.step_bytes();
         self.turn_bytes += bytes.min(step_bytes);
@@ -499,7 +428,7 @@ impl<D: Disk> Background<D> {
         if self.log_stalled {
             output.tell_log(LogChore::RetryWrite);
         }
-        let free_bytes = self.free_bytes()?;
+        let free_bytes = self.directory.free_bytes()?;
         // The margin keeps a disk that hovers at the limit from turning calls on and off.
         let margin = if self.space_low {
             self.config.free_bytes_min / 8
@@ -510,15 +439,8 @@ impl<D: Disk> Background<D> {
             self.log_stalled || (self.wanted_segment.is_some() && self.unprepared.is_none());
         let low = free_bytes < self.config.free_bytes_min + margin || lacks_room;
         // A write that was just tried again may yet succeed.
-        let is_postponed = lacks_room
-            && (!self.log_stalled || self.directory.free_bytes()? < self.config.segment_bytes_min);
-        match (
-            std::mem::replace(&mut self.is_postponed, is_postponed),
-            is_postponed,
-        ) {
-            (_, true) => output.done.push(Done::SegmentPostponed),
-            (true, false) => output.done.push(Done::SegmentResumed),
-            (false, false) => {}
+        if lacks_room && (!self.log_stalled || free_bytes < self.config.segment_bytes_min) {
+            output.done.push(Done::SegmentPostponed);
         }
         if std::mem::replace(&mut self.space_low, low) != low {
             output.done.push(Done::Space { low, free_bytes });

@@ -22,7 +22,6 @@ pub(crate) fn name(index: u64) -> String {
 pub(crate) struct Unfinished<D: Disk> {
     file: File<D>,
     written_bytes: u64,
-    allocated_bytes: u64,
     synced_bytes: u64,
     chunk_count: u64,
     buffer: Vec<u8>,
@@ -39,7 +38,6 @@ impl<D: Disk> Unfinished<D> {
         let mut unfinished = Unfinished {
             file,
             written_bytes: 0,
-            allocated_bytes: 0,
             synced_bytes: 0,
             chunk_count: 0,
             buffer: Vec::new(),
@@ -47,17 +45,6 @@ impl<D: Disk> Unfinished<D> {
         };
         unfinished.write(Record::CheckpointStart { position, metadata })?;
         Ok(unfinished)
-    }
-
-    /// Keeps the log, and other programs, from taking the room that it needs.
-    pub fn allocate(&mut self, bytes: u64) -> Result<(), Error> {
-        _ = self.file.allocate(bytes);
-        self.allocated_bytes = self.file.size()?;
-        Ok(())
-    }
-
-    pub fn unused_bytes(&self) -> u64 {
-        self.allocated_bytes.saturating_sub(self.written_bytes)
     }
 
     pub fn add(&mut self, data: &[u8], step_bytes: u64) -> Result<(), Error> {
@@ -81,9 +68,6 @@ impl<D: Disk> Unfinished<D> {
         self.write(Record::CheckpointEnd {
             chunk_count: self.chunk_count,
         })?;
-        if self.unused_bytes() > 0 {
-            self.file.truncate(self.written_bytes)?;
-        }
         self.file.sync()?;
         self.file.forget_cached();
         let mut reading = CheckpointReading::begin(&self.file, checks)?;

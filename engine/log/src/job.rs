@@ -218,9 +218,6 @@ pub enum Job {
     RetryReads,
     /// Measures free space, and retries what a full disk held up. Send it about once a second.
     CheckSpace,
-    /// Keeps room for a checkpoint of this size and a few small segments, which the next checkpoint gets.
-    /// That room counts as free. Send it before each [`Job::CheckSpace`].
-    Reserve(u64),
     /// Answered by [`Done::FreeBytes`].
     TellFreeBytes,
     /// Does a step of the long work that waits: preparing 256 KiB of a segment, or reading back
@@ -264,7 +261,6 @@ impl Job {
             | Job::ReadChunk { .. }
             | Job::RetryReads
             | Job::CheckSpace
-            | Job::Reserve(_)
             | Job::TellFreeBytes
             | Job::Step
             | Job::Hurry
@@ -312,8 +308,6 @@ pub enum Done {
     /// There is no room for the next segment, so the present one cannot end yet. Each
     /// [`Job::CheckSpace`] says so again.
     SegmentPostponed,
-    /// That has ended.
-    SegmentResumed,
     /// The files that pruning through this index allowed to go are gone.
     Deleted {
         through: u64,

@@ -24,7 +24,6 @@ mod positions;
 mod record;
 mod recovery;
 mod reread;
-mod reserve;
 mod scan;
 mod scrub;
 mod segment;

@@ -153,13 +153,6 @@ impl Checkpoints {
         (2 * size).saturating_sub(self.writing.as_ref().map_or(0, |it| it.bytes))
     }
 
-    /// What the next checkpoint will probably take at most, once there is a first.
-    pub fn likely_bytes(&self, cx: &Context, store: &VoterStore) -> Option<u64> {
-        let size = self.newest.as_ref()?.data_bytes;
-        // A young world may have grown by all of its log.
-        Some(size + size / 4 + store.unsaved.bytes().min(cx.tuning.checkpoint_log_bytes))
-    }
-
     pub fn has_failed(&self) -> bool {
         self.has_failed
     }

@@ -25,8 +25,7 @@ impl Voter {
                 self.repairs.segment_ended(index);
                 self.purges.segment_ended(cx, index);
             }
-            Done::SegmentPostponed => self.segment_postponed(cx),
-            Done::SegmentResumed => self.store.lacks_segment = false,
+            Done::SegmentPostponed => self.purges.segment_postponed(cx),
             Done::Deleted { through } => {
                 self.checkpoints.files_deleted(cx);
                 self.purges.deleted(cx, through);
@@ -63,22 +62,6 @@ impl Voter {
         }
     }
 
-    /// A checkpoint brings out the disk's reserve, and lets the log before it go.
-    fn segment_postponed(&mut self, cx: &mut Context) {
-        self.store.lacks_segment = true;
-        self.purges.segment_postponed(cx);
-        let newest = self.checkpoints.position();
-        if self.gate.released().is_some() && newest.is_some_and(|it| it < self.gate.boundary()) {
-            self.checkpoints.take_now(cx, &self.store, &self.gate);
-        }
-    }
-
-    fn keep_reserve(&self, cx: &mut Context) {
-        if let Some(bytes) = self.checkpoints.likely_bytes(cx, &self.store) {
-            cx.disk(Job::Reserve(bytes));
-        }
-    }
-
     fn checkpoint_saved(&mut self, cx: &mut Context, checkpoint: Checkpoint) {
         let position = checkpoint.position;
         let CheckpointLabel {
@@ -97,7 +80,6 @@ impl Voter {
         let previous = self.checkpoints.saved(cx, checkpoint);
         self.checkpoints.forget_before(self.store.log.base());
         self.store.unsaved.forget_through(position.index);
-        self.keep_reserve(cx);
         if self.store.log.covers(position) {
             return self.prune(cx, previous);
         }
@@ -154,10 +136,6 @@ impl Voter {
             (self.checkpoints).advance(cx, &self.store, &mut self.gate, is_needed);
         }
         if cx.tick(&mut self.next_space_check, cx.tuning.space_check_period()) {
-            // Any other may not know whose disk this is, and writes no reserve until it has saved a checkpoint.
-            if matches!(self.phase, Phase::Running(_)) {
-                self.keep_reserve(cx);
-            }
             cx.disk(Job::CheckSpace);
             cx.disk(Job::TellFreeBytes);
         }
@@ -177,6 +155,7 @@ impl Voter {
     }
 
     pub(super) fn is_disk_spent(&self) -> bool {
-        self.store.lacks_segment
+        self.store.disk_low
+            && self.store.free_bytes < worldkeep_log::Config::default().segment_bytes_max
     }
 }

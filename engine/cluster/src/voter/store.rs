@@ -52,8 +52,6 @@ pub(super) struct VoterStore {
     pub disk_low: bool,
     /// As last measured, less the entries since. The lane that measures it may hang.
     pub free_bytes: u64,
-    /// Whether the log has no room for its next segment.
-    pub lacks_segment: bool,
     /// Room is short, and it [takes no entries](super::unsaved_log) for now.
     pub must_save_log_first: bool,
     /// The disk is damaged, and the checkpoint that would have repaired it has failed.
@@ -132,7 +130,6 @@ impl VoterStore {
             stranded: Stranded::new(&disk.stranded),
             disk_low: false,
             free_bytes: u64::MAX,
-            lacks_segment: false,
             is_beyond_repair: false,
             is_loss_certain: false,
             is_loss_covered: false,

@@ -30,10 +30,6 @@ impl UnsavedLog {
         self.bytes += bytes;
     }
 
-    pub fn bytes(&self) -> u64 {
-        self.bytes
-    }
-
     pub fn forget_through(&mut self, index: u64) {
         while let Some((_, bytes)) = self.stretches.pop_front_if(|(last, _)| *last <= index) {
             self.bytes -= bytes;

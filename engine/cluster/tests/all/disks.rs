@@ -12,8 +12,6 @@ fn hang(cluster: &mut Cluster, voter: Name) {
 
 fn fill(cluster: &mut Cluster, voter: Name) {
     let disk = &cluster.machine(voter).disk;
-    // Its room counts as free.
-    _ = disk.remove("reserve");
     disk.set_capacity(Some(disk.used_bytes() + 30_000));
     cluster.run(ms(1_500));
 }

@@ -356,17 +356,6 @@ impl DiskFile for MemoryFile {
         Ok(())
     }
 
-    fn truncate(&self, bytes: u64) -> io::Result<()> {
-        let mut state = self.disk.state();
-        state.begin_operation()?;
-        let (content, end) = (&mut state.inodes[self.inode], bytes as usize);
-        content.current.truncate(end);
-        content.synced.truncate(end);
-        content.unsynced.retain(|it| it.start < end);
-        (content.unsynced.iter_mut()).for_each(|it| it.end = it.end.min(end));
-        Ok(())
-    }
-
     fn forget_cached(&self) {
         let content = &mut self.disk.state().inodes[self.inode];
         if content.unsynced.is_empty() {

@@ -39,13 +39,6 @@ pub trait DiskFile: Send + 'static {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
-    /// Cuts off what has only been [set aside](DiskFile::allocate).
-    fn truncate(&self, bytes: u64) -> io::Result<()>;
-    /// Makes the file this long, and sets the room aside.
-    fn allocate(&self, bytes: u64) -> io::Result<()> {
-        let size = self.size()?;
-        self.write(size, &vec![0; bytes.saturating_sub(size) as usize])
-    }
     /// Asks that synced data be read from the device next time, not from a cache, and in small pieces.
     fn forget_cached(&self) {}
 }
@@ -198,14 +191,6 @@ impl<D: Disk> File<D> {
 
     pub fn write(&self, offset: u64, data: &[u8]) -> Result<(), Error> {
         self.file.write(offset, data).map_err(self.failed("write"))
-    }
-
-    pub fn truncate(&self, bytes: u64) -> Result<(), Error> {
-        self.file.truncate(bytes).map_err(self.failed("truncate"))
-    }
-
-    pub fn allocate(&self, bytes: u64) -> Result<(), Error> {
-        self.file.allocate(bytes).map_err(self.failed("allocate"))
     }
 
     /// Writes zeros, and syncs them.

@@ -174,23 +174,6 @@ impl DiskFile for File {
         self.sync_data()
     }
 
-    fn truncate(&self, bytes: u64) -> io::Result<()> {
-        self.set_len(bytes)
-    }
-
-    fn allocate(&self, bytes: u64) -> io::Result<()> {
-        #[cfg(target_os = "linux")]
-        return Ok(rustix::fs::fallocate(
-            self,
-            rustix::fs::FallocateFlags::empty(),
-            0,
-            bytes,
-        )?);
-        // Writing that many zeros would hold up the log.
-        #[cfg(not(target_os = "linux"))]
-        Err(io::Error::other(format!("cannot set {bytes} bytes aside")))
-    }
-
     #[cfg(target_os = "linux")]
     fn forget_cached(&self) {
         // Only advice: if it is refused, the next read comes from the cache.

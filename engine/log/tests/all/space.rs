@@ -172,10 +172,7 @@ fn a_full_disk_warns_first_then_holds_syncs_and_loses_nothing() {
             Done::Synced { token: index + 1 }
         ]
     );
-    assert!(matches!(
-        done[2..],
-        [Done::SegmentResumed, Done::Space { low: false, .. }]
-    ));
+    assert!(matches!(done[2..], [Done::Space { low: false, .. }]));
     disk.cut_power(0);
     let mut storage = Storage::open(disk, SMALL).unwrap();
     assert_eq!(

@@ -184,9 +184,7 @@ fn assert_levels_off(options: LocalOptions, memory_of: fn(&worldkeep_admin::Stat
 
 fn data_bytes(cluster: &LocalCluster, node: usize) -> u64 {
     let files = std::fs::read_dir(cluster.node_directory(node).join("data")).unwrap();
-    // The reserve holds nothing, and comes and goes with each checkpoint.
-    let files = files.flatten().filter(|it| it.file_name() != "reserve");
     // A file may be pruned between the two calls.
-    let sizes = files.filter_map(|file| Some(file.metadata().ok()?.len()));
+    let sizes = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len()));
     sizes.sum()
 }

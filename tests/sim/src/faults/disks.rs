@@ -10,9 +10,6 @@ use crate::agenda::{Event, millis};
 use crate::machines::{Death, MachineEvent};
 use crate::simulation::{Phase, Simulation};
 
-/// The file that only keeps room.
-const RESERVE: &str = "reserve";
-
 impl Simulation {
     pub(super) fn doom(&mut self, number: usize, down_for: Duration) -> Option<()> {
         self.machines[number].voter?;
@@ -164,9 +161,6 @@ impl Simulation {
         {
             let machine = &mut self.machines[number];
             machine.disk_is_limited = true;
-            if self.agenda.one_in(2) {
-                _ = machine.disk.remove(RESERVE);
-            }
             machine.disk.set_capacity(Some(
                 machine.disk.used_bytes() + self.agenda.pick(&[0, 300, 3_000]),
             ));
@@ -183,9 +177,7 @@ impl Simulation {
 }
 
 pub(super) fn damage(disk: &MemoryDisk, random: &mut fastrand::Rng) {
-    let mut names = disk.list().expect("listing memory");
-    names.retain(|it| it != RESERVE);
-    let Some(name) = random.choice(names) else {
+    let Some(name) = random.choice(disk.list().expect("listing memory")) else {
         return;
     };
     match random.u32(..6) {
