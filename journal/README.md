@@ -19,6 +19,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [A transaction measures its own memory](transaction-memory.md)
 - [When calls wait for timers](overdue-timers.md)
 - [Expiries when world time loses a step](clock-eras.md)
+- [A reserve for full disks](disk-reserve.md)
 - [Sessions have stored details](stored-sessions.md)
 - [One correspondence of names](one-correspondence.md)
 - [Marks in a schema's `gone`](marks-in-gone.md)

@@ -15,4 +15,6 @@ Four pairs of such patches took that voter from 271 MiB to at most 316.
 
 **What is left.** A world at its very limit still refuses a patch of over 8 MiB on voters of 512 MiB, and of over 16 MiB on those of 1 to 4 GiB.
 
+Keeping 16 copies free as the world grows would not help one whose limit was lowered afterwards. The mend is to make fewer copies, which has not been tried.
+
 **Test.** `a_full_world_takes_a_patch_of_its_module_but_not_many_in_a_row`. The one after it shows what is left, and is expected to fail.

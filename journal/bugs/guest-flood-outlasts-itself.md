@@ -19,3 +19,9 @@ Guests of under an hour now have twelve accounts, by the logarithm of their age.
 **What is left.** A flood that goes on takes the trickle too, and holds up guests who are as new as its own.
 
 **Tests.** `a_flood_of_guests_that_has_left_shuts_out_no_new_guest` and `the_hooks_of_a_flood_of_guests_hold_up_no_other_new_guest`.
+
+## Two such bugs that stay
+
+**A lone reply in a nearly full world.** The newcomer's request in that test is the same as the last leaver's, and comes at the same moment. Only keeping outcomes outside memory could serve both, and that was not tried.
+
+**One player's timers.** A timer has no owner, and timers fire in the order of their due times. Letting others pass would break that order. Refusing the player's calls would also refuse whoever happened to start the world's tick. Neither was built.

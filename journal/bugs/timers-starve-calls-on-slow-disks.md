@@ -40,3 +40,11 @@ timers and calls share the writer. Counting it as an outage would give every slo
 
 **Still open.** With syncs of 1.5 s, and 40,000 timers that each write 300 bytes every 2 s, none of 5 HTTP calls in 70 s was confirmed. Without the timers they took 3 to 4.5 s. No further mend was tried:
 a wider window only moves the number of timers at which it shows. `known-issues/writer/slow-syncs-and-many-timers-hold-calls` is expected to fail.
+
+## A window without a bound
+
+Once a backlog follows a wait for the log, the writer's window now bounds only what the nodes have yet to apply. `on_slow_disks_a_call_waits_for_a_few_syncs_however_much_the_timers_write` tests that.
+
+The script still fails. Two of its three calls were confirmed, each after 14 to 16 s for a login and the call, in two runs of a debug build. About 7,000 ticks committed each second, where the timers ask for 20,000.
+By reading, the voters' own window carries no more at 1.5 s a sync. So a round takes about 6 s, and a call waits for the one on its way and for one more.
+Letting calls pass such timers would end that, but would weaken the promise about outages.
