@@ -46,8 +46,8 @@ pub(super) struct WorldTime {
     highest: Clock,
     /// The steps that the world has lost, oldest first.
     steps: VecDeque<Step>,
-    /// When the last era began that the node did not serve before.
-    unseen_step: Option<Timestamp>,
+    /// The world may have lost a step that this node did not see, after any reading before this.
+    doubted_until: Timestamp,
 }
 
 struct Step {
@@ -108,6 +108,8 @@ pub(super) struct ToldTimes {
     last_two: [Reading; 2],
     /// The first in the era of the last.
     first: Timestamp,
+    /// The earliest and the latest of all.
+    span: (Timestamp, Timestamp),
 }
 
 impl ToldTimes {
@@ -115,6 +117,7 @@ impl ToldTimes {
         ToldTimes {
             last_two: [first; 2],
             first: first.clock.wall,
+            span: (first.clock.wall, first.clock.wall),
         }
     }
 
@@ -123,11 +126,17 @@ impl ToldTimes {
             self.first = reading.clock.wall;
         }
         self.last_two = [self.last_two[1], reading];
+        let wall = reading.clock.wall;
+        self.span = (self.span.0.min(wall), self.span.1.max(wall));
     }
 
     fn named(&self, read_at: Timestamp) -> Option<Reading> {
         let named = read_at..read_at + Duration::from_millis(1);
         (self.last_two.into_iter()).find(|it| named.contains(&it.clock.wall))
+    }
+
+    fn spans(&self, read_at: Timestamp) -> bool {
+        (self.span.0 - Duration::from_millis(1)..=self.span.1).contains(&read_at)
     }
 
     /// Whether this may be one of those that were sent in that era.
@@ -154,9 +163,7 @@ impl WorldTime {
         });
         (self.era, self.highest) = (era, self.read(own).clock);
         let lost = told_until.since(self.highest.wall);
-        if self.first_welcome.is_none() {
-            self.unseen_step = Some(era.start());
-        } else if !lost.is_zero() {
+        if self.first_welcome.is_some() && !lost.is_zero() {
             self.steps.push_back(Step { told_until, lost });
         }
         if self.steps.len() > STEPS_MAX
@@ -260,6 +267,7 @@ impl WorldTime {
             None if told.may_include(read_at, self.era) => {
                 self.correct_counted(own, read_at, *expires)
             }
+            None if read_at < self.doubted_until && !told.spans(read_at) => Timestamp::default(),
             None => match self.steps_since(read_at, now.wall) {
                 Some(lost) => self.correct_counted(own, read_at - lost, *expires - lost),
                 None => Timestamp::default(),
@@ -275,14 +283,10 @@ impl WorldTime {
 
     /// What the world has lost in steps since some node told this time, if this one can know.
     fn steps_since(&self, read_at: Timestamp, now: Timestamp) -> Option<Duration> {
-        let was_ahead = |at: Timestamp| {
-            read_at.min(at) <= self.slow_until || self.slowdown.since.now != Moment::default()
-        };
-        let is_unseen = |at: Timestamp| read_at < at + UNSEEN_OUTAGE_MAX && was_ahead(at);
         let later = self.steps.iter().filter(|it| read_at <= it.told_until);
         let lost = later.map(|it| it.lost).sum::<Duration>();
         let is_ahead = read_at - lost > now + SET_BACK_MIN;
-        (!is_ahead && !self.unseen_step.is_some_and(is_unseen)).then_some(lost)
+        (!is_ahead).then_some(lost)
     }
 
     /// Takes off what the world may lose from `now` until then.
@@ -307,7 +311,17 @@ impl WorldTime {
     }
 
     pub fn note_welcome(&mut self, told: Reading) {
-        self.first_welcome.get_or_insert(told.clock.wall);
+        if self.first_welcome.is_some() {
+            return;
+        }
+        self.first_welcome = Some(told.clock.wall);
+        // The era may have begun with a lost step only if the world has been ahead of the clocks.
+        let (start, is_ahead) = (self.era.start(), self.slowdown.lead > SET_BACK_MIN);
+        self.doubted_until = match start <= self.slow_until || is_ahead {
+            _ if self.era == ClockEra::default() => Timestamp::default(),
+            true => start + UNSEEN_OUTAGE_MAX,
+            false => self.slow_until,
+        };
     }
 
     /// The world's time when a client that counts on from `told` reaches `expires`.

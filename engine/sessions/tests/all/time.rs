@@ -3,8 +3,9 @@
 use crate::rig::{NOTES, Peer, Rig, WORLD, hello};
 use std::time::Duration;
 use worldkeep_protocol::*;
-use worldkeep_schema::{Clock, Moment, Outcome, Timestamp};
+use worldkeep_schema::{Clock, Codec, Moment, Outcome, Timestamp, format_level_max};
 use worldkeep_sessions::Config;
+use worldkeep_state::Input;
 
 #[test]
 fn a_replayed_transaction_has_the_time_at_which_it_ran() {
@@ -357,6 +358,33 @@ fn a_call_expires_on_time_on_a_node_that_started_after_the_world_caught_up() {
         }
         let ran = [late, in_time, very_late].map(|step| world.runs(step));
         assert_eq!(ran, [false, true, false], "{to_lose}, {is_new}");
+    }
+}
+
+#[test]
+fn clocks_that_are_set_back_soon_after_a_nodes_start_expire_no_fresh_call() {
+    for has_reconnected in [false, true] {
+        let mut world = SlowWorld::new(Duration::ZERO);
+        world.names_reading = true;
+        let raise = Input::RaiseFormatLevel(format_level_max()).to_bytes();
+        world.rig.writer.inputs(world.rig.clock, raise.into());
+        world.rig.writer.doubt_time();
+        world.run_ms(100);
+        world.rig.restart_node();
+        (world.rig.group).set_agreed_time(world.rig.clock, Duration::ZERO);
+        [world.ticker, world.player] = [1, 2].map(|player| world.rig.join(hello(player, &[])));
+        world.ping();
+        for _ in 0..2 {
+            world.run_ms(1000);
+            world.ignore_a_pong();
+        }
+        world.to_lose = 3000 * MS;
+        world.run_ms(500);
+        if has_reconnected {
+            world.rig.hang_up(world.player);
+            world.player = world.rig.join(hello(2, &[]));
+        }
+        assert!(world.runs(world.step(1000)));
     }
 }
 
