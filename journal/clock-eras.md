@@ -33,3 +33,6 @@ In the other, one clock was wrong on top of the common step, and the primary's t
 
 **What is left.** A saved call has only a world time. If its node restarted too, and the clocks went back by less than the outage, nothing shows the loss. The SDKs could save the time of day beside it, which was not tried.
 Shipped SDKs can also be late by the time for which such a node held their Hello.
+
+A later sweep of 800 seeds failed three times. In one, a restarted world went on from the very time of its last record, so the node did not take that for news. That is mended.
+In the second, the clocks had gone forward, the node told that time before the primary had read them, and a cut held the call for 200 ms past its deadline. In the third, a call with another node's reading was 106 ms late in a slow world. Those two are open.

@@ -157,6 +157,8 @@ impl WorldTime {
     fn begin_era(&mut self, own: Clock, logged: Timestamp, era: ClockEra) {
         self.note_highest(own.now);
         let told_until = self.highest.wall;
+        // The world may go on from the very time that it had reached before.
+        self.logged = Timestamp::default();
         self.note_logged(Clock {
             wall: logged,
             ..own
