@@ -12,6 +12,8 @@ use tokio::net::TcpStream;
 use worldkeep_budget::{Reservation, Share};
 use worldkeep_net::FileUse;
 
+use crate::connection_sizes::CONNECTION_BYTES_MAX;
+
 /// How far past the node's limit connections are let in to be refused.
 const SPARE_CONNECTIONS: usize = 256;
 const SPARE_BYTES: usize = 8 << 20;
@@ -39,6 +41,8 @@ struct Counts {
 pub(crate) struct AdmissionTicket {
     admission: Arc<Admission>,
     address: IpAddr,
+    /// From the limits for one address.
+    is_exempt: bool,
     /// The connection of the proxy by which this client came, which counts for it in the total.
     pub proxy: Option<Arc<AdmissionTicket>>,
     /// The limit that this connection is over, if it was only let in to hear that.
@@ -82,7 +86,8 @@ impl Admission {
     ) -> Option<AdmissionTicket> {
         let total_max = proxy.as_ref().map_or(self.total_max, |_| usize::MAX);
         let address = subscriber_of(from);
-        let address_max = if from.to_canonical().is_loopback() {
+        let is_exempt = from.to_canonical().is_loopback();
+        let address_max = if is_exempt {
             usize::MAX
         } else {
             self.per_address_max
@@ -106,6 +111,7 @@ impl Admission {
         Some(AdmissionTicket {
             admission: Arc::clone(self),
             address,
+            is_exempt,
             over_limit: over_limit.or_else(|| proxy.as_ref()?.over_limit.clone()),
             proxy,
         })
@@ -130,19 +136,30 @@ impl Admission {
 impl AdmissionTicket {
     /// Without room for so many bytes, the connection is over a limit. `None` if it must be dropped unread.
     pub fn reserve(&mut self, bytes: usize) -> Option<Reservation> {
-        let reserve = |share: &Share| {
+        let reserve = |ticket: &Self, share: &Share| {
             let mut memory = share.reserve(0);
-            memory.try_resize(bytes).then_some(memory)
+            ticket.try_resize(&mut memory, bytes).then_some(memory)
         };
         if self.over_limit.is_none() {
-            if let Some(memory) = reserve(&self.admission.memory) {
+            if let Some(memory) = reserve(self, &self.admission.memory) {
                 return Some(memory);
             }
             self.admission.counts().refused += 1;
             self.over_limit =
                 Some("this node takes no more connections, for want of memory".into());
         }
-        reserve(&self.admission.spare_memory)
+        reserve(self, &self.admission.spare_memory)
+    }
+
+    /// An address leaves as much to others as its own connections could take, up to half of the share.
+    #[must_use]
+    pub fn try_resize(&self, memory: &mut Reservation, bytes: usize) -> bool {
+        let others = match self.is_exempt {
+            true => 0,
+            false => self.admission.counts().by_address[&self.address] - 1,
+        };
+        let left_bytes = (others * CONNECTION_BYTES_MAX).min(memory.share().bytes_max() / 2);
+        memory.try_resize_leaving(bytes, left_bytes)
     }
 
     pub fn address_hash(&self) -> u32 {
@@ -210,6 +227,27 @@ mod tests {
         assert!(connect().unwrap().1.unwrap().contains("memory"));
         all.clear();
         assert_eq!(connect().unwrap().1, None);
+    }
+
+    #[test]
+    fn one_address_leaves_half_of_the_memory_and_of_the_spare() {
+        let memory = Share::new(32 << 20);
+        let admission = Admission::new(usize::MAX, 1000, memory.clone());
+        let connect = |host: u8| {
+            let mut ticket = admission.admit([192, 0, 2, host].into())?;
+            Some((ticket.reserve(24 << 10)?, ticket))
+        };
+        let mut greedy = Vec::from_iter((0..500).filter_map(|_| connect(1)));
+        for (memory, ticket) in &mut greedy {
+            _ = ticket.try_resize(memory, CONNECTION_BYTES_MAX);
+        }
+        greedy.extend((0..500).filter_map(|_| connect(1)));
+        assert!(memory.free_bytes() >= 16 << 20);
+        assert!(admission.spare_memory.free_bytes() >= SPARE_BYTES / 2);
+        // A few players behind one router can still have nearly the last of it.
+        let _others = memory.reserve(memory.free_bytes() - (1 << 20));
+        let household = [(); 5].map(|()| connect(2).unwrap());
+        assert!(household.iter().all(|it| it.1.over_limit.is_none()));
     }
 
     #[test]

@@ -11,6 +11,7 @@ use worldkeep_budget::Reservation;
 use worldkeep_net::SetupStream;
 
 use super::HEADERS_BYTES_MAX;
+use crate::admission::AdmissionTicket;
 
 /// hyper's first buffer, which the connection's own size includes. It doubles from there.
 const FIRST_BUFFER_BYTES: usize = 8 << 10;
@@ -20,18 +21,23 @@ pub(super) struct CountedStream {
     pub memory: Reservation,
     /// Set from when a request's headers have come until its answer is ready.
     pub is_answering: Arc<AtomicBool>,
+    ticket: Arc<AdmissionTicket>,
     buffer_bytes: usize,
+    /// Set once the buffer has found no room. hyper enlarges it for a body only if a read fills it.
+    reads_little: bool,
     /// Since the last write.
     read_bytes: usize,
 }
 
 impl CountedStream {
-    pub fn new(stream: SetupStream, memory: Reservation) -> Self {
+    pub fn new(stream: SetupStream, memory: Reservation, ticket: Arc<AdmissionTicket>) -> Self {
         CountedStream {
             stream,
             memory,
             is_answering: Arc::default(),
+            ticket,
             buffer_bytes: FIRST_BUFFER_BYTES,
+            reads_little: false,
             read_bytes: 0,
         }
     }
@@ -41,13 +47,13 @@ impl CountedStream {
         self.read_bytes = HEADERS_BYTES_MAX.min(self.read_bytes + bytes);
         let more = (self.read_bytes.next_power_of_two()).saturating_sub(self.buffer_bytes);
         let all = self.memory.bytes() + more;
-        if more > 0 && !self.memory.try_resize(all) {
-            if !self.is_answering.load(Relaxed) {
-                return Err(io::ErrorKind::OutOfMemory.into());
-            }
-            self.memory.resize(all);
+        if more == 0 || self.ticket.try_resize(&mut self.memory, all) {
+            self.buffer_bytes += more;
+        } else if self.is_answering.load(Relaxed) {
+            self.reads_little = true;
+        } else {
+            return Err(io::ErrorKind::OutOfMemory.into());
         }
-        self.buffer_bytes += more;
         Ok(())
     }
 }
@@ -59,7 +65,15 @@ impl AsyncRead for CountedStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        if self.reads_little {
+            let mut bytes = [0; FIRST_BUFFER_BYTES / 2];
+            let length = bytes.len().min(buffer.remaining());
+            let mut little = ReadBuf::new(&mut bytes[..length]);
+            ready!(Pin::new(&mut self.stream).poll_read(context, &mut little))?;
+            buffer.put_slice(little.filled());
+        } else {
+            ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        }
         Poll::Ready(self.count(buffer.filled().len() - before))
     }
 }

@@ -135,7 +135,7 @@ pub(crate) async fn serve(
         if let Some(ticket) = node.admission.admit_socket(&socket, counted_as) {
             let (node, routes) = (Arc::clone(node), routes.clone());
             crowd.spawn(crate::clock::now(), socket, move |socket, way_out| {
-                let client = (socket, ticket, is_proxy);
+                let client = (socket, Arc::new(ticket), is_proxy);
                 serve_connection(node, client, routes, way_out)
             });
         }
@@ -202,16 +202,11 @@ fn routes() -> Router<Arc<Gateway>> {
 
 async fn serve_connection(
     node: Arc<Node>,
-    (mut socket, mut ticket, is_proxy): (TcpStream, AdmissionTicket, bool),
+    (mut socket, mut ticket, is_proxy): (TcpStream, Arc<AdmissionTicket>, bool),
     routes: Router,
     way_out: WayOut,
 ) {
     let (node, closing, admission) = (&node, &node.http_closing, &node.admission);
-    let tls_bytes = node.certificate.as_ref().map_or(0, |_| TLS_BYTES);
-    let Some(memory) = ticket.reserve(HTTP_BYTES + tls_bytes) else {
-        return;
-    };
-    let mut ticket = Arc::new(ticket);
     let proxy = node.config.clients.proxy.as_ref().filter(|_| is_proxy);
     let ticket_for = |client, connection: &Arc<AdmissionTicket>| match client {
         Some(client) => {
@@ -226,6 +221,11 @@ async fn serve_connection(
             _ => return,
         }
     }
+    let tls_bytes = node.certificate.as_ref().map_or(0, |_| TLS_BYTES);
+    let own = Arc::get_mut(&mut ticket).expect("no request has it yet");
+    let Some(memory) = own.reserve(HTTP_BYTES + tls_bytes) else {
+        return;
+    };
     let (stream, routes) = match node.certificate.as_ref().map(|it| it.acceptor()) {
         None => (SetupStream::Plain(socket), routes),
         Some(tls) => match tokio::time::timeout(TLS_HANDSHAKE_MAX, secure(socket, tls)).await {
@@ -241,7 +241,7 @@ async fn serve_connection(
     };
     let routes = TowerToHyperService::new(routes);
     let for_requests = closing.clone();
-    let stream = CountedStream::new(stream, memory);
+    let stream = CountedStream::new(stream, memory, Arc::clone(&ticket));
     let is_answering = &Arc::clone(&stream.is_answering);
     let service =
         hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
