@@ -20,6 +20,8 @@ pub struct Config {
     pub downloads: Share,
     /// For the node: counts those loans apart. Its limit follows that of `downloads`.
     pub loans: Share,
+    /// For the node: by how much the groups' largest readers pass their groups' bounds. It has the limit of `loans`, which one may pass alone.
+    pub overdrafts: Share,
     /// For the node: what connections keep only to be served sooner or in fewer bytes, such as a packer's patterns.
     pub aids: Share,
     /// A read that finds no more than about this never waits for that share.
@@ -74,6 +76,7 @@ impl Default for Config {
             memory_bytes: usize::MAX,
             downloads: Share::default(),
             loans: Share::default(),
+            overdrafts: Share::default(),
             aids: Share::default(),
             short_read_bytes_max: 128 * KIB,
             download_stall_max: Duration::from_secs(10),

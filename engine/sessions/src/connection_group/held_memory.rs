@@ -34,6 +34,7 @@ pub(super) struct HeldMemory {
     /// Whether those that were spared keep the group past its bound.
     is_over: bool,
     has_loans: bool,
+    overdraft: Option<Reservation>,
 }
 
 /// What the reader of a large transaction holds beyond its group's bound.
@@ -114,6 +115,7 @@ impl ConnectionGroup {
 
     /// May close connections.
     pub(super) fn count_all(&mut self, now: Moment) {
+        let overdraft = self.held.overdraft.take();
         self.held = self.measure();
         let mut bytes_max = self.room() + self.held.asked.min(ASKED_BYTES_FREE);
         if self.held.bytes > bytes_max || self.held.has_loans {
@@ -122,11 +124,12 @@ impl ConnectionGroup {
         if self.held.bytes > bytes_max {
             let frames = self.frames.iter_mut().zip(&self.connections);
             (frames.filter(|it| it.1.blocked.is_none())).for_each(|it| it.0.shrink());
-            let largest_reader = self.close_furthest_behind(now, bytes_max);
+            let mut overdraft = overdraft.unwrap_or_else(|| self.config.overdrafts.reserve(0));
+            self.close_furthest_behind(now, bytes_max, &mut overdraft);
             self.held = self.measure();
             // The others must not wait for a reader that alone is more than the bound.
-            self.held.is_over =
-                self.held.bytes > bytes_max + largest_reader.saturating_sub(self.room() / 8 * 7);
+            self.held.is_over = self.held.bytes > bytes_max + overdraft.bytes();
+            self.held.overdraft = Some(overdraft);
         }
         self.shed_a_download();
         self.shed_packers();
@@ -246,8 +249,13 @@ impl ConnectionGroup {
 
     /// Outboxes that wait only for their turn to be written are spared, and the others make room.
     /// Among those that are not behind, or whose end would free little, the largest holders go first.
-    /// Returns what the largest reader holds.
-    fn close_furthest_behind(&mut self, now: Moment, bytes_max: usize) -> usize {
+    /// Makes `overdraft` what the largest reader may hold beyond the bound.
+    fn close_furthest_behind(
+        &mut self,
+        now: Moment,
+        bytes_max: usize,
+        overdraft: &mut Reservation,
+    ) {
         let little = self.room() / self.status.connections.max(1) / 2;
         let (mut holders, mut spared, mut largest_reader) = (Vec::new(), 0, 0);
         for (slot, connection) in self.connections.iter().enumerate() {
@@ -270,8 +278,13 @@ impl ConnectionGroup {
             holders.extend((bytes > 0).then_some((rank, bytes, slot)));
         }
         holders.sort_unstable();
-        // One reader always fits, or it would come back for the same bytes and be closed again.
         // Some room is always left for the others.
+        if !self.overdraw(
+            overdraft,
+            largest_reader.saturating_sub(self.room() / 8 * 7),
+        ) {
+            largest_reader = 0;
+        }
         let excess = (spared + largest_reader).saturating_sub(self.room() / 8 * 7);
         let mut own_bytes: usize = (0..self.frames.len())
             .map(|slot| self.own_bytes(slot))
@@ -282,6 +295,14 @@ impl ConnectionGroup {
             own_bytes -= self.own_bytes(slot);
             self.close(ConnectionSlot(slot as u32), CloseReason::Lagging);
         }
-        largest_reader
+    }
+
+    /// One reader of the node always fits, or it would come back for the same bytes and be closed again.
+    fn overdraw(&self, overdraft: &mut Reservation, bytes: usize) -> bool {
+        let share = &self.config.overdrafts;
+        share.set_bytes_max(self.config.loans.bytes_max());
+        let fits = share.held_bytes() == overdraft.bytes() || overdraft.try_resize(bytes);
+        overdraft.resize(if fits { bytes } else { 0 });
+        fits
     }
 }

@@ -337,6 +337,26 @@ fn watch_ticks_beside_a_full_share(share_bytes: usize, memory_bytes: usize) {
 }
 
 #[test]
+fn not_every_thread_of_a_small_node_has_a_reader_past_its_bound() {
+    for (download_bytes, staying) in [(1 << 20, 1), (64 << 20, 3)] {
+        let config = Config {
+            downloads: Share::new(download_bytes),
+            memory_bytes: 256 << 10,
+            ..Config::default()
+        };
+        let mut rigs = [(); 3].map(|()| Rig::new(config.clone()));
+        let stays = rigs.each_mut().map(|rig| {
+            let (author, reader) = (rig.join(hello(0, &[])), rig.join(hello(1, &[NOTES])));
+            rig.wire(reader).stalled = true;
+            (0..20).for_each(|id| rig.write(author, id, 30_000));
+            !rig.wire(reader).closed
+        });
+        assert_eq!(stays.iter().filter(|it| **it).count(), staying);
+        assert!(stays[0]);
+    }
+}
+
+#[test]
 fn readers_of_large_ticks_stay_while_downloads_fill_the_share() {
     watch_ticks_beside_a_full_share(32 << 20, 2 << 20);
     // No whole loan fits, and a part of one is enough.
