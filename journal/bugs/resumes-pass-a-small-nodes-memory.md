@@ -10,6 +10,6 @@
 
 **Cost.** In a crowd of 256 on a voter of 512 MiB, a client that has missed over 30 KB gets a snapshot.
 
-**Result.** With all loads at once, the busiest voter of 128 MiB took 109 and 115 MiB where it had taken 112 and 131, and one of 96 MiB took 90 where it had taken 102. With 16 threads and 512 MiB it took 402, 402 and 538, against 405, 472 and 495. So that has another cause too.
+**Result.** With all loads at once, the busiest voter of 128 MiB took 109 and 115 MiB where it had taken 112 and 131, and one of 96 MiB took 90 where it had taken 102. With 16 threads and 512 MiB it took 402, 402 and 538, against 405, 472 and 495. So that has [another cause](each-thread-lets-a-reader-pass-its-bound.md) too.
 
 **Test.** `unfinished_resumes_hold_no_more_together_than_their_node_has_room_for`.

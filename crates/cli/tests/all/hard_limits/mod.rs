@@ -126,9 +126,7 @@ fn many_threads_leave_small_voters_their_reserve() {
     assert!(held.iter().all(|&it| it <= most), "{held:?} of {most} MiB");
 }
 
-/// Expected to fail in most runs, as docs/known-issues.md says.
 #[test]
-#[ignore = "fails in most runs, but not in all"]
 fn voters_with_many_threads_bear_all_loads_at_once() {
     play(1, 512, 16, LOADS);
 }
