@@ -11,7 +11,10 @@ Rows and arguments go by the same matching.
 
 **Fix,** in every SDK. Two structs do not match if the client's has an unmatched field with a former name, and the world's has an unmatched field too.
 
-**Cost.** Such a client gets an error where following the names could sometimes give the value. An older client is not newly stopped, since a world that has seen the rename lists the former name as gone.
-The exception is a world that was founded with the `was` already in its source, and that drops this field and adds another. Its plan now asks for consent.
+**Cost.** Such a client gets an error where following the names could sometimes give the value.
+
+**That fix stopped older clients.** I had reasoned that a world which drops a renamed field lists its former name as gone, so that such clients stop anyway. A model that tested the fix founded a world with the `was` already in its source,
+dropped the field, and added another in a later release. No plan asked, and the first client stopped. A publish now lists a dropped field that has a `was` as `NAME?`, which exempts it, and which shipped SDKs never match.
+A drop under 0.4.0 left no such mark, so old bindings with the new SDK can still be stopped in such a world. The test is `a_client_whose_renamed_field_was_dropped_is_not_taken_for_one_that_is_ahead`.
 
 **Test.** `travels.rs` in `compare-sdk`, whose expected values now come from each field's first name, and no longer from the code under test.

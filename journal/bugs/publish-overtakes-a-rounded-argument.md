@@ -12,6 +12,12 @@ At first only the current version counted, and the hash was of the bytes as they
 So the hash now takes fields in the order of their names.
 [The design](../reading-results-across-releases.md#arguments-that-cross-a-publish) has the other options.
 
+A model that tested the fix found three gaps.
+
+- A client that was behind, and left out a parameter that had been dropped, was refused. The writer now looks for its types among the earlier versions too.
+- An HTTP call was still rounded, since the node reads its JSON by the version that it knows. Such a call has no types of its own, so it is marked, and refused only if a publish widens one of its floats.
+- A call that a save of 0.4.0 has pinned to a former version has no fingerprint. That is open. Giving it one would also refuse sound saved calls of clients whose release is no longer listed, and there was no time to tell the two apart.
+
 **Cost.** Up to five bytes for each call of a client that is ahead, and one branch for every call in the writer. It needs format level 6. A client whose own release is not yet published may be refused at that moment although nothing was lost.
 
 **Tests.** `travels.rs` in `compare-sdk` failed at 9 of 24 seeds for this. `a_call_that_was_cut_for_the_last_version_runs_only_if_it_has_lost_nothing` has the levels.

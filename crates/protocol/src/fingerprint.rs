@@ -2,6 +2,10 @@
 
 use worldkeep_schema::{Crossing, Type};
 
+/// In place of a fingerprint, for arguments that were read from text by the types of the version that they
+/// name. Only an `f32` can have lost anything then.
+pub const FLOATS_FROM_TEXT: u32 = 2;
+
 /// FNV-1a of the arguments with their fields and variants in the order of their names, so that it is the
 /// same in releases that only reorder those. It is odd, and so never 0.
 pub fn fingerprint(ty: &Type, arguments: &[u8]) -> u32 {

@@ -179,9 +179,15 @@ fn check_unmatched(clients: &[Field], worlds: &[Field], gone: &[String]) -> Resu
     if let Some(field) = clients.iter().find(is_gone) {
         return Err(format!("the field `{}` is gone", field.name));
     }
-    // A client that is two renames ahead has no name left in common with the world.
+    // A client that is two renames ahead has no name left in common with the world. One that is behind
+    // would look the same, so the world lists such a field as `NAME?` when it drops it.
     let is_alone = |field, fields, others| counterpart(field, fields, others).is_none();
-    let renamed = (clients.iter()).find(|it| it.was.is_some() && is_alone(it, clients, worlds));
+    let is_known_dropped = |it: &Field| {
+        gone.iter()
+            .any(|mark| mark.strip_suffix('?') == Some(&it.name))
+    };
+    let renamed = (clients.iter())
+        .find(|it| it.was.is_some() && is_alone(it, clients, worlds) && !is_known_dropped(it));
     if let Some(field) = renamed
         && let Some(other) = worlds.iter().find(|it| is_alone(it, worlds, clients))
     {

@@ -6,11 +6,11 @@ use crate::inputs::Call;
 use crate::prefetch::CallPrefetch;
 use worldkeep_logic::{Context, Entry, Failure};
 use worldkeep_protocol::Origin;
-use worldkeep_protocol::fingerprint;
+use worldkeep_protocol::{FLOATS_FROM_TEXT, fingerprint};
 use worldkeep_schema::limits::{ARGUMENT_BYTES_MAX, REQUESTS_IN_FLIGHT_MAX, RESULT_BYTES_MAX};
 use worldkeep_schema::{
     Access, CallDef, CallId, Crossing, Outcome, Principal, Recode, Refusal, RequestId, StreamId,
-    Timestamp,
+    Timestamp, Type,
 };
 use worldkeep_state::{
     CallInput, Cause, Input, PlaceHints, Session, SessionStatus, Transaction, write_kept,
@@ -133,10 +133,23 @@ impl Executor {
                     && sending(version, current).and_then(|it| it.convert(&own).ok()) == given
             })
         };
-        let later = current.versions().take_while(|it| it.id != named.id);
+        // The client may also be behind, and have left out a parameter that was dropped.
+        let others = current.versions().filter(|it| it.id != named.id);
+        let may_lose = |it: Recode| match call.fingerprint {
+            FLOATS_FROM_TEXT => it.contains(&|it| {
+                matches!(
+                    it,
+                    Recode::Number {
+                        from: Type::F32,
+                        ..
+                    }
+                )
+            }),
+            _ => it.makes_up_part_of(call.arguments),
+        };
         let is_whole = given.is_none()
-            || !sending(named, current).is_some_and(|it| it.makes_up_part_of(call.arguments))
-            || later.take(VERSIONS_TRIED_MAX).any(is_clients_own);
+            || !sending(named, current).is_some_and(may_lose)
+            || others.take(VERSIONS_TRIED_MAX).any(is_clients_own);
         is_whole.then_some(()).ok_or_else(Refusal::call_changed)
     }
 

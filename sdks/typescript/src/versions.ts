@@ -241,8 +241,14 @@ export class Crossing {
   private checkUnmatched(ours: readonly Field[], worlds: readonly Field[]): void {
     const gone = ours.find((it) => counterpart(it, ours, worlds) < 0 && isGone(it, this.gone));
     if (gone) throw new Mismatch(`the field \`${gone[0]}\` is gone`);
-    // A client that is two renames ahead has no name left in common with the world.
-    const renamed = ours.find((it) => it.was !== undefined && counterpart(it, ours, worlds) < 0);
+    // A client that is two renames ahead has no name left in common with the world. One that is behind
+    // would look the same, so the world lists such a field as `NAME?` when it drops it.
+    const renamed = ours.find(
+      (it) =>
+        it.was !== undefined &&
+        counterpart(it, ours, worlds) < 0 &&
+        !this.gone.includes(`${it[0]}?`),
+    );
     const other = renamed && worlds.find((it) => counterpart(it, worlds, ours) < 0);
     if (other) throw new Mismatch(`the field \`${renamed[0]}\` may once have been \`${other[0]}\``);
     // The payload of `Loot(Reward)` is the reward itself, and that of `Loot(Reward, bool)` a tuple.

@@ -318,6 +318,18 @@ fn names_gone(
             name: old.name.clone(),
             path: (!has_moved && !is_lost).then(|| level.path.clone()),
         }));
+        // It tells a client that has this field from one that is two renames ahead.
+        let has_was_and_default = |old: &&Field| old.was.is_some() && old.stand_in().is_some();
+        gone.extend(
+            level
+                .lost()
+                .into_iter()
+                .filter(has_was_and_default)
+                .map(|old| GoneName {
+                    name: format!("{}?", old.name),
+                    path: None,
+                }),
+        );
     }
     gone
 }

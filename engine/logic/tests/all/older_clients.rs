@@ -381,3 +381,28 @@ fn a_table_that_becomes_readable_lists_no_private_rival() {
     assert_eq!(tables[2].rivals_for("score"), [tables[1].id]);
     assert!(tables[2].has_rival("score", &tables[0]));
 }
+
+macro_rules! purses {
+    ($name:ident, $($columns:tt)*) => {
+        release! { $name, [Purse], [], #[table(public)] pub struct Purse { #[key] pub id: u32, $($columns)* } }
+    };
+}
+
+purses!(with_coins, #[was("gold")] #[default] pub coins: u32);
+purses!(without_coins,);
+purses!(with_gems, #[default] pub gems: u32);
+
+#[test]
+fn a_client_whose_renamed_field_was_dropped_is_not_taken_for_one_that_is_ahead() {
+    let releases = [
+        &with_coins::MODULE,
+        &without_coins::MODULE,
+        &with_gems::MODULE,
+    ];
+    let own = with_coins::MODULE.describe().schema.tables[0].row_type();
+    let can_read = [&releases[..], &releases[1..]].map(|history| {
+        let worlds = &plan_of(history).schema.tables[0];
+        (Crossing::Reading(&worlds.gone).recode(&worlds.row_type(), &own)).is_ok()
+    });
+    assert_eq!(can_read, [true, false]);
+}

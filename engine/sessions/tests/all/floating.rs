@@ -1,7 +1,7 @@
 //! Which version answers a call that crosses a publish, and how its client is told.
 
 use crate::rig::{Peer, Rig, WORLD, hello};
-use worldkeep_logic::native_module;
+use worldkeep_logic::{Module, native_module};
 use worldkeep_protocol::*;
 use worldkeep_schema::{CallId, Codec, Outcome, Typed};
 use worldkeep_sessions::Config;
@@ -131,4 +131,52 @@ fn a_call_that_was_cut_for_the_last_version_runs_only_if_it_has_lost_nothing() {
             other => panic!("{key:?}: {other:?}"),
         }
     }
+}
+
+release!(sharper, (chest: u8, #[default] price: f64), chest, { gold: u8 }, { gold: chest + price as u8 });
+release!(priced, (chest: u8, #[default] price: f32), chest, { gold: u8 }, { gold: chest + price as u8 });
+
+/// Whether a call of the last release but one runs, if the last publish overtakes it.
+fn runs_when_overtaken(releases: &[&'static Module], arguments: Vec<u8>, fingerprint: u32) -> bool {
+    let mut rig = Rig::new(Config::default());
+    rig.finish_upgrade();
+    let (last, earlier) = releases.split_last().unwrap();
+    (earlier.iter()).for_each(|it| rig.publish(native_module(it).to_vec()));
+    let (player, call) = (rig.join(hello(1, &[])), open_id(&rig));
+    rig.publish(native_module(last).to_vec());
+    let request = Request::new(0, 0, Action::Call { call, arguments });
+    rig.send_next(
+        player,
+        Request {
+            fingerprint,
+            ..request
+        },
+    );
+    rig.run_ms(3);
+    match &rig.heard(player).outcomes[..] {
+        [Outcome::Committed { .. }] => true,
+        [Outcome::Refused(refusal)] if refusal.is_temporary() => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_client_that_is_behind_is_not_refused_for_a_parameter_that_was_dropped() {
+    let own = fingerprint(&priced::Open::ty(), &(7u8, 0f32).to_bytes());
+    let releases = [&priced::MODULE, &first::MODULE, &second::MODULE];
+    assert!(runs_when_overtaken(&releases, vec![7], own));
+}
+
+#[test]
+fn arguments_from_text_are_refused_only_if_a_publish_widens_their_floats() {
+    let (adds, widens) = (
+        [&first::MODULE, &second::MODULE],
+        [&priced::MODULE, &sharper::MODULE],
+    );
+    assert!(runs_when_overtaken(&adds, vec![7], FLOATS_FROM_TEXT));
+    assert!(!runs_when_overtaken(
+        &widens,
+        (7u8, 19.99f32).to_bytes(),
+        FLOATS_FROM_TEXT
+    ));
 }

@@ -363,6 +363,8 @@ impl Rig {
                         .with(&game::MODULE)
                         .with(&crate::floating::first::MODULE)
                         .with(&crate::floating::second::MODULE)
+                        .with(&crate::floating::priced::MODULE)
+                        .with(&crate::floating::sharper::MODULE)
                         .with(&crate::long_reads::casino::MODULE)
                         .with(&crate::stalls::forum::MODULE)
                         .with(&crate::endings::hidden_cards::MODULE)

@@ -184,8 +184,9 @@ namespace Worldkeep
         {
             if (Array.Find(ours, it => it.Counterpart(ours, worlds) < 0 && IsGone(it)) is Member lost)
                 throw new MismatchException($"the field `{lost.Name}` is gone");
-            // A client that is two renames ahead has no name left in common with the world.
-            if (Array.Find(ours, it => it.Was != null && it.Counterpart(ours, worlds) < 0) is Member renamed
+            // A client that is two renames ahead has no name left in common with the world. One that is behind would look the same, so
+            // the world lists such a field as `NAME?` when it drops it.
+            if (Array.Find(ours, it => it.Was != null && it.Counterpart(ours, worlds) < 0 && Array.IndexOf(gone, it.Name + "?") < 0) is Member renamed
                 && Array.Find(worlds, it => it.Counterpart(worlds, ours) < 0) is Member other)
                 throw new MismatchException($"the field `{renamed.Name}` may once have been `{other.Name}`");
             // The payload of `Loot(Reward)` is the reward itself, and that of `Loot(Reward, bool)` a tuple.

@@ -315,7 +315,7 @@ impl HttpSession {
             action,
             counted_ms: 0,
             floats: false,
-            fingerprint: 0,
+            fingerprint: worldkeep_protocol::FLOATS_FROM_TEXT,
         }));
         let ours = |heard| match heard {
             Heard::Outcome(of, outcome) if of.is_none_or(|of| of == sequence) => Some(outcome),
