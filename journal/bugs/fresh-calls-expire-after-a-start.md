@@ -7,6 +7,7 @@
 **Cause.** A node distrusted readings from around the era in which it had started, once the world had run slow at any later time. That included its own readings, if they were older than a connection's last two.
 
 **Mend.** The node decides that once, at its first Welcome, by whether the world has been ahead by then. It never distrusts a reading that lies among those of the same connection.
-The simulator had not noticed, because it checks only that no call is late.
+The simulator had not noticed, because it checked only that no call is late. It now also fails a call that expires without an expiry, or over 500 ms early while no clock has stepped.
+That would still have missed this bug.
 
 **Test.** `clocks_that_are_set_back_soon_after_a_nodes_start_expire_no_fresh_call`.

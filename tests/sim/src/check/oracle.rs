@@ -129,7 +129,7 @@ impl Oracle {
         let old = std::mem::replace(self, Oracle::new());
         (self.syncs, self.leases, self.asks) = (old.syncs, old.leases, old.asks);
         (self.primaries, self.leaders, self.shop) = (old.primaries, old.leaders, old.shop);
-        self.ordered_successors = old.ordered_successors;
+        (self.ordered_successors, self.expiries) = (old.ordered_successors, old.expiries);
         let (world_id, mut erased) = (old.world_id.expect("a world"), BTreeMap::new());
         for (batch, checksum) in old.batches.into_values() {
             if is_kept(batch.position()) {
@@ -403,9 +403,10 @@ impl Oracle {
 
         match (self.asks.get(&request), outcome) {
             (_, Outcome::Refused(refusal))
-                if refusal.is_temporary()
-                    || refusal.is_expired()
-                    || *refusal == Refusal::Cancelled => {}
+                if refusal.is_temporary() || *refusal == Refusal::Cancelled => {}
+            (_, Outcome::Refused(it)) if it.is_expired() => {
+                self.expiries.expired(request, self.replica.time())?
+            }
             (Some(Ask::Publish(_)), Outcome::Refused(Refusal::BadModule(_))) => {}
             (Some(Ask::Publish(edition)), Outcome::Committed { .. }) => {
                 self.model.publish(*edition)

@@ -48,6 +48,7 @@ impl Simulation {
 
     pub(super) fn set_clocks(&mut self) {
         self.faults.has_upset_time = true;
+        self.oracle.expiries.have_clocks_stepped = true;
         let millis = self.agenda.pick(&[-30_000, -30_000, -2_000, -500, 3_000]);
         self.agenda
             .trace(format_args!("CLOCKS stepped by {millis} ms"));

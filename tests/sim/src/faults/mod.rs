@@ -339,6 +339,7 @@ impl Simulation {
             }
             Fault::MonotonicJump => {
                 self.faults.monotonic_jumps += 1;
+                self.oracle.expiries.have_clocks_stepped = true;
                 let process = self.machines[machine].process.as_mut()?;
                 let jump = self.agenda.span(millis(60_000)).as_micros() as u64;
                 process.clock_lead_micros = process.clock_lead_micros.wrapping_add(jump);

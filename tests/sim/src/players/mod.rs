@@ -285,6 +285,7 @@ impl Simulation {
             else {
                 continue;
             };
+            let expires = matches!(request.action, Action::ExpiringCall { .. });
             let ask = match request.action {
                 Action::Refuse(_)
                 | Action::Timer(_)
@@ -314,6 +315,11 @@ impl Simulation {
             };
             self.agenda
                 .trace(format_args!("p{number} sends {request}: {ask:?}"));
+            if let Ask::Play { serial, .. } = ask
+                && expires
+            {
+                self.oracle.expiries.sent(request, serial);
+            }
             self.oracle.sent(request, ask);
         }
     }
