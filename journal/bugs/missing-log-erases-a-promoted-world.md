@@ -39,6 +39,9 @@ A copy now signs its note of the synced end, which 0.4.0 overwrites at every sta
 
 A copy of a promoted world whose mark, newest checkpoint and log were all spoiled took itself for an old node. It now goes by the mark's name, and joins again.
 
+Seeds 8310000218 and 6948000077 then had a spare and a copy lose their marks and one more file, and wait as if they were disks of 0.4.0. An unmarked disk now waits only if it is a copy's, the damage is in its log, and its note is not signed.
+A copy that loses its mark, its note and part of its log together still waits for an operator.
+
 **What is left.** A directory with none of its files is an empty one, and joins whichever world its settings lead to. If an operator later puts back only the log over that, and it cannot be read at the next start, nothing shows which world it is of.
 
 **Cost.** One listing of the directory for each new segment. A directory must be emptied whole, since one that keeps its mark takes no other world.

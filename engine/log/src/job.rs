@@ -103,6 +103,10 @@ pub struct Recovered {
     pub mark: Option<WorldMark>,
     /// A release that knows no marks may have used the directory since, unless the mark asked for no signature.
     pub may_mark_be_stale: bool,
+    /// The last run wrote a [signed](WorldMark::is_signed) mark, even if that is gone.
+    pub had_signed_mark: bool,
+    /// Whether any of the damage is in the segments, so that later metadata may be unread.
+    pub is_log_damaged: bool,
     /// This release found the directory empty, and has had no [`Job::Mark`] since.
     pub is_marked_as_new: bool,
     /// Whether a later checkpoint than `checkpoint` is there, and was of no use.

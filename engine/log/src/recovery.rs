@@ -144,6 +144,8 @@ pub(crate) fn recover<D: Disk>(
         damage,
         mark: mark.clone(),
         may_mark_be_stale: synced_end::is_signed(&directory) == Some(false),
+        had_signed_mark: synced_end::is_signed(&directory) == Some(true),
+        is_log_damaged,
         is_marked_as_new: world_mark::says_none(&directory)?,
         has_unread_checkpoint: !passed_over.is_empty(),
     };

@@ -255,6 +255,28 @@ fn a_promoted_voter_keeps_its_world_though_its_mark_names_the_earlier_one() {
 }
 
 #[test]
+fn a_copy_or_the_spare_repairs_itself_though_it_has_lost_its_mark_and_another_file() {
+    for is_spare in [false, true] {
+        for prefix in ["log-", "checkpoint-"] {
+            let (mut cluster, name) = match is_spare {
+                true => (crate::spare::with_spare(1, Default::default()), 4),
+                false => (with_copies(1, Default::default(), &[1, 2, 3]), 5),
+            };
+            cluster.run_loaded(ms(300));
+            cluster.kill(name);
+            let disk = cluster.machine(name).disk.clone();
+            for file in disk.list().unwrap() {
+                if file.starts_with(prefix) || file.starts_with("world-") {
+                    disk.remove(&file).unwrap();
+                }
+            }
+            cluster.start(name);
+            cluster.settle();
+        }
+    }
+}
+
+#[test]
 fn a_copy_repairs_itself_whichever_of_its_files_are_spoiled_together() {
     for is_promoted in [false, true] {
         for chosen in 1..8 {

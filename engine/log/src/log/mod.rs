@@ -43,6 +43,8 @@ pub struct Log<D: Disk> {
     waiting_syncs: Vec<u64>,
     /// The directory lacks [`Content::mark`].
     owes_mark: bool,
+    /// The note of the synced end may be a signed one, as the disk has it.
+    was_signed: bool,
     /// The disk is too full to take `group`.
     stalled: bool,
     /// Where the log ends without the group that is being staged.
@@ -142,6 +144,7 @@ impl<D: Disk> Log<D> {
             group: Vec::new(),
             waiting_syncs: Vec::new(),
             owes_mark: false,
+            was_signed: false,
             stalled: false,
             prune_allowed: None,
             pruned: None,
@@ -192,7 +195,11 @@ impl<D: Disk> Log<D> {
                     self.stage(Record::LostThrough(position));
                     self.content.lost_through = position;
                 }
-                Job::Mark(mark) => (self.content.mark, self.owes_mark) = (Some(mark), true),
+                Job::Mark(mark) => {
+                    let earlier = self.content.mark.replace(mark);
+                    self.was_signed |= earlier.is_some_and(|it| it.is_signed);
+                    self.owes_mark = true;
+                }
                 Job::Sync { token } => self.waiting_syncs.push(token),
                 Job::Read {
                     token,
@@ -410,7 +417,7 @@ impl<D: Disk> Log<D> {
         {
             world_mark::write(&self.directory, mark)?;
             self.note_synced_end()?;
-            if mark.is_signed {
+            if std::mem::take(&mut self.was_signed) || mark.is_signed {
                 self.synced_end.sync()?;
             }
         }

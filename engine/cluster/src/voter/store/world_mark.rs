@@ -44,9 +44,15 @@ impl VoterStore {
                         && (disk.has_unread_checkpoint
                             || is_listed_as_copy && !disk.is_marked_as_new)
                 }
-                Some(_) => self.was_opened_with_damage && self.seat().is_none(),
+                Some(_) => {
+                    (disk.is_log_damaged || disk.is_end_still_unread || disk.metadata.is_none())
+                        && self.was_opened_with_damage
+                        && self.seat().is_none()
+                        && (is_listed_as_copy || self.is_of_copy())
+                }
             };
-            if !is_hidden {
+            // Only a copy signs, so such a disk has no seat, and no commit of its own.
+            if !is_hidden || disk.had_signed_mark {
                 self.end_hiding(cx);
             }
             return self.mark_world(cx);
