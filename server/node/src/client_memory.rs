@@ -46,14 +46,15 @@ impl Node {
     /// A world that grows leaves less for connections that were admitted earlier. They stay while the process has room.
     fn shed_connections(&self, excess: usize, bytes_max: usize) {
         let held = self.load_budget.connections.held_bytes();
-        let surplus = held.saturating_sub(bytes_max).min(excess);
-        if surplus == 0 {
+        // The other uses count on this room, so the excess goes on growing until all of it is back.
+        let surplus = held.saturating_sub(bytes_max);
+        if surplus == 0 || excess == 0 {
             return;
         }
         let groups = &self.router.connection_groups;
         let count = self.client_count() * surplus / held / SHEDDING_PERIODS / groups.len() + 1;
-        // A thread that has stood still must not follow all the orders that it missed.
-        let until = Instant::now() + PERIOD;
+        // A busy thread is late with each order. One that has stood still must not close more than the surplus.
+        let until = Instant::now() + PERIOD * SHEDDING_PERIODS as u32;
         for group in groups {
             drop(visit(group, move |it| {
                 if Instant::now() < until {
