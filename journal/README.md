@@ -205,6 +205,7 @@ To see why the system has its shape, begin with [consensus](consensus.md), [view
 - [Checking the promises from outside](outside-check.md)
 - [The last check of 0.2.0's promises](last-check.md)
 - [The last check of the mends since 0.2.0](last-check-of-the-mends.md)
+- [Records of clients under faults, before the release of 0.5.0](records-of-0.5.0.md)
 - [The last check of 0.4.0](last-check-of-0.4.0.md)
 - [The older scripts, the upgrade and other trials on 0.4.0](older-scripts-on-0.4.0.md)
 - [A trial of the guides by a model that had not seen the project](a-newcomer-tries-0.4.0.md)

@@ -256,6 +256,17 @@ fn outcomes_come_within_500_ms_in_random_surges() {
     }
 }
 
+/// Expected to fail, as docs/known-issues.md says. About one such seed in 400 does.
+#[test]
+#[should_panic(expected = "after its expiry")]
+fn no_call_is_late_in_two_seeds_with_lost_time() {
+    for seed in [500_000_163, 6_500_000_144] {
+        if let Some(Violation { problem, .. }) = run_seed(seed, false).violation {
+            panic!("{seed}: {problem}");
+        }
+    }
+}
+
 /// Each showed a known issue until the timing changed. Those issues are open, and have tests of their own.
 #[test]
 fn seeds_that_once_met_a_known_issue_pass() {
