@@ -150,8 +150,8 @@ static int worldkeep_guard(JSContext *ctx, JSObject *constant, JSAtom name)
     /* A proxy's target has a mark of its own, but private fields are the proxy's. */
     if (constant->class_id == JS_CLASS_PROXY && JS_AtomGetKind(ctx, name) != JS_ATOM_KIND_PRIVATE)
         return 0;
-    /* To match with a pattern sets its `lastIndex`. */
-    if (constant->class_id == JS_CLASS_REGEXP && name == JS_ATOM_lastIndex)
+    /* To match with a pattern sets its `lastIndex`, and libraries such as XRegExp keep caches on it. */
+    if (constant->class_id == JS_CLASS_REGEXP && (name == JS_ATOM_lastIndex || !is_game_running(ctx)))
         return 0;
     if (may_library_complete(constant) && !is_game_running(ctx))
         return 0;
@@ -210,11 +210,11 @@ static inline int worldkeep_guard_iterator(JSContext *ctx, JSValueConst iterator
     return worldkeep_refuse_change(ctx, JS_ATOM_NULL);
 }
 
-static bool has_own_library_method(JSObject *p)
+static bool has_own_method(JSObject *p, bool (*is_wanted)(JSValueConst))
 {
     for (int at = 0; at < p->shape->prop_count; at++) {
         JSShapeProperty *property = get_shape_prop(p->shape) + at;
-        if (property->atom != JS_ATOM_NULL && !(property->flags & JS_PROP_TMASK) && is_library_function(p->prop[at].u.value))
+        if (property->atom != JS_ATOM_NULL && !(property->flags & JS_PROP_TMASK) && is_wanted(p->prop[at].u.value))
             return true;
     }
     return false;
@@ -224,6 +224,9 @@ static bool has_own_library_method(JSObject *p)
 static bool has_methods_of_game(JSObject *prototype)
 {
     for (JSObject *p = prototype; p && !p->is_built_in; p = p->shape->proto) {
+        /* The order of a plain object's methods tells nothing. A class has its constructor first. */
+        if (!find_own_property1(p, JS_ATOM_constructor) && has_own_method(p, worldkeep_is_game_function))
+            return true;
         for (int at = 0; at < p->shape->prop_count; at++) {
             JSShapeProperty *property = get_shape_prop(p->shape) + at;
             JSValue method = p->prop[at].u.value;
@@ -243,7 +246,7 @@ static bool belongs_to_game(JSObject *p)
     if (p->is_made_by_library && p->class_id == JS_CLASS_BOUND_FUNCTION)
         return false;
     /* A closure may hold a library itself, whose parts are plain objects with methods. */
-    if (p->is_made_by_library && guard.is_behind_closure && has_own_library_method(p))
+    if (p->is_made_by_library && guard.is_behind_closure && has_own_method(p, is_library_function))
         return false;
     if (p->class_id == JS_CLASS_GENERATOR && !stands_still(p))
         return worldkeep_is_game_function(p->u.generator_data->func_state.frame.cur_func);

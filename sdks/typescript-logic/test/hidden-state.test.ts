@@ -252,3 +252,38 @@ test("a file of the game's own that is CommonJS or JSON keeps no state either", 
   );
   assert.deepEqual(wrong, []);
 });
+
+const HELPERS = {
+  "node_modules/helpers/index.js": `export const wrap = (run) => () => run(), cache = (it) => { it.cache = 1 };
+    export class Box { constructor(it) { this.it = it } get() { return this.it } }`,
+};
+
+test("a library may keep a cache on a pattern, and its method hides none of the game's state", async () => {
+  const topLevel = `import { cache, wrap } from "helpers"; const dice = /d/;
+    const boss = Object.assign(Object.create({ damage: wrap(() => 1), hit() { this.hp-- } }), { hp: 9 });`;
+  const deeds: [string, boolean][] = [
+    ["cache(dice)", false],
+    ["dice.cache = 1", true],
+    ["boss.damage()", false],
+    ["boss.hit()", true],
+  ];
+  assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), deeds, HELPERS), []);
+});
+
+test("no state hides in a library's instance, behind `export *`, or in a closing iterator", {
+  todo: "expected to fail, as docs/known-issues.md says",
+}, async () => {
+  const topLevel = `import { Box } from "helpers"; import { stock } from "./all.js"; const box = new Box({ n: 0 });
+    let returned = 0; function* lend() { try { yield 1 } finally { returned++ } }`;
+  const files = {
+    ...HELPERS,
+    "src/all.js": 'export * from "./stock.cjs";',
+    "src/stock.cjs": "exports.stock = { n: 0 };",
+  };
+  const deeds: [string, boolean][] = [
+    ["box.get().n++", true],
+    ["stock.n++", true],
+    ["try { for (const it of lend()) throw new Error() } catch {}", true],
+  ];
+  assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), deeds, files), []);
+});
