@@ -278,6 +278,11 @@ static void reach(JSRuntime *rt, JSGCObjectHeader *header)
     }
 }
 
+static bool is_cache_on_pattern(JSObject *p, JSValueConst value)
+{
+    return p->class_id == JS_CLASS_REGEXP && JS_IsObject(value) && JS_VALUE_GET_OBJ(value)->is_made_by_library;
+}
+
 static void look_into_property(JSRuntime *rt, JSObject *p, JSShapeProperty *property, JSProperty *slot)
 {
     /* A function gets its `prototype` at the first use, which would be in each call. */
@@ -292,7 +297,7 @@ static void look_into_property(JSRuntime *rt, JSObject *p, JSShapeProperty *prop
             reach(rt, &slot->u.getset.getter->header);
         if (slot->u.getset.setter)
             reach(rt, &slot->u.getset.setter->header);
-    } else {
+    } else if (!is_cache_on_pattern(p, slot->u.value)) {
         JS_MarkValue(rt, slot->u.value, reach);
     }
 }

@@ -254,15 +254,15 @@ test("a file of the game's own that is CommonJS or JSON keeps no state either", 
 });
 
 const HELPERS = {
-  "node_modules/helpers/index.js": `export const wrap = (run) => () => run(), cache = (it) => { it.cache = 1 };
+  "node_modules/helpers/index.js": `export const wrap = (run) => () => run(), cache = (it) => ((it.cache ??= {}).n = 1, it);
     export class Box { constructor(it) { this.it = it } get() { return this.it } }`,
 };
 
 test("a library may keep a cache on a pattern, and its method hides none of the game's state", async () => {
-  const topLevel = `import { cache, wrap } from "helpers"; const dice = /d/;
+  const topLevel = `import { cache, wrap } from "helpers"; const dice = /d/, known = cache(/e/);
     const boss = Object.assign(Object.create({ damage: wrap(() => 1), hit() { this.hp-- } }), { hp: 9 });`;
   const deeds: [string, boolean][] = [
-    ["cache(dice)", false],
+    ["cache(dice); cache(known)", false],
     ["dice.cache = 1", true],
     ["boss.damage()", false],
     ["boss.hit()", true],
