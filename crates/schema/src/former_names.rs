@@ -71,6 +71,15 @@ impl CallDef {
     pub fn mark_name_as_reused(&mut self) {
         add_mark(&mut self.gone, format!("reused:{}", self.name));
     }
+
+    /// Whether a publish took this name from it with no `was` to say so, as that of an older module does.
+    pub fn was_renamed_from(&self, name: &str) -> bool {
+        (self.gone.iter()).any(|it| it.strip_prefix("from:") == Some(name))
+    }
+
+    pub fn mark_as_renamed_from(&mut self, name: &str) {
+        add_mark(&mut self.gone, format!("from:{name}"));
+    }
 }
 
 impl TableDef {

@@ -179,6 +179,9 @@ pub(super) fn plan_call(
         let gone = merged(&old.gone, gone.collect(), &levels);
         let new = &mut plan.schema.calls[kept.position];
         new.gone = gone;
+        if new.name != *name && new.was.as_ref() != Some(name) {
+            new.mark_as_renamed_from(name);
+        }
         new.former = former_signatures::of(old, new, world);
         new.id
     });

@@ -318,3 +318,22 @@ fn a_name_does_not_pass_to_something_else_in_another_spelling() {
     after(&[first, &respelled::MODULE, second]);
     after(&[&both_spellings::MODULE, second]);
 }
+
+release! { buying, [], [Buy], #[call] pub fn buy(cx: &Context, item: u32) {} }
+release! { purchasing, [], [Purchase],
+    #[call(was = "buy")] pub fn purchase(cx: &Context, #[was("item")] ware: u32) {}
+}
+release! { purchasing_tidied, [], [Purchase], #[call] pub fn purchase(cx: &Context, ware: u32) {} }
+
+#[test]
+fn the_schema_says_which_call_an_older_module_has_renamed_back() {
+    let [first, second, third] = [
+        &buying::MODULE,
+        &purchasing::MODULE,
+        &purchasing_tidied::MODULE,
+    ];
+    let mut rig = after(&[first, second, third]);
+    assert!(!rig.world.schema().calls[0].was_renamed_from("buy"));
+    rig.publish(native(first)).unwrap();
+    assert!(rig.world.schema().calls[0].was_renamed_from("purchase"));
+}

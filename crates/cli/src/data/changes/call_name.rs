@@ -86,7 +86,7 @@ impl<'a> CallName<'a> {
                 );
             }
         }
-        // An older module brings its name back, and may leave no trace of that in the schema.
+        // An older module brings its name back, and release 0.4.0 left no trace of that in the schema.
         if let Some(running) = running.filter(|_| call.is_none() && place.is_in_range()) {
             let is_added = |added: &&CallDef| {
                 let mut successors = old.calls.iter().filter_map(|it| successor(it, old, new));
@@ -112,7 +112,8 @@ fn successor<'s>(call: &CallDef, old: &Schema, new: &'s Schema) -> Option<&'s Ca
     // A rollback brings a former name back.
     let has_its_name = |it: &&CallDef| {
         let is_fresh = old.call_named(&it.name).is_none();
-        is_fresh && (it.was.as_ref() == Some(&call.name) || call.was.as_ref() == Some(&it.name))
+        let says_so = it.was.as_ref() == Some(&call.name) || it.was_renamed_from(&call.name);
+        is_fresh && (says_so || call.was.as_ref() == Some(&it.name))
     };
     let same_name = || {
         new.call_named(&call.name)
@@ -167,6 +168,16 @@ mod tests {
         assert!(
             !CallName::new("purchase", &schema(&[purchase, call(2, "buy", &[])])).is(Some("buy"))
         );
+    }
+
+    #[test]
+    fn a_search_follows_a_call_that_an_older_module_has_renamed_back() {
+        let mut buy = call(3, "buy", &["item"]);
+        buy.mark_as_renamed_from("order");
+        let (old, new) = (schema(&[call(2, "order", &["ware"])]), schema(&[buy]));
+        let mut name = CallName::new("order", &old);
+        name.follow([&old, &new], Offset(5), Place::Within).unwrap();
+        assert!(name.is(Some("buy")));
     }
 
     #[test]
