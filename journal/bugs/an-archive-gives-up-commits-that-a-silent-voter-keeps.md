@@ -11,6 +11,7 @@
 
 **Cost.** If a gap is certain and one voter is down, the archive lags for 15 more minutes, during which the others keep their log.
 
-**Left.** An archive that has met damage and needs an old image still waits only 3 s for a silent voter's.
+**Two cases that the first fix missed.** An archive that had met damage needs an old image, and still gave a silent voter only 3 s to offer one. It now waits in the same way, if every image on offer is from after its end.
+And a tester found that the wait outlasted a first SIGTERM, so that a service manager would kill the command. After a signal the wait now counts as a stall, which ends the command in 30 s.
 
-**Tests.** `an_archive_waits_a_quarter_of_an_hour_for_the_one_voter_that_may_have_its_log`, and `under_random_faults_an_archive_claims_only_what_it_has_and_gets_no_gap`.
+**Tests.** `an_archive_that_lacks_its_state_waits_for_the_one_voter_that_may_have_an_old_image`, `one_signal_ends_an_archive_that_waits_for_a_silent_voter`, `an_archive_waits_a_quarter_of_an_hour_for_the_one_voter_that_may_have_its_log`, and `under_random_faults_an_archive_claims_only_what_it_has_and_gets_no_gap`.

@@ -48,6 +48,7 @@ pub struct LogTail {
     pending: VecDeque<Effect>,
     /// Set while it catches up: how long it has got no nearer to that.
     stalled_for: Option<Duration>,
+    counts_wait_for_past: bool,
     /// While it catches up: how many images have begun since one was complete.
     images_begun: u32,
     turned_at: Instant,
@@ -75,6 +76,7 @@ pub fn follow(config: &NodeConfig) -> Result<LogTail, NodeError> {
         established,
         pending: VecDeque::new(),
         stalled_for: None,
+        counts_wait_for_past: false,
         images_begun: 0,
         turned_at: Instant::now(),
         has_new_route: false,
@@ -110,6 +112,16 @@ impl LogTail {
     /// The same, and it waits up to 15 minutes for a silent voter before it skips anything.
     pub fn wait_for_past(&mut self) {
         self.replica.wait_for_past();
+    }
+
+    /// The same, for a caller that has lost its state, and has the history up to `index`.
+    pub fn wait_for_image_up_to(&mut self, index: u64) {
+        self.replica.wait_for_image_up_to(index);
+    }
+
+    /// From now on that wait counts in [`LogTail::stalled_for`], since the caller has been told to end.
+    pub fn count_wait_for_past(&mut self) {
+        self.counts_wait_for_past = true;
     }
 
     /// Goes on from a state that the caller has kept, with no image. It must come before all else.
@@ -290,7 +302,7 @@ impl LogTail {
         let now = Instant::now();
         let took = now - std::mem::replace(&mut self.turned_at, now);
         // That wait has its own end, which a command that gave up sooner would never reach.
-        if !self.replica.waits_for_past() {
+        if self.counts_wait_for_past || !self.replica.waits_for_past() {
             self.stalled_for = self.stalled_for.map(|time| time + took.min(TURN_MAX));
         }
         let timeout = self

@@ -221,6 +221,7 @@ impl Archive {
                     "stopped before it had an image of the world"
                 );
                 progress("storing all that was confirmed until now; a second signal gives that up");
+                archiving.tail.count_wait_for_past();
             }
             if !archiving.catch_up(is_brief || is_stopped, (!is_stopped).then_some(stop))? {
                 continue;
@@ -305,10 +306,15 @@ impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
         ));
         let LogPosition { term, index } = manifest.position;
         match self.collector.resume(archive)? {
-            Some(damage) => self.stored.note_damage(&damage),
-            None => self.tail.resume(manifest.world, Position { term, index }),
+            Some(damage) => {
+                self.stored.note_damage(&damage);
+                self.tail.wait_for_image_up_to(index);
+            }
+            None => {
+                self.tail.resume(manifest.world, Position { term, index });
+                self.tail.wait_for_past();
+            }
         }
-        self.tail.wait_for_past();
         Ok(())
     }
 

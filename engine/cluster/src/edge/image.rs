@@ -111,7 +111,8 @@ impl Edge {
             && let Some((voter, manifest)) = search.advance(cx, roster)
         {
             // A new search asks each voter again, and learns which checkpoints they have by now.
-            match (self.past_wait.as_mut()).is_some_and(|it| it.goes_on(cx, search, roster)) {
+            let wait = self.past_wait.as_mut();
+            match wait.is_some_and(|it| it.goes_on(cx, search, roster, &manifest)) {
                 true => *search = PastSearch::new(cx, self.gate.boundary(), end),
                 false => self.begin_download(cx, voter, manifest),
             }

@@ -130,6 +130,11 @@ impl Edge {
         self.past_wait.get_or_insert_default();
     }
 
+    pub fn wait_for_image_up_to(&mut self, index: u64) {
+        self.want_past();
+        self.past_wait.get_or_insert_default().stored = Some(index);
+    }
+
     pub fn resume(&mut self, cx: &mut Context, world: WorldId, position: Position) {
         cx.world = Some(world);
         self.gate.start_after(cx, position);

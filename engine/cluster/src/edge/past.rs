@@ -23,24 +23,37 @@ const ARCHIVES_PATIENCE: Duration = Duration::from_secs(15 * 60);
 #[derive(Default)]
 pub(super) struct PastWait {
     /// Where the edge's log ended when the wait began, and when that was.
-    began: Option<(u64, Moment)>,
+    began: Option<(Option<u64>, Moment)>,
+    /// Where an archive ends that has lost its state. A first image from after that leaves a gap.
+    pub stored: Option<u64>,
 }
 
 impl PastWait {
     /// Called when a search has ended with only an image to offer.
-    pub fn goes_on(&mut self, cx: &Context, search: &PastSearch, roster: &Roster) -> bool {
-        let Some(end) = search
-            .end
-            .filter(|_| search.lacking.len() < roster.seat_count())
-        else {
-            return false;
+    pub fn goes_on(
+        &mut self,
+        cx: &Context,
+        search: &PastSearch,
+        roster: &Roster,
+        image: &Manifest,
+    ) -> bool {
+        let (end, voters) = (search.end, roster.seat_count());
+        let may_be_spared = match (end, self.stored) {
+            (Some(_), _) => search.lacking.len() < voters,
+            (None, Some(stored)) if search.delivered == 0 => {
+                stored < image.position.0.index && search.extent_poll.checkpoints().count() < voters
+            }
+            (None, _) => false,
         };
+        if !may_be_spared {
+            return false;
+        }
         self.began.take_if(|(at, _)| *at != end);
         cx.now.since(self.began.get_or_insert((end, cx.now)).1) < ARCHIVES_PATIENCE
     }
 
     pub fn is_for(&self, end: Option<u64>) -> bool {
-        self.began.is_some_and(|(at, _)| Some(at) == end)
+        self.began.is_some_and(|(at, _)| at == end)
     }
 }
 

@@ -163,6 +163,18 @@ fn under_random_faults_an_archive_claims_only_what_it_has_and_gets_no_gap() {
     assert!(answers > 500, "{answers}");
 }
 
+/// They forget the hold at a restart. Returns the third.
+fn make_two_voters_prune(cluster: &mut Cluster) -> u32 {
+    let [keeper, others @ ..] = cluster.roles();
+    for voter in others {
+        cluster.kill(voter);
+        cluster.start(voter);
+        cluster.run(ms(3_000));
+    }
+    write_log(cluster);
+    keeper
+}
+
 #[test]
 fn an_archive_waits_a_quarter_of_an_hour_for_the_one_voter_that_may_have_its_log() {
     for (silent_ms, images) in [(60_000, 0), (14 * 60_000, 0), (17 * 60_000, 1)] {
@@ -172,14 +184,7 @@ fn an_archive_waits_a_quarter_of_an_hour_for_the_one_voter_that_may_have_its_log
         cluster.kill(FIRST_EDGE);
         start_holder(&mut cluster, world, 1, stored);
         end_holder(&mut cluster);
-        // Two voters forget the hold, and prune.
-        let [keeper, others @ ..] = cluster.roles();
-        for voter in others {
-            cluster.kill(voter);
-            cluster.start(voter);
-            cluster.run(ms(3_000));
-        }
-        write_log(&mut cluster);
+        let keeper = make_two_voters_prune(&mut cluster);
 
         cluster.cut(&[FIRST_EDGE], &[keeper]);
         start_holder(&mut cluster, world, 2, stored);
@@ -249,4 +254,48 @@ fn assert_image_is_offered(meanwhile: impl Fn(&mut Cluster)) {
     }
     let first = cluster.process(FIRST_EDGE).replica.boundary();
     assert!(first <= stored, "{first:?} is past {stored:?}");
+}
+
+#[test]
+fn an_archive_that_lacks_its_state_waits_for_the_one_voter_that_may_have_an_old_image() {
+    for (silent_ms, has_gap) in [(60_000, false), (17 * 60_000, true)] {
+        let (mut cluster, world) = begin(1);
+        write_log(&mut cluster);
+        let stored = cluster.process(FIRST_EDGE).replica.boundary();
+        cluster.kill(FIRST_EDGE);
+        start_holder(&mut cluster, world, 1, stored);
+        end_holder(&mut cluster);
+        let keeper = make_two_voters_prune(&mut cluster);
+
+        cluster.cut(&[FIRST_EDGE], &[keeper]);
+        start_holder(&mut cluster, world, 2, stored);
+        cluster.start(FIRST_EDGE);
+        (cluster.process(FIRST_EDGE).replica).wait_for_image_up_to(stored.index);
+        cluster.run(ms(20_000));
+        let reason = cluster.status(FIRST_EDGE).waiting_for.unwrap_or_default();
+        assert!(reason.contains("may still have"), "{reason}");
+        cluster.run(ms(silent_ms - 20_000));
+        cluster.network.cuts.clear();
+        while cluster.process(FIRST_EDGE).replica.boundary() == Position::default() {
+            cluster.run(ms(1) / 20);
+        }
+        let first = cluster.process(FIRST_EDGE).replica.boundary();
+        assert_eq!(first > stored, has_gap);
+    }
+}
+
+#[test]
+fn an_archive_that_lacks_its_state_waits_for_nobody_if_an_image_will_do() {
+    let (mut cluster, world) = begin(1);
+    let stored = cluster.process(FIRST_EDGE).replica.boundary();
+    cluster.kill(FIRST_EDGE);
+    start_holder(&mut cluster, world, 1, stored);
+    write_log(&mut cluster);
+    let [_, silent, _] = cluster.roles();
+    cluster.cut(&[FIRST_EDGE], &[silent]);
+    cluster.start(FIRST_EDGE);
+    (cluster.process(FIRST_EDGE).replica).wait_for_image_up_to(stored.index);
+    cluster.run_until(ms(20_000), "the log", |it| {
+        it.status(FIRST_EDGE).released > stored.index
+    });
 }

@@ -7,6 +7,7 @@ use serde_json::json;
 use worldkeep_node::{LogTail, TailItem};
 
 use super::{archive_place, start, stop};
+use crate::backups::{EndOnDrop, signal};
 use crate::guild::following;
 use crate::world::{World, eventually, fails, options, program, succeeds};
 
@@ -149,4 +150,26 @@ fn a_check_names_every_damaged_file() {
         let name = log.file_name().unwrap().to_str().unwrap();
         fails(&mut program(&["restore", &place, "--check"]), name);
     }
+}
+
+#[test]
+fn one_signal_ends_an_archive_that_waits_for_a_silent_voter() {
+    let (mut world, (directory, place)) = (World::start(options()), archive_place());
+    succeeds(&mut following(&world, &["archive", &place, "--once"]));
+    buy(&world, "first");
+    world.run(&["purge"]);
+    world.cluster.kill(2);
+    let log = directory.path().join("log");
+    let mut command = following(&world, &["archive", &place]);
+    command.stderr(std::fs::File::create(&log).unwrap());
+    let mut archiver = EndOnDrop(command.spawn().unwrap());
+    let said = || std::fs::read_to_string(&log).unwrap();
+    eventually("the wait", || {
+        said().contains("a silent voter").then_some(())
+    });
+    signal(&archiver, "TERM");
+    assert_eq!(archiver.0.wait().unwrap().code(), Some(1));
+    assert!(said().contains("got no nearer"), "{}", said());
+    let listed = succeeds(&mut program(&["archive", &place, "--list"]));
+    assert!(!listed.contains("lacks"), "{listed}");
 }
