@@ -9,6 +9,6 @@ XRegExp failed every call that gave it a top-level pattern. That was new, since 
 
 **Fix.** A prototype without a `constructor` is the game's if any of its methods is. A library may write to a pattern, as it may to its own instances.
 
-**Left.** The same tester found three more places where a change vanishes, which have a test that is expected to fail, and a `scratch` instance of a decorated class that cannot be changed. There was no time to try those.
+**Left.** The same tester found three more places where a change vanishes, which have a test that is expected to fail, and a `scratch` instance of a decorated class that cannot be changed. There was no time to try those. They were [mended later](state-hides-inside-a-library.md).
 
 **Test.** "a library may keep a cache on a pattern, and its method hides none of the game's state", in `hidden-state.test.ts`.

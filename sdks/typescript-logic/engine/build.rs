@@ -35,7 +35,14 @@ fn main() {
         .link_lib_modifier("+whole-archive")
         .compile("engine");
     println!("cargo::rustc-link-arg=-zstack-size={STACK_BYTES}");
-    for input in ["internals.c", "constants.c", "hooks.h", "patches"] {
+    for input in [
+        "internals.c",
+        "owners.c",
+        "lent.c",
+        "constants.c",
+        "hooks.h",
+        "patches",
+    ] {
         println!("cargo::rerun-if-changed={input}");
     }
 }

@@ -5,8 +5,9 @@
    program which only reads them cannot tell. patches/constants.patch has the checks of the marks.
 
    The marks reach all that the game's variables and closures hold. They stop at `scratch` values, and
-   at a library's functions and instances, since many of those keep caches. Built-in objects are shared
-   with the libraries, so only the properties that the game has set on them are constant. */
+   at a library's functions and instances, since many of those keep caches. The game's objects behind
+   those get the weaker mark of lent.c. Built-in objects are shared with the libraries, so only the
+   properties that the game has set on them are constant. */
 
 typedef struct {
     JSObject *object;
@@ -14,13 +15,12 @@ typedef struct {
 } SharedProperty;
 
 static struct {
-    JSContext *ctx;
-    JSAtom bundle;
-    bool has_top_level_ended;
-    /* Whether the walk marks constants, or else what `scratch` values hold. */
-    bool marks_constants;
+    /* The mark that the walk is giving. */
+    enum { MARK_CONSTANT, MARK_SCRATCH, MARK_LENT } mark;
     /* Whether the walk has come to what only closures hold. */
     bool is_behind_closure;
+    /* Whether all that `scratch` values hold has its mark. */
+    bool knows_all_scratch;
     /* Lists of pointers: the objects that the walk has yet to look into, the closures that it has yet to
        look behind, and the `scratch` values. */
     DynBuf pending, closures, scratch;
@@ -44,62 +44,42 @@ static int worldkeep_refuse_change(JSContext *ctx, JSAtom name)
 
 static inline int worldkeep_guard_value(JSContext *ctx, JSValueConst value)
 {
-    if (likely(!JS_IsObject(value) || !JS_VALUE_GET_OBJ(value)->is_constant))
+    JSObject *p = JS_VALUE_GET_OBJ(value);
+    if (likely(!JS_IsObject(value) || !p->is_constant) || is_change_by_borrower(ctx, p))
         return 0;
     return worldkeep_refuse_change(ctx, JS_ATOM_NULL);
 }
 
-/* NULL for a built-in function, and for all that is no function. */
-static JSFunctionBytecode *code_of(JSValueConst value)
+static inline bool worldkeep_are_bytes_constant(JSObject *buffer)
 {
-    JSObject *p = JS_VALUE_GET_OBJ(value);
-    return JS_IsObject(value) && js_class_has_bytecode(p->class_id) ? p->u.func.function_bytecode : NULL;
+    return unlikely(buffer->is_constant) && !is_change_by_borrower(top_level.ctx, buffer);
 }
 
-static bool worldkeep_is_game_function(JSValueConst value)
+static inline bool is_refusal_thrown(JSContext *ctx)
 {
-    JSFunctionBytecode *code = code_of(value);
-    return code && code->filename == guard.bundle && worldkeep_is_game_line(code->line_num);
+    JSValue thrown = ctx->rt->current_exception;
+    return JS_IsObject(thrown) && JS_IsObject(guard.refusal) && JS_VALUE_GET_OBJ(thrown) == JS_VALUE_GET_OBJ(guard.refusal);
+}
+
+/* No exception could do this, since the language drops or wraps one in several places. */
+static void end_entry_with_refusal(JSContext *ctx)
+{
+    /* The error's own stack has these frames already. */
+    ctx->rt->current_stack_frame = NULL;
+    worldkeep_fail_with_thrown();
 }
 
 /* A library may catch a refusal, as lodash does to learn an object's kind. The game would go on wrongly. */
 static inline void worldkeep_note_unwinding(JSContext *ctx, JSValueConst function)
 {
-    JSValue thrown = ctx->rt->current_exception;
-    if (JS_IsObject(thrown) && JS_VALUE_GET_OBJ(thrown) == JS_VALUE_GET_OBJ(guard.refusal) && worldkeep_is_game_function(function))
-        JS_SetUncatchableError(ctx, thrown);
+    if (is_refusal_thrown(ctx) && worldkeep_is_game_function(function))
+        end_entry_with_refusal(ctx);
 }
 
-static bool is_library_function(JSValueConst value)
+static inline void worldkeep_note_dropped_exception(JSContext *ctx)
 {
-    JSFunctionBytecode *code = code_of(value);
-    return code && code->filename == guard.bundle && worldkeep_is_library_line(code->line_num);
-}
-
-/* The top level itself is nobody's, so only a library's functions make things for it. */
-static inline void worldkeep_note_new_object(JSContext *ctx, JSObject *p)
-{
-    p->is_constant = p->is_scratch = p->is_built_in = p->is_of_top_level = p->is_made_by_library = false;
-    if (likely(guard.has_top_level_ended))
-        return;
-    JSStackFrame *frame = ctx->rt->current_stack_frame;
-    while (frame && !code_of(frame->cur_func))
-        frame = frame->prev_frame;
-    p->is_of_top_level = true;
-    p->is_made_by_library = frame && is_library_function(frame->cur_func);
-}
-
-/* Whether the innermost line that is running is one of the game's. */
-static bool is_game_running(JSContext *ctx)
-{
-    for (JSStackFrame *frame = ctx->rt->current_stack_frame; frame; frame = frame->prev_frame) {
-        JSFunctionBytecode *code = code_of(frame->cur_func);
-        int column;
-        if (code)
-            return code->filename == guard.bundle && frame->cur_pc
-                && worldkeep_is_game_line(find_line_num(ctx, code, frame->cur_pc - code->byte_code_buf - 1, &column));
-    }
-    return false;
+    if (is_refusal_thrown(ctx))
+        end_entry_with_refusal(ctx);
 }
 
 /* Libraries such as immer freeze a map or a set by replacing its methods, which keeps no state. */
@@ -108,13 +88,6 @@ static bool replaces_method(JSContext *ctx, JSObject *p, JSAtom name)
     return (p->class_id == JS_CLASS_MAP || p->class_id == JS_CLASS_SET)
         && (find_own_property1(JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_MAP]), name)
             || find_own_property1(JS_VALUE_GET_OBJ(ctx->class_proto[JS_CLASS_SET]), name));
-}
-
-static bool is_prototype_of_game_class(JSObject *p)
-{
-    JSProperty *constructor;
-    JSShapeProperty *property = find_own_property(&constructor, p, JS_ATOM_constructor);
-    return property && !(property->flags & JS_PROP_TMASK) && worldkeep_is_game_function(constructor->u.value);
 }
 
 /* Libraries such as zod and mobx complete a class as its first object is made, in each call alike. */
@@ -135,7 +108,7 @@ static int guard_built_in(JSContext *ctx, JSObject *p, JSAtom name)
     bool is_known = false;
     for (size_t at = 0; at < guard.shared.size / sizeof(property); at++)
         is_known |= all[at].object == p && all[at].name == name;
-    if (guard.has_top_level_ended)
+    if (top_level.has_ended)
         return is_known || p == JS_VALUE_GET_OBJ(ctx->global_obj) ? worldkeep_refuse_change(ctx, name) : 0;
     if (is_known)
         return 0;
@@ -147,6 +120,8 @@ static int worldkeep_guard(JSContext *ctx, JSObject *constant, JSAtom name)
 {
     if (constant->is_built_in)
         return guard_built_in(ctx, constant, name);
+    if (is_change_by_borrower(ctx, constant))
+        return 0;
     /* A proxy's target has a mark of its own, but private fields are the proxy's. */
     if (constant->class_id == JS_CLASS_PROXY && JS_AtomGetKind(ctx, name) != JS_ATOM_KIND_PRIVATE)
         return 0;
@@ -172,7 +147,7 @@ static int worldkeep_guard_definition(JSContext *ctx, JSObject *constant, JSAtom
 static inline int worldkeep_guard_entry(JSContext *ctx, JSValueConst collection, JSValueConst key)
 {
     JSObject *p = JS_VALUE_GET_OBJ(collection), *owner = JS_VALUE_GET_OBJ(key);
-    if (likely(!p->is_constant))
+    if (likely(!p->is_constant) || is_change_by_borrower(ctx, p))
         return 0;
     if (p->u.map_state->is_weak && JS_IsObject(key) && (!owner->is_of_top_level || owner->is_scratch))
         return 0;
@@ -207,58 +182,17 @@ static inline int worldkeep_guard_iterator(JSContext *ctx, JSValueConst iterator
     JSObject *p = JS_VALUE_GET_OBJ(iterator);
     if (likely(!JS_IsObject(iterator) || !p->is_constant) || p->is_built_in || stands_still(p))
         return 0;
-    return worldkeep_refuse_change(ctx, JS_ATOM_NULL);
-}
-
-static bool has_own_method(JSObject *p, bool (*is_wanted)(JSValueConst))
-{
-    for (int at = 0; at < p->shape->prop_count; at++) {
-        JSShapeProperty *property = get_shape_prop(p->shape) + at;
-        if (property->atom != JS_ATOM_NULL && !(property->flags & JS_PROP_TMASK) && is_wanted(p->prop[at].u.value))
-            return true;
-    }
-    return false;
-}
-
-/* Whether the first method in a chain of prototypes is the game's or a built-in one, or there is none. */
-static bool has_methods_of_game(JSObject *prototype)
-{
-    for (JSObject *p = prototype; p && !p->is_built_in; p = p->shape->proto) {
-        /* The order of a plain object's methods tells nothing. A class has its constructor first. */
-        if (!find_own_property1(p, JS_ATOM_constructor) && has_own_method(p, worldkeep_is_game_function))
-            return true;
-        for (int at = 0; at < p->shape->prop_count; at++) {
-            JSShapeProperty *property = get_shape_prop(p->shape) + at;
-            JSValue method = p->prop[at].u.value;
-            if (property->atom != JS_ATOM_NULL && !(property->flags & JS_PROP_TMASK) && JS_IsFunction(guard.ctx, method))
-                return !code_of(method) || worldkeep_is_game_function(method);
-        }
-    }
-    return true;
-}
-
-/* A function belongs to whoever wrote or bound it, and another object to whoever wrote its nearest method. */
-static bool belongs_to_game(JSObject *p)
-{
-    JSValue value = JS_MKPTR(JS_TAG_OBJECT, p);
-    if (code_of(value))
-        return worldkeep_is_game_function(value);
-    if (p->is_made_by_library && p->class_id == JS_CLASS_BOUND_FUNCTION)
-        return false;
-    /* A closure may hold a library itself, whose parts are plain objects with methods. */
-    if (p->is_made_by_library && guard.is_behind_closure && has_own_method(p, is_library_function))
-        return false;
-    if (p->class_id == JS_CLASS_GENERATOR && !stands_still(p))
-        return worldkeep_is_game_function(p->u.generator_data->func_state.frame.cur_func);
-    return has_methods_of_game(p->shape->proto) || is_prototype_of_game_class(p);
+    return worldkeep_guard_value(ctx, iterator);
 }
 
 static void mark(JSObject *p)
 {
     if (p->is_constant || p->is_scratch)
         return;
-    p->is_constant = guard.marks_constants;
-    p->is_scratch = !guard.marks_constants;
+    p->is_constant = guard.mark != MARK_SCRATCH;
+    p->is_scratch = guard.mark == MARK_SCRATCH;
+    p->is_lent = guard.mark == MARK_LENT;
+    lent.has_any |= p->is_lent;
     dbuf_put(&guard.pending, (uint8_t *)&p, sizeof(p));
 }
 
@@ -268,12 +202,13 @@ static void reach(JSRuntime *rt, JSGCObjectHeader *header)
         JSVarRef *variable = (JSVarRef *)header;
         if (variable->is_constant || variable->is_scratch)
             return;
-        variable->is_constant = guard.marks_constants;
-        variable->is_scratch = !guard.marks_constants;
+        variable->is_constant = guard.mark != MARK_SCRATCH;
+        variable->is_scratch = guard.mark == MARK_SCRATCH;
         JS_MarkValue(rt, *variable->pvalue, reach);
     } else if (JS_GC_TYPE(header) == JS_GC_OBJ_TYPE_JS_OBJECT) {
         JSObject *p = (JSObject *)header;
-        if (!p->is_constant && !p->is_scratch && belongs_to_game(p))
+        /* A closure may hold a library itself. */
+        if (!p->is_constant && !p->is_scratch && belongs_to_game(p) && !(guard.is_behind_closure && is_part_of_library(p)))
             mark(p);
     }
 }
@@ -287,9 +222,9 @@ static void look_into_property(JSRuntime *rt, JSObject *p, JSShapeProperty *prop
 {
     /* A function gets its `prototype` at the first use, which would be in each call. */
     if ((property->flags & JS_PROP_TMASK) == JS_PROP_AUTOINIT) {
-        JSValue value = JS_GetProperty(guard.ctx, JS_MKPTR(JS_TAG_OBJECT, p), property->atom);
+        JSValue value = JS_GetProperty(top_level.ctx, JS_MKPTR(JS_TAG_OBJECT, p), property->atom);
         JS_MarkValue(rt, value, reach);
-        JS_FreeValue(guard.ctx, value);
+        JS_FreeValue(top_level.ctx, value);
     } else if ((property->flags & JS_PROP_TMASK) == JS_PROP_VARREF) {
         reach(rt, &slot->u.var_ref->header);
     } else if ((property->flags & JS_PROP_TMASK) == JS_PROP_GETSET) {
@@ -299,6 +234,26 @@ static void look_into_property(JSRuntime *rt, JSObject *p, JSShapeProperty *prop
             reach(rt, &slot->u.getset.setter->header);
     } else if (!is_cache_on_pattern(p, slot->u.value)) {
         JS_MarkValue(rt, slot->u.value, reach);
+    }
+}
+
+/* An entry of a weak map is like a private field of its key, as which the bundler uses it. So its value
+   waits for the key's mark, which may be `scratch`. */
+static void look_into_entries(JSRuntime *rt, JSObject *p)
+{
+    for (JSWeakRefRecord *it = p->first_weak_ref; it; it = it->next_weak_ref) {
+        if (it->kind == JS_WEAK_REF_KIND_MAP && (p->is_scratch || it->u.map_record->map->is_constant))
+            JS_MarkValue(rt, it->u.map_record->value, reach);
+    }
+    if (p->class_id != JS_CLASS_WEAKMAP)
+        return;
+    p->u.map_state->is_constant = p->is_constant;
+    struct list_head *link;
+    list_for_each(link, &p->u.map_state->records) {
+        JSMapRecord *entry = list_entry(link, JSMapRecord, link);
+        bool waits = p->is_constant && JS_IsObject(entry->key) && !JS_VALUE_GET_OBJ(entry->key)->is_constant;
+        if (!waits || guard.knows_all_scratch)
+            JS_MarkValue(rt, entry->value, reach);
     }
 }
 
@@ -314,11 +269,8 @@ static void look_into(JSRuntime *rt, JSObject *p)
     if (above && (js_class_has_bytecode(above->class_id) ? belongs_to_game(above) : has_methods_of_game(above)))
         mark(above);
     /* The collector's own marks leave out what is held weakly. */
-    if (p->class_id == JS_CLASS_WEAKMAP) {
-        struct list_head *link;
-        list_for_each(link, &p->u.map_state->records)
-            JS_MarkValue(rt, list_entry(link, JSMapRecord, link)->value, reach);
-    } else if (p->class_id == JS_CLASS_WEAK_REF) {
+    look_into_entries(rt, p);
+    if (p->class_id == JS_CLASS_WEAK_REF) {
         JS_MarkValue(rt, ((JSWeakRefData *)p->u.opaque)->target, reach);
     } else if (!guard.is_behind_closure && (js_class_has_bytecode(p->class_id) || p->class_id == JS_CLASS_BOUND_FUNCTION)) {
         dbuf_put(&guard.closures, (uint8_t *)&p, sizeof(p));
@@ -326,31 +278,19 @@ static void look_into(JSRuntime *rt, JSObject *p)
         rt->class_array[p->class_id].gc_mark(rt, JS_MKPTR(JS_TAG_OBJECT, p), reach);
     }
     if (p->is_constant && p->fast_array && !is_typed_array(p->class_id))
-        convert_fast_array_to_array(guard.ctx, p);
-    if (p->is_constant && (p->class_id == JS_CLASS_ARRAY_BUFFER || p->class_id == JS_CLASS_SHARED_ARRAY_BUFFER))
-        p->u.array_buffer->immutable = true;
+        convert_fast_array_to_array(top_level.ctx, p);
 }
 
 static void walk(JSRuntime *rt)
 {
-    while (guard.pending.size > 0) {
-        guard.pending.size -= sizeof(JSObject *);
-        JSObject **last = (JSObject **)(guard.pending.buf + guard.pending.size), *p = *last;
-        /* Zeros take no room in the image. */
-        *last = NULL;
-        look_into(rt, p);
-    }
+    while (guard.pending.size > 0)
+        look_into(rt, take_last(&guard.pending));
 }
 
 /* QuickJS makes most built-in functions at their first use, which would be in every call. */
 static void make_built_ins(JSContext *ctx)
 {
-    struct list_head *link;
-    list_for_each(link, &ctx->rt->gc_obj_list) {
-        JSGCObjectHeader *header = list_entry(link, JSGCObjectHeader, link);
-        if (JS_GC_TYPE(header) != JS_GC_OBJ_TYPE_JS_OBJECT)
-            continue;
-        JSObject *p = (JSObject *)header;
+    FOR_EACH_OBJECT(ctx->rt, p) {
         for (int at = 0; at < p->shape->prop_count; at++) {
             JSShapeProperty *property = get_shape_prop(p->shape) + at;
             if (property->atom != JS_ATOM_NULL && (property->flags & JS_PROP_TMASK) == JS_PROP_AUTOINIT
@@ -362,26 +302,23 @@ static void make_built_ins(JSContext *ctx)
 
 void worldkeep_begin_top_level(JSContext *ctx, const char *bundle)
 {
-    guard.ctx = ctx;
+    top_level.ctx = ctx;
     guard.refusal = JS_UNDEFINED;
-    guard.bundle = JS_NewAtom(ctx, bundle);
+    top_level.bundle = JS_NewAtom(ctx, bundle);
     js_dbuf_init(ctx, &guard.pending);
     js_dbuf_init(ctx, &guard.closures);
     js_dbuf_init(ctx, &guard.scratch);
     js_dbuf_init(ctx, &guard.shared);
+    js_dbuf_init(ctx, &lent.pending);
     make_built_ins(ctx);
-    struct list_head *link;
-    list_for_each(link, &ctx->rt->gc_obj_list) {
-        JSGCObjectHeader *header = list_entry(link, JSGCObjectHeader, link);
-        if (JS_GC_TYPE(header) == JS_GC_OBJ_TYPE_JS_OBJECT && (JSObject *)header != JS_VALUE_GET_OBJ(ctx->global_var_obj))
-            ((JSObject *)header)->is_constant = ((JSObject *)header)->is_built_in = true;
-    }
+    FOR_EACH_OBJECT(ctx->rt, p)
+        p->is_constant = p->is_built_in = p != JS_VALUE_GET_OBJ(ctx->global_var_obj);
 }
 
 void worldkeep_add_scratch(JSContext *ctx, JSValue value)
 {
     JSObject *p = JS_VALUE_GET_OBJ(value);
-    if (guard.has_top_level_ended || !JS_IsObject(value) || p->is_constant)
+    if (top_level.has_ended || !JS_IsObject(value) || p->is_constant)
         return;
     js_dup(value);
     p->is_scratch = true;
@@ -397,7 +334,8 @@ void worldkeep_end_top_level(JSContext *ctx, JSValue variables)
     JSRuntime *rt = ctx->rt;
     JS_RunGC(rt);
     JS_SetGCThreshold(rt, -1);
-    guard.has_top_level_ended = guard.marks_constants = true;
+    top_level.has_ended = true;
+    guard.mark = MARK_CONSTANT;
     for (int at = 0; at < code_of(variables)->closure_var_count; at++) {
         JSVarRef *variable = JS_VALUE_GET_OBJ(variables)->u.func.var_refs[at];
         variable->is_constant = true;
@@ -417,18 +355,33 @@ void worldkeep_end_top_level(JSContext *ctx, JSValue variables)
     guard.pending = guard.closures;
     walk(rt);
 
-    guard.marks_constants = false;
+    guard.mark = MARK_SCRATCH;
     for (size_t at = 0; at < guard.scratch.size / sizeof(JSObject *); at++)
         look_into(rt, ((JSObject **)guard.scratch.buf)[at]);
     walk(rt);
 
     /* The rest of the game's functions are held by libraries, or by this package. */
-    guard.marks_constants = true;
-    struct list_head *link;
-    list_for_each(link, &rt->gc_obj_list) {
-        JSGCObjectHeader *header = list_entry(link, JSGCObjectHeader, link);
-        if (JS_GC_TYPE(header) == JS_GC_OBJ_TYPE_JS_OBJECT && code_of(JS_MKPTR(JS_TAG_OBJECT, header)))
-            reach(rt, header);
+    guard.mark = MARK_CONSTANT;
+    FOR_EACH_OBJECT(rt, p) {
+        if (code_of(JS_MKPTR(JS_TAG_OBJECT, p)))
+            reach(rt, &p->header);
+    }
+    walk(rt);
+
+    spread_scratch_through_libraries(rt);
+    guard.knows_all_scratch = true;
+    FOR_EACH_OBJECT(rt, p) {
+        if (p->class_id == JS_CLASS_WEAKMAP && p->is_constant)
+            look_into_entries(rt, p);
+    }
+    walk(rt);
+
+    /* A library may also have made an instance of one of the game's classes. */
+    guard.mark = MARK_LENT;
+    FOR_EACH_OBJECT(rt, p) {
+        JSObject *above = p->shape->proto;
+        if (p->is_made_for_game || (above && above->is_constant && !above->is_built_in))
+            reach(rt, &p->header);
     }
     walk(rt);
     dbuf_free(&guard.pending);

@@ -2,6 +2,8 @@
 
 #include "hooks.h"
 #include "quickjs.c"
+#include "owners.c"
+#include "lent.c"
 #include "constants.c"
 
 size_t malloc_usable_size(void *block);
@@ -63,7 +65,7 @@ bool worldkeep_frame(JSContext *ctx, int depth, char *name, int name_size, int *
     if (!JS_IsObject(frame->cur_func) || !js_class_has_bytecode(function->class_id))
         return true;
     JSFunctionBytecode *code = function->u.func.function_bytecode;
-    if (code->filename != guard.bundle)
+    if (code->filename != top_level.bundle)
         return true;
     JSProperty *own_name;
     JSShapeProperty *kind = find_own_property(&own_name, function, JS_ATOM_name);

@@ -139,6 +139,11 @@ const HOLDERS = [
   ["((it, key) => (Math[key] = it, key))($, Symbol())", "Math[$]"],
   ["((it, key) => (Map.prototype[key] = it, key))($, Symbol())", "new Map()[$]"],
   ["((it, key) => (globalThis[key] = it, key))($, Symbol())", "globalThis[$]"],
+  ["new Box($)", "$.get()"],
+  ["new Box([{ it: $ }])", "$.it[0].it"],
+  ["new Box(wrapped($))", "$.get().it"],
+  ["hold($)", "$()"],
+  ["register($)", "lookUp($)"],
 ] as const;
 
 const LIBRARY = {
@@ -147,10 +152,14 @@ const LIBRARY = {
     export const complete = (it) => { it.complete ??= {}; Object.defineProperty(it, "complete", { value: 1 }) };
     export function Old() {}
     export const old = () => { Old.prototype = { shared: { n: 0 }, remember() { return ++this.shared.n } }; return Old };
-    export const extend = () => { Math.extended = Object.getPrototypeOf(Int8Array).prototype.extended = 1 };`,
+    export const extend = () => { Math.extended = Object.getPrototypeOf(Int8Array).prototype.extended = 1 };
+    export class Box { made = [0]; constructor(it) { this.it = it } get() { return this.it } up() { this.it[0]++ }
+      part() { return this.made } }
+    export const wrapped = (it) => ({ it }), hold = (it) => () => it, up = (it) => { it[0][0]++ };
+    const all = []; export const register = (it) => all.push(it) - 1, lookUp = (at) => all[at];`,
 };
 const PRELUDE =
-  'import { Library, complete, old, extend } from "library"; class Stamp { constructor(it) { return it } }';
+  'import { Library, complete, old, extend, Box, wrapped, hold, up, register, lookUp } from "library"; class Stamp { constructor(it) { return it } }';
 
 /** Returns the deeds that did not end as they should. */
 async function wrongEndings(
@@ -253,9 +262,106 @@ test("a file of the game's own that is CommonJS or JSON keeps no state either", 
   assert.deepEqual(wrong, []);
 });
 
+test("no export of the game's own CommonJS files can change, however it is reached", async () => {
+  const files = {
+    "src/all.js": 'export * from "./stock.cjs";',
+    "src/stock.cjs": "exports.stock = { n: 0 };",
+    "src/outer.cjs": `require("./inner.cjs"); require("./list.json"); var ids = require("ids");
+      exports.inner = () => require("./inner.cjs"); exports.list = () => require("./list.json");
+      exports.next = () => ids.next();`,
+    "src/inner.cjs": "exports.n = 0;",
+    "src/list.json": "[0]",
+    "node_modules/ids/index.js": "exports.last = 0; exports.next = () => ++exports.last;",
+  };
+  const deeds: [string, boolean][] = [
+    ["stock.n++", true],
+    ["outer.inner().n++", true],
+    ["outer.list().pop()", true],
+    ["outer.inner().n; outer.list()", false],
+    ["outer.next()", false],
+  ];
+  const topLevel = 'import { stock } from "./all.js"; import outer from "./outer.cjs";';
+  assert.deepEqual(await wrongEndings(topLevel, deeds, files), []);
+});
+
+test("a library may change what only it holds, unless the call hands that to it", async () => {
+  const topLevel = `const list = new Box([0]), bytes = new Box(new Uint8Array(1)), deep = new Box([[0]]),
+    deepBytes = new Box([new Uint8Array(1)]), copy = new Box(structuredClone([0])), made = new Box(wrapped([0]));
+    class Field extends Box { own = [0] } const field = hold(new Field()); list.part();`;
+  const deeds: [string, boolean][] = [
+    ["list.up(); bytes.up(); copy.up(); list.made[0]++; list.it = 1", false],
+    ["wrapped(deep.it); list.up(); up([wrapped(list.part()).it])", false],
+    ["list.up(); list.it[0]++", true],
+    ["up(deep.it)", true],
+    ["up(deepBytes.it)", true],
+    ["cx.shuffle(deep.it); Object.assign(deep.it, [1])", true],
+    ["copy.it[0]++", true],
+    ["made.it.more = 1", true],
+    ["field().own[0]++", true],
+  ];
+  assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), deeds), []);
+});
+
+test("a call may change what a library's value holds inside `scratch`", async () => {
+  const topLevel = `const box = scratch(new Box([[0]])), nested = scratch({ box: new Box(new Box([0])) }),
+    held = scratch(hold([0]));`;
+  const deeds = ["box.it[0][0]++", "up(box.it)", "nested.box.it.it[0]++", "held()[0]++"];
+  const sound = deeds.map((it): [string, boolean] => [it, false]);
+  assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), sound), []);
+});
+
+test("a decorated class's private fields can change in a `scratch` instance, and in no other", async () => {
+  const topLevel = `const traced = (it) => it, shared = { n: 0 };
+    class Path { #steps = []; #shared = shared; @traced accessor open = { n: 0 };
+      @traced step() { this.#steps.push(1) } share() { this.#shared.n++ } }
+    const spare = scratch(new Path()), pool = scratch([new Path()]), deep = scratch([new Box(new Path())]),
+    kept = new Path(), boxed = new Box(new Path());`;
+  const deeds: [string, boolean][] = [
+    ["spare.step(); spare.open.n++; spare.open = {}", false],
+    ["pool[0].step(); pool[0].open.n++; pool[0].open = {}", false],
+    ["deep[0].it.step(); deep[0].it.open.n++; deep[0].it.open = {}", false],
+    ["spare.share()", true],
+    ["kept.step()", true],
+    ["kept.open.n++", true],
+    ["boxed.it.step()", true],
+  ];
+  assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), deeds), []);
+});
+
+test("a field's initializer keeps no state in a closure", async () => {
+  const topLevel =
+    "const Unit = ((n, all) => class { id = n++; at = all })(0, []), Listed = ((all) => class { at = all.push(1) })([]);";
+  const deeds: [string, boolean][] = [
+    ["new Unit()", true],
+    ["new Listed()", true],
+  ];
+  assert.deepEqual(await wrongEndings(topLevel, deeds), []);
+});
+
+test("a change fails the call where the language drops an exception", async () => {
+  const topLevel = `import { lend } from "lends"; let returned = 0; const kit = { n: 0 };
+    function* own() { try { yield 1 } finally { returned++ } }
+    const closing = { [Symbol.iterator]: () => ({ next: () => ({}), return: () => ({ n: returned++ }) }) };`;
+  const deeds: [string, boolean][] = [
+    ["try { for (const it of own()) throw new Error() } catch {}", true],
+    ["try { for (const it of lend(kit)) throw new Error() } catch {}", true],
+    ["try { new Map(closing) } catch {}", true],
+    ["try { own().forEach(() => null.n) } catch {}", true],
+    [
+      "const all = new DisposableStack(); all.defer(() => null.n); all.defer(() => kit.n++); try { all.dispose() } catch {}",
+      true,
+    ],
+    ["try { for (const it of lend({ n: 0 })) throw new Error() } catch {}", false],
+  ];
+  const files = {
+    "node_modules/lends/index.js":
+      "export function* lend(it) { try { yield 1 } finally { it.n++ } }",
+  };
+  assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), deeds, files), []);
+});
+
 const HELPERS = {
-  "node_modules/helpers/index.js": `export const wrap = (run) => () => run(), cache = (it) => ((it.cache ??= {}).n = 1, it);
-    export class Box { constructor(it) { this.it = it } get() { return this.it } }`,
+  "node_modules/helpers/index.js": `export const wrap = (run) => () => run(), cache = (it) => ((it.cache ??= {}).n = 1, it);`,
 };
 
 test("a library may keep a cache on a pattern, and its method hides none of the game's state", async () => {
@@ -268,22 +374,4 @@ test("a library may keep a cache on a pattern, and its method hides none of the 
     ["boss.hit()", true],
   ];
   assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), deeds, HELPERS), []);
-});
-
-test("no state hides in a library's instance, behind `export *`, or in a closing iterator", {
-  todo: "expected to fail, as docs/known-issues.md says",
-}, async () => {
-  const topLevel = `import { Box } from "helpers"; import { stock } from "./all.js"; const box = new Box({ n: 0 });
-    let returned = 0; function* lend() { try { yield 1 } finally { returned++ } }`;
-  const files = {
-    ...HELPERS,
-    "src/all.js": 'export * from "./stock.cjs";',
-    "src/stock.cjs": "exports.stock = { n: 0 };",
-  };
-  const deeds: [string, boolean][] = [
-    ["box.get().n++", true],
-    ["stock.n++", true],
-    ["try { for (const it of lend()) throw new Error() } catch {}", true],
-  ];
-  assert.deepEqual(await wrongEndings(topLevel.replaceAll("\n", ""), deeds, files), []);
 });

@@ -139,6 +139,11 @@ pub fn fail_with(thrown: Value) -> ! {
     }
 }
 
+#[unsafe(no_mangle)]
+extern "C" fn worldkeep_fail_with_thrown() -> ! {
+    fail_with(quickjs::take_thrown())
+}
+
 /// Each line of a stack is like `    at name (bundle:12:5)`, or `    at bundle:12:5` for a mistake of syntax.
 fn note_stack(stack: Option<Value>) {
     let stack = stack.and_then(|it| it.to_text().ok()).unwrap_or_default();

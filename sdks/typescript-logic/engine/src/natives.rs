@@ -8,7 +8,7 @@ use worldkeep_module::abi::{Op, Subject};
 
 type Function = fn(&Value, &Value) -> Result<Value, Thrown>;
 
-const FUNCTIONS: [(&str, Function); 18] = [
+const FUNCTIONS: [(&str, Function); 19] = [
     ("request", |declared, _| requests::declare(declared)),
     ("finish", |game, _| {
         game::finish(game).map(|()| Value::UNDEFINED)
@@ -35,6 +35,10 @@ const FUNCTIONS: [(&str, Function); 18] = [
     ("scratch", |value, _| {
         quickjs::add_scratch(value);
         Ok(value.clone())
+    }),
+    ("enterFile", |is_of_game, _| {
+        quickjs::enter_file(is_of_game.as_integer() == Some(1_u8));
+        Ok(Value::UNDEFINED)
     }),
     ("endTopLevel", |variables, _| {
         if call::phase() == Phase::TopLevel {

@@ -11,7 +11,7 @@ const STACK_BYTES_MAX: usize = 768 << 10;
 /// An object with more fields is made the slow way.
 const QUICK_FIELDS_MAX: usize = 32;
 
-// From internals.c and constants.c.
+// From internals.c, and the files that it includes.
 unsafe extern "C" {
     fn worldkeep_new_runtime() -> *mut JSRuntime;
     fn worldkeep_new_like(cx: *mut JSContext, model: JSValue, values: *const JSValue) -> JSValue;
@@ -20,6 +20,7 @@ unsafe extern "C" {
     fn worldkeep_thrown_stack(cx: *mut JSContext) -> JSValue;
     fn worldkeep_settle(cx: *mut JSContext, uncollected_bytes: usize);
     fn worldkeep_begin_top_level(cx: *mut JSContext, bundle: *const c_char);
+    fn worldkeep_enter_file(cx: *mut JSContext, is_of_game: bool);
     fn worldkeep_add_scratch(cx: *mut JSContext, value: JSValue);
     fn worldkeep_end_top_level(cx: *mut JSContext, variables: JSValue);
     fn worldkeep_frame(
@@ -94,6 +95,11 @@ pub fn run_top_level(source: &CStr, file: &CStr) -> Result<Value, Thrown> {
 /// The heap must not be used again before the image is taken.
 pub fn settle(uncollected_bytes: usize) {
     js!(worldkeep_settle(uncollected_bytes));
+}
+
+/// Says whose statements the top level runs from now on.
+pub fn enter_file(is_of_game: bool) {
+    js!(worldkeep_enter_file(is_of_game));
 }
 
 pub fn add_scratch(value: &Value) {

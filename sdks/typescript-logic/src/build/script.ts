@@ -6,6 +6,7 @@ import { BuildError } from "./error.js";
 import { confineEval } from "./eval.js";
 import { keepModuleRules, refuseImportMeta } from "./modules.js";
 import { keepNames, keepPrivateNames } from "./names.js";
+import { OWN_EXPORTS, tellOwners } from "./owners.js";
 import { keepSloppyRules } from "./sloppy.js";
 import { hoistInSwitches } from "./switches.js";
 import { topLevelOf } from "./top-level.js";
@@ -20,7 +21,7 @@ export interface Script {
 export type Edit = readonly [start: number, end: number, text: string];
 
 /** In a function, variables are quicker to reach than as globals. It takes a line. */
-const OPENING = "(function topLevel() {\n";
+const OPENING = `(function topLevel() { const ${OWN_EXPORTS} = { __proto__: null };\n`;
 
 /** The bundler puts a negative member of an enum before `**` without the brackets that it needs there. */
 const NEGATIVE_MEMBER = /(-[\w.+-]+) \/\* ((?:(?!\/\*).)*\*\/ )$/;
@@ -30,6 +31,7 @@ export function scriptOf(printed: Bundle): Script {
   refuseImportMeta(tokens, bundle);
   const topLevel = topLevelOf(program, bundle);
   const edits = [
+    ...tellOwners(program, bundle),
     ...confineEval(program, topLevel, bundle),
     ...keepModuleRules(program, topLevel, bundle),
     ...hoistInSwitches(program, bundle),
@@ -43,8 +45,9 @@ export function scriptOf(printed: Bundle): Script {
     ([at, , text], n) => bundle.code.slice(edits[n - 1]?.[1] ?? 0, at) + text,
   );
   const rest = bundle.code.slice(edits.at(-1)?.[1]);
-  const exports = `const __worldkeep_exports = [${topLevel.ownLoaders.map((it) => `${it}()`)}];`;
-  const closing = `${exports} __worldkeep.endTopLevel(() => [__worldkeep_exports, ${[...topLevel.ofGame]}]);\n})();`;
+  // The original must stay open, since a call may load further files.
+  const exports = `__worldkeep.enterFile(0); const __worldkeep_loaded = { ...${OWN_EXPORTS} };`;
+  const closing = `${exports} __worldkeep.endTopLevel(() => [__worldkeep_loaded, ${[...topLevel.ofGame]}]);\n})();`;
   // The closing lines are no file's.
   const end = `${(program.loc?.end.line ?? 0) + 2} 0 0 0`;
   const { stretches, files } = placesOf(tokens, edits, bundle);

@@ -9,21 +9,12 @@ export interface TopLevel {
   readonly declarations: ReadonlyMap<string, number>;
   /** Those of the game's own files, which the engine makes constant. A library's are its own business. */
   readonly ofGame: ReadonlySet<string>;
-  /** For each CommonJS file of the game's own that is imported, the function that returns its exports. */
-  readonly ownLoaders: readonly string[];
 }
 
 export function topLevelOf(program: acorn.Program, bundle: Bundle): TopLevel {
   const [declarations, ofGame] = [new Map<string, number>(), new Set<string>()];
-  const loaders: string[] = [];
   const add = (id: acorn.Pattern, value?: acorn.Expression | null) => {
-    const { file } = bundle.placeOf(id.loc?.start);
-    // The bundler keeps what a file imports from a CommonJS library in a variable of that file.
-    const isOfGame = file !== "" && !file.includes("node_modules/") && !isCallOf("__toESM", value);
-    const load = isCallOf("__toESM", value) ? value.arguments[0] : undefined;
-    if (load?.type === "CallExpression" && load.callee.type === "Identifier") {
-      loaders.push(load.callee.name);
-    }
+    const isOfGame = isInGame(id, bundle) && !isImportOfCommonJs(value);
     for (const name of namesIn(id)) {
       declarations.set(name, (declarations.get(name) ?? 0) + 1);
       if (isOfGame) ofGame.add(name);
@@ -45,7 +36,17 @@ export function topLevelOf(program: acorn.Program, bundle: Bundle): TopLevel {
       },
     } as walk.RecursiveVisitors<undefined>);
   }
-  return { declarations, ofGame, ownLoaders: loaders.filter((it) => ofGame.has(it)) };
+  return { declarations, ofGame };
+}
+
+export function isInGame(node: acorn.Node, bundle: Bundle): boolean {
+  const { file } = bundle.placeOf(node.loc?.start);
+  return file !== "" && !file.includes("node_modules/");
+}
+
+/** The bundler keeps what a file imports from a CommonJS library in a variable of that file. */
+export function isImportOfCommonJs(value: acorn.Expression | null | undefined): boolean {
+  return isCallOf("__toESM", value);
 }
 
 /** The bundler's helpers keep their names, and a file's variable of such a name gets another. */

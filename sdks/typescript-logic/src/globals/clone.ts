@@ -27,7 +27,10 @@ export function structuredClone(whole: unknown, options?: { transfer?: unknown[]
     else if (made instanceof Error && "cause" in value) define("cause", value.cause, false);
     return made;
   };
-  return copy(whole);
+  const clone = copy(whole);
+  // The engine knows a result for the caller's own by its having no other holder, as engine/lent.c says.
+  copies.clear();
+  return clone;
 }
 
 function refuse(kind: string): never {
