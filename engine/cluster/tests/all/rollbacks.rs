@@ -213,42 +213,65 @@ fn an_edge_that_has_no_log_to_compare_leaves_the_erased_history_too() {
 }
 
 /// The new history stays shorter than the commit index that the edge was catching up with.
-#[test]
-fn an_edge_does_not_wait_for_erased_commits_that_it_had_heard_of() {
+fn roll_back_beside_a_stalled_edge(seed: u64, is_heard: bool) -> Cluster {
     let tuning = Tuning {
         tail_bytes: 0,
         ..tiny()
     };
-    let mut reloaded = 0;
-    for (seed, is_heard) in (0..8).flat_map(|seed| [(seed, true), (seed, false)]) {
-        let mut cluster = Cluster::new(seed, tuning.clone(), 1);
-        let put_back = snapshot_all(&mut cluster);
-        cluster.settle();
-        cluster.run_loaded(ms(200));
-        // Until it has the new image at hand, so that it applies nothing more that was erased.
-        cluster.machine(FIRST_EDGE).app_stalled_until = cluster.now + ms(8_000);
-        cluster.run_loaded(ms(400));
+    let mut cluster = Cluster::new(seed, tuning, 1);
+    let put_back = snapshot_all(&mut cluster);
+    cluster.settle();
+    cluster.run_loaded(ms(200));
+    // Until it has the new image at hand, so that it applies nothing more that was erased.
+    cluster.machine(FIRST_EDGE).app_stalled_until = cluster.now + ms(8_000);
+    cluster.run_loaded(ms(400));
 
-        cluster.machine(FIRST_EDGE).may_stop = true;
-        if is_heard {
-            restart_voters(&mut cluster, put_back);
-            consent(&mut cluster);
-        } else {
-            // Only without a consent can the new history begin in a lower term, which the edge cannot tell from its own past.
-            cluster.isolate(FIRST_EDGE);
-            restart_voters_on_new_links(&mut cluster, put_back);
-            cluster.run(ms(4_000));
-            cluster.network.cuts.clear();
-        }
-        cluster.run(ms(5_000));
-        if cluster.is_up(FIRST_EDGE) {
-            let status = cluster.status(FIRST_EDGE);
-            assert!(status.serving && status.lag < ms(100), "{status:?}");
-            assert_eq!(status.counters.restores, 2);
-            reloaded += 1;
-        }
+    cluster.machine(FIRST_EDGE).may_stop = true;
+    if is_heard {
+        restart_voters(&mut cluster, put_back);
+        consent(&mut cluster);
+    } else {
+        cluster.isolate(FIRST_EDGE);
+        restart_voters_on_new_links(&mut cluster, put_back);
+        cluster.run(ms(4_000));
+        cluster.network.cuts.clear();
     }
-    assert!(reloaded > 0);
+    cluster.run(ms(5_000));
+    cluster
+}
+
+/// Returns whether the edge has loaded the new history by itself. If not, it has stopped and is started again.
+fn assert_edge_serves_the_new_history(cluster: &mut Cluster, seed: u64) -> bool {
+    let has_reloaded = cluster.is_up(FIRST_EDGE);
+    if !has_reloaded {
+        let fatal = cluster.machine(FIRST_EDGE).fatal.take();
+        assert_eq!(fatal, Some(Fatal::HistoryChanged), "seed {seed}");
+        cluster.start(FIRST_EDGE);
+        cluster.run(ms(5_000));
+    }
+    let status = cluster.status(FIRST_EDGE);
+    assert!(status.serving, "seed {seed}: {status:?}");
+    assert_eq!(status.counters.restores, 1 + u64::from(has_reloaded));
+    has_reloaded
+}
+
+/// Without a consent the new history can begin in a lower term, which the edge cannot tell from its own past.
+#[test]
+fn an_edge_does_not_wait_for_erased_commits_that_it_had_heard_of() {
+    let reloaded = (0..8).filter(|&seed| {
+        assert_edge_serves_the_new_history(&mut roll_back_beside_a_stalled_edge(seed, false), seed)
+    });
+    assert!(reloaded.count() > 0);
+}
+
+/// A consent moves the term past the erased commits, so the edge can always tell the histories apart.
+#[test]
+fn after_a_consent_an_edge_always_stops_and_then_waits_for_no_erased_commit() {
+    for seed in 0..8 {
+        let mut cluster = roll_back_beside_a_stalled_edge(seed, true);
+        let has_reloaded = assert_edge_serves_the_new_history(&mut cluster, seed);
+        assert!(!has_reloaded, "seed {seed}");
+    }
 }
 
 pub fn pass_terms(cluster: &mut Cluster, terms: usize) {
