@@ -58,7 +58,7 @@ fn phases_that_spare_calm_players(phases: u64) -> u64 {
 #[test]
 fn calls_that_each_take_the_feed_over_half_a_second_spare_calm_players_in_some_phases() {
     let spared = phases_that_spare_calm_players(24);
-    assert!(spared >= 3, "calm players are spared in {spared} phases");
+    assert!(spared >= 9, "calm players are spared in {spared} phases");
 }
 
 /// Expected to fail, as docs/known-issues.md says.
