@@ -31,8 +31,19 @@ In the other, one clock was wrong on top of the common step, and the primary's t
 
 **Cost.** After a failover, calls that expire wait for one more commit. A node keeps 16 bytes for each pending one. A call whose reading the node cannot place is refused, for 30 s after such an era began.
 
-**What is left.** A saved call has only a world time. If its node restarted too, and the clocks went back by less than the outage, nothing shows the loss. The SDKs could save the time of day beside it, which was not tried.
-Shipped SDKs can also be late by the time for which such a node held their Hello.
+**What is left.** [A saved call](#the-saved-call) can be late. Shipped SDKs can also be late by the time for which a node that has restarted held their Hello.
 
 A later sweep of 800 seeds failed three times. In one, a restarted world went on from the very time of its last record, so the node did not take that for news. That is mended.
-In the second, the clocks had gone forward, the node told that time before the primary had read them, and a cut held the call for 200 ms past its deadline. In the third, a call with another node's reading was 106 ms late in a slow world. Those two are open.
+The second was put down to clocks that had gone forward, and the third to a few milliseconds of error in a slow world. Both guesses were wrong, and [both are mended](bugs/late-calls-after-a-leap-or-a-missed-step.md).
+
+## The saved call
+
+A saved call has only a world time. Take two stories, in which the client's program and every node restart.
+In the first, the outage lasts 0.1 s. In the second it lasts 2 s, and all clocks are set back by 1.9 s meanwhile. Every disk, clock and message is then the same in both.
+A call with 1 s to live must run in the first and be refused in the second, so no program keeps both limits of an expiry. These options give up one of them, and were only reasoned about.
+
+| Option | Why not |
+| --- | --- |
+| A node refuses every reading from before an era that it did not see begin | It cannot tell a saved call from a fresh one whose client has kept its reading. That [refused sound calls](bugs/fresh-calls-expire-after-a-start.md) once already. |
+| The SDK refuses a saved call with an expiry if the term has changed | Any failover or upgrade would refuse saved calls that have hours to live. |
+| The SDK saves the deadline by its own time of day too | This would help whenever the player's clock is right, which is the usual case. But a player's clock that goes forward would expire sound calls, and SDKs of 0.4.0 would refuse the longer save. It is the option to try at the next change of that format. |

@@ -45,6 +45,7 @@ impl Part for ConnectionGroupPart {
     type Message = ToConnectionGroup;
 
     fn handle(&mut self, clock: Clock, message: ToConnectionGroup, _: &mut MailOut) {
+        self.sessions.note_own_clock(clock);
         match message {
             ToConnectionGroup::DeltaBatch(delta_batch) => {
                 self.sessions.add_delta_batch(clock.now, &delta_batch)
@@ -64,6 +65,7 @@ impl Part for ConnectionGroupPart {
     }
 
     fn poll(&mut self, clock: Clock, mail_out: &mut MailOut) -> Option<Moment> {
+        self.sessions.note_own_clock(clock);
         let mut output = GroupOutput::default();
         let wake = self.sessions.poll(clock.now, &mut output);
         let inputs = output.inputs.into_iter();

@@ -84,7 +84,7 @@ fn the_fixed_seeds_with_lost_time_keep_every_promise() {
     ];
     for kind in [0, FIRST_CRAMPED_SEED, FIRST_ONE_VOTER_SEED] {
         let first = kind + SEEDS_WITH_LOST_TIME;
-        assert_kept(first..first + 80, must_happen);
+        assert_kept(first..first + 200, must_happen);
     }
 }
 
@@ -253,17 +253,6 @@ fn outcomes_come_within_500_ms_in_random_surges() {
         let tally = run_seed(seed, false).tally;
         let late = tally.0.get("surges with outcomes later than 500 ms");
         assert!(late <= Some(&0), "{seed} had outcomes later than 500 ms");
-    }
-}
-
-/// Expected to fail, as docs/known-issues.md says. About one such seed in 400 does.
-#[test]
-#[should_panic(expected = "after its expiry")]
-fn no_call_is_late_in_two_seeds_with_lost_time() {
-    for seed in [500_000_163, 6_500_000_144] {
-        if let Some(Violation { problem, .. }) = run_seed(seed, false).violation {
-            panic!("{seed}: {problem}");
-        }
     }
 }
 

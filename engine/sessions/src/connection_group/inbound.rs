@@ -22,6 +22,7 @@ impl ConnectionGroup {
     /// One binary WebSocket message has arrived.
     pub fn received(&mut self, clock: Clock, connection: ConnectionSlot, message: &[u8]) {
         self.clock = clock;
+        self.note_own_clock(clock);
         if let Err(reason) = self.read_messages(clock, connection, message) {
             self.close(connection, reason);
         }

@@ -19,6 +19,7 @@ mod screening;
 mod sealed;
 mod shared_bytes;
 mod sweep;
+mod time_leaps;
 mod trace;
 mod unsent_batches;
 mod uplink;

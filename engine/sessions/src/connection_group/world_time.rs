@@ -8,7 +8,10 @@
 //!
 //! The world may also lose a step at once, when [an era](ClockEra) begins. So the node keeps each call's deadline
 //! on its own steady clock too, and works the expiry out again from that.
+//!
+//! What the node's reading has gained in [a leap](TimeLeaps) is taken off too, until the log has shown it.
 
+use super::time_leaps::TimeLeaps;
 use super::{ConnectionGroup, Phase};
 use crate::messages::DeltaBatch;
 use std::collections::VecDeque;
@@ -24,7 +27,7 @@ const UNNOTICED_LOSS_MAX: Duration = Duration::from_millis(70);
 const PAST_SLOWDOWNS_MAX: usize = 8;
 /// The same for lost steps.
 const STEPS_MAX: usize = 8;
-/// Other nodes go on telling the time in an outage. One that did not see it allows for this much.
+/// Other nodes go on telling the time in an outage. Whoever cannot know for how long allows for this much.
 const UNSEEN_OUTAGE_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -48,6 +51,7 @@ pub(super) struct WorldTime {
     steps: VecDeque<Step>,
     /// The world may have lost a step that this node did not see, after any reading before this.
     doubted_until: Timestamp,
+    leaps: TimeLeaps,
 }
 
 struct Step {
@@ -110,6 +114,7 @@ pub(super) struct ToldTimes {
     first: Timestamp,
     /// The earliest and the latest of all.
     span: (Timestamp, Timestamp),
+    pongs: u8,
 }
 
 impl ToldTimes {
@@ -118,6 +123,7 @@ impl ToldTimes {
             last_two: [first; 2],
             first: first.clock.wall,
             span: (first.clock.wall, first.clock.wall),
+            pongs: 0,
         }
     }
 
@@ -128,6 +134,12 @@ impl ToldTimes {
         self.last_two = [self.last_two[1], reading];
         let wall = reading.clock.wall;
         self.span = (self.span.0.min(wall), self.span.1.max(wall));
+        self.pongs = self.pongs.saturating_add(1);
+    }
+
+    /// A client pings again only once it has the answer, and drops a reading that this contradicts.
+    fn has_client_compared(&self) -> bool {
+        self.pongs >= 2
     }
 
     fn named(&self, read_at: Timestamp) -> Option<Reading> {
@@ -179,9 +191,24 @@ impl WorldTime {
     /// Comes before all that may take the node's reading back.
     #[inline]
     fn note_highest(&mut self, now: Moment) {
-        let agreed = self.agreed.map(|it| it.at(now).wall).unwrap_or_default();
-        let wall = slowed(self.highest, now).max(self.slowed(now)).max(agreed);
+        let wall = slowed(self.highest, now).max(self.furthest(now));
         self.highest = Clock { now, wall };
+    }
+
+    /// By the log or by the voters' clocks.
+    #[inline]
+    fn furthest(&self, now: Moment) -> Timestamp {
+        let agreed = self.agreed.map(|it| it.at(now).wall).unwrap_or_default();
+        self.slowed(now).max(agreed)
+    }
+
+    /// How far this reading may be ahead of the writer's time.
+    #[inline]
+    fn unproven_part(&self, reading: Clock) -> Duration {
+        match self.leaps.unproven() {
+            Duration::ZERO => Duration::ZERO,
+            unproven => reading.wall.since(self.furthest(reading.now) - unproven),
+        }
     }
 
     #[inline]
@@ -190,6 +217,8 @@ impl WorldTime {
             self.note_highest(logged.now);
             (self.logged, self.reached) = (logged.wall, logged);
             self.measure_lead(logged.now);
+            let lead = self.furthest(logged.now).since(logged.wall);
+            self.leaps.note_record(logged.now, lead);
         }
     }
 
@@ -270,7 +299,7 @@ impl WorldTime {
                 self.correct_counted(own, read_at, *expires)
             }
             None if read_at < self.doubted_until && !told.spans(read_at) => Timestamp::default(),
-            None => match self.steps_since(read_at, now.wall) {
+            None => match self.steps_since(told, read_at, now.wall) {
                 Some(lost) => self.correct_counted(own, read_at - lost, *expires - lost),
                 None => Timestamp::default(),
             },
@@ -278,14 +307,21 @@ impl WorldTime {
         // The writer may not yet have followed the clocks forward.
         *expires = match corrected + UNNOTICED_LOSS_MAX < now.wall {
             true => Timestamp::default(),
-            false => self.era.name_in(corrected),
+            false => self.era.name_in(corrected - self.unproven_part(now)),
         };
         now.now + corrected.since(now.wall)
     }
 
     /// What the world has lost in steps since some node told this time, if this one can know.
-    fn steps_since(&self, read_at: Timestamp, now: Timestamp) -> Option<Duration> {
-        let later = self.steps.iter().filter(|it| read_at <= it.told_until);
+    fn steps_since(
+        &self,
+        told: &ToldTimes,
+        read_at: Timestamp,
+        now: Timestamp,
+    ) -> Option<Duration> {
+        // A node that was cut off has heard of a step later than this one.
+        let delay = UNSEEN_OUTAGE_MAX * u32::from(!told.has_client_compared());
+        let later = (self.steps.iter()).filter(|it| read_at <= it.told_until + delay);
         let lost = later.map(|it| it.lost).sum::<Duration>();
         let is_ahead = read_at - lost > now + SET_BACK_MIN;
         (!is_ahead).then_some(lost)
@@ -350,7 +386,8 @@ impl ConnectionGroup {
         }
         let own = self.clock.at(now);
         time.begin_era(own, wall, era);
-        let world_now = time.read(own).clock.wall;
+        let reading = time.read(own).clock;
+        let world_now = reading.wall - time.unproven_part(reading);
         let expiry = |deadline: Moment, old: Timestamp| {
             let expires = time.slow_down(own, world_now + deadline.since(now), world_now);
             era.name_in(expires.min(old))
@@ -362,10 +399,17 @@ impl ConnectionGroup {
         }
     }
 
+    /// Comes at the start of each turn.
+    #[inline]
+    pub fn note_own_clock(&mut self, own: Clock) {
+        self.world_time.leaps.note_own_clock(own);
+    }
+
     /// The time on which the voters' clocks agree. If only two can be read, it may be up to `spread` later.
     pub fn set_agreed_time(&mut self, time: Clock, spread: Duration) {
         let world_time = &mut self.world_time;
         world_time.note_highest(time.now);
+        let furthest = world_time.furthest(time.now);
         // The log of a quiet world does not show how far its time had come.
         if let Some(before) = world_time.agreed.map(|it| it.at(time.now))
             && before.wall.since(time.wall + spread) > SET_BACK_MIN
@@ -374,5 +418,7 @@ impl ConnectionGroup {
         }
         (world_time.agreed, world_time.spread) = (Some(time), spread);
         world_time.measure_lead(time.now);
+        let after = world_time.furthest(time.now);
+        world_time.leaps.note_change(time.now, furthest, after);
     }
 }

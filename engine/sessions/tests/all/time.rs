@@ -152,13 +152,8 @@ impl SlowWorld {
         self.rig.send(self.player, &ClientMessage::Ping);
         (self.told, self.pongs_ignored) = (self.rig.clock, 0);
         self.run_ms(1);
-        let pong = |it| match it {
-            ServerMessage::Pong(time) => Some(time),
-            _ => None,
-        };
         if self.names_reading {
-            let messages = self.rig.heard(self.player).messages;
-            self.told.wall = messages.into_iter().rev().find_map(pong).unwrap();
+            self.told.wall = self.last_pong();
         }
     }
 
@@ -188,9 +183,32 @@ impl SlowWorld {
         }
     }
 
+    /// Reads the node's clock, and lets no time pass.
+    fn ping_at_once(&mut self) {
+        self.rig.send(self.player, &ClientMessage::Ping);
+        self.rig.turn();
+        let (now, wall) = (self.rig.clock.now, self.last_pong());
+        self.told = Clock { now, wall };
+    }
+
+    fn last_pong(&mut self) -> Timestamp {
+        let pong = |it| match it {
+            ServerMessage::Pong(time) => Some(time),
+            _ => None,
+        };
+        let messages = self.rig.heard(self.player).messages;
+        messages.into_iter().rev().find_map(pong).unwrap()
+    }
+
     fn runs(&mut self, step: Request) -> bool {
+        self.runs_after(Duration::ZERO, step)
+    }
+
+    /// The call is held up for so long between its node and the writer.
+    fn runs_after(&mut self, delay: Duration, step: Request) -> bool {
         let before = self.rig.heard(self.player).outcomes.len();
         self.rig.send_next(self.player, step);
+        self.rig.clock = self.rig.clock.at(self.rig.clock.now + delay);
         self.run_ms(50);
         match &self.rig.heard(self.player).outcomes[before] {
             Outcome::Committed { .. } => true,
@@ -321,13 +339,7 @@ fn a_call_expires_on_time_if_clocks_are_set_back_in_a_quiet_world() {
         agreed.wall = agreed.wall - world.to_lose;
         world.rig.group.set_agreed_time(agreed, Duration::ZERO);
         if pings {
-            world.rig.send(world.player, &ClientMessage::Ping);
-            world.rig.turn();
-            let Some(ServerMessage::Pong(wall)) = world.rig.heard(world.player).messages.pop()
-            else {
-                panic!("no Pong");
-            };
-            world.told = Clock { wall, ..agreed };
+            world.ping_at_once();
         }
         assert!(world.runs(world.step(20)), "it was refused early");
         let step = world.step(2000);
@@ -388,7 +400,76 @@ fn clocks_that_are_set_back_soon_after_a_nodes_start_expire_no_fresh_call() {
     }
 }
 
+#[test]
+fn a_call_expires_on_time_though_its_nodes_time_has_leapt_ahead_of_the_writers() {
+    let clocks_step: fn(&mut Rig) = |rig| {
+        let mut agreed = rig.clock;
+        agreed.wall = agreed.wall + 2000 * MS;
+        rig.group.set_agreed_time(agreed, Duration::ZERO);
+    };
+    let steady_clock_jumps: fn(&mut Rig) = |rig| rig.clock.now = rig.clock.now + 2000 * MS;
+    let node_pauses: fn(&mut Rig) = |rig| rig.clock = rig.clock.at(rig.clock.now + 2000 * MS);
+    for (kind, change) in (0..).zip([clocks_step, steady_clock_jumps, node_pauses]) {
+        for (delay, is_in_time) in [(290, true), (310, false)] {
+            let mut world = SlowWorld::new(Duration::ZERO);
+            world.names_reading = true;
+            world.run_ms(4000);
+            change(&mut world.rig);
+            world.ping_at_once();
+            assert!(world.told.wall.since(world.rig.world().time()) > 1700 * MS);
+            let ran = world.runs_after(delay * MS, world.step(300));
+            assert_eq!(ran, is_in_time, "{kind}");
+        }
+    }
+}
+
+#[test]
+fn a_leap_that_the_writer_has_followed_expires_no_call() {
+    let mut world = SlowWorld::new(Duration::ZERO);
+    world.names_reading = true;
+    world.run_ms(4000);
+    world.rig.clock.wall = world.rig.clock.wall + 2000 * MS;
+    world.run_ms(100);
+    world.ping_at_once();
+    assert!(world.runs(world.step(10)));
+}
+
+#[test]
+fn a_call_expires_on_time_by_the_reading_of_a_node_that_had_missed_a_lost_step() {
+    let mut world = SlowWorld::new(30_000 * MS);
+    world.names_reading = true;
+    world.rig.finish_upgrade();
+    world.run_ms(1000);
+    let cut_off = world.rig.clock;
+    world.rig.clock.now = world.rig.clock.now + 1000 * MS;
+    world.rig.writer.doubt_time();
+    world.run_ms(500);
+    world.told = cut_off.at(world.rig.clock.now);
+    let late = world.step(200);
+    world.run_ms(1000);
+    // This is from a node that has heard of the step.
+    world.told = world.rig.clock;
+    world.run_ms(10);
+    world.rig.hang_up(world.player);
+    world.player = world.rig.join(hello(2, &[]));
+    assert!(!world.runs(late), "it ran late");
+    (0..2).for_each(|_| world.ignore_a_pong());
+    assert!(world.runs(world.step(100)), "it was refused early");
+}
+
 /// Expected to fail, as docs/known-issues.md says.
+#[test]
+#[should_panic(expected = "it was refused early")]
+fn a_reading_from_before_the_clocks_went_forward_expires_no_call() {
+    let mut world = SlowWorld::new(Duration::ZERO);
+    world.names_reading = true;
+    world.ping();
+    world.rig.clock.wall = world.rig.clock.wall + 2000 * MS;
+    world.run_ms(100);
+    assert!(world.runs(world.step(1000)), "it was refused early");
+}
+
+/// Expected to fail, as docs/known-issues.md says. The node hears just what it would after no outage at all.
 #[test]
 #[should_panic(expected = "it ran late")]
 fn a_saved_call_expires_though_no_node_saw_the_clocks_go_back() {

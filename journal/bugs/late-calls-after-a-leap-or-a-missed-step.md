@@ -1,0 +1,34 @@
+# Calls ran late after a leap of a node's time, or a step that a node had missed
+
+**Found by** the simulator, in the seeds 500000163 and 6500000144. The calls were 202 and 106 ms late, but either cause can make a call late by seconds.
+
+## A leap
+
+**Cause.** The node's steady clock jumped by 7 s, so it told a time that the writer had not reached. A call was then held up on its way to the writer, and still had 7 s to live there.
+A node that sees the voters' clocks go forward before the primary does has the same fault. That had been taken for this seed's cause, until a trace showed the jump.
+
+| Option | Result |
+| --- | --- |
+| Always go by the last time in the log | Only reasoned about. Every call would expire early by its node's lag. |
+| Tell no leap until the log shows it | Only reasoned about. A quiet world's log never would. |
+| Count a long step of the steady clock for 1 s, as the writer does | Only reasoned about. An ordinary pause of a node would expire calls early. |
+| Take a leap off each expiry until the log shows it | Chosen. A step of the steady clock is a leap only if the machine's wall clock has not moved with it. |
+
+**Cost.** For 3 s after a leap or a node's start, calls expire early by the least age at which records reach that node. In a world that has logged nothing since a leap, the first call can be refused early by the whole leap.
+
+**Left.** A jump of the steady clock by under 250 ms goes unnoticed, and so does one that the machine's wall clock shares.
+
+## A missed step
+
+**Cause.** A restart cost the world 228 ms. An edge that was cut off went on telling the old time for a second, and its client then took a call to another node.
+That node took a step off only the readings from before it had itself heard of the step.
+
+**Mend.** It now also takes the step off other nodes' readings of the next 30 s, until the client's second `Ping` shows that it has had a `Pong` to compare with.
+Without that end, a client that keeps a good reading from a nearer node would have its calls refused for a minute.
+
+**Cost.** In those 30 s, a client that changes nodes has its calls expire early by the step, for about a second. A world whose clocks were never set back loses no step.
+
+## Tests
+
+`a_call_expires_on_time_though_its_nodes_time_has_leapt_ahead_of_the_writers` and `a_call_expires_on_time_by_the_reading_of_a_node_that_had_missed_a_lost_step` fail without the mends.
+The fixed seeds with lost time are now 200 of each kind in place of 80, which includes both seeds. The first 400 of each of the three kinds pass.
