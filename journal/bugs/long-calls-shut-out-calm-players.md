@@ -36,3 +36,18 @@ Single runs still have up to half refused for 10 s, and waits of a second.
 
 A test used to demand that seed 0 of the 60 KB calls goes well, and another that seed 1 does not. Two more counters in a publish's record turned seed 0 from under 5% refused to 87%.
 Of 24 seeds, 9 then went well, so each of those tests was a draw. They now count phases.
+The first asked for only 3 good ones, and now asks for those 9.
+
+## A later attempt
+
+Two more options were tried in the rig, and neither was kept. The figures are of the calm calls that were refused in the last 10 s.
+
+| Option | Good phases of 24, with 60 KB on 100 KB/s | Mean of 8 seeds, with 40 KB on 200 KB/s |
+| --- | --- | --- |
+| No change | 17 | 18% |
+| A lead of 200 ms in place of 25 | 17 | 4% |
+| Charge each sender the highest price of a byte, which fades over 2 s | 8 | 36% |
+| Both | 9 | 18% |
+
+The guess was that long calls get through while the price happens to be low, but a steadier price made it worse. The longer lead leaves the same seven phases bad, so it does not touch that cause.
+It does help the milder case. But it would let each player who has been idle go first for as long as a call may wait, and that was not measured in a real surge.
