@@ -178,6 +178,16 @@ pub(crate) enum Message {
     /// The only message that passes from one world to another.
     Succession(Succession),
     Candidacy(Candidacy),
+    /// Between voters, from level 6 on.
+    Holds(Vec<KnownHold>),
+}
+
+/// A [`Message::HoldLog`] that a voter has heard, and how much longer it lasts.
+#[derive(Clone, Copy, Debug, Codec)]
+pub(crate) struct KnownHold {
+    pub archive: u64,
+    pub stored: u64,
+    pub left: Duration,
 }
 
 /// What a machine that is to join a world's only voter tells that one.

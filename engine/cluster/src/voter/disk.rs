@@ -129,6 +129,10 @@ impl Voter {
 
     pub(super) fn keep_disk(&mut self, cx: &mut Context) {
         self.uploads.expire(cx);
+        if let Some((own, roster)) = self.store.seat().zip(self.store.roster()) {
+            let others = own.others().filter_map(|it| roster.voter(it));
+            self.log_holds.tell(cx, others);
+        }
         // The next checkpoint would have the log pruned up to the newest.
         let newest = self.checkpoints.position().unwrap_or_default().index;
         if !self.store.hides_its_world() {

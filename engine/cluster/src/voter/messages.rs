@@ -278,6 +278,7 @@ impl Voter {
                     self.commit_times.hear_checkup(cx, seat, checkup);
                 }
             }
+            (Message::Holds(holds), _) => self.log_holds.heard_from_voter(cx, holds),
             (Message::AskChecksums(places), _) => {
                 self.gate.checksums.answer(cx, from.into(), places)
             }

@@ -1,7 +1,7 @@
 //! An archive's two edges against real voters: one follows the log, and one only holds it. All times are simulated.
 
-use worldkeep_cluster::{HoldReceipts, Position};
-use worldkeep_schema::WorldId;
+use worldkeep_cluster::{Event, HoldReceipts, Position};
+use worldkeep_schema::{FIRST_FORMAT_LEVEL, WorldId};
 
 use crate::harness::{Cluster, FIRST_EDGE, ms, tiny};
 
@@ -163,7 +163,7 @@ fn under_random_faults_an_archive_claims_only_what_it_has_and_gets_no_gap() {
     assert!(answers > 500, "{answers}");
 }
 
-/// They forget the hold at a restart. Returns the third.
+/// They forget the hold at a restart, and at the first format level nobody tells them. Returns the third.
 fn make_two_voters_prune(cluster: &mut Cluster) -> u32 {
     let [keeper, others @ ..] = cluster.roles();
     for voter in others {
@@ -298,4 +298,45 @@ fn an_archive_that_lacks_its_state_waits_for_nobody_if_an_image_will_do() {
     cluster.run_until(ms(20_000), "the log", |it| {
         it.status(FIRST_EDGE).released > stored.index
     });
+}
+
+#[test]
+fn voters_that_restart_in_turn_keep_a_hold_until_its_own_end() {
+    for (away_minutes, images) in [(14, 0), (16, 1)] {
+        let (mut cluster, world) = begin(1);
+        for name in [1, 2, 3, FIRST_EDGE, HOLDER] {
+            cluster.machine(name).releases_ahead = 1;
+        }
+        for name in cluster.up() {
+            cluster.kill(name);
+            cluster.start(name);
+        }
+        cluster.settle();
+        for voter in 1..=3 {
+            cluster.inject(voter, Event::FormatLevel(FIRST_FORMAT_LEVEL + 1));
+        }
+        let process = cluster.process(FIRST_EDGE);
+        let (state, stored) = (process.app.committed, process.replica.boundary());
+        cluster.kill(FIRST_EDGE);
+        start_holder(&mut cluster, world, 1, stored);
+        end_holder(&mut cluster);
+        for voter in 1..=3 {
+            cluster.kill(voter);
+            cluster.start(voter);
+            cluster.run(ms(3_000));
+        }
+        write_log(&mut cluster);
+        cluster.run(ms(away_minutes * 60_000));
+        write_log(&mut cluster);
+
+        cluster.start(FIRST_EDGE);
+        let process = cluster.process(FIRST_EDGE);
+        process.app.committed = state;
+        process.replica.resume(world, stored);
+        process.replica.wait_for_past();
+        cluster.run_until(ms(20_000), "progress", |it| {
+            it.status(FIRST_EDGE).released > stored.index
+        });
+        assert_eq!(cluster.status(FIRST_EDGE).counters.restores, images);
+    }
 }
