@@ -13,8 +13,10 @@
 | Succeed only before a later record, and ask for one if the world is quiet | Chosen. The barrier that logins use makes such a record, on 0.4.0 too. |
 
 **Fix.** `--until` needs a record of a later time. A live search, an archive and a backup with a past ask for one. Where there is none, an hour must have passed, so that older files of quiet worlds can still be searched.
-A restore by time is as it was, since it gives what had been confirmed by then.
+
+We first left a restore by time as it was, since it gives what had been confirmed by then. Another tester showed the harm: `restore --check --time T` passed during a long publish, and the same T later restored that publish.
+The command now claims no time after its last record, so readers and older archives are unchanged. A backup's file never grows once it claims a time, so it needs no such rule.
 
 **Cost.** Beside a running archive, a quiet world writes a small record about every four seconds, and so also gets its daily image. A command that ends waits up to 3 s for its record if the world has no primary.
 
-**Tests.** `a_time_has_passed_only_once_a_later_record_or_an_hour_shows_that` and `a_search_of_a_quiet_world_succeeds_up_to_the_present_and_no_further`.
+**Tests.** `an_archive_restores_no_time_for_which_a_commit_may_still_come`, `a_time_has_passed_only_once_a_later_record_or_an_hour_shows_that` and `a_search_of_a_quiet_world_succeeds_up_to_the_present_and_no_further`.

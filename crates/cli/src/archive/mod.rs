@@ -226,15 +226,16 @@ impl Archive {
             if !archiving.catch_up(is_brief || is_stopped, (!is_stopped).then_some(stop))? {
                 continue;
             }
-            let had_started = archiving.collector.has_started();
-            if !had_started {
+            if !archiving.collector.has_started() {
                 progress("storing an image of the world");
                 archiving.collector.start()?;
                 archiving.tail.wait_for_past();
             }
-            archiving.prove_time((is_brief || is_stopped) && had_started)?;
+            archiving.prove_time(is_brief || is_stopped)?;
             archiving.stored.lock().next_job_covers = Some(began);
-            archiving.store(archiving.tail.asked_at())?;
+            // A commit that is under way will bear a time from the last record's on.
+            let recorded = archiving.collector.world().time();
+            archiving.store(archiving.tail.asked_at().map(|it| it.min(recorded)))?;
             if std::mem::take(&mut is_first_round) {
                 let schema = archiving.collector.world().schema();
                 for name in (self.unindexed.iter())
@@ -341,7 +342,7 @@ impl<S: FnMut(Job) -> archive::Result<()>> Archiving<S> {
         Ok(true)
     }
 
-    /// Has a quiet world make a record, so that a search can tell that no commit up to now is missing.
+    /// Has a quiet world make a record, so that a search or a restore can tell that no commit up to now is missing.
     fn prove_time(&mut self, is_last_round: bool) -> Result<()> {
         let Some(asked_at) = self.tail.asked_at() else {
             return Ok(());

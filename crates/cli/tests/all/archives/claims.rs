@@ -173,3 +173,19 @@ fn one_signal_ends_an_archive_that_waits_for_a_silent_voter() {
     let listed = succeeds(&mut program(&["archive", &place, "--list"]));
     assert!(!listed.contains("lacks"), "{listed}");
 }
+
+/// A search succeeds only if a later record shows that no commit of that time is under way.
+#[test]
+fn an_archive_restores_no_time_for_which_a_commit_may_still_come() {
+    let (world, (_directory, place)) = (World::start(options()), archive_place());
+    let archiver = start(&mut following(&world, &["archive", &place]));
+    buy(&world, "first");
+    let time = (jiff::Timestamp::now() + Duration::from_millis(100)).to_string();
+    eventually("the archive to reach that time", || {
+        let restore = program(&["restore", &place, "--check", "--time", &time]).output();
+        restore.unwrap().status.success().then_some(())
+    });
+    let search = ["changes", "--backup", &place, "--until", &time];
+    succeeds(&mut program(&search));
+    stop(archiver);
+}
